@@ -1,0 +1,230 @@
+//! Fault files: what goes wrong, when, and to whom.
+
+use std::fmt;
+use std::path::Path;
+use std::str::FromStr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Who, read, require};
+
+/// Every fault of one run. Faults may overlap.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FaultPlan {
+    /// The `[[fault]]` tables, in the file's order.
+    #[serde(default, rename = "fault")]
+    pub faults: Vec<Fault>,
+}
+
+/// One thing that goes wrong.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    /// When it begins, from the start of the load.
+    pub at_s: f64,
+    /// How long it lasts. Without it: to the end, checks included.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub for_s: Option<f64>,
+    /// What happens.
+    pub kind: FaultKind,
+    /// To whom.
+    pub who: Who,
+    /// For a partition: the victims still hear the rest, and only what they send is lost.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub one_way: bool,
+    /// How much, in the unit that [`FaultKind::amount_unit`] gives.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub amount: Option<f64>,
+}
+
+/// The kinds of fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FaultKind {
+    /// Killed, and restarted afterwards.
+    Crash,
+    /// As a crash, but unsynced writes are lost and no connection is closed.
+    PowerLoss,
+    /// As a crash, but back with an empty disk.
+    Wipe,
+    /// As a crash, but back with its disk as it was [`Fault::ROLLBACK_AGE`] before the fault.
+    Rollback,
+    /// Frozen.
+    Pause,
+    /// Cut off from the rest, together with its clients and the other victims.
+    Partition,
+    /// Loses a share of its packets.
+    Loss,
+    /// Every sync takes longer.
+    SlowDisk,
+    /// The disk runs out of space.
+    FullDisk,
+    /// Bytes at rest are damaged.
+    CorruptDisk,
+    /// Its clock is wrong.
+    ClockSkew,
+    /// Gets its batches certified by as few honest peers as it can, and answers no fetch.
+    Withhold,
+    /// As withholding, but answers fetches with other bytes.
+    SwapData,
+    /// Sends a valid 1 MB batch every 50 ms, ignoring backpressure.
+    Flood,
+    /// Batches old transfers again.
+    Replay,
+    /// Batches badly signed transfers, and sends bad shares and garbage.
+    Forge,
+    /// Accepts transfers and never batches them; as leader leaves out others' certificates.
+    Censor,
+    /// Takes part but never proposes.
+    SilentLeader,
+    /// Proposes at the last moment.
+    SlowLeader,
+    /// Shows proposals and certificates to a chosen few and withholds its votes, to spoil rounds.
+    SplitVotes,
+    /// Runs as two copies with one key, each seen by half of the network.
+    Equivocate,
+    /// Gives clients forged or foreign receipts, false balances and false "expired".
+    LieToClients,
+}
+
+impl FaultKind {
+    /// Whether a victim breaks the protocol. The promises say nothing about what such a validator
+    /// holds, even after the fault; the victims of every other kind are honest and unlucky.
+    pub fn is_malicious(self) -> bool {
+        self >= Self::Withhold
+    }
+
+    /// Whether the victim's process ends, to be started again when the fault is over.
+    pub fn kills(self) -> bool {
+        self <= Self::Rollback
+    }
+
+    /// What `amount` means, for the kinds that have one.
+    pub fn amount_unit(self) -> Option<&'static str> {
+        match self {
+            Self::Loss => Some("percent of packets"),
+            Self::SlowDisk => Some("milliseconds added to each sync"),
+            Self::FullDisk => Some("megabytes still free when the fault begins"),
+            Self::CorruptDisk => Some("places damaged"),
+            Self::ClockSkew => Some("milliseconds ahead, or behind if negative"),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for FaultKind {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(out)
+    }
+}
+
+impl Fault {
+    /// How old the disk is that a rolled-back validator comes back with.
+    pub const ROLLBACK_AGE: Duration = Duration::from_secs(5);
+
+    /// A fault without options.
+    pub fn new(kind: FaultKind, who: Who, at_s: f64, for_s: Option<f64>) -> Self {
+        Self { at_s, for_s, kind, who, one_way: false, amount: None }
+    }
+
+    /// When it begins, from the start of the load.
+    pub fn start(&self) -> Duration {
+        Duration::from_secs_f64(self.at_s)
+    }
+
+    /// When it ends, if it does.
+    pub fn end(&self) -> Option<Duration> {
+        self.for_s.map(|for_s| Duration::from_secs_f64(self.at_s + for_s))
+    }
+
+    fn check(&self) -> Result<(), Error> {
+        let kind = self.kind;
+        let is_time = |seconds: f64| (0.0..1e9).contains(&seconds);
+        require(is_time(self.at_s) && self.for_s.is_none_or(is_time), || {
+            format!("{kind}: at_s and for_s are seconds, and not negative")
+        })?;
+        require(!self.one_way || kind == FaultKind::Partition, || {
+            format!("{kind}: only a partition can be one_way")
+        })?;
+        match (kind.amount_unit(), self.amount) {
+            (None, None) => Ok(()),
+            (None, Some(_)) => Err(Error::Invalid(format!("{kind} takes no amount"))),
+            (Some(unit), amount) => {
+                let sound = amount.is_some_and(|amount| match kind {
+                    FaultKind::Loss => amount > 0.0 && amount <= 100.0,
+                    FaultKind::ClockSkew => amount.is_finite() && amount != 0.0,
+                    FaultKind::FullDisk => amount.is_finite() && amount >= 0.0,
+                    _ => amount.is_finite() && amount > 0.0,
+                });
+                require(sound, || format!("{kind} needs an amount: {unit}"))
+            }
+        }
+    }
+}
+
+impl FaultPlan {
+    /// Reads a fault file.
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        read(path)?.parse()
+    }
+
+    /// Checks that every fault names validators that a committee of this size has.
+    pub fn check(&self, validators: usize) -> Result<(), Error> {
+        self.faults.iter().try_for_each(|fault| fault.who.check(validators))
+    }
+}
+
+impl FromStr for FaultPlan {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let plan: Self = toml::from_str(text)?;
+        plan.faults.iter().try_for_each(Fault::check)?;
+        Ok(plan)
+    }
+}
+
+impl fmt::Display for FaultPlan {
+    /// Writes the plan as a fault file.
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(&toml::to_string(self).map_err(|_| fmt::Error)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn plan(rest: &str) -> Result<FaultPlan, Error> {
+        format!("[[fault]]\nat_s = 10\n{rest}").parse()
+    }
+
+    #[test]
+    fn a_file_survives_being_written_and_read() {
+        let plan = plan("for_s = 15\nkind = 'power-loss'\nwho = 'next-leaders:33'").unwrap();
+        let expected = Fault::new(FaultKind::PowerLoss, Who::NextLeaders(33), 10.0, Some(15.0));
+        assert_eq!(plan.faults, [expected]);
+        assert_eq!(plan.to_string().parse::<FaultPlan>().unwrap(), plan);
+        assert_eq!(FaultKind::PowerLoss.to_string(), "power-loss");
+    }
+
+    #[test]
+    fn a_fault_that_would_do_nothing_is_an_error() {
+        for rest in [
+            "kind = 'loss'\nwho = [0]",
+            "kind = 'loss'\nwho = [0]\namount = 0",
+            "kind = 'crash'\nwho = [0]\namount = 1",
+            "kind = 'crash'\nwho = [0]\none_way = true",
+            "kind = 'crash'\nwho = 'some:3'",
+            "kind = 'crash'\nwho = [0]\nuntil_s = 3",
+            "kind = 'meteor'\nwho = [0]",
+        ] {
+            assert!(plan(rest).is_err(), "{rest}");
+        }
+        for who in ["[]", "[4]", "'random:5'", "'random:0'"] {
+            assert!(plan(&format!("kind = 'crash'\nwho = {who}")).unwrap().check(4).is_err());
+        }
+    }
+}
