@@ -1,1 +1,54 @@
-//! Tidewater.
+//! Tidewater's vocabulary: what validators and clients say to each other, as
+//! types, as bytes and as signatures.
+//!
+//! A [`Transfer`] travels in a [`Batch`]. A quorum's signatures on the batch's
+//! header make a [`Certificate`]. A [`Block`] orders certificates, and a
+//! [`Commit`] proves that it is final. Executing the block yields
+//! [`BlockResults`], and a [`Receipt`] ties one transfer to those results.
+//! [`Genesis`] names the [`Committee`] that all of it is checked against.
+//!
+//! Decoding never checks a signature. Checking does, and changes the type to
+//! [`Verified`], so that unchecked bytes cannot reach code that trusts them.
+
+mod attestation;
+mod batch;
+mod block;
+pub mod codec;
+mod committee;
+mod digest;
+mod genesis;
+mod merkle;
+mod numbers;
+mod opening_balances;
+mod parameters;
+mod receipt;
+mod routing;
+mod signing;
+mod time;
+mod transfer;
+mod wallet;
+
+pub use attestation::{Balance, Expired};
+pub use batch::{Batch, BatchDigest, BatchError, BatchHeader, Certificate};
+pub use block::{
+    Block, BlockDigest, BlockHeader, BlockRef, Commit, CommitCertificate, CommitError, CommitVote,
+    QuorumCertificate, Vote,
+};
+pub use committee::Committee;
+pub use digest::Digest;
+pub use genesis::{CurrencyRules, Genesis, GenesisError, LinkKey, Member, NetworkId};
+pub use merkle::{MerklePath, MerkleTree};
+pub use numbers::{Epoch, Height, Position, Round, ValidatorIndex};
+pub use opening_balances::{OpeningBalance, OpeningBalances, OpeningBalancesError};
+pub use parameters::Parameters;
+pub use receipt::{
+    BlockResults, CertifiedResults, Inclusion, LogEntry, Outcome, Receipt, ReceiptError, Rejection,
+};
+pub use routing::{Lane, Recipients};
+pub use signing::{
+    Certified, Claim, Kind, ProductionVerifier, Share, Signature, SignatureError, Signed, Signer,
+    SignerSet, Statement, Tally, Threshold, ValidatorKey, ValidatorPublicKey, Verified, Verifier,
+};
+pub use time::{Pace, Timestamp};
+pub use transfer::{Reference, Transfer, TransferError, TransferId, TransferOrder};
+pub use wallet::{Currency, CurrencyError, WalletId, WalletKey};

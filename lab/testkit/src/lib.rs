@@ -1,1 +1,9 @@
-//! Tidewater.
+//! Ready-made networks, wallets and proofs for tests and for the simulator.
+//!
+//! A [`TestNetwork`] signs either with real keys or with [`stand_in`]s that
+//! cost next to nothing. The shipped binary does not depend on this crate.
+
+mod network;
+pub mod stand_in;
+
+pub use network::{OPENING_BALANCE, START, TestNetwork};

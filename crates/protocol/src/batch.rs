@@ -1,0 +1,213 @@
+//! Transfers in bulk, and the proof that enough validators hold them.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::codec::{self, byte_string};
+use crate::{
+    Certified, Committee, Digest, Kind, Statement, Threshold, Timestamp, Transfer, TransferError,
+    ValidatorIndex,
+};
+
+byte_string! {
+    /// A batch's name: the hash of its header, which covers its payload.
+    BatchDigest, 32
+}
+
+/// Proof that a quorum signed a batch's header, so that at least f+1 honest
+/// validators hold the batch.
+pub type Certificate = Certified<BatchHeader>;
+
+/// What a validator signs about a batch. The signature says: this batch is
+/// synced to my disk, where it stays for good if it is committed, and otherwise
+/// until I have committed a block later than its expiry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct BatchHeader {
+    /// Who made the batch, and whose quota it uses.
+    pub author: ValidatorIndex,
+    /// The earliest timestamp of a block that may name it.
+    pub not_before: Timestamp,
+    /// The latest timestamp of a block that may name it.
+    pub expiry: Timestamp,
+    /// How many transfers the payload holds.
+    pub transfer_count: u32,
+    /// The payload's size.
+    pub size_bytes: u32,
+    /// The payload's BLAKE3 hash.
+    pub payload_digest: Digest,
+}
+
+impl Statement for BatchHeader {
+    const KIND: Kind = Kind::BatchStored;
+    const THRESHOLD: Threshold = Threshold::Quorum;
+}
+
+impl BatchHeader {
+    /// The batch's name.
+    pub fn digest(&self) -> BatchDigest {
+        BatchDigest(Digest::of("batch", self).0)
+    }
+
+    /// Whether a block with this timestamp may name the batch.
+    pub fn is_in_force_at(&self, timestamp: Timestamp) -> bool {
+        (self.not_before..=self.expiry).contains(&timestamp)
+    }
+
+    /// Checks the header against the limits that genesis sets.
+    pub fn check_limits(&self, committee: &Committee) -> Result<(), BatchError> {
+        let parameters = committee.parameters();
+        let latest_expiry = self.not_before + parameters.max_batch_lifetime();
+        if !committee.contains(self.author) {
+            Err(BatchError::UnknownAuthor)
+        } else if self.transfer_count == 0 || self.size_bytes > parameters.max_batch_bytes {
+            Err(BatchError::Size)
+        } else if !(self.not_before..=latest_expiry).contains(&self.expiry) {
+            Err(BatchError::Lifetime)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Why a batch must not be signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BatchError {
+    /// The author is not in the committee.
+    #[error("the author is not a validator")]
+    UnknownAuthor,
+    /// It is empty or over the limit.
+    #[error("the batch is empty or too large")]
+    Size,
+    /// It expires before it begins, or lives too long.
+    #[error("the batch's lifetime is negative or too long")]
+    Lifetime,
+    /// The payload is not the one that the header describes.
+    #[error("the payload does not match the header")]
+    PayloadMismatch,
+    /// A transfer would have to be remembered for too long.
+    #[error("a transfer's deadline is too far ahead")]
+    DeadlineTooFar,
+    /// A transfer is unacceptable in itself.
+    #[error(transparent)]
+    Transfer(#[from] TransferError),
+}
+
+/// A header and its payload: transfers, back to back.
+///
+/// Every way of making one, decoding included, checks that the payload is
+/// well laid out and is the one that the header describes. Cloning shares it.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Batch {
+    header: BatchHeader,
+    digest: BatchDigest,
+    payload: Bytes,
+}
+
+impl Batch {
+    /// Packs transfers into a new batch.
+    pub fn seal<'a>(
+        author: ValidatorIndex,
+        not_before: Timestamp,
+        expiry: Timestamp,
+        transfers: impl IntoIterator<Item = &'a Transfer>,
+    ) -> Self {
+        let parts: Vec<&[u8]> = transfers.into_iter().map(|transfer| &**transfer.bytes()).collect();
+        let payload = Bytes::from(parts.concat());
+        let header = BatchHeader {
+            author,
+            not_before,
+            expiry,
+            transfer_count: parts.len().try_into().expect("batches are small"),
+            size_bytes: payload.len().try_into().expect("batches are small"),
+            payload_digest: Digest::blake3(&payload),
+        };
+        Self { header, digest: header.digest(), payload }
+    }
+
+    /// Joins a header and a payload that came from a peer or a disk.
+    pub fn from_parts(header: BatchHeader, payload: Bytes) -> Result<Self, BatchError> {
+        let matches = payload.len() == header.size_bytes as usize
+            && Digest::blake3(&payload) == header.payload_digest
+            && count_transfers(&payload)? == header.transfer_count;
+        if !matches {
+            return Err(BatchError::PayloadMismatch);
+        }
+        Ok(Self { header, digest: header.digest(), payload })
+    }
+
+    /// What validators sign.
+    pub fn header(&self) -> &BatchHeader {
+        &self.header
+    }
+
+    /// The batch's name.
+    pub fn digest(&self) -> BatchDigest {
+        self.digest
+    }
+
+    /// The transfers' bytes.
+    pub fn payload(&self) -> &Bytes {
+        &self.payload
+    }
+
+    /// The transfers, in order. Each keeps the whole payload in memory.
+    pub fn transfers(&self) -> impl ExactSizeIterator<Item = Transfer> + use<> {
+        let mut rest = self.payload.clone();
+        (0..self.header.transfer_count)
+            .map(move |_| Transfer::split_from(&mut rest).expect("checked when the batch was made"))
+    }
+
+    /// Checks everything but the senders' signatures.
+    pub fn check_fields(&self, committee: &Committee) -> Result<(), BatchError> {
+        self.header.check_limits(committee)?;
+        let latest_deadline = self.header.not_before + committee.parameters().max_deadline_ahead();
+        self.transfers().try_for_each(|transfer| {
+            transfer.check_fields(committee)?;
+            if transfer.deadline() > latest_deadline {
+                return Err(BatchError::DeadlineTooFar);
+            }
+            Ok(())
+        })
+    }
+
+    /// Checks the senders' signatures, all at once.
+    pub fn check_signatures(&self, committee: &Committee) -> Result<(), BatchError> {
+        let transfers: Vec<Transfer> = self.transfers().collect();
+        if committee.verifier().verify_transfers(&transfers) {
+            Ok(())
+        } else {
+            Err(TransferError::BadSignature.into())
+        }
+    }
+}
+
+fn count_transfers(mut payload: &[u8]) -> Result<u32, TransferError> {
+    let mut count = 0;
+    while !payload.is_empty() {
+        payload = &payload[Transfer::measure(payload)?..];
+        count += 1;
+    }
+    Ok(count)
+}
+
+impl BorshSerialize for Batch {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        (&self.header, &self.payload[..]).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Batch {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (header, payload) = <(BatchHeader, Vec<u8>)>::deserialize_reader(reader)?;
+        Self::from_parts(header, payload.into()).map_err(codec::invalid)
+    }
+}
+
+impl fmt::Debug for Batch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let BatchHeader { author, transfer_count, .. } = self.header;
+        write!(formatter, "Batch({:?}, {transfer_count} transfers by {author})", self.digest)
+    }
+}

@@ -1,0 +1,174 @@
+//! The order of batches, and the proofs that it is agreed and final.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::codec::byte_string;
+use crate::{
+    Certificate, Certified, Committee, Digest, Height, Kind, Round, SignatureError, Statement,
+    Threshold, Timestamp, ValidatorIndex, Verified,
+};
+
+byte_string! {
+    /// A block's name: the hash of its header and its certificates.
+    BlockDigest, 32
+}
+
+/// Names a block and ranks it: by round, then by height.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct BlockRef {
+    /// The round in which it was proposed.
+    pub round: Round,
+    /// Its distance from genesis.
+    pub height: Height,
+    /// Its name.
+    pub digest: BlockDigest,
+}
+
+/// A block's place in the chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct BlockHeader {
+    /// The round in which it was proposed.
+    pub round: Round,
+    /// Its parent's height plus one.
+    pub height: Height,
+    /// The block that it extends.
+    pub parent: BlockDigest,
+    /// The time at which its transfers execute. Later than its parent's.
+    pub timestamp: Timestamp,
+    /// Who proposed it.
+    pub proposer: ValidatorIndex,
+    /// If this block closes its round, who leads the next.
+    pub successor: Option<ValidatorIndex>,
+}
+
+/// Certificates in the order in which their batches execute.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Block {
+    header: BlockHeader,
+    certificates: Vec<Certificate>,
+    digest: BlockDigest,
+}
+
+impl Block {
+    /// Makes a block. Its digest covers the certificates' signatures too, so a
+    /// validator that catches up can store them without checking them again.
+    pub fn new(header: BlockHeader, certificates: Vec<Certificate>) -> Self {
+        let digest = BlockDigest(Digest::of("block", &(&header, &certificates)).0);
+        Self { header, certificates, digest }
+    }
+
+    /// Its place in the chain.
+    pub fn header(&self) -> &BlockHeader {
+        &self.header
+    }
+
+    /// The batches that it orders.
+    pub fn certificates(&self) -> &[Certificate] {
+        &self.certificates
+    }
+
+    /// Its name.
+    pub fn digest(&self) -> BlockDigest {
+        self.digest
+    }
+
+    /// Its distance from genesis.
+    pub fn height(&self) -> Height {
+        self.header.height
+    }
+
+    /// The time at which its transfers execute.
+    pub fn timestamp(&self) -> Timestamp {
+        self.header.timestamp
+    }
+
+    /// Its name and rank.
+    pub fn reference(&self) -> BlockRef {
+        BlockRef { round: self.header.round, height: self.header.height, digest: self.digest }
+    }
+
+    /// Whether it directly extends `parent`.
+    pub fn is_child_of(&self, parent: &BlockRef) -> bool {
+        self.header.parent == parent.digest && self.header.height == parent.height.next()
+    }
+}
+
+impl BorshSerialize for Block {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        BorshSerialize::serialize(&(&self.header, &self.certificates), writer)
+    }
+}
+
+impl BorshDeserialize for Block {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (header, certificates) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self::new(header, certificates))
+    }
+}
+
+/// "This block is valid, safe to vote for, and synced to my disk."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Vote(pub BlockRef);
+
+impl Statement for Vote {
+    const KIND: Kind = Kind::Vote;
+    const THRESHOLD: Threshold = Threshold::Quorum;
+}
+
+/// "I have synced a quorum certificate for this block, and have not given up on its round."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct CommitVote(pub BlockRef);
+
+impl Statement for CommitVote {
+    const KIND: Kind = Kind::CommitVote;
+    const THRESHOLD: Threshold = Threshold::Quorum;
+}
+
+/// A quorum's votes for one block: a QC.
+pub type QuorumCertificate = Certified<Vote>;
+
+/// A quorum's commit votes for one block, which make it and its ancestors final.
+pub type CommitCertificate = Certified<CommitVote>;
+
+/// Consecutive blocks, and the proof that the last of them is final.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Commit {
+    /// Oldest first.
+    pub blocks: Vec<Arc<Block>>,
+    /// For the last block.
+    pub proof: CommitCertificate,
+}
+
+/// Why a [`Commit`] proves nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CommitError {
+    /// The blocks do not lead, parent to child, to the one that the proof names.
+    #[error("the blocks do not form a chain to the proven block")]
+    BrokenChain,
+    /// The proof is not a quorum's.
+    #[error(transparent)]
+    Proof(#[from] SignatureError),
+}
+
+impl Commit {
+    /// The newest block.
+    pub fn tip(&self) -> BlockRef {
+        self.proof.statement.0
+    }
+
+    /// Checks that every block is final.
+    pub fn verify(self, committee: &Committee) -> Result<Verified<Self>, CommitError> {
+        let linked = self.blocks.windows(2).all(|pair| pair[1].is_child_of(&pair[0].reference()));
+        if !linked || self.blocks.last().map(|block| block.reference()) != Some(self.tip()) {
+            return Err(CommitError::BrokenChain);
+        }
+        self.proof.check(committee)?;
+        Ok(Verified::assume(self))
+    }
+}

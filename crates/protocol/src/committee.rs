@@ -1,0 +1,146 @@
+//! Who the validators are, and how many of them it takes.
+
+use crate::{
+    BlockDigest, BlockRef, Currency, CurrencyRules, Digest, Epoch, Genesis, Height, NetworkId,
+    Parameters, Round, Statement, Threshold, Transfer, TransferError, ValidatorIndex, Verified,
+    Verifier, codec,
+};
+
+/// A checked genesis, in the form that the protocol uses.
+pub struct Committee {
+    genesis_hash: Digest,
+    network: NetworkId,
+    epoch: Epoch,
+    size: usize,
+    parameters: Parameters,
+    currencies: Vec<CurrencyRules>,
+    verifier: Box<dyn Verifier>,
+}
+
+impl Committee {
+    /// The largest committee.
+    pub const MAX_SIZE: usize = 1_024;
+
+    /// The committee of `genesis`, with signatures judged by `verifier`.
+    /// Real networks use [`Genesis::committee`].
+    pub fn new(genesis: &Genesis, verifier: Box<dyn Verifier>) -> Self {
+        Self {
+            genesis_hash: genesis.hash(),
+            network: genesis.network(),
+            epoch: Epoch(0),
+            size: genesis.validators.len(),
+            parameters: genesis.parameters.clone(),
+            currencies: genesis.currencies.clone(),
+            verifier,
+        }
+    }
+
+    /// The hash of the genesis that it came from.
+    pub fn genesis_hash(&self) -> Digest {
+        self.genesis_hash
+    }
+
+    /// The root of the chain. It is final without any proof, and its timestamp is zero.
+    pub fn genesis_block(&self) -> BlockRef {
+        BlockRef { round: Round(0), height: Height(0), digest: BlockDigest(self.genesis_hash.0) }
+    }
+
+    /// The network that every signature names.
+    pub fn network(&self) -> NetworkId {
+        self.network
+    }
+
+    /// The epoch that every validator signature names.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// The limits.
+    pub fn parameters(&self) -> &Parameters {
+        &self.parameters
+    }
+
+    /// The rules of every currency that the network carries.
+    pub fn currencies(&self) -> &[CurrencyRules] {
+        &self.currencies
+    }
+
+    /// The rules of one currency, if the network carries it.
+    pub fn currency(&self, currency: Currency) -> Option<&CurrencyRules> {
+        self.currencies.iter().find(|rules| rules.currency == currency)
+    }
+
+    /// How many validators there are: n.
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
+    /// Every validator.
+    pub fn members(&self) -> impl ExactSizeIterator<Item = ValidatorIndex> + Clone + use<> {
+        (0..self.size as u16).map(ValidatorIndex)
+    }
+
+    /// Whether there is such a validator.
+    pub fn contains(&self, validator: ValidatorIndex) -> bool {
+        validator.as_usize() < self.size
+    }
+
+    /// How many validators may crash or lie: f.
+    pub fn max_faulty(&self) -> usize {
+        (self.size - 1) / 3
+    }
+
+    /// The fewest validators of which any two sets share an honest one. This
+    /// is 2f+1 when n is 3f+1, and more than that for the sizes in between.
+    pub fn quorum(&self) -> usize {
+        (self.size + self.max_faulty()) / 2 + 1
+    }
+
+    /// The fewest validators among which one is sure to be honest: f+1.
+    pub fn one_honest(&self) -> usize {
+        self.max_faulty() + 1
+    }
+
+    /// How many signers a threshold takes.
+    pub fn required(&self, threshold: Threshold) -> usize {
+        match threshold {
+            Threshold::OneHonest => self.one_honest(),
+            Threshold::Quorum => self.quorum(),
+        }
+    }
+
+    /// The bytes that a validator signs to make `statement`. They name the
+    /// network, the epoch and the kind, so a signature means only one thing.
+    pub fn message<S: Statement>(&self, statement: &S) -> Vec<u8> {
+        codec::encode(&(self.network, self.epoch, S::KIND, statement))
+    }
+
+    /// What judges signatures.
+    pub fn verifier(&self) -> &dyn Verifier {
+        &*self.verifier
+    }
+
+    /// Checks transfers' fields and signatures, and answers for each in turn.
+    /// Signatures are checked together unless one is bad.
+    pub fn verify_transfers(
+        &self,
+        transfers: Vec<Transfer>,
+    ) -> Vec<Result<Verified<Transfer>, TransferError>> {
+        let all_signed = self.verifier.verify_transfers(&transfers);
+        let verify = |transfer: Transfer| {
+            transfer.check_fields(self)?;
+            if all_signed || self.verifier.verify_transfers(std::slice::from_ref(&transfer)) {
+                Ok(Verified::assume(transfer))
+            } else {
+                Err(TransferError::BadSignature)
+            }
+        };
+        transfers.into_iter().map(verify).collect()
+    }
+}
+
+impl std::fmt::Debug for Committee {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Committee({} on {:?})", self.size, self.network)
+    }
+}

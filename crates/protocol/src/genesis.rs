@@ -1,0 +1,137 @@
+//! The one file that defines a network, and the only one that a client must trust.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use borsh::BorshSerialize;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{self, byte_string};
+use crate::{
+    Committee, Currency, Digest, Parameters, ProductionVerifier, Signature, ValidatorPublicKey,
+    WalletId,
+};
+
+byte_string! {
+    /// A network's name in signed messages: the first half of its genesis hash.
+    NetworkId, 16
+}
+
+byte_string! {
+    /// The Ed25519 public key with which a validator proves itself to its peers.
+    LinkKey, 32
+}
+
+/// A network's founding document.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    /// For people, and to tell otherwise equal networks apart.
+    pub name: String,
+    /// The limits.
+    pub parameters: Parameters,
+    /// The currencies that it carries.
+    pub currencies: Vec<CurrencyRules>,
+    /// The hash of the [opening balances](crate::OpeningBalances). They can be
+    /// large and only validators need them, so they are a file of their own.
+    pub opening_balances: Digest,
+    /// The committee, in the order of their indices.
+    pub validators: Vec<Member>,
+}
+
+/// One currency's rules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CurrencyRules {
+    /// Which currency.
+    pub currency: Currency,
+    /// A transfer from this wallet mints, and one to it redeems.
+    pub issuer: WalletId,
+    /// The least that opens a wallet, so that filling memory with wallets costs money.
+    pub minimum_first_credit: u64,
+}
+
+/// One validator's entry.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    /// The firm that runs it.
+    pub name: String,
+    /// Where it is, so that clients can prefer one nearby.
+    pub region: String,
+    /// Its BLS key.
+    pub public_key: ValidatorPublicKey,
+    /// Proof that it holds the secret of that key. Without this a member could
+    /// choose a key that cancels the others' in an aggregate.
+    pub proof_of_possession: Signature,
+    /// Its TLS key for peer links.
+    pub link_key: LinkKey,
+    /// The host and port on which it listens for peers.
+    pub peer_address: String,
+    /// The URL of its client API.
+    pub client_url: String,
+}
+
+/// Why a genesis cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum GenesisError {
+    /// It is not a genesis file at all.
+    #[error("not a genesis file: {0}")]
+    Syntax(#[from] serde_json::Error),
+    /// It breaks a rule.
+    #[error("invalid genesis: {0}")]
+    Invalid(String),
+}
+
+impl Genesis {
+    /// Reads a genesis file. [`Self::committee`] checks it.
+    pub fn from_json(text: &str) -> Result<Self, GenesisError> {
+        Ok(serde_json::from_str(text)?)
+    }
+
+    /// Writes a genesis file.
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("genesis is plain data") + "\n"
+    }
+
+    /// The hash that members compare. It does not depend on how the file is formatted.
+    pub fn hash(&self) -> Digest {
+        Digest::sha256(&codec::encode(&("tidewater genesis", self)))
+    }
+
+    /// The id that every signature on this network names.
+    pub fn network(&self) -> NetworkId {
+        NetworkId(*self.hash().0.first_chunk().expect("a digest is longer than an id"))
+    }
+
+    /// Checks every rule and key, and gives the committee to verify signatures against.
+    pub fn committee(&self) -> Result<Arc<Committee>, GenesisError> {
+        self.check()?;
+        let verifier = ProductionVerifier::new(&self.validators)?;
+        Ok(Arc::new(Committee::new(self, Box::new(verifier))))
+    }
+
+    fn check(&self) -> Result<(), GenesisError> {
+        self.parameters.check()?;
+        let (members, currencies) = (self.validators.iter(), self.currencies.iter());
+        let broken_rule = if !(1..=Committee::MAX_SIZE).contains(&members.len()) {
+            format!("there must be from 1 to {} validators", Committee::MAX_SIZE)
+        } else if !distinct(members.clone().map(|member| member.public_key))
+            || !distinct(members.map(|member| member.link_key))
+        {
+            "two validators share a key".into()
+        } else if !distinct(currencies.clone().map(|rules| rules.currency)) {
+            "a currency is listed twice".into()
+        } else if let Some(rules) = currencies.clone().find(|rules| rules.issuer.is_weak()) {
+            format!("anyone could sign as the issuer of {}", rules.currency)
+        } else {
+            return Ok(());
+        };
+        Err(GenesisError::Invalid(broken_rule))
+    }
+}
+
+fn distinct<T: Ord>(mut items: impl Iterator<Item = T>) -> bool {
+    let mut seen = BTreeSet::new();
+    items.all(|item| seen.insert(item))
+}

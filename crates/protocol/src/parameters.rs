@@ -1,0 +1,89 @@
+//! The limits that every validator of a network must agree on.
+
+use std::time::Duration;
+
+use borsh::BorshSerialize;
+use serde::{Deserialize, Serialize};
+
+use crate::{GenesisError, Lane, Transfer};
+
+/// The limits that genesis sets.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    /// How far ahead a transfer's deadline may lie. Bounds the ids to remember.
+    pub max_deadline_ahead_ms: u32,
+    /// How far ahead of a validator's clock a block or batch may be dated.
+    pub max_clock_skew_ms: u32,
+    /// The longest that a batch stays in force.
+    pub max_batch_lifetime_ms: u32,
+    /// The largest payload of a batch.
+    pub max_batch_bytes: u32,
+    /// The most certificates in a block.
+    pub max_block_certificates: u32,
+    /// The most payload that one author may send in a second.
+    pub author_rate_bytes_per_s: u64,
+    /// The most uncommitted payload that a validator stores for one author.
+    pub author_window_bytes: u64,
+    /// The most uncommitted batches that a validator stores for one author.
+    pub author_window_batches: u32,
+}
+
+impl Parameters {
+    /// Limits that suit a committee of `size`: each author may send its share
+    /// of a generous total, and have a few seconds of that uncommitted.
+    pub fn for_committee_of(size: usize) -> Self {
+        let size = size.max(1) as u64;
+        let total_bytes_per_s = 160_000_000 + 640_000_000 / size;
+        let author_rate_bytes_per_s = (total_bytes_per_s / size).max(250_000);
+        Self {
+            max_deadline_ahead_ms: 60_000,
+            max_clock_skew_ms: 1_000,
+            max_batch_lifetime_ms: 30_000,
+            max_batch_bytes: 1 << 20,
+            max_block_certificates: 1_024,
+            author_rate_bytes_per_s,
+            author_window_bytes: (author_rate_bytes_per_s * 2).max(4 << 20),
+            author_window_batches: (4_096 / size).max(64) as u32,
+        }
+    }
+
+    /// See [`Self::max_deadline_ahead_ms`].
+    pub fn max_deadline_ahead(&self) -> Duration {
+        Duration::from_millis(self.max_deadline_ahead_ms.into())
+    }
+
+    /// See [`Self::max_clock_skew_ms`].
+    pub fn max_clock_skew(&self) -> Duration {
+        Duration::from_millis(self.max_clock_skew_ms.into())
+    }
+
+    /// See [`Self::max_batch_lifetime_ms`].
+    pub fn max_batch_lifetime(&self) -> Duration {
+        Duration::from_millis(self.max_batch_lifetime_ms.into())
+    }
+
+    /// Refuses limits under which the network could not make progress.
+    pub(crate) fn check(&self) -> Result<(), GenesisError> {
+        let batch_bytes = self.max_batch_bytes as usize;
+        let rules = [
+            (self.max_deadline_ahead_ms > 0, "max_deadline_ahead_ms must be positive"),
+            (self.max_batch_lifetime_ms > 0, "max_batch_lifetime_ms must be positive"),
+            (batch_bytes >= Transfer::MAX_BYTES, "max_batch_bytes must fit the largest transfer"),
+            (batch_bytes <= Lane::Batches.max_message_bytes() / 2, "max_batch_bytes is too large"),
+            (
+                (1..=2_048).contains(&self.max_block_certificates),
+                "max_block_certificates must be from 1 to 2048",
+            ),
+            (self.author_rate_bytes_per_s > 0, "author_rate_bytes_per_s must be positive"),
+            (
+                self.author_window_bytes >= batch_bytes as u64 && self.author_window_batches > 0,
+                "an author's window must fit the largest batch",
+            ),
+        ];
+        match rules.into_iter().find(|(holds, _)| !holds) {
+            Some((_, rule)) => Err(GenesisError::Invalid(rule.into())),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! What became of a transfer, and the proof of it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::merkle::LEAF_PREFIX;
+use crate::{
+    BlockDigest, Certified, Committee, Digest, Height, Kind, MerklePath, Position, SignatureError,
+    Statement, Threshold, Timestamp, TransferId, Verified, codec,
+};
+
+/// Why a transfer in the log moved nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Rejection {
+    /// The sender held less than the amount.
+    #[error("insufficient funds")]
+    InsufficientFunds,
+    /// A balance or the currency's total would pass 2^64 - 1.
+    #[error("the amount would overflow a balance")]
+    Overflow,
+    /// The payee has no wallet yet, and the amount is too small to open one.
+    #[error("below the minimum first credit")]
+    BelowMinimumFirstCredit,
+}
+
+/// A transfer's final outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// The money moved.
+    Applied,
+    /// Nothing moved, and this transfer never will move anything.
+    Rejected(Rejection),
+}
+
+impl Outcome {
+    /// Every outcome, in the order of their codes.
+    pub const ALL: [Self; 4] = [
+        Self::Applied,
+        Self::Rejected(Rejection::InsufficientFunds),
+        Self::Rejected(Rejection::Overflow),
+        Self::Rejected(Rejection::BelowMinimumFirstCredit),
+    ];
+
+    /// The byte that stands for this outcome.
+    pub fn code(self) -> u8 {
+        (0..).zip(Self::ALL).find(|&(_, outcome)| outcome == self).expect("all are listed").0
+    }
+
+    /// The outcome that a byte stands for.
+    pub fn from_code(code: u8) -> Option<Self> {
+        Self::ALL.get(usize::from(code)).copied()
+    }
+}
+
+impl BorshSerialize for Outcome {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        writer.write_all(&[self.code()])
+    }
+}
+
+impl BorshDeserialize for Outcome {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        Self::from_code(u8::deserialize_reader(reader)?)
+            .ok_or_else(|| codec::invalid(ReceiptError::UnknownOutcome))
+    }
+}
+
+/// One line of the log, and a leaf of its block's results tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct LogEntry {
+    /// Which transfer.
+    pub id: TransferId,
+    /// Where in the log.
+    pub position: Position,
+    /// What it did.
+    pub outcome: Outcome,
+}
+
+impl LogEntry {
+    /// The entry's hash in the results tree.
+    pub fn leaf(&self) -> Digest {
+        let mut bytes = [LEAF_PREFIX; 42];
+        bytes[1..33].copy_from_slice(&self.id.0);
+        bytes[33..41].copy_from_slice(&self.position.0.to_le_bytes());
+        bytes[41] = self.outcome.code();
+        Digest::sha256(&bytes)
+    }
+}
+
+/// "I committed this block and executed it, and this is what came of it."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct BlockResults {
+    /// The block's height.
+    pub height: Height,
+    /// The block's name.
+    pub block: BlockDigest,
+    /// The block's timestamp.
+    pub timestamp: Timestamp,
+    /// The length of the log before the block.
+    pub first_position: Position,
+    /// How many entries the block added. Repeats and late transfers add none.
+    pub entry_count: u32,
+    /// The root of the tree over those entries.
+    pub root: Digest,
+}
+
+impl Statement for BlockResults {
+    const KIND: Kind = Kind::Results;
+    const THRESHOLD: Threshold = Threshold::OneHonest;
+}
+
+impl BlockResults {
+    /// The length of the log after the block.
+    pub fn next_position(&self) -> Position {
+        self.first_position + u64::from(self.entry_count)
+    }
+}
+
+/// A block's results, signed by f+1 validators.
+pub type CertifiedResults = Certified<BlockResults>;
+
+/// The part of a receipt that differs between the transfers of one block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Inclusion {
+    /// What is proven.
+    pub entry: LogEntry,
+    /// From the entry to the results root.
+    pub path: MerklePath,
+}
+
+impl Inclusion {
+    /// Checks that the entry is among `results`.
+    pub fn check(&self, results: &BlockResults) -> Result<(), ReceiptError> {
+        let in_range =
+            (results.first_position..results.next_position()).contains(&self.entry.position);
+        if in_range && self.path.root_from(self.entry.leaf()) == Some(results.root) {
+            Ok(())
+        } else {
+            Err(ReceiptError::NotIncluded)
+        }
+    }
+}
+
+/// Proof of a transfer's final outcome, which anyone with genesis can check.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The transfer's entry, and its path to the results root.
+    pub inclusion: Inclusion,
+    /// The results, and who vouches for them.
+    pub results: CertifiedResults,
+}
+
+/// Why a receipt proves nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReceiptError {
+    /// The outcome's code means nothing.
+    #[error("unknown outcome code")]
+    UnknownOutcome,
+    /// It is about some other transfer.
+    #[error("the receipt is for another transfer")]
+    OtherTransfer,
+    /// The path does not lead from the entry to the signed root.
+    #[error("the entry is not among the signed results")]
+    NotIncluded,
+    /// The results are not signed by f+1 validators of this network.
+    #[error(transparent)]
+    Signature(#[from] SignatureError),
+}
+
+impl Receipt {
+    /// What it proves.
+    pub fn entry(&self) -> &LogEntry {
+        &self.inclusion.entry
+    }
+
+    /// Checks that this is the final outcome of the transfer `id`.
+    pub fn verify(
+        self,
+        id: TransferId,
+        committee: &Committee,
+    ) -> Result<Verified<Self>, ReceiptError> {
+        if self.entry().id != id {
+            return Err(ReceiptError::OtherTransfer);
+        }
+        self.inclusion.check(&self.results.statement)?;
+        self.results.check(committee)?;
+        Ok(Verified::assume(self))
+    }
+}

@@ -1,0 +1,208 @@
+//! The real cryptography: BLS12-381 for validators, with signatures in G1 and
+//! proofs of possession, and Ed25519 under the ZIP-215 rules for wallets.
+
+use blst::min_sig::{self as bls, AggregatePublicKey, AggregateSignature};
+use blst::{BLST_ERROR, blst_scalar};
+use commonware_codec::{Copying, DecodeExt};
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing as ed25519;
+use commonware_parallel::Sequential;
+
+use crate::codec::byte_string;
+use crate::{
+    Claim, GenesisError, Member, Signature, Signer, SignerSet, Transfer, ValidatorIndex, Verifier,
+};
+
+const SIGNATURE_SUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+const POSSESSION_SUITE: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+
+/// A forged claim passes a joint check with a chance of 2^-63.
+const WEIGHT_BITS: usize = 64;
+
+byte_string! {
+    /// A validator's BLS public key: a compressed point of G2.
+    ValidatorPublicKey, 96
+}
+
+impl ValidatorPublicKey {
+    /// The key as a point, if it is a sound one and `proof` shows that its secret is known.
+    fn proven_by(&self, proof: &Signature) -> Option<bls::PublicKey> {
+        let key = bls::PublicKey::key_validate(&self.0).ok()?;
+        let verdict = point(proof)?.verify(true, &self.0, POSSESSION_SUITE, &[], &key, false);
+        (verdict == BLST_ERROR::BLST_SUCCESS).then_some(key)
+    }
+}
+
+/// A validator's BLS secret key.
+#[derive(Clone)]
+pub struct ValidatorKey(bls::SecretKey);
+
+impl ValidatorKey {
+    /// The key for a secret seed.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self(bls::SecretKey::key_gen(seed, &[]).expect("the seed is long enough"))
+    }
+
+    /// What genesis lists.
+    pub fn public_key(&self) -> ValidatorPublicKey {
+        ValidatorPublicKey(self.0.sk_to_pk().compress())
+    }
+
+    /// Proof for genesis that the owner of the public key knows its secret.
+    pub fn proof_of_possession(&self) -> Signature {
+        Signature(self.0.sign(&self.public_key().0, POSSESSION_SUITE, &[]).serialize())
+    }
+
+    /// Signs as the validator at `index`.
+    pub fn into_signer(self, index: ValidatorIndex) -> std::sync::Arc<dyn Signer> {
+        std::sync::Arc::new(ProductionSigner { key: self, index })
+    }
+}
+
+struct ProductionSigner {
+    key: ValidatorKey,
+    index: ValidatorIndex,
+}
+
+impl Signer for ProductionSigner {
+    fn index(&self) -> ValidatorIndex {
+        self.index
+    }
+
+    fn sign_message(&self, message: &[u8]) -> Signature {
+        Signature(self.key.0.sign(message, SIGNATURE_SUITE, &[]).serialize())
+    }
+}
+
+/// Checks real signatures.
+pub struct ProductionVerifier {
+    /// For each byte of a signer bitmap and each value of it but zero, the sum
+    /// of those signers' keys: 13 additions for a certificate instead of 67.
+    key_sums: Vec<Vec<AggregatePublicKey>>,
+}
+
+impl ProductionVerifier {
+    /// Checks each member's key and proof of possession.
+    pub fn new(members: &[Member]) -> Result<Self, GenesisError> {
+        let proven_key = |member: &Member| {
+            member.public_key.proven_by(&member.proof_of_possession).ok_or_else(|| {
+                GenesisError::Invalid(format!(
+                    "{} has not proven that it holds its key",
+                    member.name
+                ))
+            })
+        };
+        let keys = members.iter().map(proven_key).collect::<Result<Vec<_>, _>>()?;
+        Ok(Self { key_sums: keys.chunks(8).map(sums_of_subsets).collect() })
+    }
+
+    fn joint_key(&self, signers: &SignerSet) -> Option<bls::PublicKey> {
+        let mut parts = (signers.bitmap().iter().enumerate())
+            .filter(|&(_, &bits)| bits != 0)
+            .map(|(byte, &bits)| self.key_sums.get(byte)?.get(usize::from(bits) - 1));
+        let mut sum = *parts.next()??;
+        for part in parts {
+            sum.add_aggregate(part?);
+        }
+        Some(sum.to_public_key())
+    }
+
+    fn verify_claims(&self, claims: &[Claim]) -> Option<BLST_ERROR> {
+        let keys: Vec<_> =
+            claims.iter().map(|claim| self.joint_key(&claim.signers)).collect::<Option<_>>()?;
+        let signatures: Vec<_> =
+            claims.iter().map(|claim| point(&claim.signature)).collect::<Option<_>>()?;
+        let messages: Vec<_> = claims.iter().map(|claim| claim.message.as_slice()).collect();
+        let weights: Vec<_> = claims.iter().map(|_| random_weight()).collect();
+        Some(bls::Signature::verify_multiple_aggregate_signatures(
+            &messages,
+            SIGNATURE_SUITE,
+            &keys.iter().collect::<Vec<_>>(),
+            false,
+            &signatures.iter().collect::<Vec<_>>(),
+            true,
+            &weights,
+            WEIGHT_BITS,
+        ))
+    }
+}
+
+impl Verifier for ProductionVerifier {
+    fn aggregate(&self, signatures: &[Signature]) -> Option<Signature> {
+        let (first, rest) = signatures.split_first()?;
+        let mut sum = AggregateSignature::from_signature(&point(first)?);
+        for signature in rest {
+            sum.add_signature(&point(signature)?, false).ok()?;
+        }
+        Some(Signature(sum.to_signature().serialize()))
+    }
+
+    fn verify(&self, claims: &[Claim]) -> bool {
+        claims.is_empty() || self.verify_claims(claims) == Some(BLST_ERROR::BLST_SUCCESS)
+    }
+
+    fn verify_transfers(&self, transfers: &[Transfer]) -> bool {
+        let parts: Vec<_> = transfers.iter().map(SignedParts::of).collect();
+        match parts.as_slice() {
+            [] => true,
+            [one] => one.key.verify(one.namespace, one.message, &one.signature),
+            all => ed25519::VerifyingKey::verify_batch(
+                &mut rand::rng(),
+                all,
+                |_, SignedParts { key, signature, namespace, message }| BatchEntry {
+                    namespace,
+                    message,
+                    public_key: key,
+                    signature,
+                },
+                &Sequential,
+            ),
+        }
+    }
+}
+
+/// A transfer as the Ed25519 library wants it.
+struct SignedParts<'a> {
+    key: ed25519::VerifyingKey,
+    signature: ed25519::Signature,
+    namespace: &'a [u8],
+    message: &'a [u8],
+}
+
+impl<'a> SignedParts<'a> {
+    fn of(transfer: &'a Transfer) -> Self {
+        let (namespace, message) = Transfer::split_namespace(transfer.signed_bytes());
+        let (key, signature) = (transfer.sender().0, transfer.signature());
+        Self {
+            key: DecodeExt::decode(Copying(&key)).expect("any 32 bytes decode"),
+            signature: DecodeExt::decode(Copying(&signature)).expect("any 64 bytes decode"),
+            namespace,
+            message,
+        }
+    }
+}
+
+/// The sums of all non-empty subsets of `keys`. Subset `bits` is at `bits - 1`.
+fn sums_of_subsets(keys: &[bls::PublicKey]) -> Vec<AggregatePublicKey> {
+    let mut sums: Vec<AggregatePublicKey> = Vec::new();
+    for key in keys.iter().map(AggregatePublicKey::from_public_key) {
+        let without_key = sums.len();
+        sums.push(key);
+        sums.extend_from_within(..without_key);
+        sums[without_key + 1..].iter_mut().for_each(|sum| sum.add_aggregate(&key));
+    }
+    sums
+}
+
+/// Reads a point of the curve. Only the uncompressed form is taken, so each
+/// signature has one spelling and a recovery ticket cannot be redrawn.
+fn point(signature: &Signature) -> Option<bls::Signature> {
+    const FLAG_BITS: u8 = 0xe0;
+    (signature.0[0] & FLAG_BITS == 0).then(|| bls::Signature::deserialize(&signature.0).ok())?
+}
+
+fn random_weight() -> blst_scalar {
+    let mut weight = blst_scalar::default();
+    weight.b[..8].copy_from_slice(&(rand::random::<u64>() | 1).to_le_bytes());
+    weight
+}

@@ -1,0 +1,45 @@
+//! The things that validators sign.
+
+use borsh::BorshSerialize;
+
+/// Every kind of thing that a validator signs. The kind is part of the signed
+/// bytes, and this one list keeps two kinds from sharing a number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+#[borsh(use_discriminant = true)]
+pub enum Kind {
+    /// A batch is on the signer's disk.
+    BatchStored = 1,
+    /// A vote for a block.
+    Vote = 2,
+    /// A vote to commit a block.
+    CommitVote = 3,
+    /// Giving up on a round.
+    Timeout = 4,
+    /// A lot drawn for the right to propose in a recovery round.
+    Ticket = 5,
+    /// A block's results.
+    Results = 6,
+    /// A transfer passed its deadline without entering the log.
+    Expired = 7,
+    /// A wallet's balance.
+    Balance = 8,
+    /// The ledger's whole state at some height.
+    Snapshot = 9,
+}
+
+/// How many signers make a statement certain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Threshold {
+    /// f+1: enough for a fact that any honest validator would report alike.
+    OneHonest,
+    /// 2f+1: needed for a decision, since no two quorums can disagree.
+    Quorum,
+}
+
+/// Something that validators sign.
+pub trait Statement: BorshSerialize {
+    /// Which kind it is.
+    const KIND: Kind;
+    /// How many signers certify it.
+    const THRESHOLD: Threshold;
+}

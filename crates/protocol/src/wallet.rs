@@ -1,0 +1,142 @@
+//! Who holds money, and in what.
+
+use std::fmt;
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_codec::{Copying, DecodeExt};
+use commonware_cryptography_curve25519::signing::SigningKey;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{self, byte_string};
+use crate::{Transfer, TransferError, TransferOrder};
+
+byte_string! {
+    /// A wallet's name: its Ed25519 public key.
+    WalletId, 32
+}
+
+impl WalletId {
+    /// Whether this is a point of small order, for which anyone can sign.
+    pub fn is_weak(&self) -> bool {
+        let mut y = self.0;
+        y[31] &= 0x7f;
+        SMALL_ORDER_Y.contains(&y)
+    }
+}
+
+/// The y coordinates of the eight points of small order, and the two
+/// non-canonical spellings that ZIP-215 accepts as well.
+const SMALL_ORDER_Y: [[u8; 32]; 7] = [
+    spell(0x00, 0x00, 0x00), // 0
+    spell(0x01, 0x00, 0x00), // 1
+    spell(0xec, 0xff, 0x7f), // p - 1
+    spell(0xed, 0xff, 0x7f), // p, which is 0
+    spell(0xee, 0xff, 0x7f), // p + 1, which is 1
+    *b"\x26\xe8\x95\x8f\xc2\xb2\x27\xb0\x45\xc3\xf4\x89\xf2\xef\x98\xf0\
+       \xd5\xdf\xac\x05\xd3\xc6\x33\x39\xb1\x38\x02\x88\x6d\x53\xfc\x05",
+    *b"\xc7\x17\x6a\x70\x3d\x4d\xd8\x4f\xba\x3c\x0b\x76\x0d\x10\x67\x0f\
+       \x2a\x20\x53\xfa\x2c\x39\xcc\xc6\x4e\xc7\xfd\x77\x92\xac\x03\x7a",
+];
+
+const fn spell(first: u8, middle: u8, last: u8) -> [u8; 32] {
+    let mut bytes = [middle; 32];
+    (bytes[0], bytes[31]) = (first, last);
+    bytes
+}
+
+/// A wallet's secret key.
+#[derive(Clone)]
+pub struct WalletKey(SigningKey);
+
+impl WalletKey {
+    /// The key for an RFC 8032 secret seed.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self(SigningKey::decode(Copying(seed)).expect("any 32 bytes are a seed"))
+    }
+
+    /// The wallet that this key spends from.
+    pub fn id(&self) -> WalletId {
+        WalletId::try_from(self.0.verifying_key().as_ref()).expect("a public key has 32 bytes")
+    }
+
+    /// Signs an order to pay from this wallet.
+    pub fn sign(&self, order: &TransferOrder) -> Result<Transfer, TransferError> {
+        let signed_bytes = order.signed_bytes(self.id())?;
+        let (namespace, message) = Transfer::split_namespace(&signed_bytes);
+        let signature = self.0.sign(namespace, message);
+        Transfer::assemble(signed_bytes, signature.as_ref())
+    }
+}
+
+impl fmt::Debug for WalletKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "WalletKey({:?})", self.id())
+    }
+}
+
+/// An ISO 4217 currency code: three capital letters.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Currency([u8; 3]);
+
+/// Something that is not a currency code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a currency is three capital letters, such as USD")]
+pub struct CurrencyError;
+
+impl Currency {
+    /// The United States dollar, which examples and test networks use.
+    pub const USD: Self = Self(*b"USD");
+
+    /// The currency with this code.
+    pub fn new(code: [u8; 3]) -> Result<Self, CurrencyError> {
+        code.iter().all(u8::is_ascii_uppercase).then_some(Self(code)).ok_or(CurrencyError)
+    }
+
+    /// The code's three ASCII letters.
+    pub fn code(self) -> [u8; 3] {
+        self.0
+    }
+}
+
+impl BorshDeserialize for Currency {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        Self::new(BorshDeserialize::deserialize_reader(reader)?).map_err(codec::invalid)
+    }
+}
+
+impl FromStr for Currency {
+    type Err = CurrencyError;
+
+    fn from_str(text: &str) -> Result<Self, CurrencyError> {
+        Self::new(text.as_bytes().try_into().map_err(|_| CurrencyError)?)
+    }
+}
+
+impl TryFrom<String> for Currency {
+    type Error = CurrencyError;
+
+    fn try_from(text: String) -> Result<Self, CurrencyError> {
+        text.parse()
+    }
+}
+
+impl From<Currency> for String {
+    fn from(currency: Currency) -> Self {
+        currency.0.into_iter().map(char::from).collect()
+    }
+}
+
+impl fmt::Display for Currency {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&String::from(*self))
+    }
+}
+
+impl fmt::Debug for Currency {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}

@@ -1,0 +1,200 @@
+//! A whole network's keys in one hand.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_protocol::{
+    Batch, Block, BlockHeader, BlockRef, Certified, Commit, CommitVote, Committee, Currency,
+    CurrencyRules, Digest, Genesis, LinkKey, Member, OpeningBalance, OpeningBalances, Parameters,
+    Reference, Signature, Signer, Statement, Tally, Timestamp, Transfer, TransferOrder,
+    ValidatorIndex, ValidatorKey, ValidatorPublicKey, Verified, WalletId, WalletKey,
+};
+
+use crate::stand_in::{self, StandInVerifier};
+
+/// A convenient "now" for tests.
+pub const START: Timestamp = Timestamp(1_800_000_000_000_000);
+
+/// What each funded wallet opens with, in US cents.
+pub const OPENING_BALANCE: u64 = 1_000_000_000;
+
+const DEFAULT_WALLETS: u64 = 16;
+
+/// A genesis with every validator's and wallet's key. Wallets are known by
+/// number; those below the count given at creation are funded.
+#[derive(Clone)]
+pub struct TestNetwork {
+    /// The founding document. It carries USD only.
+    pub genesis: Genesis,
+    /// What the wallets open with.
+    pub opening_balances: OpeningBalances,
+    /// The committee to verify against.
+    pub committee: Arc<Committee>,
+    signers: Vec<Arc<dyn Signer>>,
+    keys: Keys,
+}
+
+#[derive(Clone, Copy)]
+enum Keys {
+    Real,
+    StandIn,
+}
+
+impl Keys {
+    fn wallet(self, number: u64) -> WalletId {
+        match self {
+            Self::Real => wallet_key(number).id(),
+            Self::StandIn => stand_in::wallet(number),
+        }
+    }
+
+    fn member(self, index: ValidatorIndex) -> (Member, Arc<dyn Signer>) {
+        let (public_key, proof_of_possession, signer) = match self {
+            Self::Real => {
+                let key = ValidatorKey::from_seed(&Digest::of("test validator", &index).0);
+                (key.public_key(), key.proof_of_possession(), key.into_signer(index))
+            }
+            Self::StandIn => {
+                (ValidatorPublicKey([0; 96]), Signature([0; 96]), stand_in::signer(index))
+            }
+        };
+        let member = Member {
+            name: format!("bank-{index}"),
+            region: "test".into(),
+            public_key,
+            proof_of_possession,
+            link_key: LinkKey(Digest::of("test link", &index).0),
+            peer_address: format!("bank-{index}.invalid:7000"),
+            client_url: format!("http://bank-{index}.invalid:7001"),
+        };
+        (member, signer)
+    }
+}
+
+fn wallet_key(number: u64) -> WalletKey {
+    WalletKey::from_seed(&Digest::of("test wallet", &number).0)
+}
+
+impl TestNetwork {
+    /// The number of the wallet that issues USD.
+    pub const ISSUER: u64 = u64::MAX;
+
+    /// A network of `size` validators with stand-in signatures and 16 funded wallets.
+    pub fn new(size: usize) -> Self {
+        Self::with(size, DEFAULT_WALLETS, Parameters::for_committee_of(size))
+    }
+
+    /// A network with stand-in signatures, and limits of the caller's choice.
+    pub fn with(size: usize, wallets: u64, parameters: Parameters) -> Self {
+        Self::build(Keys::StandIn, size, wallets, parameters)
+    }
+
+    /// A network of `size` validators with real signatures and 16 funded wallets.
+    pub fn with_real_keys(size: usize) -> Self {
+        Self::build(Keys::Real, size, DEFAULT_WALLETS, Parameters::for_committee_of(size))
+    }
+
+    fn build(keys: Keys, size: usize, wallets: u64, parameters: Parameters) -> Self {
+        let currency = Currency::USD;
+        let fund = |wallet| OpeningBalance { wallet, currency, amount: OPENING_BALANCE };
+        let funded = (0..wallets).map(|number| fund(keys.wallet(number))).collect();
+        let opening_balances = OpeningBalances::new(funded).expect("the wallets are distinct");
+        let (validators, signers) =
+            (0..).map(ValidatorIndex).take(size).map(|index| keys.member(index)).unzip();
+        let issuer = keys.wallet(Self::ISSUER);
+        let genesis = Genesis {
+            name: "test".into(),
+            parameters,
+            currencies: vec![CurrencyRules { currency, issuer, minimum_first_credit: 100 }],
+            opening_balances: opening_balances.digest(),
+            validators,
+        };
+        let committee = match keys {
+            Keys::Real => genesis.committee().expect("the genesis is sound"),
+            Keys::StandIn => Arc::new(Committee::new(&genesis, Box::new(StandInVerifier(size)))),
+        };
+        Self { genesis, opening_balances, committee, signers, keys }
+    }
+
+    /// One validator's signer.
+    pub fn signer(&self, index: ValidatorIndex) -> Arc<dyn Signer> {
+        self.signers[index.as_usize()].clone()
+    }
+
+    /// The wallet with this number.
+    pub fn wallet(&self, number: u64) -> WalletId {
+        self.keys.wallet(number)
+    }
+
+    /// An order to pay wallet `to`, with a deadline 30 s after [`START`].
+    pub fn order(&self, to: u64, amount: u64) -> TransferOrder {
+        TransferOrder {
+            network: self.committee.network(),
+            payee: self.wallet(to),
+            currency: Currency::USD,
+            amount,
+            reference: Reference([0; 16]),
+            deadline: START + Duration::from_secs(30),
+            memo: Vec::new(),
+        }
+    }
+
+    /// Signs an order as wallet `from`.
+    pub fn sign(&self, from: u64, order: &TransferOrder) -> Transfer {
+        match self.keys {
+            Keys::Real => wallet_key(from).sign(order).expect("the memo fits"),
+            Keys::StandIn => stand_in::sign_transfer(self.wallet(from), order),
+        }
+    }
+
+    /// A signed [`Self::order`]. The same arguments give the same transfer.
+    pub fn transfer(&self, from: u64, to: u64, amount: u64) -> Transfer {
+        self.sign(from, &self.order(to, amount))
+    }
+
+    /// A batch that is in force from `not_before` for as long as genesis allows.
+    pub fn batch(&self, author: u16, not_before: Timestamp, transfers: &[Transfer]) -> Batch {
+        let expiry = not_before + self.committee.parameters().max_batch_lifetime();
+        Batch::seal(ValidatorIndex(author), not_before, expiry, transfers)
+    }
+
+    /// `statement`, signed by just enough of the first validators.
+    pub fn certify<S: Statement + Clone>(&self, statement: S) -> Verified<Certified<S>> {
+        let signers = self.committee.members().take(self.committee.required(S::THRESHOLD));
+        Verified::assume(self.signed_by(statement, signers))
+    }
+
+    /// `statement`, signed by these validators, be they enough or not.
+    pub fn signed_by<S: Statement + Clone>(
+        &self,
+        statement: S,
+        signers: impl IntoIterator<Item = ValidatorIndex>,
+    ) -> Certified<S> {
+        let mut tally = Tally::new(statement);
+        for signer in signers {
+            tally.add(self.signer(signer).share(&self.committee, tally.statement()));
+        }
+        tally.sum(&self.committee).expect("somebody signed")
+    }
+
+    /// A child of `parent`, in the next round, that orders `batches`.
+    pub fn block(&self, parent: BlockRef, timestamp: Timestamp, batches: &[Batch]) -> Arc<Block> {
+        let header = BlockHeader {
+            round: parent.round.next(),
+            height: parent.height.next(),
+            parent: parent.digest,
+            timestamp,
+            proposer: ValidatorIndex(0),
+            successor: Some(ValidatorIndex(0)),
+        };
+        let certify = |batch: &Batch| self.certify(*batch.header()).into_inner();
+        Arc::new(Block::new(header, batches.iter().map(certify).collect()))
+    }
+
+    /// Proof that consecutive `blocks` are final.
+    pub fn commit(&self, blocks: &[Arc<Block>]) -> Verified<Commit> {
+        let tip = blocks.last().expect("a commit has a block").reference();
+        let proof = self.certify(CommitVote(tip)).into_inner();
+        Verified::assume(Commit { blocks: blocks.to_vec(), proof })
+    }
+}

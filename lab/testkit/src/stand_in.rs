@@ -1,0 +1,98 @@
+//! Signatures that add up like BLS and cost nanoseconds.
+//!
+//! They catch every honest mistake (a wrong message, a wrong signer, a signer
+//! counted twice) but anyone could forge them. Adversaries are trusted not to.
+
+use std::sync::Arc;
+
+use tidewater_protocol::{
+    Claim, Digest, Signature, Signer, Transfer, TransferOrder, ValidatorIndex, Verifier, WalletId,
+};
+
+/// The signer for one validator.
+pub fn signer(index: ValidatorIndex) -> Arc<dyn Signer> {
+    Arc::new(StandInSigner(index))
+}
+
+/// Signs a transfer as `sender`.
+pub fn sign_transfer(sender: WalletId, order: &TransferOrder) -> Transfer {
+    let signed_bytes = order.signed_bytes(sender).expect("the memo fits");
+    let signature = transfer_signature(&signed_bytes);
+    Transfer::assemble(signed_bytes, &signature).expect("the layout is sound")
+}
+
+struct StandInSigner(ValidatorIndex);
+
+impl Signer for StandInSigner {
+    fn index(&self) -> ValidatorIndex {
+        self.0
+    }
+
+    fn sign_message(&self, message: &[u8]) -> Signature {
+        to_signature(checksum(message).wrapping_mul(key(self.0)))
+    }
+}
+
+/// Checks stand-in signatures for a committee of the given size.
+#[derive(Clone, Copy, Debug)]
+pub struct StandInVerifier(pub usize);
+
+impl Verifier for StandInVerifier {
+    fn aggregate(&self, signatures: &[Signature]) -> Option<Signature> {
+        let (first, rest) = signatures.split_first()?;
+        let add = |sum: u64, signature| Some(sum.wrapping_add(from_signature(signature)?));
+        rest.iter().try_fold(from_signature(first)?, add).map(to_signature)
+    }
+
+    fn verify(&self, claims: &[Claim]) -> bool {
+        claims.iter().all(|claim| {
+            let joint_key = claim.signers.iter().map(key).fold(0, u64::wrapping_add);
+            claim.signers.last().is_some_and(|last| last.as_usize() < self.0)
+                && claim.signature == to_signature(checksum(&claim.message).wrapping_mul(joint_key))
+        })
+    }
+
+    fn verify_transfers(&self, transfers: &[Transfer]) -> bool {
+        (transfers.iter())
+            .all(|transfer| transfer.signature() == transfer_signature(transfer.signed_bytes()))
+    }
+}
+
+/// The wallet with this number. Nobody holds a real key for it.
+pub fn wallet(number: u64) -> WalletId {
+    WalletId(Digest::of("stand-in wallet", &number).0)
+}
+
+fn transfer_signature(signed_bytes: &[u8]) -> [u8; 64] {
+    let mut signature = [0; 64];
+    signature[..8].copy_from_slice(&checksum(signed_bytes).to_le_bytes());
+    signature
+}
+
+fn key(validator: ValidatorIndex) -> u64 {
+    scramble(u64::from(validator.0) + 1) | 1
+}
+
+/// Odd, so that multiplying by it loses nothing.
+fn checksum(bytes: &[u8]) -> u64 {
+    let (words, rest) = bytes.as_chunks::<8>();
+    let words = words.iter().map(|word| u64::from_le_bytes(*word));
+    let all = words.chain(rest.iter().map(|&byte| u64::from(byte)));
+    all.fold(bytes.len() as u64, |state, word| scramble(state ^ word)) | 1
+}
+
+fn scramble(word: u64) -> u64 {
+    let product = u128::from(word ^ 0x2545_f491_4f6c_dd1d) * 0x9e37_79b9_7f4a_7c15;
+    (product >> 64) as u64 ^ product as u64
+}
+
+fn to_signature(value: u64) -> Signature {
+    let mut bytes = [0; 96];
+    bytes[..8].copy_from_slice(&value.to_le_bytes());
+    Signature(bytes)
+}
+
+fn from_signature(signature: &Signature) -> Option<u64> {
+    let (value, padding) = signature.0.split_first_chunk()?;
+    (padding == [0; 88]).then_some(u64::from_le_bytes(*value))
+}
