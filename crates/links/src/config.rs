@@ -1,0 +1,66 @@
+//! What the links need to know.
+
+use std::net::TcpListener;
+use std::time::Duration;
+
+use tidewater_protocol::ValidatorIndex;
+
+/// Everything that [`Links::start`](crate::Links::start) needs.
+pub struct Config {
+    /// Names the network. A peer of another network is refused in the handshake.
+    pub network: [u8; 32],
+    /// This validator.
+    pub me: ValidatorIndex,
+    /// The seed of this validator's Ed25519 link key.
+    pub secret_key: [u8; 32],
+    /// The whole committee in order, this validator included.
+    pub peers: Vec<Peer>,
+    /// Where peers dial in. The caller binds it, so that a port in use is found before anything
+    /// else is touched.
+    pub listener: TcpListener,
+    /// The bounds of each lane, in the order of `Lane::ALL`.
+    pub limits: [LaneLimits; 3],
+    /// The TCP congestion control to ask for, such as `bbr`. A kernel that lacks it keeps its own.
+    pub congestion_control: Option<String>,
+}
+
+/// One member of the committee.
+#[derive(Clone, Debug)]
+pub struct Peer {
+    /// Its Ed25519 link key.
+    pub public_key: [u8; 32],
+    /// Its `host:port`, looked up anew for each attempt.
+    pub address: String,
+}
+
+/// The bounds of one lane, which apply to each peer separately.
+#[derive(Clone, Copy, Debug)]
+pub struct LaneLimits {
+    /// The largest frame. A peer that announces a larger one is disconnected.
+    pub frame_bytes: usize,
+    /// Frames are dropped while this much waits to be sent.
+    pub outbox_bytes: usize,
+    /// Reading stops while this much has been delivered and its [`Credit`](crate::Credit) not yet
+    /// dropped. A larger frame takes all of it.
+    pub intake_bytes: usize,
+    /// How fast a peer is read, however quickly its frames are dealt with.
+    pub intake_rate: Rate,
+}
+
+/// A token bucket.
+#[derive(Clone, Copy, Debug)]
+pub struct Rate {
+    /// The rate in the long run.
+    pub bytes_per_second: u64,
+    /// How far a peer may run ahead of it.
+    pub burst_bytes: u64,
+}
+
+impl Rate {
+    /// No limit that a network could reach.
+    pub const UNLIMITED: Self = Self { bytes_per_second: u64::MAX, burst_bytes: u64::MAX };
+
+    pub(crate) fn time_for(&self, size_bytes: u64) -> Duration {
+        Duration::from_secs_f64(size_bytes as f64 / self.bytes_per_second.max(1) as f64)
+    }
+}

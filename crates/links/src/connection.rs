@@ -1,0 +1,149 @@
+//! Carries frames both ways over one authenticated connection, until it ends.
+
+use std::convert::Infallible;
+use std::io::{self, IoSlice};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use bytes::{BufMut, Bytes};
+use tidewater_protocol::Lane;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::frame::{HEADER_BYTES, Header};
+use crate::heartbeat::Heartbeat;
+use crate::link::{Link, PeerLinks};
+use crate::socket::Stream;
+use crate::{Credit, Delivery, Frame};
+
+/// Why a connection ended.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Ended {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("the peer announced a frame of {0} bytes, more than the lane allows")]
+    Oversized(usize),
+    #[error("the peer fell silent")]
+    Silent,
+    #[error("the control lane ended")]
+    Reset,
+}
+
+struct Connection<'a> {
+    peer: &'a PeerLinks,
+    lane: Lane,
+    link: &'a Link,
+    heartbeat: Heartbeat,
+}
+
+/// Runs `stream` as the connection of `lane` to `peer`. Dropping the future closes it.
+pub(crate) async fn carry(peer: &PeerLinks, lane: Lane, stream: Stream) {
+    let link = peer.lane(lane);
+    let connection = Connection { peer, lane, link, heartbeat: Heartbeat::default() };
+    let (reader, writer) = tokio::io::split(stream);
+    let reset = peer.reset.notified();
+    let _up = peer.mark_up(lane);
+    let reason = tokio::select! {
+        Err(reason) = connection.read(reader) => reason,
+        Err(reason) = connection.write(writer) => reason,
+        () = connection.heartbeat.until_dead(&link.outbox), if lane == Lane::Control => {
+            peer.reset.notify_waiters();
+            Ended::Silent
+        }
+        () = reset => Ended::Reset,
+    };
+    if lane == Lane::Control {
+        tracing::info!(peer = %peer.id, %reason, "disconnected");
+    } else {
+        tracing::debug!(peer = %peer.id, ?lane, %reason, "lane closed");
+    }
+}
+
+impl Connection<'_> {
+    async fn read(&self, mut reader: impl AsyncRead + Unpin) -> Result<Infallible, Ended> {
+        loop {
+            let mut header = [0; HEADER_BYTES];
+            reader.read_exact(&mut header).await?;
+            self.heartbeat.on_heard();
+            self.link.counters.received_bytes.fetch_add(HEADER_BYTES as u64, Relaxed);
+            match Header::from(header) {
+                Header::Ping => _ = self.link.outbox.push(&Frame::PONG),
+                Header::Pong => self.on_pong(),
+                Header::Message { size_bytes } => self.deliver(&mut reader, size_bytes).await?,
+            }
+            // One read from the socket can hold thousands of frames; other peers get their turns.
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    fn on_pong(&self) {
+        if let Some(round_trip) = self.heartbeat.on_pong() {
+            *self.peer.round_trip.lock() = Some(round_trip);
+        }
+    }
+
+    async fn deliver(
+        &self,
+        reader: &mut (impl AsyncRead + Unpin),
+        size_bytes: usize,
+    ) -> Result<(), Ended> {
+        if size_bytes > self.link.frame_limit_bytes {
+            return Err(Ended::Oversized(size_bytes));
+        }
+        let credit = self.take_credit(size_bytes).await;
+        let bytes = self.read_message(reader, size_bytes).await?;
+        self.link.counters.received_bytes.fetch_add(size_bytes as u64, Relaxed);
+        let delivery = Delivery { from: self.peer.id, lane: self.lane, bytes, credit };
+        self.peer.receiver.on_delivery(delivery);
+        Ok(())
+    }
+
+    async fn take_credit(&self, size_bytes: usize) -> Credit {
+        if let Some(credit) = self.link.allowance.try_take(size_bytes) {
+            return credit;
+        }
+        let since = Instant::now();
+        self.heartbeat.set_throttled(true);
+        let credit = self.link.allowance.take(size_bytes).await;
+        self.heartbeat.set_throttled(false);
+        self.link.counters.throttled_us.fetch_add(since.elapsed().as_micros() as u64, Relaxed);
+        credit
+    }
+
+    async fn read_message(
+        &self,
+        reader: &mut (impl AsyncRead + Unpin),
+        size_bytes: usize,
+    ) -> io::Result<Bytes> {
+        let mut message = Vec::with_capacity(size_bytes).limit(size_bytes);
+        while message.has_remaining_mut() {
+            if reader.read_buf(&mut message).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            self.heartbeat.on_heard();
+        }
+        Ok(message.into_inner().into())
+    }
+
+    async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> Result<Infallible, Ended> {
+        let mut frames = Vec::new();
+        loop {
+            self.link.outbox.take(&mut frames).await;
+            write_together(&mut writer, &frames).await?;
+            let size_bytes: usize = frames.drain(..).map(|frame| frame.size_bytes()).sum();
+            self.link.counters.sent_bytes.fetch_add(size_bytes as u64, Relaxed);
+        }
+    }
+}
+
+/// Frames that waited together share TLS records and a system call.
+async fn write_together(writer: &mut (impl AsyncWrite + Unpin), frames: &[Frame]) -> io::Result<()> {
+    let mut slices: Vec<_> = frames.iter().map(|frame| IoSlice::new(frame.as_bytes())).collect();
+    let mut unwritten = slices.as_mut_slice();
+    while !unwritten.is_empty() {
+        match writer.write_vectored(unwritten).await? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            written_bytes => IoSlice::advance_slices(&mut unwritten, written_bytes),
+        }
+    }
+    writer.flush().await
+}

@@ -1,0 +1,94 @@
+//! Keeps one lane to one peer connected, from the side that dials.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_protocol::Lane;
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::timeout;
+
+use crate::link::PeerLinks;
+use crate::socket::{self, Stream};
+use crate::tls::Connector;
+use crate::{connection, listener};
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(25);
+/// Low, because the time to notice a healed network counts toward the recovery promise (P6).
+const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
+/// Short for the same reason: the kernel doubles its wait after each unanswered SYN.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) struct Dialer {
+    pub(crate) peer: Arc<PeerLinks>,
+    pub(crate) lane: Lane,
+    pub(crate) address: String,
+    pub(crate) connector: Connector,
+    pub(crate) congestion_control: Option<String>,
+}
+
+impl Dialer {
+    pub(crate) async fn run(self) {
+        let mut backoff = FIRST_BACKOFF;
+        loop {
+            let attempted = Instant::now();
+            match self.dial().await {
+                Ok(stream) => {
+                    if self.carry(stream).await > LONGEST_BACKOFF {
+                        backoff = FIRST_BACKOFF;
+                    }
+                }
+                Err(error) => self.report(&error, backoff),
+            }
+            tokio::time::sleep_until((attempted + backoff).into()).await;
+            backoff = LONGEST_BACKOFF.min(backoff * 2);
+        }
+    }
+
+    /// Returns how long the connection lasted.
+    async fn carry(&self, stream: Stream) -> Duration {
+        let connected = Instant::now();
+        connection::carry(&self.peer, self.lane, stream).await;
+        if self.lane == Lane::Control {
+            // The peer may have lost power, and a lane that has nothing to send would not notice.
+            self.peer.reset.notify_waiters();
+        }
+        connected.elapsed()
+    }
+
+    async fn dial(&self) -> io::Result<Stream> {
+        let transport = socket::transport(self.connect().await?)?;
+        let handshake = self.connector.connect(transport);
+        let mut stream = timeout(listener::HANDSHAKE_TIMEOUT, handshake).await??;
+        socket::tune(&mut stream, self.congestion_control.as_deref());
+        Ok(stream)
+    }
+
+    async fn connect(&self) -> io::Result<TcpStream> {
+        let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
+        for address in tokio::net::lookup_host(&self.address).await? {
+            outcome = connect_to(address).await;
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome
+    }
+
+    /// Warns once for each outage, when it has outlasted a peer's ordinary start.
+    fn report(&self, error: &io::Error, backoff: Duration) {
+        let is_last_doubling = backoff < LONGEST_BACKOFF && backoff * 2 >= LONGEST_BACKOFF;
+        if self.lane == Lane::Control && is_last_doubling {
+            tracing::warn!(peer = %self.peer.id, address = self.address, %error, "cannot connect");
+        }
+    }
+}
+
+async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // The port that the kernel lends us may be one that a validator on this machine is about to
+    // listen on. With this option on both sockets, it still can.
+    socket.set_reuseaddr(true)?;
+    timeout(CONNECT_TIMEOUT, socket.connect(address)).await?
+}

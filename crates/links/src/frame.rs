@@ -1,0 +1,63 @@
+//! The framing inside a connection: a little-endian `u32` header, then that many bytes.
+//!
+//! The two largest header values stand alone, for a ping and its answer.
+
+use bytes::Bytes;
+
+pub(crate) const HEADER_BYTES: usize = size_of::<u32>();
+const PING: u32 = u32::MAX;
+const PONG: u32 = u32::MAX - 1;
+
+/// A message ready for the wire. Clones share its bytes, so a broadcast is encoded once.
+#[derive(Clone, Debug)]
+pub struct Frame(Bytes);
+
+impl Frame {
+    pub(crate) const PING: Self = Self(Bytes::from_static(&PING.to_le_bytes()));
+    pub(crate) const PONG: Self = Self(Bytes::from_static(&PONG.to_le_bytes()));
+
+    /// Builds a frame from what `encode` appends, which is expected to be `size_hint_bytes` long.
+    ///
+    /// # Panics
+    ///
+    /// If the message is too long for a header, about 4 GiB.
+    pub fn encode(size_hint_bytes: usize, encode: impl FnOnce(&mut Vec<u8>)) -> Self {
+        let mut bytes = Vec::with_capacity(HEADER_BYTES + size_hint_bytes);
+        bytes.extend_from_slice(&[0; HEADER_BYTES]);
+        encode(&mut bytes);
+        let length = u32::try_from(bytes.len() - HEADER_BYTES).ok().filter(|&length| length < PONG);
+        let header = length.expect("a message is shorter than 4 GiB").to_le_bytes();
+        bytes[..HEADER_BYTES].copy_from_slice(&header);
+        Self(bytes.into())
+    }
+
+    /// The size on the wire before encryption, header included.
+    pub fn size_bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(crate) fn message_bytes(&self) -> usize {
+        self.0.len() - HEADER_BYTES
+    }
+
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+/// What a header announces.
+pub(crate) enum Header {
+    Ping,
+    Pong,
+    Message { size_bytes: usize },
+}
+
+impl From<[u8; HEADER_BYTES]> for Header {
+    fn from(bytes: [u8; HEADER_BYTES]) -> Self {
+        match u32::from_le_bytes(bytes) {
+            PING => Self::Ping,
+            PONG => Self::Pong,
+            size => Self::Message { size_bytes: size as usize },
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! The way in: each frame is paid for with credit before it is read.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewater_protocol::{Lane, ValidatorIndex};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::{LaneLimits, Rate};
+
+/// What the smallest frame is charged, which turns the bound on bytes into one on frames too.
+const LEAST_CHARGE_BYTES: usize = 4096;
+
+/// Takes what the links receive. It is called on the lanes' threads and must not block.
+pub trait Receiver: Send + Sync + 'static {
+    /// A frame has arrived.
+    fn on_delivery(&self, delivery: Delivery);
+
+    /// All lanes to `peer` are up, after at least one was not. Frames may have been lost.
+    fn on_connected(&self, peer: ValidatorIndex);
+}
+
+/// One frame from an authenticated peer.
+#[derive(Debug)]
+pub struct Delivery {
+    /// Who sent it.
+    pub from: ValidatorIndex,
+    /// The lane it came on.
+    pub lane: Lane,
+    /// The message, without the frame's header.
+    pub bytes: Bytes,
+    /// To be kept until the work that the message causes is done.
+    pub credit: Credit,
+}
+
+/// A share of one peer's allowance on one lane. Dropping it lets more of its frames be read.
+#[derive(Debug)]
+pub struct Credit {
+    _permit: OwnedSemaphorePermit,
+}
+
+/// One peer's allowance on one lane. It outlives connections, so reconnecting earns nothing.
+pub(crate) struct Allowance {
+    available: Arc<Semaphore>,
+    total_bytes: usize,
+    rate: Rate,
+    /// When the bytes read so far would have been through, had they come at exactly the rate.
+    paid_until: Mutex<Instant>,
+}
+
+impl Allowance {
+    pub(crate) fn new(limits: &LaneLimits) -> Self {
+        let total_bytes = limits.intake_bytes.min(u32::MAX as usize);
+        Self {
+            available: Arc::new(Semaphore::new(total_bytes)),
+            total_bytes,
+            rate: limits.intake_rate,
+            paid_until: Mutex::new(Instant::now()),
+        }
+    }
+
+    /// Takes the credit for a frame if it may be read right away.
+    pub(crate) fn try_take(&self, size_bytes: usize) -> Option<Credit> {
+        let now = Instant::now();
+        if !self.delay(now).is_zero() {
+            return None;
+        }
+        let permit = self.available.clone().try_acquire_many_owned(self.charge(size_bytes)).ok()?;
+        Some(self.grant(permit, size_bytes, now))
+    }
+
+    pub(crate) async fn take(&self, size_bytes: usize) -> Credit {
+        let delay = self.delay(Instant::now());
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        let permit = self.available.clone().acquire_many_owned(self.charge(size_bytes)).await;
+        self.grant(permit.expect("the semaphore is never closed"), size_bytes, Instant::now())
+    }
+
+    pub(crate) fn taken_bytes(&self) -> usize {
+        self.total_bytes - self.available.available_permits()
+    }
+
+    fn delay(&self, now: Instant) -> Duration {
+        let debt = self.paid_until.lock().saturating_duration_since(now);
+        debt.saturating_sub(self.rate.time_for(self.rate.burst_bytes))
+    }
+
+    fn grant(&self, permit: OwnedSemaphorePermit, size_bytes: usize, now: Instant) -> Credit {
+        let mut paid_until = self.paid_until.lock();
+        *paid_until = now.max(*paid_until) + self.rate.time_for(size_bytes as u64);
+        Credit { _permit: permit }
+    }
+
+    fn charge(&self, size_bytes: usize) -> u32 {
+        size_bytes.max(LEAST_CHARGE_BYTES).min(self.total_bytes) as u32
+    }
+}

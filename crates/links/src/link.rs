@@ -1,0 +1,113 @@
+//! The state of one lane to one peer, which outlives its connections.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_protocol::{Lane, ValidatorIndex};
+use tokio::sync::Notify;
+
+use crate::intake::Allowance;
+use crate::outbox::Outbox;
+use crate::{Frame, LaneLimits, LaneStatistics, PeerStatistics, Receiver};
+
+/// The three lanes to one peer.
+pub(crate) struct PeerLinks {
+    pub(crate) id: ValidatorIndex,
+    pub(crate) receiver: Arc<dyn Receiver>,
+    pub(crate) round_trip: Mutex<Option<Duration>>,
+    /// Ends the connections of all lanes.
+    pub(crate) reset: Notify,
+    lanes: [Link; 3],
+}
+
+pub(crate) struct Link {
+    pub(crate) outbox: Outbox,
+    pub(crate) allowance: Allowance,
+    pub(crate) frame_limit_bytes: usize,
+    pub(crate) counters: Counters,
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub(crate) sent_bytes: AtomicU64,
+    pub(crate) received_bytes: AtomicU64,
+    pub(crate) throttled_us: AtomicU64,
+    connections: AtomicU64,
+    dropped_frames: AtomicU64,
+}
+
+/// Marks a lane as up for as long as it lives.
+pub(crate) struct Up<'a>(&'a Link);
+
+impl PeerLinks {
+    pub(crate) fn new(id: ValidatorIndex, limits: [LaneLimits; 3], to: Arc<dyn Receiver>) -> Self {
+        let lanes = limits.map(Link::new);
+        Self { id, receiver: to, round_trip: Mutex::new(None), reset: Notify::new(), lanes }
+    }
+
+    pub(crate) fn lane(&self, lane: Lane) -> &Link {
+        &self.lanes[lane as usize]
+    }
+
+    pub(crate) fn mark_up(&self, lane: Lane) -> Up<'_> {
+        let link = self.lane(lane);
+        link.outbox.open();
+        link.counters.connections.fetch_add(1, Relaxed);
+        if self.is_connected() {
+            tracing::debug!(peer = %self.id, "connected");
+            self.receiver.on_connected(self.id);
+        }
+        Up(link)
+    }
+
+    pub(crate) fn is_connected(&self) -> bool {
+        self.lanes.iter().all(|link| link.outbox.is_open())
+    }
+
+    pub(crate) fn statistics(&self) -> PeerStatistics {
+        PeerStatistics {
+            round_trip: self.round_trip.lock().filter(|_| self.is_connected()),
+            lanes: self.lanes.each_ref().map(Link::statistics),
+        }
+    }
+}
+
+impl Link {
+    fn new(limits: LaneLimits) -> Self {
+        Self {
+            outbox: Outbox::new(limits.outbox_bytes),
+            allowance: Allowance::new(&limits),
+            frame_limit_bytes: limits.frame_bytes,
+            counters: Counters::default(),
+        }
+    }
+
+    pub(crate) fn send(&self, frame: &Frame) -> bool {
+        let is_queued = frame.message_bytes() <= self.frame_limit_bytes && self.outbox.push(frame);
+        if !is_queued {
+            self.counters.dropped_frames.fetch_add(1, Relaxed);
+        }
+        is_queued
+    }
+
+    fn statistics(&self) -> LaneStatistics {
+        LaneStatistics {
+            is_up: self.outbox.is_open(),
+            connections: self.counters.connections.load(Relaxed),
+            sent_bytes: self.counters.sent_bytes.load(Relaxed),
+            received_bytes: self.counters.received_bytes.load(Relaxed),
+            dropped_frames: self.counters.dropped_frames.load(Relaxed),
+            outbox_bytes: self.outbox.size_bytes() as u64,
+            intake_bytes: self.allowance.taken_bytes() as u64,
+            throttled: Duration::from_micros(self.counters.throttled_us.load(Relaxed)),
+        }
+    }
+}
+
+impl Drop for Up<'_> {
+    fn drop(&mut self) {
+        self.0.outbox.close();
+    }
+}

@@ -1,0 +1,125 @@
+//! Starts the threads of the links, and is the handle for sending.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+
+use tidewater_protocol::{Lane, ValidatorIndex};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::mpsc;
+
+use crate::dialer::Dialer;
+use crate::link::PeerLinks;
+use crate::listener::{self, Listener};
+use crate::tls::Identity;
+use crate::{Config, Frame, PeerStatistics, Receiver};
+
+/// The threads' names: one for each of `Lane::ALL`, then the one for handshakes.
+const THREAD_NAMES: [&str; 4] = ["link-control", "link-batches", "link-repair", "link-accept"];
+
+/// Why the links could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The secret key is not this validator's.
+    #[error("the link key is not the one that genesis names for this validator")]
+    WrongKey,
+    /// The TLS library refused its configuration.
+    #[error("cannot set up TLS: {0}")]
+    Tls(#[from] rustls::Error),
+    /// The system refused a thread or a socket.
+    #[error("cannot start the peer links: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// The links to all peers. Dropping it closes them.
+pub struct Links {
+    me: ValidatorIndex,
+    peers: Vec<Arc<PeerLinks>>,
+    runtimes: Vec<Runtime>,
+}
+
+impl Links {
+    /// Starts listening and dialling. What arrives goes to `receiver`.
+    pub fn start(config: Config, receiver: Arc<dyn Receiver>) -> Result<Self, StartError> {
+        let identity = Identity::new(config.network, &config.secret_key)?;
+        let own_entry = config.peers.get(config.me.as_usize());
+        if !own_entry.is_some_and(|entry| identity.has_public_key(&entry.public_key)) {
+            return Err(StartError::WrongKey);
+        }
+        let peers = (0..config.peers.len())
+            .map(|index| PeerLinks::new(ValidatorIndex(index as u16), config.limits, receiver.clone()))
+            .map(Arc::new)
+            .collect();
+        let mut links = Self { me: config.me, peers, runtimes: Vec::new() };
+        for name in THREAD_NAMES {
+            let mut builder = Builder::new_multi_thread();
+            links.runtimes.push(builder.worker_threads(1).thread_name(name).enable_all().build()?);
+        }
+        links.dial_higher_peers(&config, &identity)?;
+        links.listen_for_lower_peers(config, &identity)?;
+        Ok(links)
+    }
+
+    /// Queues `frame` for `peer` without blocking. Returns false if it was dropped instead.
+    pub fn send(&self, peer: ValidatorIndex, lane: Lane, frame: &Frame) -> bool {
+        self.peers.get(peer.as_usize()).is_some_and(|peer| peer.lane(lane).send(frame))
+    }
+
+    /// Queues `frame` for every peer, and returns for how many it was not dropped.
+    pub fn broadcast(&self, lane: Lane, frame: &Frame) -> usize {
+        self.others().filter(|peer| peer.lane(lane).send(frame)).count()
+    }
+
+    /// A reading for every peer.
+    pub fn statistics(&self) -> impl Iterator<Item = (ValidatorIndex, PeerStatistics)> {
+        self.others().map(|peer| (peer.id, peer.statistics()))
+    }
+
+    /// Every validator starts with the one after itself, so that none is always served last.
+    fn others(&self) -> impl Iterator<Item = &Arc<PeerLinks>> {
+        self.peers[self.me.as_usize() + 1..].iter().chain(&self.peers[..self.me.as_usize()])
+    }
+
+    fn dial_higher_peers(&self, config: &Config, identity: &Identity) -> Result<(), StartError> {
+        for (peer, entry) in self.peers.iter().zip(&config.peers).skip(self.me.as_usize() + 1) {
+            for lane in Lane::ALL {
+                let dialer = Dialer {
+                    peer: peer.clone(),
+                    lane,
+                    address: entry.address.clone(),
+                    connector: identity.connector((peer.id, entry.public_key), lane)?,
+                    congestion_control: config.congestion_control.clone(),
+                };
+                self.runtimes[lane as usize].spawn(dialer.run());
+            }
+        }
+        Ok(())
+    }
+
+    fn listen_for_lower_peers(&self, config: Config, identity: &Identity) -> Result<(), StartError> {
+        let callers = &self.peers[..self.me.as_usize()];
+        let mut lanes = HashMap::new();
+        for peer in callers {
+            for lane in Lane::ALL {
+                let (handover, streams) = mpsc::channel(1);
+                lanes.insert((peer.id, lane), handover);
+                self.runtimes[lane as usize].spawn(listener::serve(peer.clone(), lane, streams));
+            }
+        }
+        let keys = callers.iter().map(|peer| (peer.id, config.peers[peer.id.as_usize()].public_key));
+        let acceptor = identity.acceptor(keys)?;
+        let listener = Listener { acceptor, lanes, congestion_control: config.congestion_control };
+
+        let _inside = self.runtimes[Lane::ALL.len()].enter();
+        config.listener.set_nonblocking(true)?;
+        tokio::spawn(listener.run(tokio::net::TcpListener::from_std(config.listener)?));
+        Ok(())
+    }
+}
+
+impl Drop for Links {
+    fn drop(&mut self) {
+        // Without waiting, because the last handle may be dropped inside an asynchronous task.
+        self.runtimes.drain(..).for_each(Runtime::shutdown_background);
+    }
+}

@@ -1,0 +1,153 @@
+//! The side that is dialled: authenticates whoever connects, and passes peers on to their lane.
+//!
+//! Anyone can reach this port, so a handshake has a time limit and their number is bounded. When
+//! all places are taken, the address that holds the most gives up its oldest: a stranger who opens
+//! connections without end displaces only his own.
+
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_protocol::{Lane, ValidatorIndex};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+
+use crate::connection;
+use crate::link::PeerLinks;
+use crate::socket::{self, Stream};
+use crate::tls::Acceptor;
+
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Places for handshakes beyond one for each lane of each peer.
+const SPARE_HANDSHAKES: usize = 128;
+/// Every new connection makes the validator resend, so a peer may not have them at will.
+const LEAST_CONNECTION_GAP: Duration = Duration::from_millis(250);
+/// The pause after a failed accept, which most likely means that no file descriptor is free.
+const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+
+pub(crate) struct Listener {
+    pub(crate) acceptor: Acceptor,
+    pub(crate) lanes: HashMap<(ValidatorIndex, Lane), mpsc::Sender<Stream>>,
+    pub(crate) congestion_control: Option<String>,
+}
+
+impl Listener {
+    pub(crate) async fn run(self, port: TcpListener) {
+        let mut handshakes = Handshakes::new(self.lanes.len() + SPARE_HANDSHAKES);
+        let listener = Arc::new(self);
+        loop {
+            match port.accept().await {
+                Ok((socket, address)) => {
+                    let task = tokio::spawn(listener.clone().admit(socket, address));
+                    handshakes.insert(address.ip(), task.abort_handle());
+                    // Handshakes under way advance before the next caller can displace them.
+                    tokio::task::yield_now().await;
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a peer's connection");
+                    sleep(ACCEPT_RETRY).await;
+                }
+            }
+        }
+    }
+
+    async fn admit(self: Arc<Self>, socket: TcpStream, address: SocketAddr) {
+        if let Err(error) = self.authenticate(socket).await {
+            // No louder than this, or a stranger could fill the disk with log lines.
+            tracing::debug!(%address, %error, "refused a connection");
+        }
+    }
+
+    async fn authenticate(&self, socket: TcpStream) -> io::Result<()> {
+        let handshake = self.acceptor.accept(socket::transport(socket)?);
+        let (peer, lane, mut stream) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        socket::tune(&mut stream, self.congestion_control.as_deref());
+        let handover = self.lanes[&(peer, lane)].try_send(stream);
+        handover.map_err(|_| io::Error::other("the peer connects too often"))
+    }
+}
+
+/// Runs one lane to a peer that dials us. A new connection replaces the old one, which may be the
+/// remains of a power loss.
+pub(crate) async fn serve(peer: Arc<PeerLinks>, lane: Lane, mut streams: mpsc::Receiver<Stream>) {
+    let mut next = streams.recv().await;
+    while let Some(mut stream) = next {
+        let carry = async {
+            match socket::adopt(&mut stream) {
+                Ok(()) => connection::carry(&peer, lane, stream).await,
+                Err(error) => tracing::warn!(peer = %peer.id, %error, "cannot keep a connection"),
+            }
+            std::future::pending().await
+        };
+        let replacement = async {
+            sleep(LEAST_CONNECTION_GAP).await;
+            streams.recv().await
+        };
+        next = tokio::select! { never = carry => never, stream = replacement => stream };
+    }
+}
+
+/// The handshakes under way, oldest first.
+struct Handshakes {
+    tasks: VecDeque<(IpAddr, AbortHandle)>,
+    limit: usize,
+}
+
+impl Handshakes {
+    fn new(limit: usize) -> Self {
+        Self { tasks: VecDeque::new(), limit }
+    }
+
+    fn insert(&mut self, address: IpAddr, task: AbortHandle) {
+        self.tasks.retain(|(_, task)| !task.is_finished());
+        self.tasks.push_back((source(address), task));
+        if self.tasks.len() > self.limit {
+            self.evict();
+        }
+    }
+
+    fn evict(&mut self) {
+        let mut counts = HashMap::<IpAddr, usize>::new();
+        for (source, _) in &self.tasks {
+            *counts.entry(*source).or_default() += 1;
+        }
+        let most = counts.values().copied().max();
+        let oldest = self.tasks.iter().position(|(source, _)| Some(counts[source]) == most);
+        if let Some((_, task)) = oldest.and_then(|index| self.tasks.remove(index)) {
+            task.abort();
+        }
+    }
+}
+
+/// Whoever has one IPv6 address has its whole /64.
+fn source(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_flood_from_one_source_displaces_only_its_own_handshakes() {
+        let handshake = || tokio::spawn(std::future::pending::<()>()).abort_handle();
+        let mut handshakes = Handshakes::new(8);
+        let honest = handshake();
+        handshakes.insert("192.0.2.1".parse().unwrap(), honest.clone());
+        let flood: Vec<_> = (0..100).map(|_| handshake()).collect();
+        for (host, task) in flood.iter().enumerate() {
+            handshakes.insert(format!("2001:db8::{host}").parse().unwrap(), task.clone());
+        }
+        while flood.iter().filter(|task| !task.is_finished()).count() > 7 {
+            tokio::task::yield_now().await;
+        }
+        assert!(!honest.is_finished());
+    }
+}

@@ -1,0 +1,214 @@
+//! TLS 1.3 with raw public keys (RFC 7250): genesis is the only authority, so there are no
+//! certificates to issue, parse or let expire. The application protocol names network and lane.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature_with_raw_key};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::sign::CertifiedKey;
+use rustls::version::TLS13;
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error,
+    PeerIncompatible, ServerConfig, SignatureScheme,
+};
+use tidewater_protocol::{Lane, ValidatorIndex};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::socket::{Stream, Transport};
+
+/// The DER that precedes the 32 bytes of an Ed25519 key (RFC 8410).
+const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// This validator's side of every handshake.
+pub(crate) struct Identity {
+    provider: Arc<CryptoProvider>,
+    key: Arc<CertifiedKey>,
+    network: [u8; 32],
+}
+
+/// Opens one lane to one peer.
+pub(crate) struct Connector(TlsConnector);
+
+/// Admits the peers that are meant to dial us, on any lane.
+pub(crate) struct Acceptor {
+    tls: TlsAcceptor,
+    pinned: Arc<PinnedKeys>,
+    protocols: [Vec<u8>; 3],
+}
+
+impl Identity {
+    pub(crate) fn new(network: [u8; 32], secret_key: &[u8; 32]) -> Result<Self, Error> {
+        let provider = CryptoProvider {
+            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            ..aws_lc_rs::default_provider()
+        };
+        let secret_key = PrivatePkcs8KeyDer::from([SECRET_KEY_PREFIX, secret_key].concat());
+        let key = provider.key_provider.load_private_key(secret_key.into())?;
+        let public_key = key.public_key().expect("an Ed25519 key knows its public half").to_vec();
+        let key = Arc::new(CertifiedKey::new(vec![public_key.into()], key));
+        Ok(Self { provider: Arc::new(provider), key, network })
+    }
+
+    pub(crate) fn has_public_key(&self, public_key: &[u8; 32]) -> bool {
+        self.key.cert[0].strip_prefix(PUBLIC_KEY_PREFIX) == Some(public_key)
+    }
+
+    pub(crate) fn connector(
+        &self,
+        (peer, public_key): (ValidatorIndex, [u8; 32]),
+        lane: Lane,
+    ) -> Result<Connector, Error> {
+        let own_key = AlwaysResolvesClientRawPublicKeys::new(self.key.clone());
+        let mut config = ClientConfig::builder_with_provider(self.provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .dangerous()
+            .with_custom_certificate_verifier(self.pin([(peer, public_key)]))
+            .with_client_cert_resolver(Arc::new(own_key));
+        config.alpn_protocols = vec![self.protocol(lane)];
+        config.resumption = Resumption::disabled();
+        Ok(Connector(Arc::new(config).into()))
+    }
+
+    pub(crate) fn acceptor(
+        &self,
+        peers: impl IntoIterator<Item = (ValidatorIndex, [u8; 32])>,
+    ) -> Result<Acceptor, Error> {
+        let pinned = self.pin(peers);
+        let protocols = Lane::ALL.map(|lane| self.protocol(lane));
+        let own_key = AlwaysResolvesServerRawPublicKeys::new(self.key.clone());
+        let mut config = ServerConfig::builder_with_provider(self.provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(pinned.clone())
+            .with_cert_resolver(Arc::new(own_key));
+        config.alpn_protocols = protocols.to_vec();
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+        Ok(Acceptor { tls: Arc::new(config).into(), pinned, protocols })
+    }
+
+    fn pin(&self, peers: impl IntoIterator<Item = (ValidatorIndex, [u8; 32])>) -> Arc<PinnedKeys> {
+        let owners = peers.into_iter().map(|(peer, key)| (key, peer)).collect();
+        Arc::new(PinnedKeys { owners, provider: self.provider.clone() })
+    }
+
+    fn protocol(&self, lane: Lane) -> Vec<u8> {
+        format!("tidewater/1/{}/{}", hex::encode(self.network), lane as u8).into_bytes()
+    }
+}
+
+impl Connector {
+    pub(crate) async fn connect(&self, transport: Transport) -> io::Result<Stream> {
+        // The key is what is checked. An address as the name keeps it out of the handshake.
+        let name = ServerName::from(Ipv4Addr::UNSPECIFIED);
+        Ok(self.0.connect(name, transport).await?.into())
+    }
+}
+
+impl Acceptor {
+    pub(crate) async fn accept(
+        &self,
+        transport: Transport,
+    ) -> io::Result<(ValidatorIndex, Lane, Stream)> {
+        let stream = self.tls.accept(transport).await?;
+        let session = stream.get_ref().1;
+        let key = session.peer_certificates().and_then(<[_]>::first);
+        let peer = key.and_then(|key| self.pinned.owner(key).ok());
+        let lane = Lane::ALL
+            .into_iter()
+            .find(|&lane| session.alpn_protocol() == Some(&self.protocols[lane as usize]));
+        let (peer, lane) = peer.zip(lane).ok_or_else(|| io::Error::other("no lane was named"))?;
+        Ok((peer, lane, stream.into()))
+    }
+}
+
+/// Trusts these Ed25519 keys and nothing else, at either end of a handshake.
+#[derive(Debug)]
+struct PinnedKeys {
+    owners: HashMap<[u8; 32], ValidatorIndex>,
+    provider: Arc<CryptoProvider>,
+}
+
+type Verdict = Result<HandshakeSignatureValid, Error>;
+
+impl PinnedKeys {
+    fn owner(&self, key: &CertificateDer<'_>) -> Result<ValidatorIndex, Error> {
+        let owner = key.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|key| self.owners.get(key));
+        owner.copied().ok_or(Error::InvalidCertificate(CertificateError::UnknownIssuer))
+    }
+
+    fn verify(&self, message: &[u8], key: &[u8], signature: &DigitallySignedStruct) -> Verdict {
+        let algorithms = &self.provider.signature_verification_algorithms;
+        verify_tls13_signature_with_raw_key(message, &key.into(), signature, algorithms)
+    }
+}
+
+/// rustls asks the same of a client's and of a server's verifier, in two traits.
+macro_rules! signature_methods {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer<'_>,
+            _: &DigitallySignedStruct,
+        ) -> Verdict {
+            Err(PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            key: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Verdict {
+            self.verify(message, key, signature)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for PinnedKeys {
+    fn verify_server_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.owner(key).map(|_| ServerCertVerified::assertion())
+    }
+
+    signature_methods!();
+}
+
+impl ClientCertVerifier for PinnedKeys {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.owner(key).map(|_| ClientCertVerified::assertion())
+    }
+
+    signature_methods!();
+}

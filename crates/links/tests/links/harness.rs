@@ -1,0 +1,157 @@
+//! Links on loopback, and a relay between them that a test can freeze.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tidewater_links::{
+    Config, Delivery, Frame, LaneLimits, LaneStatistics, Links, Peer, Rate, Receiver,
+};
+use tidewater_protocol::{Lane, ValidatorIndex};
+
+pub const LIMITS: LaneLimits = LaneLimits {
+    frame_bytes: 1 << 20,
+    outbox_bytes: 4 << 20,
+    intake_bytes: 2 << 20,
+    intake_rate: Rate::UNLIMITED,
+};
+
+/// Keeps every delivery, and so its credit, until a test takes it.
+#[derive(Default)]
+pub struct Mailbox {
+    pub deliveries: Mutex<Vec<Delivery>>,
+    pub connections: Mutex<Vec<ValidatorIndex>>,
+}
+
+impl Receiver for Mailbox {
+    fn on_delivery(&self, delivery: Delivery) {
+        self.deliveries.lock().push(delivery);
+    }
+
+    fn on_connected(&self, peer: ValidatorIndex) {
+        self.connections.lock().push(peer);
+    }
+}
+
+pub struct Member {
+    pub links: Links,
+    pub mailbox: Arc<Mailbox>,
+}
+
+impl Member {
+    pub fn start(config: Config) -> Self {
+        let mailbox = Arc::new(Mailbox::default());
+        Self { links: Links::start(config, mailbox.clone()).unwrap(), mailbox }
+    }
+
+    pub fn lane(&self, peer: u16, lane: Lane) -> LaneStatistics {
+        let (_, peer) = self.links.statistics().find(|(id, _)| id.0 == peer).unwrap();
+        peer.lanes[lane as usize].clone()
+    }
+
+    pub fn connected_peers(&self) -> usize {
+        self.links.statistics().filter(|(_, peer)| peer.is_connected()).count()
+    }
+
+    pub fn send(&self, peer: u16, lane: Lane, message: &[u8]) -> bool {
+        self.links.send(ValidatorIndex(peer), lane, &frame(message))
+    }
+
+    /// Waits for `count` more deliveries, and returns their senders, lanes and messages.
+    pub fn receive(&self, count: usize) -> Vec<(u16, Lane, Vec<u8>)> {
+        let mut received = Vec::new();
+        wait_until("the frames arrive", || {
+            let mut deliveries = self.mailbox.deliveries.lock();
+            received.extend(deliveries.drain(..).map(|it| (it.from.0, it.lane, it.bytes.to_vec())));
+            received.len() >= count
+        });
+        received
+    }
+}
+
+pub fn frame(message: &[u8]) -> Frame {
+    Frame::encode(message.len(), |bytes| bytes.extend_from_slice(message))
+}
+
+pub fn public_key(secret_key: [u8; 32]) -> [u8; 32] {
+    ed25519_consensus::SigningKey::from(secret_key).verification_key().to_bytes()
+}
+
+pub fn configs<const N: usize>() -> [Config; N] {
+    let listeners = [(); N].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let peers: Vec<_> = (0..N)
+        .map(|index| Peer {
+            public_key: public_key([index as u8; 32]),
+            address: listeners[index].local_addr().unwrap().to_string(),
+        })
+        .collect();
+    let mut indices = 0..;
+    listeners.map(|listener| {
+        let index = indices.next().unwrap();
+        Config {
+            network: [7; 32],
+            me: ValidatorIndex(index),
+            secret_key: [index as u8; 32],
+            peers: peers.clone(),
+            listener,
+            limits: [LIMITS; 3],
+            congestion_control: None,
+        }
+    })
+}
+
+pub fn connect<const N: usize>(configs: [Config; N]) -> [Member; N] {
+    let members = configs.map(Member::start);
+    wait_until("all are connected", || members.iter().all(|it| it.connected_peers() == N - 1));
+    members
+}
+
+pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !holds() {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        thread::sleep(Duration::from_millis(2));
+    }
+}
+
+/// Forwards connections. `cut` silences those that exist without closing them.
+pub struct Relay {
+    pub address: SocketAddr,
+    generation: Arc<AtomicU64>,
+}
+
+impl Relay {
+    pub fn to(target: SocketAddr) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let relay = Self { address: listener.local_addr().unwrap(), generation: Arc::default() };
+        let generation = relay.generation.clone();
+        thread::spawn(move || {
+            for near in listener.incoming().flatten() {
+                let Ok(far) = TcpStream::connect(target) else { return };
+                forward(near.try_clone().unwrap(), far.try_clone().unwrap(), generation.clone());
+                forward(far, near, generation.clone());
+            }
+        });
+        relay
+    }
+
+    pub fn cut(&self) {
+        self.generation.fetch_add(1, SeqCst);
+    }
+}
+
+fn forward(mut from: TcpStream, mut to: TcpStream, generation: Arc<AtomicU64>) {
+    let born = generation.load(SeqCst);
+    thread::spawn(move || {
+        let mut buffer = [0; 4096];
+        while let Ok(size_bytes @ 1..) = from.read(&mut buffer) {
+            if generation.load(SeqCst) == born && to.write_all(&buffer[..size_bytes]).is_err() {
+                return;
+            }
+        }
+    });
+}

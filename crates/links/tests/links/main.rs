@@ -1,0 +1,156 @@
+//! The guarantees of the crate's documentation, over real sockets.
+
+mod harness;
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use harness::{LIMITS, Mailbox, Member, Relay, configs, connect, frame, public_key, wait_until};
+use tidewater_links::{Config, Links, Rate, StartError};
+use tidewater_protocol::Lane;
+
+#[test]
+fn frames_of_every_size_arrive_whole_and_in_order() {
+    let [first, second] = connect(configs());
+    let sizes = [0, 1, 16_380, 16_384, 75_000, LIMITS.frame_bytes, 3];
+    let messages = sizes.map(|size| (0..size).map(|at| (at % 251) as u8).collect::<Vec<_>>());
+    for (sender, from, receiver) in [(&first, 0, &second), (&second, 1, &first)] {
+        for lane in Lane::ALL {
+            assert!(messages.iter().all(|message| sender.send(1 - from, lane, message)));
+            assert!(receiver.receive(sizes.len()) == messages.clone().map(|it| (from, lane, it)));
+        }
+    }
+}
+
+#[test]
+fn a_broadcast_reaches_everyone_else() {
+    let members = connect(configs::<4>());
+    assert_eq!(members[2].links.broadcast(Lane::Batches, &frame(b"batch")), 3);
+    for index in [0, 1, 3] {
+        assert_eq!(members[index].receive(1), [(2, Lane::Batches, b"batch".to_vec())]);
+    }
+    assert!(members[2].mailbox.deliveries.lock().is_empty());
+}
+
+#[test]
+fn a_flooder_is_pushed_back_and_delays_no_other_peer_or_lane() {
+    let [flooder, honest, target] = connect(configs());
+    let batch = vec![0; 100_000];
+    wait_until("the flooder's queue is full and the target has stopped reading", || {
+        while flooder.send(2, Lane::Batches, &batch) {}
+        target.mailbox.deliveries.lock().len() == LIMITS.intake_bytes / batch.len()
+    });
+    let queued_bytes = flooder.lane(2, Lane::Batches).outbox_bytes as usize;
+    assert!(queued_bytes <= LIMITS.outbox_bytes + frame(&batch).size_bytes());
+    let held: Vec<_> = target.mailbox.deliveries.lock().drain(..).collect();
+
+    honest.send(2, Lane::Batches, b"batch");
+    assert_eq!(target.receive(1), [(1, Lane::Batches, b"batch".to_vec())]);
+    flooder.send(2, Lane::Control, b"vote");
+    assert_eq!(target.receive(1), [(0, Lane::Control, b"vote".to_vec())]);
+
+    drop(held);
+    assert!(target.receive(1)[0] == (0, Lane::Batches, batch));
+}
+
+#[test]
+fn a_peer_is_read_no_faster_than_its_rate() {
+    let mut configs = configs();
+    let rate = Rate { bytes_per_second: 1_000_000, burst_bytes: 100_000 };
+    configs[1].limits[Lane::Batches as usize].intake_rate = rate;
+    let [sender, receiver] = connect(configs);
+    let started = Instant::now();
+    assert!((0..7).all(|_| sender.send(1, Lane::Batches, &[0; 100_000])));
+    receiver.receive(7);
+    assert!(started.elapsed() >= Duration::from_millis(500));
+}
+
+#[test]
+fn an_oversized_frame_ends_the_connection_unread() {
+    let mut configs = configs();
+    configs[1].limits[Lane::Repair as usize].frame_bytes = 100;
+    let [liar, target] = connect(configs);
+    liar.send(1, Lane::Repair, &[0; 101]);
+    wait_until("the lane is redialled", || target.lane(0, Lane::Repair).connections == 2);
+    assert!(target.mailbox.deliveries.lock().is_empty());
+}
+
+#[test]
+fn a_silent_link_is_given_up_and_redialled() {
+    let mut configs = configs();
+    let relay = Relay::to(configs[1].listener.local_addr().unwrap());
+    configs[0].peers[1].address = relay.address.to_string();
+    let [dialer, listener] = connect(configs);
+    relay.cut();
+    wait_until("all lanes are new", || {
+        let is_new = |lane| listener.lane(0, lane).connections > 1;
+        Lane::ALL.into_iter().all(is_new) && dialer.connected_peers() == 1
+    });
+    assert!(dialer.mailbox.connections.lock().len() > 1);
+    dialer.send(1, Lane::Repair, b"again");
+    assert_eq!(listener.receive(1), [(0, Lane::Repair, b"again".to_vec())]);
+}
+
+#[test]
+fn a_quiet_link_stays_up_and_is_measured() {
+    let [first, _second] = connect(configs());
+    std::thread::sleep(Duration::from_secs(7));
+    assert!(Lane::ALL.iter().all(|&lane| first.lane(1, lane).connections == 1));
+    assert!(first.links.statistics().all(|(_, peer)| peer.round_trip.is_some()));
+}
+
+/// Validator `outsider` of three is changed by `change`. The other two must never take it up.
+fn assert_shut_out(outsider: usize, change: impl FnOnce(&mut Config)) {
+    let mut configs = configs::<3>();
+    change(&mut configs[outsider]);
+    let members = configs.map(Member::start);
+    let honest = || (0..3).filter(|&index| index != outsider).map(|index| &members[index]);
+    wait_until("the honest pair connects", || honest().all(|it| it.connected_peers() == 1));
+    std::thread::sleep(Duration::from_secs(1));
+    for member in honest() {
+        assert!(Lane::ALL.iter().all(|&lane| member.lane(outsider as u16, lane).connections == 0));
+    }
+}
+
+#[test]
+fn a_key_outside_genesis_can_neither_dial_nor_answer() {
+    for outsider in [0, 2] {
+        assert_shut_out(outsider, |config| {
+            config.secret_key = [99; 32];
+            config.peers[outsider].public_key = public_key(config.secret_key);
+        });
+    }
+}
+
+#[test]
+fn a_validator_of_another_network_is_refused() {
+    assert_shut_out(1, |config| config.network = [8; 32]);
+}
+
+#[test]
+fn starting_with_another_validators_key_is_an_error() {
+    let [mut config, _] = configs();
+    config.secret_key = [1; 32];
+    let started = Links::start(config, Arc::new(Mailbox::default()));
+    assert!(matches!(started, Err(StartError::WrongKey)));
+}
+
+#[test]
+fn strangers_who_stall_or_babble_do_not_keep_a_peer_out() {
+    let [dialer, listener] = configs();
+    let address = listener.listener.local_addr().unwrap();
+    let listener = Member::start(listener);
+    let mut strangers: Vec<_> = (0..300).map(|_| TcpStream::connect(address).unwrap()).collect();
+    for stranger in strangers.iter_mut().step_by(2) {
+        _ = stranger.write_all(b"GET / HTTP/1.1\r\n\r\n");
+    }
+    let _dialer = Member::start(dialer);
+    wait_until("the peer is in", || listener.connected_peers() == 1);
+    for mut stranger in strangers {
+        stranger.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        let end = stranger.read_to_end(&mut Vec::new());
+        assert!(!end.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock));
+    }
+}
