@@ -1,0 +1,170 @@
+//! What a validator asks of its disk and its ledger, and what it hears back.
+//!
+//! Writes are carried out in order, and so are voting records and executions,
+//! but the three streams and the reads are independent of one another.
+
+use std::sync::Arc;
+
+use tidewater_protocol::{
+    Batch, BatchDigest, BatchHeader, Block, BlockResults, Certificate, CertifiedResults, Commit,
+    Height, Timestamp, ValidatorIndex, Verified,
+};
+
+/// Something to sync to the voting log before a signature may leave.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VotingRecord {
+    /// Rises with each record. Confirming one confirms all before it.
+    pub sequence: u64,
+    /// Unless it is the newest, the record may go once a commit at this height is synced.
+    pub keep_until: Height,
+    /// Meaningful only to ordering.
+    pub body: Vec<u8>,
+}
+
+/// Something for the main log. Writing a thing again is harmless, and repairs it.
+#[derive(Clone, Debug)]
+pub enum Write {
+    /// A batch to keep until it is released.
+    Batch(Batch),
+    /// Final blocks. Their batches are kept for good.
+    Commit(Verified<Commit>),
+    /// The signatures that a block's receipts need.
+    Results(Verified<CertifiedResults>),
+    /// Batches that expired without being committed.
+    Release(Vec<BatchDigest>),
+}
+
+/// How a group of [`Write`]s ended.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Written {
+    /// False if the disk is full, and then none of them may be relied on.
+    pub synced: bool,
+    /// The batches in the group.
+    pub batches: Vec<BatchDigest>,
+    /// The commits in the group, each by the height of its newest block.
+    pub commits: Vec<Height>,
+}
+
+/// Something to read back. Each is answered by exactly one [`Loaded`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Read {
+    /// One of our own batches, to send again.
+    OwnBatch(BatchDigest),
+    /// Batches that a peer is fetching.
+    Batches {
+        /// Who asked.
+        peer: ValidatorIndex,
+        /// Which, most wanted first.
+        digests: Vec<BatchDigest>,
+        /// Where to stop, once at least one has been read.
+        budget_bytes: usize,
+    },
+    /// Consecutive commits for a peer that is catching up.
+    Chain {
+        /// Who asked.
+        peer: ValidatorIndex,
+        /// The first commit is the one that holds the block at this height.
+        from: Height,
+        /// Where to stop, once at least one has been read.
+        budget_bytes: usize,
+    },
+    /// Blocks' results, for a peer that lacks their signatures.
+    Results {
+        /// Who asked.
+        peer: ValidatorIndex,
+        /// Which.
+        heights: Vec<Height>,
+    },
+}
+
+/// The answer to a [`Read`], without whatever was absent or damaged.
+#[derive(Clone, Debug)]
+pub enum Loaded {
+    /// Answers [`Read::OwnBatch`].
+    OwnBatch(BatchDigest, Option<Batch>),
+    /// Answers [`Read::Batches`].
+    Batches {
+        /// Who asked.
+        peer: ValidatorIndex,
+        /// What they asked for.
+        digests: Vec<BatchDigest>,
+        /// What was found, within the budget.
+        batches: Vec<Batch>,
+    },
+    /// Answers [`Read::Chain`].
+    Chain {
+        /// Who asked.
+        peer: ValidatorIndex,
+        /// What was found, up to the first gap.
+        commits: Vec<Commit>,
+    },
+    /// Answers [`Read::Results`].
+    Results {
+        /// Who asked.
+        peer: ValidatorIndex,
+        /// Those whose signatures are stored.
+        certified: Vec<CertifiedResults>,
+        /// Those that were executed here but have no signatures yet.
+        uncertified: Vec<BlockResults>,
+    },
+}
+
+/// What came of asking for a block to be executed.
+///
+/// The executor ignores any block but the one after the last that it executed.
+/// It may be given a block before that block's commit has been written.
+#[derive(Clone, Debug)]
+pub enum Execution {
+    /// It was executed.
+    Done(Executed),
+    /// Some of its batches could not be read back. Nothing was executed.
+    Blocked {
+        /// Which block.
+        height: Height,
+        /// Which batches.
+        lost: Vec<Certificate>,
+    },
+}
+
+/// An executed block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Executed {
+    /// What came of it.
+    pub results: BlockResults,
+    /// Whether their signatures are already stored, from before a restart.
+    pub is_certified: bool,
+}
+
+/// Something that a reader needed and did not find intact. Peers can supply it.
+#[derive(Clone, Debug)]
+pub enum Missing {
+    /// A committed batch.
+    Batch(Certificate),
+    /// The commit that holds the block at this height.
+    Commit(Height),
+    /// The signatures on an executed block's results.
+    Signatures(BlockResults),
+}
+
+/// What a validator finds on its disk when it starts. The default is an empty disk.
+#[derive(Clone, Debug, Default)]
+pub struct Restored {
+    /// The bodies of the voting records that are still kept, oldest first.
+    pub voting_records: Vec<Vec<u8>>,
+    /// The height up to which the ledger has executed: that of its snapshot.
+    pub executed_height: Height,
+    /// The timestamp of the block at that height.
+    pub executed_timestamp: Timestamp,
+    /// Consecutive commits up to the newest. They reach back to genesis, or to
+    /// a block at least a batch lifetime older than `executed_timestamp`.
+    pub commits: Vec<Verified<Commit>>,
+    /// The stored batches that no block up to `executed_height` names.
+    pub unexecuted_batches: Vec<BatchHeader>,
+}
+
+impl Restored {
+    /// The blocks of [`Self::commits`], oldest first.
+    pub fn blocks(&self) -> impl Iterator<Item = &Arc<Block>> {
+        self.commits.iter().flat_map(|commit| &commit.blocks)
+    }
+}
