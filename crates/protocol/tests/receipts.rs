@@ -1,0 +1,61 @@
+//! A receipt proves its own entry, and nothing else.
+
+use tidewater_protocol::{
+    BlockDigest, BlockResults, Height, Inclusion, LogEntry, MerkleTree, Outcome, Position, Receipt,
+    ReceiptError, Rejection, ValidatorIndex,
+};
+use tidewater_testkit::{START, TestNetwork};
+
+fn receipts(network: &TestNetwork, count: u32) -> Vec<Receipt> {
+    let entry = |n| LogEntry {
+        id: network.transfer(0, 1, n + 1).id(),
+        position: Position(40 + n),
+        outcome: Outcome::Applied,
+    };
+    let entries: Vec<_> = (0..u64::from(count)).map(entry).collect();
+    let tree = MerkleTree::new(entries.iter().map(LogEntry::leaf).collect());
+    let results = network.certify(BlockResults {
+        height: Height(7),
+        block: BlockDigest([1; 32]),
+        timestamp: START,
+        first_position: Position(40),
+        entry_count: count,
+        root: tree.root(),
+    });
+    let receipt = |(leaf, entry)| Receipt {
+        inclusion: Inclusion { entry, path: tree.path(leaf) },
+        results: (*results).clone(),
+    };
+    entries.into_iter().enumerate().map(receipt).collect()
+}
+
+#[test]
+fn every_entry_of_every_shape_of_tree_is_proven() {
+    let network = TestNetwork::new(4);
+    for receipt in (1..=33).flat_map(|count| receipts(&network, count)) {
+        let id = receipt.entry().id;
+        receipt.verify(id, &network.committee).unwrap();
+    }
+}
+
+#[test]
+fn no_part_of_a_receipt_can_be_changed() {
+    let network = TestNetwork::with_real_keys(4);
+    let honest = receipts(&network, 5);
+    let id = honest[2].entry().id;
+    let forgeries: [fn(&mut Receipt); 6] = [
+        |receipt| receipt.inclusion.entry.outcome = Outcome::Rejected(Rejection::Overflow),
+        |receipt| receipt.inclusion.entry.position = Position(43),
+        |receipt| receipt.inclusion.path.left_sides ^= 1,
+        |receipt| receipt.inclusion.path.siblings.resize(70, Default::default()),
+        |receipt| receipt.results.statement.height = Height(8),
+        |receipt| assert!(receipt.results.signers.remove(ValidatorIndex(0))),
+    ];
+    for forge in forgeries {
+        let mut receipt = honest[2].clone();
+        forge(&mut receipt);
+        assert!(receipt.verify(id, &network.committee).is_err());
+    }
+    let anothers = honest[3].clone().verify(id, &network.committee);
+    assert_eq!(anothers, Err(ReceiptError::OtherTransfer));
+}

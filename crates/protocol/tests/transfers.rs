@@ -1,0 +1,111 @@
+//! Transfers and batches, with the Ed25519 library held against an independent one.
+
+use ed25519_consensus::{SigningKey, VerificationKey};
+use proptest::prelude::*;
+use tidewater_protocol::{Batch, Transfer, TransferError, WalletId, WalletKey, codec};
+use tidewater_testkit::{START, TestNetwork};
+
+/// Every encoding of a point of small order, without its sign bit.
+const SMALL_ORDER: [&str; 7] = [
+    "0000000000000000000000000000000000000000000000000000000000000000",
+    "0100000000000000000000000000000000000000000000000000000000000000",
+    "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+    "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+    "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+    "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+    "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+];
+
+fn small_order_points() -> impl Iterator<Item = WalletId> + Clone {
+    SMALL_ORDER.into_iter().flat_map(|text| {
+        let positive: WalletId = text.parse().unwrap();
+        let mut negative = positive;
+        negative.0[31] |= 0x80;
+        [positive, negative]
+    })
+}
+
+/// Judges a transfer alone and in company, checks that both verdicts are the
+/// reference library's, and returns it.
+fn agreed_verdict(network: &TestNetwork, transfer: Transfer) -> bool {
+    let reference = VerificationKey::try_from(transfer.sender().0)
+        .and_then(|key| key.verify(&transfer.signature().into(), transfer.signed_bytes()))
+        .is_ok();
+    let verifier = network.committee.verifier();
+    assert_eq!(verifier.verify_transfers(std::slice::from_ref(&transfer)), reference);
+    let company: Vec<_> = (1..20).map(|n| network.transfer(n, 0, n)).chain([transfer]).collect();
+    assert_eq!(verifier.verify_transfers(&company), reference);
+    reference
+}
+
+#[test]
+fn any_standard_signer_makes_the_same_transfer() {
+    let network = TestNetwork::with_real_keys(1);
+    let (ours, standard) = (WalletKey::from_seed(&[5; 32]), SigningKey::from([5; 32]));
+    let order = network.order(1, 250);
+    let bytes = order.signed_bytes(WalletId(standard.verification_key().to_bytes())).unwrap();
+    let signature = standard.sign(&bytes).to_bytes();
+    assert_eq!(Transfer::assemble(bytes, &signature), ours.sign(&order));
+}
+
+#[test]
+fn both_libraries_accept_small_order_signatures_so_such_wallets_are_refused() {
+    let network = TestNetwork::with_real_keys(1);
+    for sender in small_order_points() {
+        for commitment in small_order_points() {
+            let bytes = network.order(1, 1).signed_bytes(sender).unwrap();
+            let transfer = Transfer::assemble(bytes, &[commitment.0, [0; 32]].concat()).unwrap();
+            assert_eq!(transfer.check_fields(&network.committee), Err(TransferError::WeakKey));
+            assert!(agreed_verdict(&network, transfer));
+        }
+    }
+}
+
+#[test]
+fn a_signature_cannot_be_respelled_by_adding_the_group_order() {
+    let network = TestNetwork::with_real_keys(1);
+    let order = hex::decode("edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010");
+    let transfer = network.transfer(0, 1, 5);
+    let (mut signature, mut carry) = (transfer.signature(), false);
+    for (byte, addend) in signature[32..].iter_mut().zip(order.unwrap()) {
+        (*byte, carry) = byte.carrying_add(addend, carry);
+    }
+    let respelled = Transfer::assemble(transfer.signed_bytes().to_vec(), &signature).unwrap();
+    assert_eq!(respelled.id(), transfer.id());
+    assert!(!agreed_verdict(&network, respelled));
+}
+
+#[test]
+fn one_bad_transfer_harms_no_other() {
+    let network = TestNetwork::with_real_keys(1);
+    let good = network.transfer(0, 1, 5);
+    let forged = Transfer::assemble(good.signed_bytes().to_vec(), &[1; 64]).unwrap();
+    let foreign = TestNetwork::with_real_keys(2).transfer(0, 1, 5);
+    let offered = vec![forged, good, network.transfer(0, 1, 0), foreign];
+    let errors: Vec<_> =
+        network.committee.verify_transfers(offered).into_iter().map(Result::err).collect();
+    use TransferError::{BadSignature, WrongNetwork, ZeroAmount};
+    assert_eq!(errors, [Some(BadSignature), None, Some(ZeroAmount), Some(WrongNetwork)]);
+}
+
+#[test]
+fn a_batch_with_another_payload_does_not_decode() {
+    let network = TestNetwork::new(4);
+    let transfers = [network.transfer(0, 1, 5), network.transfer(1, 2, 6)];
+    let mut bytes = codec::encode(&network.batch(2, START, &transfers));
+    assert!(codec::decode::<Batch>(&bytes).unwrap().transfers().eq(transfers));
+    *bytes.last_mut().unwrap() ^= 1;
+    assert!(codec::decode::<Batch>(&bytes).is_err());
+}
+
+proptest! {
+    #[test]
+    fn both_libraries_refuse_any_flipped_bit(bit in 0..Transfer::MIN_BYTES * 8) {
+        let network = TestNetwork::with_real_keys(1);
+        let mut bytes = network.transfer(0, 1, 5).bytes().to_vec();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        if let Ok(transfer) = Transfer::parse(bytes.into()) {
+            prop_assert!(!agreed_verdict(&network, transfer));
+        }
+    }
+}
