@@ -43,8 +43,8 @@ impl Parameters {
             max_batch_bytes: 1 << 20,
             max_block_certificates: 1_024,
             author_rate_bytes_per_s,
-            author_window_bytes: (author_rate_bytes_per_s * 2).max(4 << 20),
-            author_window_batches: (4_096 / size).max(64) as u32,
+            author_window_bytes: (author_rate_bytes_per_s * 6).max(4 << 20),
+            author_window_batches: (4_096 / size).max(128) as u32,
         }
     }
 

@@ -1,0 +1,51 @@
+//! What dissemination asks of the world around it.
+
+use std::time::Duration;
+
+use tidewater_protocol::{Batch, BatchDigest, Certificate, Recipients, ValidatorIndex, Verified};
+
+use crate::{Job, Message};
+
+/// Something for the caller to do.
+#[derive(Debug)]
+pub enum Action {
+    /// Send a message. It may be lost.
+    Send {
+        /// To whom.
+        to: Recipients,
+        /// What.
+        message: Message,
+    },
+    /// Run a job on any thread, and pass what it returns to `on_outcome`.
+    Run(Job),
+    /// Write a batch and sync it, then call `on_stored` or `on_store_failed`.
+    Store(Batch),
+    /// Read one of our own batches back, and pass it to `on_loaded` if it is there.
+    Load(BatchDigest),
+    /// These batches expired without being committed: reclaim their space.
+    Release(Vec<BatchDigest>),
+    /// Read these batches and send the peer [`Message::served`]. Their total
+    /// size fits one message, and is already paid for out of the serving budget.
+    Serve {
+        /// Who asked.
+        peer: ValidatorIndex,
+        /// For what.
+        digests: Vec<BatchDigest>,
+    },
+    /// A batch is ready to be ordered.
+    Certified(Verified<Certificate>),
+    /// A batch is on the disk, so a block that names it can execute.
+    Available(BatchDigest),
+}
+
+/// The answer to a submitted transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// It is on its way into a batch, or already in one. This is not an ack.
+    Accepted,
+    /// Not taken.
+    Busy {
+        /// When there may be room again.
+        retry_after: Duration,
+    },
+}

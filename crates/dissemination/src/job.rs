@@ -1,0 +1,124 @@
+//! The work that is too heavy for the thread that owns the state.
+
+use std::fmt;
+use std::sync::Arc;
+
+use tidewater_protocol::{
+    Batch, BatchDigest, BatchError, BatchHeader, Certificate, Certified, Committee, Signature,
+    Signer, SignerSet, Tally, Transfer, TransferId, ValidatorIndex, Verified,
+};
+
+use crate::Parcel;
+use crate::queue::Pending;
+
+/// Work for any thread. Jobs may finish in any order, but each must finish.
+pub struct Job(pub(crate) Work);
+
+/// What a [`Job`] found.
+#[derive(Debug)]
+pub struct Outcome(pub(crate) Finding);
+
+pub(crate) enum Work {
+    /// Check a pushed batch, and sign it if it is sound.
+    Check { batch: Batch, signer: Arc<dyn Signer> },
+    /// Sign a batch that needs no check.
+    Sign { header: BatchHeader, signer: Arc<dyn Signer> },
+    /// Turn full tallies into certificates.
+    Assemble(Vec<Tally<BatchHeader>>),
+    /// Check transfers that a peer handed to us.
+    CheckParcel { from: ValidatorIndex, parcel: Parcel },
+    /// Name the transfers in a batch that may hold some that we handed off.
+    List(Batch),
+}
+
+#[derive(Debug)]
+pub(crate) enum Finding {
+    Checked { header: BatchHeader, verdict: Result<Signature, BatchError> },
+    Signed { digest: BatchDigest, signature: Signature },
+    Assembled(Assembled),
+    ParcelChecked { from: ValidatorIndex, size_bytes: u64, transfers: Option<Vec<Pending>> },
+    Listed { digest: BatchDigest, ids: Vec<TransferId> },
+}
+
+/// What became of some full tallies.
+#[derive(Debug, Default)]
+pub(crate) struct Assembled {
+    pub certificates: Vec<Verified<Certificate>>,
+    /// Those that held too few good shares.
+    pub spoiled: Vec<BatchDigest>,
+    /// Who sent a bad share.
+    pub liars: SignerSet,
+}
+
+impl Job {
+    /// Does the work.
+    pub fn run(self, committee: &Committee) -> Outcome {
+        Outcome(match self.0 {
+            Work::Check { batch, signer } => {
+                let header = *batch.header();
+                let sign = |()| signer.share(committee, &header).signature;
+                Finding::Checked { header, verdict: check(&batch, committee).map(sign) }
+            }
+            Work::Sign { header, signer } => Finding::Signed {
+                digest: header.digest(),
+                signature: signer.share(committee, &header).signature,
+            },
+            Work::Assemble(tallies) => Finding::Assembled(assemble(tallies, committee)),
+            Work::CheckParcel { from, parcel } => Finding::ParcelChecked {
+                from,
+                size_bytes: parcel.size_bytes(),
+                transfers: check_parcel(parcel.transfers, committee),
+            },
+            Work::List(batch) => Finding::Listed {
+                digest: batch.digest(),
+                ids: batch.transfers().map(|transfer| transfer.id()).collect(),
+            },
+        })
+    }
+
+    /// A name for metrics and traces.
+    pub fn kind(&self) -> &'static str {
+        match self.0 {
+            Work::Check { .. } => "check-batch",
+            Work::Sign { .. } => "sign-batch",
+            Work::Assemble(_) => "assemble-certificates",
+            Work::CheckParcel { .. } => "check-parcel",
+            Work::List(_) => "list-batch",
+        }
+    }
+}
+
+impl fmt::Debug for Job {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Job({})", self.kind())
+    }
+}
+
+fn check(batch: &Batch, committee: &Committee) -> Result<(), BatchError> {
+    batch.check_fields(committee)?;
+    batch.check_signatures(committee)
+}
+
+/// An honest forwarder has checked every transfer, so one bad one condemns the parcel.
+fn check_parcel(transfers: Vec<Transfer>, committee: &Committee) -> Option<Vec<Pending>> {
+    let is_sound = transfers.iter().all(|transfer| transfer.check_fields(committee).is_ok())
+        && committee.verifier().verify_transfers(&transfers);
+    is_sound.then(|| transfers.into_iter().map(Verified::assume).map(Pending::new).collect())
+}
+
+/// Checks all the sums at once, and looks closer only if that fails (D9).
+fn assemble(tallies: Vec<Tally<BatchHeader>>, committee: &Committee) -> Assembled {
+    let mut assembled = Assembled::default();
+    let sums: Option<Vec<_>> = tallies.iter().map(|tally| tally.sum(committee)).collect();
+    if let Some(sums) = sums.filter(|sums| Certified::check_all(sums, committee).is_ok()) {
+        assembled.certificates = sums.into_iter().map(Verified::assume).collect();
+        return assembled;
+    }
+    for mut tally in tallies {
+        match tally.certify(committee, &mut assembled.liars) {
+            Some(certificate) => assembled.certificates.push(certificate),
+            None => assembled.spoiled.push(tally.statement().digest()),
+        }
+    }
+    assembled
+}

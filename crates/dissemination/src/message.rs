@@ -1,0 +1,95 @@
+//! What validators say to each other about batches.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Lane, Signature, Transfer};
+
+/// One message. Its sender is known from the link that it came by.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// "Store and sign this batch of mine."
+    Push(Batch),
+    /// "I have synced these batches."
+    Shares(Vec<BatchShare>),
+    /// "I still lack your share for these batches of mine."
+    Offer(Vec<BatchHeader>),
+    /// "I lack these offered batches, and have room for them."
+    Credit(Vec<BatchDigest>),
+    /// "Send me these certified batches." Headers, so that the cost is known before any read.
+    Fetch(Vec<BatchHeader>),
+    /// The answer to a [`Self::Fetch`].
+    Served {
+        /// What the sender had.
+        batches: Vec<Batch>,
+        /// What it did not have, or has no time for.
+        lacking: Vec<BatchDigest>,
+    },
+    /// "I have more than my share: put these in a batch of yours."
+    HandOff(Parcel),
+    /// "I cannot take the parcel with this number."
+    Decline(u64),
+}
+
+/// The sender's signature on one batch's header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BatchShare {
+    /// Which batch.
+    pub digest: BatchDigest,
+    /// The signature.
+    pub signature: Signature,
+}
+
+/// Transfers on their way from a busy validator to another author.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Parcel {
+    /// Tells it from the sender's other parcels.
+    pub number: u64,
+    /// The transfers, which the receiver checks for itself.
+    pub transfers: Vec<Transfer>,
+}
+
+impl Message {
+    /// The reply that [`Action::Serve`](crate::Action::Serve) asks for, given a way to read a batch.
+    pub fn served(
+        digests: impl IntoIterator<Item = BatchDigest>,
+        mut read: impl FnMut(BatchDigest) -> Option<Batch>,
+    ) -> Self {
+        let (mut batches, mut lacking) = (Vec::new(), Vec::new());
+        for digest in digests {
+            match read(digest) {
+                Some(batch) => batches.push(batch),
+                None => lacking.push(digest),
+            }
+        }
+        Self::Served { batches, lacking }
+    }
+
+    /// The connection that it travels by.
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Shares(_) | Self::Credit(_) | Self::Fetch(_) | Self::Decline(_) => Lane::Control,
+            // An offer must not overtake its batch, or it would ask for a second copy.
+            Self::Push(_) | Self::Offer(_) | Self::HandOff(_) => Lane::Batches,
+            Self::Served { .. } => Lane::Repair,
+        }
+    }
+
+    /// A name for metrics and traces.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Push(_) => "push",
+            Self::Shares(_) => "shares",
+            Self::Offer(_) => "offer",
+            Self::Credit(_) => "credit",
+            Self::Fetch(_) => "fetch",
+            Self::Served { .. } => "served",
+            Self::HandOff(_) => "hand-off",
+            Self::Decline(_) => "decline",
+        }
+    }
+}
+
+impl Parcel {
+    pub(crate) fn size_bytes(&self) -> u64 {
+        self.transfers.iter().map(|transfer| transfer.bytes().len() as u64).sum()
+    }
+}

@@ -1,0 +1,121 @@
+//! A bounded queue that gives each source equal turns, measured in bytes.
+//!
+//! Taking is start-time fair queueing: a source that has just arrived goes
+//! ahead of those that have already been served. Admission uses a dynamic
+//! threshold: no source may hold more than the space that is still free, so a
+//! newcomer always finds room and nothing that was admitted is ever evicted.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use tidewater_protocol::{Timestamp, Transfer, TransferId, Verified};
+
+/// A checked transfer that is not yet in a batch.
+#[derive(Clone, Debug)]
+pub(crate) struct Pending {
+    pub id: TransferId,
+    pub transfer: Verified<Transfer>,
+}
+
+impl Pending {
+    pub fn new(transfer: Verified<Transfer>) -> Self {
+        Self { id: transfer.id(), transfer }
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.transfer.bytes().len() as u64
+    }
+}
+
+pub(crate) struct FairQueue<Source, Item> {
+    capacity_bytes: u64,
+    bytes: u64,
+    lines: BTreeMap<Source, Line<Item>>,
+    /// Each waiting source, by the value of `progress` at which its turn comes.
+    turns: BTreeSet<(u64, Source)>,
+    /// How many bytes a source that had always been waiting would have been served.
+    progress: u64,
+}
+
+struct Line<Item> {
+    entries: VecDeque<Entry<Item>>,
+    bytes: u64,
+}
+
+struct Entry<Item> {
+    item: Item,
+    bytes: u64,
+    queued_at: Timestamp,
+}
+
+impl<Source: Copy + Ord, Item> FairQueue<Source, Item> {
+    pub fn new(capacity_bytes: u64) -> Self {
+        let (lines, turns) = Default::default();
+        Self { capacity_bytes, bytes: 0, lines, turns, progress: 0 }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lines.is_empty()
+    }
+
+    pub fn has_room_for(&self, source: Source) -> bool {
+        let own_bytes = self.lines.get(&source).map_or(0, |line| line.bytes);
+        self.bytes + own_bytes < self.capacity_bytes
+    }
+
+    /// How long the source's oldest item has been waiting.
+    pub fn wait_of(&self, source: Source, now: Timestamp) -> Duration {
+        let oldest = self.lines.get(&source).and_then(|line| line.entries.front());
+        oldest.map_or(Duration::ZERO, |entry| now.since(entry.queued_at))
+    }
+
+    /// Adds an item. The caller has asked [`Self::has_room_for`], or is putting
+    /// back something that was counted elsewhere.
+    pub fn push(&mut self, now: Timestamp, source: Source, item: Item, bytes: u64) {
+        let line = self.lines.entry(source).or_insert_with(|| {
+            self.turns.insert((self.progress, source));
+            Line { entries: VecDeque::new(), bytes: 0 }
+        });
+        line.entries.push_back(Entry { item, bytes, queued_at: now });
+        line.bytes += bytes;
+        self.bytes += bytes;
+    }
+
+    /// Takes the item whose turn it is.
+    pub fn pop(&mut self) -> Option<Item> {
+        self.pop_within(u64::MAX)
+    }
+
+    /// Takes the item whose turn it is, unless it is larger than `limit_bytes`.
+    pub fn pop_within(&mut self, limit_bytes: u64) -> Option<Item> {
+        let &(turn, source) = self.turns.first()?;
+        let line = self.lines.get_mut(&source).expect("a source with a turn has a line");
+        let entry = line.entries.pop_front_if(|entry| entry.bytes <= limit_bytes)?;
+        line.bytes -= entry.bytes;
+        self.bytes -= entry.bytes;
+        self.progress = turn;
+        self.turns.pop_first();
+        if line.entries.is_empty() {
+            self.lines.remove(&source);
+            // Otherwise a source that only ever queues one item would always be first.
+            self.progress += entry.bytes / (self.lines.len() as u64 + 1);
+        } else {
+            self.turns.insert((turn + entry.bytes, source));
+        }
+        Some(entry.item)
+    }
+}
+
+impl<Source: Copy + Ord> FairQueue<Source, Pending> {
+    /// Moves transfers to `taken`, in fair order, for as long as they fit in `room_bytes`.
+    pub fn take(&mut self, room_bytes: &mut u64, taken: &mut Vec<Pending>) {
+        while let Some(pending) = self.pop_within(*room_bytes) {
+            *room_bytes -= pending.size_bytes();
+            taken.push(pending);
+        }
+    }
+}
