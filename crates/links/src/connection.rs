@@ -136,7 +136,10 @@ impl Connection<'_> {
 }
 
 /// Frames that waited together share TLS records and a system call.
-async fn write_together(writer: &mut (impl AsyncWrite + Unpin), frames: &[Frame]) -> io::Result<()> {
+async fn write_together(
+    writer: &mut (impl AsyncWrite + Unpin),
+    frames: &[Frame],
+) -> io::Result<()> {
     let mut slices: Vec<_> = frames.iter().map(|frame| IoSlice::new(frame.as_bytes())).collect();
     let mut unwritten = slices.as_mut_slice();
     while !unwritten.is_empty() {

@@ -47,7 +47,9 @@ impl Links {
             return Err(StartError::WrongKey);
         }
         let peers = (0..config.peers.len())
-            .map(|index| PeerLinks::new(ValidatorIndex(index as u16), config.limits, receiver.clone()))
+            .map(|index| {
+                PeerLinks::new(ValidatorIndex(index as u16), config.limits, receiver.clone())
+            })
             .map(Arc::new)
             .collect();
         let mut links = Self { me: config.me, peers, runtimes: Vec::new() };
@@ -96,7 +98,11 @@ impl Links {
         Ok(())
     }
 
-    fn listen_for_lower_peers(&self, config: Config, identity: &Identity) -> Result<(), StartError> {
+    fn listen_for_lower_peers(
+        &self,
+        config: Config,
+        identity: &Identity,
+    ) -> Result<(), StartError> {
         let callers = &self.peers[..self.me.as_usize()];
         let mut lanes = HashMap::new();
         for peer in callers {
@@ -106,7 +112,8 @@ impl Links {
                 self.runtimes[lane as usize].spawn(listener::serve(peer.clone(), lane, streams));
             }
         }
-        let keys = callers.iter().map(|peer| (peer.id, config.peers[peer.id.as_usize()].public_key));
+        let keys =
+            callers.iter().map(|peer| (peer.id, config.peers[peer.id.as_usize()].public_key));
         let acceptor = identity.acceptor(keys)?;
         let listener = Listener { acceptor, lanes, congestion_control: config.congestion_control };
 
