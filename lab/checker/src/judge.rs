@@ -1,0 +1,204 @@
+//! Holds one honest log against what clients were told, and against the rules of money.
+
+use std::cmp::Reverse;
+
+use hashbrown::HashSet;
+use rayon::prelude::*;
+use tidewater_protocol::{
+    Balance, Committee, Height, OpeningBalances, Outcome, Position, Timestamp, Transfer, TransferId,
+};
+
+use crate::Promise::{AckedIsSaved, AtMostOnce, HonestMoney, NoSilentLoss, NoSkipping, OneLog};
+use crate::replay::Replay;
+use crate::violation::Findings;
+use crate::{Ending, Entry, Record, Violation};
+
+const SIGNATURES_AT_ONCE: usize = 256;
+
+/// What a receipt said.
+struct Claim {
+    position: Position,
+    id: TransferId,
+    outcome: Outcome,
+    /// Whether the record shows that the sender signed this transfer.
+    is_ours: bool,
+}
+
+/// Reads a log from position 0, a page at a time.
+pub struct Judge<'a> {
+    committee: &'a Committee,
+    replay: Replay,
+    /// Claims and balances that the log has not reached yet, the next one last.
+    claims: Vec<Claim>,
+    balances: Vec<(u16, Balance)>,
+    expired: HashSet<TransferId>,
+    seen: HashSet<TransferId>,
+    next_position: Position,
+    last_block: (Height, Timestamp),
+    signature_share: (u64, u64),
+    findings: Findings,
+}
+
+impl<'a> Judge<'a> {
+    /// Prepares to judge a record.
+    pub fn new(committee: &'a Committee, opening: &OpeningBalances, record: &Record) -> Self {
+        let (mut claims, mut expired) = (Vec::new(), HashSet::new());
+        let sent = record.submissions.iter().map(|sent| (sent.id, sent.ending, true));
+        let asked = record.lookups.iter().map(|asked| (asked.id, asked.answer, false));
+        for (id, ending, is_ours) in sent.chain(asked) {
+            match ending {
+                Ending::Settled { position, outcome } => {
+                    claims.push(Claim { position, id, outcome, is_ours });
+                }
+                Ending::Expired => drop(expired.insert(id)),
+                Ending::Refused | Ending::Unanswered => {}
+            }
+        }
+        claims.sort_unstable_by_key(|claim| Reverse(claim.position));
+        let mut balances = record.balances.clone();
+        balances.sort_by_key(|(_, balance)| Reverse(balance.height));
+        Self {
+            committee,
+            replay: Replay::new(opening),
+            seen: HashSet::with_capacity(claims.len()),
+            claims,
+            balances,
+            expired,
+            next_position: Position(0),
+            last_block: Default::default(),
+            signature_share: (0, 1),
+            findings: acked_but_not_found(record),
+        }
+    }
+
+    /// Verifies only one part of the signatures that the record does not vouch for. This is for
+    /// when `parts` judges, each with a shard of the record, read equal logs.
+    pub fn sharing_signatures(self, part: u64, parts: u64) -> Self {
+        Self { signature_share: (part, parts), ..self }
+    }
+
+    /// Judges the next entries.
+    pub fn read(&mut self, entries: &[Entry]) {
+        let (part, parts) = self.signature_share;
+        let mut strangers = Vec::new();
+        for entry in entries {
+            let id = entry.transfer.id();
+            self.check_balances_below(entry.height);
+            self.check_place(entry, id);
+            self.check_money(entry);
+            if !self.check_claims(entry, id) && entry.position.0 % parts == part {
+                strangers.push(entry.transfer.clone());
+            }
+        }
+        for id in self.forgeries(&strangers) {
+            self.findings.add(HonestMoney, format_args!("{id} is in the log, badly signed"));
+        }
+    }
+
+    /// Ends the log, which is known to hold all blocks up to `height`. Balances from later
+    /// heights cannot be judged.
+    pub fn finish(mut self, height: Height) -> Vec<Violation> {
+        self.check_balances_below(height.next());
+        let end = self.next_position;
+        for Claim { id, position, .. } in self.claims.into_iter().rev() {
+            let detail = format_args!("{id} has a receipt for {position}; the log ends at {end}");
+            self.findings.add(NoSilentLoss, detail);
+        }
+        self.findings.into_list()
+    }
+
+    fn check_place(&mut self, entry: &Entry, id: TransferId) {
+        let Entry { position, height, timestamp, .. } = *entry;
+        let expected = std::mem::replace(&mut self.next_position, position.next());
+        let (last_height, last_time) = std::mem::replace(&mut self.last_block, (height, timestamp));
+        let mut found = |promise, what: &str| {
+            self.findings.add(promise, format_args!("{id} at position {position} {what}"));
+        };
+        if position != expected {
+            found(NoSkipping, &format!("stands where {expected} should"));
+        }
+        if height < last_height || timestamp.cmp(&last_time) != height.cmp(&last_height) {
+            found(OneLog, "is in a block whose height or time is out of order");
+        }
+        if !self.seen.insert(id) {
+            found(AtMostOnce, "is in the log a second time");
+        }
+        if timestamp > entry.transfer.deadline() {
+            found(AtMostOnce, "got its place after its deadline");
+        }
+        if self.expired.contains(&id) {
+            found(AtMostOnce, "was said to have expired, so its sender may pay again");
+        }
+    }
+
+    fn check_money(&mut self, entry: &Entry) {
+        let Entry { position, transfer, outcome, .. } = entry;
+        let is_valid = transfer.network() == self.committee.network() && transfer.amount() > 0;
+        match self.committee.currency(transfer.currency()).filter(|_| is_valid) {
+            Some(rules) if self.replay.step(transfer, rules, *outcome) => {}
+            Some(_) => {
+                let detail = format_args!("position {position} is {outcome:?}, unlike the replay");
+                self.findings.add(HonestMoney, detail);
+            }
+            None => {
+                let detail = format_args!("position {position} is no transfer of this network");
+                self.findings.add(HonestMoney, detail);
+            }
+        }
+    }
+
+    /// Returns whether a client of the record signed the entry.
+    fn check_claims(&mut self, entry: &Entry, id: TransferId) -> bool {
+        let mut is_ours = false;
+        while let Some(claim) = self.claims.pop_if(|claim| claim.position <= entry.position) {
+            if (claim.position, claim.id, claim.outcome) == (entry.position, id, entry.outcome) {
+                is_ours |= claim.is_ours;
+            } else {
+                let detail = format_args!(
+                    "a receipt has {} {:?} at {}; the log has {id} {:?} at {}",
+                    claim.id, claim.outcome, claim.position, entry.outcome, entry.position,
+                );
+                self.findings.add(AckedIsSaved, detail);
+            }
+        }
+        is_ours
+    }
+
+    fn check_balances_below(&mut self, height: Height) {
+        while let Some((validator, said)) = self.balances.pop_if(|(_, said)| said.height < height) {
+            let replayed = self.replay.balance(said.wallet, said.currency);
+            if replayed != said.amount {
+                let detail = format_args!("validator {validator}: {said:?}, replayed {replayed}");
+                self.findings.add(HonestMoney, detail);
+            }
+        }
+    }
+
+    fn forgeries(&self, transfers: &[Transfer]) -> Vec<TransferId> {
+        let verifier = self.committee.verifier();
+        let forged_among = |some: &[Transfer]| -> Vec<TransferId> {
+            let suspects = if verifier.verify_transfers(some) { &[] } else { some };
+            let alone = suspects.chunks(1).filter(|one| !verifier.verify_transfers(one));
+            alone.map(|one| one[0].id()).collect()
+        };
+        // Simulated runs are small and many at a time: they are better off without threads.
+        if transfers.len() <= 4 * SIGNATURES_AT_ONCE {
+            forged_among(transfers)
+        } else {
+            transfers.par_chunks(SIGNATURES_AT_ONCE).flat_map_iter(forged_among).collect()
+        }
+    }
+}
+
+/// An acked transfer must be readable by its id, and not only by its position.
+fn acked_but_not_found(record: &Record) -> Findings {
+    let misses = record.lookups.iter().filter(|one| !matches!(one.answer, Ending::Settled { .. }));
+    let missed: HashSet<TransferId> = misses.clone().map(|lookup| lookup.id).collect();
+    let acked = record.submissions.iter().filter(|sent| sent.position().is_some());
+    let lost: HashSet<TransferId> = acked.map(|a| a.id).filter(|id| missed.contains(id)).collect();
+    let mut findings = Findings::default();
+    for lookup in misses.filter(|lookup| lost.contains(&lookup.id)) {
+        findings.add(AckedIsSaved, format_args!("an acked transfer was not found: {lookup:?}"));
+    }
+    findings
+}

@@ -1,0 +1,92 @@
+//! All that the checker is allowed to see.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_protocol::{Balance, Height, Outcome, Position, Timestamp, Transfer, TransferId};
+
+/// What clients sent, got back, and asked honest validators afterwards.
+#[derive(Clone, Debug, Default)]
+pub struct Record {
+    /// In any order. A transfer that got several answers may appear once for each.
+    pub submissions: Vec<Submission>,
+    /// What honest validators said about transfers, once they had caught up.
+    pub lookups: Vec<Lookup>,
+    /// Balances, each from the honest validator named beside it.
+    pub balances: Vec<(u16, Balance)>,
+}
+
+/// A transfer that its sender really signed, and how that ended for the client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Submission {
+    /// Which transfer.
+    pub id: TransferId,
+    /// The validator beside which the client sits.
+    pub home: u16,
+    /// When it was meant to be sent.
+    pub sent_at: Timestamp,
+    /// When the client had verified its answer, or gave up.
+    pub ended_at: Timestamp,
+    /// What the client then believed.
+    pub ending: Ending,
+}
+
+/// The last word on a transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Ending {
+    /// Acked, by a receipt that the client accepted.
+    Settled {
+        /// Where the receipt says that it is.
+        position: Position,
+        /// What the receipt says that it did.
+        outcome: Outcome,
+    },
+    /// Said never to take effect, so that the client would sign it anew.
+    Expired,
+    /// Explicitly not taken. That is not final: another copy may be in the log.
+    Refused,
+    /// No answer.
+    Unanswered,
+}
+
+/// One validator's answer when asked for a transfer by its id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lookup {
+    /// Who was asked.
+    pub validator: u16,
+    /// About what.
+    pub id: TransferId,
+    /// What it said. "Pending" and "behind" are [`Ending::Unanswered`].
+    pub answer: Ending,
+}
+
+/// One line of a validator's log, as a client reads it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// Where it is.
+    pub position: Position,
+    /// The height of its block.
+    pub height: Height,
+    /// The timestamp of its block.
+    pub timestamp: Timestamp,
+    /// The transfer's own bytes.
+    pub transfer: Transfer,
+    /// What it is said to have done.
+    pub outcome: Outcome,
+}
+
+impl Submission {
+    /// Where its receipt puts it, if it has one.
+    pub fn position(&self) -> Option<Position> {
+        match self.ending {
+            Ending::Settled { position, .. } => Some(position),
+            _ => None,
+        }
+    }
+}
+
+impl Record {
+    /// How long a log must be to hold every acked transfer.
+    pub fn acked_length(&self) -> u64 {
+        let positions = self.submissions.iter().filter_map(Submission::position);
+        positions.max().map_or(0, |last| last.next().0)
+    }
+}

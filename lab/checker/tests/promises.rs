@@ -1,0 +1,179 @@
+//! A sound run passes, and each way of spoiling it is caught under the right promise.
+
+use std::time::Duration;
+
+use tidewater_checker::Promise::*;
+use tidewater_checker::{
+    Ending, Entry, Log, Lookup, Outage, Progress, Promise, Record, Submission, check_recovery,
+    judge,
+};
+use tidewater_protocol::{
+    Balance, Currency, Height, Outcome, Position, Rejection, Timestamp, Transfer,
+};
+use tidewater_testkit::{OPENING_BALANCE, START, TestNetwork};
+
+const SHORT: Outcome = Outcome::Rejected(Rejection::InsufficientFunds);
+
+fn at(seconds: u64) -> Timestamp {
+    START + Duration::from_secs(seconds)
+}
+
+struct Run {
+    network: TestNetwork,
+    record: Record,
+    logs: [Vec<Entry>; 2],
+}
+
+impl Run {
+    /// Four acked transfers, the last two of them in one block, and a balance read between blocks.
+    fn sound() -> Self {
+        let mut run = Self {
+            network: TestNetwork::new(4),
+            record: Record::default(),
+            logs: [vec![], vec![]],
+        };
+        run.commit(1, run.network.transfer(0, 1, OPENING_BALANCE), Outcome::Applied);
+        run.commit(2, run.network.transfer(0, 1, 5), SHORT);
+        run.commit(4, run.network.transfer(TestNetwork::ISSUER, 0, 70), Outcome::Applied);
+        run.commit(4, run.network.transfer(0, TestNetwork::ISSUER, 30), Outcome::Applied);
+        run.record.submissions = run.logs[0].iter().map(acked).collect();
+        run.read_balance(0, 3, 0);
+        run.read_balance(0, 9, 40);
+        run
+    }
+
+    fn commit(&mut self, height: u64, transfer: Transfer, outcome: Outcome) {
+        let position = Position(self.logs[0].len() as u64);
+        let entry =
+            Entry { position, height: Height(height), timestamp: at(height), transfer, outcome };
+        self.logs.iter_mut().for_each(|log| log.push(entry.clone()));
+    }
+
+    fn read_balance(&mut self, wallet: u64, height: u64, amount: u64) {
+        let (wallet, height) = (self.network.wallet(wallet), Height(height));
+        self.record.balances.push((0, Balance { wallet, currency: Currency::USD, amount, height }));
+    }
+
+    fn broken(&self) -> Vec<Promise> {
+        let log = |(validator, entries): (u16, &Vec<Entry>)| Log {
+            validator,
+            entries: entries.clone(),
+            must_be_complete: true,
+        };
+        let logs: Vec<Log> = (0..).zip(&self.logs).map(log).collect();
+        let TestNetwork { committee, opening_balances, .. } = &self.network;
+        let violations = judge(committee, opening_balances, &self.record, &logs);
+        let mut promises: Vec<Promise> = violations.iter().map(|found| found.promise).collect();
+        promises.sort();
+        promises.dedup();
+        promises
+    }
+}
+
+fn acked(entry: &Entry) -> Submission {
+    let ending = Ending::Settled { position: entry.position, outcome: entry.outcome };
+    Submission { id: entry.transfer.id(), home: 0, sent_at: START, ended_at: at(5), ending }
+}
+
+#[track_caller]
+fn assert_breaks(promises: &[Promise], spoil: impl FnOnce(&mut Run)) {
+    let mut run = Run::sound();
+    spoil(&mut run);
+    assert_eq!(run.broken(), promises);
+}
+
+#[test]
+fn a_sound_run_breaks_nothing() {
+    assert_breaks(&[], |_| {});
+    // A validator may lag behind what nobody was told yet, and strangers may use the network.
+    assert_breaks(&[], |run| {
+        run.commit(10, run.network.transfer(2, 3, 1), Outcome::Applied);
+        run.logs[0].pop();
+    });
+}
+
+#[test]
+fn logs_that_differ_are_caught() {
+    assert_breaks(&[OneLog], |run| run.logs[0][1].outcome = Outcome::Applied);
+    assert_breaks(&[OneLog], |run| run.logs[0][1].transfer = run.network.transfer(0, 1, 6));
+    assert_breaks(&[OneLog], |run| run.commit(3, run.network.transfer(2, 3, 1), Outcome::Applied));
+}
+
+#[test]
+fn an_ack_that_is_not_kept_is_caught() {
+    assert_breaks(&[AckedIsSaved], |run| run.logs[0].truncate(2));
+    assert_breaks(&[AckedIsSaved], |run| run.record.submissions[0].id.0[31] ^= 1);
+    assert_breaks(&[AckedIsSaved], |run| {
+        let id = run.record.submissions[0].id;
+        run.record.lookups.push(Lookup { validator: 1, id, answer: Ending::Unanswered });
+    });
+    assert_breaks(&[AckedIsSaved], |run| {
+        let ending = Ending::Settled { position: Position(0), outcome: SHORT };
+        run.record.submissions.push(Submission { ending, ..run.record.submissions[0] });
+    });
+    assert_breaks(&[AckedIsSaved, NoSilentLoss], |run| {
+        run.record.balances.clear();
+        run.logs.iter_mut().for_each(|log| log.truncate(2));
+    });
+}
+
+#[test]
+fn a_second_or_late_effect_is_caught() {
+    assert_breaks(&[AtMostOnce], |run| {
+        run.commit(10, run.network.transfer(0, 1, 5), Outcome::Applied)
+    });
+    assert_breaks(&[AtMostOnce], |run| {
+        run.commit(31, run.network.transfer(2, 3, 1), Outcome::Applied)
+    });
+    assert_breaks(&[AtMostOnce], |run| run.record.submissions[0].ending = Ending::Expired);
+}
+
+#[test]
+fn a_hole_is_caught() {
+    assert_breaks(&[NoSkipping], |run| {
+        run.record.submissions.remove(1);
+        run.logs.iter_mut().for_each(|log| drop(log.remove(1)));
+        run.commit(10, run.network.transfer(2, 3, 1), Outcome::Applied);
+    });
+}
+
+#[test]
+fn dishonest_money_is_caught() {
+    let commit = |from, amount, outcome| {
+        move |run: &mut Run| run.commit(10, run.network.transfer(from, 3, amount), outcome)
+    };
+    assert_breaks(&[HonestMoney], commit(0, 41, Outcome::Applied));
+    assert_breaks(&[HonestMoney], commit(0, 40, SHORT));
+    assert_breaks(&[HonestMoney], commit(0, 0, Outcome::Applied));
+    assert_breaks(&[HonestMoney], commit(TestNetwork::ISSUER, u64::MAX, Outcome::Applied));
+    assert_breaks(
+        &[],
+        commit(TestNetwork::ISSUER, u64::MAX, Outcome::Rejected(Rejection::Overflow)),
+    );
+    assert_breaks(&[HonestMoney], |run| run.read_balance(0, 1, 1));
+    assert_breaks(&[HonestMoney], |run| {
+        let theft = run.network.transfer(2, 3, 1).signed_bytes().to_vec();
+        run.commit(10, Transfer::assemble(theft, &[0; 64]).unwrap(), Outcome::Applied);
+    });
+}
+
+#[test]
+fn only_waiting_that_a_quorum_could_have_ended_is_a_gap() {
+    let sent = Run::sound().record.submissions;
+    let wait = |n: usize, from, to| Submission { sent_at: at(from), ended_at: at(to), ..sent[n] };
+    let gap = |submissions: &[Submission], outages: &[Outage]| {
+        Progress::new(START, submissions, outages).longest_gap().0.as_secs_f64().round()
+    };
+    let stalled = [wait(0, 0, 1), wait(1, 5, 25)];
+    assert_eq!(gap(&stalled, &[]), 20.0);
+    assert!(check_recovery(&Progress::new(START, &stalled, &[])).is_some());
+    let outage = |homes| [Outage { period: at(7)..at(22), homes }];
+    assert_eq!(gap(&stalled, &outage(None)), 3.0);
+    assert_eq!(gap(&stalled, &outage(Some(vec![0]))), 3.0);
+    assert_eq!(gap(&stalled, &outage(Some(vec![1]))), 20.0);
+    // An old receipt that comes again is no progress, and another shard's new one is.
+    assert_eq!(gap(&[stalled[0], stalled[1], wait(0, 14, 15)], &[]), 20.0);
+    let mut merged = Progress::new(START, &stalled, &[]);
+    merged.merge(&Progress::new(START, &[wait(2, 14, 15)], &[]));
+    assert_eq!(check_recovery(&merged), None);
+}
