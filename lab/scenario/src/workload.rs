@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use rand::distr::weighted::WeightedIndex;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, Zipf};
 use serde::{Deserialize, Serialize};
