@@ -1,0 +1,20 @@
+//! Where old segments go when they leave the data folder.
+
+use std::io;
+use std::ops::Range;
+
+/// An object store. Calls may block, but must give up within seconds when it is out of reach.
+///
+/// It is not trusted: an object is read back and compared before the local copy is removed,
+/// and every record that comes from it later is checked like one from the disk.
+/// An object that does not exist is [`io::ErrorKind::NotFound`].
+pub trait Archive: Send + Sync {
+    /// Stores a whole object durably, in place of any of that name.
+    fn put(&self, name: &str, bytes: Vec<u8>) -> io::Result<()>;
+
+    /// Reads a whole object.
+    fn get(&self, name: &str) -> io::Result<Vec<u8>>;
+
+    /// Reads a part of an object.
+    fn get_range(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>>;
+}

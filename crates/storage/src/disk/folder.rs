@@ -1,0 +1,216 @@
+//! The real disk: a folder that one process at a time may use.
+
+use std::fs::{self, OpenOptions, TryLockError};
+use std::hash::{BuildHasher, RandomState};
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use super::{Disk, File, WriteMode};
+use crate::Error;
+
+/// Direct writes must be aligned to the device's block, and no common device has a larger one.
+const BLOCK_BYTES: usize = 4096;
+
+/// The most that one direct write carries, which bounds the aligned copy of it.
+const DIRECT_WRITE_BYTES: usize = 4 << 20;
+
+/// A folder on a real filesystem, locked against other processes for as long as this lives.
+#[derive(Debug)]
+pub struct Folder {
+    path: PathBuf,
+    /// Holds the lock, and is what gets synced to make names durable.
+    handle: fs::File,
+}
+
+impl Folder {
+    /// Opens and locks the folder at `path`, making it first if need be.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self, Error> {
+        let path = path.as_ref().to_owned();
+        let failed = |source| Error::io("open", &path.display().to_string(), source);
+        create_durably(&path).map_err(failed)?;
+        let handle = fs::File::open(&path).map_err(failed)?;
+        match handle.try_lock() {
+            Ok(()) => Ok(Self { path, handle }),
+            Err(TryLockError::WouldBlock) => Err(Error::Locked { path }),
+            Err(TryLockError::Error(source)) => Err(failed(source)),
+        }
+    }
+}
+
+/// Makes a folder and its missing ancestors such that a power loss cannot undo it.
+fn create_durably(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+    fs::create_dir_all(&path)?;
+    path.ancestors().skip(1).take(missing).try_for_each(|parent| fs::File::open(parent)?.sync_all())
+}
+
+impl Disk for Folder {
+    fn create(&self, name: &str, mode: WriteMode) -> io::Result<Arc<dyn File>> {
+        let path = self.path.join(name);
+        let file = OpenOptions::new().read(true).append(true).create(true).open(&path)?;
+        file.set_len(0)?;
+        let direct = match mode {
+            WriteMode::Direct => platform::open_direct(&path).map(DirectWriter::new),
+            WriteMode::Buffered => None,
+        };
+        Ok(Arc::new(RealFile { file, direct }))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let file = OpenOptions::new().read(true).append(true).open(self.path.join(name))?;
+        Ok(Arc::new(RealFile { file, direct: None }))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            names.extend(entry?.file_name().into_string());
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.handle.sync_all()
+    }
+
+    fn available_bytes(&self) -> io::Result<u64> {
+        let usage = rustix::fs::fstatvfs(&self.handle)?;
+        Ok(usage.f_bavail.saturating_mul(usage.f_frsize))
+    }
+
+    fn random_salt(&self) -> u64 {
+        // The standard hasher takes its keys from the operating system's generator.
+        RandomState::new().hash_one(&self.path)
+    }
+}
+
+struct RealFile {
+    file: fs::File,
+    direct: Option<DirectWriter>,
+}
+
+impl File for RealFile {
+    fn size_bytes(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(buffer, offset)
+    }
+
+    fn alignment_bytes(&self) -> usize {
+        if self.direct.is_some() { BLOCK_BYTES } else { 1 }
+    }
+
+    fn append(&self, bytes: &[u8]) -> io::Result<()> {
+        match &self.direct {
+            Some(direct) => direct.append(bytes),
+            None => (&self.file).write_all(bytes),
+        }
+    }
+
+    fn truncate(&self, size_bytes: u64) -> io::Result<()> {
+        self.file.set_len(size_bytes)
+    }
+
+    fn discard(&self, range: Range<u64>) -> io::Result<()> {
+        // Part of a block would only be overwritten with zeros, which frees nothing.
+        let block = BLOCK_BYTES as u64;
+        let whole_blocks = range.start.next_multiple_of(block)..range.end / block * block;
+        if whole_blocks.is_empty() {
+            Ok(())
+        } else {
+            platform::punch_hole(&self.file, whole_blocks)
+        }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+}
+
+/// A second handle on a file, for appends that bypass the page cache.
+struct DirectWriter {
+    file: fs::File,
+    scratch: Mutex<Vec<u8>>,
+}
+
+impl DirectWriter {
+    fn new(file: fs::File) -> Self {
+        Self { file, scratch: Mutex::default() }
+    }
+
+    fn append(&self, bytes: &[u8]) -> io::Result<()> {
+        let mut scratch = self.scratch.lock();
+        for part in bytes.chunks(DIRECT_WRITE_BYTES) {
+            // The kernel wants the memory aligned too, so leave room to slide to a boundary.
+            let needed = scratch.len().max(part.len() + BLOCK_BYTES);
+            scratch.resize(needed, 0);
+            let start = scratch.as_ptr().align_offset(BLOCK_BYTES);
+            let aligned = &mut scratch[start..start + part.len()];
+            aligned.copy_from_slice(part);
+            (&self.file).write_all(aligned)?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(target_os = "linux")]
+mod platform {
+    use std::os::unix::fs::OpenOptionsExt;
+
+    use rustix::fs::{FallocateFlags, OFlags};
+
+    use super::{OpenOptions, Path, Range, fs, io};
+
+    const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+
+    /// `None` where direct writes are refused, or would only add padding and a copy.
+    pub fn open_direct(path: &Path) -> Option<fs::File> {
+        if rustix::fs::statfs(path).ok()?.f_type == TMPFS_MAGIC {
+            return None;
+        }
+        OpenOptions::new()
+            .append(true)
+            .custom_flags(OFlags::DIRECT.bits().cast_signed())
+            .open(path)
+            .ok()
+    }
+
+    pub fn punch_hole(file: &fs::File, range: Range<u64>) -> io::Result<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        match rustix::fs::fallocate(file, flags, range.start, range.end - range.start) {
+            Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+/// Other systems are for development: writes are buffered, and discarded space stays in use.
+#[cfg(not(target_os = "linux"))]
+mod platform {
+    use super::{Path, Range, fs, io};
+
+    pub fn open_direct(_: &Path) -> Option<fs::File> {
+        None
+    }
+
+    pub fn punch_hole(_: &fs::File, _: Range<u64>) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,120 @@
+//! What can go wrong, sorted by what the caller should do about it.
+
+use std::io;
+use std::path::PathBuf;
+
+use tidewater_protocol::{NetworkId, ValidatorIndex};
+
+/// A storage failure. The first three can be recovered from; see [`Error::is_fatal`].
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// There is no room for this write. Reads still work, and so will the write once there is.
+    #[error("the disk is full")]
+    Full,
+
+    /// What was asked for was stored and no longer passes its checksum. Writing it again,
+    /// from a peer's copy, repairs it.
+    #[error("{file} is damaged at byte {offset}")]
+    Damaged {
+        /// The file's name in the data folder.
+        file: String,
+        /// Where the damaged record starts.
+        offset: u64,
+    },
+
+    /// There is no telling just now: the archive is out of reach or the index is being rebuilt.
+    #[error("storage cannot answer yet: {0}")]
+    Unavailable(String),
+
+    /// The disk refused a write or a sync, so what it holds is no longer known.
+    #[error("cannot {operation} {file}: {source}")]
+    Io {
+        /// What was tried.
+        operation: &'static str,
+        /// The file or folder that it was tried on.
+        file: String,
+        /// The operating system's reason.
+        source: io::Error,
+    },
+
+    /// An earlier write or sync failed. A second sync could report success for bytes that the
+    /// kernel has already dropped, so none is tried.
+    #[error("storage stopped after a failed write; check the disk, then restart the validator")]
+    Stopped,
+
+    /// Another process has the folder open.
+    #[error("another process is using the data folder {}; stop it, or choose another folder", path.display())]
+    Locked {
+        /// The folder.
+        path: PathBuf,
+    },
+
+    /// The folder was written in another format.
+    #[error("the data folder is in format {found}, but this version reads format {expected}")]
+    WrongFormat {
+        /// The folder's format.
+        found: u32,
+        /// This version's format.
+        expected: u32,
+    },
+
+    /// The folder belongs to another network.
+    #[error("the data folder belongs to network {found}, but the genesis given is of {expected}")]
+    WrongNetwork {
+        /// The folder's network id.
+        found: NetworkId,
+        /// The network id that was asked for.
+        expected: NetworkId,
+    },
+
+    /// The folder belongs to another validator of the same network.
+    #[error("the data folder belongs to validator {found}, but the key given is of {expected}")]
+    WrongValidator {
+        /// The validator that wrote the folder.
+        found: ValidatorIndex,
+        /// The validator that asked for it.
+        expected: ValidatorIndex,
+    },
+
+    /// The folder does not say whose it is.
+    #[error(
+        "the data folder's identity file is missing or damaged; restore the folder from a \
+         backup, or empty it and let the validator catch up"
+    )]
+    NoIdentity,
+}
+
+impl Error {
+    /// Whether the validator must stop.
+    pub fn is_fatal(&self) -> bool {
+        !matches!(self, Self::Full | Self::Damaged { .. } | Self::Unavailable(_))
+    }
+
+    pub(crate) fn io(operation: &'static str, file: &str, source: io::Error) -> Self {
+        Self::Io { operation, file: file.to_owned(), source }
+    }
+
+    pub(crate) fn damaged(file: &str, offset: u64) -> Self {
+        Self::Damaged { file: file.to_owned(), offset }
+    }
+
+    /// Sorts a failure to write: a lack of space passes, anything else does not.
+    pub(crate) fn writing(operation: &'static str, file: &str, source: io::Error) -> Self {
+        match source.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
+            _ => Self::io(operation, file, source),
+        }
+    }
+
+    /// Sorts a failure to read: bytes that are gone are damage, anything else may pass.
+    pub(crate) fn reading(file: &str, offset: u64, source: &io::Error) -> Self {
+        let is_gone =
+            matches!(source.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof);
+        let is_bad_sector = source.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error());
+        if is_gone || is_bad_sector {
+            Self::damaged(file, offset)
+        } else {
+            Self::Unavailable(format!("cannot read {file}: {source}"))
+        }
+    }
+}

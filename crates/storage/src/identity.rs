@@ -1,0 +1,98 @@
+//! Whose a data folder is. It is checked before anything else in the folder is touched.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_protocol::{NetworkId, ValidatorIndex};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Error;
+use crate::disk::{Disk, WriteMode};
+use crate::volume::draft_name;
+
+const FILE: &str = "identity";
+const MAGIC: [u8; 8] = *b"TIDEWATR";
+const FORMAT: u32 = 1;
+/// The file holds two copies, a sector apart, because nothing can rebuild it.
+const COPY_BYTES: usize = 512;
+
+/// The validator that a data folder belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Identity {
+    /// The hash of the network's genesis.
+    pub network: NetworkId,
+    /// The validator's place in the committee.
+    pub validator: ValidatorIndex,
+}
+
+/// Every later format must begin with the same two fields, to be refused clearly.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Label {
+    magic: [u8; 8],
+    format: u32,
+    identity: Identity,
+    salt: u64,
+}
+
+impl Identity {
+    /// Whose the folder is, or `None` if it has never been used.
+    pub fn of(disk: &dyn Disk) -> Result<Option<Self>, Error> {
+        Ok(read_label(disk)?.map(|label| label.identity))
+    }
+
+    /// Checks that the folder is ours, or labels an unused one so. Returns its salt.
+    pub(crate) fn claim(self, disk: &dyn Disk) -> Result<u64, Error> {
+        let Some(label) = read_label(disk)? else {
+            let label =
+                Label { magic: MAGIC, format: FORMAT, identity: self, salt: disk.random_salt() };
+            write_label(disk, &label).map_err(|source| Error::writing("write", FILE, source))?;
+            return Ok(label.salt);
+        };
+        let found = label.identity;
+        if found.network != self.network {
+            return Err(Error::WrongNetwork { found: found.network, expected: self.network });
+        }
+        if found.validator != self.validator {
+            return Err(Error::WrongValidator { found: found.validator, expected: self.validator });
+        }
+        Ok(label.salt)
+    }
+}
+
+fn read_label(disk: &dyn Disk) -> Result<Option<Label>, Error> {
+    let file = match disk.open(FILE) {
+        Ok(file) => file,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return expect_unused(disk),
+        Err(source) => return Err(Error::io("open", FILE, source)),
+    };
+    let read_copy = |offset| {
+        let mut copy = [0; COPY_BYTES];
+        file.read_at(offset as u64, &mut copy).ok()?;
+        let (fields, checksum) = copy.split_last_chunk()?;
+        let label = Label::deserialize(&mut &*fields).ok()?;
+        (xxh3_64(fields).to_le_bytes() == *checksum && label.magic == MAGIC).then_some(label)
+    };
+    match read_copy(0).or_else(|| read_copy(COPY_BYTES)).ok_or(Error::NoIdentity)? {
+        label if label.format == FORMAT => Ok(Some(label)),
+        label => Err(Error::WrongFormat { found: label.format, expected: FORMAT }),
+    }
+}
+
+/// A new salt would make every record that is already there look like damage.
+fn expect_unused(disk: &dyn Disk) -> Result<Option<Label>, Error> {
+    let names = disk.list().map_err(|source| Error::io("list", "the data folder", source))?;
+    let prefixes = [crate::log::FILE_PREFIX, crate::voting::FILE_PREFIX];
+    let is_log = |name: &String| prefixes.iter().any(|prefix| name.starts_with(prefix));
+    if names.iter().any(is_log) { Err(Error::NoIdentity) } else { Ok(None) }
+}
+
+fn write_label(disk: &dyn Disk, label: &Label) -> io::Result<()> {
+    let mut copy = borsh::to_vec(label)?;
+    copy.resize(COPY_BYTES - 8, 0);
+    copy.extend(xxh3_64(&copy).to_le_bytes());
+    let file = disk.create(&draft_name(FILE), WriteMode::Buffered)?;
+    file.append(&copy.repeat(2))?;
+    file.sync()?;
+    disk.rename(&draft_name(FILE), FILE)?;
+    disk.sync_names()
+}

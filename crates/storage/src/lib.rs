@@ -1,0 +1,43 @@
+//! A validator's disk.
+//!
+//! A [`Store`] keeps batches, blocks, results and the ledger's records in one checksummed,
+//! append-only log, in which every payload is written once. Beside it are a small
+//! [`VotingLog`] and snapshot files. All of it runs over the [`Disk`] trait and starts no
+//! thread, so the simulator drives the very code that a real validator does.
+//!
+//! What it guarantees:
+//!
+//! - What a call reported durable survives a power loss at any later moment. Of the rest, a
+//!   prefix survives.
+//! - A read returns what was written or an error, never other bytes. Damage is repaired by
+//!   writing the record again.
+//! - After a failed sync nothing is reported durable any more.
+//! - A full disk refuses batches first and votes last, and never stops a read or a start.
+//! - Neither memory nor the time to start grows with history.
+//!
+//! `docs/storage.md` describes the formats.
+
+mod archive;
+pub mod disk;
+mod error;
+mod identity;
+mod index;
+mod log;
+mod options;
+mod record;
+mod record_file;
+mod scan;
+mod snapshot;
+mod store;
+mod volume;
+mod voting;
+
+pub use archive::Archive;
+pub use disk::{Disk, Folder};
+pub use error::Error;
+pub use identity::Identity;
+pub use log::Recovery;
+pub use options::Options;
+pub use snapshot::{SnapshotReader, SnapshotWriter};
+pub use store::{Fingerprint, IdLookup, Store};
+pub use voting::{VotingEntry, VotingHistory, VotingLog};

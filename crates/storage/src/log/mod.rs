@@ -1,0 +1,146 @@
+//! The segment log and its index: records by key, whatever they hold.
+//!
+//! A record is written once and never moves within its segment. The newest record under a key
+//! is the one that counts, which is how damage is repaired. Records become durable in the order
+//! in which they were handed in, so a crash leaves a prefix.
+//!
+//! Readers take no lock that is ever held across a write to the disk.
+
+mod reading;
+mod recovery;
+mod segments;
+mod upkeep;
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::{Mutex, RwLock};
+
+pub use self::recovery::Recovery;
+pub(crate) use self::segments::FILE_PREFIX;
+use self::segments::Segments;
+use self::upkeep::Upkeep;
+use crate::index::{Entry, Index};
+use crate::record::{Extent, HEADER_BYTES, Kind, Record};
+use crate::record_file::RecordWriter;
+use crate::volume::Volume;
+use crate::{Error, Options};
+
+/// Staging more than either of these syncs first, which bounds memory and the search of it.
+const MAX_STAGED_RECORDS: usize = 1024;
+const MAX_STAGED_BYTES: usize = 16 << 20;
+
+/// Where a record lies in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Location {
+    pub segment: u64,
+    pub extent: Extent,
+}
+
+pub struct Log {
+    volume: Volume,
+    options: Options,
+    segments: Segments,
+    /// Writes the open segment, which is only created when there is something to write.
+    writer: Mutex<Option<RecordWriter>>,
+    state: RwLock<State>,
+    upkeep: Mutex<Upkeep>,
+}
+
+/// What readers see. A record passes from `staged` to `index` in one step.
+struct State {
+    /// Handed in and not yet durable, oldest first.
+    staged: Vec<Arc<Record>>,
+    staged_bytes: usize,
+    index: Index,
+    /// Batches whose release is durable and whose space is still to be given back.
+    released: Vec<Location>,
+}
+
+impl Log {
+    pub fn volume(&self) -> &Volume {
+        &self.volume
+    }
+
+    pub fn options(&self) -> &Options {
+        &self.options
+    }
+
+    /// Makes `record` readable now, and durable with the next write.
+    pub fn stage(&self, record: Record) -> Result<(), Error> {
+        if self.state.read().is_staging_full() {
+            self.write(&[])?;
+        }
+        let mut state = self.state.write();
+        state.staged_bytes += record.body.len();
+        state.staged.push(Arc::new(record));
+        Ok(())
+    }
+
+    /// Makes all that is staged durable, and then `records`, with one write and one sync.
+    ///
+    /// After [`Error::Full`] what was staged still is, and none of `records` is stored.
+    pub fn write(&self, records: &[Record]) -> Result<(), Error> {
+        let mut slot = self.writer.lock();
+        let staged = self.state.read().staged.clone();
+        let group: Vec<&Record> = staged.iter().map(Arc::as_ref).chain(records).collect();
+        if group.is_empty() {
+            return Ok(());
+        }
+        self.require_room(&group)?;
+        let writer = match slot.take() {
+            Some(writer) => slot.insert(writer),
+            None => slot.insert(self.create_open_segment()?),
+        };
+        let extents = writer.append(&group)?;
+        writer.sync()?;
+
+        let is_segment_full = writer.size_bytes() >= self.options.segment_bytes;
+        let mut state = self.state.write();
+        state.publish(&group, extents, staged.len());
+        if is_segment_full {
+            state.index.close_segment();
+            *slot = None;
+        }
+        Ok(())
+    }
+
+    /// Releases are let into the votes' reserve, because they are how a full disk gets room.
+    fn require_room(&self, group: &[&Record]) -> Result<(), Error> {
+        let frees_space = group.iter().any(|record| record.key.kind == Kind::Release);
+        let reserve_bytes = self.options.reserve_bytes / if frees_space { 4 } else { 2 };
+        let group_bytes: usize = group.iter().map(|record| HEADER_BYTES + record.body.len()).sum();
+        self.volume.require_space(reserve_bytes + group_bytes as u64)
+    }
+
+    fn create_open_segment(&self) -> Result<RecordWriter, Error> {
+        let number = self.state.read().index.open_segment();
+        self.volume.create(&segments::file_name(number))
+    }
+}
+
+impl State {
+    fn is_staging_full(&self) -> bool {
+        self.staged.len() >= MAX_STAGED_RECORDS || self.staged_bytes >= MAX_STAGED_BYTES
+    }
+
+    /// Indexes a group that has become durable, whose first `staged_count` records were staged.
+    fn publish(&mut self, group: &[&Record], extents: Vec<Extent>, staged_count: usize) {
+        let segment = self.index.open_segment();
+        for (record, extent) in group.iter().zip(extents) {
+            self.index.extend(Entry::for_record(
+                record.key,
+                record.tag,
+                Location { segment, extent },
+            ));
+            self.released.extend(released_location(record.key.kind, &record.body));
+        }
+        let drained = self.staged.drain(..staged_count);
+        self.staged_bytes -= drained.map(|record| record.body.len()).sum::<usize>();
+    }
+}
+
+/// If the record is a release, the batch that it frees.
+fn released_location(kind: Kind, body: &[u8]) -> Option<Location> {
+    (kind == Kind::Release).then(|| Location::try_from_slice(body).ok())?
+}

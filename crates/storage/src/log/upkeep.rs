@@ -1,0 +1,141 @@
+//! The work that can wait: reclaiming space, writing and merging index runs, archiving.
+//!
+//! Every step is bounded by about one segment's size, and a crash after any of them, or in the
+//! middle of one, costs only that work.
+
+use std::collections::BTreeMap;
+
+use super::segments::{FILE_PREFIX, file_name};
+use super::{Location, Log, released_location};
+use crate::Error;
+use crate::index::{Entry, Merge, RunWriter, Table};
+use crate::scan::Scan;
+
+/// Whoever holds this may change the closed part of the index.
+#[derive(Default)]
+pub struct Upkeep {
+    /// Merges under way, by how many segments they span. Small ones overtake large ones.
+    merges: BTreeMap<u64, Merge>,
+}
+
+impl Log {
+    /// Does the most urgent step of upkeep, and says whether there was one.
+    pub fn maintain(&self) -> Result<bool, Error> {
+        let mut upkeep = self.upkeep.lock();
+        if self.flush_one_table(&mut upkeep)? {
+            return Ok(true);
+        }
+        // A merge may lack space and a rebuild the archive, and neither may hold up the other.
+        let merged = self.merge_some(&mut upkeep);
+        Ok(self.rebuild_one_segment(&mut upkeep)? | merged?)
+    }
+
+    /// Gives back the space of the batches whose release is durable.
+    fn reclaim(&self) -> Result<(), Error> {
+        let mut released = std::mem::take(&mut self.state.write().released);
+        released.sort_by_key(|location| location.segment);
+        for locations in released.chunk_by(|one, other| one.segment == other.segment) {
+            let Some(file) = self.segments.local(locations[0].segment)? else { continue };
+            for location in locations {
+                file.discard_body(&self.volume, location.extent)?;
+            }
+            file.sync(&self.volume)?;
+        }
+        Ok(())
+    }
+
+    /// Moves the index of one closed segment from memory to a run.
+    pub(super) fn flush_one_table(&self, _: &mut Upkeep) -> Result<bool, Error> {
+        let table = self.state.read().index.oldest_table();
+        // A restart repeats only the releases in segments without a run, so they come first.
+        self.reclaim()?;
+        let Some((segment, table)) = table else { return Ok(false) };
+        let mut writer = RunWriter::create(&self.volume, segment..segment + 1)?;
+        table.iter().try_for_each(|(&key, &location)| writer.push(Entry { key, location }))?;
+        let run = writer.finish()?;
+        self.state.write().index.install_run(run);
+        Ok(true)
+    }
+
+    fn merge_some(&self, upkeep: &mut Upkeep) -> Result<bool, Error> {
+        let Some((segments, runs)) = self.state.read().index.smallest_merge() else {
+            return Ok(false);
+        };
+        let span = segments.end - segments.start;
+        // A merge is a second copy of its runs for a while, and must not eat into the reserve.
+        self.volume.require_space(self.options.reserve_bytes / 2)?;
+        let merge = upkeep.merges.remove(&span);
+        let merge = merge.map_or_else(|| Merge::start(&self.volume, segments, runs), Ok);
+        match merge.and_then(|merge| self.advance(merge)) {
+            Ok(unfinished) => upkeep.merges.extend(unfinished.map(|merge| (span, merge))),
+            Err(Error::Damaged { file, .. }) => self.drop_run(upkeep, &file)?,
+            Err(error) => return Err(error),
+        }
+        Ok(true)
+    }
+
+    /// Takes a merge one step on, and gives it back unless that finished it.
+    fn advance(&self, mut merge: Merge) -> Result<Option<Merge>, Error> {
+        if merge.step()? {
+            return Ok(Some(merge));
+        }
+        let run = merge.finish()?;
+        let replaced = self.state.write().index.install_run(run);
+        replaced.iter().try_for_each(|run| self.volume.remove(run.name()))?;
+        Ok(None)
+    }
+
+    /// Forgets a damaged run, which leaves its segments to be indexed again.
+    pub(super) fn drop_run(&self, upkeep: &mut Upkeep, name: &str) -> Result<(), Error> {
+        if self.state.write().index.drop_run(name) {
+            tracing::warn!(run = name, "an index run is damaged; rebuilding it from the log");
+            upkeep.merges.clear();
+            self.volume.remove(name)?;
+            self.volume.sync_names()?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn newest_unindexed(&self) -> Option<u64> {
+        self.state.read().index.newest_unindexed()
+    }
+
+    /// Reads the newest segment that the index knows nothing of, if there is one.
+    pub(super) fn rebuild_one_segment(&self, _: &mut Upkeep) -> Result<bool, Error> {
+        let Some(segment) = self.newest_unindexed() else { return Ok(false) };
+        let name = file_name(segment);
+        let bytes = self.segments.read_all(segment)?;
+        let scan = Scan::of(self.volume.seal(&name), &bytes);
+        for offset in scan.gaps {
+            tracing::error!(file = name, offset, "records are lost to damage");
+        }
+        let mut table = Table::new();
+        let mut released = Vec::new();
+        // A record with a damaged body is indexed too, so that reading it says "damaged".
+        for found in scan.records {
+            let location = Location { segment, extent: found.extent };
+            let entries = Entry::for_record(found.header.key, found.header.tag, location);
+            table.extend(entries.map(|entry| (entry.key, entry.location)));
+            released
+                .extend(found.body.and_then(|body| released_location(found.header.key.kind, body)));
+        }
+        let mut state = self.state.write();
+        state.index.install_table(segment, table);
+        state.released.extend(released);
+        Ok(true)
+    }
+
+    /// Moves the oldest local segment to the archive if it is due, and says whether it was.
+    ///
+    /// When the disk is nearly full, every segment but the newest is due.
+    pub fn archive_one_segment(&self) -> Result<bool, Error> {
+        let Some(archive) = &self.options.archive else { return Ok(false) };
+        let is_short_of_space = self.volume.available_bytes()? < 4 * self.options.reserve_bytes;
+        let keep = if is_short_of_space { 1 } else { self.options.local_segments.max(1) };
+        let local = self.volume.list_numbered(FILE_PREFIX)?;
+        let due = &local[..local.len().saturating_sub(keep as usize)];
+        let has_run = |segment: &&u64| self.state.read().index.has_run_for(**segment);
+        let Some(&segment) = due.iter().find(has_run) else { return Ok(false) };
+        self.segments.move_to(archive.as_ref(), segment).map(|()| true)
+    }
+}

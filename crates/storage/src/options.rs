@@ -1,0 +1,51 @@
+//! The sizes that bound a store's memory and files.
+
+use std::sync::Arc;
+
+use crate::Archive;
+
+/// How a [`Store`](crate::Store) is sized. Any of these may change from one start to the next.
+#[derive(Clone)]
+pub struct Options {
+    /// The size at which a segment is closed. A restart reads about this much of the log.
+    pub segment_bytes: u64,
+    /// The size at which a file of the voting log is closed.
+    pub voting_file_bytes: u64,
+    /// The memory for batches that were lately written or read.
+    pub cache_bytes: usize,
+    /// Batches and snapshots leave this much of the disk free, and the rest of the log half as
+    /// much. So a validator whose disk fills stops signing batches first, and voting last.
+    pub reserve_bytes: u64,
+    /// Where old segments go. Without one they all stay in the data folder.
+    pub archive: Option<Arc<dyn Archive>>,
+    /// How many of the newest segments stay in the data folder when there is an archive.
+    pub local_segments: u64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            segment_bytes: 64 << 20,
+            voting_file_bytes: 4 << 20,
+            cache_bytes: 128 << 20,
+            reserve_bytes: 256 << 20,
+            archive: None,
+            local_segments: 1024,
+        }
+    }
+}
+
+impl Options {
+    /// Sizes so small that a short test or simulation closes segments, merges index runs and
+    /// misses the cache.
+    pub fn tiny() -> Self {
+        Self {
+            segment_bytes: 16 << 10,
+            voting_file_bytes: 8 << 10,
+            cache_bytes: 16 << 10,
+            reserve_bytes: 256 << 10,
+            archive: None,
+            local_segments: 4,
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Reading and appending the records of one file.
+
+use std::sync::Arc;
+
+use crate::Error;
+use crate::disk::File;
+use crate::record::{Extent, HEADER_BYTES, Header, Record, Seal};
+use crate::volume::Volume;
+
+/// An open file of records. Cheap to clone.
+#[derive(Clone)]
+pub struct RecordFile {
+    name: Arc<str>,
+    seal: Seal,
+    file: Arc<dyn File>,
+}
+
+impl RecordFile {
+    pub fn new(name: &str, seal: Seal, file: Arc<dyn File>) -> Self {
+        Self { name: name.into(), seal, file }
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn seal(&self) -> Seal {
+        self.seal
+    }
+
+    pub fn size_bytes(&self) -> Result<u64, Error> {
+        self.file.size_bytes().map_err(|error| Error::reading(&self.name, 0, &error))
+    }
+
+    /// The record at `extent`, checked.
+    pub fn read(&self, extent: Extent) -> Result<Record, Error> {
+        let bytes = self.read_bytes(extent.offset, extent.size_bytes.into())?;
+        Record::decode(self.seal, extent.offset, bytes)
+            .ok_or_else(|| Error::damaged(&self.name, extent.offset))
+    }
+
+    /// Bytes as they are, unchecked.
+    pub fn read_bytes(&self, offset: u64, size_bytes: u64) -> Result<Vec<u8>, Error> {
+        let mut bytes = vec![0; size_bytes as usize];
+        let outcome = self.file.read_at(offset, &mut bytes);
+        outcome.map(|()| bytes).map_err(|error| Error::reading(&self.name, offset, &error))
+    }
+
+    pub fn read_all(&self) -> Result<Vec<u8>, Error> {
+        self.read_bytes(0, self.size_bytes()?)
+    }
+
+    /// Cuts the file to `size_bytes` and makes what is left durable.
+    pub fn cut(&self, volume: &Volume, size_bytes: u64) -> Result<(), Error> {
+        volume.insist("truncate", &self.name, || self.file.truncate(size_bytes))?;
+        self.sync(volume)
+    }
+
+    /// Gives back the space of a record's body. Its header stays, so scans can step over it.
+    pub fn discard_body(&self, volume: &Volume, extent: Extent) -> Result<(), Error> {
+        let body =
+            extent.offset + HEADER_BYTES as u64..extent.offset + u64::from(extent.size_bytes);
+        volume.write("discard from", &self.name, || self.file.discard(body))
+    }
+
+    pub fn sync(&self, volume: &Volume) -> Result<(), Error> {
+        volume.insist("sync", &self.name, || self.file.sync())
+    }
+}
+
+/// The one writer of a new file.
+pub struct RecordWriter {
+    volume: Volume,
+    file: RecordFile,
+    size_bytes: u64,
+    synced_bytes: u64,
+    buffer: Vec<u8>,
+}
+
+impl RecordWriter {
+    pub fn new(volume: Volume, file: RecordFile) -> Self {
+        Self { volume, file, size_bytes: 0, synced_bytes: 0, buffer: Vec::new() }
+    }
+
+    pub fn file(&self) -> &RecordFile {
+        &self.file
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    pub fn unsynced_bytes(&self) -> u64 {
+        self.size_bytes - self.synced_bytes
+    }
+
+    /// Appends all of `records` in one write, or on a full disk none of them.
+    ///
+    /// The write is padded to the disk's alignment, so no later one touches its blocks: a torn
+    /// write cannot harm what was synced before it.
+    pub fn append(&mut self, records: &[&Record]) -> Result<Vec<Extent>, Error> {
+        let extents = self.encode(records);
+        let RecordFile { name, file, .. } = &self.file;
+        match self.volume.write("append to", name, || file.append(&self.buffer)) {
+            Ok(()) => {
+                self.size_bytes += self.buffer.len() as u64;
+                Ok(extents)
+            }
+            Err(Error::Full) => self.file.cut(&self.volume, self.size_bytes).and(Err(Error::Full)),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub fn sync(&mut self) -> Result<(), Error> {
+        self.file.sync(&self.volume)?;
+        self.synced_bytes = self.size_bytes;
+        Ok(())
+    }
+
+    /// Lays `records` out in the buffer as they will lie at the end of the file.
+    fn encode(&mut self, records: &[&Record]) -> Vec<Extent> {
+        let seal = self.file.seal;
+        let unpadded: usize = records.iter().map(|record| HEADER_BYTES + record.body.len()).sum();
+        let padded = unpadded.next_multiple_of(self.file.file.alignment_bytes());
+        let mut extents = Vec::with_capacity(records.len());
+        self.buffer.clear();
+        self.buffer.reserve(padded);
+        for (index, record) in records.iter().enumerate() {
+            let offset = self.size_bytes + self.buffer.len() as u64;
+            let padding = if index + 1 == records.len() { padded - unpadded } else { 0 };
+            let header = Header {
+                key: record.key,
+                follows_sync: offset == self.synced_bytes,
+                padding_bytes: padding.try_into().expect("alignment is at most 64 KiB"),
+                body_bytes: record.body.len().try_into().expect("a record is under 4 GiB"),
+                tag: record.tag,
+                body_checksum: seal.body_checksum(&record.body),
+            };
+            self.buffer.extend_from_slice(&seal.encode_header(&header, offset));
+            self.buffer.extend_from_slice(&record.body);
+            extents.push(Extent::of(&header, offset));
+        }
+        self.buffer.resize(padded, 0);
+        extents
+    }
+}

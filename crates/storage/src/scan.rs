@@ -1,0 +1,70 @@
+//! Reading a log file from its start, and telling a torn tail from damage.
+//!
+//! A log has at most one write that is not yet synced. So a flaw that is followed by a record
+//! written after a sync is damage, to be stepped over; a flaw that is not may be a torn write,
+//! and the file ends there. What is kept of a torn write is thus always a prefix of it.
+//!
+//! Damage to the very last write looks like tearing, and loses that write. That is a disk
+//! which has gone back in time, and the protocol has to survive those anyway.
+
+use crate::record::{Extent, Header, Seal};
+
+/// A record whose header is sound.
+#[derive(Debug)]
+pub struct Found<'a> {
+    pub header: Header,
+    pub extent: Extent,
+    /// `None` if the body fails its checksum, as it also does once it has been discarded.
+    pub body: Option<&'a [u8]>,
+}
+
+/// What a file holds.
+#[derive(Debug)]
+pub struct Scan<'a> {
+    pub records: Vec<Found<'a>>,
+    /// Where each stretch starts in which not even a header could be read.
+    pub gaps: Vec<u64>,
+    /// Where the first flaw is that may be a torn write.
+    tear: Option<u64>,
+}
+
+impl<'a> Scan<'a> {
+    pub fn of(seal: Seal, bytes: &'a [u8]) -> Self {
+        let mut scan = Self { records: Vec::new(), gaps: Vec::new(), tear: None };
+        let mut offset = 0;
+        let mut is_in_gap = false;
+        while let Some(rest) = bytes.get(offset as usize..).filter(|rest| !rest.is_empty()) {
+            let Some(header) = seal.decode_header(rest, offset) else {
+                if !std::mem::replace(&mut is_in_gap, true) {
+                    scan.gaps.push(offset);
+                    scan.tear.get_or_insert(offset);
+                }
+                offset += 1;
+                continue;
+            };
+            is_in_gap = false;
+            let body = seal.checked_body(&header, rest);
+            scan.push(Found { header, extent: Extent::of(&header, offset), body });
+            offset += header.stride_bytes();
+        }
+        scan
+    }
+
+    fn push(&mut self, found: Found<'a>) {
+        if found.header.follows_sync {
+            self.tear = None;
+        }
+        if found.body.is_none() {
+            self.tear.get_or_insert(found.extent.offset);
+        }
+        self.records.push(found);
+    }
+
+    /// For the file that was last written to: forgets a torn tail, and says where it starts.
+    pub fn take_torn_tail(&mut self) -> Option<u64> {
+        let tear = self.tear.take()?;
+        self.records.retain(|found| found.extent.offset < tear);
+        self.gaps.retain(|&gap| gap < tear);
+        Some(tear)
+    }
+}

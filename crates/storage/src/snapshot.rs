@@ -1,0 +1,89 @@
+//! Snapshot files: a list of opaque chunks that appears whole or not at all.
+//!
+//! Each chunk is a record, so it can be checked and served to a peer by itself. The file ends
+//! with a record that lists their extents and, in its last eight bytes, its own offset.
+
+use borsh::BorshDeserialize;
+
+use crate::disk::WriteMode;
+use crate::record::{Extent, HEADER_BYTES, Key, Kind, Record};
+use crate::record_file::RecordFile;
+use crate::volume::{Draft, Volume};
+use crate::{Error, Store};
+
+pub(crate) const FILE_PREFIX: &str = "snapshot-";
+
+/// A snapshot is synced in steps of this size: one large flush would hold up the log's syncs.
+const SYNC_STEP_BYTES: u64 = 2 << 20;
+
+pub(crate) fn file_name(height: u64) -> String {
+    format!("{FILE_PREFIX}{height:020}")
+}
+
+/// Writes one snapshot. Dropping it before [`finish`](Self::finish) leaves no trace.
+pub struct SnapshotWriter {
+    store: Store,
+    draft: Draft,
+    chunks: Vec<Extent>,
+}
+
+impl SnapshotWriter {
+    pub(crate) fn new(store: Store, volume: &Volume, height: u64) -> Result<Self, Error> {
+        let draft = volume.draft(&file_name(height), WriteMode::Buffered)?;
+        Ok(Self { store, draft, chunks: Vec::new() })
+    }
+
+    /// Adds the next chunk.
+    pub fn write_chunk(&mut self, chunk: Vec<u8>) -> Result<(), Error> {
+        self.store.require_room_for_bulk(chunk.len() as u64)?;
+        let key = Key::numbered(Kind::SnapshotChunk, self.chunks.len() as u64);
+        let writer = &mut self.draft.writer;
+        self.chunks.extend(writer.append(&[&Record::new(key, chunk)])?);
+        if writer.unsynced_bytes() >= SYNC_STEP_BYTES {
+            writer.sync()?;
+        }
+        Ok(())
+    }
+
+    /// Publishes the snapshot, after syncing the log so that it is never ahead of that.
+    pub fn finish(mut self) -> Result<(), Error> {
+        let contents = (&self.chunks, self.draft.writer.size_bytes());
+        let record = Record::encoding(Key::numbered(Kind::SnapshotContents, 0), &contents);
+        self.draft.writer.append(&[&record])?;
+        self.store.sync()?;
+        self.draft.publish().map(drop)
+    }
+}
+
+/// Reads one snapshot, even after it has been removed.
+pub struct SnapshotReader {
+    file: RecordFile,
+    chunks: Vec<Extent>,
+}
+
+impl SnapshotReader {
+    pub(crate) fn open(file: RecordFile) -> Result<Self, Error> {
+        let size_bytes = file.size_bytes()?;
+        let damaged = || Error::damaged(file.name(), size_bytes);
+        let tail = file.read_bytes(size_bytes.saturating_sub(8), 8)?;
+        let offset = u64::try_from_slice(&tail).map_err(|_| damaged())?;
+        // The offset is unchecked so far, so only the header there may say how much to read.
+        let header = file.read_bytes(offset.min(size_bytes), HEADER_BYTES as u64)?;
+        let header = file.seal().decode_header(&header, offset);
+        let header = header.filter(|header| header.key.kind == Kind::SnapshotContents);
+        let record = file.read(Extent::of(&header.ok_or_else(damaged)?, offset))?;
+        let (chunks, _) =
+            <(Vec<Extent>, u64)>::try_from_slice(&record.body).map_err(|_| damaged())?;
+        Ok(Self { file, chunks })
+    }
+
+    /// How many chunks there are.
+    pub fn chunk_count(&self) -> usize {
+        self.chunks.len()
+    }
+
+    /// The chunk at `index`, checked, or `None` past the last.
+    pub fn chunk(&self, index: usize) -> Result<Option<Vec<u8>>, Error> {
+        self.chunks.get(index).map(|extent| Ok(self.file.read(*extent)?.body)).transpose()
+    }
+}

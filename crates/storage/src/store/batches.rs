@@ -1,0 +1,129 @@
+//! Batches, by digest.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Height, Timestamp};
+
+use super::chain::intact;
+use super::{Store, decode};
+use crate::Error;
+use crate::index::Entry;
+use crate::record::{Key, Kind, Record};
+
+/// A batch's header is at the start of its record, and is shorter than this.
+const HEADER_PREFIX_BYTES: u32 = 128;
+
+fn key(digest: BatchDigest) -> Key {
+    Key { kind: Kind::Batch, name: digest.0 }
+}
+
+fn key_by_expiry(header: &BatchHeader) -> Key {
+    Key::numbered_with(Kind::BatchByExpiry, header.expiry.0, &header.digest().0)
+}
+
+impl Store {
+    /// Makes `batches` durable, and all that is staged with them, in one sync.
+    /// After [`Error::Full`] none of them is stored.
+    pub fn write_batches(&self, batches: &[Batch]) -> Result<(), Error> {
+        self.require_room_for_bulk(batches.iter().map(|batch| batch.payload().len() as u64).sum())?;
+        let to_record = |batch: &Batch| Record {
+            tag: batch.header().expiry.0,
+            ..Record::encoding(key(batch.digest()), batch)
+        };
+        self.log.write(&batches.iter().map(to_record).collect::<Vec<_>>())?;
+        batches.iter().for_each(|batch| self.cache.add_written(batch));
+        Ok(())
+    }
+
+    /// The batch, from the cache, the disk or the archive.
+    pub fn batch(&self, digest: BatchDigest) -> Result<Option<Batch>, Error> {
+        if let Some(batch) = self.cache.get(&digest) {
+            return Ok(Some(batch));
+        }
+        let batch = self.log.get(key(digest))?.map(|record| decode(&record)).transpose()?;
+        Ok(batch.inspect(|batch| self.cache.add_read(batch)))
+    }
+
+    /// Whether the batch was stored. Only reading it shows whether it is still intact.
+    pub fn has_batch(&self, digest: BatchDigest) -> Result<bool, Error> {
+        Ok(self.log.locate(key(digest))?.is_some())
+    }
+
+    /// Gives up a batch that has expired uncommitted. It is gone, and its space comes back,
+    /// only once the commits that were put before this call are durable too.
+    pub fn release(&self, digest: BatchDigest) -> Result<(), Error> {
+        self.cache.remove(&digest);
+        let Some(location) = self.log.locate(key(digest))? else { return Ok(()) };
+        self.log.stage(Record::encoding(Key { kind: Kind::Release, name: digest.0 }, &location))
+    }
+
+    /// The stored batches that no block up to `height` names, in the order of their expiry,
+    /// but for those that expired over `max_lifetime` before that block.
+    ///
+    /// A batch that a missing or damaged block could have named is left out: to forget an
+    /// uncommitted batch only wastes its space, while to release a committed one loses data.
+    pub fn uncommitted_batches(
+        &self,
+        height: Height,
+        max_lifetime: Duration,
+    ) -> Result<Vec<BatchHeader>, Error> {
+        let Some(recent) = self.recently_committed(height, max_lifetime)? else {
+            return Ok(Vec::new());
+        };
+        let first = Key::numbered(Kind::BatchByExpiry, (recent.newest - max_lifetime).0);
+        let last = Key { kind: Kind::BatchByExpiry, name: [u8::MAX; 32] };
+        let mut headers = Vec::new();
+        for entry in self.log.entries(first..=last)? {
+            if !recent.batches.contains(&entry.key)
+                && let Some(header) = self.header_behind(entry)?
+                && header.not_before >= recent.complete_from
+                && self.has_batch(header.digest())?
+            {
+                headers.push(header);
+            }
+        }
+        Ok(headers)
+    }
+
+    /// Walks back from `height` over every block that could name a batch of interest.
+    fn recently_committed(
+        &self,
+        height: Height,
+        max_lifetime: Duration,
+    ) -> Result<Option<RecentlyCommitted>, Error> {
+        let mut recent = RecentlyCommitted::default();
+        for walked in (1..=height.0).rev().map(Height) {
+            let Some(block) = intact(self.block(walked))? else {
+                return Ok((walked < height).then_some(recent));
+            };
+            let named = block.certificates().iter();
+            recent.batches.extend(named.map(|certificate| key_by_expiry(&certificate.statement)));
+            recent.newest = recent.newest.max(block.timestamp());
+            recent.complete_from = block.timestamp();
+            if block.timestamp() < recent.newest - 2 * max_lifetime {
+                return Ok(Some(recent));
+            }
+        }
+        Ok(Some(RecentlyCommitted { complete_from: Timestamp(0), ..recent }))
+    }
+
+    /// Reads a batch's header without its payload. The digest in the key stands in for the
+    /// record's checksum. `None` if it is damaged or discarded.
+    fn header_behind(&self, entry: Entry) -> Result<Option<BatchHeader>, Error> {
+        let Some(location) = entry.location else { return Ok(None) };
+        let prefix =
+            intact(self.log.read_unchecked_prefix(location, HEADER_PREFIX_BYTES).map(Some))?;
+        let header = prefix.and_then(|bytes| BatchHeader::deserialize(&mut &*bytes).ok());
+        Ok(header.filter(|header| key_by_expiry(header) == entry.key))
+    }
+}
+
+#[derive(Default)]
+struct RecentlyCommitted {
+    /// Every batch named by a block from `complete_from` to `newest`.
+    batches: BTreeSet<Key>,
+    complete_from: Timestamp,
+    newest: Timestamp,
+}

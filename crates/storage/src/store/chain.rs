@@ -1,0 +1,128 @@
+//! What is kept for each height: the block, a proof if it ended a commit, and its results.
+//!
+//! Blocks are stored one by one and not as the commits that they came in, because a peer who
+//! repairs one may have grouped them differently.
+
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use tidewater_protocol::{
+    Block, CertifiedResults, Commit, CommitCertificate, Height, Verified, codec,
+};
+
+use super::{Store, decode};
+use crate::Error;
+use crate::record::{Key, Kind, Record};
+
+impl Store {
+    /// Stages the blocks of a commit, and then its proof.
+    pub fn put_commit(&self, commit: &Commit) -> Result<(), Error> {
+        for block in &commit.blocks {
+            self.log
+                .stage(Record::encoding(Key::numbered(Kind::Block, block.height().0), block))?;
+        }
+        let key = Key::numbered(Kind::CommitProof, commit.tip().height.0);
+        self.log.stage(Record::encoding(key, &commit.proof))
+    }
+
+    /// The committed block at `height`.
+    pub fn block(&self, height: Height) -> Result<Option<Arc<Block>>, Error> {
+        self.at_height(Kind::Block, height)
+    }
+
+    /// The proof for the block at `height`, if a commit ended there.
+    pub fn commit_proof(&self, height: Height) -> Result<Option<CommitCertificate>, Error> {
+        self.at_height(Kind::CommitProof, height)
+    }
+
+    /// The blocks from `first` on, and the proof for the last of them: as many as fit in
+    /// `budget_bytes`, but at least as far as the first proof.
+    pub fn commit_from(&self, first: Height, budget_bytes: usize) -> Result<Option<Commit>, Error> {
+        let mut blocks = Vec::new();
+        let mut proven = None;
+        let mut size_bytes = 0;
+        for height in (first.0..u64::MAX).map(Height) {
+            let block = match self.block(height) {
+                Ok(Some(block)) => block,
+                Err(error) if proven.is_none() => return Err(error),
+                Ok(None) | Err(_) => break,
+            };
+            size_bytes += codec::encoded_size(&block);
+            if size_bytes > budget_bytes && proven.is_some() {
+                break;
+            }
+            blocks.push(block);
+            // A later proof serves as well as a damaged one.
+            if let Some(proof) = intact(self.commit_proof(height))? {
+                proven = Some((blocks.len(), proof));
+            }
+        }
+        Ok(proven.map(|(count, proof)| {
+            blocks.truncate(count);
+            Commit { blocks, proof }
+        }))
+    }
+
+    /// The highest block that is intact and has an intact proof, as a commit of its own.
+    pub fn last_commit(&self) -> Result<Option<Verified<Commit>>, Error> {
+        let mut at_most = Height(u64::MAX);
+        while let Some(height) = self.last_height(Kind::CommitProof, at_most)? {
+            if let Some(proof) = intact(self.commit_proof(height))?
+                && let Some(block) = intact(self.block(height))?
+            {
+                return Ok(Some(Verified::assume(Commit { blocks: vec![block], proof })));
+            }
+            let Some(below) = height.0.checked_sub(1) else { break };
+            at_most = Height(below);
+        }
+        Ok(None)
+    }
+
+    /// Stages a block's results with their f+1 signatures.
+    pub fn put_results(&self, results: &CertifiedResults) -> Result<(), Error> {
+        let key = Key::numbered(Kind::Results, results.statement.height.0);
+        self.log.stage(Record::encoding(key, results))
+    }
+
+    /// The signed results of the block at `height`.
+    pub fn results(&self, height: Height) -> Result<Option<Verified<CertifiedResults>>, Error> {
+        Ok(self.at_height(Kind::Results, height)?.map(Verified::assume))
+    }
+
+    /// Stages the ledger's own record of executing the block at `height`.
+    pub fn put_execution(&self, height: Height, bytes: Vec<u8>) -> Result<(), Error> {
+        self.log.stage(Record::new(Key::numbered(Kind::Execution, height.0), bytes))
+    }
+
+    /// The ledger's record for `height`.
+    pub fn execution(&self, height: Height) -> Result<Option<Vec<u8>>, Error> {
+        let record = self.log.get(Key::numbered(Kind::Execution, height.0))?;
+        Ok(record.map(|record| Arc::unwrap_or_clone(record).body))
+    }
+
+    /// The greatest height up to `at_most` for which the ledger has a record.
+    pub fn last_execution_height(&self, at_most: Height) -> Result<Option<Height>, Error> {
+        self.last_height(Kind::Execution, at_most)
+    }
+
+    fn at_height<T: BorshDeserialize>(
+        &self,
+        kind: Kind,
+        height: Height,
+    ) -> Result<Option<T>, Error> {
+        self.log.get(Key::numbered(kind, height.0))?.map(|record| decode(&record)).transpose()
+    }
+
+    fn last_height(&self, kind: Kind, at_most: Height) -> Result<Option<Height>, Error> {
+        let key = self.log.last_key(Key::numbered(kind, 0)..=Key::numbered(kind, at_most.0))?;
+        Ok(key.map(|key| Height(key.number())))
+    }
+}
+
+/// Treats what is damaged as absent.
+pub(super) fn intact<T>(outcome: Result<Option<T>, Error>) -> Result<Option<T>, Error> {
+    match outcome {
+        Err(Error::Damaged { .. }) => Ok(None),
+        outcome => outcome,
+    }
+}

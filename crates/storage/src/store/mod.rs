@@ -1,0 +1,125 @@
+//! The typed face of the log.
+
+mod batches;
+mod cache;
+mod chain;
+mod ids;
+
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use tidewater_protocol::{Height, codec};
+
+use self::cache::BatchCache;
+pub use self::ids::{Fingerprint, IdLookup};
+use crate::log::Log;
+use crate::record::{Key, Record};
+use crate::volume::Volume;
+use crate::{
+    Disk, Error, Identity, Options, Recovery, SnapshotReader, SnapshotWriter, VotingHistory,
+    VotingLog, snapshot,
+};
+
+/// Everything that a validator keeps. Clones are the same store, for use on any thread.
+///
+/// [`write_batches`](Self::write_batches) is durable when it returns. Every `put_` and
+/// [`release`](Self::release) is *staged*: readable at once, and durable, in order, with the
+/// next `write_batches`, [`sync`](Self::sync) or [`maintain`](Self::maintain). Staging syncs by
+/// itself only when much is waiting; if that fails, the new record is not taken.
+///
+/// Putting something again replaces it, and heights may come in any order. A read never waits
+/// for a sync.
+#[derive(Clone)]
+pub struct Store {
+    log: Arc<Log>,
+    cache: Arc<BatchCache>,
+    recovery: Recovery,
+}
+
+impl Store {
+    /// Opens the store on `disk`, or starts one if the disk is unused.
+    ///
+    /// A disk with another identity or format is refused before anything on it is changed.
+    pub fn open(disk: Arc<dyn Disk>, identity: Identity, options: Options) -> Result<Self, Error> {
+        let salt = identity.claim(disk.as_ref())?;
+        let cache = Arc::new(BatchCache::new(options.cache_bytes));
+        let (log, recovery) = Log::open(Volume::new(disk, salt), options)?;
+        Ok(Self { log: Arc::new(log), cache, recovery })
+    }
+
+    /// What opening had to do.
+    pub fn recovery(&self) -> Recovery {
+        self.recovery
+    }
+
+    /// Opens the voting log, which must be done only once, and returns what it holds.
+    pub fn open_voting_log(&self) -> Result<(VotingLog, VotingHistory), Error> {
+        VotingLog::open(self.log.volume().clone(), self.log.options().voting_file_bytes)
+    }
+
+    /// Makes all that is staged durable. After [`Error::Full`] it is still staged.
+    pub fn sync(&self) -> Result<(), Error> {
+        self.log.write(&[])
+    }
+
+    /// Syncs, and does a bounded step of upkeep: reclaiming space and tending the index.
+    ///
+    /// Call it a few times a second, and again at once while it returns `true`. After an error
+    /// that is not fatal, just call it again later.
+    pub fn maintain(&self) -> Result<bool, Error> {
+        // Upkeep is what makes room, so a full disk must not skip it.
+        let synced = self.sync();
+        let has_worked = self.log.maintain()?;
+        synced.map(|()| has_worked)
+    }
+
+    /// Moves one old segment to the archive if one is due, and says whether one was.
+    ///
+    /// This waits for the archive, so give it a thread that nothing else depends on.
+    pub fn archive_one_segment(&self) -> Result<bool, Error> {
+        self.log.archive_one_segment()
+    }
+
+    /// The free space on the disk, the reserve included.
+    pub fn available_bytes(&self) -> Result<u64, Error> {
+        self.log.volume().available_bytes()
+    }
+
+    /// Whether batches would be refused for lack of space.
+    pub fn is_full(&self) -> bool {
+        self.require_room_for_bulk(0).is_err()
+    }
+
+    pub(crate) fn require_room_for_bulk(&self, bytes: u64) -> Result<(), Error> {
+        self.log.volume().require_space(self.log.options().reserve_bytes.saturating_add(bytes))
+    }
+
+    /// Starts the snapshot of the state after the block at `height`.
+    pub fn write_snapshot(&self, height: Height) -> Result<SnapshotWriter, Error> {
+        SnapshotWriter::new(self.clone(), self.log.volume(), height.0)
+    }
+
+    /// The heights of the finished snapshots, oldest first.
+    pub fn snapshots(&self) -> Result<Vec<Height>, Error> {
+        let numbers = self.log.volume().list_numbered(snapshot::FILE_PREFIX)?;
+        Ok(numbers.into_iter().map(Height).collect())
+    }
+
+    /// Opens the snapshot at `height`.
+    pub fn snapshot(&self, height: Height) -> Result<Option<SnapshotReader>, Error> {
+        let file = self.log.volume().open(&snapshot::file_name(height.0))?;
+        file.map(SnapshotReader::open).transpose()
+    }
+
+    /// Removes the snapshot at `height`, if there is one.
+    pub fn remove_snapshot(&self, height: Height) -> Result<(), Error> {
+        self.log.volume().remove(&snapshot::file_name(height.0))
+    }
+}
+
+/// A body that passes its checksum and still does not decode is as good as damaged.
+fn decode<T: BorshDeserialize>(record: &Record) -> Result<T, Error> {
+    let Key { kind, name } = record.key;
+    codec::decode(&record.body)
+        .map_err(|_| Error::damaged(&format!("{kind:?} {}", hex::encode(name)), 0))
+}

@@ -1,0 +1,157 @@
+//! A disk together with what every file on it shares: the salt, and whether a write has failed.
+//!
+//! Every write goes through here, so that one failed sync stops them all.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use crate::Error;
+use crate::disk::{Disk, WriteMode};
+use crate::record::Seal;
+use crate::record_file::{RecordFile, RecordWriter};
+
+/// The ending of a file that is still being written, and means nothing after a restart.
+const DRAFT_ENDING: &str = ".draft";
+
+/// Cheap to clone; clones are the same volume.
+#[derive(Clone)]
+pub struct Volume {
+    disk: Arc<dyn Disk>,
+    salt: u64,
+    has_failed: Arc<AtomicBool>,
+}
+
+impl Volume {
+    pub fn new(disk: Arc<dyn Disk>, salt: u64) -> Self {
+        Self { disk, salt, has_failed: Arc::default() }
+    }
+
+    pub fn seal(&self, name: &str) -> Seal {
+        Seal::new(self.salt, name)
+    }
+
+    /// Runs a write for which a lack of space is an answer and any other failure is fatal.
+    pub fn write<T>(
+        &self,
+        operation: &'static str,
+        name: &str,
+        write: impl FnOnce() -> io::Result<T>,
+    ) -> Result<T, Error> {
+        self.guard(|| write().map_err(|source| Error::writing(operation, name, source)))
+    }
+
+    /// Runs a write for which every failure is fatal.
+    pub fn insist(
+        &self,
+        operation: &'static str,
+        name: &str,
+        write: impl FnOnce() -> io::Result<()>,
+    ) -> Result<(), Error> {
+        self.guard(|| write().map_err(|source| Error::io(operation, name, source)))
+    }
+
+    fn guard<T>(&self, write: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+        if self.has_failed.load(Ordering::Acquire) {
+            return Err(Error::Stopped);
+        }
+        write().inspect_err(|error| {
+            self.has_failed.fetch_or(error.is_fatal(), Ordering::AcqRel);
+        })
+    }
+
+    pub fn list(&self) -> Result<Vec<String>, Error> {
+        self.disk.list().map_err(|source| Error::io("list", "the data folder", source))
+    }
+
+    /// The numbers of the files that are called `prefix` and then a number, in rising order.
+    pub fn list_numbered(&self, prefix: &str) -> Result<Vec<u64>, Error> {
+        let number = |name: &String| name.strip_prefix(prefix)?.parse().ok();
+        let mut numbers: Vec<u64> = self.list()?.iter().filter_map(number).collect();
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    pub fn available_bytes(&self) -> Result<u64, Error> {
+        self.disk
+            .available_bytes()
+            .map_err(|source| Error::io("measure", "the data folder", source))
+    }
+
+    /// Fails with [`Error::Full`] unless `bytes` can be written.
+    pub fn require_space(&self, bytes: u64) -> Result<(), Error> {
+        if self.available_bytes()? < bytes { Err(Error::Full) } else { Ok(()) }
+    }
+
+    /// `None` if there is no such file.
+    pub fn open(&self, name: &str) -> Result<Option<RecordFile>, Error> {
+        match self.disk.open(name) {
+            Ok(file) => Ok(Some(RecordFile::new(name, self.seal(name), file))),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(Error::reading(name, 0, &error)),
+        }
+    }
+
+    /// Starts a log file, whose name is durable at once.
+    pub fn create(&self, name: &str) -> Result<RecordWriter, Error> {
+        let file = self.write("create", name, || self.disk.create(name, WriteMode::Direct))?;
+        self.sync_names()?;
+        Ok(RecordWriter::new(self.clone(), RecordFile::new(name, self.seal(name), file)))
+    }
+
+    /// Starts a file that is to appear whole or not at all.
+    pub fn draft(&self, name: &str, mode: WriteMode) -> Result<Draft, Error> {
+        let file = self.write("create", name, || self.disk.create(&draft_name(name), mode))?;
+        let file = RecordFile::new(name, self.seal(name), file);
+        Ok(Draft { writer: RecordWriter::new(self.clone(), file), volume: self.clone() })
+    }
+
+    /// Removes a file that is no longer needed. It may come back after a power loss.
+    pub fn remove(&self, name: &str) -> Result<(), Error> {
+        self.write("remove", name, || match self.disk.remove(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        })
+    }
+
+    pub fn remove_drafts(&self) -> Result<(), Error> {
+        let names = self.list()?;
+        names
+            .iter()
+            .filter(|name| name.ends_with(DRAFT_ENDING))
+            .try_for_each(|name| self.remove(name))
+    }
+
+    pub fn sync_names(&self) -> Result<(), Error> {
+        self.insist("sync", "the data folder", || self.disk.sync_names())
+    }
+}
+
+pub fn draft_name(name: &str) -> String {
+    format!("{name}{DRAFT_ENDING}")
+}
+
+/// A file under a temporary name. Dropping it unpublished removes it.
+pub struct Draft {
+    pub writer: RecordWriter,
+    volume: Volume,
+}
+
+impl Draft {
+    /// Gives the file its real name, durably.
+    pub fn publish(mut self) -> Result<RecordFile, Error> {
+        self.writer.sync()?;
+        let (file, volume) = (self.writer.file(), &self.volume);
+        let name = file.name();
+        volume.write("rename", name, || volume.disk.rename(&draft_name(name), name))?;
+        volume.sync_names()?;
+        Ok(file.clone())
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        // If it was published there is nothing to remove; if this fails, the next start does it.
+        let _ = self.volume.disk.remove(&draft_name(self.writer.file().name()));
+    }
+}

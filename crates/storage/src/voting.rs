@@ -1,0 +1,134 @@
+//! The voting log: what ordering must remember before a signature leaves (rule S5).
+//!
+//! It has files of its own, so a vote never queues behind batches, and it may use the space
+//! that the segment log must leave free.
+
+use std::collections::VecDeque;
+
+use tidewater_protocol::Height;
+
+use crate::Error;
+use crate::record::{Key, Kind, Record};
+use crate::record_file::{RecordFile, RecordWriter};
+use crate::scan::Scan;
+use crate::volume::Volume;
+
+pub(crate) const FILE_PREFIX: &str = "votes-";
+
+/// Something that ordering wants back after a restart.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VotingEntry {
+    /// The entry is needed until a block of this height is durably committed.
+    pub keep_until: Height,
+    /// Ordering's own bytes.
+    pub body: Vec<u8>,
+}
+
+/// What the voting log held when it was opened.
+#[derive(Debug, Default)]
+pub struct VotingHistory {
+    /// Oldest first. Some may be past the height that they were needed until.
+    pub entries: Vec<VotingEntry>,
+    /// How many places failed their checksum. Entries there are missing from the list.
+    pub damaged: usize,
+}
+
+/// The one writer of the voting log, from [`Store::open_voting_log`](crate::Store::open_voting_log).
+pub struct VotingLog {
+    volume: Volume,
+    file_bytes: u64,
+    /// Oldest first.
+    files: VecDeque<FileSummary>,
+    /// Writes the last of `files`, unless that is full or from before the restart.
+    writer: Option<RecordWriter>,
+}
+
+struct FileSummary {
+    number: u64,
+    /// The highest of its entries', or `None` while it has no entries.
+    keep_until: Option<Height>,
+}
+
+fn file_name(number: u64) -> String {
+    format!("{FILE_PREFIX}{number:010}")
+}
+
+impl VotingLog {
+    pub(crate) fn open(volume: Volume, file_bytes: u64) -> Result<(Self, VotingHistory), Error> {
+        let numbers = volume.list_numbered(FILE_PREFIX)?;
+        let mut history = VotingHistory::default();
+        let mut files = VecDeque::new();
+        for number in &numbers {
+            let Some(file) = volume.open(&file_name(*number))? else { continue };
+            let earlier = history.entries.len();
+            history.read(&volume, &file, Some(number) == numbers.last())?;
+            let heights = history.entries[earlier..].iter().map(|entry| entry.keep_until);
+            files.push_back(FileSummary { number: *number, keep_until: heights.max() });
+        }
+        Ok((Self { volume, file_bytes, files, writer: None }, history))
+    }
+
+    /// Makes `entries` durable with one sync. After [`Error::Full`] none of them is stored.
+    pub fn append(&mut self, entries: Vec<VotingEntry>) -> Result<(), Error> {
+        let keep_until = entries.iter().map(|entry| entry.keep_until).max();
+        let to_record = |entry: VotingEntry| {
+            Record::new(Key::numbered(Kind::Vote, entry.keep_until.0), entry.body)
+        };
+        let records: Vec<_> = entries.into_iter().map(to_record).collect();
+        let writer = self.writer_with_room()?;
+        writer.append(&Vec::from_iter(&records))?;
+        writer.sync()?;
+        let summary = self.files.back_mut().expect("the writer's file is listed");
+        summary.keep_until = summary.keep_until.max(keep_until);
+        Ok(())
+    }
+
+    /// Removes the oldest files, as far as `committed` makes them needless.
+    ///
+    /// That commit must be durable. The newest entry is kept whatever its height.
+    pub fn prune(&mut self, committed: Height) -> Result<(), Error> {
+        let newest = self.files.iter().rposition(|file| file.keep_until.is_some());
+        for _ in 0..newest.unwrap_or(0) {
+            let oldest = &self.files[0];
+            if oldest.keep_until > Some(committed) {
+                break;
+            }
+            self.volume.remove(&file_name(oldest.number))?;
+            self.files.pop_front();
+        }
+        Ok(())
+    }
+
+    fn writer_with_room(&mut self) -> Result<&mut RecordWriter, Error> {
+        let writer = match self.writer.take() {
+            Some(writer) if writer.size_bytes() < self.file_bytes => writer,
+            _ => {
+                let number = self.files.back().map_or(0, |last| last.number + 1);
+                let writer = self.volume.create(&file_name(number))?;
+                self.files.push_back(FileSummary { number, keep_until: None });
+                writer
+            }
+        };
+        Ok(self.writer.insert(writer))
+    }
+}
+
+impl VotingHistory {
+    fn read(&mut self, volume: &Volume, file: &RecordFile, is_last: bool) -> Result<(), Error> {
+        let bytes = file.read_all()?;
+        let mut scan = Scan::of(file.seal(), &bytes);
+        if is_last {
+            // Even an untorn file is synced: after a kill it may be in the page cache alone.
+            file.cut(volume, scan.take_torn_tail().unwrap_or(bytes.len() as u64))?;
+        }
+        self.damaged += scan.gaps.len();
+        for found in scan.records {
+            let keep_until = Height(found.header.key.number());
+            match found.body {
+                Some(body) => self.entries.push(VotingEntry { keep_until, body: body.to_vec() }),
+                None => self.damaged += 1,
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,83 @@
+//! One simulated file's bytes, and what a power loss leaves of them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+
+/// Far smaller than a real sector, so that a simulation's small writes tear too.
+const SECTOR_BYTES: usize = 64;
+
+/// Cheap to clone: the bytes are copied only when one of the clones changes.
+#[derive(Clone, Default)]
+pub struct Content {
+    bytes: Arc<Vec<u8>>,
+    synced_bytes: usize,
+    discarded_bytes: usize,
+    /// The file as it was before a truncation that has not been synced.
+    untruncated: Option<Box<Content>>,
+}
+
+impl Content {
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub fn bytes_mut(&mut self) -> &mut Vec<u8> {
+        Arc::make_mut(&mut self.bytes)
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.bytes.len().saturating_sub(self.discarded_bytes) as u64
+    }
+
+    pub fn truncate(&mut self, size_bytes: usize) {
+        if size_bytes < self.bytes.len() {
+            self.untruncated = self.untruncated.take().or_else(|| Some(Box::new(self.clone())));
+            self.bytes_mut().truncate(size_bytes);
+            self.synced_bytes = self.synced_bytes.min(size_bytes);
+        }
+    }
+
+    pub fn discard(&mut self, range: Range<usize>) {
+        let end = range.end.min(self.bytes.len());
+        let part = &mut self.bytes_mut()[range.start.min(end)..end];
+        if part.iter().any(|&byte| byte != 0) {
+            part.fill(0);
+            self.discarded_bytes += end - range.start;
+        }
+    }
+
+    pub fn sync(&mut self) {
+        self.synced_bytes = self.bytes.len();
+        self.untruncated = None;
+    }
+
+    /// The unsynced end is lost, kept, or cut anywhere with sectors zeroed or scrambled.
+    pub fn after_power_loss(&self, random: &mut ChaCha8Rng) -> Self {
+        let untruncated = self.untruncated.as_deref().filter(|_| random.random());
+        let mut left = untruncated.unwrap_or(self).clone();
+        let unsynced = left.synced_bytes..left.bytes.len();
+        if !unsynced.is_empty() {
+            match random.random_range(0..4) {
+                0 => left.bytes_mut().truncate(unsynced.start),
+                1 => {}
+                2 => left.bytes_mut().truncate(random.random_range(unsynced)),
+                _ => tear(&mut left.bytes_mut()[unsynced], random),
+            }
+        }
+        left.sync();
+        left
+    }
+}
+
+fn tear(bytes: &mut [u8], random: &mut ChaCha8Rng) {
+    for sector in bytes.chunks_mut(SECTOR_BYTES) {
+        match random.random_range(0..8) {
+            0 => sector.fill(0),
+            1 => random.fill(sector),
+            _ => {}
+        }
+    }
+}
