@@ -28,6 +28,23 @@ pub struct BlockRef {
     pub digest: BlockDigest,
 }
 
+/// Orders blocks: by round, then by height.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Rank {
+    /// The round in which the block was proposed.
+    pub round: Round,
+    /// Its distance from genesis.
+    pub height: Height,
+}
+
+impl BlockRef {
+    /// Its rank.
+    pub fn rank(&self) -> Rank {
+        Rank { round: self.round, height: self.height }
+    }
+}
+
 /// A block's place in the chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct BlockHeader {
@@ -95,6 +112,16 @@ impl Block {
     pub fn is_child_of(&self, parent: &BlockRef) -> bool {
         self.header.parent == parent.digest && self.header.height == parent.height.next()
     }
+
+    /// What a validator signs to vote for it.
+    pub fn vote(&self) -> Vote {
+        Vote {
+            block: self.reference(),
+            timestamp: self.header.timestamp,
+            next_proposer: self.header.successor.unwrap_or(self.header.proposer),
+            closes_round: self.header.successor.is_some(),
+        }
+    }
 }
 
 impl BorshSerialize for Block {
@@ -111,9 +138,38 @@ impl BorshDeserialize for Block {
 }
 
 /// "This block is valid, safe to vote for, and synced to my disk."
+///
+/// It repeats what a child must know of its parent, so that a quorum
+/// certificate says what may come next even to someone who lacks the block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct Vote(pub BlockRef);
+pub struct Vote {
+    /// The block voted for.
+    pub block: BlockRef,
+    /// Its timestamp.
+    pub timestamp: Timestamp,
+    /// Who proposes its child, unless the round times out.
+    pub next_proposer: ValidatorIndex,
+    /// Whether its child belongs to the next round.
+    pub closes_round: bool,
+}
+
+impl Vote {
+    /// Stands for the root of the chain, which is certified without any signature.
+    pub fn genesis(committee: &Committee) -> Self {
+        Self {
+            block: committee.genesis_block(),
+            timestamp: Timestamp(0),
+            next_proposer: ValidatorIndex(0),
+            closes_round: true,
+        }
+    }
+
+    /// The round of the block's child, unless that round times out.
+    pub fn next_round(&self) -> Round {
+        self.block.round + u64::from(self.closes_round)
+    }
+}
 
 impl Statement for Vote {
     const KIND: Kind = Kind::Vote;

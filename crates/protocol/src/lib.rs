@@ -32,7 +32,7 @@ pub use attestation::{Balance, Expired};
 pub use batch::{Batch, BatchDigest, BatchError, BatchHeader, Certificate};
 pub use block::{
     Block, BlockDigest, BlockHeader, BlockRef, Commit, CommitCertificate, CommitError, CommitVote,
-    QuorumCertificate, Vote,
+    QuorumCertificate, Rank, Vote,
 };
 pub use committee::Committee;
 pub use digest::Digest;

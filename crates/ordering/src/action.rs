@@ -1,0 +1,74 @@
+//! What ordering asks of the world around it, and what it is given at a start.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_protocol::{
+    Block, Commit, CommitCertificate, Height, Recipients, Round, ValidatorIndex, Verified,
+};
+
+use crate::{DoubleVote, Job, Message, VotingRecord};
+
+/// Something for the caller to do.
+#[derive(Clone, Debug)]
+pub enum Action {
+    /// Send a message. It may get lost.
+    Send {
+        /// To whom.
+        to: Recipients,
+        /// What.
+        message: Message,
+    },
+    /// Run the job, and hand its outcome back.
+    Run(Job),
+    /// Append the record to the voting log, sync, and report its sequence number.
+    Persist(VotingRecord),
+    /// The leader proposed this block and its certificates are sound: its batches may be fetched.
+    Seen(Arc<Block>),
+    /// These blocks are final. They follow on from the last commit, adopted ones included.
+    Commit(Verified<Commit>),
+    /// Blocks are proven final that ordering cannot get by itself. Repeated while that lasts.
+    Behind {
+        /// A validator that is likely to have them. A different one each time.
+        peer: ValidatorIndex,
+        /// The height that a quorum has proven final.
+        proven: Height,
+    },
+    /// A validator voted twice.
+    Evidence(Verified<DoubleVote>),
+}
+
+/// What a validator found on its disk. All of it may be old, or missing.
+#[derive(Clone, Debug, Default)]
+pub struct Restored {
+    /// What the voting log still holds.
+    pub records: Vec<VotingRecord>,
+    /// The last committed blocks, oldest first. They must reach back to genesis,
+    /// or a batch's longest lifetime before the last of them.
+    pub blocks: Vec<Arc<Block>>,
+    /// The proof for the last of those blocks.
+    pub proof: Option<CommitCertificate>,
+}
+
+/// A view of ordering for operators.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    /// The round in progress.
+    pub round: Round,
+    /// Who leads it. Nobody does until a recovery round has a winner.
+    pub leader: Option<ValidatorIndex>,
+    /// The height of the highest certified block.
+    pub certified: Height,
+    /// The height that a quorum has proven final.
+    pub proven: Height,
+    /// The height committed here.
+    pub committed: Height,
+    /// How many timeout certificates have been seen since the start.
+    pub failed_rounds: u64,
+    /// How many certificates wait here for a block.
+    pub waiting_certificates: usize,
+    /// The round trip to a quorum, once it is measured.
+    pub reach: Option<Duration>,
+    /// How long the leader may be late before this validator complains.
+    pub patience: Duration,
+}

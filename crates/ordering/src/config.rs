@@ -1,0 +1,28 @@
+//! Ordering's timing. None of it bears on safety, and validators need not agree on it.
+
+use std::time::Duration;
+
+/// The least that each wait lasts. Waits grow by themselves on slower networks and machines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Config {
+    /// How long a leader keeps the lead. With zero, every block closes its round.
+    pub tenure: Duration,
+    /// How long a leader may be late before a validator complains.
+    pub patience: Duration,
+    /// How long candidates are collected in a recovery round: twice the worst one-way delay.
+    pub recovery_window: Duration,
+    /// The time between blocks when there is nothing to order, so that deadlines still pass.
+    pub idle_interval: Duration,
+}
+
+impl Default for Config {
+    /// Suits any network up to the size of the Earth.
+    fn default() -> Self {
+        Self {
+            tenure: Duration::ZERO,
+            patience: Duration::from_millis(750),
+            recovery_window: Duration::from_millis(350),
+            idle_interval: Duration::from_secs(1),
+        }
+    }
+}

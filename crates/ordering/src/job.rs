@@ -1,0 +1,162 @@
+//! Signature checks, which are too slow for the thread that runs the protocol.
+
+use tidewater_protocol::{
+    BlockRef, Certificate, CommitCertificate, CommitVote, Committee, QuorumCertificate, Round,
+    Share, Signed, SignerSet, Tally, Timestamp, ValidatorIndex, Verified, Vote,
+};
+
+use crate::{DoubleVote, Proposal, Standing, Ticket, Timeout, TimeoutCertificate};
+
+/// Work for any thread, in any order. Its [`Outcome`] must come back.
+#[derive(Clone, Debug)]
+pub struct Job {
+    pub(crate) issued_at: Timestamp,
+    pub(crate) task: Box<Task>,
+}
+
+/// What a [`Job`] found.
+#[derive(Clone, Debug)]
+pub struct Outcome {
+    pub(crate) issued_at: Timestamp,
+    pub(crate) finding: Box<Finding>,
+    /// Who was caught sending a bad signature.
+    pub(crate) liars: SignerSet,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Task {
+    Votes { tally: Tally<Vote>, ignoring: SignerSet },
+    CommitVotes { tally: Tally<CommitVote>, ignoring: SignerSet },
+    Timeouts { round: Round, timeouts: Vec<Signed<Timeout>> },
+    Standing { from: ValidatorIndex, standing: Standing },
+    Candidate(Proposal),
+    BlockPart { from: ValidatorIndex, block: BlockRef, certificates: Vec<Certificate> },
+    Certificates(Vec<(ValidatorIndex, Certificate)>),
+    DoubleVote(DoubleVote),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Finding {
+    Votes(Vote, Option<Verified<QuorumCertificate>>),
+    CommitVotes(CommitVote, Option<Verified<CommitCertificate>>),
+    Timeouts(Round, Option<Verified<TimeoutCertificate>>),
+    Standing(Option<Verified<Standing>>),
+    Candidate(Round, Option<Verified<Proposal>>),
+    BlockPart { block: BlockRef, is_sound: bool },
+    Certificates(Vec<Verified<Certificate>>),
+    DoubleVote(Option<Verified<DoubleVote>>),
+}
+
+impl Job {
+    /// Does the work.
+    pub fn run(self, committee: &Committee) -> Outcome {
+        let mut inquiry = Inquiry { committee, liars: SignerSet::default() };
+        let finding = Box::new(inquiry.run(*self.task));
+        Outcome { issued_at: self.issued_at, finding, liars: inquiry.liars }
+    }
+
+    /// How many signatures it verifies if nobody has lied: a measure of its cost.
+    pub fn signature_checks(&self) -> usize {
+        match &*self.task {
+            Task::Votes { .. } | Task::CommitVotes { .. } | Task::Standing { .. } => 1,
+            Task::Timeouts { .. } | Task::DoubleVote(_) => 2,
+            Task::Candidate(_) => 4,
+            Task::BlockPart { certificates, .. } => certificates.len(),
+            Task::Certificates(certificates) => certificates.len(),
+        }
+    }
+}
+
+struct Inquiry<'a> {
+    committee: &'a Committee,
+    liars: SignerSet,
+}
+
+impl Inquiry<'_> {
+    fn run(&mut self, task: Task) -> Finding {
+        let committee = self.committee;
+        match task {
+            Task::Votes { mut tally, ignoring } => {
+                let qc = self.ignoring(&ignoring, |liars| tally.certify(committee, liars));
+                Finding::Votes(*tally.statement(), qc)
+            }
+            Task::CommitVotes { mut tally, ignoring } => {
+                let proof = self.ignoring(&ignoring, |liars| tally.certify(committee, liars));
+                Finding::CommitVotes(*tally.statement(), proof)
+            }
+            Task::Timeouts { round, timeouts } => {
+                Finding::Timeouts(round, self.timeouts(round, &timeouts))
+            }
+            Task::Standing { from, standing } => {
+                Finding::Standing(self.or_blame(from, standing.verify(committee).ok()))
+            }
+            Task::Candidate(proposal) => {
+                let header = *proposal.block.header();
+                let candidate = self.candidate(proposal);
+                Finding::Candidate(header.round, self.or_blame(header.proposer, candidate))
+            }
+            Task::BlockPart { from, block, certificates } => {
+                let checked = Certificate::check_all(&certificates, committee).ok();
+                Finding::BlockPart { block, is_sound: self.or_blame(from, checked).is_some() }
+            }
+            Task::Certificates(offers) => Finding::Certificates(self.certificates(offers)),
+            Task::DoubleVote(votes) => {
+                Finding::DoubleVote(self.or_blame(votes.culprit(), votes.verify(committee).ok()))
+            }
+        }
+    }
+
+    fn or_blame<T>(&mut self, sender: ValidatorIndex, checked: Option<T>) -> Option<T> {
+        if checked.is_none() {
+            self.liars.insert(sender);
+        }
+        checked
+    }
+
+    /// Blames only the liars that `count` adds to the known ones, whose ban is already running.
+    fn ignoring<T>(&mut self, known: &SignerSet, count: impl FnOnce(&mut SignerSet) -> T) -> T {
+        let mut liars = known.clone();
+        let counted = count(&mut liars);
+        self.liars.extend(liars.iter().filter(|&liar| !known.contains(liar)));
+        counted
+    }
+
+    fn timeouts(
+        &mut self,
+        round: Round,
+        timeouts: &[Signed<Timeout>],
+    ) -> Option<Verified<TimeoutCertificate>> {
+        let committee = self.committee;
+        let sum = TimeoutCertificate::sum(round, timeouts, committee);
+        let certificate = sum.and_then(|sum| sum.verify(committee).ok());
+        if certificate.is_none() {
+            let forged = timeouts.iter().filter(|timeout| timeout.check(committee).is_err());
+            self.liars.extend(forged.map(|timeout| timeout.share.signer));
+        }
+        certificate
+    }
+
+    fn candidate(&self, proposal: Proposal) -> Option<Verified<Proposal>> {
+        let header = proposal.block.header();
+        let share = Share { signer: header.proposer, signature: proposal.ticket? };
+        Signed { statement: Ticket(header.round), share }.check(self.committee).ok()?;
+        Standing::clone(&proposal.standing).verify(self.committee).ok()?;
+        Some(Verified::assume(proposal))
+    }
+
+    fn certificates(
+        &mut self,
+        offers: Vec<(ValidatorIndex, Certificate)>,
+    ) -> Vec<Verified<Certificate>> {
+        let committee = self.committee;
+        let all = offers.iter().map(|(_, certificate)| certificate);
+        let are_all_sound = Certificate::check_all(all, committee).is_ok();
+        let check = |(sender, certificate): (_, Certificate)| {
+            if are_all_sound {
+                return Some(Verified::assume(certificate));
+            }
+            self.or_blame(sender, certificate.verify(committee).ok())
+        };
+        offers.into_iter().filter_map(check).collect()
+    }
+}

@@ -1,0 +1,56 @@
+//! Choosing a proposer when the leader has failed (L5).
+//!
+//! Everyone proposes. A BLS signature is unique, so nobody can choose a ticket,
+//! and nobody can foresee another's. Crashed and silent validators draw none.
+
+use std::collections::BTreeMap;
+
+use borsh::BorshSerialize;
+use tidewater_protocol::{
+    Digest, Kind, Round, Signature, SignerSet, Statement, Threshold, ValidatorIndex,
+};
+
+use crate::Proposal;
+
+/// What a validator signs to draw its lot for a recovery round. Like every
+/// statement it names the network, which is fixed only after all keys are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct Ticket(pub Round);
+
+impl Statement for Ticket {
+    const KIND: Kind = Kind::Ticket;
+    const THRESHOLD: Threshold = Threshold::OneHonest;
+}
+
+impl Ticket {
+    /// The lot that a signature draws. The lowest wins.
+    pub fn lot(signature: &Signature) -> Digest {
+        Digest::of("ticket", signature)
+    }
+}
+
+/// One recovery round's candidates, at most one from each validator, ranked but unchecked.
+#[derive(Debug, Default)]
+pub(crate) struct Lottery {
+    entered: SignerSet,
+    candidates: BTreeMap<(Digest, ValidatorIndex), Proposal>,
+}
+
+impl Lottery {
+    /// Takes a proposer's first candidate.
+    pub fn enter(&mut self, ticket: &Signature, proposal: Proposal) {
+        let proposer = proposal.block.header().proposer;
+        if self.entered.insert(proposer) {
+            self.candidates.insert((Ticket::lot(ticket), proposer), proposal);
+        }
+    }
+
+    pub fn entered(&self) -> &SignerSet {
+        &self.entered
+    }
+
+    /// Takes out the best candidate that is left.
+    pub fn draw(&mut self) -> Option<Proposal> {
+        self.candidates.pop_first().map(|(_, proposal)| proposal)
+    }
+}

@@ -1,0 +1,223 @@
+//! The one owner of the key for everything that ordering signs.
+//!
+//! It asks the [`Rules`], signs, writes down what it must never forget, and
+//! holds the signature until that record is synced (S5). Nothing else in the
+//! crate can sign, so no bug elsewhere can make a validator contradict itself.
+
+mod rules;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_protocol::{
+    Block, CommitCertificate, CommitVote, Committee, Height, QuorumCertificate, Round, Signature,
+    Signed, Signer, Timestamp, Verified, Vote,
+};
+
+pub use rules::{Ground, Rules, Unsafe};
+
+use crate::{Proposal, Standing, Ticket, Timeout, TimeoutCertificate};
+
+/// A validator whose disk has stalled stops signing once this many signatures wait for it.
+const MAX_HELD: usize = 256;
+
+/// An entry of the voting log. The newest must always be kept.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct VotingRecord {
+    /// Rises by one with each record.
+    pub sequence: u64,
+    /// What has been promised.
+    pub rules: Rules,
+    /// What has been proven.
+    pub standing: Arc<Standing>,
+    /// The block voted for, which others may need even after a power cut everywhere.
+    pub block: Option<Arc<Block>>,
+}
+
+impl VotingRecord {
+    /// Unless it is the newest, the record may go once this height is durably committed.
+    pub fn keep_until(&self) -> Height {
+        self.block.as_ref().map_or(Height(0), |block| block.height())
+    }
+}
+
+/// A signature that binds its signer.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Pledge {
+    Vote(Signed<Vote>),
+    CommitVote(Signed<CommitVote>),
+    Timeout(Signed<Timeout>),
+}
+
+/// A pledge that waits for its record to be synced.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Held {
+    sequence: u64,
+    pub signed_at: Timestamp,
+    pub pledge: Pledge,
+}
+
+pub(crate) struct Safety {
+    committee: Arc<Committee>,
+    signer: Arc<dyn Signer>,
+    rules: Rules,
+    standing: Arc<Standing>,
+    /// The last round sat out after the start. Nothing is pledged until it is known.
+    fence: Option<Round>,
+    sequence: u64,
+    held: VecDeque<Held>,
+}
+
+impl Safety {
+    pub fn new(
+        committee: Arc<Committee>,
+        signer: Arc<dyn Signer>,
+        newest: Option<&VotingRecord>,
+    ) -> Self {
+        Self {
+            committee,
+            signer,
+            rules: newest.map(|record| record.rules).unwrap_or_default(),
+            standing: newest.map(|record| record.standing.clone()).unwrap_or_default(),
+            fence: None,
+            sequence: newest.map_or(0, |record| record.sequence),
+            held: VecDeque::new(),
+        }
+    }
+
+    pub fn rules(&self) -> &Rules {
+        &self.rules
+    }
+
+    /// Every proof in it has been verified.
+    pub fn standing(&self) -> &Arc<Standing> {
+        &self.standing
+    }
+
+    pub fn fence(&self) -> Option<Round> {
+        self.fence
+    }
+
+    /// What the highest quorum certificate says.
+    pub fn certified(&self) -> Vote {
+        self.certified_in(&self.standing)
+    }
+
+    fn certified_in(&self, standing: &Standing) -> Vote {
+        let certified = standing.certified.as_ref();
+        certified.map_or_else(|| Vote::genesis(&self.committee), |qc| qc.statement)
+    }
+
+    /// Whether votes of either kind may be cast for blocks of `round`.
+    pub fn takes_part_in(&self, round: Round) -> bool {
+        self.may_pledge() && round > self.rules.given_up()
+    }
+
+    fn may_pledge(&self) -> bool {
+        self.fence.is_some() && self.held.len() < MAX_HELD
+    }
+
+    /// S6. Call it once a quorum's standings have been observed.
+    pub fn wake(&mut self) {
+        self.rules.sit_out(self.standing.round());
+        self.fence = Some(self.rules.given_up());
+    }
+
+    /// S0.
+    pub fn observe_certified(&mut self, qc: Verified<QuorumCertificate>) {
+        let rank = qc.statement.block.rank();
+        self.rules.observe(rank);
+        if rank > self.standing.certified_rank() {
+            let standing = Arc::make_mut(&mut self.standing);
+            standing.timed_out.take_if(|tc| tc.round < rank.round);
+            standing.certified = Some(qc.into_inner());
+        }
+    }
+
+    pub fn observe_timed_out(&mut self, tc: Verified<TimeoutCertificate>) {
+        if self.standing.is_moved_by(&tc) && tc.highest() <= self.standing.certified_rank() {
+            Arc::make_mut(&mut self.standing).timed_out = Some(tc.into_inner());
+        }
+    }
+
+    pub fn observe_committed(&mut self, proof: Verified<CommitCertificate>) {
+        if proof.statement.0.rank() > self.standing.committed_rank() {
+            Arc::make_mut(&mut self.standing).committed = Some(proof.into_inner());
+        }
+    }
+
+    /// Votes for a child of the highest certified block, or of the block last voted for.
+    pub fn vote(&mut self, block: &Arc<Block>, now: Timestamp) -> Option<VotingRecord> {
+        let certified = self.certified();
+        let is_on_certified = block.is_child_of(&certified.block);
+        let ground = if is_on_certified { Ground::Certified(certified) } else { Ground::LastVote };
+        self.vote_on(ground, block, now)
+    }
+
+    /// Votes for a block that opens a recovery round, on the strength of its own proofs.
+    pub fn vote_for_candidate(
+        &mut self,
+        candidate: &Verified<Proposal>,
+        now: Timestamp,
+    ) -> Option<VotingRecord> {
+        let tc = candidate.standing.timed_out.as_ref()?;
+        let ground = Ground::Recovery {
+            parent: self.certified_in(&candidate.standing),
+            timeout: Timeout { round: tc.round, highest: tc.highest() },
+        };
+        self.vote_on(ground, &candidate.block, now)
+    }
+
+    fn vote_on(
+        &mut self,
+        ground: Ground,
+        block: &Arc<Block>,
+        now: Timestamp,
+    ) -> Option<VotingRecord> {
+        // S6 counts on a voter's record to prove the round that it voted in.
+        if !self.may_pledge() || block.header().round != self.standing.round() {
+            return None;
+        }
+        let vote = block.vote();
+        self.rules.vote(vote, block.header().parent, ground).ok()?;
+        let pledge = Pledge::Vote(self.signer.sign(&self.committee, vote));
+        Some(self.hold(pledge, Some(block.clone()), now))
+    }
+
+    pub fn commit_vote(
+        &mut self,
+        qc: Verified<QuorumCertificate>,
+        now: Timestamp,
+    ) -> Option<VotingRecord> {
+        let block = qc.statement.block;
+        self.observe_certified(qc);
+        self.may_pledge().then_some(())?;
+        let vote = self.rules.commit_vote(block).ok()?;
+        Some(self.hold(Pledge::CommitVote(self.signer.sign(&self.committee, vote)), None, now))
+    }
+
+    /// Gives up on the round in progress.
+    pub fn time_out(&mut self, now: Timestamp) -> Option<VotingRecord> {
+        self.may_pledge().then_some(())?;
+        let timeout = self.rules.time_out(self.standing.round());
+        Some(self.hold(Pledge::Timeout(self.signer.sign(&self.committee, timeout)), None, now))
+    }
+
+    /// A ticket promises nothing, so it needs no record.
+    pub fn ticket(&self) -> Signature {
+        self.signer.share(&self.committee, &Ticket(self.standing.round())).signature
+    }
+
+    fn hold(&mut self, pledge: Pledge, block: Option<Arc<Block>>, now: Timestamp) -> VotingRecord {
+        self.sequence += 1;
+        let sequence = self.sequence;
+        self.held.push_back(Held { sequence, signed_at: now, pledge });
+        VotingRecord { sequence, rules: self.rules, standing: self.standing.clone(), block }
+    }
+
+    /// S5: lets go of the oldest pledge, if its record is among those up to `synced`.
+    pub fn release(&mut self, synced: u64) -> Option<Held> {
+        self.held.pop_front_if(|held| held.sequence <= synced)
+    }
+}

@@ -1,0 +1,57 @@
+//! The best proofs that a validator holds, from which its round and leader follow.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_protocol::{
+    CommitCertificate, Committee, QuorumCertificate, Rank, Round, SignatureError, Verified,
+};
+
+use crate::TimeoutCertificate;
+
+/// How far ordering has provably come. Genesis needs no proof, so it has none to forge.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Standing {
+    /// The highest quorum certificate.
+    pub certified: Option<QuorumCertificate>,
+    /// The latest timeout certificate, until a block of a later round is certified.
+    pub timed_out: Option<TimeoutCertificate>,
+    /// The highest commit certificate.
+    pub committed: Option<CommitCertificate>,
+}
+
+impl Standing {
+    /// The round in progress.
+    pub fn round(&self) -> Round {
+        let by_votes = self.certified.as_ref().map_or(Round(1), |qc| qc.statement.next_round());
+        self.timed_out.as_ref().map_or(by_votes, |tc| by_votes.max(tc.round.next()))
+    }
+
+    /// The rank of the highest certified block.
+    pub fn certified_rank(&self) -> Rank {
+        self.certified.as_ref().map(|qc| qc.statement.block.rank()).unwrap_or_default()
+    }
+
+    /// The rank of the highest block that is proven final.
+    pub fn committed_rank(&self) -> Rank {
+        self.committed.as_ref().map(|proof| proof.statement.0.rank()).unwrap_or_default()
+    }
+
+    /// Whether its QC is as high as any that its TC reports. An honest validator's
+    /// always is, so that whoever holds a TC can also propose after it.
+    pub(crate) fn is_coherent(&self) -> bool {
+        self.timed_out.as_ref().is_none_or(|tc| tc.highest() <= self.certified_rank())
+    }
+
+    /// Whether `tc` would change the round, or turn it into a recovery round.
+    pub(crate) fn is_moved_by(&self, tc: &TimeoutCertificate) -> bool {
+        tc.round >= self.certified_rank().round
+            && self.timed_out.as_ref().is_none_or(|held| tc.round > held.round)
+    }
+
+    /// Checks every proof.
+    pub fn verify(self, committee: &Committee) -> Result<Verified<Self>, SignatureError> {
+        self.certified.iter().try_for_each(|qc| qc.check(committee))?;
+        self.committed.iter().try_for_each(|proof| proof.check(committee))?;
+        self.timed_out.clone().map(|tc| tc.verify(committee)).transpose()?;
+        Ok(Verified::assume(self))
+    }
+}
