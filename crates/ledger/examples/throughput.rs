@@ -1,0 +1,96 @@
+//! Times the ledger alone at the target's size: 4,000,000 wallets, and 40 s of 150,000 transfers
+//! a second with 60 s deadlines. Wallets are drawn evenly, which is the worst case for caches.
+//!
+//! `cargo run --release -p tidewater-ledger --example throughput`
+
+use std::time::{Duration, Instant};
+
+use rand::{Rng, RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewater_ledger::{ChunkError, ExecutedBatch, ExecutedBlock, Instruction, Ledger};
+use tidewater_protocol::{Batch, Block, Parameters, Timestamp, TransferOrder, codec};
+use tidewater_testkit::{START, TestNetwork};
+
+const WALLETS: u64 = 4_000_000;
+const BLOCKS: u32 = 800;
+const BLOCK_INTERVAL: Duration = Duration::from_millis(50);
+const BATCHES_PER_BLOCK: u32 = 50;
+const TRANSFERS_PER_BATCH: u32 = 150;
+
+#[derive(Debug, Default)]
+struct Spent {
+    hashing_ids: Duration,
+    applying: Duration,
+    hashing_results: Duration,
+    sealing: Duration,
+}
+
+fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
+    let started = Instant::now();
+    let result = work();
+    *total += started.elapsed();
+    result
+}
+
+fn random_batch(network: &TestNetwork, now: Timestamp, random: &mut impl Rng) -> Batch {
+    let transfer = |_| {
+        let order = network.order(random.random_range(0..WALLETS), random.random_range(1..1_000));
+        let (deadline, memo) = (now + Duration::from_secs(60), vec![7; 317]);
+        network.sign(random.random_range(0..WALLETS), &TransferOrder { deadline, memo, ..order })
+    };
+    network.batch(0, now, &(0..TRANSFERS_PER_BATCH).map(transfer).collect::<Vec<_>>())
+}
+
+fn execute(ledger: &mut Ledger, block: &Block, batches: &[Batch], spent: &mut Spent) {
+    let first_position = ledger.head().next_position();
+    let (mut position, mut executed) = (first_position, Vec::new());
+    timed(&mut spent.applying, || ledger.begin_block(block));
+    for batch in batches {
+        let instructions = timed(&mut spent.hashing_ids, || Instruction::all_of(batch));
+        let lines = timed(&mut spent.applying, || ledger.apply(&instructions));
+        let ids = instructions.iter().map(|instruction| instruction.id);
+        let batch = timed(&mut spent.hashing_results, || ExecutedBatch::new(position, ids, &lines));
+        position = position + batch.entries().len() as u64;
+        executed.push(batch);
+    }
+    timed(&mut spent.sealing, || ledger.runs_sealed_by(block));
+    ledger.finish_block(*ExecutedBlock::new(block, first_position, executed).results());
+}
+
+fn main() -> Result<(), ChunkError> {
+    let network = TestNetwork::with(4, WALLETS, Parameters::for_committee_of(4));
+    let started = Instant::now();
+    let mut ledger = Ledger::new(&network.committee, &network.opening_balances);
+    println!("opened {WALLETS} wallets in {:.2?}", started.elapsed());
+    let opening = ledger.clone();
+
+    let (mut random, mut spent) = (ChaCha8Rng::seed_from_u64(1), Spent::default());
+    let (mut tip, mut slowest) = (network.committee.genesis_block(), Duration::ZERO);
+    for now in (0..BLOCKS).map(|number| START + BLOCK_INTERVAL * number) {
+        let batches: Vec<_> =
+            (0..BATCHES_PER_BLOCK).map(|_| random_batch(&network, now, &mut random)).collect();
+        let block = network.block(tip, now, &batches);
+        let started = Instant::now();
+        execute(&mut ledger, &block, &batches, &mut spent);
+        (tip, slowest) = (block.reference(), slowest.max(started.elapsed()));
+    }
+
+    let (head, started) = (*ledger.head(), Instant::now());
+    let mut capture = ledger.pin().expect("no other snapshot is being read");
+    let chunks: Vec<_> = std::iter::from_fn(|| capture.next_chunk(&ledger)).collect();
+    let megabytes = codec::encoded_size(&chunks) / 1_000_000;
+    println!("captured {megabytes} MB in {:.2?}", started.elapsed());
+    let started = Instant::now();
+    opening.restore(head, chunks.into_iter().map(Ok))?;
+    println!("restored them in {:.2?}", started.elapsed());
+
+    let last = network.block(tip, head.timestamp + Duration::from_secs(61), &[]);
+    execute(&mut ledger, &last, &[], &mut spent);
+    let transfers = BLOCKS * BATCHES_PER_BLOCK * TRANSFERS_PER_BATCH;
+    let Spent { hashing_ids, applying, hashing_results, sealing } = spent;
+    let [ids, applying, results, sealing] =
+        [hashing_ids, applying, hashing_results, sealing].map(|total| total / transfers);
+    println!("a transfer: id {ids:?}, apply {applying:?}, results {results:?}, seal {sealing:?}");
+    println!("slowest block of {} transfers: {slowest:.2?}", transfers / BLOCKS);
+    Ok(())
+}

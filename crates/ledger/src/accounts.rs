@@ -1,0 +1,151 @@
+//! Who holds what: one account for each wallet and currency.
+//!
+//! An issuer's account in its own currency holds the money that has *not* been issued. Minting
+//! and redeeming are then ordinary movements, each currency's accounts always add up to exactly
+//! `u64::MAX`, and so no sum can overflow (L6).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_protocol::{Currency, CurrencyRules, OpeningBalances, Position, Rejection, WalletId};
+
+use crate::Instruction;
+use crate::table::{Row, RowNumber, Table};
+
+/// Accounts are numbered in the order in which they were opened, the issuers' first.
+pub(crate) type AccountNumber = RowNumber;
+
+/// The part of an account that changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Standing {
+    pub balance: u64,
+    /// One past the position of the account's latest movement, or zero if there was none.
+    pub statement_end: Position,
+}
+
+#[derive(Clone)]
+pub(crate) struct Account {
+    pub wallet: WalletId,
+    pub currency: Currency,
+    pub standing: Standing,
+}
+
+impl Row for Account {
+    type Key = WalletId;
+
+    fn key(&self) -> &WalletId {
+        &self.wallet
+    }
+}
+
+/// The accounts that an instruction names, as far as they existed when they were looked up.
+#[derive(Clone, Copy)]
+pub(crate) struct Parties {
+    sender: Option<AccountNumber>,
+    payee: Option<AccountNumber>,
+}
+
+/// How the two accounts of an applied transfer stood before it.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Movement {
+    pub sender: AccountNumber,
+    pub sender_before: Standing,
+    pub payee_before: Standing,
+}
+
+#[derive(Clone)]
+pub(crate) struct Accounts {
+    pub table: Table<Account, 256>,
+    /// How many accounts genesis opened.
+    pub opening_count: AccountNumber,
+    currencies: Vec<CurrencyRules>,
+}
+
+impl Accounts {
+    pub fn new(currencies: &[CurrencyRules], opening: &OpeningBalances) -> Self {
+        let table = Table::with_capacity(opening.iter().len());
+        let mut accounts = Self { table, opening_count: 0, currencies: currencies.to_vec() };
+        for rules in currencies {
+            accounts.open(rules.issuer, rules.currency, u64::MAX);
+        }
+        for balance in opening.iter() {
+            let Some(issuer) = accounts.issuer_of(balance.currency) else { continue };
+            if balance.wallet != accounts.table[issuer].wallet {
+                accounts.table[issuer].standing.balance -= balance.amount;
+                accounts.open(balance.wallet, balance.currency, balance.amount);
+            }
+        }
+        accounts.opening_count = accounts.table.len();
+        accounts
+    }
+
+    pub fn open(&mut self, wallet: WalletId, currency: Currency, balance: u64) -> AccountNumber {
+        let standing = Standing { balance, statement_end: Position(0) };
+        self.table.push(Account { wallet, currency, standing })
+    }
+
+    pub fn find(&self, wallet: &WalletId, currency: Currency) -> Option<AccountNumber> {
+        self.table.find(wallet, |account| account.currency == currency)
+    }
+
+    pub fn has_wallet(&self, wallet: &WalletId) -> bool {
+        self.table.find(wallet, |_| true).is_some()
+    }
+
+    pub fn is_issuer(&self, account: AccountNumber) -> bool {
+        (account as usize) < self.currencies.len()
+    }
+
+    fn issuer_of(&self, currency: Currency) -> Option<AccountNumber> {
+        (0..).zip(&self.currencies).find(|(_, rules)| rules.currency == currency).map(|(n, _)| n)
+    }
+
+    pub fn parties(&self, instruction: &Instruction) -> Parties {
+        Parties {
+            sender: self.find(&instruction.sender, instruction.currency),
+            payee: self.find(&instruction.payee, instruction.currency),
+        }
+    }
+
+    /// Moves the money, or changes nothing (L5 to L7).
+    pub fn transfer(
+        &mut self,
+        instruction: &Instruction,
+        parties: Parties,
+        position: Position,
+    ) -> Result<Movement, Rejection> {
+        let Instruction { currency, amount, .. } = *instruction;
+        // An account that was missing at the look-up may have been opened since.
+        let sender = parties.sender.or_else(|| self.find(&instruction.sender, currency));
+        let payee = parties.payee.or_else(|| self.find(&instruction.payee, currency));
+
+        let sender = self.check_funds(sender, amount)?;
+        let payee = payee.map_or_else(|| self.open_by_first_credit(instruction), Ok)?;
+        let (sender_before, payee_before) =
+            (self.table[sender].standing, self.table[payee].standing);
+        self.table[sender].standing.balance -= amount;
+        self.table[payee].standing.balance += amount;
+        for account in [sender, payee] {
+            self.table[account].standing.statement_end = position.next();
+        }
+        Ok(Movement { sender, sender_before, payee_before })
+    }
+
+    fn check_funds(
+        &self,
+        sender: Option<AccountNumber>,
+        amount: u64,
+    ) -> Result<AccountNumber, Rejection> {
+        match sender {
+            Some(sender) if self.table[sender].standing.balance >= amount => Ok(sender),
+            Some(sender) if self.is_issuer(sender) => Err(Rejection::Overflow),
+            _ => Err(Rejection::InsufficientFunds),
+        }
+    }
+
+    fn open_by_first_credit(&mut self, credit: &Instruction) -> Result<AccountNumber, Rejection> {
+        let issuer = self.issuer_of(credit.currency).expect("the sender holds this currency");
+        if credit.amount < self.currencies[issuer as usize].minimum_first_credit {
+            return Err(Rejection::BelowMinimumFirstCredit);
+        }
+        Ok(self.open(credit.payee, credit.currency, 0))
+    }
+}

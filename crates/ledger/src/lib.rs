@@ -1,0 +1,30 @@
+//! Executes committed transfers: balances, seen ids and results.
+//!
+//! The [`Ledger`] is a function of the committed log and of nothing else: it has no clock, no
+//! disk and no threads. The rules that it keeps are numbered L1 to L14 in `docs/ledger.md`.
+//!
+//! A block is executed in steps, so that whoever shares the ledger with readers can let them in
+//! between two batches, and can hash outside the lock:
+//!
+//! 1. [`Ledger::begin_block`];
+//! 2. for each batch, [`Instruction::all_of`], [`Ledger::apply`] and [`ExecutedBatch::new`];
+//! 3. [`ExecutedBlock::new`] and [`Ledger::finish_block`].
+//!
+//! Readers never see a block that is half done.
+
+mod accounts;
+mod instruction;
+mod ledger;
+mod line;
+mod recent;
+mod results;
+mod seen;
+mod snapshot;
+mod table;
+
+pub use instruction::Instruction;
+pub use ledger::{Ledger, Sighting};
+pub use line::Line;
+pub use results::{ExecutedBatch, ExecutedBlock};
+pub use seen::{Bucket, Fingerprint, IdRun, fingerprint};
+pub use snapshot::{Capture, Chunk, ChunkError};

@@ -1,0 +1,108 @@
+//! The ids that have been used, in buckets by deadline.
+//!
+//! A transfer past its deadline is skipped whether or not it was seen, so only ids whose deadline
+//! lies ahead are needed for execution. Once time has passed a bucket, nothing can be added to
+//! it: it is *sealed*, handed out once as an [`IdRun`] for the disk, and later dropped whole.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_protocol::{Position, Timestamp, TransferId};
+
+use crate::table::{Row, Table};
+
+const BUCKET_MICROSECONDS: u64 = 1_000_000;
+
+/// The first 128 bits of an id's hash, which covers the deadline too.
+///
+/// Matching somebody else's fingerprint takes about 2^128 tries, divided by the ids in one
+/// bucket. A sender can make two of its own transfers collide in 2^64, and gains nothing: the
+/// second is skipped as a repeat, on every validator alike, and then expires.
+pub type Fingerprint = [u8; 16];
+
+/// What stands for `id` within its bucket.
+pub fn fingerprint(id: &TransferId) -> Fingerprint {
+    *id.hash().first_chunk().expect("an id's hash is longer than a fingerprint")
+}
+
+/// One second of deadlines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Bucket(pub u64);
+
+impl Bucket {
+    /// The bucket that holds this moment.
+    pub fn at(moment: Timestamp) -> Self {
+        Self(moment.0 / BUCKET_MICROSECONDS)
+    }
+
+    /// The first block that is this late, or later, seals the bucket.
+    pub fn end(self) -> Timestamp {
+        Timestamp(self.0.saturating_add(1).saturating_mul(BUCKET_MICROSECONDS))
+    }
+}
+
+/// Every id in the log whose deadline lies in one sealed bucket.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct IdRun {
+    /// Which bucket.
+    pub bucket: Bucket,
+    /// Ascending by fingerprint.
+    pub entries: Vec<(Fingerprint, Position)>,
+}
+
+pub(crate) type SeenId = (Fingerprint, Position);
+
+impl Row for SeenId {
+    type Key = Fingerprint;
+
+    fn key(&self) -> &Fingerprint {
+        &self.0
+    }
+}
+
+/// One bucket's ids, ascending by position.
+pub(crate) type BucketIds = Table<SeenId, 16>;
+
+#[derive(Clone, Default)]
+pub(crate) struct SeenIds {
+    pub buckets: BTreeMap<Bucket, BucketIds>,
+}
+
+impl SeenIds {
+    pub fn find(&self, id: &TransferId) -> Option<Position> {
+        let ids = self.buckets.get(&Bucket::at(id.deadline()))?;
+        ids.find(&fingerprint(id), |_| true).map(|row| ids[row].1)
+    }
+
+    /// Uses `id` up, unless it is used already.
+    pub fn claim(&mut self, id: &TransferId, position: Position) -> bool {
+        let (ids, fingerprint) = (self.bucket_mut(Bucket::at(id.deadline())), fingerprint(id));
+        let is_new = ids.find(&fingerprint, |_| true).is_none();
+        if is_new {
+            ids.push((fingerprint, position));
+        }
+        is_new
+    }
+
+    pub fn bucket_mut(&mut self, bucket: Bucket) -> &mut BucketIds {
+        self.buckets.entry(bucket).or_insert_with(|| Table::with_capacity(0))
+    }
+
+    /// The runs of those of `buckets` that hold any id.
+    pub fn runs(&self, buckets: Range<Bucket>) -> Vec<IdRun> {
+        let run_of = |(&bucket, ids): (&Bucket, &BucketIds)| {
+            let mut entries: Vec<SeenId> = (0..ids.len()).map(|row| ids[row]).collect();
+            entries.sort_unstable_by_key(|(fingerprint, _)| u128::from_be_bytes(*fingerprint));
+            IdRun { bucket, entries }
+        };
+        self.buckets.range(buckets).map(run_of).collect()
+    }
+
+    pub fn drop_before(&mut self, bucket: Bucket) {
+        while let Some(oldest) = self.buckets.first_entry().filter(|entry| *entry.key() < bucket) {
+            oldest.remove();
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! The ledger at one height, as a list of chunks that is the same on every validator (L13).
+//!
+//! Taking a snapshot copies nothing up front. It pins the height, and each chunk is then read
+//! through the recent movements while later blocks execute. Chunks hold only what differs from
+//! the opening balances, so restoring starts from those, or from any earlier state of the ledger.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_protocol::{BlockResults, Currency, Position, WalletId};
+
+use crate::accounts::{AccountNumber, Standing};
+use crate::recent::RecentBlocks;
+use crate::seen::{SeenId, SeenIds};
+use crate::table::RowNumber;
+use crate::{Bucket, Ledger};
+
+/// Keeps a chunk under 1 MB, and the time to read one near a millisecond.
+const CHUNK_ROWS: RowNumber = 1 << 14;
+
+/// One piece of a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Chunk(Contents);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Contents {
+    Accounts {
+        /// Those opened since genesis, which are consecutive.
+        opened: Vec<(AccountNumber, WalletId, Currency)>,
+        /// Those that have moved since genesis.
+        moved: Vec<(AccountNumber, Standing)>,
+    },
+    Ids(Bucket, Vec<SeenId>),
+}
+
+/// A chunk names an account that neither genesis nor an earlier chunk opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the snapshot does not continue this ledger")]
+pub struct ChunkError;
+
+/// A snapshot that is being read.
+#[derive(Debug)]
+pub struct Capture {
+    head: BlockResults,
+    account_count: AccountNumber,
+    next_account: AccountNumber,
+    next_id: (Bucket, RowNumber),
+}
+
+impl Capture {
+    /// The block whose state is captured.
+    pub fn head(&self) -> &BlockResults {
+        &self.head
+    }
+
+    /// The next chunk of the ledger that was pinned, until there are no more.
+    pub fn next_chunk(&mut self, ledger: &Ledger) -> Option<Chunk> {
+        assert_eq!(ledger.pinned, Some(self.head.height), "the ledger is pinned for this capture");
+        self.next_accounts(ledger).or_else(|| self.next_ids(ledger)).map(Chunk)
+    }
+
+    fn next_accounts(&mut self, ledger: &Ledger) -> Option<Contents> {
+        let (accounts, first) = (&ledger.accounts, self.next_account);
+        self.next_account = self.account_count.min(first.saturating_add(CHUNK_ROWS));
+        let opened = (first.max(accounts.opening_count)..self.next_account)
+            .map(|number| (number, accounts.table[number].wallet, accounts.table[number].currency));
+        let moved = (first..self.next_account)
+            .map(|number| (number, ledger.standing(number, self.head.height)))
+            .filter(|(_, standing)| standing.statement_end > Position(0));
+        (first < self.next_account)
+            .then(|| Contents::Accounts { opened: opened.collect(), moved: moved.collect() })
+    }
+
+    fn next_ids(&mut self, ledger: &Ledger) -> Option<Contents> {
+        let (current, next_row) = self.next_id;
+        ledger.seen.buckets.range(current..).find_map(|(&bucket, ids)| {
+            let first = if bucket == current { next_row } else { 0 };
+            let rows = (first..ids.len()).take(CHUNK_ROWS as usize).map(|row| ids[row]);
+            let entries: Vec<SeenId> =
+                rows.take_while(|&(_, position)| position < self.head.next_position()).collect();
+            self.next_id = (bucket, first + entries.len() as RowNumber);
+            (!entries.is_empty()).then_some(Contents::Ids(bucket, entries))
+        })
+    }
+}
+
+impl Ledger {
+    /// Starts a snapshot of the block just finished, unless one is still being read. Until
+    /// [`Self::unpin`], the ledger keeps all that it needs to wind back to this block.
+    pub fn pin(&mut self) -> Option<Capture> {
+        if self.pinned.is_some() {
+            return None;
+        }
+        self.pinned = Some(self.head.height);
+        Some(Capture {
+            head: self.head,
+            account_count: self.accounts.table.len(),
+            next_account: 0,
+            next_id: (Bucket::at(self.head.timestamp), 0),
+        })
+    }
+
+    /// Ends a snapshot, whether or not it was read to its end.
+    pub fn unpin(&mut self, capture: Capture) {
+        self.pinned.take_if(|height| *height == capture.head.height);
+    }
+
+    /// Moves the ledger forward to `head`, given every chunk of that block's snapshot in order.
+    pub fn restore<E: From<ChunkError>>(
+        mut self,
+        head: BlockResults,
+        chunks: impl IntoIterator<Item = Result<Chunk, E>>,
+    ) -> Result<Self, E> {
+        assert!(head.height >= self.head.height, "a snapshot cannot undo blocks");
+        (self.seen, self.recent) = (SeenIds::default(), RecentBlocks::default());
+        (self.head, self.horizon, self.pinned) = (head, (head.height, head.timestamp), None);
+        for chunk in chunks {
+            self.absorb(chunk?.0)?;
+        }
+        Ok(self)
+    }
+
+    fn absorb(&mut self, contents: Contents) -> Result<(), ChunkError> {
+        match contents {
+            Contents::Accounts { opened, moved } => {
+                for (number, wallet, currency) in opened {
+                    if number == self.accounts.table.len() {
+                        self.accounts.open(wallet, currency, 0);
+                    }
+                }
+                for (number, standing) in moved {
+                    if number >= self.accounts.table.len() {
+                        return Err(ChunkError);
+                    }
+                    self.accounts.table[number].standing = standing;
+                }
+            }
+            Contents::Ids(bucket, entries) => {
+                let ids = self.seen.bucket_mut(bucket);
+                for entry in entries {
+                    ids.push(entry);
+                }
+            }
+        }
+        Ok(())
+    }
+}

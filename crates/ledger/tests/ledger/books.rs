@@ -1,0 +1,74 @@
+//! A ledger with a test network around it.
+
+use std::time::Duration;
+
+use tidewater_ledger::{ExecutedBatch, ExecutedBlock, IdRun, Instruction, Ledger, Line};
+use tidewater_protocol::{BlockRef, Currency, Height, Reference, Transfer, TransferOrder};
+use tidewater_testkit::{START, TestNetwork};
+
+/// From which wallet, to which, and how much.
+pub type Route = (u64, u64, u64);
+
+#[derive(Clone)]
+pub struct Books {
+    pub network: TestNetwork,
+    pub ledger: Ledger,
+    pub tip: BlockRef,
+    /// Every run sealed so far.
+    pub runs: Vec<IdRun>,
+}
+
+impl Books {
+    pub fn new() -> Self {
+        Self::on(TestNetwork::new(4))
+    }
+
+    pub fn on(network: TestNetwork) -> Self {
+        let ledger = Ledger::new(&network.committee, &network.opening_balances);
+        Self { tip: network.committee.genesis_block(), network, ledger, runs: Vec::new() }
+    }
+
+    /// A transfer that differs from all others by `serial`, with a deadline after [`START`].
+    pub fn transfer(&self, route: Route, serial: u128, deadline_ms: u64) -> Transfer {
+        let (from, to, amount) = route;
+        let order = TransferOrder {
+            reference: Reference(serial.to_le_bytes()),
+            deadline: START + Duration::from_millis(deadline_ms),
+            ..self.network.order(to, amount)
+        };
+        self.network.sign(from, &order)
+    }
+
+    /// Executes one block, `at_ms` after [`START`].
+    pub fn execute(&mut self, at_ms: u64, batches: &[&[Transfer]]) -> (ExecutedBlock, Vec<Line>) {
+        let timestamp = START + Duration::from_millis(at_ms);
+        let batches: Vec<_> =
+            batches.iter().map(|transfers| self.network.batch(0, timestamp, transfers)).collect();
+        let block = self.network.block(self.tip, timestamp, &batches);
+        let first_position = self.ledger.head().next_position();
+        let (mut position, mut executed, mut all_lines) = (first_position, vec![], vec![]);
+
+        self.ledger.begin_block(&block);
+        for batch in &batches {
+            let instructions = Instruction::all_of(batch);
+            let lines = self.ledger.apply(&instructions);
+            let batch = ExecutedBatch::new(position, instructions.iter().map(|it| it.id), &lines);
+            position = position + batch.entries().len() as u64;
+            executed.push(batch);
+            all_lines.extend(lines);
+        }
+        self.runs.extend(self.ledger.runs_sealed_by(&block));
+        let executed = ExecutedBlock::new(&block, first_position, executed);
+        self.ledger.finish_block(*executed.results());
+        self.tip = block.reference();
+        (executed, all_lines)
+    }
+
+    pub fn balance(&self, wallet: u64) -> u64 {
+        self.balance_at(wallet, self.tip.height).expect("the head is always recent")
+    }
+
+    pub fn balance_at(&self, wallet: u64, height: Height) -> Option<u64> {
+        self.ledger.balance(&self.network.wallet(wallet), Currency::USD, height)
+    }
+}

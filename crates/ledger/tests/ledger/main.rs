@@ -1,0 +1,6 @@
+//! The rules of `docs/ledger.md`, tested through the ledger's public interface.
+
+mod books;
+mod model;
+mod rules;
+mod snapshots;

@@ -1,0 +1,85 @@
+//! Random logs against a model that keeps everything for ever in plain maps.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use proptest::prelude::*;
+use tidewater_ledger::Line;
+use tidewater_protocol::{Height, Rejection, TransferId};
+use tidewater_testkit::OPENING_BALANCE;
+
+use crate::books::{Books, Route};
+
+/// Two funded wallets and two that are not.
+const WALLETS: std::ops::Range<u64> = 14..18;
+
+#[derive(Clone, Default)]
+struct Model {
+    /// Each wallet's balance, and one past its latest movement.
+    wallets: BTreeMap<u64, (u64, u64)>,
+    seen: BTreeSet<TransferId>,
+}
+
+impl Model {
+    fn apply(&mut self, id: TransferId, is_late: bool, route: Route) -> Line {
+        let ((from, to, amount), position) = (route, self.seen.len() as u64);
+        if is_late || !self.seen.insert(id) {
+            return Line::Skipped;
+        }
+        if self.balance(from) < amount {
+            return Line::Rejected(Rejection::InsufficientFunds);
+        }
+        if !self.wallets.contains_key(&to) && amount < 100 {
+            return Line::Rejected(Rejection::BelowMinimumFirstCredit);
+        }
+        let [sender_gap, payee_gap] =
+            [from, to].map(|wallet| position - self.wallets.entry(wallet).or_default().1);
+        self.wallets.insert(from, (self.balance(from) - amount, position + 1));
+        self.wallets.insert(to, (self.balance(to) + amount, position + 1));
+        Line::Applied { sender_gap, payee_gap }
+    }
+
+    fn balance(&self, wallet: u64) -> u64 {
+        self.wallets.get(&wallet).map_or(0, |wallet| wallet.0)
+    }
+}
+
+/// The gap before each block in tenths of a second, and its transfers with their deadlines in
+/// seconds. There are few enough choices that repeats are common.
+fn blocks() -> impl Strategy<Value = Vec<(u64, Vec<(Route, u64)>)>> {
+    let amount = prop::sample::select(vec![1, 100, OPENING_BALANCE / 2]);
+    let transfers = prop::collection::vec(((WALLETS, WALLETS, amount), 0..20u64), 1..100);
+    prop::collection::vec((1..20u64, transfers), 1..20)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn outcomes_gaps_and_earlier_balances_match_the_model(blocks in blocks()) {
+        let mut books = Books::new();
+        let wallets = [14, 15].map(|wallet| (wallet, (OPENING_BALANCE, 0))).into();
+        let mut model = Model { wallets, ..Model::default() };
+        let (mut now_ms, mut history) = (0, vec![(0, model.clone())]);
+
+        for (gap, orders) in blocks {
+            now_ms += gap * 100;
+            let (mut transfers, mut expected) = (Vec::new(), Vec::new());
+            for (route, deadline_s) in orders {
+                let transfer = books.transfer(route, 0, deadline_s * 1_000);
+                expected.push(model.apply(transfer.id(), deadline_s * 1_000 < now_ms, route));
+                transfers.push(transfer);
+            }
+            prop_assert_eq!(books.execute(now_ms, &[&transfers]).1, expected);
+            history.push((now_ms, model.clone()));
+
+            for (height, (at_ms, then)) in (0..).map(Height).zip(&history) {
+                for wallet in WALLETS {
+                    match books.balance_at(wallet, height) {
+                        Some(balance) => prop_assert_eq!(balance, then.balance(wallet)),
+                        None => prop_assert!(at_ms + 5_000 < now_ms, "still recent"),
+                    }
+                }
+            }
+        }
+    }
+}
