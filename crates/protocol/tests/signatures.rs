@@ -7,8 +7,7 @@ use tidewater_protocol::{
 use tidewater_testkit::TestNetwork;
 
 fn block(tag: u8) -> BlockRef {
-    let genesis = TestNetwork::new(1).committee.genesis_block();
-    BlockRef { round: Round(3), height: Height(2), digest: BlockDigest([tag; 32]), ..genesis }
+    BlockRef { round: Round(3), height: Height(2), digest: BlockDigest([tag; 32]) }
 }
 
 fn validators<const N: usize>(indices: [u16; N]) -> [ValidatorIndex; N] {

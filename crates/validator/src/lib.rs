@@ -1,7 +1,47 @@
-//! One validator as a state machine.
+//! One validator, as a state machine without sockets, files, clocks or threads.
+//!
+//! An [`Input`] and the time go in, and [`Action`]s come out. The server and the
+//! simulator both drive this very code, through [`Machine`].
+//!
+//! ```text
+//! Submit ─► dissemination ─► certificate ─► ordering ─► commit ─► chain ─► Execute
+//!                 ▲                            ▲                    │         │
+//!                 └──── missing batches ───────│────────────────────┘         ▼
+//!                                           catch-up          receipts ◄─ results
+//! ```
+//!
+//! Dissemination and ordering are crates of their own and know nothing of each
+//! other. This crate joins them, and adds the three parts that lie between and
+//! after them: the chain of blocks on their way to the disk and the ledger,
+//! catching up, and the signatures on results.
 
+#![allow(dead_code, unused_imports)]
+
+mod action;
+mod catch_up;
+mod chain;
 mod disk;
+mod evidence;
+mod input;
+mod job;
+mod machine;
+mod message;
+mod readiness;
+mod results;
+mod rota;
+mod turnstile;
 
+pub use action::{Action, Event, Refusal};
+pub use catch_up::{CatchUpMessage, ChainCheck, CheckedChain};
+pub use chain::Tip;
 pub use disk::{
     Executed, Execution, Loaded, Missing, Read, Restored, VotingRecord, Write, Written,
 };
+pub use evidence::{Evidence, EvidenceError};
+pub use input::Input;
+pub use job::{Job, JobOutcome};
+pub use machine::{Config, Machine, Status};
+pub use message::Message;
+pub use readiness::Readiness;
+pub use results::{CheckedResults, ResultsCheck, ResultsMessage};
+pub use tidewater_dissemination::ClientId;

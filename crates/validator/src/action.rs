@@ -1,0 +1,83 @@
+//! Everything that a validator can ask of the world around it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_protocol::{
+    BatchHeader, Block, CertifiedResults, Recipients, ValidatorIndex, Verified,
+};
+
+use crate::{Evidence, Job, Message, Read, Readiness, VotingRecord, Write};
+
+/// One thing to do. Only a `Send` may be dropped; the validator itself bounds
+/// how many of the others are outstanding.
+#[derive(Debug)]
+pub enum Action {
+    /// Send a message.
+    Send {
+        /// To whom.
+        to: Recipients,
+        /// What.
+        message: Message,
+    },
+    /// Run a job on any thread.
+    Run(Job),
+    /// Append to the voting log, and sync.
+    Persist(VotingRecord),
+    /// Append to the main log, and sync.
+    Write(Write),
+    /// Read from the main log.
+    Read(Read),
+    /// Execute a committed block, all of whose batches are on the disk.
+    Execute(Arc<Block>),
+    /// Tell clients and operators.
+    Report(Event),
+}
+
+impl Action {
+    pub(crate) fn send(to: Recipients, message: impl Into<Message>) -> Self {
+        Self::Send { to, message: message.into() }
+    }
+
+    pub(crate) fn send_to(peer: ValidatorIndex, message: impl Into<Message>) -> Self {
+        Self::send(Recipients::One(peer), message)
+    }
+}
+
+/// Something that clients or operators wait for.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// The answer to an [`Input::Submit`](crate::Input). Being taken is not an ack.
+    Admission {
+        /// Which submission.
+        ticket: u64,
+        /// For each of its transfers, in order.
+        verdicts: Vec<Result<(), Refusal>>,
+    },
+    /// One of our own batches has its certificate.
+    BatchCertified(BatchHeader),
+    /// A leader proposed a sound block.
+    Proposed(Arc<Block>),
+    /// A block is final.
+    Committed(Arc<Block>),
+    /// An executed block's receipts can be handed out.
+    ResultsCertified(Verified<CertifiedResults>),
+    /// The validator's readiness changed.
+    Readiness(Readiness),
+    /// A validator was caught in a lie that anyone can check.
+    Evidence(Box<Evidence>),
+}
+
+/// Why a sound transfer was not taken. Another validator, or a later try, may take it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// There is no room for it now.
+    Busy {
+        /// When there may be.
+        retry_after: Duration,
+    },
+    /// This validator is not up to date.
+    Behind,
+    /// This validator cannot store it.
+    DiskFull,
+}

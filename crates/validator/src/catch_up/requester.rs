@@ -1,0 +1,146 @@
+//! Asking peers for commits, one attempt at a time.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use tidewater_protocol::{
+    Commit, Committee, Height, Recipients, SignerSet, Timestamp, ValidatorIndex, Verified,
+};
+
+use super::{CatchUpMessage, ChainCheck, CheckedChain, MAX_REPLY_COMMITS};
+use crate::rota::Rota;
+use crate::{Action, Job, Write};
+
+/// Time for a round trip between continents and a full reply.
+const PATIENCE: Duration = Duration::from_millis(700);
+/// Damage beyond this is reported again by the next reader to meet it.
+const MAX_DAMAGED: usize = 1_024;
+
+#[derive(Debug)]
+pub(crate) struct Requester {
+    rota: Rota,
+    /// The highest block that a quorum is proven to have voted for.
+    target: Height,
+    /// Committed heights that our disk has lost.
+    damaged: BTreeSet<Height>,
+    /// Peers that may each reply once.
+    asked: SignerSet,
+    /// Peers whose replies are being checked.
+    checking: SignerSet,
+    liars: SignerSet,
+    /// When to ask again. Nothing is being asked if it is `NEVER`.
+    next_attempt: Timestamp,
+}
+
+fn heights(commit: &Commit) -> RangeInclusive<Height> {
+    let last = commit.tip().height;
+    commit.blocks.first().map_or(last, |block| block.height())..=last
+}
+
+impl Requester {
+    pub fn new(committee: &Committee, me: ValidatorIndex) -> Self {
+        Self {
+            rota: Rota::new(committee, me),
+            target: Height(0),
+            damaged: BTreeSet::new(),
+            asked: SignerSet::default(),
+            checking: SignerSet::default(),
+            liars: SignerSet::default(),
+            next_attempt: Timestamp::NEVER,
+        }
+    }
+
+    pub fn target(&self) -> Height {
+        self.target
+    }
+
+    pub fn on_behind(&mut self, now: Timestamp, proven: Height) {
+        self.target = self.target.max(proven);
+        self.wake(now);
+    }
+
+    pub fn on_damaged(&mut self, now: Timestamp, height: Height) {
+        if self.damaged.len() < MAX_DAMAGED {
+            self.damaged.insert(height);
+        }
+        self.wake(now);
+    }
+
+    fn wake(&mut self, now: Timestamp) {
+        if self.next_attempt == Timestamp::NEVER {
+            self.next_attempt = now;
+        }
+    }
+
+    /// Asks for what follows `committed`, or else for something damaged.
+    pub fn tick(&mut self, now: Timestamp, committed: Height, actions: &mut Vec<Action>) {
+        if now < self.next_attempt {
+            return;
+        }
+        let next = (committed < self.target).then_some(committed.next());
+        let Some(from) = next.or(self.damaged.first().copied()) else {
+            self.next_attempt = Timestamp::NEVER;
+            return self.rota.narrow();
+        };
+        self.next_attempt = now + PATIENCE;
+        let peers = self.rota.next();
+        self.asked.extend(peers.iter().copied());
+        actions.push(Action::send(Recipients::Some(peers), CatchUpMessage::Request(from)));
+    }
+
+    pub fn on_reply(
+        &mut self,
+        peer: ValidatorIndex,
+        mut commits: Vec<Commit>,
+        committed: Height,
+        actions: &mut Vec<Action>,
+    ) {
+        if !self.asked.remove(peer) || self.liars.contains(peer) || self.checking.contains(peer) {
+            return;
+        }
+        commits.truncate(MAX_REPLY_COMMITS);
+        let mut reach = committed;
+        commits.retain(|commit| {
+            let continues = heights(commit).contains(&reach.next());
+            reach = if continues { commit.tip().height } else { reach };
+            continues || self.damaged.iter().any(|height| heights(commit).contains(height))
+        });
+        if !commits.is_empty() {
+            self.checking.insert(peer);
+            actions.push(Action::Run(Job::Chain(ChainCheck { peer, commits })));
+        }
+    }
+
+    /// Repairs what was damaged, and returns the commits that are news.
+    pub fn on_checked(
+        &mut self,
+        now: Timestamp,
+        CheckedChain { peer, commits }: CheckedChain,
+        committed: Height,
+        actions: &mut Vec<Action>,
+    ) -> Vec<Verified<Commit>> {
+        self.checking.remove(peer);
+        let Some(commits) = commits else {
+            self.liars.insert(peer);
+            return Vec::new();
+        };
+        let damaged_before = self.damaged.len();
+        let (known, news): (Vec<_>, Vec<_>) =
+            commits.into_iter().partition(|commit| commit.tip().height <= committed);
+        for commit in known {
+            if self.damaged.extract_if(heights(&commit), |_| true).count() > 0 {
+                actions.push(Action::Write(Write::Commit(commit)));
+            }
+        }
+        if !news.is_empty() || self.damaged.len() < damaged_before {
+            self.rota.helped(peer);
+            self.next_attempt = now;
+        }
+        news
+    }
+
+    pub fn next_wake(&self) -> Timestamp {
+        self.next_attempt
+    }
+}

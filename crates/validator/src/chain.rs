@@ -1,0 +1,195 @@
+//! Committed blocks on their way to the disk and through the ledger.
+//!
+//! Blocks execute in order, and only once every batch that they name is held
+//! (P4). Commits reach the disk in order: a group is written only after the one
+//! before it is synced, and is written again if the disk was full.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_protocol::{BatchDigest, Block, Commit, Height, Timestamp, Verified};
+
+use crate::{Action, Restored, Write, Written};
+
+/// Enough to keep the executor busy while its answers travel back.
+const MAX_EXECUTING: usize = 8;
+/// The most blocks and certificates that wait in memory: about 64 MB, or four
+/// minutes at Kelpline's target. Beyond it ordering is held back.
+const MAX_BACKLOG: usize = 250_000;
+const FULL_DISK_RETRY: Duration = Duration::from_millis(500);
+
+/// How far the chain has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub struct Tip {
+    /// The newest block's height.
+    pub height: Height,
+    /// Its timestamp.
+    pub timestamp: Timestamp,
+}
+
+impl Tip {
+    fn of(block: &Block) -> Self {
+        Self { height: block.height(), timestamp: block.timestamp() }
+    }
+}
+
+#[derive(Debug)]
+struct Unexecuted {
+    block: Arc<Block>,
+    /// Its batches that were not yet seen to be held.
+    awaited: Vec<BatchDigest>,
+}
+
+impl Unexecuted {
+    fn new(block: Arc<Block>) -> Self {
+        let awaited = block.certificates().iter().map(|it| it.statement.digest()).collect();
+        Self { block, awaited }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Writer {
+    Idle,
+    /// So many of the oldest unwritten commits are with the disk.
+    Busy(usize),
+    DiskFull {
+        retry_at: Timestamp,
+    },
+}
+
+#[derive(Debug)]
+pub(crate) struct Chain {
+    committed: Tip,
+    executed: Tip,
+    unexecuted: VecDeque<Unexecuted>,
+    /// How many at the front of `unexecuted` the executor has been given.
+    executing: usize,
+    unwritten: VecDeque<Verified<Commit>>,
+    writer: Writer,
+    /// The weight of `unexecuted` and `unwritten` together.
+    backlog: usize,
+}
+
+fn weight(block: &Block) -> usize {
+    1 + block.certificates().len()
+}
+
+fn total_weight(commit: &Commit) -> usize {
+    commit.blocks.iter().map(|block| weight(block)).sum()
+}
+
+impl Chain {
+    pub fn new(restored: &Restored) -> Self {
+        let executed =
+            Tip { height: restored.executed_height, timestamp: restored.executed_timestamp };
+        let mut chain = Self {
+            committed: executed,
+            executed,
+            unexecuted: VecDeque::new(),
+            executing: 0,
+            unwritten: VecDeque::new(),
+            writer: Writer::Idle,
+            backlog: 0,
+        };
+        for block in restored.blocks().filter(|block| block.height() > executed.height) {
+            chain.push(block.clone());
+        }
+        chain
+    }
+
+    pub fn committed(&self) -> Tip {
+        self.committed
+    }
+
+    pub fn executed(&self) -> Tip {
+        self.executed
+    }
+
+    pub fn unexecuted(&self) -> impl Iterator<Item = &Arc<Block>> {
+        self.unexecuted.iter().map(|waiting| &waiting.block)
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.backlog < MAX_BACKLOG
+    }
+
+    /// Takes the blocks that follow the newest committed one.
+    pub fn extend(&mut self, commit: Verified<Commit>) {
+        commit.blocks.iter().for_each(|block| self.push(block.clone()));
+        self.backlog += total_weight(&commit);
+        self.unwritten.push_back(commit);
+    }
+
+    fn push(&mut self, block: Arc<Block>) {
+        assert_eq!(block.height(), self.committed.height.next(), "commits must be consecutive");
+        self.committed = Tip::of(&block);
+        self.backlog += weight(&block);
+        self.unexecuted.push_back(Unexecuted::new(block));
+    }
+
+    /// Starts whatever writes and executions can start.
+    pub fn advance(
+        &mut self,
+        now: Timestamp,
+        holds: impl Fn(&BatchDigest) -> bool,
+        actions: &mut Vec<Action>,
+    ) {
+        if matches!(self.writer, Writer::DiskFull { retry_at } if now < retry_at) {
+            return;
+        }
+        if !matches!(self.writer, Writer::Busy(_)) && !self.unwritten.is_empty() {
+            self.writer = Writer::Busy(self.unwritten.len());
+            actions.extend(self.unwritten.iter().cloned().map(Write::Commit).map(Action::Write));
+        }
+        for next in self.unexecuted.iter_mut().take(MAX_EXECUTING).skip(self.executing) {
+            while next.awaited.pop_if(|digest| holds(digest)).is_some() {}
+            if !next.awaited.is_empty() {
+                break;
+            }
+            actions.push(Action::Execute(next.block.clone()));
+            self.executing += 1;
+        }
+    }
+
+    pub fn on_written(&mut self, now: Timestamp, written: &Written) {
+        for &height in &written.commits {
+            let Writer::Busy(count) = self.writer else { return };
+            if self.unwritten.front().is_none_or(|oldest| oldest.tip().height != height) {
+                continue; // A repair of an older commit, or one that followed a failure.
+            }
+            if !written.synced {
+                self.writer = Writer::DiskFull { retry_at: now + FULL_DISK_RETRY };
+                return;
+            }
+            let commit = self.unwritten.pop_front().expect("it was just looked at");
+            self.backlog -= total_weight(&commit);
+            self.writer = if count > 1 { Writer::Busy(count - 1) } else { Writer::Idle };
+        }
+    }
+
+    /// Takes out the block that the executor has just finished.
+    pub fn on_executed(&mut self, height: Height) -> Arc<Block> {
+        let block = self.unexecuted.pop_front().expect("only what we sent is executed").block;
+        assert_eq!(block.height(), height, "blocks must execute in order");
+        self.executing = self.executing.saturating_sub(1);
+        self.executed = Tip::of(&block);
+        self.backlog -= weight(&block);
+        block
+    }
+
+    /// The executor lacked a batch of the oldest block, and dropped the rest.
+    pub fn on_blocked(&mut self) {
+        self.executing = 0;
+        if let Some(oldest) = self.unexecuted.front_mut() {
+            *oldest = Unexecuted::new(oldest.block.clone());
+        }
+    }
+
+    pub fn next_wake(&self) -> Timestamp {
+        match self.writer {
+            Writer::DiskFull { retry_at } => retry_at,
+            Writer::Idle | Writer::Busy(_) => Timestamp::NEVER,
+        }
+    }
+}

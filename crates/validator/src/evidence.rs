@@ -1,0 +1,60 @@
+//! Lies that can be proven to anyone who has genesis.
+
+use serde::{Deserialize, Serialize};
+use tidewater_ordering::{DoubleVote, DoubleVoteError};
+use tidewater_protocol::{
+    BlockResults, CertifiedResults, Committee, SignatureError, Signed, ValidatorIndex,
+};
+
+/// Signatures that no honest validator makes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Evidence {
+    /// Two votes where the rules allow one.
+    DoubleVote(DoubleVote),
+    /// A signature on results other than the true ones.
+    WrongResults {
+        /// What the accused signed.
+        signed: Signed<BlockResults>,
+        /// What f+1 validators signed for the same height.
+        certified: CertifiedResults,
+    },
+}
+
+/// Why some [`Evidence`] proves nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EvidenceError {
+    /// The votes are forged, or allowed.
+    #[error(transparent)]
+    DoubleVote(#[from] DoubleVoteError),
+    /// The results agree, or are about different blocks.
+    #[error("the two results do not contradict each other")]
+    NoConflict,
+    /// A signature on results is forged.
+    #[error(transparent)]
+    Signature(#[from] SignatureError),
+}
+
+impl Evidence {
+    /// Who is accused.
+    pub fn culprit(&self) -> ValidatorIndex {
+        match self {
+            Self::DoubleVote(votes) => votes.culprit(),
+            Self::WrongResults { signed, .. } => signed.share.signer,
+        }
+    }
+
+    /// Checks the accusation.
+    pub fn check(&self, committee: &Committee) -> Result<(), EvidenceError> {
+        match self {
+            Self::DoubleVote(votes) => Ok(votes.verify(committee).map(drop)?),
+            Self::WrongResults { signed, certified } => {
+                let (lie, truth) = (signed.statement, certified.statement);
+                if lie.height != truth.height || lie == truth {
+                    return Err(EvidenceError::NoConflict);
+                }
+                Ok(signed.check(committee).and_then(|()| certified.check(committee))?)
+            }
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! Everything that can happen to a validator.
+
+use tidewater_protocol::{Pace, Transfer, ValidatorIndex, Verified};
+
+use crate::{ClientId, Execution, JobOutcome, Loaded, Message, Missing, Written};
+
+/// One thing that happened.
+#[derive(Debug)]
+pub enum Input {
+    /// A client offers transfers. It is answered by one [`Event::Admission`](crate::Event).
+    Submit {
+        /// Repeated in the answer.
+        ticket: u64,
+        /// Whose turn they use.
+        client: ClientId,
+        /// Already checked at the door.
+        transfers: Vec<Verified<Transfer>>,
+    },
+    /// A message arrived.
+    Message {
+        /// Who sent it, as proven by the link.
+        from: ValidatorIndex,
+        /// What it says, which may be a lie.
+        message: Message,
+    },
+    /// A link came up, so what was sent to that peer before may have been lost.
+    Connected(ValidatorIndex),
+    /// A job finished.
+    Done(JobOutcome),
+    /// The voting records up to this sequence number are synced.
+    Persisted(u64),
+    /// Some writes finished.
+    Written(Written),
+    /// A read finished.
+    Loaded(Loaded),
+    /// An execution finished.
+    Execution(Execution),
+    /// Something on the disk needs repair.
+    Missing(Missing),
+    /// The machine has more, or less, CPU to spare than it had.
+    Pace(Pace),
+    /// The time given by [`Machine::next_wake`](crate::Machine::next_wake) has come.
+    Tick,
+}

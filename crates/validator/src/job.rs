@@ -1,0 +1,66 @@
+//! Work that is too heavy for the thread that owns the state.
+
+use tidewater_dissemination as dissemination;
+use tidewater_ordering as ordering;
+use tidewater_protocol::{Committee, ValidatorIndex};
+
+use crate::{ChainCheck, CheckedChain, CheckedResults, ResultsCheck};
+
+/// Work for any thread. Jobs may finish in any order, but each must finish.
+#[derive(Debug)]
+pub enum Job {
+    /// Checks and signs batches, and makes their certificates.
+    Dissemination(dissemination::Job),
+    /// Checks proposals and votes.
+    Ordering(ordering::Job),
+    /// Checks commits from a peer.
+    Chain(ChainCheck),
+    /// Checks signatures on results.
+    Results(ResultsCheck),
+}
+
+/// What a [`Job`] found.
+#[derive(Debug)]
+pub enum JobOutcome {
+    /// From [`Job::Dissemination`].
+    Dissemination(dissemination::Outcome),
+    /// From [`Job::Ordering`].
+    Ordering(ordering::Outcome),
+    /// From [`Job::Chain`].
+    Chain(CheckedChain),
+    /// From [`Job::Results`].
+    Results(CheckedResults),
+}
+
+impl Job {
+    /// Does the work.
+    pub fn run(self, committee: &Committee) -> JobOutcome {
+        match self {
+            Self::Dissemination(job) => JobOutcome::Dissemination(job.run(committee)),
+            Self::Ordering(job) => JobOutcome::Ordering(job.run(committee)),
+            Self::Chain(job) => JobOutcome::Chain(job.run(committee)),
+            Self::Results(job) => JobOutcome::Results(job.run(committee)),
+        }
+    }
+
+    /// The peer that brought this work upon us in bulk. Such jobs take turns by
+    /// peer. The others, which every waiting transfer depends on, go first.
+    pub fn origin(&self) -> Option<ValidatorIndex> {
+        match self {
+            Self::Dissemination(_) => None,
+            Self::Chain(job) => Some(job.peer),
+            Self::Results(ResultsCheck::Certificates(peer, _)) => Some(*peer),
+            Self::Ordering(_) | Self::Results(ResultsCheck::Shares(_)) => None,
+        }
+    }
+
+    /// A name for metrics and traces.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Dissemination(job) => job.kind(),
+            Self::Ordering(_) => "ordering",
+            Self::Chain(_) => "check-chain",
+            Self::Results(_) => "check-results",
+        }
+    }
+}

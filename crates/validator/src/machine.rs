@@ -1,0 +1,43 @@
+//! How a validator is driven.
+
+use tidewater_ordering as ordering;
+use tidewater_protocol::{Timestamp, ValidatorIndex};
+
+use crate::{Action, Input, Readiness, Tip};
+
+/// Something that behaves, to its driver, like a validator.
+pub trait Machine: Send {
+    /// Takes one input, and appends what should be done about it to `actions`.
+    /// The time never goes back from one call to the next.
+    fn handle(&mut self, now: Timestamp, input: Input, actions: &mut Vec<Action>);
+
+    /// When it next wants an [`Input::Tick`]. Any input may change this.
+    fn next_wake(&self) -> Timestamp;
+
+    /// A view for operators. It is too dear to ask for after every input.
+    fn status(&self) -> Status;
+}
+
+/// The settings that validators need not agree on. The defaults suit any committee.
+#[derive(Clone, Debug, Default)]
+pub struct Config {
+    /// For rounds and their timers.
+    pub ordering: ordering::Config,
+}
+
+/// How a validator is doing.
+#[derive(Clone, Debug, Default)]
+pub struct Status {
+    /// Whether it takes transfers.
+    pub readiness: Readiness,
+    /// The newest final block.
+    pub committed: Tip,
+    /// The newest executed block.
+    pub executed: Tip,
+    /// How many executed blocks still lack the signatures for their receipts.
+    pub uncertified_blocks: usize,
+    /// Every validator, in the order in which it is expected to lead.
+    pub upcoming_leaders: Vec<ValidatorIndex>,
+    /// Rounds and votes.
+    pub ordering: ordering::Status,
+}

@@ -1,0 +1,58 @@
+//! Everything that validators say to each other.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_dissemination as dissemination;
+use tidewater_ordering as ordering;
+use tidewater_protocol::Lane;
+
+use crate::{CatchUpMessage, ResultsMessage};
+
+/// One message between validators. Its sender is known from the link that it came by.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// About batches.
+    Dissemination(dissemination::Message),
+    /// About blocks that are not final yet.
+    Ordering(ordering::Message),
+    /// About blocks that are.
+    CatchUp(CatchUpMessage),
+    /// About what came of executing them.
+    Results(ResultsMessage),
+}
+
+impl Message {
+    /// The connection that it travels by.
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Dissemination(message) => message.lane(),
+            Self::Ordering(message) => message.lane(),
+            Self::CatchUp(CatchUpMessage::Reply(_)) => Lane::Repair,
+            Self::CatchUp(CatchUpMessage::Request(_)) | Self::Results(_) => Lane::Control,
+        }
+    }
+
+    /// A name for metrics and traces.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Dissemination(message) => message.kind(),
+            Self::Ordering(message) => message.kind(),
+            Self::CatchUp(CatchUpMessage::Request(_)) => "chain-request",
+            Self::CatchUp(CatchUpMessage::Reply(_)) => "chain",
+            Self::Results(ResultsMessage::Shares(_)) => "result-shares",
+            Self::Results(ResultsMessage::Request(_)) => "results-request",
+            Self::Results(ResultsMessage::Certificates(_)) => "results",
+        }
+    }
+}
+
+impl From<CatchUpMessage> for Message {
+    fn from(message: CatchUpMessage) -> Self {
+        Self::CatchUp(message)
+    }
+}
+
+impl From<ResultsMessage> for Message {
+    fn from(message: ResultsMessage) -> Self {
+        Self::Results(message)
+    }
+}

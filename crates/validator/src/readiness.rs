@@ -1,0 +1,104 @@
+//! Whether a validator is fit to take transfers and answer questions.
+
+use std::time::Duration;
+
+use tidewater_protocol::{Height, Timestamp};
+
+use crate::Refusal;
+use crate::chain::Chain;
+
+/// Even an idle network commits every second, so this long without means being cut off.
+const MAX_SILENCE: Duration = Duration::from_secs(5);
+/// A client that would wait this long for execution here is better off elsewhere.
+const MAX_EXECUTION_LAG: Duration = Duration::from_secs(3);
+/// More blocks than can be in flight between a vote and a commit.
+const MAX_BLOCKS_MISSED: u64 = 100;
+/// How long a disk counts as full after a write has failed.
+const FULL_DISK_MEMORY: Duration = Duration::from_secs(2);
+
+/// Whether a validator is up to date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Readiness {
+    /// Its disk may be old: it has yet to execute a block newer than its start.
+    #[default]
+    Starting,
+    /// It lags, or has heard of no commit for a while.
+    Behind,
+    /// It is up to date and answers reads, but can store no more.
+    DiskFull,
+    /// It is up to date.
+    Ready,
+}
+
+impl Readiness {
+    /// Whether what it knows of the ledger is current.
+    pub fn is_caught_up(self) -> bool {
+        matches!(self, Self::Ready | Self::DiskFull)
+    }
+
+    pub(crate) fn refusal(self) -> Option<Refusal> {
+        match self {
+            Self::Starting | Self::Behind => Some(Refusal::Behind),
+            Self::DiskFull => Some(Refusal::DiskFull),
+            Self::Ready => None,
+        }
+    }
+}
+
+/// What readiness is judged by. It compares no clock of ours with a peer's.
+#[derive(Debug, Default)]
+pub(crate) struct Vitals {
+    /// The first committed block known to be newer than our start.
+    rejoined_at: Option<Height>,
+    silent_from: Timestamp,
+    disk_full_until: Timestamp,
+    readiness: Readiness,
+}
+
+impl Vitals {
+    pub fn readiness(&self) -> Readiness {
+        self.readiness
+    }
+
+    pub fn on_committed(&mut self, now: Timestamp) {
+        self.silent_from = now + MAX_SILENCE;
+    }
+
+    pub fn on_rejoined(&mut self, committed: Height) {
+        self.rejoined_at.get_or_insert(committed);
+    }
+
+    pub fn on_disk_full(&mut self, now: Timestamp) {
+        self.disk_full_until = now + FULL_DISK_MEMORY;
+    }
+
+    /// Judges anew, given the highest block proven final anywhere, and returns any change.
+    pub fn review(&mut self, now: Timestamp, chain: &Chain, proven: Height) -> Option<Readiness> {
+        let (committed, executed) = (chain.committed(), chain.executed());
+        // Measured from the oldest block that waits, so that a pause in ordering is no lag.
+        let oldest_waiting = chain.unexecuted().next().map(|block| block.timestamp());
+        let lag = committed.timestamp.since(oldest_waiting.unwrap_or(committed.timestamp));
+        let readiness = if self.rejoined_at.is_none_or(|height| executed.height < height) {
+            Readiness::Starting
+        } else if now >= self.silent_from
+            || lag > MAX_EXECUTION_LAG
+            || proven > committed.height + MAX_BLOCKS_MISSED
+        {
+            Readiness::Behind
+        } else if now < self.disk_full_until {
+            Readiness::DiskFull
+        } else {
+            Readiness::Ready
+        };
+        (std::mem::replace(&mut self.readiness, readiness) != readiness).then_some(readiness)
+    }
+
+    pub fn next_wake(&self) -> Timestamp {
+        match self.readiness {
+            Readiness::Starting | Readiness::Behind => Timestamp::NEVER,
+            Readiness::DiskFull => self.disk_full_until,
+            Readiness::Ready => self.silent_from,
+        }
+    }
+}

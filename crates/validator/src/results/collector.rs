@@ -1,0 +1,228 @@
+//! The shares of each executed block, until they make a certificate.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_protocol::{
+    BlockResults, CertifiedResults, Committee, Height, Recipients, Signed, Signer, SignerSet,
+    Tally, Timestamp, ValidatorIndex, Verified,
+};
+
+use super::{CheckedResults, MAX_HEIGHTS, ResultsCheck, ResultsMessage};
+use crate::rota::Rota;
+use crate::{Action, Event, Evidence, Executed, Job, Write};
+
+/// How far ahead of our own execution peers' shares are kept.
+const LOOKAHEAD_BLOCKS: u64 = 256;
+/// How long a certificate is kept at hand, to convict late liars with.
+const RECENT_BLOCKS: usize = 64;
+/// Beyond this the oldest are given up, until a client asks for one of their receipts.
+const MAX_UNCERTIFIED: usize = 16_384;
+/// Longer than honest shares take to arrive, even with a third of them absent.
+const PATIENCE: Duration = Duration::from_millis(400);
+
+/// At most one from each validator.
+type Shares = BTreeMap<ValidatorIndex, Signed<BlockResults>>;
+
+#[derive(Debug)]
+struct Uncertified {
+    own: Signed<BlockResults>,
+    /// Our own among them.
+    shares: Shares,
+    is_being_checked: bool,
+    overdue_at: Timestamp,
+}
+
+pub(crate) struct Collector {
+    committee: Arc<Committee>,
+    signer: Arc<dyn Signer>,
+    executed: Height,
+    early: BTreeMap<Height, Shares>,
+    uncertified: BTreeMap<Height, Uncertified>,
+    recent: BTreeMap<Height, CertifiedResults>,
+    liars: SignerSet,
+    rota: Rota,
+    next_request: Timestamp,
+}
+
+impl Collector {
+    pub fn new(committee: Arc<Committee>, signer: Arc<dyn Signer>, executed: Height) -> Self {
+        Self {
+            rota: Rota::new(&committee, signer.index()),
+            committee,
+            signer,
+            executed,
+            early: BTreeMap::new(),
+            uncertified: BTreeMap::new(),
+            recent: BTreeMap::new(),
+            liars: SignerSet::default(),
+            next_request: Timestamp::NEVER,
+        }
+    }
+
+    pub fn uncertified_blocks(&self) -> usize {
+        self.uncertified.len()
+    }
+
+    pub fn on_executed(&mut self, now: Timestamp, executed: Executed, actions: &mut Vec<Action>) {
+        let Executed { results, is_certified } = executed;
+        self.executed = results.height;
+        let early = self.early.remove(&results.height).unwrap_or_default();
+        if is_certified || results.entry_count == 0 {
+            return;
+        }
+        let own = self.sign(now, results, actions);
+        actions.push(Action::send(Recipients::All, ResultsMessage::Shares(vec![own])));
+        early.into_values().for_each(|share| self.on_share(share, actions));
+    }
+
+    /// Our share for a block that we executed, whose certificate we then seek too.
+    pub fn sign(
+        &mut self,
+        now: Timestamp,
+        results: BlockResults,
+        actions: &mut Vec<Action>,
+    ) -> Signed<BlockResults> {
+        if let Some(block) = self.uncertified.get(&results.height) {
+            return block.own;
+        }
+        if self.uncertified.len() == MAX_UNCERTIFIED {
+            self.uncertified.pop_first();
+        }
+        let own = self.signer.sign(&self.committee, results);
+        let (shares, overdue_at) = (Shares::from([(own.share.signer, own)]), now + PATIENCE);
+        let block = Uncertified { own, shares, is_being_checked: false, overdue_at };
+        self.uncertified.insert(results.height, block);
+        self.next_request = self.next_request.min(overdue_at);
+        self.check_if_full(results.height, actions);
+        own
+    }
+
+    pub fn on_shares(
+        &mut self,
+        peer: ValidatorIndex,
+        shares: Vec<Signed<BlockResults>>,
+        actions: &mut Vec<Action>,
+    ) {
+        let own = shares.into_iter().take(MAX_HEIGHTS).filter(|it| it.share.signer == peer);
+        own.for_each(|share| self.on_share(share, actions));
+    }
+
+    fn on_share(&mut self, signed: Signed<BlockResults>, actions: &mut Vec<Action>) {
+        let (signer, height) = (signed.share.signer, signed.statement.height);
+        if self.liars.contains(signer) {
+            return;
+        }
+        if let Some(block) = self.uncertified.get_mut(&height) {
+            block.shares.entry(signer).or_insert(signed);
+            self.check_if_full(height, actions);
+        } else if (self.executed.next()..=self.executed + LOOKAHEAD_BLOCKS).contains(&height) {
+            self.early.entry(height).or_default().entry(signer).or_insert(signed);
+        } else if let Some(certified) = self.recent.get(&height)
+            && certified.statement != signed.statement
+        {
+            self.liars.insert(signer);
+            if signed.check(&self.committee).is_ok() {
+                let evidence = Evidence::WrongResults { signed, certified: certified.clone() };
+                actions.push(Action::Report(Event::Evidence(Box::new(evidence))));
+            }
+        }
+    }
+
+    fn check_if_full(&mut self, height: Height, actions: &mut Vec<Action>) {
+        let Some(block) = self.uncertified.get_mut(&height) else { return };
+        if block.is_being_checked || block.shares.len() < self.committee.one_honest() {
+            return;
+        }
+        let mut tally = Tally::new(block.own.statement);
+        for (&signer, signed) in &block.shares {
+            if signed.statement == block.own.statement && !self.liars.contains(signer) {
+                tally.add(signed.share);
+            }
+        }
+        if tally.is_full(&self.committee) {
+            block.is_being_checked = true;
+            actions.push(Action::Run(Job::Results(ResultsCheck::Shares(tally))));
+        }
+    }
+
+    pub fn on_certificates(
+        &mut self,
+        peer: ValidatorIndex,
+        mut certificates: Vec<CertifiedResults>,
+        actions: &mut Vec<Action>,
+    ) {
+        if self.liars.contains(peer) {
+            return;
+        }
+        certificates.truncate(MAX_HEIGHTS);
+        certificates.retain(|certificate| {
+            let block = self.uncertified.get_mut(&certificate.statement.height);
+            block.is_some_and(|block| !std::mem::replace(&mut block.is_being_checked, true))
+        });
+        if !certificates.is_empty() {
+            actions.push(Action::Run(Job::Results(ResultsCheck::Certificates(peer, certificates))));
+        }
+    }
+
+    pub fn on_checked(
+        &mut self,
+        now: Timestamp,
+        checked: CheckedResults,
+        actions: &mut Vec<Action>,
+    ) {
+        self.liars.extend(checked.liars.iter());
+        if let Some(peer) = checked.source.filter(|_| !checked.certified.is_empty()) {
+            self.rota.helped(peer);
+            self.next_request = now;
+        }
+        checked.certified.into_iter().for_each(|certified| self.on_certified(certified, actions));
+        for height in checked.heights {
+            if let Some(block) = self.uncertified.get_mut(&height) {
+                block.is_being_checked = false;
+                self.check_if_full(height, actions);
+            }
+        }
+    }
+
+    fn on_certified(&mut self, certified: Verified<CertifiedResults>, actions: &mut Vec<Action>) {
+        let height = certified.statement.height;
+        let Some(block) = self.uncertified.remove(&height) else { return };
+        assert_eq!(
+            block.own.statement, certified.statement,
+            "this validator's ledger has diverged from an honest validator's"
+        );
+        self.recent.insert(height, (*certified).clone());
+        block.shares.into_values().for_each(|share| self.on_share(share, actions));
+        if self.recent.len() > RECENT_BLOCKS {
+            self.recent.pop_first();
+        }
+        actions.push(Action::Report(Event::ResultsCertified(certified.clone())));
+        actions.push(Action::Write(Write::Results(certified)));
+    }
+
+    /// Asks peers about the blocks that have waited too long, newest first,
+    /// since those are the ones that clients are waiting for.
+    pub fn tick(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+        if now < self.next_request {
+            return;
+        }
+        let overdue: Vec<Height> = (self.uncertified.iter().rev())
+            .filter(|(_, block)| block.overdue_at <= now && !block.is_being_checked)
+            .map(|(&height, _)| height)
+            .take(MAX_HEIGHTS)
+            .collect();
+        self.next_request =
+            if self.uncertified.is_empty() { Timestamp::NEVER } else { now + PATIENCE };
+        if overdue.is_empty() {
+            return self.rota.narrow();
+        }
+        let peers = Recipients::Some(self.rota.next());
+        actions.push(Action::send(peers, ResultsMessage::Request(overdue)));
+    }
+
+    pub fn next_wake(&self) -> Timestamp {
+        self.next_request
+    }
+}

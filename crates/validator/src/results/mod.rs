@@ -1,0 +1,74 @@
+//! Gathering the f+1 signatures that turn a block's results into receipts.
+//!
+//! Each validator broadcasts its share as soon as it has executed a block. One
+//! that still lacks signatures a little later, because it was slow, cut off or
+//! restarted, asks: a peer answers with the certificate if it has one, and with
+//! its own share if it has not. So a restart never strands a receipt.
+
+mod collector;
+mod server;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_protocol::{
+    BlockResults, Certified, CertifiedResults, Committee, Height, Signed, SignerSet, Tally,
+    ValidatorIndex, Verified,
+};
+
+pub(crate) use collector::Collector;
+pub(crate) use server::Server;
+
+/// The most blocks that one message is about.
+const MAX_HEIGHTS: usize = 256;
+
+/// What validators say about results.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ResultsMessage {
+    /// This is what I got by executing these blocks.
+    Shares(Vec<Signed<BlockResults>>),
+    /// I lack the signatures for these blocks.
+    Request(Vec<Height>),
+    /// Here are some of those that you lack.
+    Certificates(Vec<CertifiedResults>),
+}
+
+/// Checks signatures on results.
+#[derive(Clone, Debug)]
+pub enum ResultsCheck {
+    /// Makes a certificate of shares.
+    Shares(Tally<BlockResults>),
+    /// Checks the certificates that a peer sent.
+    Certificates(ValidatorIndex, Vec<CertifiedResults>),
+}
+
+/// What a [`ResultsCheck`] found.
+#[derive(Clone, Debug)]
+pub struct CheckedResults {
+    /// The blocks that it was about.
+    heights: Vec<Height>,
+    certified: Vec<Verified<CertifiedResults>>,
+    liars: SignerSet,
+    /// The peer that sent the certificates, if one did.
+    source: Option<ValidatorIndex>,
+}
+
+impl ResultsCheck {
+    pub(crate) fn run(self, committee: &Committee) -> CheckedResults {
+        let mut liars = SignerSet::default();
+        match self {
+            Self::Shares(mut tally) => {
+                let certified = tally.certify(committee, &mut liars).into_iter().collect();
+                let heights = vec![tally.statement().height];
+                CheckedResults { heights, certified, liars, source: None }
+            }
+            Self::Certificates(peer, mut certificates) => {
+                let heights = certificates.iter().map(|it| it.statement.height).collect();
+                if Certified::check_all(&certificates, committee).is_err() {
+                    liars.insert(peer);
+                    certificates.clear();
+                }
+                let certified = certificates.into_iter().map(Verified::assume).collect();
+                CheckedResults { heights, certified, liars, source: Some(peer) }
+            }
+        }
+    }
+}

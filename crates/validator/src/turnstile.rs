@@ -1,0 +1,78 @@
+//! Keeps any one peer from making us read more than a little at a time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidewater_protocol::{Timestamp, ValidatorIndex};
+
+/// What one peer may have us read and send, for one kind of request.
+const BYTES_PER_S: f64 = 4e6;
+/// Even an empty answer costs a read.
+const LEAST_PAUSE: Duration = Duration::from_millis(20);
+
+/// Lets through one request from each peer at a time, with a pause after each
+/// that grows with its answer. Of the requests that wait, only the newest is kept.
+#[derive(Debug)]
+pub(crate) struct Turnstile<Request> {
+    /// The peers that are being served or are pausing, and their next request.
+    inside: BTreeMap<ValidatorIndex, Option<Request>>,
+    pauses: BTreeSet<(Timestamp, ValidatorIndex)>,
+}
+
+impl<Request> Turnstile<Request> {
+    pub fn new() -> Self {
+        Self { inside: BTreeMap::new(), pauses: BTreeSet::new() }
+    }
+
+    /// Gives the request back if it may be served now, and otherwise keeps it.
+    pub fn enter(&mut self, peer: ValidatorIndex, request: Request) -> Option<Request> {
+        if let Some(waiting) = self.inside.get_mut(&peer) {
+            *waiting = Some(request);
+            return None;
+        }
+        self.inside.insert(peer, None);
+        Some(request)
+    }
+
+    /// Notes that a peer's request was answered with so many bytes.
+    pub fn leave(&mut self, now: Timestamp, peer: ValidatorIndex, answer_bytes: usize) {
+        let pause = Duration::from_secs_f64(answer_bytes as f64 / BYTES_PER_S).max(LEAST_PAUSE);
+        self.pauses.insert((now + pause, peer));
+    }
+
+    /// A kept request that may now be served.
+    pub fn next_due(&mut self, now: Timestamp) -> Option<(ValidatorIndex, Request)> {
+        while self.next_wake() <= now {
+            let (_, peer) = self.pauses.pop_first()?;
+            if let Some(request) = self.inside.remove(&peer).flatten() {
+                self.inside.insert(peer, None);
+                return Some((peer, request));
+            }
+        }
+        None
+    }
+
+    pub fn next_wake(&self) -> Timestamp {
+        self.pauses.first().map_or(Timestamp::NEVER, |&(end, _)| end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_greedy_peer_waits_and_others_do_not() {
+        let (greedy, other, start) = (ValidatorIndex(1), ValidatorIndex(2), Timestamp(0));
+        let mut turnstile = Turnstile::new();
+        assert_eq!(turnstile.enter(greedy, "first"), Some("first"));
+        assert_eq!(turnstile.enter(greedy, "second"), None);
+        assert_eq!(turnstile.enter(greedy, "third"), None);
+        assert_eq!(turnstile.enter(other, "other"), Some("other"));
+
+        turnstile.leave(start, greedy, 4_000_000);
+        assert_eq!(turnstile.next_due(start + Duration::from_millis(999)), None);
+        assert_eq!(turnstile.next_due(start + Duration::from_secs(1)), Some((greedy, "third")));
+        assert_eq!(turnstile.enter(greedy, "fourth"), None);
+    }
+}
