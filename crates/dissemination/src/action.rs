@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Batch, BatchDigest, Certificate, Recipients, ValidatorIndex, Verified};
+use tidewater_protocol::{
+    Batch, BatchDigest, Certificate, Recipients, Timestamp, ValidatorIndex, Verified,
+};
 
+use crate::job::Work;
+use crate::limits::Limits;
 use crate::{Job, Message};
 
 /// Something for the caller to do.
@@ -24,8 +28,8 @@ pub enum Action {
     Load(BatchDigest),
     /// These batches expired without being committed: reclaim their space.
     Release(Vec<BatchDigest>),
-    /// Read these batches and send the peer [`Message::served`]. Their total
-    /// size fits one message, and is already paid for out of the serving budget.
+    /// Read these batches and pass those that are there to `on_served`. Their
+    /// total size fits one message, and is already paid for out of the serving budget.
     Serve {
         /// Who asked.
         peer: ValidatorIndex,
@@ -48,4 +52,23 @@ pub enum Admission {
         /// When there may be room again.
         retry_after: Duration,
     },
+    /// Not taken, because the disk is full.
+    DiskFull,
+}
+
+/// What every part needs while it handles one input.
+pub(crate) struct Step<'a> {
+    pub now: Timestamp,
+    pub limits: Limits,
+    pub out: &'a mut Vec<Action>,
+}
+
+impl Step<'_> {
+    pub fn send(&mut self, peer: ValidatorIndex, message: Message) {
+        self.out.push(Action::Send { to: Recipients::One(peer), message });
+    }
+
+    pub fn run(&mut self, work: Work) {
+        self.out.push(Action::Run(Job(work)));
+    }
 }

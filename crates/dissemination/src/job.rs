@@ -76,6 +76,11 @@ impl Job {
         })
     }
 
+    /// Whether it is short and holds up a certificate, and so should go ahead of bulk checks.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self.0, Work::Sign { .. } | Work::Assemble(_))
+    }
+
     /// A name for metrics and traces.
     pub fn kind(&self) -> &'static str {
         match self.0 {

@@ -1,12 +1,48 @@
-//! Turns transfers into certified batches, and gets every committed batch onto the local disk.
+//! Turns transfers into certified batches, and gets every committed batch onto
+//! the local disk. The rules, D1 to D18, are in `docs/dissemination.md`.
+//!
+//! ```text
+//! submit ─► fair queue ─► seal ─► push ─► peers check, store, sync, sign ─► certificate
+//!               └─► hand the excess to other authors
+//! proposed or committed, and not here ─► fetch ─► store ─► available
+//! ```
+//!
+//! [`Dissemination`] is a state machine without sockets, files, clocks or
+//! threads: inputs and the time go in, and [`Action`]s come out. It guarantees:
+//!
+//! - A share leaves only for a batch that is synced to the disk, and a batch is
+//!   released only once no block can name it.
+//! - A committed batch is fetched until it is here.
+//! - An accepted transfer is batched again and again until it is executed or
+//!   past its deadline. One that cannot be taken is refused at once.
+//! - Whatever clients and peers send, memory stays bounded, and none of them
+//!   can take another's turn.
+//!
+//! Batches are independent of one another, as in Aptos's Quorum Store. Unlike
+//! there, an author's window follows the delay that it measures, and a busy
+//! author shares its load.
 
 mod action;
+mod author;
+mod bucket;
+mod collector;
+mod fetch;
+mod holdings;
+mod intake;
 mod job;
+mod limits;
+mod machine;
 mod message;
+mod presence;
 mod queue;
+mod standing;
+mod writes;
 
 pub use action::{Action, Admission};
+pub use holdings::Usage;
 pub use job::{Job, Outcome};
+pub use limits::Config;
+pub use machine::{Dissemination, Restored, Status};
 pub use message::{BatchShare, Message, Parcel};
 
 /// Tells one client from another, so that each gets its fair turn.

@@ -48,21 +48,6 @@ pub struct Parcel {
 }
 
 impl Message {
-    /// The reply that [`Action::Serve`](crate::Action::Serve) asks for, given a way to read a batch.
-    pub fn served(
-        digests: impl IntoIterator<Item = BatchDigest>,
-        mut read: impl FnMut(BatchDigest) -> Option<Batch>,
-    ) -> Self {
-        let (mut batches, mut lacking) = (Vec::new(), Vec::new());
-        for digest in digests {
-            match read(digest) {
-                Some(batch) => batches.push(batch),
-                None => lacking.push(digest),
-            }
-        }
-        Self::Served { batches, lacking }
-    }
-
     /// The connection that it travels by.
     pub fn lane(&self) -> Lane {
         match self {

@@ -47,6 +47,12 @@ impl<S: Statement + Clone> Tally<S> {
         is_first
     }
 
+    /// Drops the shares of these validators.
+    pub fn remove(&mut self, signers: &SignerSet) {
+        self.shares.retain(|share| !signers.contains(share.signer));
+        self.signers = self.shares.iter().map(|share| share.signer).collect();
+    }
+
     /// Whether there are enough shares, should they all be good.
     pub fn is_full(&self, committee: &Committee) -> bool {
         self.shares.len() >= committee.required(S::THRESHOLD)
@@ -80,8 +86,7 @@ impl<S: Statement + Clone> Tally<S> {
 
     fn is_full_without(&mut self, committee: &Committee, liars: &SignerSet) -> bool {
         if self.is_full(committee) && !liars.is_empty() {
-            self.shares.retain(|share| !liars.contains(share.signer));
-            self.signers = self.shares.iter().map(|share| share.signer).collect();
+            self.remove(liars);
         }
         self.is_full(committee)
     }

@@ -1,0 +1,205 @@
+//! Transfers that we have handed to other authors, until they are executed (D17).
+//!
+//! Nothing that the other author says is believed. A transfer is done when we
+//! have seen it in a batch and executed that batch, and otherwise it comes back.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use tidewater_protocol::{BatchDigest, Timestamp, TransferId, ValidatorIndex};
+
+use super::window::Window;
+use crate::action::Step;
+use crate::limits::Limits;
+use crate::presence::Presence;
+use crate::queue::Pending;
+use crate::standing::Standing;
+use crate::{Message, Parcel};
+
+/// The slowest round trip and a wait for the next batch fit in this twice.
+const SEEN_WITHIN: Duration = Duration::from_secs(1);
+
+/// Measured by block timestamps, so that nobody is blamed while nothing commits.
+const EXECUTED_WITHIN: Duration = Duration::from_secs(4);
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+const MOST_IN_FLIGHT_BYTES: u64 = 128 << 20;
+
+pub(crate) struct HandOff {
+    pub window: Window,
+    parcels: BTreeMap<u64, Watched>,
+    next_number: u64,
+    /// Each transfer's parcel and its place in it. Never iterated.
+    places: HashMap<TransferId, (u64, usize)>,
+    /// The handed transfers that each unexecuted batch holds.
+    sightings: BTreeMap<BatchDigest, Vec<TransferId>>,
+    helpers: Vec<Helper>,
+    last_helper: usize,
+    watched_at: Timestamp,
+    executed_at: Timestamp,
+}
+
+struct Watched {
+    helper: ValidatorIndex,
+    handed_at: Timestamp,
+    /// Each with whether it was seen in a batch. Executed ones are gone.
+    transfers: Vec<Option<(Pending, bool)>>,
+    unseen: usize,
+    unexecuted: usize,
+}
+
+#[derive(Clone, Default)]
+struct Helper {
+    standing: Standing,
+    unseen: usize,
+}
+
+impl HandOff {
+    pub fn new(limits: &Limits) -> Self {
+        Self {
+            window: Window::default(),
+            parcels: BTreeMap::new(),
+            next_number: 0,
+            places: HashMap::new(),
+            sightings: BTreeMap::new(),
+            helpers: vec![Helper::default(); limits.size],
+            last_helper: limits.me.as_usize(),
+            watched_at: Timestamp(0),
+            executed_at: Timestamp(0),
+        }
+    }
+
+    pub fn contains(&self, id: &TransferId) -> bool {
+        self.places.contains_key(id)
+    }
+
+    pub fn has_room(&self, limits: &Limits) -> bool {
+        let initial_bytes = limits.initial_window_bytes() * limits.peer_count() / 2;
+        self.window.room_bytes(initial_bytes, MOST_IN_FLIGHT_BYTES) > 0
+    }
+
+    /// Whether this author's next batches may hold transfers of ours.
+    pub fn is_waiting_for(&self, author: ValidatorIndex) -> bool {
+        self.helpers[author.as_usize()].unseen > 0
+    }
+
+    /// Helpers take turns, so that none of them becomes the busiest sender instead.
+    pub fn next_helper(&self, step: &Step, presence: &Presence) -> Option<ValidatorIndex> {
+        let size = self.helpers.len();
+        let mut turns =
+            (1..=size).map(|turn| ValidatorIndex(((self.last_helper + turn) % size) as u16));
+        turns.find(|&peer| {
+            presence.is_live(step.now, peer)
+                && !self.helpers[peer.as_usize()].standing.is_resting(step.now)
+        })
+    }
+
+    pub fn hand(&mut self, step: &mut Step, helper: ValidatorIndex, mut transfers: Vec<Pending>) {
+        let number = self.next_number;
+        self.next_number += 1;
+        self.last_helper = helper.as_usize();
+        transfers.retain(|pending| !self.contains(&pending.id));
+        for (place, pending) in transfers.iter().enumerate() {
+            self.places.insert(pending.id, (number, place));
+            self.window.sent(pending.size_bytes());
+        }
+        if transfers.is_empty() {
+            return;
+        }
+        let copies = transfers.iter().map(|pending| (*pending.transfer).clone()).collect();
+        step.send(helper, Message::HandOff(Parcel { number, transfers: copies }));
+        let count = transfers.len();
+        self.helpers[helper.as_usize()].unseen += count;
+        let transfers = transfers.into_iter().map(|pending| Some((pending, false))).collect();
+        let watched =
+            Watched { helper, handed_at: step.now, transfers, unseen: count, unexecuted: count };
+        self.parcels.insert(number, watched);
+    }
+
+    /// Notes which of our transfers a batch holds.
+    pub fn saw(&mut self, digest: BatchDigest, mut ids: Vec<TransferId>) {
+        ids.retain(|id| {
+            let Some(&(number, place)) = self.places.get(id) else { return false };
+            let parcel = self.parcels.get_mut(&number).expect("a placed transfer has a parcel");
+            if let Some((_, is_seen @ false)) = &mut parcel.transfers[place] {
+                *is_seen = true;
+                parcel.unseen -= 1;
+                self.helpers[parcel.helper.as_usize()].unseen -= 1;
+            }
+            true
+        });
+        if !ids.is_empty() {
+            self.sightings.insert(digest, ids);
+        }
+    }
+
+    pub fn batch_executed(&mut self, now: Timestamp, digest: &BatchDigest) {
+        for id in self.sightings.remove(digest).unwrap_or_default() {
+            let Some((number, place)) = self.places.remove(&id) else { continue };
+            let parcel = self.parcels.get_mut(&number).expect("a placed transfer has a parcel");
+            let (pending, is_seen) = parcel.transfers[place].take().expect("it was placed");
+            let helper = &mut self.helpers[parcel.helper.as_usize()];
+            self.window.completed(now, pending.size_bytes());
+            // It is unseen if it has been handed off anew since this batch was listed.
+            parcel.unseen -= usize::from(!is_seen);
+            helper.unseen -= usize::from(!is_seen);
+            parcel.unexecuted -= 1;
+            if parcel.unexecuted == 0 {
+                helper.standing.delivered();
+                self.parcels.remove(&number);
+            }
+        }
+    }
+
+    pub fn batch_expired(&mut self, digest: &BatchDigest) {
+        self.sightings.remove(digest);
+    }
+
+    pub fn block_executed(&mut self, timestamp: Timestamp) {
+        self.executed_at = timestamp;
+    }
+
+    /// Takes back a parcel that `peer` declines.
+    pub fn declined(&mut self, now: Timestamp, peer: ValidatorIndex, number: u64) -> Vec<Pending> {
+        if self.parcels.get(&number).is_none_or(|parcel| parcel.helper != peer) {
+            return Vec::new();
+        }
+        self.helpers[peer.as_usize()].standing.declined(now);
+        self.take_back(number)
+    }
+
+    pub fn next_wake(&self) -> Timestamp {
+        if self.parcels.is_empty() { Timestamp::NEVER } else { self.watched_at + WATCH_INTERVAL }
+    }
+
+    /// Takes back what has vanished, and remembers with whom.
+    pub fn take_overdue(&mut self, step: &Step) -> Vec<Pending> {
+        if step.now < self.next_wake() {
+            return Vec::new();
+        }
+        self.watched_at = step.now;
+        let unseen_since = step.now - step.limits.pace.stretch(SEEN_WITHIN);
+        let unexecuted_since = self.executed_at - step.limits.pace.stretch(EXECUTED_WITHIN);
+        let mut overdue = Vec::new();
+        for (&number, parcel) in &self.parcels {
+            let since = if parcel.unseen > 0 { unseen_since } else { unexecuted_since };
+            if parcel.handed_at < since {
+                self.helpers[parcel.helper.as_usize()].standing.stalled(step.now);
+                overdue.push(number);
+            }
+        }
+        overdue.into_iter().flat_map(|number| self.take_back(number)).collect()
+    }
+
+    fn take_back(&mut self, number: u64) -> Vec<Pending> {
+        let parcel = self.parcels.remove(&number).expect("the caller found it");
+        self.helpers[parcel.helper.as_usize()].unseen -= parcel.unseen;
+        let transfers: Vec<_> =
+            parcel.transfers.into_iter().flatten().map(|(pending, _)| pending).collect();
+        for pending in &transfers {
+            self.places.remove(&pending.id);
+            self.window.lost(pending.size_bytes());
+        }
+        transfers
+    }
+}

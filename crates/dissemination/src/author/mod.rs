@@ -1,0 +1,181 @@
+//! The author's side: admitting transfers, and getting each into a batch, ours
+//! or another's, until it is executed or past its deadline.
+
+mod allowance;
+mod hand_off;
+mod own_batches;
+mod sealing;
+mod window;
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use tidewater_protocol::{
+    Batch, BatchDigest, Timestamp, Transfer, TransferId, ValidatorIndex, Verified,
+};
+
+use self::allowance::Allowance;
+use self::hand_off::HandOff;
+pub(crate) use self::own_batches::OwnBatches;
+use self::window::Window;
+use crate::action::Step;
+use crate::bucket::Bucket;
+use crate::limits::Limits;
+use crate::queue::{FairQueue, Pending};
+use crate::{Admission, ClientId};
+
+/// A client whose oldest transfer has waited this long, beyond the usual wait
+/// for a batch, is refused more (D2).
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
+
+/// What we have saved of the rate cap while idle or stalled may be spent at once.
+const BURST: Duration = Duration::from_millis(1_500);
+
+/// The most that all peers' parcels together may hold of our workers.
+const MOST_CHECKING_BYTES: u64 = 4 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    /// Transfers that came back from an expired batch or another author.
+    Retries,
+    Client(ClientId),
+}
+
+pub(crate) struct Author {
+    pub batches: OwnBatches,
+    pub hand_off: HandOff,
+    pub allowance: Allowance,
+    /// Our own clients' transfers.
+    local: FairQueue<Source, Pending>,
+    /// Transfers that peers handed to us. They are never handed on.
+    handed_in: FairQueue<ValidatorIndex, Pending>,
+    checking_bytes: u64,
+    /// What is in either queue or in an unexecuted batch of ours. Never iterated.
+    in_flight: HashSet<TransferId>,
+    window: Window,
+    rate: Bucket,
+    sealed_at: Timestamp,
+}
+
+impl Author {
+    pub fn new(now: Timestamp, limits: &Limits) -> Self {
+        let queue_bytes = limits.rate_bytes_per_s.clamp(8 << 20, 32 << 20);
+        Self {
+            batches: OwnBatches::default(),
+            hand_off: HandOff::new(limits),
+            allowance: Allowance::new(now, limits),
+            local: FairQueue::new(queue_bytes),
+            handed_in: FairQueue::new(queue_bytes),
+            checking_bytes: 0,
+            in_flight: HashSet::new(),
+            window: Window::default(),
+            rate: Bucket::new(limits.rate_bytes_per_s, BURST),
+            sealed_at: Timestamp(0),
+        }
+    }
+
+    pub fn queued_bytes(&self) -> u64 {
+        self.local.bytes() + self.handed_in.bytes()
+    }
+
+    pub fn in_flight_bytes(&self) -> u64 {
+        self.window.in_flight_bytes()
+    }
+
+    /// Queues what there is room for (D1, D2).
+    pub fn submit(
+        &mut self,
+        step: &Step,
+        client: ClientId,
+        transfers: Vec<Verified<Transfer>>,
+    ) -> Vec<Admission> {
+        let source = Source::Client(client);
+        let wait = self.local.wait_of(source, step.now);
+        let is_backed_up = wait > LONGEST_WAIT + step.limits.batch_interval();
+        let retry_after = wait.clamp(LONGEST_WAIT / 2, 2 * LONGEST_WAIT);
+        let admit = |transfer| {
+            let pending = Pending::new(transfer);
+            if self.in_flight.contains(&pending.id) || self.hand_off.contains(&pending.id) {
+                Admission::Accepted
+            } else if is_backed_up || !self.local.has_room_for(source) {
+                Admission::Busy { retry_after }
+            } else {
+                self.enqueue(step.now, source, pending);
+                Admission::Accepted
+            }
+        };
+        transfers.into_iter().map(admit).collect()
+    }
+
+    /// Takes on the checking of a parcel, but only out of spare capacity: its
+    /// sender has other authors to turn to, and our own clients do not (D18).
+    pub fn reserve_for_parcel(&mut self, limits: &Limits, size_bytes: u64) -> bool {
+        let has_room = self.queued_bytes() < limits.spare_bytes().min(self.room_bytes(limits))
+            && self.checking_bytes < MOST_CHECKING_BYTES.min(2 * limits.spare_bytes());
+        if has_room {
+            self.checking_bytes += size_bytes;
+        }
+        has_room
+    }
+
+    /// Ends a reservation, and queues the transfers that came of it.
+    pub fn take_parcel(
+        &mut self,
+        now: Timestamp,
+        from: ValidatorIndex,
+        reserved_bytes: u64,
+        transfers: Vec<Pending>,
+    ) {
+        self.checking_bytes -= reserved_bytes;
+        for pending in transfers.into_iter().filter(|pending| self.in_flight.insert(pending.id)) {
+            let size_bytes = pending.size_bytes();
+            self.handed_in.push(now, from, pending, size_bytes);
+        }
+    }
+
+    /// Queues again transfers that we had accepted, if they are still in time.
+    pub fn retry(&mut self, now: Timestamp, transfers: impl IntoIterator<Item = Pending>) {
+        for pending in transfers {
+            if now < pending.id.deadline() && !self.in_flight.contains(&pending.id) {
+                self.enqueue(now, Source::Retries, pending);
+            }
+        }
+    }
+
+    /// Takes charge of a batch of ours, be it new or from before a restart.
+    pub fn adopt(&mut self, batch: Batch, ids: Vec<TransferId>) {
+        self.in_flight.extend(&ids);
+        self.window.sent(batch.payload().len() as u64);
+        self.sealed_at = self.sealed_at.max(batch.header().not_before);
+        self.batches.insert(batch, ids);
+    }
+
+    pub fn batch_executed(&mut self, now: Timestamp, digest: &BatchDigest) {
+        self.hand_off.batch_executed(now, digest);
+        if let Some(batch) = self.disown(digest) {
+            self.window.completed(now, batch.payload().len() as u64);
+        }
+    }
+
+    pub fn batch_expired(&mut self, now: Timestamp, digest: &BatchDigest) {
+        self.hand_off.batch_expired(digest);
+        if let Some(batch) = self.disown(digest) {
+            self.window.lost(batch.payload().len() as u64);
+            self.retry(now, batch.transfers().map(Verified::assume).map(Pending::new));
+        }
+    }
+
+    fn disown(&mut self, digest: &BatchDigest) -> Option<Batch> {
+        let own = self.batches.remove(digest)?;
+        for id in &own.ids {
+            self.in_flight.remove(id);
+        }
+        Some(own.batch)
+    }
+
+    fn enqueue(&mut self, now: Timestamp, source: Source, pending: Pending) {
+        self.in_flight.insert(pending.id);
+        let size_bytes = pending.size_bytes();
+        self.local.push(now, source, pending, size_bytes);
+    }
+}

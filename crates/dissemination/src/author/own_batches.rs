@@ -1,0 +1,103 @@
+//! Our own batches, from sealing until they are executed or expire (D10).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_protocol::{Batch, BatchDigest, SignerSet, Timestamp, TransferId, ValidatorIndex};
+
+use crate::Message;
+use crate::action::Step;
+use crate::collector::Collector;
+use crate::limits::Limits;
+
+/// Longer than the slowest round trip and a sync, so that offers are rare.
+const OFFER_INTERVAL: Duration = Duration::from_millis(750);
+
+#[derive(Default)]
+pub(crate) struct OwnBatches {
+    batches: BTreeMap<BatchDigest, OwnBatch>,
+    /// Those without a certificate, oldest first.
+    uncertified: BTreeMap<Timestamp, BatchDigest>,
+    offered_at: Timestamp,
+}
+
+pub(crate) struct OwnBatch {
+    pub batch: Batch,
+    pub ids: Vec<TransferId>,
+    /// Each of these peers may claim one more copy.
+    offered_to: SignerSet,
+}
+
+impl OwnBatches {
+    pub fn len(&self) -> u64 {
+        self.batches.len() as u64
+    }
+
+    pub fn insert(&mut self, batch: Batch, ids: Vec<TransferId>) {
+        self.uncertified.insert(batch.header().not_before, batch.digest());
+        self.batches
+            .insert(batch.digest(), OwnBatch { batch, ids, offered_to: SignerSet::default() });
+    }
+
+    pub fn certified(&mut self, digest: &BatchDigest) {
+        if let Some(own) = self.batches.get(digest) {
+            self.uncertified.remove(&own.batch.header().not_before);
+        }
+    }
+
+    pub fn remove(&mut self, digest: &BatchDigest) -> Option<OwnBatch> {
+        self.certified(digest);
+        self.batches.remove(digest)
+    }
+
+    pub fn next_wake(&self, limits: &Limits) -> Timestamp {
+        let interval = limits.pace.stretch(OFFER_INTERVAL);
+        let oldest = self.uncertified.first_key_value();
+        oldest.map_or(Timestamp::NEVER, |(&sealed_at, _)| sealed_at.max(self.offered_at) + interval)
+    }
+
+    /// Reminds every peer of the batches that it should have signed by now.
+    pub fn offer_overdue(&mut self, step: &mut Step, collector: &Collector) {
+        if self.next_wake(&step.limits) <= step.now {
+            self.offered_at = step.now;
+            let sealed_by = step.now - step.limits.pace.stretch(OFFER_INTERVAL);
+            self.offer(step, collector, step.limits.peers(), sealed_by);
+        }
+    }
+
+    /// Offers each of `peers` the batches sealed by `sealed_by` that lack its share.
+    pub fn offer(
+        &mut self,
+        step: &mut Step,
+        collector: &Collector,
+        peers: impl Iterator<Item = ValidatorIndex>,
+        sealed_by: Timestamp,
+    ) {
+        let mut offers: Vec<_> = peers.map(|peer| (peer, Vec::new())).collect();
+        for (_, digest) in self.uncertified.range(..=sealed_by) {
+            let own = self.batches.get_mut(digest).expect("an uncertified batch is one of ours");
+            if own.batch.header().expiry < step.now {
+                continue;
+            }
+            let heard = collector.heard_from(digest);
+            for (peer, headers) in offers.iter_mut().filter(|(peer, _)| !heard.contains(*peer)) {
+                own.offered_to.insert(*peer);
+                headers.push(*own.batch.header());
+            }
+        }
+        for (peer, headers) in offers.into_iter().filter(|(_, headers)| !headers.is_empty()) {
+            step.send(peer, Message::Offer(headers));
+        }
+    }
+
+    /// Pushes again what a peer has room for: once for each offer, however often it asks.
+    pub fn on_credit(&mut self, step: &mut Step, peer: ValidatorIndex, digests: &[BatchDigest]) {
+        for digest in digests {
+            if let Some(own) = self.batches.get_mut(digest)
+                && own.offered_to.remove(peer)
+            {
+                step.send(peer, Message::Push(own.batch.clone()));
+            }
+        }
+    }
+}

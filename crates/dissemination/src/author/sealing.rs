@@ -1,0 +1,119 @@
+//! When the queues are emptied, and into what: our own batch or a parcel (D3, D4, D16).
+
+use std::time::Duration;
+
+use tidewater_protocol::{Batch, Timestamp, Transfer};
+
+use super::Author;
+use crate::action::Step;
+use crate::limits::Limits;
+use crate::presence::Presence;
+
+const LARGEST_TRANSFER_BYTES: u64 = Transfer::MAX_BYTES as u64;
+
+impl Author {
+    /// When the next batch is due.
+    pub fn seal_at(&self, limits: &Limits) -> Timestamp {
+        let is_empty = self.local.is_empty() && self.handed_in.is_empty();
+        if is_empty || self.room_bytes(limits) == 0 {
+            return Timestamp::NEVER;
+        }
+        let is_overflowing = self.queued_bytes() >= limits.max_batch_bytes
+            && limits.batch_bytes(self.interval(limits)) == limits.max_batch_bytes;
+        // Two batches of ours never have the same date, and so never the same digest.
+        let interval =
+            if is_overflowing { Duration::from_micros(1) } else { self.interval(limits) };
+        (self.sealed_at + interval).max(self.rate.opens_at())
+    }
+
+    /// Hands off what is more than our share, and seals a batch if one is due.
+    pub fn drain(&mut self, step: &mut Step, presence: &mut Presence) -> Option<Batch> {
+        let limits = step.limits;
+        self.window.forget_before(step.now - limits.config.target_delay);
+        self.hand_off.window.forget_before(step.now - limits.config.target_delay);
+        let overdue = self.hand_off.take_overdue(step);
+        self.retry(step.now, overdue);
+        self.allowance.pass_time(step.now, &limits);
+        let is_due = self.seal_at(&limits) <= step.now;
+        self.hand_off_excess(step, presence, is_due);
+        let batch = is_due.then(|| self.seal(step))??;
+        let size_bytes = batch.payload().len() as u64;
+        self.rate.spend(step.now, limits.weight_bytes(batch.header()));
+        self.allowance.spend(&limits, size_bytes * limits.peer_count());
+        self.allowance.saw_batch(&limits, size_bytes, presence.live_validators(step.now));
+        Some(batch)
+    }
+
+    /// What more we may have in flight. We keep to half of the window that
+    /// genesis gives us, because a peer may commit later than we do.
+    pub(super) fn room_bytes(&self, limits: &Limits) -> u64 {
+        if self.batches.len() >= limits.window_batches.div_ceil(2) {
+            return 0;
+        }
+        self.window.room_bytes(limits.initial_window_bytes().max(1), limits.window_bytes / 2)
+    }
+
+    /// The batch interval, doubling as the last half of our count is used up, so
+    /// that slow commits make batches larger before they make clients wait.
+    fn interval(&self, limits: &Limits) -> Duration {
+        let eighths_used = 16 * self.batches.len() / limits.window_batches;
+        limits.batch_interval() * (1 << eighths_used.saturating_sub(3).min(4))
+    }
+
+    fn next_batch_bytes(&self, limits: &Limits) -> u64 {
+        let room_bytes = self.room_bytes(limits).max(LARGEST_TRANSFER_BYTES);
+        limits.batch_bytes(self.interval(limits)).min(room_bytes)
+    }
+
+    fn seal(&mut self, step: &Step) -> Option<Batch> {
+        let mut taken = Vec::new();
+        let batch_bytes = self.next_batch_bytes(&step.limits);
+        // Each queue is sure of half of the batch, and may have what the other leaves.
+        let mut room_bytes = batch_bytes / 2;
+        self.local.take(&mut room_bytes, &mut taken);
+        room_bytes += batch_bytes - batch_bytes / 2;
+        self.handed_in.take(&mut room_bytes, &mut taken);
+        self.local.take(&mut room_bytes, &mut taken);
+        for late in taken.extract_if(.., |pending| pending.id.deadline() < step.now) {
+            self.in_flight.remove(&late.id);
+        }
+        if taken.is_empty() {
+            return None;
+        }
+        let expiry = step.now + step.limits.batch_lifetime;
+        let transfers = taken.iter().map(|pending| &*pending.transfer);
+        let batch = Batch::seal(step.limits.me, step.now, expiry, transfers);
+        self.adopt(batch.clone(), taken.iter().map(|pending| pending.id).collect());
+        Some(batch)
+    }
+
+    /// Sends whole parcels at any time, and a last small one when a batch is due.
+    fn hand_off_excess(&mut self, step: &mut Step, presence: &Presence, is_due: bool) {
+        let limits = step.limits;
+        let parcel_bytes =
+            (limits.batch_bytes(limits.batch_interval()) / 16).max(LARGEST_TRANSFER_BYTES);
+        let least_bytes = if is_due { 1 } else { parcel_bytes };
+        while self.excess_bytes(step) >= least_bytes && self.hand_off.has_room(&limits) {
+            let Some(helper) = self.hand_off.next_helper(step, presence) else { return };
+            let offered_bytes = self.excess_bytes(step).clamp(LARGEST_TRANSFER_BYTES, parcel_bytes);
+            let (mut room_bytes, mut taken) = (offered_bytes, Vec::new());
+            self.local.take(&mut room_bytes, &mut taken);
+            for pending in &taken {
+                self.in_flight.remove(&pending.id);
+            }
+            self.allowance.spend(&limits, offered_bytes - room_bytes);
+            self.hand_off.hand(step, helper, taken);
+        }
+    }
+
+    /// What our clients have queued beyond what our next batch may hold.
+    fn excess_bytes(&self, step: &Step) -> u64 {
+        let limits = &step.limits;
+        let soon = step.now + 2 * limits.batch_interval();
+        let kept_bytes = (self.allowance.payload_bytes(limits))
+            .min(limits.bytes_in(soon.since(self.rate.opens_at())))
+            .min(self.room_bytes(limits))
+            .min(limits.spare_bytes());
+        self.local.bytes().saturating_sub(kept_bytes)
+    }
+}

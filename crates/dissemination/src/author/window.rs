@@ -1,0 +1,53 @@
+//! How much may be in flight: a little, plus what has lately come through (D4).
+//!
+//! By Little's law this holds the delay near its target at whatever rate the
+//! network can carry, and while the delay is shorter the window grows.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidewater_protocol::Timestamp;
+
+/// Completions this close together are remembered as one.
+const GRAIN: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub(crate) struct Window {
+    in_flight_bytes: u64,
+    completed: VecDeque<(Timestamp, u64)>,
+    completed_bytes: u64,
+}
+
+impl Window {
+    pub fn in_flight_bytes(&self) -> u64 {
+        self.in_flight_bytes
+    }
+
+    /// What more may be sent, in a window that is never larger than `most_bytes`.
+    pub fn room_bytes(&self, initial_bytes: u64, most_bytes: u64) -> u64 {
+        (initial_bytes + self.completed_bytes).min(most_bytes).saturating_sub(self.in_flight_bytes)
+    }
+
+    pub fn sent(&mut self, bytes: u64) {
+        self.in_flight_bytes += bytes;
+    }
+
+    pub fn lost(&mut self, bytes: u64) {
+        self.in_flight_bytes -= bytes;
+    }
+
+    pub fn completed(&mut self, now: Timestamp, bytes: u64) {
+        self.in_flight_bytes -= bytes;
+        self.completed_bytes += bytes;
+        match self.completed.back_mut() {
+            Some((at, sum)) if now.since(*at) < GRAIN => *sum += bytes,
+            _ => self.completed.push_back((now, bytes)),
+        }
+    }
+
+    pub fn forget_before(&mut self, time: Timestamp) {
+        while let Some((_, bytes)) = self.completed.pop_front_if(|(at, _)| *at < time) {
+            self.completed_bytes -= bytes;
+        }
+    }
+}

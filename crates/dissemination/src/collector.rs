@@ -1,0 +1,90 @@
+//! Gathers shares until they make a certificate (D9).
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tidewater_protocol::{BatchDigest, BatchHeader, Committee, Share, SignerSet, Tally};
+
+use crate::action::Step;
+use crate::job::{Assembled, Work};
+
+/// While this many jobs run, full tallies wait and are then checked together, for less.
+const MOST_JOBS: usize = 2;
+const MOST_TALLIES_IN_A_JOB: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Collector {
+    counts: BTreeMap<BatchDigest, Count>,
+    full: VecDeque<BatchDigest>,
+    jobs: usize,
+    /// Each has sent a bad share. Links are authenticated, so that is certain.
+    liars: SignerSet,
+}
+
+struct Count {
+    tally: Tally<BatchHeader>,
+    /// Whether it is in `full` or in a job. Shares still join it, in case some are bad.
+    is_submitted: bool,
+}
+
+impl Collector {
+    pub fn add(
+        &mut self,
+        committee: &Committee,
+        digest: BatchDigest,
+        header: &BatchHeader,
+        share: Share,
+    ) {
+        if self.liars.contains(share.signer) {
+            return;
+        }
+        let new = || Count { tally: Tally::new(*header), is_submitted: false };
+        self.counts.entry(digest).or_insert_with(new).tally.add(share);
+        self.submit_if_full(committee, digest);
+    }
+
+    /// Those whose share we have for a batch, or do not want.
+    pub fn heard_from(&self, digest: &BatchDigest) -> SignerSet {
+        let mut heard = self.liars.clone();
+        heard.extend(self.counts.get(digest).iter().flat_map(|count| count.tally.signers().iter()));
+        heard
+    }
+
+    pub fn forget(&mut self, digest: &BatchDigest) {
+        self.counts.remove(digest);
+    }
+
+    pub fn start_jobs(&mut self, step: &mut Step) {
+        while self.jobs < MOST_JOBS && !self.full.is_empty() {
+            let digests = self.full.drain(..self.full.len().min(MOST_TALLIES_IN_A_JOB));
+            let tallies: Vec<_> = digests
+                .filter_map(|digest| Some(self.counts.get(&digest)?.tally.clone()))
+                .collect();
+            if !tallies.is_empty() {
+                self.jobs += 1;
+                step.run(Work::Assemble(tallies));
+            }
+        }
+    }
+
+    pub fn job_finished(&mut self, committee: &Committee, assembled: &Assembled) {
+        self.jobs -= 1;
+        if !assembled.liars.is_empty() {
+            self.liars.extend(assembled.liars.iter());
+            self.counts.values_mut().for_each(|count| count.tally.remove(&assembled.liars));
+        }
+        for &digest in &assembled.spoiled {
+            if let Some(count) = self.counts.get_mut(&digest) {
+                count.is_submitted = false;
+                self.submit_if_full(committee, digest);
+            }
+        }
+    }
+
+    fn submit_if_full(&mut self, committee: &Committee, digest: BatchDigest) {
+        let Some(count) = self.counts.get_mut(&digest) else { return };
+        if !count.is_submitted && count.tally.is_full(committee) {
+            count.is_submitted = true;
+            self.full.push_back(digest);
+        }
+    }
+}

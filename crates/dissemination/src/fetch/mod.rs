@@ -1,0 +1,26 @@
+//! Getting the certified batches that never reached us, and giving others theirs.
+
+mod fetcher;
+mod server;
+mod sources;
+
+use tidewater_protocol::BatchHeader;
+
+pub(crate) use fetcher::{Fetcher, Urgency};
+pub(crate) use server::Server;
+
+/// One request names at most this many batches.
+const MOST_IN_A_REQUEST: usize = 64;
+
+/// One request names at most this much payload, unless it names a single batch.
+const MOST_REQUEST_BYTES: u64 = 1 << 20;
+
+/// How many of the first `headers` fit in one request.
+fn request_length(headers: &[BatchHeader]) -> usize {
+    let mut bytes = 0;
+    let fitting = headers.iter().take(MOST_IN_A_REQUEST).take_while(|header| {
+        bytes += u64::from(header.size_bytes);
+        bytes <= MOST_REQUEST_BYTES
+    });
+    fitting.count().max(1)
+}

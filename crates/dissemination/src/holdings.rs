@@ -1,0 +1,173 @@
+//! Every batch that this validator has a duty towards, and how far each has come.
+//!
+//! A batch is known here from when it is first heard of until it has expired
+//! and is either released or executed. Executed batches are remembered until
+//! they expire, so that a late copy cannot pass for a new batch and later be
+//! released from under the log (D11).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Signature, Timestamp, ValidatorIndex};
+
+/// Where a batch's payload is.
+#[derive(Debug)]
+pub(crate) enum Payload {
+    Absent,
+    /// Pushed to us, and waiting for its check or in the middle of it.
+    Unchecked(Batch),
+    /// On its way to the disk, and kept in case the write fails.
+    Storing(Batch),
+    Stored,
+}
+
+/// How far ordering has taken a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Stage {
+    Uncertified,
+    Certified,
+    Committed,
+    Executed,
+}
+
+/// Our own signature on a batch. It may be made early, but leaves only after the sync (D7).
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum OwnShare {
+    Unsigned,
+    Signing,
+    Signed(Signature),
+}
+
+#[derive(Debug)]
+pub(crate) struct Holding {
+    pub header: BatchHeader,
+    pub payload: Payload,
+    pub share: OwnShare,
+    stage: Stage,
+}
+
+impl Holding {
+    pub fn stage(&self) -> Stage {
+        self.stage
+    }
+
+    pub fn is_stored(&self) -> bool {
+        matches!(self.payload, Payload::Stored)
+    }
+}
+
+/// How much of its window an author has used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// Its uncommitted batches.
+    pub batches: u64,
+    /// Their payload.
+    pub bytes: u64,
+}
+
+impl Usage {
+    pub(crate) fn add(&mut self, header: &BatchHeader) {
+        self.batches += 1;
+        self.bytes += u64::from(header.size_bytes);
+    }
+
+    fn subtract(&mut self, header: &BatchHeader) {
+        self.batches -= 1;
+        self.bytes -= u64::from(header.size_bytes);
+    }
+}
+
+pub(crate) struct Holdings {
+    batches: BTreeMap<BatchDigest, Holding>,
+    by_expiry: BTreeSet<(Timestamp, BatchDigest)>,
+    usage: Vec<Usage>,
+    /// The timestamp of the last committed block.
+    committed_at: Timestamp,
+}
+
+impl Holdings {
+    pub fn new(committee_size: usize, committed_at: Timestamp) -> Self {
+        let (batches, by_expiry) = Default::default();
+        Self { batches, by_expiry, usage: vec![Usage::default(); committee_size], committed_at }
+    }
+
+    pub fn get(&self, digest: &BatchDigest) -> Option<&Holding> {
+        self.batches.get(digest)
+    }
+
+    pub fn get_mut(&mut self, digest: &BatchDigest) -> Option<&mut Holding> {
+        self.batches.get_mut(digest)
+    }
+
+    pub fn usage(&self, author: ValidatorIndex) -> Usage {
+        self.usage[author.as_usize()]
+    }
+
+    /// Whether no block can name the batch any more.
+    pub fn has_expired(&self, header: &BatchHeader) -> bool {
+        header.expiry < self.committed_at
+    }
+
+    /// Notes that a batch, perhaps a new one, has come at least as far as `stage`.
+    pub fn raise(
+        &mut self,
+        digest: BatchDigest,
+        header: &BatchHeader,
+        stage: Stage,
+    ) -> &mut Holding {
+        let usage = &mut self.usage[header.author.as_usize()];
+        let holding = self.batches.entry(digest).or_insert_with(|| {
+            self.by_expiry.insert((header.expiry, digest));
+            usage.add(header);
+            let (payload, share) = (Payload::Absent, OwnShare::Unsigned);
+            Holding { header: *header, payload, share, stage: Stage::Uncertified }
+        });
+        if holding.stage < Stage::Committed && stage >= Stage::Committed {
+            usage.subtract(header);
+        }
+        holding.stage = holding.stage.max(stage);
+        holding
+    }
+
+    /// Drops a batch, as if it had never been heard of.
+    pub fn remove(&mut self, digest: &BatchDigest) -> Option<Holding> {
+        let holding = self.batches.remove(digest)?;
+        self.by_expiry.remove(&(holding.header.expiry, *digest));
+        if holding.stage < Stage::Committed {
+            self.usage[holding.header.author.as_usize()].subtract(&holding.header);
+        }
+        Some(holding)
+    }
+
+    /// Drops a batch if it is stored, executed and too old to be pushed again.
+    pub fn retire(&mut self, digest: &BatchDigest) {
+        let is_finished = |holding: &Holding| {
+            holding.stage == Stage::Executed
+                && holding.is_stored()
+                && self.has_expired(&holding.header)
+        };
+        if self.get(digest).is_some_and(is_finished) {
+            self.remove(digest);
+        }
+    }
+
+    /// Moves time on to that of a committed block whose batches have been
+    /// raised, and returns the batches that will now never be committed.
+    pub fn expire(&mut self, committed_at: Timestamp) -> Vec<(BatchDigest, Holding)> {
+        self.committed_at = self.committed_at.max(committed_at);
+        let passed = ..(self.committed_at, BatchDigest([0; 32]));
+        let passed: Vec<_> = self.by_expiry.extract_if(passed, |_| true).collect();
+        let mut expired = Vec::new();
+        for (expiry, digest) in passed {
+            let holding = &self.batches[&digest];
+            if holding.stage >= Stage::Committed {
+                self.retire(&digest);
+            } else if matches!(holding.payload, Payload::Storing(_)) {
+                // It can be released only once it has been written.
+                self.by_expiry.insert((expiry, digest));
+            } else {
+                expired.extend(self.remove(&digest).map(|holding| (digest, holding)));
+            }
+        }
+        expired
+    }
+}

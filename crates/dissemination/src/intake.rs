@@ -1,0 +1,100 @@
+//! Which pushed batches are taken, and in what order they are checked (D6).
+
+use std::time::Duration;
+
+use tidewater_protocol::{BatchDigest, BatchHeader, Timestamp, ValidatorIndex};
+
+use crate::action::Step;
+use crate::bucket::Bucket;
+use crate::holdings::Usage;
+use crate::limits::Limits;
+use crate::queue::FairQueue;
+
+/// More than an author's own burst, because the network bunches batches up.
+const BURST: Duration = Duration::from_secs(4);
+
+/// Enough to keep the workers busy, and so little that a batch whose turn has
+/// come does not wait again behind a flood.
+const MOST_CHECKING_BYTES: u64 = 8 << 20;
+
+/// A validator that has sent a forgery is not listened to for this long.
+const SHUNNED_FOR: Duration = Duration::from_secs(60);
+
+/// An author's window has room for about this much of its time.
+const WINDOW_TIME: Duration = Duration::from_secs(3);
+const MOST_WINDOWS: u64 = 40;
+
+pub(crate) struct Intake {
+    authors: Vec<Account>,
+    waiting: FairQueue<ValidatorIndex, BatchDigest>,
+    checking_bytes: u64,
+    /// How many windows each author gets. While we catch up, batches that the
+    /// others have long committed still look uncommitted to us. Refusing new
+    /// ones for that would mean receiving them twice, and never gaining.
+    windows: u64,
+}
+
+#[derive(Clone)]
+struct Account {
+    rate: Bucket,
+    shunned_until: Timestamp,
+}
+
+impl Intake {
+    pub fn new(limits: &Limits) -> Self {
+        let rate = Bucket::new(limits.rate_bytes_per_s, BURST);
+        Self {
+            authors: vec![Account { rate, shunned_until: Timestamp(0) }; limits.size],
+            waiting: FairQueue::new(limits.config.intake_bytes),
+            checking_bytes: 0,
+            windows: 1,
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.waiting.bytes() + self.checking_bytes
+    }
+
+    /// Notes how old the last block was when we committed it.
+    pub fn set_lag(&mut self, lag: Duration) {
+        self.windows = (1 + lag.as_secs() / WINDOW_TIME.as_secs()).min(MOST_WINDOWS);
+    }
+
+    pub fn shun(&mut self, now: Timestamp, forger: ValidatorIndex) {
+        self.authors[forger.as_usize()].shunned_until = now + SHUNNED_FOR;
+    }
+
+    pub fn is_shunned(&self, now: Timestamp, peer: ValidatorIndex) -> bool {
+        now < self.authors[peer.as_usize()].shunned_until
+    }
+
+    /// Whether an author that has `used` so much of its window may send this batch now.
+    pub fn has_room(&self, step: &Step, header: &BatchHeader, mut used: Usage) -> bool {
+        used.add(header);
+        used.batches <= step.limits.window_batches * self.windows
+            && used.bytes <= step.limits.window_bytes * self.windows
+            && self.authors[header.author.as_usize()].rate.is_open(step.now)
+            && self.waiting.has_room_for(header.author)
+            && !self.is_shunned(step.now, header.author)
+    }
+
+    /// Queues a batch for which there is room.
+    pub fn admit(&mut self, step: &Step, digest: BatchDigest, header: &BatchHeader) {
+        let weight_bytes = step.limits.weight_bytes(header);
+        self.authors[header.author.as_usize()].rate.spend(step.now, weight_bytes);
+        self.waiting.push(step.now, header.author, digest, header.size_bytes.into());
+    }
+
+    /// The batch to check next, if the workers can take another.
+    pub fn next(&mut self) -> Option<BatchDigest> {
+        (self.checking_bytes < MOST_CHECKING_BYTES).then(|| self.waiting.pop())?
+    }
+
+    pub fn check_started(&mut self, header: &BatchHeader) {
+        self.checking_bytes += u64::from(header.size_bytes);
+    }
+
+    pub fn check_finished(&mut self, header: &BatchHeader) {
+        self.checking_bytes -= u64::from(header.size_bytes);
+    }
+}

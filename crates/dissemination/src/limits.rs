@@ -1,0 +1,108 @@
+//! The bounds and timings, worked out from genesis, the committee's size and the pace.
+
+use std::time::Duration;
+
+use tidewater_protocol::{BatchHeader, Committee, Pace, Transfer, ValidatorIndex};
+
+/// What an operator may set. Everything else follows from genesis.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Config {
+    /// The most pushed payload that waits in memory for its turn to be checked.
+    pub intake_bytes: u64,
+    /// The most payload that is being fetched at once.
+    pub fetch_bytes: u64,
+    /// The least that fetching peers may take of our disk and network, all together.
+    pub serve_bytes_per_s: u64,
+    /// How long our transfers may take from batch to execution before we admit fewer.
+    pub target_delay: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            intake_bytes: 128 << 20,
+            fetch_bytes: 32 << 20,
+            serve_bytes_per_s: 64_000_000,
+            target_delay: Duration::from_millis(2_500),
+        }
+    }
+}
+
+/// The committee as a whole seals at most one batch in this time.
+const NETWORK_BATCH_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Checking and executing a transfer costs the same however small it is.
+const LEAST_TRANSFER_WEIGHT_BYTES: u64 = 400;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Limits {
+    pub config: Config,
+    pub pace: Pace,
+    pub me: ValidatorIndex,
+    pub size: usize,
+    pub rate_bytes_per_s: u64,
+    pub max_batch_bytes: u64,
+    pub window_bytes: u64,
+    pub window_batches: u64,
+    pub batch_lifetime: Duration,
+}
+
+impl Limits {
+    pub fn new(committee: &Committee, me: ValidatorIndex, config: Config) -> Self {
+        let parameters = committee.parameters();
+        Self {
+            config,
+            pace: Pace::FULL,
+            me,
+            size: committee.size(),
+            rate_bytes_per_s: parameters.author_rate_bytes_per_s,
+            max_batch_bytes: parameters.max_batch_bytes.into(),
+            window_bytes: parameters.author_window_bytes,
+            window_batches: parameters.author_window_batches.into(),
+            batch_lifetime: parameters.max_batch_lifetime(),
+        }
+    }
+
+    pub fn peer_count(&self) -> u64 {
+        self.size as u64 - 1
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
+        let me = self.me;
+        (0..self.size as u16).map(ValidatorIndex).filter(move |&peer| peer != me)
+    }
+
+    /// What the rate cap lets one author send in `time`.
+    pub fn bytes_in(&self, time: Duration) -> u64 {
+        (self.rate_bytes_per_s as f64 * time.as_secs_f64()) as u64
+    }
+
+    /// The time between one author's batches (D3).
+    pub fn batch_interval(&self) -> Duration {
+        self.pace.stretch(NETWORK_BATCH_INTERVAL * self.size as u32)
+    }
+
+    /// The largest batch that we seal after waiting `interval`. Each goes out
+    /// n-1 times at once, so a backlog leaves in several and not in one burst.
+    pub fn batch_bytes(&self, interval: Duration) -> u64 {
+        (2 * self.bytes_in(interval)).clamp(Transfer::MAX_BYTES as u64, self.max_batch_bytes)
+    }
+
+    /// A queue shorter than this is gone soon, and so is no backlog.
+    pub fn spare_bytes(&self) -> u64 {
+        2 * self.bytes_in(self.batch_interval().max(Duration::from_millis(50)))
+    }
+
+    /// What a batch costs its author of the rate cap (D6). The floors make the
+    /// one cap a limit on transfers and on batches too.
+    pub fn weight_bytes(&self, header: &BatchHeader) -> u64 {
+        let least = self.bytes_in(NETWORK_BATCH_INTERVAL * self.size as u32 / 2);
+        let for_transfers = u64::from(header.transfer_count) * LEAST_TRANSFER_WEIGHT_BYTES;
+        u64::from(header.size_bytes).max(for_transfers).max(least)
+    }
+
+    /// What an author may have in flight before anything of its own has executed (D4).
+    pub fn initial_window_bytes(&self) -> u64 {
+        self.bytes_in(Duration::from_millis(250).div_f64(self.pace.factor()))
+    }
+}

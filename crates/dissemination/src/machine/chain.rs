@@ -1,0 +1,95 @@
+//! What follows from blocks being proposed, committed and executed (D11, D12).
+
+use tidewater_protocol::{BatchDigest, BatchHeader, Block, Timestamp, TransferId};
+
+use super::Dissemination;
+use crate::Action;
+use crate::action::Step;
+use crate::fetch::Urgency;
+use crate::holdings::{Payload, Stage};
+
+impl Dissemination {
+    /// Makes sure of the batches of a proposal whose certificates have been verified.
+    pub fn on_seen(&mut self, now: Timestamp, block: &Block, out: &mut Vec<Action>) {
+        self.step(now, out, |this, step| {
+            for certificate in block.certificates() {
+                let header = &certificate.statement;
+                let digest = header.digest();
+                // Our own batch stays uncertified here until ordering has had its
+                // certificate from us, since this proposal may come to nothing.
+                let is_ours =
+                    header.author == this.limits.me && this.holdings.get(&digest).is_some();
+                if !is_ours && !this.holdings.has_expired(header) {
+                    this.certified(step, digest, header, Stage::Certified);
+                    this.want(step, digest, certificate, Urgency::Seen);
+                }
+            }
+        });
+    }
+
+    /// Keeps a block's batches for good, fetches those that we lack, and drops
+    /// those that have expired. Every block must come through here, in order.
+    pub fn on_committed(&mut self, now: Timestamp, block: &Block, out: &mut Vec<Action>) {
+        self.step(now, out, |this, step| {
+            for certificate in block.certificates() {
+                let digest = certificate.statement.digest();
+                this.certified(step, digest, &certificate.statement, Stage::Committed);
+                this.want(step, digest, certificate, Urgency::Committed);
+            }
+            this.intake.set_lag(now.since(block.timestamp()));
+            this.expire(step, block.timestamp());
+        });
+    }
+
+    /// Frees the room that a block's transfers took. Every block must come through here.
+    pub fn on_executed(&mut self, now: Timestamp, block: &Block, out: &mut Vec<Action>) {
+        self.step(now, out, |this, _| {
+            for certificate in block.certificates() {
+                let digest = certificate.statement.digest();
+                this.holdings.raise(digest, &certificate.statement, Stage::Executed);
+                this.holdings.retire(&digest);
+                this.author.batch_executed(now, &digest);
+            }
+            this.author.hand_off.block_executed(block.timestamp());
+        });
+    }
+
+    /// Notes that a batch has a certificate, and so needs neither shares nor a check.
+    pub(super) fn certified(
+        &mut self,
+        step: &mut Step,
+        digest: BatchDigest,
+        header: &BatchHeader,
+        stage: Stage,
+    ) {
+        self.collector.forget(&digest);
+        self.author.batches.certified(&digest);
+        if let Payload::Unchecked(batch) = &self.holdings.raise(digest, header, stage).payload {
+            let batch = batch.clone();
+            self.store(step, batch);
+        }
+    }
+
+    pub(super) fn on_listed(&mut self, now: Timestamp, digest: BatchDigest, ids: Vec<TransferId>) {
+        let Some(holding) = self.holdings.get(&digest) else { return };
+        self.author.hand_off.saw(digest, ids);
+        if holding.stage() == Stage::Executed {
+            self.author.hand_off.batch_executed(now, &digest);
+        }
+    }
+
+    fn expire(&mut self, step: &mut Step, committed_at: Timestamp) {
+        let mut released = Vec::new();
+        for (digest, holding) in self.holdings.expire(committed_at) {
+            self.collector.forget(&digest);
+            self.fetcher.forget(&digest);
+            self.author.batch_expired(step.now, &digest);
+            if holding.is_stored() {
+                released.push(digest);
+            }
+        }
+        if !released.is_empty() {
+            step.out.push(Action::Release(released));
+        }
+    }
+}

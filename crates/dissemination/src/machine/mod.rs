@@ -1,0 +1,270 @@
+//! The state machine: one method for each input, and then whatever has become possible.
+
+mod chain;
+mod repair;
+mod signing;
+
+use std::sync::Arc;
+
+use tidewater_protocol::{
+    Batch, BatchDigest, BatchHeader, Committee, Pace, Recipients, Signer, Timestamp, Transfer,
+    ValidatorIndex, Verified,
+};
+
+use crate::action::Step;
+use crate::author::Author;
+use crate::collector::Collector;
+use crate::fetch::{Fetcher, Server};
+use crate::holdings::{Holding, Holdings, Payload, Stage, Usage};
+use crate::intake::Intake;
+use crate::job::{Finding, Work};
+use crate::limits::Limits;
+use crate::presence::Presence;
+use crate::writes::Writes;
+use crate::{Action, Admission, ClientId, Config, Message, Outcome, Parcel};
+
+/// What a validator's disk says about batches when it starts. The blocks that
+/// it has committed but not executed must then go through `on_committed` again.
+#[derive(Clone, Debug, Default)]
+pub struct Restored {
+    /// The stored batches that no executed block names.
+    pub unexecuted: Vec<BatchHeader>,
+    /// The executed batches that had not expired by `executed_at`. More do no harm.
+    pub executed: Vec<BatchHeader>,
+    /// The timestamp of the last executed block.
+    pub executed_at: Timestamp,
+}
+
+/// A summary for operators.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    /// Accepted transfers that wait for a batch.
+    pub queued_bytes: u64,
+    /// Our batches that have not been executed.
+    pub in_flight_bytes: u64,
+    /// Transfers handed to other authors that have not been executed.
+    pub handed_off_bytes: u64,
+    /// Peers' batches that wait for their check or are in it.
+    pub intake_bytes: u64,
+    /// Certified batches that we lack.
+    pub wanted_batches: usize,
+    /// Whether the last write failed.
+    pub is_disk_full: bool,
+    /// Each author's use of its window.
+    pub windows: Vec<Usage>,
+}
+
+/// One validator's part in spreading batches. See the [crate's documentation](crate).
+pub struct Dissemination {
+    committee: Arc<Committee>,
+    signer: Arc<dyn Signer>,
+    limits: Limits,
+    author: Author,
+    holdings: Holdings,
+    intake: Intake,
+    writes: Writes,
+    collector: Collector,
+    fetcher: Fetcher,
+    server: Server,
+    presence: Presence,
+    next_wake: Timestamp,
+}
+
+impl Dissemination {
+    /// Starts from what the disk holds, and asks for our own unexecuted batches back.
+    pub fn new(
+        committee: Arc<Committee>,
+        signer: Arc<dyn Signer>,
+        config: Config,
+        restored: Restored,
+        now: Timestamp,
+        out: &mut Vec<Action>,
+    ) -> Self {
+        let limits = Limits::new(&committee, signer.index(), config);
+        let mut holdings = Holdings::new(limits.size, restored.executed_at);
+        for header in &restored.executed {
+            holdings.raise(header.digest(), header, Stage::Executed).payload = Payload::Stored;
+        }
+        for header in &restored.unexecuted {
+            holdings.raise(header.digest(), header, Stage::Uncertified).payload = Payload::Stored;
+            if header.author == limits.me {
+                out.push(Action::Load(header.digest()));
+            }
+        }
+        Self {
+            author: Author::new(now, &limits),
+            holdings,
+            intake: Intake::new(&limits),
+            writes: Writes::default(),
+            collector: Collector::default(),
+            fetcher: Fetcher::new(limits.size),
+            server: Server::new(&limits),
+            presence: Presence::new(limits.size),
+            next_wake: Timestamp::NEVER,
+            committee,
+            signer,
+            limits,
+        }
+    }
+
+    /// Takes a client's transfers, and answers for each in turn. The caller has
+    /// checked that no deadline lies further ahead of `now` than genesis allows.
+    pub fn submit(
+        &mut self,
+        now: Timestamp,
+        client: ClientId,
+        transfers: Vec<Verified<Transfer>>,
+        out: &mut Vec<Action>,
+    ) -> Vec<Admission> {
+        if self.writes.is_disk_full() {
+            return vec![Admission::DiskFull; transfers.len()];
+        }
+        self.step(now, out, |this, step| this.author.submit(step, client, transfers))
+    }
+
+    /// Handles a message from another member of the committee.
+    pub fn on_message(
+        &mut self,
+        now: Timestamp,
+        from: ValidatorIndex,
+        message: Message,
+        out: &mut Vec<Action>,
+    ) {
+        self.presence.heard(now, from);
+        self.step(now, out, |this, step| match message {
+            Message::Push(batch) => this.on_push(step, from, batch),
+            Message::Shares(shares) => this.on_shares(from, &shares),
+            Message::Offer(headers) => this.on_offer(step, from, &headers),
+            Message::Credit(digests) => this.author.batches.on_credit(step, from, &digests),
+            Message::Fetch(headers) => this.server.on_fetch(step, from, &headers),
+            Message::Served { batches, lacking } => this.on_reply(step, from, batches, &lacking),
+            Message::HandOff(parcel) => this.on_parcel(step, from, parcel),
+            Message::Decline(number) => {
+                let transfers = this.author.hand_off.declined(now, from, number);
+                this.author.retry(now, transfers);
+            }
+        });
+    }
+
+    /// Handles what a job found.
+    pub fn on_outcome(&mut self, now: Timestamp, outcome: Outcome, out: &mut Vec<Action>) {
+        self.step(now, out, |this, step| match outcome.0 {
+            Finding::Checked { header, verdict } => this.on_checked(step, &header, verdict.ok()),
+            Finding::Signed { digest, signature } => this.on_signed(step, digest, signature),
+            Finding::Assembled(assembled) => this.on_assembled(step, assembled),
+            Finding::Listed { digest, ids } => this.on_listed(now, digest, ids),
+            Finding::ParcelChecked { from, size_bytes, transfers } => {
+                if transfers.is_none() {
+                    this.intake.shun(now, from);
+                }
+                // The forwarder's clock may be ahead of ours. It will try elsewhere.
+                let latest = now + this.committee.parameters().max_deadline_ahead();
+                let mut transfers = transfers.unwrap_or_default();
+                transfers.retain(|pending| pending.id.deadline() <= latest);
+                this.author.take_parcel(now, from, size_bytes, transfers);
+            }
+        });
+    }
+
+    /// Notes that a link has come up, and so that earlier messages may have been lost.
+    pub fn on_connected(&mut self, now: Timestamp, peer: ValidatorIndex, out: &mut Vec<Action>) {
+        self.presence.heard(now, peer);
+        self.step(now, out, |this, step| {
+            this.author.batches.offer(step, &this.collector, [peer].into_iter(), now);
+        });
+    }
+
+    /// Lets time pass. Call it at [`Self::next_wake`].
+    pub fn tick(&mut self, now: Timestamp, out: &mut Vec<Action>) {
+        self.step(now, out, |_, _| ());
+    }
+
+    /// When there is next something to do, unless another input comes first.
+    pub fn next_wake(&self) -> Timestamp {
+        self.next_wake
+    }
+
+    /// Stretches the batch interval and the timeouts, from the next input on.
+    pub fn set_pace(&mut self, pace: Pace) {
+        self.limits.pace = pace;
+    }
+
+    /// Whether a batch that has not been executed yet is on the disk.
+    pub fn holds(&self, digest: &BatchDigest) -> bool {
+        self.holdings.get(digest).is_some_and(Holding::is_stored)
+    }
+
+    /// A summary for operators.
+    pub fn status(&self) -> Status {
+        Status {
+            queued_bytes: self.author.queued_bytes(),
+            in_flight_bytes: self.author.in_flight_bytes(),
+            handed_off_bytes: self.author.hand_off.window.in_flight_bytes(),
+            intake_bytes: self.intake.bytes(),
+            wanted_batches: self.fetcher.len(),
+            is_disk_full: self.writes.is_disk_full(),
+            windows: self.committee.members().map(|author| self.holdings.usage(author)).collect(),
+        }
+    }
+
+    fn on_parcel(&mut self, step: &mut Step, from: ValidatorIndex, parcel: Parcel) {
+        let size_bytes = parcel.size_bytes();
+        let is_welcome = (1..=self.limits.max_batch_bytes).contains(&size_bytes)
+            && self.writes.has_room()
+            && !self.intake.is_shunned(step.now, from)
+            && self.author.reserve_for_parcel(&self.limits, size_bytes);
+        if is_welcome {
+            step.run(Work::CheckParcel { from, parcel });
+        } else {
+            step.send(from, Message::Decline(parcel.number));
+        }
+    }
+
+    /// Our own batch goes to our peers and to our disk at the same time.
+    fn publish(&mut self, step: &mut Step, batch: Batch) {
+        if self.limits.size > 1 {
+            step.out
+                .push(Action::Send { to: Recipients::All, message: Message::Push(batch.clone()) });
+        }
+        let digest = batch.digest();
+        self.holdings.raise(digest, batch.header(), Stage::Uncertified);
+        self.store(step, batch);
+        self.start_signing(step, &digest);
+    }
+
+    /// Handles one input, and then does everything that is due.
+    fn step<T>(
+        &mut self,
+        now: Timestamp,
+        out: &mut Vec<Action>,
+        handle: impl FnOnce(&mut Self, &mut Step) -> T,
+    ) -> T {
+        let step = &mut Step { now, limits: self.limits, out };
+        let answer = handle(self, step);
+        self.writes.retry(step);
+        if self.writes.has_room()
+            && let Some(batch) = self.author.drain(step, &mut self.presence)
+        {
+            self.publish(step, batch);
+        }
+        self.author.batches.offer_overdue(step, &self.collector);
+        self.start_checks(step);
+        self.collector.start_jobs(step);
+        self.fetcher.advance(step, &self.presence, self.writes.has_room());
+        self.server.advance(step);
+        self.next_wake = self.earliest_timer();
+        answer
+    }
+
+    fn earliest_timer(&self) -> Timestamp {
+        let always = (self.author.batches.next_wake(&self.limits))
+            .min(self.writes.next_wake())
+            .min(self.fetcher.next_wake())
+            .min(self.server.next_wake());
+        if self.writes.has_room() {
+            always.min(self.author.seal_at(&self.limits)).min(self.author.hand_off.next_wake())
+        } else {
+            always
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Fetching and serving, as the rest of the machine sees them (D12 to D14).
+
+use tidewater_protocol::{Batch, BatchDigest, Certificate, Timestamp, ValidatorIndex};
+
+use super::Dissemination;
+use crate::action::Step;
+use crate::fetch::Urgency;
+use crate::holdings::{Payload, Stage};
+use crate::{Action, Message};
+
+impl Dissemination {
+    /// Fetches a committed batch that the disk turns out not to have intact.
+    pub fn on_lost(&mut self, now: Timestamp, certificate: &Certificate, out: &mut Vec<Action>) {
+        self.step(now, out, |this, step| {
+            let (header, digest) = (&certificate.statement, certificate.statement.digest());
+            let holds_up_execution =
+                this.holdings.get(&digest).is_some_and(|held| held.stage() == Stage::Committed);
+            let (stage, urgency) = if holds_up_execution {
+                (Stage::Committed, Urgency::Committed)
+            } else {
+                (Stage::Executed, Urgency::History)
+            };
+            this.certified(step, digest, header, stage);
+            let holding = this.holdings.raise(digest, header, stage);
+            if holding.is_stored() {
+                holding.payload = Payload::Absent;
+            }
+            this.want(step, digest, certificate, urgency);
+        });
+    }
+
+    /// Answers a peer with what came of an [`Action::Serve`] for `digests`.
+    pub fn on_served(
+        &mut self,
+        now: Timestamp,
+        peer: ValidatorIndex,
+        mut digests: Vec<BatchDigest>,
+        batches: Vec<Batch>,
+        out: &mut Vec<Action>,
+    ) {
+        self.step(now, out, |this, step| {
+            this.server.read_finished();
+            digests.retain(|&digest| batches.iter().all(|batch| batch.digest() != digest));
+            step.send(peer, Message::Served { batches, lacking: digests });
+        });
+    }
+
+    pub(super) fn want(
+        &mut self,
+        step: &Step,
+        digest: BatchDigest,
+        certificate: &Certificate,
+        urgency: Urgency,
+    ) {
+        if self.is_wanted(&digest) {
+            self.fetcher.want(step, digest, certificate, urgency);
+        }
+    }
+
+    /// A batch matches its own digest, so other bytes are simply a batch that we do not want.
+    pub(super) fn on_reply(
+        &mut self,
+        step: &mut Step,
+        from: ValidatorIndex,
+        batches: Vec<Batch>,
+        lacking: &[BatchDigest],
+    ) {
+        for batch in batches {
+            self.fetcher.delivered(step.now, from, &batch.digest());
+            self.take_if_wanted(step, batch);
+        }
+        for digest in lacking {
+            self.fetcher.lacking(step.now, from, digest);
+        }
+    }
+
+    /// A certified batch is taken from anyone, with no check and against no quota.
+    pub(super) fn take_if_wanted(&mut self, step: &mut Step, batch: Batch) {
+        let digest = batch.digest();
+        // What we asked for is bounded by the fetch budget, and the rest by the disk.
+        if self.is_wanted(&digest) && (self.writes.has_room() || self.fetcher.is_asked(&digest)) {
+            self.store(step, batch);
+        }
+    }
+
+    fn is_wanted(&self, digest: &BatchDigest) -> bool {
+        self.holdings.get(digest).is_some_and(|held| matches!(held.payload, Payload::Absent))
+    }
+}

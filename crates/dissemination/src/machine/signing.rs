@@ -1,0 +1,233 @@
+//! A batch's way from a push to a certificate: check, store, sync, sign, gather (D5 to D10).
+
+use std::collections::BTreeMap;
+
+use tidewater_protocol::{
+    Batch, BatchDigest, BatchHeader, Share, Signature, Timestamp, ValidatorIndex,
+};
+
+use super::Dissemination;
+use crate::action::Step;
+use crate::holdings::{OwnShare, Payload, Stage};
+use crate::job::{Assembled, Work};
+use crate::{Action, BatchShare, Message};
+
+impl Dissemination {
+    /// Notes that these batches are synced to the disk. Only now may our shares leave (D7).
+    pub fn on_stored(&mut self, now: Timestamp, digests: &[BatchDigest], out: &mut Vec<Action>) {
+        self.step(now, out, |this, step| {
+            for digest in digests {
+                if let Some(holding) = this.holdings.get_mut(digest)
+                    && let Payload::Storing(batch) = &holding.payload
+                {
+                    this.writes.succeeded(batch);
+                    holding.payload = Payload::Stored;
+                    step.out.push(Action::Available(*digest));
+                    this.holdings.retire(digest);
+                }
+            }
+            this.send_shares(step, digests);
+        });
+    }
+
+    /// Notes that the disk had no room for these batches. They will be stored again.
+    pub fn on_store_failed(
+        &mut self,
+        now: Timestamp,
+        digests: &[BatchDigest],
+        out: &mut Vec<Action>,
+    ) {
+        self.step(now, out, |this, _| {
+            for holding in digests.iter().filter_map(|digest| this.holdings.get(digest)) {
+                if let Payload::Storing(batch) = &holding.payload {
+                    this.writes.failed(now, batch.clone());
+                }
+            }
+        });
+    }
+
+    /// Takes back a batch of ours from before a restart, to have it certified anew (D10).
+    pub fn on_loaded(&mut self, now: Timestamp, batch: Batch, out: &mut Vec<Action>) {
+        self.step(now, out, |this, step| {
+            let digest = batch.digest();
+            if this.holdings.get(&digest).is_some_and(|held| held.stage() == Stage::Uncertified) {
+                let ids = batch.transfers().map(|transfer| transfer.id()).collect();
+                this.author.adopt(batch, ids);
+                this.start_signing(step, &digest);
+            }
+        });
+    }
+
+    pub(super) fn on_push(&mut self, step: &mut Step, from: ValidatorIndex, batch: Batch) {
+        let (digest, header) = (batch.digest(), *batch.header());
+        if header.author != from {
+            return;
+        }
+        self.fetcher.pushed(step.now, from, header.not_before);
+        if self.holdings.get(&digest).is_some() {
+            self.take_if_wanted(step, batch);
+        } else if self.is_acceptable(step.now, &header)
+            && self.intake.has_room(step, &header, self.holdings.usage(from))
+        {
+            let live_validators = self.presence.live_validators(step.now);
+            self.author.allowance.saw_batch(
+                &self.limits,
+                header.size_bytes.into(),
+                live_validators,
+            );
+            self.intake.admit(step, digest, &header);
+            self.holdings.raise(digest, &header, Stage::Uncertified).payload =
+                Payload::Unchecked(batch);
+        }
+    }
+
+    /// Signs again what we hold, and gives credit for what we lack and have room for.
+    pub(super) fn on_offer(
+        &mut self,
+        step: &mut Step,
+        from: ValidatorIndex,
+        headers: &[BatchHeader],
+    ) {
+        let (mut held, mut credit) = (Vec::new(), Vec::new());
+        let mut used = self.holdings.usage(from);
+        let headers = headers.iter().take(self.limits.window_batches as usize);
+        for header in headers.filter(|header| header.author == from) {
+            let digest = header.digest();
+            if self.holdings.get(&digest).is_some() {
+                self.start_signing(step, &digest);
+                held.push(digest);
+            } else if self.is_acceptable(step.now, header)
+                && self.intake.has_room(step, header, used)
+            {
+                used.add(header);
+                credit.push(digest);
+            }
+        }
+        self.send_shares(step, &held);
+        if !credit.is_empty() {
+            self.fetcher.pushed(step.now, from, Timestamp(0));
+            step.send(from, Message::Credit(credit));
+        }
+    }
+
+    /// What can be told from a header alone (D5).
+    fn is_acceptable(&self, now: Timestamp, header: &BatchHeader) -> bool {
+        header.check_limits(&self.committee).is_ok()
+            && header.not_before <= now + self.committee.parameters().max_clock_skew()
+            && now <= header.expiry
+            && !self.holdings.has_expired(header)
+            && !self.writes.is_disk_full()
+    }
+
+    pub(super) fn start_checks(&mut self, step: &mut Step) {
+        while self.writes.has_room()
+            && let Some(digest) = self.intake.next()
+        {
+            let Some(holding) = self.holdings.get(&digest) else { continue };
+            let Payload::Unchecked(batch) = &holding.payload else { continue };
+            if self.intake.is_shunned(step.now, holding.header.author) {
+                self.holdings.remove(&digest);
+            } else {
+                self.intake.check_started(batch.header());
+                step.run(Work::Check { batch: batch.clone(), signer: self.signer.clone() });
+            }
+        }
+    }
+
+    pub(super) fn on_checked(
+        &mut self,
+        step: &mut Step,
+        header: &BatchHeader,
+        signature: Option<Signature>,
+    ) {
+        let digest = header.digest();
+        self.intake.check_finished(header);
+        let Some(holding) = self.holdings.get_mut(&digest) else { return };
+        let Payload::Unchecked(batch) = &holding.payload else { return };
+        if let Some(signature) = signature {
+            let batch = batch.clone();
+            holding.share = OwnShare::Signed(signature);
+            self.store(step, batch);
+        } else {
+            self.holdings.remove(&digest);
+            self.intake.shun(step.now, header.author);
+        }
+    }
+
+    /// Writes a batch that is ours, or checked, or certified.
+    pub(super) fn store(&mut self, step: &mut Step, batch: Batch) {
+        let holding = self.holdings.get_mut(&batch.digest()).expect("the caller has noted it");
+        holding.payload = Payload::Storing(batch.clone());
+        self.fetcher.forget(&batch.digest());
+        if self.author.hand_off.is_waiting_for(batch.header().author) {
+            step.run(Work::List(batch.clone()));
+        }
+        self.writes.start(step, batch);
+    }
+
+    /// Signs without a check, which is sound because only [`Self::store`] writes batches.
+    pub(super) fn start_signing(&mut self, step: &mut Step, digest: &BatchDigest) {
+        if let Some(holding) = self.holdings.get_mut(digest)
+            && holding.stage() < Stage::Committed
+            && matches!(holding.payload, Payload::Storing(_) | Payload::Stored)
+            && matches!(holding.share, OwnShare::Unsigned)
+        {
+            holding.share = OwnShare::Signing;
+            step.run(Work::Sign { header: holding.header, signer: self.signer.clone() });
+        }
+    }
+
+    pub(super) fn on_signed(&mut self, step: &mut Step, digest: BatchDigest, signature: Signature) {
+        if let Some(holding) = self.holdings.get_mut(&digest) {
+            holding.share = OwnShare::Signed(signature);
+            self.send_shares(step, &[digest]);
+        }
+    }
+
+    /// The only place where a share leaves: for those batches that are both signed and synced.
+    fn send_shares(&mut self, step: &mut Step, digests: &[BatchDigest]) {
+        let mut by_author: BTreeMap<ValidatorIndex, Vec<BatchShare>> = BTreeMap::new();
+        for &digest in digests {
+            if let Some(holding) = self.holdings.get(&digest)
+                && holding.is_stored()
+                && holding.stage() < Stage::Committed
+                && let OwnShare::Signed(signature) = holding.share
+            {
+                by_author
+                    .entry(holding.header.author)
+                    .or_default()
+                    .push(BatchShare { digest, signature });
+            }
+        }
+        for (author, shares) in by_author {
+            if author == self.limits.me {
+                self.on_shares(author, &shares);
+            } else {
+                step.send(author, Message::Shares(shares));
+            }
+        }
+    }
+
+    pub(super) fn on_shares(&mut self, signer: ValidatorIndex, shares: &[BatchShare]) {
+        for &BatchShare { digest, signature } in shares {
+            if let Some(holding) = self.holdings.get(&digest)
+                && holding.stage() == Stage::Uncertified
+                && holding.header.author == self.limits.me
+            {
+                let share = Share { signer, signature };
+                self.collector.add(&self.committee, digest, &holding.header, share);
+            }
+        }
+    }
+
+    pub(super) fn on_assembled(&mut self, step: &mut Step, assembled: Assembled) {
+        self.collector.job_finished(&self.committee, &assembled);
+        for certificate in assembled.certificates {
+            let digest = certificate.statement.digest();
+            if self.holdings.get(&digest).is_some_and(|held| held.stage() < Stage::Committed) {
+                self.certified(step, digest, &certificate.statement, Stage::Certified);
+                step.out.push(Action::Certified(certificate));
+            }
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! Which peers have shown signs of life lately. Only ever a hint.
+
+use std::time::Duration;
+
+use tidewater_protocol::{Timestamp, ValidatorIndex};
+
+const LIVE_FOR: Duration = Duration::from_secs(3);
+const RECOUNT_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(crate) struct Presence {
+    /// Our own entry stays zero, so we are never chosen as our own peer.
+    live_until: Vec<Timestamp>,
+    live_validators: usize,
+    recount_at: Timestamp,
+}
+
+impl Presence {
+    pub fn new(committee_size: usize) -> Self {
+        let live_until = vec![Timestamp(0); committee_size];
+        Self { live_until, live_validators: committee_size, recount_at: Timestamp(0) }
+    }
+
+    pub fn heard(&mut self, now: Timestamp, peer: ValidatorIndex) {
+        self.live_until[peer.as_usize()] = now + LIVE_FOR;
+    }
+
+    pub fn is_live(&self, now: Timestamp, peer: ValidatorIndex) -> bool {
+        now < self.live_until[peer.as_usize()]
+    }
+
+    /// How many validators share the work. An idle network is quiet, not dead,
+    /// and with fewer than a quorum there would be no work to share.
+    pub fn live_validators(&mut self, now: Timestamp) -> usize {
+        if self.recount_at <= now {
+            self.recount_at = now + RECOUNT_INTERVAL;
+            let live = 1 + self.live_until.iter().filter(|&&until| now < until).count();
+            self.live_validators = live.max(self.live_until.len() * 2 / 3 + 1);
+        }
+        self.live_validators
+    }
+}

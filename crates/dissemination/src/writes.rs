@@ -1,0 +1,58 @@
+//! Batches on their way to the disk: how many, and what to do when it is full (D15).
+
+use std::time::Duration;
+
+use tidewater_protocol::{Batch, Timestamp};
+
+use crate::Action;
+use crate::action::Step;
+
+/// With this much unsynced, nothing more is checked, sealed or fetched.
+const MOST_UNSYNCED_BYTES: u64 = 64 << 20;
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Writes {
+    unsynced_bytes: u64,
+    /// Set from a failed write until one succeeds.
+    is_full: bool,
+    failed: Vec<Batch>,
+    retry_at: Timestamp,
+}
+
+impl Writes {
+    pub fn is_disk_full(&self) -> bool {
+        self.is_full
+    }
+
+    pub fn has_room(&self) -> bool {
+        !self.is_full && self.unsynced_bytes < MOST_UNSYNCED_BYTES
+    }
+
+    pub fn start(&mut self, step: &mut Step, batch: Batch) {
+        self.unsynced_bytes += batch.payload().len() as u64;
+        step.out.push(Action::Store(batch));
+    }
+
+    pub fn succeeded(&mut self, batch: &Batch) {
+        self.unsynced_bytes -= batch.payload().len() as u64;
+        self.is_full = !self.failed.is_empty();
+    }
+
+    pub fn failed(&mut self, now: Timestamp, batch: Batch) {
+        self.is_full = true;
+        self.failed.push(batch);
+        self.retry_at = now + RETRY_INTERVAL;
+    }
+
+    pub fn next_wake(&self) -> Timestamp {
+        if self.failed.is_empty() { Timestamp::NEVER } else { self.retry_at }
+    }
+
+    pub fn retry(&mut self, step: &mut Step) {
+        if self.next_wake() <= step.now {
+            step.out.extend(self.failed.drain(..).map(Action::Store));
+        }
+    }
+}
