@@ -77,6 +77,11 @@ impl ExecutedBlock {
         Self { results, batches, top }
     }
 
+    /// Takes it apart again. Batches that added no entry do not come back.
+    pub fn into_batches(self) -> Vec<ExecutedBatch> {
+        self.batches
+    }
+
     /// What validators sign.
     pub fn results(&self) -> &BlockResults {
         &self.results

@@ -99,7 +99,7 @@ impl Ledger {
     }
 
     /// Ends a snapshot, whether or not it was read to its end.
-    pub fn unpin(&mut self, capture: Capture) {
+    pub fn unpin(&mut self, capture: &Capture) {
         self.pinned.take_if(|height| *height == capture.head.height);
     }
 

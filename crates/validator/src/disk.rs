@@ -117,7 +117,8 @@ pub enum Loaded {
 pub enum Execution {
     /// It was executed.
     Done(Executed),
-    /// Some of its batches could not be read back. Nothing was executed.
+    /// It must be given again: after its lost batches are back or, if none is
+    /// lost, after a pause, because the disk is full or cannot answer.
     Blocked {
         /// Which block.
         height: Height,
@@ -136,7 +137,7 @@ pub struct Executed {
 }
 
 /// Something that a reader needed and did not find intact. Peers can supply it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Missing {
     /// A committed batch.
     Batch(Certificate),

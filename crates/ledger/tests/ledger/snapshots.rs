@@ -24,7 +24,7 @@ fn snapshot(books: &mut Books, mut between_chunks: impl FnMut(&mut Books)) -> Ve
         chunks.push(codec::decode(&codec::encode(&chunk)).unwrap());
         between_chunks(books);
     }
-    books.ledger.unpin(capture);
+    books.ledger.unpin(&capture);
     chunks
 }
 

@@ -1,0 +1,158 @@
+//! Running committed blocks through the ledger, and storing what came of them.
+//!
+//! A block may have to stop part way, at a batch that cannot be read or at a full disk. It goes
+//! on from there when it is given again. Readers see none of it until all of it is stored.
+
+use std::sync::Arc;
+
+use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Instruction};
+use tidewater_protocol::{Batch, Block, Certificate, Position, codec};
+use tidewater_validator::{Executed, Execution};
+
+use crate::Error;
+use crate::record::{BatchRecord, Link, Record, run_digest};
+use crate::shared::{Shared, unless_fatal};
+use crate::snapshot::Pinned;
+
+/// Executes blocks, in order.
+pub struct Executor {
+    shared: Arc<Shared>,
+    /// From the last finished block's record.
+    link: Link,
+    snapshot_interval_bytes: u64,
+    /// The block that had to stop.
+    interrupted: Option<Progress>,
+}
+
+/// The batches of one block that have gone through the ledger.
+struct Progress {
+    first_position: Position,
+    next_position: Position,
+    executed: Vec<ExecutedBatch>,
+    records: Vec<BatchRecord>,
+}
+
+impl Executor {
+    pub(crate) fn new(shared: Arc<Shared>, link: Link, snapshot_interval_bytes: u64) -> Self {
+        Self { shared, link, snapshot_interval_bytes, interrupted: None }
+    }
+
+    /// Executes `block` if it is the next, and otherwise ignores it.
+    pub fn execute(&mut self, block: Arc<Block>) -> Result<Option<Execution>, Error> {
+        let height = block.height();
+        if height != self.shared.ledger.read().head().height.next() {
+            return Ok(None);
+        }
+        let mut progress = self.interrupted.take().unwrap_or_else(|| self.begin(&block));
+        if let Some(lost) = self.apply_batches(&block, &mut progress)? {
+            self.interrupted = Some(progress);
+            return Ok(Some(Execution::Blocked { height, lost }));
+        }
+        let batches = std::mem::take(&mut progress.executed);
+        let executed = ExecutedBlock::new(&block, progress.first_position, batches);
+        let Some(link) = unless_fatal(self.store(&block, &executed, &progress.records))? else {
+            self.interrupted = Some(Progress { executed: executed.into_batches(), ..progress });
+            return Ok(Some(Execution::Blocked { height, lost: Vec::new() }));
+        };
+        self.finish(block, executed, link).map(|executed| Some(Execution::Done(executed)))
+    }
+
+    fn begin(&self, block: &Block) -> Progress {
+        let mut ledger = self.shared.ledger.write();
+        ledger.begin_block(block);
+        let first_position = ledger.head().next_position();
+        Progress {
+            first_position,
+            next_position: first_position,
+            executed: vec![],
+            records: vec![],
+        }
+    }
+
+    /// Applies the batches that are still to do. If it has to stop, it says which are lost.
+    fn apply_batches(
+        &self,
+        block: &Block,
+        progress: &mut Progress,
+    ) -> Result<Option<Vec<Certificate>>, Error> {
+        let certificates = block.certificates();
+        for index in progress.records.len()..certificates.len() {
+            let digest = certificates[index].statement.digest();
+            match unless_fatal(self.shared.store.batch(digest))?.flatten() {
+                Some(batch) => self.apply(&batch, progress),
+                None => return Ok(Some(self.lost_among(&certificates[index..]))),
+            }
+        }
+        Ok(None)
+    }
+
+    fn lost_among(&self, certificates: &[Certificate]) -> Vec<Certificate> {
+        let is_lost = |certificate: &&Certificate| {
+            let read = self.shared.store.batch(certificate.statement.digest());
+            matches!(read, Ok(None) | Err(Error::Damaged { .. }))
+        };
+        certificates.iter().filter(is_lost).cloned().collect()
+    }
+
+    fn apply(&self, batch: &Batch, progress: &mut Progress) {
+        let instructions = Instruction::all_of(batch);
+        let lines = self.shared.ledger.write().apply(&instructions);
+        let ids = instructions.iter().map(|instruction| instruction.id);
+        let executed = ExecutedBatch::new(progress.next_position, ids, &lines);
+        progress.next_position = progress.next_position + executed.entries().len() as u64;
+        progress.records.push(BatchRecord::new(&executed, &lines));
+        progress.executed.push(executed);
+    }
+
+    /// Stages the runs that the block seals and then its record. None of it needs a sync: what a
+    /// crash takes away is made again from the last snapshot.
+    fn store(
+        &self,
+        block: &Block,
+        executed: &ExecutedBlock,
+        batches: &[BatchRecord],
+    ) -> Result<Link, Error> {
+        let runs = self.shared.ledger.read().runs_sealed_by(block);
+        for run in &runs {
+            self.shared.store.put_ids(run.bucket.0, &run.entries)?;
+        }
+        let record_bytes = codec::encode(&Record {
+            results: *executed.results(),
+            previous: self.link,
+            sealed: runs.iter().map(|run| (run.bucket, run_digest(run))).collect(),
+            batches: batches.to_vec(),
+        });
+        let link = self.link.after(block, &record_bytes);
+        self.shared.store.put_execution(block.height(), record_bytes)?;
+        Ok(link)
+    }
+
+    fn finish(
+        &mut self,
+        block: Arc<Block>,
+        executed: ExecutedBlock,
+        link: Link,
+    ) -> Result<Executed, Error> {
+        let results = *executed.results();
+        let certified = unless_fatal(self.shared.store.results(results.height))?.flatten();
+        {
+            let mut fresh = self.shared.fresh.write();
+            fresh.push(block, executed);
+            if let Some(certified) = &certified {
+                assert_eq!(certified.statement, results, "replay must give the same results");
+                fresh.certify(certified);
+            }
+        }
+
+        let interval_of = |link: Link| link.work_bytes / self.snapshot_interval_bytes;
+        let mut ledger = self.shared.ledger.write();
+        ledger.finish_block(results);
+        if interval_of(link) > interval_of(self.link)
+            && let Some(capture) = ledger.pin()
+        {
+            *self.shared.pinned.lock() = Some(Pinned { capture, link });
+        }
+        self.link = link;
+        Ok(Executed { results, is_certified: certified.is_some() })
+    }
+}

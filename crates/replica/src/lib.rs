@@ -1,0 +1,33 @@
+//! One validator's copy of the log and of the ledger.
+//!
+//! The validator's state machine decides what to write, read and execute. This crate does it,
+//! with the store and the ledger, and answers clients from the result. [`Replica::open`] recovers
+//! from the disk and hands out one worker for each stream of work. Every call is synchronous and
+//! nothing here starts a thread or reads a clock: a node gives each worker a thread, and the
+//! simulator calls the same workers in an order of its choosing.
+//!
+//! What it guarantees:
+//!
+//! - A reader gives a right answer or says that it cannot answer yet. Whatever it finds damaged
+//!   or missing is reported, so that peers can supply it.
+//! - Neither readers nor snapshots hold execution up for longer than one short step.
+//! - An `Err` from a worker is fatal. A full disk is not an error: the work is refused or waits.
+
+mod executor;
+mod fresh;
+mod keeper;
+mod reader;
+mod record;
+mod recovery;
+mod shared;
+mod snapshot;
+mod votes;
+mod writer;
+
+pub use executor::Executor;
+pub use keeper::Keeper;
+pub use reader::{Entry, Lookup, ReadError, Reader, Screening, Statement};
+pub use recovery::{Config, Replica};
+pub use tidewater_storage::Error;
+pub use votes::VoteWriter;
+pub use writer::LogWriter;

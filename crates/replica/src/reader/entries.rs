@@ -1,0 +1,137 @@
+//! Reading the log by position: receipts, pages and statements.
+
+use tidewater_ledger::Line;
+use tidewater_protocol::{
+    Currency, Height, Inclusion, Position, Receipt, Transfer, TransferId, WalletId,
+};
+
+use super::{Entry, ReadError, Reader};
+
+/// One page of the transfers that moved a wallet's money in one currency.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Statement {
+    /// Newest first.
+    pub entries: Vec<Entry>,
+    /// The cursor for the next page, unless this one reaches the wallet's first transfer.
+    pub next: Option<Position>,
+}
+
+impl Reader {
+    /// Proves those entries of an executed block that are `wanted`. A block of the last few
+    /// seconds needs neither the disk nor any hashing.
+    pub fn inclusions(
+        &self,
+        height: Height,
+        mut wanted: impl FnMut(&TransferId) -> bool,
+    ) -> Result<Vec<Inclusion>, ReadError> {
+        let fresh = self.shared.fresh.read().at_height(height).map(|it| it.executed.clone());
+        if let Some(executed) = fresh {
+            let entries = executed.entries().filter(|entry| wanted(&entry.id));
+            return Ok(entries.filter_map(|entry| executed.inclusion(entry.position)).collect());
+        }
+        if height > self.head().height {
+            return Err(ReadError::Behind);
+        }
+        let (block, mut inclusions) = (self.history.block(height)?, Vec::new());
+        for place in block.record.places() {
+            let batch = self.history.batch(&block, place)?;
+            let entries = batch.executed.entries().iter().enumerate();
+            let entries = entries.filter(|(_, entry)| wanted(&entry.id));
+            inclusions.extend(entries.map(|(offset, _)| batch.inclusion(offset)));
+        }
+        Ok(inclusions)
+    }
+
+    /// The receipt for the entry at `position`, from memory if its block is fresh.
+    pub fn receipt(&self, position: Position) -> Result<Receipt, ReadError> {
+        let fresh = self.shared.fresh.read().holding(position).cloned();
+        let Some(fresh) = fresh else { return Ok(self.entry(position)?.receipt) };
+        let results = fresh.certified.as_deref().ok_or(ReadError::Uncertified)?.clone();
+        let inclusion = fresh.executed.inclusion(position).ok_or(ReadError::Behind)?;
+        Ok(Receipt { inclusion, results })
+    }
+
+    /// The entry at `position`.
+    pub fn entry(&self, position: Position) -> Result<Entry, ReadError> {
+        let entry = self.entries_of_one_batch(position, 1)?.pop().ok_or(ReadError::Behind)?;
+        // A copy, so that one transfer does not keep its whole batch in memory.
+        let transfer = Transfer::parse(entry.transfer.bytes().to_vec().into());
+        Ok(Entry { transfer: transfer.expect("it was a transfer before"), ..entry })
+    }
+
+    /// Up to `limit` consecutive entries. The page ends early where the log or its signatures
+    /// end, so an empty one means "nothing more yet".
+    pub fn log(&self, from: Position, limit: usize) -> Result<Vec<Entry>, ReadError> {
+        let (end, mut page) = (self.head().next_position(), Vec::new());
+        while page.len() < limit && from + (page.len() as u64) < end {
+            match self.entries_of_one_batch(from + page.len() as u64, limit - page.len()) {
+                Ok(entries) => page.extend(entries),
+                Err(ReadError::Behind) if page.is_empty() => return Err(ReadError::Behind),
+                Err(_) => break,
+            }
+        }
+        Ok(page)
+    }
+
+    fn entries_of_one_batch(&self, from: Position, limit: usize) -> Result<Vec<Entry>, ReadError> {
+        let batch = self.history.batch_holding(from)?;
+        let results = self.history.certified(&batch.block.record.results)?;
+        let entry = |offset: usize| Entry {
+            transfer: batch.transfers[offset].0.clone(),
+            receipt: Receipt { inclusion: batch.inclusion(offset), results: results.clone() },
+        };
+        Ok((batch.offset_of(from)..batch.transfers.len()).take(limit).map(entry).collect())
+    }
+
+    /// Up to `limit` transfers that moved the wallet's money, going back in time from `cursor`,
+    /// or from the latest (L12).
+    pub fn statement(
+        &self,
+        wallet: WalletId,
+        currency: Currency,
+        cursor: Option<Position>,
+        limit: usize,
+    ) -> Result<Statement, ReadError> {
+        let next = cursor.or_else(|| self.shared.ledger.read().latest_movement(&wallet, currency));
+        let mut page = Statement { entries: Vec::new(), next };
+        let mut may_skip = cursor.is_none();
+        while page.entries.len() < limit
+            && let Some(position) = page.next
+        {
+            let previous = self.movement_before(position, wallet, currency);
+            match previous.map(|previous| (previous, self.entry(position))) {
+                // The very latest have no receipts yet, and a busy wallet always has some.
+                Ok((previous, Err(ReadError::Uncertified)))
+                    if may_skip && self.shared.fresh.read().holding(position).is_some() =>
+                {
+                    page.next = previous;
+                }
+                Ok((previous, Ok(entry))) => {
+                    page.entries.push(entry);
+                    (page.next, may_skip) = (previous, false);
+                }
+                Err(error) | Ok((_, Err(error))) if page.entries.is_empty() => return Err(error),
+                _ => break,
+            }
+        }
+        Ok(page)
+    }
+
+    /// Follows the wallet's chain of movements one link back from `position`.
+    fn movement_before(
+        &self,
+        position: Position,
+        wallet: WalletId,
+        currency: Currency,
+    ) -> Result<Option<Position>, ReadError> {
+        let batch = self.history.batch_holding(position)?;
+        let (transfer, line) = &batch.transfers[batch.offset_of(position)];
+        let gap = match *line {
+            _ if transfer.currency() != currency => return Err(ReadError::BadCursor),
+            Line::Applied { sender_gap, .. } if transfer.sender() == wallet => sender_gap,
+            Line::Applied { payee_gap, .. } if transfer.payee() == wallet => payee_gap,
+            _ => return Err(ReadError::BadCursor),
+        };
+        Ok(position.0.checked_sub(gap + 1).map(Position))
+    }
+}

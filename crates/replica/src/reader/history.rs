@@ -1,0 +1,189 @@
+//! Finding things on the disk, and making results trees again from what is stored.
+//!
+//! There is no index from positions or times to heights. Both only rise with height, so the
+//! records themselves are bisected. Whatever should be on the disk and is not gets reported.
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use lru::LruCache;
+use parking_lot::Mutex;
+use tidewater_ledger::{ExecutedBatch, Line};
+use tidewater_protocol::{
+    Batch, Block, BlockResults, Certificate, CertifiedResults, Height, Inclusion, MerkleTree,
+    Position, Transfer, codec,
+};
+use tidewater_validator::Missing;
+
+use super::ReadError;
+use crate::record::{BatchPlace, Record};
+use crate::shared::Shared;
+
+const CACHED_RESULTS: NonZeroUsize = NonZeroUsize::new(4_096).unwrap();
+const CACHED_BLOCKS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+const CACHED_BATCHES: NonZeroUsize = NonZeroUsize::new(16).unwrap();
+
+/// An executed block, without its batches.
+pub(super) struct StoredBlock {
+    pub record: Record,
+    block: Arc<Block>,
+    top: MerkleTree,
+}
+
+/// An executed batch, with all that it takes to prove its entries.
+pub(super) struct StoredBatch {
+    pub block: Arc<StoredBlock>,
+    pub place: BatchPlace,
+    /// Those that have a position, in order.
+    pub transfers: Vec<(Transfer, Line)>,
+    pub executed: ExecutedBatch,
+}
+
+impl StoredBatch {
+    /// The place among its entries of `position`, which it must hold.
+    pub fn offset_of(&self, position: Position) -> usize {
+        (position.0 - self.place.first_position.0) as usize
+    }
+
+    pub fn inclusion(&self, offset: usize) -> Inclusion {
+        self.executed.inclusion(offset, &self.block.top, self.place.leaf)
+    }
+}
+
+pub(super) struct History {
+    shared: Arc<Shared>,
+    results: Cache<Height, BlockResults>,
+    blocks: Cache<Height, Arc<StoredBlock>>,
+    /// By first position.
+    batches: Cache<Position, Arc<StoredBatch>>,
+}
+
+impl History {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        Self {
+            shared,
+            results: Cache::new(CACHED_RESULTS),
+            blocks: Cache::new(CACHED_BLOCKS),
+            batches: Cache::new(CACHED_BATCHES),
+        }
+    }
+
+    /// The record of an executed block.
+    pub fn record(&self, height: Height) -> Result<Record, ReadError> {
+        let bytes = self.shared.store.execution(height).ok().flatten();
+        bytes.and_then(|bytes| codec::decode(&bytes).ok()).ok_or(ReadError::Behind)
+    }
+
+    /// The results of an executed block.
+    pub fn results(&self, height: Height) -> Result<BlockResults, ReadError> {
+        if let Some(fresh) = self.shared.fresh.read().at_height(height) {
+            return Ok(*fresh.executed.results());
+        }
+        self.results.get_or_make(height, || Ok(self.record(height)?.results))
+    }
+
+    /// The first executed block that `has_reached` holds for. It must hold for all after it too.
+    pub fn first_block(
+        &self,
+        has_reached: impl Fn(&BlockResults) -> bool,
+    ) -> Result<Height, ReadError> {
+        let head = *self.shared.ledger.read().head();
+        if !has_reached(&head) {
+            return Err(ReadError::Behind);
+        }
+        // Going bit by bit, every search probes the same round heights first, which stay cached.
+        // A block that cannot be read is stepped over upwards, since history fills from the top.
+        let (mut before, mut is_certain) = (Height(0), true);
+        for bit in (0..u64::BITS - head.height.0.leading_zeros()).rev() {
+            let probe = before + (1 << bit);
+            if probe < head.height {
+                let results = self.results(probe);
+                if !results.as_ref().is_ok_and(&has_reached) {
+                    (before, is_certain) = (probe, results.is_ok());
+                }
+            }
+        }
+        if is_certain { Ok(before.next()) } else { Err(ReadError::Behind) }
+    }
+
+    pub fn block(&self, height: Height) -> Result<Arc<StoredBlock>, ReadError> {
+        self.blocks.get_or_make(height, || {
+            let record = self.record(height)?;
+            // A fresh block may have been executed before its commit was written.
+            let fresh = self.shared.fresh.read().at_height(height).map(|it| it.block.clone());
+            let block = fresh.or_else(|| self.shared.store.block(height).ok().flatten());
+            let block = block.ok_or_else(|| self.lacking(Missing::Commit(height)))?;
+            Ok(Arc::new(StoredBlock { top: record.top_tree(), record, block }))
+        })
+    }
+
+    /// The batch that holds the entry at `position`.
+    pub fn batch_holding(&self, position: Position) -> Result<Arc<StoredBatch>, ReadError> {
+        let block = self.block(self.first_block(|results| results.next_position() > position)?)?;
+        let begun = block.record.places().take_while(|place| place.first_position <= position);
+        self.batch(&block, begun.last().ok_or(ReadError::Behind)?)
+    }
+
+    pub fn batch(
+        &self,
+        block: &Arc<StoredBlock>,
+        place: BatchPlace,
+    ) -> Result<Arc<StoredBatch>, ReadError> {
+        self.batches.get_or_make(place.first_position, || {
+            let batch = self.payload(&block.block.certificates()[place.index])?;
+            let stored = &block.record.batches[place.index];
+            let lines = stored.lines().ok_or(ReadError::Behind)?;
+            let ids = batch.transfers().map(|transfer| transfer.id());
+            let executed = ExecutedBatch::new(place.first_position, ids, &lines);
+            assert_eq!(executed.root(), stored.root, "a stored batch must give its stored root");
+            let transfers = batch.transfers().zip(lines).filter(|(_, line)| *line != Line::Skipped);
+            let (block, transfers) = (block.clone(), transfers.collect());
+            Ok(Arc::new(StoredBatch { block, place, transfers, executed }))
+        })
+    }
+
+    fn payload(&self, certificate: &Certificate) -> Result<Batch, ReadError> {
+        let batch = self.shared.store.batch(certificate.statement.digest()).ok().flatten();
+        batch.ok_or_else(|| self.lacking(Missing::Batch(certificate.clone())))
+    }
+
+    /// The signatures on an executed block's results.
+    pub fn certified(&self, results: &BlockResults) -> Result<CertifiedResults, ReadError> {
+        // A fresh block's signatures are being gathered already.
+        if let Some(fresh) = self.shared.fresh.read().at_height(results.height) {
+            return fresh.certified.as_deref().cloned().ok_or(ReadError::Uncertified);
+        }
+        let stored = self.shared.store.results(results.height).ok().flatten();
+        stored.map(|certified| certified.into_inner()).ok_or_else(|| {
+            self.shared.report(Missing::Signatures(*results));
+            ReadError::Uncertified
+        })
+    }
+
+    fn lacking(&self, missing: Missing) -> ReadError {
+        self.shared.report(missing);
+        ReadError::Behind
+    }
+}
+
+/// A bounded cache whose lock is not held while a value is made.
+struct Cache<K, V>(Mutex<LruCache<K, V>>);
+
+impl<K: std::hash::Hash + Eq, V: Clone> Cache<K, V> {
+    fn new(capacity: NonZeroUsize) -> Self {
+        Self(Mutex::new(LruCache::sparse(capacity)))
+    }
+
+    fn get_or_make(
+        &self,
+        key: K,
+        make: impl FnOnce() -> Result<V, ReadError>,
+    ) -> Result<V, ReadError> {
+        if let Some(value) = self.0.lock().get(&key) {
+            return Ok(value.clone());
+        }
+        let value = make()?;
+        self.0.lock().put(key, value.clone());
+        Ok(value)
+    }
+}

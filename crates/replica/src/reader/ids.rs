@@ -1,0 +1,56 @@
+//! Reading by id, and knowing when an id is certain never to be in the log.
+
+use tidewater_ledger::{Bucket, Sighting, fingerprint};
+use tidewater_protocol::{Expired, Position, TransferId};
+use tidewater_storage::IdLookup;
+
+use super::{Entry, ReadError, Reader};
+
+/// What became of a transfer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Lookup {
+    /// It is in the log.
+    Settled(Box<Entry>),
+    /// It is not in the log and never will be. The validator may sign this.
+    Expired(Expired),
+    /// It has no receipt yet, and may still get one.
+    Pending,
+}
+
+impl Reader {
+    /// Looks a transfer up. "Expired" is said only on positive proof of absence, never because
+    /// something could not be found (L10).
+    pub fn transfer(&self, id: TransferId) -> Result<Lookup, ReadError> {
+        let sighting = self.shared.ledger.read().sight(&id);
+        let position = match sighting {
+            Sighting::NotYet => return Ok(Lookup::Pending),
+            Sighting::Never => None,
+            Sighting::At(position) => Some(position),
+            Sighting::Archived(bucket) => self.find_archived(bucket, &id)?,
+        };
+        match position.map(|position| self.entry(position)) {
+            Some(Ok(entry)) if entry.receipt.entry().id == id => Ok(Lookup::Settled(entry.into())),
+            Some(Err(ReadError::Uncertified)) => Ok(Lookup::Pending),
+            Some(Err(error)) => Err(error),
+            // Another id has used this one's fingerprint up.
+            Some(Ok(_)) if id.deadline() >= self.head().timestamp => Ok(Lookup::Pending),
+            Some(Ok(_)) | None => Ok(Lookup::Expired(Expired { id })),
+        }
+    }
+
+    fn find_archived(
+        &self,
+        bucket: Bucket,
+        id: &TransferId,
+    ) -> Result<Option<Position>, ReadError> {
+        match self.shared.store.find_id(bucket.0, &fingerprint(id)) {
+            Ok(IdLookup::Found(position)) => return Ok(Some(position)),
+            Ok(IdLookup::Absent) => return Ok(None),
+            Ok(IdLookup::NoRun) | Err(_) => {}
+        }
+        // Either the bucket was empty or its run is lost. The block that sealed it knows which.
+        let sealer = self.history.first_block(|results| results.timestamp >= bucket.end())?;
+        let had_ids = self.history.record(sealer)?.sealed.iter().any(|run| run.0 == bucket);
+        if had_ids { Err(ReadError::Behind) } else { Ok(None) }
+    }
+}

@@ -1,0 +1,117 @@
+//! Answering clients and peers.
+//!
+//! Answers come from the last block that has been executed to its end. Whether that block is
+//! recent enough to be worth telling is for the caller to judge: an old answer is still true.
+
+mod entries;
+mod history;
+mod ids;
+mod peers;
+
+use std::sync::Arc;
+
+use tidewater_ledger::Sighting;
+use tidewater_protocol::{
+    Balance, BlockResults, CertifiedResults, Currency, Height, Position, Receipt, Transfer,
+    TransferId, Verified, WalletId,
+};
+
+pub use self::entries::Statement;
+use self::history::History;
+pub use self::ids::Lookup;
+use crate::shared::Shared;
+
+/// Reads the replica, from any thread. Clones share their caches.
+///
+/// The methods in this module use only memory. The others may wait for the disk.
+#[derive(Clone)]
+pub struct Reader {
+    shared: Arc<Shared>,
+    history: Arc<History>,
+}
+
+/// A transfer in the log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// Its own bytes.
+    pub transfer: Transfer,
+    /// What became of it.
+    pub receipt: Receipt,
+}
+
+/// Why there is no answer here. Another validator may have one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// It has not been executed yet, or is being fetched or repaired.
+    #[error("this validator cannot answer that yet")]
+    Behind,
+    /// It has been executed, and the signatures for its receipt are still being gathered.
+    #[error("the receipt is not signed yet")]
+    Uncertified,
+    /// Balances are kept for only a few seconds of blocks.
+    #[error("that height is no longer recent")]
+    TooOld,
+    /// The cursor does not come from this statement.
+    #[error("the cursor names no transfer of this wallet in this currency")]
+    BadCursor,
+}
+
+/// What the ledger says about a transfer at the door.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Screening {
+    /// Its sender has a wallet, and it is not in the log.
+    New,
+    /// Its sender has no wallet, and it is not in the log.
+    NoWallet,
+    /// It is in the log: see [`Reader::receipt`].
+    Logged(Position),
+    /// Execution has passed its deadline: see [`Reader::transfer`].
+    Late,
+}
+
+impl Reader {
+    pub(crate) fn new(shared: Arc<Shared>) -> Self {
+        Self { history: Arc::new(History::new(shared.clone())), shared }
+    }
+
+    /// The last executed block. Its `next_position` is the length of the log.
+    pub fn head(&self) -> BlockResults {
+        *self.shared.ledger.read().head()
+    }
+
+    /// Screens transfers, given by id and sender, all under one lock.
+    pub fn screen(
+        &self,
+        transfers: impl IntoIterator<Item = (TransferId, WalletId)>,
+    ) -> Vec<Screening> {
+        let ledger = self.shared.ledger.read();
+        let screen = |(id, sender)| match ledger.sight(&id) {
+            Sighting::At(position) => Screening::Logged(position),
+            Sighting::Never | Sighting::Archived(_) => Screening::Late,
+            Sighting::NotYet if ledger.has_wallet(&sender) => Screening::New,
+            Sighting::NotYet => Screening::NoWallet,
+        };
+        transfers.into_iter().map(screen).collect()
+    }
+
+    /// A balance at the head, or at a height in the last few seconds before it (L11).
+    pub fn balance(
+        &self,
+        wallet: WalletId,
+        currency: Currency,
+        height: Option<Height>,
+    ) -> Result<Balance, ReadError> {
+        let ledger = self.shared.ledger.read();
+        let height = height.unwrap_or(ledger.head().height);
+        if height > ledger.head().height {
+            return Err(ReadError::Behind);
+        }
+        let amount = ledger.balance(&wallet, currency, height).ok_or(ReadError::TooOld)?;
+        Ok(Balance { wallet, currency, amount, height })
+    }
+
+    /// Makes a fresh block's receipts readable at once, ahead of the log writer.
+    pub fn on_certified(&self, certified: &Verified<CertifiedResults>) {
+        self.shared.fresh.write().certify(certified);
+    }
+}

@@ -1,0 +1,97 @@
+//! What is stored about each executed block.
+//!
+//! A record is a function of the log, so it is the same bytes on every validator. It holds the
+//! hash of the record before it and of all that its block brought: whoever trusts one record can
+//! check the whole history below it, from any single peer.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_ledger::{Bucket, ExecutedBatch, IdRun, Line};
+use tidewater_protocol::{Block, BlockResults, Digest, MerkleTree, Position, codec};
+
+/// What executing costs beside the payload's bytes, in bytes that take as long.
+const TRANSFER_WORK: u64 = 500;
+const BATCH_WORK: u64 = 16_000;
+const BLOCK_WORK: u64 = 64_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Record {
+    pub results: BlockResults,
+    pub previous: Link,
+    /// The id runs that the block sealed. Any other bucket that it sealed was empty.
+    pub sealed: Vec<(Bucket, Digest)>,
+    /// One for each of the block's certificates.
+    pub batches: Vec<BatchRecord>,
+}
+
+/// What one record hands on to the next. The default is what genesis hands to the first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Link {
+    pub record: Digest,
+    /// How much it takes to execute the log so far. Snapshots are spaced evenly by this.
+    pub work_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BatchRecord {
+    entry_count: u32,
+    pub root: Digest,
+    /// Left encoded, so that reading one batch's lines does not decode the whole block's.
+    lines: Vec<u8>,
+}
+
+/// Where a batch's entries lie in their block.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct BatchPlace {
+    /// Among the block's certificates.
+    pub index: usize,
+    /// Among the leaves of the block's tree, which leaves out batches without entries.
+    pub leaf: usize,
+    pub first_position: Position,
+}
+
+impl Link {
+    /// The link after `block`, whose record is `record_bytes`.
+    pub fn after(self, block: &Block, record_bytes: &[u8]) -> Self {
+        let batch_work = block.certificates().iter().map(|certificate| {
+            let header = &certificate.statement;
+            BATCH_WORK
+                + u64::from(header.size_bytes)
+                + u64::from(header.transfer_count) * TRANSFER_WORK
+        });
+        let work_bytes = self.work_bytes + BLOCK_WORK + batch_work.sum::<u64>();
+        Self { record: Digest::blake3(record_bytes), work_bytes }
+    }
+}
+
+pub(crate) fn run_digest(run: &IdRun) -> Digest {
+    Digest::of("id run", run)
+}
+
+impl BatchRecord {
+    pub fn new(executed: &ExecutedBatch, lines: &[Line]) -> Self {
+        let entry_count = executed.entries().len().try_into().expect("batches are small");
+        Self { entry_count, root: executed.root(), lines: codec::encode(lines) }
+    }
+
+    pub fn lines(&self) -> Option<Vec<Line>> {
+        codec::decode(&self.lines).ok()
+    }
+}
+
+impl Record {
+    /// The batches that added any entry.
+    pub fn places(&self) -> impl Iterator<Item = BatchPlace> {
+        let mut next_position = self.results.first_position;
+        let counted = self.batches.iter().enumerate().filter(|(_, batch)| batch.entry_count > 0);
+        counted.enumerate().map(move |(leaf, (index, batch))| {
+            let first_position = next_position;
+            next_position = first_position + u64::from(batch.entry_count);
+            BatchPlace { index, leaf, first_position }
+        })
+    }
+
+    /// The upper level of the block's results tree.
+    pub fn top_tree(&self) -> MerkleTree {
+        MerkleTree::new(self.places().map(|place| self.batches[place.index].root).collect())
+    }
+}

@@ -1,0 +1,52 @@
+//! Syncing what ordering must remember before a signature leaves.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use tidewater_protocol::Height;
+use tidewater_storage::{VotingEntry, VotingLog};
+use tidewater_validator::VotingRecord;
+
+use crate::Error;
+use crate::shared::{Shared, unless_fatal};
+
+/// Writes voting records, in order.
+pub struct VoteWriter {
+    shared: Arc<Shared>,
+    log: VotingLog,
+    /// What a full disk refused. Commits are refused sooner, and that holds ordering back.
+    unsynced: Vec<VotingRecord>,
+}
+
+impl VoteWriter {
+    pub(crate) fn new(shared: Arc<Shared>, log: VotingLog) -> Self {
+        Self { shared, log, unsynced: Vec::new() }
+    }
+
+    /// Syncs `records` together, and returns the last sequence number that is now durable.
+    ///
+    /// If the disk is full they wait for the next call, which need not bring any more.
+    pub fn persist(&mut self, records: Vec<VotingRecord>) -> Result<Option<u64>, Error> {
+        self.unsynced.extend(records);
+        let Some(sequence) = self.unsynced.last().map(|record| record.sequence) else {
+            return Ok(None);
+        };
+        let durable_height = Height(self.shared.durable_height.load(Ordering::Acquire));
+        unless_fatal(self.log.prune(durable_height))?;
+
+        let entries = self
+            .unsynced
+            .iter()
+            .map(|record| VotingEntry { keep_until: record.keep_until, body: record.body.clone() });
+        let synced = unless_fatal(self.log.append(entries.collect()))?;
+        Ok(synced.map(|()| {
+            self.unsynced.clear();
+            sequence
+        }))
+    }
+
+    /// Whether records are waiting for room, so that [`Self::persist`] should be called again.
+    pub fn is_waiting(&self) -> bool {
+        !self.unsynced.is_empty()
+    }
+}

@@ -1,0 +1,71 @@
+//! Writing batches, commits and signatures to the main log.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use tidewater_protocol::{Batch, Height};
+use tidewater_validator::{Write, Written};
+
+use crate::Error;
+use crate::shared::{Shared, unless_fatal};
+
+/// Carries out [`Write`]s, as many to one sync as are waiting.
+pub struct LogWriter {
+    shared: Arc<Shared>,
+}
+
+impl LogWriter {
+    pub(crate) fn new(shared: Arc<Shared>) -> Self {
+        Self { shared }
+    }
+
+    /// Writes a group. Its batches and its commits are answered apart, because a disk that is
+    /// nearly full refuses batches and still takes commits. Nothing else gets an answer.
+    pub fn write(&mut self, writes: Vec<Write>) -> Result<Vec<Written>, Error> {
+        let store = &self.shared.store;
+        let (mut batches, mut commits, mut commits_are_staged) = (Vec::new(), Vec::new(), true);
+        for write in writes {
+            match write {
+                Write::Batch(batch) => batches.push(batch),
+                Write::Commit(commit) => {
+                    commits.push(commit.tip().height);
+                    commits_are_staged =
+                        commits_are_staged && unless_fatal(store.put_commit(&commit))?.is_some();
+                }
+                Write::Results(certified) => {
+                    self.shared.fresh.write().certify(&certified);
+                    // If these are lost, the first reader to miss them has them signed again.
+                    unless_fatal(store.put_results(&certified))?;
+                }
+                Write::Release(digests) => {
+                    // A batch that fails to be released only wastes its space.
+                    for digest in digests {
+                        unless_fatal(store.release(digest))?;
+                    }
+                }
+            }
+        }
+        let batches = self.write_batches(&batches)?;
+        let commits = self.sync_commits(commits, commits_are_staged)?;
+        Ok(batches.into_iter().chain(commits).collect())
+    }
+
+    fn write_batches(&self, batches: &[Batch]) -> Result<Option<Written>, Error> {
+        if batches.is_empty() {
+            return Ok(None);
+        }
+        let synced = unless_fatal(self.shared.store.write_batches(batches))?.is_some();
+        let batches = batches.iter().map(Batch::digest).collect();
+        Ok(Some(Written { synced, batches, commits: Vec::new() }))
+    }
+
+    /// Costs nothing more if the batches' sync has already taken the commits along.
+    fn sync_commits(&self, commits: Vec<Height>, staged: bool) -> Result<Option<Written>, Error> {
+        let Some(&newest) = commits.iter().max() else { return Ok(None) };
+        let synced = staged && unless_fatal(self.shared.store.sync())?.is_some();
+        if synced {
+            self.shared.durable_height.fetch_max(newest.0, Ordering::Release);
+        }
+        Ok(Some(Written { synced, batches: Vec::new(), commits }))
+    }
+}
