@@ -1,0 +1,145 @@
+//! Old segments leave the disk only once the archive really has them, and stay readable.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use tidewater_lab_disk::MemoryDisk;
+use tidewater_storage::{Archive, Disk, Error, Options, Store};
+
+use crate::fixtures::*;
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Mood {
+    #[default]
+    Sound,
+    Unreachable,
+    /// Changes a byte of what it is given.
+    Careless,
+}
+
+#[derive(Default)]
+struct MoodyArchive {
+    mood: Mutex<Mood>,
+    objects: Mutex<BTreeMap<String, Vec<u8>>>,
+}
+
+impl MoodyArchive {
+    fn reach(&self) -> io::Result<MutexGuard<'_, BTreeMap<String, Vec<u8>>>> {
+        let is_up = *self.mood.lock() != Mood::Unreachable;
+        is_up.then(|| self.objects.lock()).ok_or(io::ErrorKind::TimedOut.into())
+    }
+
+    fn object(&self, name: &str) -> io::Result<MappedMutexGuard<'_, Vec<u8>>> {
+        let object = MutexGuard::try_map(self.reach()?, |objects| objects.get_mut(name));
+        object.map_err(|_| io::ErrorKind::NotFound.into())
+    }
+}
+
+impl Archive for MoodyArchive {
+    fn put(&self, name: &str, mut bytes: Vec<u8>) -> io::Result<()> {
+        bytes[0] ^= u8::from(*self.mood.lock() == Mood::Careless);
+        self.reach()?.insert(name.into(), bytes);
+        Ok(())
+    }
+
+    fn get(&self, name: &str) -> io::Result<Vec<u8>> {
+        Ok(self.object(name)?.clone())
+    }
+
+    fn get_range(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
+        Ok(self.object(name)?[range.start as usize..range.end as usize].to_vec())
+    }
+}
+
+fn open_archiving(disk: &MemoryDisk, archive: &Arc<MoodyArchive>) -> Store {
+    open_with(disk, Options { archive: Some(archive.clone()), local_segments: 2, ..options() })
+}
+
+fn archive_all(store: &Store) -> Result<(), Error> {
+    while store.archive_one_segment()? {}
+    Ok(())
+}
+
+#[test]
+fn archived_batches_are_read_through_the_same_calls_and_checked() {
+    let (disk, archive) = (MemoryDisk::new(0), Arc::default());
+    let store = open_archiving(&disk, &archive);
+    let batches = fill(&store, 40);
+    archive_all(&store).unwrap();
+    assert_eq!(files(&disk, "segment-").len(), 2);
+    assert_holds(&store, &batches);
+
+    let store = open_archiving(&disk, &archive);
+    archive.objects.lock().first_entry().unwrap().get_mut()[200] ^= 1;
+    assert!(matches!(store.batch(batches[0].digest()), Err(Error::Damaged { .. })));
+    store.write_batches(&batches[..1]).unwrap();
+    assert_holds(&store, &batches);
+}
+
+#[test]
+fn an_archive_that_is_down_or_careless_loses_nothing_and_stops_nothing() {
+    let (disk, archive) = (MemoryDisk::new(0), Arc::<MoodyArchive>::default());
+    let store = open_archiving(&disk, &archive);
+    let batches = fill(&store, 40);
+    for mood in [Mood::Unreachable, Mood::Careless] {
+        *archive.mood.lock() = mood;
+        assert!(matches!(archive_all(&store), Err(Error::Unavailable(_))));
+        assert_eq!(files(&disk, "segment-").len(), 10);
+    }
+    *archive.mood.lock() = Mood::Sound;
+    archive_all(&store).unwrap();
+
+    *archive.mood.lock() = Mood::Unreachable;
+    let store = open_archiving(&disk, &archive);
+    assert!(matches!(store.batch(batches[0].digest()), Err(Error::Unavailable(_))));
+    store.write_batches(&[batch(99)]).unwrap();
+    *archive.mood.lock() = Mood::Sound;
+    assert_holds(&store, &batches);
+}
+
+#[test]
+fn a_lost_index_is_rebuilt_from_the_archive() {
+    let (disk, archive) = (MemoryDisk::new(0), Arc::default());
+    let store = open_archiving(&disk, &archive);
+    let batches = fill(&store, 40);
+    archive_all(&store).unwrap();
+    files(&disk, "index-").iter().for_each(|run| disk.remove(run).unwrap());
+
+    let store = open_archiving(&disk, &archive);
+    assert!(matches!(store.batch(batches[0].digest()), Err(Error::Unavailable(_))));
+    settle(&store);
+    assert_holds(&store, &batches);
+}
+
+#[test]
+fn a_disk_that_is_nearly_full_sends_off_all_but_its_newest_segment() {
+    let (disk, archive) = (MemoryDisk::new(0), Arc::default());
+    let store = open_archiving(&disk, &archive);
+    let batches = fill(&store, 8);
+    assert!(!store.archive_one_segment().unwrap());
+
+    disk.set_capacity(Some(disk.used_bytes()));
+    archive_all(&store).unwrap();
+    assert_eq!(files(&disk, "segment-"), ["segment-0000000001"]);
+    assert_holds(&store, &batches);
+}
+
+#[test]
+fn a_wiped_validator_does_not_overwrite_what_it_archived_before() {
+    let (disk, archive) = (MemoryDisk::new(0), Arc::default());
+    let mut lives = Vec::new();
+    for count in [20, 24] {
+        disk.restore(&Default::default());
+        let store = open_archiving(&disk, &archive);
+        let batches = fill(&store, count);
+        archive_all(&store).unwrap();
+        lives.push((disk.image(), batches));
+    }
+    for (image, batches) in lives {
+        disk.restore(&image);
+        assert_holds(&open_archiving(&disk, &archive), &batches);
+    }
+}

@@ -1,0 +1,12 @@
+//! The store's guarantees, on a disk that fails in every way that the `Disk` trait allows.
+
+mod archive;
+mod contents;
+mod crashes;
+mod damage;
+mod fixtures;
+mod folder;
+mod full_disk;
+mod script;
+mod vectors;
+mod voting;

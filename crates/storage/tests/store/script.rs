@@ -1,0 +1,153 @@
+//! A seeded run of every kind of write, which remembers what the store promised.
+
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewater_protocol::{Batch, BlockRef, Commit, Height, Position};
+use tidewater_storage::{Error, Fingerprint, IdLookup, Store, VotingLog};
+use tidewater_testkit::START;
+
+use crate::fixtures::{NETWORK, batch_with, vote};
+
+/// One thing handed to the log.
+#[derive(Debug)]
+pub enum Item {
+    Batch(Batch),
+    /// A batch that is going to be released, and so may rightly be gone.
+    Doomed,
+    Release(Batch),
+    Commit(Commit),
+    Execution(Height),
+    Ids(u64),
+}
+
+impl Item {
+    /// Whether the item has taken effect. Panics if it reads back changed.
+    pub fn is_in(&self, store: &Store) -> Result<Option<bool>, Error> {
+        fn same<T: PartialEq + std::fmt::Debug>(found: Option<T>, written: T) -> bool {
+            found.inspect(|found| assert_eq!(*found, written)).is_some()
+        }
+        Ok(Some(match self {
+            Self::Doomed => return Ok(None),
+            Self::Batch(batch) => same(store.batch(batch.digest())?.as_ref(), batch),
+            Self::Release(batch) => !same(store.batch(batch.digest())?.as_ref(), batch),
+            Self::Commit(commit) => {
+                let height = commit.tip().height;
+                same(store.block(height)?.as_ref(), &commit.blocks[0])
+                    & same(store.commit_proof(height)?.as_ref(), &commit.proof)
+            }
+            Self::Execution(height) => same(store.execution(*height)?, bytes_of(height.0)),
+            Self::Ids(bucket) => match store.find_id(*bucket, &FINGERPRINT)? {
+                IdLookup::NoRun => false,
+                found => same(Some(found), IdLookup::Found(Position(*bucket))),
+            },
+        }))
+    }
+}
+
+const FINGERPRINT: Fingerprint = [9; 16];
+
+fn bytes_of(number: u64) -> Vec<u8> {
+    number.to_le_bytes().repeat(number as usize % 40)
+}
+
+pub struct Script {
+    random: ChaCha8Rng,
+    steps: u64,
+    tip: BlockRef,
+    pub items: Vec<Item>,
+    /// How many of `items` were reported durable.
+    durable: usize,
+    votes: Vec<u64>,
+    snapshots: Vec<Height>,
+}
+
+impl Script {
+    pub fn new(seed: u64) -> Self {
+        let (random, tip) = (ChaCha8Rng::seed_from_u64(seed), NETWORK.committee.genesis_block());
+        Self { random, steps: 0, tip, items: vec![], durable: 0, votes: vec![], snapshots: vec![] }
+    }
+
+    /// Takes `count` steps, or stops at the first error.
+    pub fn run(&mut self, store: &Store, count: usize) -> Result<(), Error> {
+        let (mut votes, _) = store.open_voting_log()?;
+        (0..count).try_for_each(|_| self.step(store, &mut votes))
+    }
+
+    fn step(&mut self, store: &Store, votes: &mut VotingLog) -> Result<(), Error> {
+        self.steps += 1;
+        let number = self.steps;
+        let batch = batch_with(number, START, self.random.random_range(0..3000));
+        match self.random.random_range(0..12) {
+            0..3 => self.sync_with(Item::Batch(batch.clone()), || store.write_batches(&[batch])),
+            3 => {
+                self.sync_with(Item::Doomed, || store.write_batches(std::slice::from_ref(&batch)))?;
+                self.items.push(Item::Release(batch.clone()));
+                store.release(batch.digest())
+            }
+            4 => {
+                let block = NETWORK.block(self.tip, START + Duration::from_millis(number), &[]);
+                self.tip = block.reference();
+                let commit = NETWORK.commit(&[block]).into_inner();
+                self.items.push(Item::Commit(commit.clone()));
+                store.put_commit(&commit)
+            }
+            5 => {
+                self.items.push(Item::Execution(Height(number)));
+                store.put_execution(Height(number), bytes_of(number))
+            }
+            6 => {
+                self.items.push(Item::Ids(number));
+                store.put_ids(number, &[(FINGERPRINT, Position(number))])
+            }
+            7 => votes.append(vec![vote(number)]).map(|()| self.votes.push(number)),
+            8 => self.snapshot(store, Height(number)),
+            _ => store.maintain().map(|_| self.durable = self.items.len()),
+        }
+    }
+
+    fn sync_with(
+        &mut self,
+        item: Item,
+        write: impl FnOnce() -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.items.push(item);
+        write().map(|()| self.durable = self.items.len())
+    }
+
+    fn snapshot(&mut self, store: &Store, height: Height) -> Result<(), Error> {
+        let mut writer = store.write_snapshot(height)?;
+        (0..3).try_for_each(|chunk| writer.write_chunk(bytes_of(height.0 + chunk)))?;
+        writer.finish()?;
+        self.snapshots.push(height);
+        self.durable = self.items.len();
+        Ok(())
+    }
+
+    /// Checks a store that was opened after a crash, and carries on from what survived.
+    pub fn check_survivors(&mut self, store: &Store) {
+        let presence: Vec<_> = self.items.iter().map(|item| item.is_in(store).unwrap()).collect();
+        let kept =
+            presence.iter().position(|is_in| *is_in == Some(false)).unwrap_or(presence.len());
+        assert!(kept >= self.durable, "lost a durable {:?}", self.items[kept]);
+        assert!(!presence[kept..].contains(&Some(true)), "what survived is not a prefix");
+        self.items.truncate(kept);
+        self.durable = kept;
+        self.tip = match store.last_commit().unwrap() {
+            Some(commit) => commit.tip(),
+            None => NETWORK.committee.genesis_block(),
+        };
+
+        let (_, history) = store.open_voting_log().unwrap();
+        assert_eq!(history.damaged, 0);
+        assert!(self.votes.iter().all(|number| history.entries.contains(&vote(*number))));
+
+        let snapshots = store.snapshots().unwrap();
+        assert!(self.snapshots.iter().all(|height| snapshots.contains(height)));
+        for height in snapshots {
+            let snapshot = store.snapshot(height).unwrap().unwrap();
+            assert_eq!(snapshot.chunk(2).unwrap(), Some(bytes_of(height.0 + 2)));
+        }
+    }
+}
