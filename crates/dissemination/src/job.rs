@@ -76,9 +76,14 @@ impl Job {
         })
     }
 
-    /// Whether it is short and holds up a certificate, and so should go ahead of bulk checks.
-    pub fn is_urgent(&self) -> bool {
-        matches!(self.0, Work::Sign { .. } | Work::Assemble(_))
+    /// The peer whose bulk this is. The other jobs are short and hold up a
+    /// certificate, so they should go first.
+    pub fn origin(&self) -> Option<ValidatorIndex> {
+        match &self.0 {
+            Work::Check { batch, .. } | Work::List(batch) => Some(batch.header().author),
+            Work::CheckParcel { from, .. } => Some(*from),
+            Work::Sign { .. } | Work::Assemble(_) => None,
+        }
     }
 
     /// A name for metrics and traces.
