@@ -165,9 +165,26 @@ impl Fault {
 }
 
 impl FaultPlan {
-    /// Reads a fault file.
-    pub fn load(path: &Path) -> Result<Self, Error> {
-        read(path)?.parse()
+    /// Reads a fault file for a committee of this size.
+    pub fn load(path: &Path, validators: usize) -> Result<Self, Error> {
+        Self::parse_for(&read(path)?, validators)
+    }
+
+    /// Reads a plan in which `who` may count in `f`, the most faults that the committee tolerates,
+    /// so that it suits any size: `"next-leaders:f"`, `"random:f+1"`.
+    pub fn parse_for(text: &str, validators: usize) -> Result<Self, Error> {
+        let f = validators.saturating_sub(1) / 3;
+        let mut file: toml::Table = toml::from_str(text)?;
+        let faults = file.get_mut("fault").and_then(toml::Value::as_array_mut);
+        for who in faults.into_iter().flatten().filter_map(|fault| fault.get_mut("who")) {
+            match who.as_str().and_then(|rule| rule.split_once(':')) {
+                Some((rule, "f")) => *who = format!("{rule}:{f}").into(),
+                Some((rule, "f+1")) => *who = format!("{rule}:{}", f + 1).into(),
+                _ => {}
+            }
+        }
+        let plan: Self = file.to_string().parse()?;
+        plan.check(validators).map(|()| plan)
     }
 
     /// Checks that every fault names validators that a committee of this size has.
@@ -208,6 +225,19 @@ mod tests {
         assert_eq!(plan.faults, [expected]);
         assert_eq!(plan.to_string().parse::<FaultPlan>().unwrap(), plan);
         assert_eq!(FaultKind::PowerLoss.to_string(), "power-loss");
+    }
+
+    #[test]
+    fn the_projects_own_files_suit_any_committee() {
+        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../faults");
+        for file in std::fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().path()) {
+            for validators in [4, 100] {
+                assert!(!FaultPlan::load(&file, validators).unwrap().faults.is_empty(), "{file:?}");
+            }
+        }
+        let plan = FaultPlan::load(&folder.join("one-more-restarts.toml"), 100).unwrap();
+        let whos: Vec<Who> = plan.faults.into_iter().map(|fault| fault.who).collect();
+        assert_eq!(whos, [Who::Random(33), Who::Random(34)]);
     }
 
     #[test]
