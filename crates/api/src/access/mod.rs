@@ -1,0 +1,222 @@
+//! Who is calling, and how much they may use.
+//!
+//! A client with a credential has a quota of its own, which nobody else can
+//! touch. A stranger has a small one for its address, and all strangers
+//! together share one more, so many addresses buy only so much.
+
+mod bucket;
+pub(crate) mod layer;
+mod quota;
+
+use std::collections::HashMap;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, MutexGuard};
+use sha2::{Digest, Sha256};
+
+use self::quota::Quota;
+use crate::error::CallError;
+use crate::{ApiConfig, ClientId, Limits};
+
+/// All strangers together may use what this many of them may use alone.
+const STRANGERS_AT_FULL_SPEED: u32 = 8;
+const CALL_WAIT: Duration = Duration::from_millis(200);
+
+/// Hands out accounts.
+#[derive(Debug)]
+pub(crate) struct Gate {
+    members: HashMap<[u8; 32], Arc<Account>>,
+    strangers: Mutex<HashMap<SocketAddr, Arc<Account>>>,
+    stranger_limits: Limits,
+    all_strangers: Arc<Mutex<Quota>>,
+    max_strangers: usize,
+}
+
+impl Gate {
+    pub fn new(config: &ApiConfig) -> Self {
+        let stranger_limits = config.anonymous_limits();
+        let together = stranger_limits.times(STRANGERS_AT_FULL_SPEED);
+        let members = config.clients.iter().map(|client| {
+            (client.token_sha256, Account::new(&client.token_sha256, client.limits, None))
+        });
+        Self {
+            members: members.collect(),
+            strangers: Mutex::default(),
+            stranger_limits,
+            all_strangers: Arc::new(Mutex::new(Quota::new(together, Instant::now()))),
+            max_strangers: 2 * config.max_connections,
+        }
+    }
+
+    /// Tokens are compared by their hashes, so timing tells nothing about them.
+    pub fn member(&self, token: &[u8]) -> Option<Arc<Account>> {
+        self.members.get(&<[u8; 32]>::from(Sha256::digest(token))).cloned()
+    }
+
+    /// The account outlives the connection, or reconnecting would refill it.
+    pub fn stranger(&self, address: SocketAddr) -> Arc<Account> {
+        let origin = origin(address);
+        let mut strangers = self.strangers.lock();
+        if strangers.len() >= self.max_strangers {
+            strangers.retain(|_, account| Arc::strong_count(account) > 1);
+        }
+        let shared = Some(self.all_strangers.clone());
+        let new = || Account::new(origin.to_string().as_bytes(), self.stranger_limits, shared);
+        strangers.entry(origin).or_insert_with(new).clone()
+    }
+}
+
+/// What counts as one stranger: an IPv4 address, an IPv6 /64, or on loopback,
+/// where every program has the same address, one connection.
+fn origin(address: SocketAddr) -> SocketAddr {
+    match address.ip().to_canonical() {
+        ip if ip.is_loopback() => address,
+        ip @ IpAddr::V4(_) => (ip, 0).into(),
+        IpAddr::V6(ip) => (IpAddr::V6((ip.to_bits() >> 64 << 64).into()), 0).into(),
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Account {
+    id: ClientId,
+    limits: Limits,
+    own: Mutex<Quota>,
+    shared: Option<Arc<Mutex<Quota>>>,
+}
+
+impl Account {
+    fn new(name: &[u8], limits: Limits, shared: Option<Arc<Mutex<Quota>>>) -> Arc<Self> {
+        let [a, b, c, d, e, f, g, h, ..] = <[u8; 32]>::from(Sha256::digest(name));
+        let id = ClientId(u64::from_le_bytes([a, b, c, d, e, f, g, h]));
+        Arc::new(Self { id, limits, own: Mutex::new(Quota::new(limits, Instant::now())), shared })
+    }
+
+    /// Every quota that applies, always locked in the same order.
+    fn quotas(&self) -> Vec<MutexGuard<'_, Quota>> {
+        std::iter::once(&self.own).chain(self.shared.as_deref()).map(Mutex::lock).collect()
+    }
+
+    pub fn begin_call(self: Arc<Self>) -> Result<Arc<Call>, CallError> {
+        let mut quotas = self.quotas();
+        if !quotas.iter().all(|quota| quota.has_room_for_a_call()) {
+            return Err(CallError::OverLimit(CALL_WAIT));
+        }
+        quotas.iter_mut().for_each(|quota| quota.calls += 1);
+        drop(quotas);
+        Ok(Arc::new(Call { account: self }))
+    }
+}
+
+/// One open request or stream. It holds its place in the quota until dropped.
+#[derive(Debug)]
+pub(crate) struct Call {
+    account: Arc<Account>,
+}
+
+impl Call {
+    pub fn client(&self) -> ClientId {
+        self.account.id
+    }
+
+    pub fn max_in_flight(&self) -> usize {
+        self.account.limits.transfers_in_flight as usize
+    }
+
+    /// How many of `wanted` transfers may enter, and when to try the others.
+    pub fn take_transfers(&self, wanted: usize) -> (usize, Duration) {
+        let now = Instant::now();
+        let mut quotas = self.account.quotas();
+        let granted = quotas.iter_mut().map(|q| q.room_for_transfers(now)).fold(wanted, usize::min);
+        for quota in &mut quotas {
+            quota.transfers.take(granted);
+            quota.transfers_in_flight += granted;
+        }
+        let waits = quotas.iter().map(|quota| quota.wait_for_transfers(wanted - granted));
+        (granted, waits.max().unwrap_or_default())
+    }
+
+    pub fn return_transfers(&self, count: usize) {
+        self.account.quotas().iter_mut().for_each(|quota| quota.transfers_in_flight -= count);
+    }
+
+    /// Pays for a read, going into debt if it is dearer than what is left.
+    pub fn pay_for_reads(&self, count: usize) -> Result<(), CallError> {
+        let now = Instant::now();
+        let mut quotas = self.account.quotas();
+        for quota in &mut quotas {
+            if quota.reads.available(now) == 0 {
+                return Err(CallError::OverLimit(quota.reads.wait_for(1)));
+            }
+        }
+        quotas.iter_mut().for_each(|quota| quota.reads.take(count));
+        Ok(())
+    }
+
+    /// Adds to a read's price once its size is known.
+    pub fn charge_reads(&self, count: usize) {
+        self.account.quotas().iter_mut().for_each(|quota| quota.reads.take(count));
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.account.quotas().iter_mut().for_each(|quota| quota.calls -= 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Credential;
+
+    const LIMITS: Limits =
+        Limits { transfers_per_s: 1000, transfers_in_flight: 10, reads_per_s: 1, calls: 2 };
+
+    fn gate() -> Gate {
+        let clients = vec![Credential::new("bank", "secret", LIMITS)];
+        let anonymous = Some(LIMITS);
+        Gate::new(&ApiConfig { anonymous, clients, max_connections: 50, ..ApiConfig::default() })
+    }
+
+    fn stranger(gate: &Gate, host: u16, port: u16) -> Arc<Account> {
+        let [high, low] = host.to_be_bytes();
+        gate.stranger(([10, 0, high, low], port).into())
+    }
+
+    #[test]
+    fn an_address_shares_one_quota_over_its_connections() {
+        let gate = gate();
+        let first = stranger(&gate, 1, 1000).begin_call().unwrap();
+        let second = stranger(&gate, 1, 2000).begin_call().unwrap();
+        assert!(stranger(&gate, 1, 3000).begin_call().is_err());
+        assert_eq!((first.take_transfers(7).0, second.take_transfers(7).0), (7, 3));
+        first.return_transfers(7);
+        assert_eq!(second.take_transfers(9).0, 7);
+        drop(first);
+        assert!(stranger(&gate, 1, 3000).begin_call().is_ok());
+    }
+
+    #[test]
+    fn a_crowd_of_strangers_is_bounded_and_leaves_members_their_share() {
+        let gate = gate();
+        let crowd = (0..1000).filter_map(|host| stranger(&gate, host, 1).begin_call().ok());
+        let calls: Vec<_> = crowd.collect();
+        let taken: usize = calls.iter().map(|call| call.take_transfers(10).0).sum();
+        assert_eq!((calls.len(), taken), (16, 80));
+        assert!(gate.strangers.lock().len() <= 100);
+
+        assert!(gate.member(b"guess").is_none());
+        let member = gate.member(b"secret").unwrap().begin_call().unwrap();
+        assert_eq!(member.take_transfers(10).0, 10);
+    }
+
+    #[test]
+    fn an_ipv6_network_is_one_stranger() {
+        let of = |text: &str| origin(text.parse().unwrap());
+        assert_eq!(of("[2001:db8::1]:1"), of("[2001:db8::ffff:2]:2"));
+        assert_ne!(of("[2001:db8::1]:1"), of("[2001:db8:0:1::1]:1"));
+        assert_eq!(of("[::ffff:10.0.0.1]:1"), of("10.0.0.1:2"));
+    }
+}

@@ -1,0 +1,65 @@
+//! What the API needs of a validator.
+
+use async_trait::async_trait;
+use tidewater_protocol::{Genesis, Position, Transfer, TransferId};
+use tidewater_rpc::{
+    BalanceAnswer, BalanceQuery, LogQuery, LogRecord, Lookup, NodeStatus, StatementPage,
+    StatementQuery,
+};
+
+use crate::Answers;
+
+/// Stands for one credential or one stranger, so that they can take turns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u64);
+
+/// Why a validator cannot answer a read.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unavailable {
+    /// It has not come that far, or lacks that part of history.
+    #[error("this validator is behind; ask again shortly, or ask another")]
+    Behind,
+    /// It has too many reads waiting.
+    #[error("this validator is busy; ask again shortly, or ask another")]
+    Busy,
+    /// It keeps balances for recent heights only.
+    #[error("balances at that height are no longer kept; ask for a recent one")]
+    HeightTooOld,
+    /// Its disk or its archive let it down.
+    #[error("this validator cannot read its data ({0}); ask another")]
+    Storage(String),
+}
+
+/// A validator, as its clients see it.
+///
+/// Every method is called on the async runtime and must not block it. The
+/// futures are dropped when their client goes away.
+#[async_trait]
+pub trait Backend: Send + Sync + 'static {
+    /// The network's founding document.
+    fn genesis(&self) -> &Genesis;
+
+    /// Takes transfers whose layout is sound and that are otherwise unchecked.
+    /// Each must get exactly one [`Answers::send`], now or later, even if it
+    /// is a repeat of another.
+    fn submit(&self, client: ClientId, transfers: Vec<Transfer>, answers: Answers);
+
+    /// What became of a transfer.
+    async fn transfer(&self, id: TransferId) -> Result<Lookup, Unavailable>;
+
+    /// A wallet's balance.
+    async fn balance(&self, query: BalanceQuery) -> Result<BalanceAnswer, Unavailable>;
+
+    /// Consecutive records from `query.from`. There may be fewer than asked
+    /// for, but none only at the end of the log.
+    async fn log(&self, query: LogQuery) -> Result<Vec<LogRecord>, Unavailable>;
+
+    /// Resolves once the log has an entry at `position`.
+    async fn wait_for_position(&self, position: Position);
+
+    /// A page of a wallet's statement.
+    async fn statement(&self, query: StatementQuery) -> Result<StatementPage, Unavailable>;
+
+    /// How far the validator has come.
+    fn status(&self) -> NodeStatus;
+}

@@ -1,0 +1,79 @@
+//! The table of open connections.
+//!
+//! Nobody is known before their first request, so a full table cannot simply
+//! turn newcomers away: idle strangers would lock the members out. Instead the
+//! stranger with the most connections loses its oldest.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+
+use tokio::sync::Notify;
+
+use crate::access::Account;
+
+#[derive(Debug)]
+pub(crate) struct Connection {
+    /// Pays for the requests that come without a credential.
+    pub stranger: Arc<Account>,
+    member: AtomicBool,
+    eviction: Notify,
+}
+
+impl Connection {
+    pub fn mark_as_member(&self) {
+        self.member.store(true, Ordering::Relaxed);
+    }
+
+    pub async fn evicted(&self) {
+        self.eviction.notified().await;
+    }
+
+    fn is_member(&self) -> bool {
+        self.member.load(Ordering::Relaxed)
+    }
+}
+
+pub(crate) struct Connections {
+    /// Oldest first.
+    open: Vec<Weak<Connection>>,
+    capacity: usize,
+}
+
+impl Connections {
+    pub fn new(capacity: usize) -> Self {
+        Self { open: Vec::new(), capacity }
+    }
+
+    pub fn open(&mut self, stranger: Arc<Account>) -> Arc<Connection> {
+        if self.open.len() >= self.capacity {
+            self.open.retain(|connection| connection.strong_count() > 0);
+        }
+        if self.open.len() >= self.capacity {
+            self.evict_one();
+        }
+        let member = AtomicBool::new(false);
+        let connection = Arc::new(Connection { stranger, member, eviction: Notify::new() });
+        self.open.push(Arc::downgrade(&connection));
+        connection
+    }
+
+    /// With only members left, the oldest goes: its host may be long dead.
+    fn evict_one(&mut self) {
+        let open = self.open.iter().enumerate();
+        let live: Vec<_> =
+            open.filter_map(|(index, weak)| Some((index, weak.upgrade()?))).collect();
+        let mut held = HashMap::<_, usize>::new();
+        for (_, connection) in live.iter().filter(|(_, connection)| !connection.is_member()) {
+            *held.entry(Arc::as_ptr(&connection.stranger)).or_default() += 1;
+        }
+        let greed = |connection: &Connection| match connection.is_member() {
+            true => 0,
+            false => held.get(&Arc::as_ptr(&connection.stranger)).copied().unwrap_or(0),
+        };
+        if let Some((index, victim)) = live.iter().rev().max_by_key(|(_, each)| greed(each)) {
+            victim.eviction.notify_one();
+            self.open.remove(*index);
+        }
+    }
+}

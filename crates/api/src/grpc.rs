@@ -1,0 +1,129 @@
+//! The gRPC transport.
+
+use axum::Router;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryStreamExt};
+use tidewater_protocol::{Position, TransferId};
+use tidewater_rpc::proto::tidewater_server::{SERVICE_NAME, Tidewater, TidewaterServer};
+use tidewater_rpc::{MAX_REQUEST_BYTES, Malformed, proto};
+use tonic::{Request, Response, Status, Streaming};
+
+use crate::error::CallError;
+use crate::service::Service;
+use crate::session::Session;
+
+type Reply<T> = Result<Response<T>, Status>;
+
+pub(crate) fn routes() -> Router {
+    let server = TidewaterServer::new(Grpc).max_decoding_message_size(MAX_REQUEST_BYTES);
+    Router::new().route_service(&format!("/{SERVICE_NAME}/{{method}}"), server)
+}
+
+struct Grpc;
+
+fn open<T>(request: Request<T>) -> (Service, T) {
+    let (_, mut extensions, message) = request.into_parts();
+    (extensions.remove().expect("every request has passed the gate"), message)
+}
+
+#[tonic::async_trait]
+impl Tidewater for Grpc {
+    type SubmitStream = BoxStream<'static, Result<proto::SubmitResponse, Status>>;
+    type FollowLogStream = BoxStream<'static, Result<proto::LogPage, Status>>;
+
+    async fn submit(
+        &self,
+        request: Request<Streaming<proto::SubmitRequest>>,
+    ) -> Reply<Self::SubmitStream> {
+        let (service, requests) = open(request);
+        let exchange = Exchange { session: service.session(true), requests, is_open: true };
+        let responses = stream::try_unfold(exchange, |mut exchange| async move {
+            Ok(exchange.next().await?.map(|response| (response, exchange)))
+        });
+        Ok(Response::new(responses.boxed()))
+    }
+
+    async fn get_transfer(
+        &self,
+        request: Request<proto::GetTransferRequest>,
+    ) -> Reply<proto::GetTransferResponse> {
+        let (service, message) = open(request);
+        let id = TransferId::try_from(&message.id[..])
+            .map_err(|_| CallError::from(Malformed("transfer id")))?;
+        Ok(Response::new(service.transfer(id).await?.into()))
+    }
+
+    async fn get_balance(
+        &self,
+        request: Request<proto::GetBalanceRequest>,
+    ) -> Reply<proto::GetBalanceResponse> {
+        let (service, message) = open(request);
+        let answer = service.balance(message.try_into().map_err(CallError::from)?).await?;
+        Ok(Response::new(proto::GetBalanceResponse {
+            amount: answer.balance.amount,
+            height: answer.balance.height.0,
+            share: answer.share.map(Into::into),
+        }))
+    }
+
+    async fn get_log(&self, request: Request<proto::GetLogRequest>) -> Reply<proto::LogPage> {
+        let (service, message) = open(request);
+        Ok(Response::new(service.log(message.into()).await?.into()))
+    }
+
+    async fn follow_log(
+        &self,
+        request: Request<proto::FollowLogRequest>,
+    ) -> Reply<Self::FollowLogStream> {
+        let (service, message) = open(request);
+        let pages = service.follow(Position(message.from_position), message.proofs);
+        Ok(Response::new(pages.map_ok(Into::into).err_into().boxed()))
+    }
+
+    async fn get_statement(
+        &self,
+        request: Request<proto::GetStatementRequest>,
+    ) -> Reply<proto::GetStatementResponse> {
+        let (service, message) = open(request);
+        let page = service.statement(message.try_into().map_err(CallError::from)?).await?;
+        Ok(Response::new(page.into()))
+    }
+
+    async fn get_status(
+        &self,
+        request: Request<proto::GetStatusRequest>,
+    ) -> Reply<proto::NodeStatus> {
+        Ok(Response::new(open(request).0.status()?.into()))
+    }
+}
+
+/// Both directions of a submission stream. Requests are read only while the
+/// response is being polled, so a client that does not read cannot write.
+struct Exchange {
+    session: Session,
+    requests: Streaming<proto::SubmitRequest>,
+    is_open: bool,
+}
+
+impl Exchange {
+    async fn next(&mut self) -> Result<Option<proto::SubmitResponse>, Status> {
+        loop {
+            let answers = tokio::select! {
+                answers = self.session.answers(), if self.session.is_waiting() => answers,
+                request = self.requests.message(), if self.is_open => match request? {
+                    Some(request) => self.session.submit(&request.transfers)?,
+                    None => {
+                        self.is_open = false;
+                        continue;
+                    }
+                },
+                else => return Ok(None),
+            };
+            if !answers.is_empty() {
+                return Ok(Some(answers.as_slice().into()));
+            }
+            // A flood of empty requests must not hold on to the thread.
+            tokio::task::consume_budget().await;
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! The bodies of the HTTP API, which `tidewater --json` prints as well.
+
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::{
+    Currency, Height, Outcome, Position, Receipt, Reference, Share, Timestamp, TransferId, WalletId,
+};
+use tidewater_rpc::{self as rpc, Refusal, Subject};
+use utoipa::ToSchema;
+
+use super::schema;
+
+/// Why a call failed or a transfer was refused, and what to do about it.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    /// One of the names in docs/api.md.
+    pub reason: String,
+    /// What to do, for people.
+    pub message: String,
+    /// Present if the same request may succeed after this long.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u64>,
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Self {
+        let name = serde_json::to_value(refusal.reason).and_then(serde_json::from_value);
+        Self {
+            reason: name.expect("a reason is written as its name"),
+            message: refusal.to_string(),
+            retry_after_ms: refusal.reason.is_temporary().then(|| refusal.retry_after_ms().into()),
+        }
+    }
+}
+
+/// Where a transfer stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    /// Final: the money moved.
+    Applied,
+    /// Final: it is in the log and moved nothing.
+    Rejected,
+    /// Final once f+1 validators have signed it: safe to sign anew.
+    Expired,
+    /// This validator did not take it.
+    Refused,
+    /// No answer yet.
+    Pending,
+    /// This validator cannot tell.
+    Behind,
+}
+
+/// What a validator says of one transfer.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Answer {
+    /// Null for bytes that are no transfer.
+    #[schema(value_type = Option<String>)]
+    pub id: Option<TransferId>,
+    /// Where it stands.
+    pub status: Status,
+    /// With `applied` and `rejected`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Receipt>)]
+    pub receipt: Option<Receipt>,
+    /// With the receipt, when the transfer was looked up by its id.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub transfer: Option<Transfer>,
+    /// With `expired`: this validator's signature.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Share>)]
+    pub share: Option<Share>,
+    /// With `refused`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub refusal: Option<Problem>,
+}
+
+impl Answer {
+    /// An answer that is only a status.
+    pub fn bare(id: Option<TransferId>, status: Status) -> Self {
+        Self { id, status, receipt: None, transfer: None, share: None, refusal: None }
+    }
+
+    /// The answer to a look-up of `id`.
+    pub fn of_lookup(id: TransferId, lookup: rpc::Lookup) -> Self {
+        match lookup {
+            rpc::Lookup::Settled(transfer, receipt) => {
+                Self { transfer: Some((&transfer).into()), ..rpc::Answer::Settled(receipt).into() }
+            }
+            rpc::Lookup::Expired(share) => {
+                Self { share: Some(share), ..Self::bare(Some(id), Status::Expired) }
+            }
+            rpc::Lookup::Pending => Self::bare(Some(id), Status::Pending),
+            rpc::Lookup::Behind => Self::bare(Some(id), Status::Behind),
+        }
+    }
+}
+
+impl From<rpc::Answer> for Answer {
+    fn from(answer: rpc::Answer) -> Self {
+        let id = match answer.subject() {
+            Subject::Id(id) => Some(id),
+            Subject::Index(_) => None,
+        };
+        match answer {
+            rpc::Answer::Settled(receipt) => {
+                let status = match receipt.entry().outcome {
+                    Outcome::Applied => Status::Applied,
+                    Outcome::Rejected(_) => Status::Rejected,
+                };
+                Self { receipt: Some(receipt), ..Self::bare(id, status) }
+            }
+            rpc::Answer::Refused(_, refusal) => {
+                Self { refusal: Some(refusal.into()), ..Self::bare(id, Status::Refused) }
+            }
+            rpc::Answer::Pending(_) => Self::bare(id, Status::Pending),
+        }
+    }
+}
+
+/// A transfer's bytes, and its fields for convenience. A receipt vouches for
+/// the bytes alone.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Transfer {
+    /// Its name.
+    #[schema(value_type = String)]
+    pub id: TransferId,
+    /// Who pays.
+    #[schema(value_type = String)]
+    pub sender: WalletId,
+    /// Who is paid.
+    #[schema(value_type = String)]
+    pub payee: WalletId,
+    /// ISO 4217.
+    #[schema(value_type = String)]
+    pub currency: Currency,
+    /// In minor units.
+    pub amount: u64,
+    /// The sender's own name for it.
+    #[schema(value_type = String)]
+    pub reference: Reference,
+    /// The latest block timestamp at which it can take effect.
+    #[schema(value_type = u64)]
+    pub deadline: Timestamp,
+    /// The whole transfer as it was signed, memo and signature included.
+    pub bytes: String,
+}
+
+impl From<&tidewater_protocol::Transfer> for Transfer {
+    fn from(transfer: &tidewater_protocol::Transfer) -> Self {
+        Self {
+            id: transfer.id(),
+            sender: transfer.sender(),
+            payee: transfer.payee(),
+            currency: transfer.currency(),
+            amount: transfer.amount(),
+            reference: transfer.reference(),
+            deadline: transfer.deadline(),
+            bytes: hex::encode(transfer.bytes()),
+        }
+    }
+}
+
+/// One line of the log.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Record {
+    /// Where in the log.
+    #[schema(value_type = u64)]
+    pub position: Position,
+    /// What it did.
+    #[schema(value_type = schema::Outcome)]
+    pub outcome: Outcome,
+    /// The block that holds it.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// That block's timestamp.
+    #[schema(value_type = u64)]
+    pub timestamp: Timestamp,
+    /// The transfer.
+    pub transfer: Transfer,
+    /// If proofs were asked for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Receipt>)]
+    pub receipt: Option<Receipt>,
+}
+
+impl From<rpc::LogRecord> for Record {
+    fn from(record: rpc::LogRecord) -> Self {
+        let rpc::LogRecord { transfer, position, outcome, height, timestamp, receipt } = record;
+        Self { position, outcome, height, timestamp, transfer: (&transfer).into(), receipt }
+    }
+}
+
+/// A page of the log or of a statement.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Page {
+    /// Oldest first in the log, newest first in a statement.
+    pub records: Vec<Record>,
+    /// The `from` or `cursor` of the next page. Null at a statement's end.
+    #[schema(value_type = Option<u64>)]
+    pub next: Option<Position>,
+}
+
+impl Page {
+    /// The page of these records.
+    pub fn new(records: Vec<rpc::LogRecord>, next: Option<Position>) -> Self {
+        Self { records: records.into_iter().map(Into::into).collect(), next }
+    }
+}
+
+/// One validator's word on a balance.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Balance {
+    /// Whose.
+    #[schema(value_type = String)]
+    pub wallet: WalletId,
+    /// ISO 4217.
+    #[schema(value_type = String)]
+    pub currency: Currency,
+    /// In minor units.
+    pub amount: u64,
+    /// The block after which it was so.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// If a signature was asked for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Share>)]
+    pub share: Option<Share>,
+}
+
+impl From<rpc::BalanceAnswer> for Balance {
+    fn from(rpc::BalanceAnswer { balance, share }: rpc::BalanceAnswer) -> Self {
+        let tidewater_protocol::Balance { wallet, currency, amount, height } = balance;
+        Self { wallet, currency, amount, height, share }
+    }
+}

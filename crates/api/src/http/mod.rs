@@ -1,0 +1,87 @@
+//! The HTTP/JSON transport. Its OpenAPI document is made from the same
+//! declarations as its routes.
+
+pub mod json;
+mod reads;
+mod schema;
+mod submit;
+
+use axum::extract::DefaultBodyLimit;
+use axum::extract::rejection::{BytesRejection, PathRejection, QueryRejection};
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::{Router, routing};
+use bytes::Bytes;
+use tidewater_rpc::MAX_REQUEST_BYTES;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::error::CallError;
+
+/// Hexadecimal doubles the bytes; the rest is room for JSON's punctuation.
+const MAX_BODY_BYTES: usize = 2 * MAX_REQUEST_BYTES + (64 << 10);
+
+#[derive(utoipa::OpenApi)]
+#[openapi(
+    info(
+        title = "Tidewater",
+        description = "A validator's client API. Any validator may lie: trust an answer only as \
+                       far as its signatures go. Bytes are hexadecimal, times are microseconds \
+                       since the Unix epoch, and integers need all 64 bits.",
+    ),
+    security((), ("credential" = [])),
+)]
+struct Header;
+
+fn declared() -> (Router, utoipa::openapi::OpenApi) {
+    let (router, mut document) =
+        OpenApiRouter::with_openapi(<Header as utoipa::OpenApi>::openapi())
+            .routes(routes!(submit::submit))
+            .routes(routes!(reads::transfer))
+            .routes(routes!(reads::balance))
+            .routes(routes!(reads::statement))
+            .routes(routes!(reads::log))
+            .routes(routes!(reads::follow))
+            .routes(routes!(reads::status))
+            .routes(routes!(reads::genesis))
+            .split_for_parts();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("credential", bearer);
+    (router, document)
+}
+
+/// The OpenAPI document, as JSON.
+pub fn openapi() -> String {
+    declared().1.to_pretty_json().expect("the document is plain data") + "\n"
+}
+
+pub(crate) fn routes() -> Router {
+    let document = ([(CONTENT_TYPE, "application/json")], Bytes::from(openapi()));
+    declared()
+        .0
+        .route("/v1/openapi.json", routing::get(document))
+        .fallback(async || CallError::UnknownCall)
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+}
+
+impl From<BytesRejection> for CallError {
+    fn from(rejection: BytesRejection) -> Self {
+        match rejection.status() {
+            StatusCode::PAYLOAD_TOO_LARGE => Self::TooLarge,
+            _ => Self::Malformed(rejection.body_text()),
+        }
+    }
+}
+
+impl From<PathRejection> for CallError {
+    fn from(rejection: PathRejection) -> Self {
+        Self::Malformed(rejection.body_text())
+    }
+}
+
+impl From<QueryRejection> for CallError {
+    fn from(rejection: QueryRejection) -> Self {
+        Self::Malformed(rejection.body_text())
+    }
+}

@@ -1,0 +1,213 @@
+//! The `GET` calls.
+
+use axum::body::Body;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use futures_util::TryStreamExt;
+use serde::Deserialize;
+use tidewater_protocol::{Currency, Height, Position, TransferId, WalletId};
+use tidewater_rpc::{BalanceQuery, LogQuery, LogRecord, NodeStatus, StatementQuery};
+use utoipa::IntoParams;
+
+use super::{json, schema};
+use crate::error::CallError;
+use crate::service::Service;
+
+type Reply<T> = Result<Json<T>, CallError>;
+type InPath<T> = Result<Path<T>, PathRejection>;
+type InQuery<T> = Result<Query<T>, QueryRejection>;
+
+/// Look a transfer up by its id.
+///
+/// There is no "not found": a transfer that is not in the log is `pending`
+/// until its deadline and `expired` after it.
+#[utoipa::path(
+    get, path = "/v1/transfers/{id}", tag = "transfers",
+    params(("id" = String, Path, description = "32 bytes")),
+    responses(
+        (status = OK, description = "Where it stands", body = json::Answer),
+        (status = "default", description = "The call failed", body = json::Problem),
+    ),
+)]
+pub(super) async fn transfer(
+    Extension(service): Extension<Service>,
+    id: InPath<TransferId>,
+) -> Reply<json::Answer> {
+    let Path(id) = id?;
+    Ok(Json(json::Answer::of_lookup(id, service.transfer(id).await?)))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(super) struct Account {
+    /// An Ed25519 public key.
+    #[param(value_type = String)]
+    wallet: WalletId,
+    /// ISO 4217.
+    #[param(value_type = String)]
+    currency: Currency,
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct BalanceOptions {
+    /// A recent height. Left out, the latest.
+    height: Option<u64>,
+    /// Whether to sign the answer. f+1 equal answers confirm it.
+    signed: bool,
+}
+
+/// Read a wallet's balance.
+#[utoipa::path(
+    get, path = "/v1/wallets/{wallet}/{currency}/balance", tag = "wallets",
+    params(Account, BalanceOptions),
+    responses(
+        (status = OK, description = "The balance and its height", body = json::Balance),
+        (status = "default", description = "The call failed", body = json::Problem),
+    ),
+)]
+pub(super) async fn balance(
+    Extension(service): Extension<Service>,
+    account: InPath<Account>,
+    options: InQuery<BalanceOptions>,
+) -> Reply<json::Balance> {
+    let (Account { wallet, currency }, BalanceOptions { height, signed }) =
+        (account?.0, options?.0);
+    let query = BalanceQuery { wallet, currency, height: height.map(Height), signed };
+    Ok(Json(service.balance(query).await?.into()))
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct StatementOptions {
+    /// The `next` of the previous page. Left out, the newest.
+    cursor: Option<u64>,
+    /// 100 by default, and at most 200.
+    limit: usize,
+    /// Whether each record comes with its receipt.
+    proofs: bool,
+}
+
+/// Read a wallet's applied transfers, in and out, newest first.
+#[utoipa::path(
+    get, path = "/v1/wallets/{wallet}/{currency}/statement", tag = "wallets",
+    params(Account, StatementOptions),
+    responses(
+        (status = OK, description = "One page", body = json::Page),
+        (status = "default", description = "The call failed", body = json::Problem),
+    ),
+)]
+pub(super) async fn statement(
+    Extension(service): Extension<Service>,
+    account: InPath<Account>,
+    options: InQuery<StatementOptions>,
+) -> Reply<json::Page> {
+    let Account { wallet, currency } = account?.0;
+    let StatementOptions { cursor, limit, proofs } = options?.0;
+    let query = StatementQuery { wallet, currency, cursor: cursor.map(Position), limit, proofs };
+    let page = service.statement(query).await?;
+    Ok(Json(json::Page::new(page.records, page.next_cursor)))
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct LogOptions {
+    /// The first position.
+    from: u64,
+    /// 100 by default, and at most 1,024.
+    limit: usize,
+    /// Whether each record comes with its receipt.
+    proofs: bool,
+}
+
+/// Read the log by position.
+#[utoipa::path(
+    get, path = "/v1/log", tag = "log", params(LogOptions),
+    responses(
+        (status = OK, description = "One page, empty at the log's end", body = json::Page),
+        (status = "default", description = "The call failed", body = json::Problem),
+    ),
+)]
+pub(super) async fn log(
+    Extension(service): Extension<Service>,
+    options: InQuery<LogOptions>,
+) -> Reply<json::Page> {
+    let LogOptions { from, limit, proofs } = options?.0;
+    let records = service.log(LogQuery { from: Position(from), limit, proofs }).await?;
+    let next = Position(from) + records.len() as u64;
+    Ok(Json(json::Page::new(records, Some(next))))
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct FollowOptions {
+    /// The first position.
+    from: u64,
+    /// Whether each record comes with its receipt.
+    proofs: bool,
+}
+
+/// Follow the log from a position, without end.
+///
+/// If the connection breaks, ask any validator for the next position.
+#[utoipa::path(
+    get, path = "/v1/log/stream", tag = "log", params(FollowOptions),
+    responses(
+        (
+            status = OK, description = "One record a line",
+            body = json::Record, content_type = "application/x-ndjson",
+        ),
+        (status = "default", description = "The call failed", body = json::Problem),
+    ),
+)]
+pub(super) async fn follow(
+    Extension(service): Extension<Service>,
+    options: InQuery<FollowOptions>,
+) -> Result<Response, CallError> {
+    let FollowOptions { from, proofs } = options?.0;
+    let body = Body::from_stream(service.follow(Position(from), proofs).map_ok(lines));
+    Ok(([(CONTENT_TYPE, "application/x-ndjson")], body).into_response())
+}
+
+fn lines(page: Vec<LogRecord>) -> Vec<u8> {
+    let mut text = Vec::new();
+    for record in page {
+        serde_json::to_writer(&mut text, &json::Record::from(record)).expect("it is plain data");
+        text.push(b'\n');
+    }
+    text
+}
+
+/// Read how far this validator has come.
+#[utoipa::path(
+    get, path = "/v1/status", tag = "validator",
+    responses(
+        (status = OK, description = "Its status", body = schema::NodeStatus),
+        (status = "default", description = "The call failed", body = json::Problem),
+    ),
+)]
+pub(super) async fn status(Extension(service): Extension<Service>) -> Reply<NodeStatus> {
+    Ok(Json(service.status()?))
+}
+
+/// Read the genesis file.
+///
+/// Everything is verified against it, so compare its hash with one from a
+/// source that you trust before you use it.
+#[utoipa::path(
+    get, path = "/v1/genesis", tag = "validator",
+    responses(
+        (status = OK, description = "The file, as in docs/formats.md", body = Object),
+        (status = "default", description = "The call failed", body = json::Problem),
+    ),
+)]
+pub(super) async fn genesis(Extension(service): Extension<Service>) -> Result<Response, CallError> {
+    Ok(Json(service.genesis()?).into_response())
+}

@@ -1,0 +1,100 @@
+//! The JSON shapes of types from other crates, for the OpenAPI document only.
+//! A test holds each against the real type's JSON.
+#![allow(dead_code, reason = "the fields are described, never read")]
+
+use serde::Deserialize;
+use utoipa::ToSchema;
+
+/// Proof of a transfer's final outcome. docs/formats.md says how to verify it.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Receipt {
+    inclusion: Inclusion,
+    results: CertifiedResults,
+}
+
+/// A log entry and its path to the results root.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Inclusion {
+    entry: LogEntry,
+    path: MerklePath,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LogEntry {
+    id: String,
+    position: u64,
+    outcome: Outcome,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Applied,
+    Rejected(Rejection),
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Rejection {
+    InsufficientFunds,
+    Overflow,
+    BelowMinimumFirstCredit,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MerklePath {
+    /// Bit i is set if sibling i goes on the left.
+    left_sides: u64,
+    /// Nearest to the leaf first.
+    siblings: Vec<String>,
+}
+
+/// A block's results, signed by f+1 validators.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CertifiedResults {
+    statement: BlockResults,
+    signers: Vec<u16>,
+    signature: String,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BlockResults {
+    height: u64,
+    block: String,
+    timestamp: u64,
+    first_position: u64,
+    entry_count: u32,
+    root: String,
+}
+
+/// One validator's signature.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Share {
+    signer: u16,
+    signature: String,
+}
+
+/// How far a validator has come, in its own words.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NodeStatus {
+    network: String,
+    validator: u16,
+    /// Whether it takes transfers, rather than answering "behind".
+    caught_up: bool,
+    round: u64,
+    committed_height: u64,
+    executed_height: u64,
+    executed_timestamp: u64,
+    log_length: u64,
+    connected_peers: u32,
+    /// The leader, then those most likely to follow it.
+    leaders: Vec<u16>,
+}

@@ -1,0 +1,88 @@
+//! `POST /v1/transfers`.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use axum::extract::rejection::BytesRejection;
+use axum::{Extension, Json};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::Transfer;
+use tidewater_rpc::{Answer, MAX_TRANSFERS_PER_REQUEST, Subject};
+use utoipa::ToSchema;
+
+use super::json;
+use crate::error::CallError;
+use crate::service::Service;
+
+const DEFAULT_WAIT_MS: u64 = 10_000;
+const LONGEST_WAIT_MS: u64 = 60_000;
+/// How long a client that does not wait for receipts waits for the door.
+const DOOR_WAIT: Duration = Duration::from_secs(2);
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Submission {
+    /// Signed transfers in hexadecimal: at most 1,024, and 1 MiB of bytes in all.
+    transfers: Vec<String>,
+    /// How long to wait for receipts: 10,000 by default, and at most 60,000.
+    /// With 0, each transfer is `pending` as soon as it has been taken.
+    wait_ms: Option<u64>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Answers {
+    /// One for each transfer, in the order of the request.
+    answers: Vec<json::Answer>,
+}
+
+/// Submit transfers.
+///
+/// Each transfer is answered on its own, so a bad one harms no other. Sending
+/// the same bytes again is always safe, and returns the first receipt.
+#[utoipa::path(
+    post, path = "/v1/transfers", tag = "transfers", request_body = Submission,
+    responses(
+        (status = OK, description = "An answer for each transfer", body = Answers),
+        (status = "default", description = "The whole call failed", body = json::Problem),
+    ),
+)]
+pub(super) async fn submit(
+    Extension(service): Extension<Service>,
+    body: Result<Bytes, BytesRejection>,
+) -> Result<Json<Answers>, CallError> {
+    let (transfers, wait_ms) = read(&body?)?;
+    let mut session = service.session(wait_ms > 0);
+    let mut known = HashMap::new();
+    let mut note = |answers: Vec<Answer>| {
+        known.extend(answers.into_iter().map(|answer| (answer.subject(), answer)));
+    };
+    note(session.submit(&transfers)?);
+    let wait = if wait_ms > 0 { Duration::from_millis(wait_ms) } else { DOOR_WAIT };
+    let deadline = tokio::time::Instant::now() + wait;
+    while session.is_waiting() {
+        let Ok(answers) = tokio::time::timeout_at(deadline, session.answers()).await else { break };
+        note(answers);
+    }
+
+    let answer = |(index, bytes)| {
+        let id = Transfer::parse(bytes).ok().map(|transfer| transfer.id());
+        match known.get(&id.map_or(Subject::Index(index), Subject::Id)) {
+            Some(answer) => answer.clone().into(),
+            None => json::Answer::bare(id, json::Status::Pending),
+        }
+    };
+    Ok(Json(Answers { answers: (0..).zip(transfers).map(answer).collect() }))
+}
+
+fn read(body: &[u8]) -> Result<(Vec<Bytes>, u64), CallError> {
+    let Submission { transfers, wait_ms } =
+        serde_json::from_slice(body).map_err(|error| CallError::Malformed(error.to_string()))?;
+    if transfers.len() > MAX_TRANSFERS_PER_REQUEST {
+        return Err(CallError::TooLarge);
+    }
+    // Text that is not hexadecimal becomes no bytes, which are refused alone.
+    let decode = |text: &String| hex::decode(text).unwrap_or_default().into();
+    let wait_ms = wait_ms.unwrap_or(DEFAULT_WAIT_MS).min(LONGEST_WAIT_MS);
+    Ok((transfers.iter().map(decode).collect(), wait_ms))
+}

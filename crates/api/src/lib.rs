@@ -1,0 +1,27 @@
+//! A validator's client API: gRPC and HTTP/JSON on one port, over a [`Backend`].
+//!
+//! This crate decodes, authenticates and meters; the backend knows the ledger.
+//! Whatever a client sends or fails to read, the memory that it ties up is
+//! bounded by its [`Limits`], and the backend never waits for it.
+
+mod access;
+mod backend;
+mod config;
+mod connections;
+mod error;
+mod grpc;
+mod http;
+mod server;
+mod service;
+mod session;
+
+pub use async_trait::async_trait;
+pub use backend::{Backend, ClientId, Unavailable};
+pub use config::{ApiConfig, Credential, Limits, TlsFiles};
+pub use http::{json, openapi};
+pub use server::{BindError, Server};
+pub use session::Answers;
+pub use tidewater_rpc::{
+    Answer, BalanceAnswer, BalanceQuery, LogQuery, LogRecord, Lookup, NodeStatus, Reason, Refusal,
+    StatementPage, StatementQuery,
+};

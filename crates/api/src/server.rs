@@ -1,0 +1,166 @@
+//! The listening socket: TLS, then HTTP/1.1 or HTTP/2, then the routes.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::{Extension, Router, middleware};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::{ServerConfig, crypto};
+use tower::Layer;
+
+use crate::access::{Gate, layer};
+use crate::connections::{Connection, Connections};
+use crate::{ApiConfig, Backend, TlsFiles, grpc, http};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(30);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_HEADER_BYTES: u32 = 16 * 1024;
+const MAX_STREAMS: u32 = 128;
+/// Enough for 40,000 average transfers a second over a 100 ms round trip.
+const WINDOW_BYTES: u32 = 2 << 20;
+
+/// Why the API could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum BindError {
+    /// The address is taken, or not this machine's.
+    #[error("the client API cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    /// Tokens and payments would cross the network in the clear.
+    #[error(
+        "the client API would listen on {0} without TLS: set api.tls, or api.allow_plaintext \
+         if a proxy or a private network protects it"
+    )]
+    Plaintext(SocketAddr),
+    /// A TLS file is missing or unusable.
+    #[error("the client API cannot use {0}: {1}")]
+    Tls(PathBuf, String),
+}
+
+/// The client API, listening but not yet answering.
+pub struct Server {
+    config: ApiConfig,
+    listener: TcpListener,
+    address: SocketAddr,
+    tls: Option<TlsAcceptor>,
+}
+
+impl Server {
+    /// Checks the configuration and takes the port.
+    pub async fn bind(config: ApiConfig) -> Result<Self, BindError> {
+        let tls = config.tls.as_ref().map(acceptor).transpose()?;
+        if tls.is_none() && !config.listen.ip().is_loopback() && !config.allow_plaintext {
+            return Err(BindError::Plaintext(config.listen));
+        }
+        let failed = |error| BindError::Listen(config.listen, error);
+        let listener = TcpListener::bind(config.listen).await.map_err(failed)?;
+        let address = listener.local_addr().map_err(failed)?;
+        Ok(Self { config, listener, address, tls })
+    }
+
+    /// The address in use, which tells the port if port 0 was asked for.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Answers clients until `shutdown` resolves, then closes every connection.
+    pub async fn serve(self, backend: Arc<dyn Backend>, shutdown: impl Future<Output = ()>) {
+        tokio::select! {
+            () = self.accept_forever(backend) => {}
+            () = shutdown => {}
+        }
+    }
+
+    async fn accept_forever(self, backend: Arc<dyn Backend>) {
+        let gate = Arc::new(Gate::new(&self.config));
+        let routes = http::routes()
+            .merge(grpc::routes())
+            .layer(middleware::from_fn_with_state((gate.clone(), backend), layer::admit));
+        let mut connections = Connections::new(self.config.max_connections);
+        let mut tasks = JoinSet::new();
+        loop {
+            let accepted = self.listener.accept().await;
+            while tasks.try_join_next().is_some() {}
+            match accepted {
+                Ok((socket, address)) => {
+                    let connection = connections.open(gate.stranger(address));
+                    tasks.spawn(attend(socket, self.tls.clone(), routes.clone(), connection));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a client connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+}
+
+async fn attend(
+    socket: TcpStream,
+    tls: Option<TlsAcceptor>,
+    routes: Router,
+    connection: Arc<Connection>,
+) {
+    let conversation = async {
+        socket.set_nodelay(true)?;
+        let Some(tls) = tls else { return converse(socket, routes, connection.clone()).await };
+        let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
+        converse(stream, routes, connection.clone()).await
+    };
+    tokio::select! {
+        result = conversation => tracing::debug!(?result, "client connection ended"),
+        () = connection.evicted() => {}
+    }
+}
+
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    routes: Router,
+    connection: Arc<Connection>,
+) -> Result<(), tower::BoxError> {
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(4 * MAX_HEADER_BYTES as usize);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+        .max_header_list_size(MAX_HEADER_BYTES)
+        .max_concurrent_streams(MAX_STREAMS)
+        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(2 * WINDOW_BYTES);
+    let service = TowerToHyperService::new(Extension(connection).layer(routes));
+    builder.serve_connection(TokioIo::new(stream), service).await
+}
+
+fn acceptor(files: &TlsFiles) -> Result<TlsAcceptor, BindError> {
+    fn about<E: ToString>(path: &Path) -> impl Fn(E) -> BindError {
+        move |error| BindError::Tls(path.to_owned(), error.to_string())
+    }
+    let chain = CertificateDer::pem_file_iter(&files.certificate)
+        .and_then(Iterator::collect)
+        .map_err(about(&files.certificate))?;
+    let key = PrivateKeyDer::from_pem_file(&files.key).map_err(about(&files.key))?;
+    let mut config =
+        ServerConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()))
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+            .map_err(about(&files.certificate))?;
+    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    Ok(TlsAcceptor::from(Arc::new(config)))
+}

@@ -1,0 +1,114 @@
+//! The calls themselves, the same for both transports: each is metered and
+//! bounded here, then put to the backend.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{Stream, stream};
+use tidewater_protocol::{Genesis, Position, TransferId};
+use tidewater_rpc::{
+    BalanceAnswer, BalanceQuery, LogQuery, LogRecord, Lookup, MAX_PAGE_RECORDS, NodeStatus,
+    StatementPage, StatementQuery,
+};
+
+use crate::Backend;
+use crate::access::Call;
+use crate::error::CallError;
+use crate::session::Session;
+
+const DEFAULT_PAGE_RECORDS: usize = 100;
+/// A statement's records lie far apart, so each is a read of its own.
+const MAX_STATEMENT_RECORDS: usize = 200;
+const MAX_PAGE_BYTES: usize = 1 << 20;
+const LOG_RECORDS_PER_READ: usize = 16;
+/// An entry is in the log a moment before its proof is ready.
+const PROOF_WAIT: Duration = Duration::from_millis(20);
+
+/// The API as one call sees it.
+#[derive(Clone)]
+pub(crate) struct Service {
+    backend: Arc<dyn Backend>,
+    call: Arc<Call>,
+}
+
+impl Service {
+    pub fn new(backend: Arc<dyn Backend>, call: Arc<Call>) -> Self {
+        Self { backend, call }
+    }
+
+    pub fn session(&self, waits_for_receipts: bool) -> Session {
+        Session::new(self.backend.clone(), self.call.clone(), waits_for_receipts)
+    }
+
+    pub fn genesis(&self) -> Result<&Genesis, CallError> {
+        let genesis = self.backend.genesis();
+        self.call.pay_for_reads(1 + genesis.validators.len() / LOG_RECORDS_PER_READ)?;
+        Ok(genesis)
+    }
+
+    pub fn status(&self) -> Result<NodeStatus, CallError> {
+        self.call.pay_for_reads(1)?;
+        Ok(self.backend.status())
+    }
+
+    pub async fn transfer(&self, id: TransferId) -> Result<Lookup, CallError> {
+        self.call.pay_for_reads(1)?;
+        Ok(self.backend.transfer(id).await?)
+    }
+
+    pub async fn balance(&self, query: BalanceQuery) -> Result<BalanceAnswer, CallError> {
+        self.call.pay_for_reads(1)?;
+        Ok(self.backend.balance(query).await?)
+    }
+
+    pub async fn statement(&self, query: StatementQuery) -> Result<StatementPage, CallError> {
+        let limit = page_limit(query.limit, MAX_STATEMENT_RECORDS);
+        self.call.pay_for_reads(1)?;
+        let page = self.backend.statement(StatementQuery { limit, ..query }).await?;
+        self.call.charge_reads(page.records.len());
+        Ok(page)
+    }
+
+    pub async fn log(&self, query: LogQuery) -> Result<Vec<LogRecord>, CallError> {
+        let limit = page_limit(query.limit, MAX_PAGE_RECORDS);
+        self.call.pay_for_reads(1)?;
+        let mut records = self.backend.log(LogQuery { limit, ..query }).await?;
+        self.call.charge_reads(records.len() / LOG_RECORDS_PER_READ);
+        let mut bytes = 0;
+        records.retain(|record| {
+            bytes += record.transfer.bytes().len();
+            bytes <= MAX_PAGE_BYTES
+        });
+        Ok(records)
+    }
+
+    /// The log from `from` on. A page is read only when the client has taken
+    /// the last, so a slow reader costs one page and slows nobody.
+    pub fn follow(
+        self,
+        from: Position,
+        proofs: bool,
+    ) -> impl Stream<Item = Result<Vec<LogRecord>, CallError>> + Send {
+        stream::try_unfold((self, from), move |(service, from)| async move {
+            let page = service.next_page(from, proofs).await?;
+            let next = from + page.len() as u64;
+            Ok(Some((page, (service, next))))
+        })
+    }
+
+    async fn next_page(&self, from: Position, proofs: bool) -> Result<Vec<LogRecord>, CallError> {
+        loop {
+            self.backend.wait_for_position(from).await;
+            let wait = match self.log(LogQuery { from, limit: MAX_PAGE_RECORDS, proofs }).await {
+                Ok(page) if page.is_empty() => PROOF_WAIT,
+                Ok(page) => return Ok(page),
+                Err(error) => error.retry_after().ok_or(error)?,
+            };
+            tokio::time::sleep(wait).await;
+        }
+    }
+}
+
+fn page_limit(asked: usize, most: usize) -> usize {
+    if asked == 0 { DEFAULT_PAGE_RECORDS } else { asked.min(most) }
+}

@@ -1,0 +1,121 @@
+//! One client's submissions and their answers, on one stream or request.
+//!
+//! A transfer counts against its client's quota from when it is taken until
+//! its answer is collected. The queue of answers has room for that whole quota,
+//! so the backend can always put an answer down without waiting.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_protocol::{Transfer, TransferId};
+use tidewater_rpc::{Answer, MAX_TRANSFERS_PER_REQUEST, Reason, Refusal, Subject};
+use tokio::sync::mpsc;
+
+use crate::Backend;
+use crate::access::Call;
+use crate::error::CallError;
+
+/// Keeps a message of answers under 1 MiB.
+const MAX_ANSWERS_PER_MESSAGE: usize = 768;
+
+/// Where a backend puts the answers for one client. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Answers {
+    queue: mpsc::Sender<Answer>,
+    waits_for_receipts: bool,
+}
+
+impl Answers {
+    /// A sink for up to `capacity` uncollected answers, and its other end.
+    pub fn channel(capacity: usize) -> (Self, mpsc::Receiver<Answer>) {
+        let (queue, receiver) = mpsc::channel(capacity.max(1));
+        (Self { queue, waits_for_receipts: true }, receiver)
+    }
+
+    /// Answers one transfer. Never blocks.
+    pub fn send(&self, answer: Answer) {
+        // This fails only when the client has left or has all that it asked for.
+        let _ = self.queue.try_send(answer);
+    }
+
+    /// Says that a transfer has passed the door. It is not the transfer's one
+    /// answer; it releases a client that chose not to wait for the receipt.
+    pub fn accepted(&self, id: TransferId) {
+        if !self.waits_for_receipts {
+            self.send(Answer::Pending(id));
+        }
+    }
+
+    /// Whether the client has left, so that answers to it are wasted.
+    pub fn is_closed(&self) -> bool {
+        self.queue.is_closed()
+    }
+}
+
+pub(crate) struct Session {
+    backend: Arc<dyn Backend>,
+    call: Arc<Call>,
+    answers: Answers,
+    queue: mpsc::Receiver<Answer>,
+    submitted: u64,
+    in_flight: usize,
+}
+
+impl Session {
+    pub fn new(backend: Arc<dyn Backend>, call: Arc<Call>, waits_for_receipts: bool) -> Self {
+        // Without waiting, an acceptance may come on top of each answer.
+        let (answers, queue) = Answers::channel(2 * call.max_in_flight());
+        let answers = Answers { waits_for_receipts, ..answers };
+        Self { backend, call, answers, queue, submitted: 0, in_flight: 0 }
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.in_flight > 0
+    }
+
+    /// Passes on what may enter, and returns the refusals of the rest.
+    pub fn submit(&mut self, submissions: &[impl AsRef<[u8]>]) -> Result<Vec<Answer>, CallError> {
+        if submissions.len() > MAX_TRANSFERS_PER_REQUEST {
+            return Err(CallError::TooLarge);
+        }
+        let mut refusals = Vec::new();
+        let mut transfers = Vec::with_capacity(submissions.len());
+        for (index, bytes) in (self.submitted..).zip(submissions) {
+            // A copy, or one small transfer would keep a large request in memory.
+            match Transfer::parse(Bytes::copy_from_slice(bytes.as_ref())) {
+                Ok(transfer) => transfers.push(transfer),
+                Err(error) => refusals.push(Answer::Refused(Subject::Index(index), error.into())),
+            }
+        }
+        self.submitted += submissions.len() as u64;
+
+        let (granted, retry_after) = self.call.take_transfers(transfers.len());
+        let over_limit = Refusal { reason: Reason::OverLimit, retry_after };
+        refusals.extend(transfers.drain(granted..).map(|t| Answer::refused(t.id(), over_limit)));
+        if granted > 0 {
+            self.in_flight += granted;
+            self.backend.submit(self.call.client(), transfers, self.answers.clone());
+        }
+        Ok(refusals)
+    }
+
+    /// Waits for one answer and takes those that are ready with it, so that
+    /// messages grow with the load and nothing waits for company.
+    pub async fn answers(&mut self) -> Vec<Answer> {
+        let mut answers = Vec::new();
+        self.queue.recv_many(&mut answers, MAX_ANSWERS_PER_MESSAGE).await;
+        self.release(answers.len().min(self.in_flight));
+        answers
+    }
+
+    fn release(&mut self, count: usize) {
+        self.in_flight -= count;
+        self.call.return_transfers(count);
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.release(self.in_flight);
+    }
+}

@@ -1,0 +1,9 @@
+//! Generates the gRPC types with a Protocol Buffers compiler written in Rust,
+//! so that building needs no `protoc`.
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    println!("cargo::rerun-if-changed=../../proto");
+    let descriptors = protox::compile(["tidewater/v1/tidewater.proto"], ["../../proto"])?;
+    tonic_prost_build::configure().bytes(".").compile_fds(descriptors)?;
+    Ok(())
+}

@@ -1,0 +1,181 @@
+//! The questions that a client can ask, and their answers.
+
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::{
+    Balance, Currency, Height, NetworkId, Outcome, Position, Receipt, Round, Share, Timestamp,
+    Transfer, TransferId, ValidatorIndex, WalletId,
+};
+
+use crate::Refusal;
+
+/// A validator's one answer to a submitted transfer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "the large variant is the common one")]
+pub enum Answer {
+    /// It is in the log, applied or rejected.
+    Settled(Receipt),
+    /// It was not taken.
+    Refused(Subject, Refusal),
+    /// The validator no longer waits for it. That says nothing of its fate.
+    Pending(TransferId),
+}
+
+impl Answer {
+    /// A refusal of the transfer `id`.
+    pub fn refused(id: TransferId, refusal: impl Into<Refusal>) -> Self {
+        Self::Refused(Subject::Id(id), refusal.into())
+    }
+
+    /// What it answers.
+    pub fn subject(&self) -> Subject {
+        match self {
+            Self::Settled(receipt) => Subject::Id(receipt.entry().id),
+            Self::Refused(subject, _) => *subject,
+            Self::Pending(id) => Subject::Id(*id),
+        }
+    }
+}
+
+/// What an answer is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Subject {
+    /// A transfer.
+    Id(TransferId),
+    /// Bytes that are no transfer, named by how many submissions came before.
+    Index(u64),
+}
+
+/// One line of the log, with the transfer's own bytes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LogRecord {
+    /// The transfer as its sender signed it.
+    pub transfer: Transfer,
+    /// Where in the log.
+    pub position: Position,
+    /// What it did.
+    pub outcome: Outcome,
+    /// The block that holds it.
+    pub height: Height,
+    /// That block's timestamp.
+    pub timestamp: Timestamp,
+    /// The proof of all the above, if it was asked for.
+    pub receipt: Option<Receipt>,
+}
+
+impl LogRecord {
+    /// The record that `receipt` proves.
+    pub fn proven(transfer: Transfer, receipt: Receipt) -> Self {
+        let (entry, results) = (receipt.entry(), &receipt.results.statement);
+        Self {
+            transfer,
+            position: entry.position,
+            outcome: entry.outcome,
+            height: results.height,
+            timestamp: results.timestamp,
+            receipt: Some(receipt),
+        }
+    }
+}
+
+/// What one validator knows of a transfer. There is no "not found".
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "the large variant is the common one")]
+pub enum Lookup {
+    /// It is in the log.
+    Settled(Transfer, Receipt),
+    /// The validator's signature on [`tidewater_protocol::Expired`].
+    Expired(Share),
+    /// It is not in the log yet, or its receipt is not ready.
+    Pending,
+    /// The validator cannot tell.
+    Behind,
+}
+
+/// Asks for a wallet's balance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BalanceQuery {
+    /// Whose.
+    pub wallet: WalletId,
+    /// In what.
+    pub currency: Currency,
+    /// A recent height, or `None` for the latest.
+    pub height: Option<Height>,
+    /// Whether the validator is to sign its answer.
+    pub signed: bool,
+}
+
+impl BalanceQuery {
+    /// The latest balance, unsigned.
+    pub fn latest(wallet: WalletId, currency: Currency) -> Self {
+        Self { wallet, currency, height: None, signed: false }
+    }
+}
+
+/// One validator's word on a balance. A wallet that does not exist holds zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BalanceAnswer {
+    /// The balance and its height.
+    pub balance: Balance,
+    /// The validator's signature on it, if that was asked for.
+    pub share: Option<Share>,
+}
+
+/// Asks for consecutive lines of the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LogQuery {
+    /// The first.
+    pub from: Position,
+    /// The most that are wanted.
+    pub limit: usize,
+    /// Whether each is to come with its receipt.
+    pub proofs: bool,
+}
+
+/// Asks for a wallet's applied transfers, in and out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StatementQuery {
+    /// Whose.
+    pub wallet: WalletId,
+    /// In what.
+    pub currency: Currency,
+    /// The previous page's [`StatementPage::next_cursor`], or `None` for the newest.
+    pub cursor: Option<Position>,
+    /// The most that are wanted.
+    pub limit: usize,
+    /// Whether each is to come with its receipt.
+    pub proofs: bool,
+}
+
+/// A page of a wallet's statement.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StatementPage {
+    /// Newest first.
+    pub records: Vec<LogRecord>,
+    /// Where the next page starts, unless this is the last.
+    pub next_cursor: Option<Position>,
+}
+
+/// How far a validator has come, in its own words.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The network that it serves.
+    pub network: NetworkId,
+    /// Which validator it is.
+    pub validator: ValidatorIndex,
+    /// Whether it takes transfers, rather than answering "behind".
+    pub caught_up: bool,
+    /// The round that it is in.
+    pub round: Round,
+    /// The last block that it knows to be final.
+    pub committed_height: Height,
+    /// The last block that it has executed.
+    pub executed_height: Height,
+    /// That block's timestamp.
+    pub executed_timestamp: Timestamp,
+    /// How many entries the log has after that block.
+    pub log_length: Position,
+    /// How many peers it can reach.
+    pub connected_peers: u32,
+    /// The leader, then those most likely to follow it.
+    pub leaders: Vec<ValidatorIndex>,
+}

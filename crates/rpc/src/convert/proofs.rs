@@ -1,0 +1,114 @@
+//! The parts of a receipt.
+
+use tidewater_protocol::{
+    BlockResults, CertifiedResults, Digest, Height, Inclusion, LogEntry, MerklePath, Outcome,
+    Position, Share, SignerSet, Timestamp,
+};
+
+use super::{Malformed, copy, fixed, required, validator};
+use crate::proto;
+
+/// As many as `left_sides` has bits.
+const MAX_SIBLINGS: usize = 64;
+
+pub(super) fn outcome_number(outcome: Outcome) -> i32 {
+    i32::from(outcome.code()) + 1
+}
+
+pub(super) fn outcome(number: i32) -> Result<Outcome, Malformed> {
+    let code = u8::try_from(number).ok().and_then(|number| number.checked_sub(1));
+    code.and_then(Outcome::from_code).ok_or(Malformed("outcome"))
+}
+
+impl From<&CertifiedResults> for proto::CertifiedResults {
+    fn from(certified: &CertifiedResults) -> Self {
+        let results = &certified.statement;
+        Self {
+            height: results.height.0,
+            block: copy(&results.block.0),
+            timestamp_us: results.timestamp.0,
+            first_position: results.first_position.0,
+            entry_count: results.entry_count,
+            root: copy(&results.root.0),
+            signers: copy(certified.signers.bitmap()),
+            signature: copy(&certified.signature.0),
+        }
+    }
+}
+
+impl TryFrom<proto::CertifiedResults> for CertifiedResults {
+    type Error = Malformed;
+
+    fn try_from(message: proto::CertifiedResults) -> Result<Self, Malformed> {
+        let statement = BlockResults {
+            height: Height(message.height),
+            block: fixed(&message.block, "block digest")?,
+            timestamp: Timestamp(message.timestamp_us),
+            first_position: Position(message.first_position),
+            entry_count: message.entry_count,
+            root: fixed(&message.root, "results root")?,
+        };
+        let signers = SignerSet::from_bitmap(message.signers.into()).ok_or(Malformed("signers"))?;
+        Ok(Self { statement, signers, signature: fixed(&message.signature, "signature")? })
+    }
+}
+
+impl From<&MerklePath> for proto::MerklePath {
+    fn from(path: &MerklePath) -> Self {
+        let siblings: Vec<[u8; 32]> = path.siblings.iter().map(|sibling| sibling.0).collect();
+        Self { left_sides: path.left_sides, siblings: siblings.into_flattened().into() }
+    }
+}
+
+impl TryFrom<proto::MerklePath> for MerklePath {
+    type Error = Malformed;
+
+    fn try_from(message: proto::MerklePath) -> Result<Self, Malformed> {
+        match message.siblings.as_chunks() {
+            (siblings, []) if siblings.len() <= MAX_SIBLINGS => Ok(Self {
+                left_sides: message.left_sides,
+                siblings: siblings.iter().copied().map(Digest).collect(),
+            }),
+            _ => Err(Malformed("path")),
+        }
+    }
+}
+
+impl From<&Inclusion> for proto::Inclusion {
+    fn from(Inclusion { entry, path }: &Inclusion) -> Self {
+        Self {
+            id: copy(&entry.id.0),
+            position: entry.position.0,
+            outcome: outcome_number(entry.outcome),
+            path: Some(path.into()),
+        }
+    }
+}
+
+impl TryFrom<proto::Inclusion> for Inclusion {
+    type Error = Malformed;
+
+    fn try_from(message: proto::Inclusion) -> Result<Self, Malformed> {
+        let entry = LogEntry {
+            id: fixed(&message.id, "transfer id")?,
+            position: Position(message.position),
+            outcome: outcome(message.outcome)?,
+        };
+        Ok(Self { entry, path: required(message.path, "path")? })
+    }
+}
+
+impl From<Share> for proto::Share {
+    fn from(share: Share) -> Self {
+        Self { signer: share.signer.0.into(), signature: copy(&share.signature.0) }
+    }
+}
+
+impl TryFrom<proto::Share> for Share {
+    type Error = Malformed;
+
+    fn try_from(message: proto::Share) -> Result<Self, Malformed> {
+        let signature = fixed(&message.signature, "signature")?;
+        Ok(Self { signer: validator(message.signer)?, signature })
+    }
+}

@@ -1,0 +1,212 @@
+//! The questions about the ledger, and their answers.
+
+use std::collections::BTreeMap;
+
+use tidewater_protocol::{
+    CertifiedResults, Currency, Height, Inclusion, LogEntry, Position, Receipt, Round, Timestamp,
+    Transfer,
+};
+
+use super::proofs::{outcome, outcome_number};
+use super::{Malformed, copy, fixed, required, validator};
+use crate::proto::get_transfer_response::Answer;
+use crate::{
+    BalanceQuery, LogQuery, LogRecord, Lookup, NodeStatus, StatementPage, StatementQuery, proto,
+};
+
+fn currency(code: &str) -> Result<Currency, Malformed> {
+    code.parse().map_err(|_| Malformed("currency"))
+}
+
+impl From<Vec<LogRecord>> for proto::LogPage {
+    fn from(records: Vec<LogRecord>) -> Self {
+        let receipts = records.iter().filter_map(|record| record.receipt.as_ref());
+        let results: BTreeMap<_, _> =
+            receipts.map(|receipt| (receipt.results.statement.height, &receipt.results)).collect();
+        let line = |record: &LogRecord| proto::LogRecord {
+            transfer: record.transfer.bytes().clone(),
+            position: record.position.0,
+            outcome: outcome_number(record.outcome),
+            height: record.height.0,
+            timestamp_us: record.timestamp.0,
+            path: record.receipt.as_ref().map(|receipt| (&receipt.inclusion.path).into()),
+        };
+        Self {
+            records: records.iter().map(line).collect(),
+            results: results.into_values().map(Into::into).collect(),
+        }
+    }
+}
+
+/// A record with a path takes all of its fields from its receipt, so verifying
+/// the receipt verifies the record.
+impl TryFrom<proto::LogPage> for Vec<LogRecord> {
+    type Error = Malformed;
+
+    fn try_from(page: proto::LogPage) -> Result<Self, Malformed> {
+        let mut results = BTreeMap::<u64, CertifiedResults>::new();
+        for certified in page.results {
+            results.insert(certified.height, certified.try_into()?);
+        }
+        let record = |line: proto::LogRecord| {
+            let transfer = Transfer::parse(line.transfer).map_err(|_| Malformed("transfer"))?;
+            let (position, outcome) = (Position(line.position), outcome(line.outcome)?);
+            let Some(path) = line.path else {
+                let (height, timestamp) = (Height(line.height), Timestamp(line.timestamp_us));
+                let receipt = None;
+                return Ok(LogRecord { transfer, position, outcome, height, timestamp, receipt });
+            };
+            let entry = LogEntry { id: transfer.id(), position, outcome };
+            let inclusion = Inclusion { entry, path: path.try_into()? };
+            let results = results.get(&line.height).ok_or(Malformed("results"))?.clone();
+            Ok(LogRecord::proven(transfer, Receipt { inclusion, results }))
+        };
+        page.records.into_iter().map(record).collect()
+    }
+}
+
+impl From<Lookup> for proto::GetTransferResponse {
+    fn from(lookup: Lookup) -> Self {
+        let answer = match lookup {
+            Lookup::Settled(transfer, receipt) => {
+                Answer::Settled(vec![LogRecord::proven(transfer, receipt)].into())
+            }
+            Lookup::Expired(share) => Answer::Expired(share.into()),
+            Lookup::Pending => Answer::Pending(proto::Nothing {}),
+            Lookup::Behind => Answer::Behind(proto::Nothing {}),
+        };
+        Self { answer: Some(answer) }
+    }
+}
+
+impl TryFrom<proto::GetTransferResponse> for Lookup {
+    type Error = Malformed;
+
+    fn try_from(message: proto::GetTransferResponse) -> Result<Self, Malformed> {
+        Ok(match message.answer.ok_or(Malformed("answer"))? {
+            Answer::Settled(page) => {
+                let record = Vec::<LogRecord>::try_from(page)?.pop().ok_or(Malformed("record"))?;
+                Self::Settled(record.transfer, record.receipt.ok_or(Malformed("receipt"))?)
+            }
+            Answer::Expired(share) => Self::Expired(share.try_into()?),
+            Answer::Pending(_) => Self::Pending,
+            Answer::Behind(_) => Self::Behind,
+        })
+    }
+}
+
+impl From<BalanceQuery> for proto::GetBalanceRequest {
+    fn from(query: BalanceQuery) -> Self {
+        Self {
+            wallet: copy(&query.wallet.0),
+            currency: query.currency.into(),
+            height: query.height.map(|height| height.0),
+            signed: query.signed,
+        }
+    }
+}
+
+impl TryFrom<proto::GetBalanceRequest> for BalanceQuery {
+    type Error = Malformed;
+
+    fn try_from(message: proto::GetBalanceRequest) -> Result<Self, Malformed> {
+        Ok(Self {
+            wallet: fixed(&message.wallet, "wallet")?,
+            currency: currency(&message.currency)?,
+            height: message.height.map(Height),
+            signed: message.signed,
+        })
+    }
+}
+
+impl From<LogQuery> for proto::GetLogRequest {
+    fn from(query: LogQuery) -> Self {
+        let limit = query.limit.try_into().unwrap_or(u32::MAX);
+        Self { from_position: query.from.0, limit, proofs: query.proofs }
+    }
+}
+
+impl From<proto::GetLogRequest> for LogQuery {
+    fn from(message: proto::GetLogRequest) -> Self {
+        let from = Position(message.from_position);
+        Self { from, limit: message.limit as usize, proofs: message.proofs }
+    }
+}
+
+impl From<StatementQuery> for proto::GetStatementRequest {
+    fn from(query: StatementQuery) -> Self {
+        Self {
+            wallet: copy(&query.wallet.0),
+            currency: query.currency.into(),
+            cursor: query.cursor.map(|cursor| cursor.0),
+            limit: query.limit.try_into().unwrap_or(u32::MAX),
+            proofs: query.proofs,
+        }
+    }
+}
+
+impl TryFrom<proto::GetStatementRequest> for StatementQuery {
+    type Error = Malformed;
+
+    fn try_from(message: proto::GetStatementRequest) -> Result<Self, Malformed> {
+        Ok(Self {
+            wallet: fixed(&message.wallet, "wallet")?,
+            currency: currency(&message.currency)?,
+            cursor: message.cursor.map(Position),
+            limit: message.limit as usize,
+            proofs: message.proofs,
+        })
+    }
+}
+
+impl From<StatementPage> for proto::GetStatementResponse {
+    fn from(page: StatementPage) -> Self {
+        let next_cursor = page.next_cursor.map(|cursor| cursor.0);
+        Self { page: Some(page.records.into()), next_cursor }
+    }
+}
+
+impl TryFrom<proto::GetStatementResponse> for StatementPage {
+    type Error = Malformed;
+
+    fn try_from(message: proto::GetStatementResponse) -> Result<Self, Malformed> {
+        let next_cursor = message.next_cursor.map(Position);
+        Ok(Self { records: required(message.page, "page")?, next_cursor })
+    }
+}
+
+impl From<NodeStatus> for proto::NodeStatus {
+    fn from(status: NodeStatus) -> Self {
+        Self {
+            network: copy(&status.network.0),
+            validator: status.validator.0.into(),
+            caught_up: status.caught_up,
+            round: status.round.0,
+            committed_height: status.committed_height.0,
+            executed_height: status.executed_height.0,
+            executed_timestamp_us: status.executed_timestamp.0,
+            log_length: status.log_length.0,
+            connected_peers: status.connected_peers,
+            leaders: status.leaders.iter().map(|leader| leader.0.into()).collect(),
+        }
+    }
+}
+
+impl TryFrom<proto::NodeStatus> for NodeStatus {
+    type Error = Malformed;
+
+    fn try_from(message: proto::NodeStatus) -> Result<Self, Malformed> {
+        Ok(Self {
+            network: fixed(&message.network, "network id")?,
+            validator: validator(message.validator)?,
+            caught_up: message.caught_up,
+            round: Round(message.round),
+            committed_height: Height(message.committed_height),
+            executed_height: Height(message.executed_height),
+            executed_timestamp: Timestamp(message.executed_timestamp_us),
+            log_length: Position(message.log_length),
+            connected_peers: message.connected_peers,
+            leaders: message.leaders.into_iter().map(validator).collect::<Result<_, _>>()?,
+        })
+    }
+}

@@ -1,0 +1,28 @@
+//! What clients and validators say to each other: the questions and answers as
+//! Rust types, their gRPC form in [`proto`], and the way between the two.
+//!
+//! Decoding checks shapes only. Signatures are for the client to check.
+
+mod answers;
+mod convert;
+mod refusal;
+
+pub use answers::{
+    Answer, BalanceAnswer, BalanceQuery, LogQuery, LogRecord, Lookup, NodeStatus, StatementPage,
+    StatementQuery, Subject,
+};
+pub use convert::{Malformed, Replies};
+pub use refusal::{Reason, Refusal};
+
+/// The types generated from `proto/tidewater/v1/tidewater.proto`.
+#[allow(missing_docs, clippy::all, clippy::too_many_lines)]
+pub mod proto {
+    tonic::include_proto!("tidewater.v1");
+}
+
+/// The most transfers in one request.
+pub const MAX_TRANSFERS_PER_REQUEST: usize = 1024;
+/// The largest gRPC request.
+pub const MAX_REQUEST_BYTES: usize = 1 << 20;
+/// The most records in a page of the log.
+pub const MAX_PAGE_RECORDS: usize = 1024;

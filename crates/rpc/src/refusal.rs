@@ -1,0 +1,94 @@
+//! Why a validator did not take a transfer.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::TransferError;
+
+/// One validator's "not taken". It is never final: the validator may lie, and
+/// another may have taken the same transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{reason}")]
+pub struct Refusal {
+    /// Why, and so what to do.
+    pub reason: Reason,
+    /// For a temporary reason, how long to leave this validator alone.
+    pub retry_after: Duration,
+}
+
+impl Refusal {
+    /// The validator has no room just now.
+    pub fn busy(retry_after: Duration) -> Self {
+        Self { reason: Reason::Busy, retry_after }
+    }
+
+    /// The validator is catching up.
+    pub fn behind(retry_after: Duration) -> Self {
+        Self { reason: Reason::Behind, retry_after }
+    }
+
+    /// [`Self::retry_after`] as it goes on the wire, rounded up.
+    pub fn retry_after_ms(&self) -> u32 {
+        self.retry_after.as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX)
+    }
+}
+
+/// The reasons for a refusal. Each one's text says what to do about it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant's message is its documentation")]
+pub enum Reason {
+    #[error("the validator is busy; send the same bytes later, or to another")]
+    Busy,
+    #[error("this client is over its limit; slow down, or ask the operator for a credential")]
+    OverLimit,
+    #[error("the validator is catching up; send the same bytes to another")]
+    Behind,
+    #[error("these bytes are not a transfer; see docs/formats.md")]
+    Malformed,
+    #[error("the memo is over 4,096 bytes; shorten it and sign again")]
+    MemoTooLong,
+    #[error("signed for another network; take the network id from this network's genesis")]
+    WrongNetwork,
+    #[error("this network does not carry the currency; genesis lists those that it does")]
+    UnknownCurrency,
+    #[error("the amount is zero; send at least one minor unit")]
+    ZeroAmount,
+    #[error("the sender or payee is a small-order key; use a properly generated Ed25519 key")]
+    WeakKey,
+    #[error("the signature is not the sender's; sign every byte before it with plain Ed25519")]
+    BadSignature,
+    #[error("the sender has no wallet yet; it must be credited before it can pay")]
+    UnknownSender,
+    #[error("the deadline has passed; look the transfer up by its id before signing anew")]
+    DeadlinePassed,
+    #[error("the deadline is further ahead than genesis allows; check the sender's clock")]
+    DeadlineTooFar,
+}
+
+impl Reason {
+    /// Whether the fault lies with the moment, not with the transfer.
+    pub fn is_temporary(self) -> bool {
+        matches!(self, Self::Busy | Self::OverLimit | Self::Behind)
+    }
+}
+
+impl From<Reason> for Refusal {
+    fn from(reason: Reason) -> Self {
+        Self { reason, retry_after: Duration::ZERO }
+    }
+}
+
+impl From<TransferError> for Refusal {
+    fn from(error: TransferError) -> Self {
+        Self::from(match error {
+            TransferError::Malformed(_) => Reason::Malformed,
+            TransferError::MemoTooLong => Reason::MemoTooLong,
+            TransferError::WrongNetwork => Reason::WrongNetwork,
+            TransferError::UnknownCurrency(_) => Reason::UnknownCurrency,
+            TransferError::ZeroAmount => Reason::ZeroAmount,
+            TransferError::WeakKey => Reason::WeakKey,
+            TransferError::BadSignature => Reason::BadSignature,
+        })
+    }
+}
