@@ -1,0 +1,115 @@
+//! The wrapper that puts tactics between an honest machine and the world.
+
+use tidewater_protocol::Timestamp;
+use tidewater_scenario::FaultKind;
+use tidewater_validator::{Action, Event, Input, Machine, Status};
+
+use crate::agent::Agent;
+use crate::tactics::{self, Heed, Outgoing, Tactic};
+use crate::{Kit, Plot};
+
+/// A validator that behaves honestly until its [`Plot`] says otherwise.
+pub struct Adversary {
+    honest: Box<dyn Machine>,
+    agent: Agent,
+    edition: u64,
+    engaged: Vec<Engaged>,
+}
+
+struct Engaged {
+    kind: FaultKind,
+    tactic: Box<dyn Tactic>,
+    next_strike: Timestamp,
+}
+
+impl Adversary {
+    /// Wraps `honest`, whose key is the one in `kit`.
+    pub fn new(honest: Box<dyn Machine>, kit: Kit, plot: Plot) -> Self {
+        Self { honest, agent: Agent::new(kit, plot), edition: 0, engaged: Vec::new() }
+    }
+
+    fn follow_orders(&mut self) {
+        self.edition = self.agent.plot.edition();
+        let orders = self.agent.plot.orders();
+        self.agent.join(orders.colluders);
+        self.engaged.retain(|engaged| orders.kinds.contains(&engaged.kind));
+        for kind in orders.kinds {
+            if self.engaged.iter().all(|engaged| engaged.kind != kind) {
+                let tactic = tactics::for_kind(kind);
+                self.engaged.push(Engaged { kind, tactic, next_strike: self.agent.now });
+            }
+        }
+    }
+
+    /// What the honest machine gets in place of `input`.
+    fn intercept(&mut self, mut input: Input, actions: &mut Vec<Action>) -> Option<Input> {
+        let (agent, mut tactics) = (&mut self.agent, self.engaged.iter_mut());
+        let is_swallowed = match &mut input {
+            Input::Message { from, message } => {
+                agent.collude(*from, message);
+                tactics.any(|engaged| engaged.tactic.hear(agent, *from, message) == Heed::Swallow)
+            }
+            Input::Submit { ticket, transfers, .. } => {
+                let swallows = tactics.any(|engaged| engaged.tactic.take(agent) == Heed::Swallow);
+                let verdicts = vec![Ok(()); transfers.len()];
+                let admission = Event::Admission { ticket: *ticket, verdicts };
+                actions.extend(swallows.then_some(Action::Report(admission)));
+                swallows
+            }
+            _ => false,
+        };
+        (!is_swallowed).then_some(input)
+    }
+
+    fn doctor(&mut self, intended: Vec<Action>, actions: &mut Vec<Action>) {
+        for action in intended {
+            let Action::Send { to, message } = action else {
+                actions.push(action);
+                continue;
+            };
+            let to = to.resolve(self.agent.me(), self.agent.committee().size());
+            let mut outgoing = Outgoing { to, message };
+            for engaged in &mut self.engaged {
+                engaged.tactic.say(&mut self.agent, &mut outgoing);
+            }
+            self.agent.send(outgoing.to, outgoing.message);
+        }
+    }
+
+    fn strike(&mut self) {
+        let now = self.agent.now;
+        for engaged in self.engaged.iter_mut().filter(|engaged| engaged.next_strike <= now) {
+            let pause = engaged.tactic.strike(&mut self.agent, &*self.honest);
+            engaged.next_strike = pause.map_or(Timestamp::NEVER, |pause| now + pause);
+        }
+    }
+}
+
+impl Machine for Adversary {
+    fn handle(&mut self, now: Timestamp, input: Input, actions: &mut Vec<Action>) {
+        self.agent.now = now;
+        if self.edition != self.agent.plot.edition() {
+            self.follow_orders();
+        }
+        if self.engaged.is_empty() {
+            self.honest.handle(now, input, actions);
+        } else {
+            self.strike();
+            if let Some(input) = self.intercept(input, actions) {
+                let mut intended = Vec::new();
+                self.honest.handle(now, input, &mut intended);
+                self.doctor(intended, actions);
+            }
+        }
+        self.agent.release_due(actions);
+    }
+
+    fn next_wake(&self) -> Timestamp {
+        let strikes = self.engaged.iter().map(|engaged| engaged.next_strike);
+        strikes.fold(self.honest.next_wake().min(self.agent.next_due()), Timestamp::min)
+    }
+
+    fn status(&self) -> Status {
+        self.honest.status()
+    }
+}

@@ -1,0 +1,216 @@
+//! What every tactic has at hand: the key, the colluders, and ways to speak.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tidewater_dissemination::{self as dissemination, BatchShare};
+use tidewater_ordering as ordering;
+use tidewater_protocol::{
+    Batch, BatchDigest, BatchHeader, Committee, Digest, Recipients, Share, Signed, Signer,
+    SignerSet, Statement, Tally, Timestamp, Transfer, TransferOrder, ValidatorIndex, WalletKey,
+};
+use tidewater_scenario::FaultKind;
+use tidewater_validator::{Action, Message};
+
+use crate::Plot;
+
+/// How many of its own extra batches an adversary collects shares for.
+const MAX_PUBLISHED: usize = 256;
+
+/// What an adversary is made with.
+#[derive(Clone)]
+pub struct Kit {
+    /// The committee.
+    pub committee: Arc<Committee>,
+    /// The key of the validator that has turned.
+    pub signer: Arc<dyn Signer>,
+    /// Signs as a wallet of the adversary's own, which need not be funded.
+    pub sign_transfer: Arc<dyn Fn(&TransferOrder) -> Transfer + Send + Sync>,
+    /// Decides whom the liars pick on. All colluders of a run get the same.
+    pub seed: u64,
+    /// For one of two copies with one key: the half of the honest validators that it deals with.
+    pub half: Option<Half>,
+}
+
+/// One of two halves into which all colluders divide the honest validators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Half {
+    /// The larger, if they differ.
+    First,
+    /// The rest.
+    Second,
+}
+
+impl Kit {
+    /// For a network with real signatures.
+    pub fn new(committee: Arc<Committee>, signer: Arc<dyn Signer>, seed: u64) -> Self {
+        let wallet = WalletKey::from_seed(&Digest::of("adversary wallet", &signer.index()).0);
+        let sign_transfer = move |order: &TransferOrder| wallet.sign(order).expect("the memo fits");
+        Self { committee, signer, sign_transfer: Arc::new(sign_transfer), seed, half: None }
+    }
+}
+
+pub(crate) struct Agent {
+    pub kit: Kit,
+    pub plot: Plot,
+    pub random: ChaCha8Rng,
+    pub now: Timestamp,
+    /// Includes this validator.
+    colluders: SignerSet,
+    /// In an order that the colluders share.
+    honest: Vec<ValidatorIndex>,
+    outbox: BTreeMap<(Timestamp, u64), Action>,
+    sent_count: u64,
+    published: VecDeque<(BatchDigest, Tally<BatchHeader>)>,
+}
+
+impl Agent {
+    pub fn new(kit: Kit, plot: Plot) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(kit.seed);
+        random.set_stream(kit.signer.index().0.into());
+        Self {
+            kit,
+            plot,
+            random,
+            now: Timestamp(0),
+            colluders: SignerSet::default(),
+            honest: Vec::new(),
+            outbox: BTreeMap::new(),
+            sent_count: 0,
+            published: VecDeque::new(),
+        }
+    }
+
+    pub fn join(&mut self, mut colluders: SignerSet) {
+        colluders.insert(self.me());
+        self.honest = self.committee().members().filter(|&v| !colluders.contains(v)).collect();
+        let seed = self.kit.seed;
+        self.honest.sort_by_cached_key(|validator| Digest::of("victims", &(seed, validator)));
+        self.colluders = colluders;
+    }
+
+    pub fn me(&self) -> ValidatorIndex {
+        self.kit.signer.index()
+    }
+
+    pub fn committee(&self) -> &Committee {
+        &self.kit.committee
+    }
+
+    pub fn colludes_with(&self, validator: ValidatorIndex) -> bool {
+        self.colluders.contains(validator)
+    }
+
+    /// One of `choices` ways to play `occasion`. Every colluder draws the same.
+    pub fn agreed_choice(&self, occasion: u64, choices: usize) -> usize {
+        let digest = Digest::of("choice", &(self.kit.seed, occasion));
+        usize::from(u16::from_le_bytes([digest.0[0], digest.0[1]])) % choices.max(1)
+    }
+
+    /// The colluders, and the `count` honest validators that they agree on for `occasion`.
+    pub fn circle(&self, occasion: u64, count: usize) -> SignerSet {
+        let first = self.agreed_choice(occasion, self.honest.len());
+        let chosen = self.honest.iter().cycle().skip(first).take(count);
+        chosen.copied().chain(self.colluders.iter()).collect()
+    }
+
+    /// How many honest validators the colluders need to make a quorum.
+    pub fn fewest_honest(&self) -> usize {
+        self.committee().quorum().saturating_sub(self.colluders.len())
+    }
+
+    pub fn honest_count(&self) -> usize {
+        self.honest.len()
+    }
+
+    pub fn half(&self, half: Half) -> &[ValidatorIndex] {
+        let (first, second) = self.honest.split_at(self.honest.len().div_ceil(2));
+        if half == Half::First { first } else { second }
+    }
+
+    pub fn everyone(&self) -> Vec<ValidatorIndex> {
+        Recipients::All.resolve(self.me(), self.committee().size())
+    }
+
+    pub fn sign<S: Statement>(&self, statement: S) -> Signed<S> {
+        self.kit.signer.sign(self.committee(), statement)
+    }
+
+    pub fn count(&self, kind: FaultKind, deed: &'static str) {
+        self.plot.count(kind, deed);
+    }
+
+    pub fn send(&mut self, to: Vec<ValidatorIndex>, message: Message) {
+        self.send_after(Duration::ZERO, to, message);
+    }
+
+    pub fn send_after(&mut self, delay: Duration, to: Vec<ValidatorIndex>, message: Message) {
+        if !to.is_empty() {
+            self.sent_count += 1;
+            let send = Action::Send { to: Recipients::Some(to), message };
+            self.outbox.insert((self.now + delay, self.sent_count), send);
+        }
+    }
+
+    pub fn next_due(&self) -> Timestamp {
+        self.outbox.first_key_value().map_or(Timestamp::NEVER, |(&(due, _), _)| due)
+    }
+
+    pub fn release_due(&mut self, actions: &mut Vec<Action>) {
+        while self.next_due() <= self.now {
+            actions.extend(self.outbox.pop_first().map(|(_, send)| send));
+        }
+    }
+
+    /// A batch of this validator's that is in force from now on, for as long as may be.
+    pub fn seal<'a>(&self, transfers: impl IntoIterator<Item = &'a Transfer>) -> Batch {
+        let expiry = self.now + self.committee().parameters().max_batch_lifetime();
+        Batch::seal(self.me(), self.now, expiry, transfers)
+    }
+
+    /// Pushes a batch that the honest machine knows nothing of, and tries to get it certified.
+    pub fn publish(&mut self, batch: Batch) {
+        let mut tally = Tally::new(*batch.header());
+        tally.add(self.sign(*batch.header()).share);
+        if self.published.len() == MAX_PUBLISHED {
+            self.published.pop_front();
+        }
+        self.published.push_back((batch.digest(), tally));
+        self.send(self.everyone(), Message::Dissemination(dissemination::Message::Push(batch)));
+    }
+
+    /// The part that every liar plays, whatever its tactics.
+    pub fn collude(&mut self, from: ValidatorIndex, message: &Message) {
+        match message {
+            Message::Dissemination(dissemination::Message::Push(batch))
+                if self.colludes_with(from) =>
+            {
+                let signature = self.sign(*batch.header()).share.signature;
+                let shares = vec![BatchShare { digest: batch.digest(), signature }];
+                self.send(
+                    vec![from],
+                    Message::Dissemination(dissemination::Message::Shares(shares)),
+                );
+            }
+            Message::Dissemination(dissemination::Message::Shares(shares)) => {
+                shares.iter().for_each(|share| self.collect(from, share));
+            }
+            _ => {}
+        }
+    }
+
+    fn collect(&mut self, signer: ValidatorIndex, share: &BatchShare) {
+        let place = self.published.iter().rposition(|(digest, _)| *digest == share.digest);
+        let Some(place) = place else { return };
+        let tally = &mut self.published[place].1;
+        tally.add(Share { signer, signature: share.signature });
+        if let Some(certificate) = tally.certify(&self.kit.committee, &mut SignerSet::default()) {
+            self.published.remove(place);
+            let certificates = ordering::Message::Certificates(vec![certificate.into_inner()]);
+            self.send(self.everyone(), Message::Ordering(certificates));
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Takes transfers and drops them. As leader, goes on proposing without its victims' batches.
+
+use std::collections::VecDeque;
+
+use tidewater_dissemination::Message::{HandOff, Push, Shares};
+use tidewater_ordering::Message::{Certificates, Complaint};
+use tidewater_protocol::{BatchDigest, SignerSet, ValidatorIndex};
+use tidewater_scenario::FaultKind::Censor as KIND;
+use tidewater_validator::Message;
+
+use super::{Heed, Outgoing, Tactic, canvass};
+use crate::agent::Agent;
+
+const REMEMBERED_BATCHES: usize = 512;
+
+#[derive(Default)]
+pub struct Censor {
+    spared: Option<SignerSet>,
+    /// A leader could make certificates from shares, so it must not see the victims' shares.
+    spared_batches: VecDeque<BatchDigest>,
+}
+
+impl Censor {
+    /// Sparing nobody stops all receipts. Sparing most keeps the blocks looking healthy.
+    fn spares(&mut self, agent: &Agent, author: ValidatorIndex) -> bool {
+        let draw = || {
+            let honest = agent.honest_count();
+            let counts = [0, 0, honest / 2, honest.saturating_sub(1)];
+            agent.circle(0, counts[agent.agreed_choice(1, counts.len())])
+        };
+        self.spared.get_or_insert_with(draw).contains(author)
+    }
+
+    fn note_batch(&mut self, agent: &Agent, message: &Message) {
+        if let Message::Dissemination(Push(batch)) = message
+            && self.spares(agent, batch.header().author)
+        {
+            self.spared_batches.truncate(REMEMBERED_BATCHES);
+            self.spared_batches.push_front(batch.digest());
+        }
+    }
+}
+
+impl Tactic for Censor {
+    fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
+        canvass(agent, from, message);
+        self.note_batch(agent, message);
+        match message {
+            Message::Dissemination(HandOff(_)) => return self.take(agent),
+            Message::Dissemination(Shares(shares)) => {
+                shares.retain(|share| self.spared_batches.contains(&share.digest));
+            }
+            Message::Ordering(Certificates(certificates)) => {
+                let before = certificates.len();
+                certificates.retain(|certificate| self.spares(agent, certificate.statement.author));
+                (certificates.len()..before)
+                    .for_each(|_| agent.count(KIND, "certificates dropped"));
+            }
+            Message::Ordering(Complaint { .. }) => return Heed::Swallow,
+            _ => {}
+        }
+        Heed::Pass
+    }
+
+    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
+        canvass(agent, agent.me(), &mut outgoing.message);
+        self.note_batch(agent, &outgoing.message);
+    }
+
+    fn take(&mut self, agent: &mut Agent) -> Heed {
+        agent.count(KIND, "submissions dropped");
+        Heed::Swallow
+    }
+}

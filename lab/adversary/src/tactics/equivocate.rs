@@ -1,0 +1,132 @@
+//! Shows each half of the honest validators a chain of its own, and votes for both.
+//!
+//! Two copies with one key seldom disagree by chance, since a copy that has just started sits out
+//! its round. So each copy also forks its own proposals on purpose. Every colluder votes, and
+//! votes to commit, whatever block it sees: if two quorums could ever form, they will.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tidewater_ordering::{self as ordering, Proposal, Standing};
+use tidewater_protocol::{Block, BlockDigest, CommitVote, QuorumCertificate, ValidatorIndex};
+use tidewater_scenario::FaultKind::Equivocate as KIND;
+use tidewater_validator::Message;
+
+use super::{Heed, Outgoing, Tactic, canvass};
+use crate::Half;
+use crate::agent::Agent;
+
+const REMEMBERED: usize = 32;
+
+#[derive(Default)]
+pub struct Equivocate {
+    /// Recent blocks of ours, newest first, each with the sibling that the other half got.
+    siblings: VecDeque<(BlockDigest, BlockDigest)>,
+    /// Recent quorum certificates, newest first, to fork from below the honest validators' lock.
+    certified: VecDeque<QuorumCertificate>,
+    audience_of_originals: Option<Half>,
+}
+
+impl Tactic for Equivocate {
+    fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
+        canvass(agent, from, message);
+        if let Message::Ordering(ordering::Message::Proposal(proposal)) = message {
+            self.remember(&proposal.standing);
+            if agent.colludes_with(from) {
+                // A fork comes just before its original, and tells who was shown which.
+                if let Some(audience) = audience_of_fork(&proposal.block) {
+                    self.audience_of_originals = Some(other(audience));
+                    endorse(agent, &proposal.block, audience);
+                    return Heed::Swallow;
+                }
+                endorse(agent, &proposal.block, self.audience_of_originals.unwrap_or(Half::First));
+            }
+        }
+        let is_strange = agent.kit.half.is_some_and(|own| agent.half(other(own)).contains(&from));
+        if is_strange { Heed::Swallow } else { Heed::Pass }
+    }
+
+    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
+        canvass(agent, agent.me(), &mut outgoing.message);
+        let own = agent.kit.half.unwrap_or(Half::First);
+        if let Message::Ordering(ordering::Message::Proposal(proposal)) = &outgoing.message {
+            self.remember(&proposal.standing);
+            let fork = self.fork(agent, proposal, other(own));
+            let (block, sibling) = (proposal.block.clone(), fork.block.clone());
+            let mut to = agent.everyone();
+            to.retain(|peer| !agent.half(own).contains(peer));
+            agent.send(to, Message::Ordering(ordering::Message::Proposal(fork)));
+            agent.count(KIND, "proposals forked");
+            endorse(agent, &sibling, other(own));
+            endorse(agent, &block, own);
+        } else if agent.kit.half.is_none() {
+            return;
+        }
+        outgoing.to.retain(|peer| !agent.half(other(own)).contains(peer));
+        agent.count(KIND, "messages for one half");
+    }
+}
+
+impl Equivocate {
+    fn remember(&mut self, standing: &Standing) {
+        if let Some(qc) =
+            standing.certified.as_ref().filter(|&qc| self.certified.front() != Some(qc))
+        {
+            self.certified.truncate(REMEMBERED);
+            self.certified.push_front(qc.clone());
+        }
+    }
+
+    /// A rival to `proposal`. In every other recovery round it would undo certified blocks.
+    fn fork(&mut self, agent: &Agent, proposal: &Proposal, audience: Half) -> Proposal {
+        let (mut header, mut standing) = (*proposal.block.header(), proposal.standing.clone());
+        header.timestamp.0 = header.timestamp.0 / 1000 * 1000 + mark(audience);
+        if let Some(&(_, sibling)) = self.siblings.iter().find(|(own, _)| *own == header.parent)
+            && standing
+                .certified
+                .as_ref()
+                .is_none_or(|qc| qc.statement.block.digest != header.parent)
+        {
+            header.parent = sibling;
+        }
+        if proposal.ticket.is_some()
+            && agent.agreed_choice(header.round.0, 2) == 0
+            && let Some(old) = self.certified.get(1)
+        {
+            let parent = old.statement.block;
+            (header.parent, header.height) = (parent.digest, parent.height.next());
+            let timed_out = standing.timed_out.clone();
+            standing =
+                Arc::new(Standing { certified: Some(old.clone()), timed_out, committed: None });
+        }
+        // The same batches in another order, less one: a fork that changes who gets paid.
+        let certificates = proposal.block.certificates().iter().skip(1).rev().cloned().collect();
+        let block = Arc::new(Block::new(header, certificates));
+        self.siblings.truncate(REMEMBERED);
+        self.siblings.push_front((proposal.block.digest(), block.digest()));
+        Proposal { block, standing, ..proposal.clone() }
+    }
+}
+
+fn other(half: Half) -> Half {
+    if half == Half::First { Half::Second } else { Half::First }
+}
+
+/// The microseconds with which a fork's timestamp ends.
+fn mark(audience: Half) -> u64 {
+    if audience == Half::First { 998 } else { 999 }
+}
+
+fn audience_of_fork(block: &Block) -> Option<Half> {
+    [Half::First, Half::Second].into_iter().find(|&half| block.timestamp().0 % 1000 == mark(half))
+}
+
+/// Votes, and votes to commit, towards the half that was shown this block.
+fn endorse(agent: &mut Agent, block: &Block, audience: Half) {
+    let vote = ordering::Message::Vote(agent.sign(block.vote()));
+    let commit_vote = ordering::Message::CommitVote(agent.sign(CommitVote(block.reference())));
+    for message in [vote, commit_vote] {
+        agent.send(agent.half(audience).to_vec(), Message::Ordering(message));
+    }
+    agent.count(KIND, "blocks endorsed unchecked");
+}

@@ -1,0 +1,159 @@
+//! Batches theft, spoils its shares, makes up proofs, and sends whatever garbage still decodes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+use tidewater_dissemination::Message::{Push, Shares};
+use tidewater_ordering::Message::{Certificates, CommitVote, Standing, Timeout, Vote};
+use tidewater_ordering::{self as ordering, TimeoutCertificate};
+use tidewater_protocol::{
+    self as protocol, Block, BlockHeader, Certified, Commit, Rank, Signature, Statement, Transfer,
+    TransferOrder, ValidatorIndex, codec,
+};
+use tidewater_scenario::FaultKind::Forge as KIND;
+use tidewater_validator::{CatchUpMessage, Machine, Message, ResultsMessage};
+
+use super::{Heed, Outgoing, Tactic};
+use crate::agent::Agent;
+
+const INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct Forge {
+    transfer: Option<Transfer>,
+    block: Option<Arc<Block>>,
+}
+
+impl Tactic for Forge {
+    fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
+        match &*message {
+            Message::Dissemination(Push(batch)) if !agent.colludes_with(from) => {
+                self.transfer = batch.transfers().next();
+            }
+            Message::Ordering(ordering::Message::Proposal(proposal)) => {
+                self.block = Some(proposal.block.clone());
+            }
+            _ => {}
+        }
+        Heed::Pass
+    }
+
+    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
+        if agent.random.random_ratio(1, 6)
+            && let Some(garbage) = garble(agent, &outgoing.message)
+        {
+            agent.send(outgoing.to.clone(), garbage);
+            agent.count(KIND, "garbled messages");
+        }
+        let signature = match &mut outgoing.message {
+            Message::Dissemination(Shares(shares)) => shares.first_mut().map(|s| &mut s.signature),
+            Message::Ordering(Vote(vote)) => Some(&mut vote.share.signature),
+            Message::Ordering(CommitVote(vote)) => Some(&mut vote.share.signature),
+            Message::Ordering(Timeout { timeout, .. }) => Some(&mut timeout.share.signature),
+            Message::Results(ResultsMessage::Shares(shares)) => {
+                shares.first_mut().map(|signed| &mut signed.share.signature)
+            }
+            _ => None,
+        };
+        if let Some(signature) = signature.filter(|_| agent.random.random_ratio(1, 3)) {
+            *signature = wrong_signature(agent);
+            agent.count(KIND, "bad shares");
+        }
+    }
+
+    fn strike(&mut self, agent: &mut Agent, _: &dyn Machine) -> Option<Duration> {
+        if let Some(seen) = &self.transfer {
+            let batch = agent.seal([&theft(agent, seen)]);
+            let certificate = counterfeit(agent, *batch.header());
+            agent.publish(batch);
+            agent.send(agent.everyone(), Message::Ordering(Certificates(vec![certificate])));
+            agent.count(KIND, "badly signed batches");
+        }
+        if let Some(parent) = &self.block {
+            let lie = false_proof(agent, parent);
+            agent.send(agent.everyone(), lie);
+            agent.count(KIND, "false proofs");
+        }
+        Some(INTERVAL)
+    }
+}
+
+/// A larger payment from the same wallet, under the signature of the one that was seen.
+fn theft(agent: &Agent, seen: &Transfer) -> Transfer {
+    let order = TransferOrder {
+        network: seen.network(),
+        payee: seen.payee(),
+        currency: seen.currency(),
+        amount: seen.amount().saturating_add(1 + agent.now.0 % 1000),
+        reference: seen.reference(),
+        deadline: seen.deadline(),
+        memo: Vec::new(),
+    };
+    let signed_bytes = order.signed_bytes(seen.sender()).expect("there is no memo");
+    Transfer::assemble(signed_bytes, &seen.signature()).expect("the layout is sound")
+}
+
+/// Either no signature at all, or a real one on something else, which only a pairing exposes.
+fn wrong_signature(agent: &mut Agent) -> Signature {
+    let mut signature = agent.kit.signer.sign_message(b"something else");
+    if agent.random.random() {
+        agent.random.fill(&mut signature.0[..]);
+    }
+    signature
+}
+
+/// Our own signature, passed off as a quorum's or honestly labelled and too few.
+fn counterfeit<S: Statement>(agent: &mut Agent, statement: S) -> Certified<S> {
+    let signed = agent.sign(statement);
+    let named = if agent.random.random() { agent.committee().quorum() } else { 0 };
+    let signers = agent.committee().members().take(named).chain([agent.me()]).collect();
+    Certified { statement: signed.statement, signers, signature: signed.share.signature }
+}
+
+/// Claims that a block which nobody has seen is certified or final, or that its round timed out.
+fn false_proof(agent: &mut Agent, parent: &Block) -> Message {
+    let round = parent.header().round + agent.random.random_range(0..3) * 500;
+    let header = BlockHeader {
+        round,
+        height: parent.height().next(),
+        parent: parent.digest(),
+        timestamp: agent.now,
+        proposer: agent.me(),
+        successor: Some(agent.me()),
+    };
+    let block = Arc::new(Block::new(header, Vec::new()));
+    let proof = counterfeit(agent, protocol::CommitVote(block.reference()));
+    let mut standing = ordering::Standing::default();
+    match agent.random.random_range(0..4) {
+        0 => standing.certified = Some(counterfeit(agent, block.vote())),
+        1 => standing.committed = Some(proof),
+        2 => {
+            // One signer, counted once for each rank that it reports.
+            let report = |height| {
+                let highest = Rank { height: protocol::Height(height), ..Rank::default() };
+                let signed = agent.sign(ordering::Timeout { round, highest });
+                let (signers, signature) =
+                    ([agent.me()].into_iter().collect(), signed.share.signature);
+                Certified { statement: signed.statement, signers, signature }
+            };
+            let groups = (0..agent.committee().quorum() as u64).map(report).collect();
+            standing.timed_out = Some(TimeoutCertificate { round, groups });
+        }
+        _ => {
+            let commit = Commit { blocks: vec![block], proof };
+            return Message::CatchUp(CatchUpMessage::Reply(vec![commit]));
+        }
+    }
+    Message::Ordering(Standing(Arc::new(standing)))
+}
+
+/// Overwrites a few bytes, preferring the extremes that make arithmetic overflow.
+fn garble(agent: &mut Agent, message: &Message) -> Option<Message> {
+    let mut bytes = codec::encode(message);
+    let start = agent.random.random_range(0..bytes.len().min(256));
+    let length = 1 << agent.random.random_range(0..4);
+    let filler = [0x00, 0xff, 0xff, agent.random.random()][agent.random.random_range(0..4)];
+    bytes.iter_mut().skip(start).take(length).for_each(|byte| *byte = filler);
+    codec::decode(&bytes).ok().filter(|garbled| garbled != message)
+}

@@ -1,0 +1,24 @@
+//! Signs false results, the same as every colluder does, in the hope of f+1 signatures on them.
+//!
+//! What such a validator tells its clients is in [`ClientLies`](crate::ClientLies).
+
+use tidewater_scenario::FaultKind;
+use tidewater_validator::{Message, ResultsMessage};
+
+use super::{Outgoing, Tactic};
+use crate::agent::Agent;
+
+pub struct LieToClients;
+
+impl Tactic for LieToClients {
+    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
+        if let Message::Results(ResultsMessage::Shares(shares)) = &mut outgoing.message {
+            for signed in shares {
+                let mut results = signed.statement;
+                results.root.0.reverse();
+                *signed = agent.sign(results);
+                agent.count(FaultKind::LieToClients, "false results signed");
+            }
+        }
+    }
+}

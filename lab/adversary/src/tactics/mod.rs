@@ -1,0 +1,88 @@
+//! The ways to lie, one for each malicious kind of fault.
+
+mod censor;
+mod equivocate;
+mod flood;
+mod forge;
+mod lie_to_clients;
+mod replay;
+mod silent_leader;
+mod slow_leader;
+mod split_votes;
+mod swap_data;
+mod withhold;
+
+use std::time::Duration;
+
+use tidewater_ordering as ordering;
+use tidewater_protocol::{SignerSet, ValidatorIndex};
+use tidewater_scenario::FaultKind;
+use tidewater_validator::{Machine, Message};
+
+use crate::agent::Agent;
+
+/// One way to lie. Whatever it does not override is left honest.
+pub(crate) trait Tactic: Send {
+    /// Sees, and may edit, a message before the honest machine does.
+    fn hear(&mut self, _agent: &mut Agent, _from: ValidatorIndex, _message: &mut Message) -> Heed {
+        Heed::Pass
+    }
+
+    /// Sees, and may edit, what the honest machine wants to send.
+    fn say(&mut self, _agent: &mut Agent, _outgoing: &mut Outgoing) {}
+
+    /// Decides on a client's transfers. Those swallowed are reported as taken.
+    fn take(&mut self, _agent: &mut Agent) -> Heed {
+        Heed::Pass
+    }
+
+    /// Acts unprompted: when engaged, and again after each pause that it returns.
+    fn strike(&mut self, _agent: &mut Agent, _honest: &dyn Machine) -> Option<Duration> {
+        None
+    }
+}
+
+/// Whether the honest machine gets to see something.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Heed {
+    Pass,
+    Swallow,
+}
+
+/// A message on its way out. Without recipients it is dropped.
+pub(crate) struct Outgoing {
+    pub to: Vec<ValidatorIndex>,
+    pub message: Message,
+}
+
+impl Outgoing {
+    /// Keeps the message within `circle`, and returns whom that leaves out.
+    fn confine(&mut self, circle: &SignerSet) -> Vec<ValidatorIndex> {
+        self.to.extract_if(.., |peer| !circle.contains(*peer)).collect()
+    }
+}
+
+pub(crate) fn for_kind(kind: FaultKind) -> Box<dyn Tactic> {
+    match kind {
+        FaultKind::Withhold => Box::new(withhold::Withhold),
+        FaultKind::SwapData => Box::new(swap_data::SwapData),
+        FaultKind::Flood => Box::<flood::Flood>::default(),
+        FaultKind::Replay => Box::<replay::Replay>::default(),
+        FaultKind::Forge => Box::<forge::Forge>::default(),
+        FaultKind::Censor => Box::<censor::Censor>::default(),
+        FaultKind::SilentLeader => Box::new(silent_leader::SilentLeader),
+        FaultKind::SlowLeader => Box::<slow_leader::SlowLeader>::default(),
+        FaultKind::SplitVotes => Box::<split_votes::SplitVotes>::default(),
+        FaultKind::Equivocate => Box::<equivocate::Equivocate>::default(),
+        FaultKind::LieToClients => Box::new(lie_to_clients::LieToClients),
+        accident => unreachable!("a plot refuses {accident}"),
+    }
+}
+
+/// Makes colluders look like perfect leaders and everyone else unfit, so that the lead comes to
+/// the liars and stays among them. `speaker` is whoever sends the message.
+fn canvass(agent: &Agent, speaker: ValidatorIndex, message: &mut Message) {
+    if let Message::Ordering(ordering::Message::Pong(pong)) = message {
+        pong.reach_us = agent.colludes_with(speaker).then_some(1);
+    }
+}

@@ -1,0 +1,91 @@
+//! Spoils rounds by leaving the honest validators with different views of each.
+//!
+//! The colluders play every round in one of several ways, all of them the same way. Whenever one
+//! of them leads or draws the best ticket, the honest votes fall short of a quorum, and the votes
+//! that would complete it are shown to a chosen few or to nobody.
+
+use std::time::Duration;
+
+use tidewater_ordering::Message::{
+    Blocks, Certificates, CommitVote, Complaint, Pong, Proposal, Standing, Timeout, Vote,
+};
+use tidewater_protocol::{Round, ValidatorIndex};
+use tidewater_scenario::FaultKind::SplitVotes as KIND;
+use tidewater_validator::{Machine, Message};
+
+use super::{Heed, Outgoing, Tactic, canvass};
+use crate::agent::Agent;
+
+#[derive(Default)]
+pub struct SplitVotes {
+    round: Round,
+}
+
+/// How many honest validators are shown each thing.
+struct Play {
+    proposals: usize,
+    votes: usize,
+    commit_votes: usize,
+}
+
+impl Play {
+    fn of(agent: &Agent, round: Round) -> Self {
+        let (fewest, half) = (agent.fewest_honest(), agent.honest_count() / 2);
+        let (proposals, votes, commit_votes) = match agent.agreed_choice(round.0, 5) {
+            // No quorum anywhere.
+            0 | 1 => (half, 0, 0),
+            // A quorum certificate that one honest validator knows of.
+            2 => (fewest, 1, 0),
+            // Certified for a few, who commit-vote in vain.
+            3 => (fewest, fewest, 0),
+            // A commit that one honest validator knows of, while the others time out.
+            _ => (fewest, fewest, 1),
+        };
+        Self { proposals, votes, commit_votes }
+    }
+}
+
+impl Tactic for SplitVotes {
+    fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
+        canvass(agent, from, message);
+        Heed::Pass
+    }
+
+    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
+        canvass(agent, agent.me(), &mut outgoing.message);
+        let Message::Ordering(message) = &mut outgoing.message else { return };
+        let round = match &*message {
+            Proposal(proposal) => proposal.block.header().round,
+            Vote(vote) => vote.statement.block.round,
+            CommitVote(vote) => vote.statement.0.round,
+            Timeout { timeout, .. } => timeout.statement.round,
+            _ => self.round,
+        };
+        self.round = self.round.max(round);
+        let play = Play::of(agent, round);
+        let (shown_to, deed) = match message {
+            Proposal(_) => (play.proposals, "proposals shown to a few"),
+            Vote(_) => (play.votes, "votes withheld"),
+            CommitVote(_) => (play.commit_votes, "votes withheld"),
+            // With the liars' timeouts a few enter the next round early, and vote too soon.
+            Timeout { .. } | Certificates(_) => (play.proposals, "proofs shown to a few"),
+            Standing(_) | Blocks(_) => (play.commit_votes, "proofs shown to a few"),
+            Pong(pong) => return pong.standing = Default::default(),
+            _ => return,
+        };
+        if !outgoing.confine(&agent.circle(round.0, shown_to)).is_empty() {
+            agent.count(KIND, deed);
+        }
+    }
+
+    /// With all the liars complaining, one impatient honest validator ends any round.
+    fn strike(&mut self, agent: &mut Agent, honest: &dyn Machine) -> Option<Duration> {
+        let status = honest.status().ordering;
+        if status.leader.is_some_and(|leader| !agent.colludes_with(leader)) {
+            let complaint = Complaint { round: status.round, overdue: None };
+            agent.send(agent.everyone(), Message::Ordering(complaint));
+            agent.count(KIND, "false complaints");
+        }
+        Some(Duration::from_millis(300))
+    }
+}

@@ -1,0 +1,67 @@
+//! Withholds its batches, and answers every request promptly with something else.
+
+use std::sync::Arc;
+
+use rand::RngExt;
+use tidewater_dissemination::Message::Served;
+use tidewater_ordering::Message::Blocks;
+use tidewater_protocol::{Batch, BatchHeader, Block};
+use tidewater_scenario::FaultKind::SwapData as KIND;
+use tidewater_validator::{CatchUpMessage, Message, ResultsMessage};
+
+use super::withhold::hoard;
+use super::{Outgoing, Tactic};
+use crate::agent::Agent;
+
+pub struct SwapData;
+
+impl Tactic for SwapData {
+    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
+        hoard(agent, outgoing, KIND);
+        if outgoing.to.iter().all(|&peer| agent.colludes_with(peer)) {
+            return;
+        }
+        match &mut outgoing.message {
+            Message::Dissemination(Served { batches, .. }) => {
+                for batch in batches {
+                    *batch = look_alike(batch);
+                    agent.count(KIND, "batches swapped");
+                }
+            }
+            Message::Ordering(Blocks(blocks)) => swap_one(agent, blocks),
+            Message::CatchUp(CatchUpMessage::Reply(commits)) if !commits.is_empty() => {
+                let chosen = agent.random.random_range(0..commits.len());
+                swap_one(agent, &mut commits[chosen].blocks);
+            }
+            Message::Results(ResultsMessage::Certificates(certificates)) => {
+                for certificate in certificates {
+                    certificate.statement.root.0[0] ^= 1;
+                    agent.count(KIND, "results swapped");
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Decodes and is well signed, with the same author and lifetime, but is not what was certified.
+fn look_alike(batch: &Batch) -> Batch {
+    let BatchHeader { author, not_before, expiry, .. } = *batch.header();
+    let mut transfers: Vec<_> = batch.transfers().collect();
+    match &transfers[..] {
+        [only] => transfers.push(only.clone()),
+        _ => transfers.reverse(),
+    }
+    Batch::seal(author, not_before, expiry, &transfers)
+}
+
+/// Makes one block skip its batches, and leaves the proof that stands beside it.
+fn swap_one(agent: &mut Agent, blocks: &mut [Arc<Block>]) {
+    if !blocks.is_empty() {
+        let block = &mut blocks[agent.random.random_range(0..blocks.len())];
+        let mut header = *block.header();
+        header.timestamp.0 += u64::from(block.certificates().is_empty());
+        *block = Arc::new(Block::new(header, Vec::new()));
+        agent.count(KIND, "blocks swapped");
+    }
+}
