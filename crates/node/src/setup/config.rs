@@ -1,0 +1,219 @@
+//! `node.toml`: all that an operator sets. What the committee must agree on is in genesis.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tidewater_api::ApiConfig;
+
+use super::files::{FileError, InFile, parse_file, write_file};
+
+/// One validator's settings. Each has a default, and `comments.toml` explains each.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The network's genesis file.
+    pub genesis: PathBuf,
+    /// The opening balances that genesis names.
+    pub opening_balances: PathBuf,
+    /// This validator's key file.
+    pub keys: PathBuf,
+    /// The folder for all that this validator stores.
+    pub data: PathBuf,
+    /// The links to other validators.
+    pub peers: PeersConfig,
+    /// The client API.
+    pub api: ApiConfig,
+    /// Metrics, health and evidence.
+    pub admin: AdminConfig,
+    /// Threads and memory.
+    pub resources: Resources,
+    /// Logging.
+    pub log: LogConfig,
+}
+
+/// The `[peers]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PeersConfig {
+    /// Where other validators connect.
+    pub listen: SocketAddr,
+    /// The TCP congestion control to ask for. Empty keeps the system's.
+    pub congestion_control: String,
+    /// Where to dial a validator, by index, instead of its address in genesis. Of each pair, the
+    /// one with the lower index dials.
+    pub addresses: BTreeMap<u16, String>,
+}
+
+/// The `[admin]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AdminConfig {
+    /// Where the operator's endpoints listen.
+    pub listen: SocketAddr,
+}
+
+/// The `[resources]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Resources {
+    /// How many cores to plan threads for. Zero means an even share of the machine's.
+    pub cores: usize,
+    /// How many validators share the machine.
+    pub validators_on_machine: usize,
+    /// How much memory keeps recent batches, to spare the disk.
+    pub batch_cache_mib: usize,
+}
+
+/// The `[log]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LogConfig {
+    /// How lines look.
+    pub format: LogFormat,
+    /// Which lines appear, in the syntax of `RUST_LOG`, which overrides it.
+    pub filter: String,
+}
+
+/// How log lines look.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    /// For people.
+    Text,
+    /// One JSON object a line.
+    Json,
+}
+
+impl Default for NodeConfig {
+    fn default() -> Self {
+        Self {
+            genesis: "genesis.json".into(),
+            opening_balances: "opening-balances.bin".into(),
+            keys: "validator.key".into(),
+            data: "data".into(),
+            peers: PeersConfig::default(),
+            api: ApiConfig::default(),
+            admin: AdminConfig::default(),
+            resources: Resources::default(),
+            log: LogConfig::default(),
+        }
+    }
+}
+
+impl Default for PeersConfig {
+    fn default() -> Self {
+        Self {
+            listen: (Ipv4Addr::UNSPECIFIED, 7401).into(),
+            congestion_control: "bbr".into(),
+            addresses: BTreeMap::new(),
+        }
+    }
+}
+
+impl Default for AdminConfig {
+    fn default() -> Self {
+        Self { listen: (Ipv4Addr::LOCALHOST, 7402).into() }
+    }
+}
+
+impl Default for Resources {
+    fn default() -> Self {
+        Self { cores: 0, validators_on_machine: 1, batch_cache_mib: 256 }
+    }
+}
+
+impl Resources {
+    /// How many cores to plan threads for.
+    pub fn planned_cores(&self) -> usize {
+        let available = std::thread::available_parallelism().map_or(1, usize::from);
+        match self.cores {
+            0 => available.div_ceil(self.validators_on_machine.max(1)),
+            cores => cores,
+        }
+    }
+}
+
+impl Default for LogConfig {
+    fn default() -> Self {
+        Self { format: LogFormat::Text, filter: "info".into() }
+    }
+}
+
+impl NodeConfig {
+    /// Reads a configuration file. Its relative paths start from the folder that it is in.
+    pub fn read(path: &Path) -> Result<Self, FileError> {
+        let mut config: Self = parse_file(path, |text| toml::from_str(text))?;
+        let folder = path.parent().unwrap_or(Path::new(""));
+        let Self { genesis, opening_balances, keys, data, api, .. } = &mut config;
+        let tls = api.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
+        for path in [genesis, opening_balances, keys, data].into_iter().chain(tls) {
+            *path = folder.join(&path);
+        }
+        Ok(config)
+    }
+
+    /// Writes a configuration file in which every setting is explained.
+    pub fn write(&self, path: &Path) -> Result<(), FileError> {
+        write_file(path, explain(&toml::to_string(self).in_file(path)?))
+    }
+}
+
+/// Puts the comment for each table and setting above it.
+fn explain(settings: &str) -> String {
+    let comments: BTreeMap<String, String> =
+        toml::from_str(include_str!("comments.toml")).expect("a test reads the comments");
+    let mut table = String::new();
+    let mut text = String::new();
+    for line in settings.lines().filter(|line| !line.is_empty()) {
+        let name = if line.starts_with('[') {
+            table = line.trim_matches(['[', ']']).to_owned() + ".";
+            table.clone()
+        } else {
+            table.clone() + line.split(' ').next().unwrap_or_default()
+        };
+        if let Some(comment) = comments.get(&name) {
+            text.push('\n');
+            text.extend(
+                comment.lines().map(|line| format!("# {line}").trim_end().to_owned() + "\n"),
+            );
+        }
+        text.extend([line, "\n"]);
+    }
+    text.trim_start().to_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_default_setting_is_explained() {
+        let text = explain(&toml::to_string(&NodeConfig::default()).unwrap());
+        let lines: Vec<_> = text.lines().collect();
+        for pair in lines.windows(2).filter(|pair| !pair[1].is_empty()) {
+            assert!(pair[0].starts_with('#') || pair[1].starts_with('#'), "{}", pair[1]);
+        }
+    }
+
+    #[test]
+    fn a_written_file_reads_back_with_paths_from_its_folder() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("node.toml");
+        let mut config = NodeConfig { data: "/srv/data".into(), ..NodeConfig::default() };
+        config.peers.addresses.insert(7, "relay:9000".into());
+        config.write(&path).unwrap();
+        let read = NodeConfig::read(&path).unwrap();
+        assert_eq!(read.keys, folder.path().join("validator.key"));
+        assert_eq!((read.data, read.peers, read.api), (config.data, config.peers, config.api));
+    }
+
+    #[test]
+    fn a_misspelt_setting_is_named() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("node.toml");
+        write_file(&path, "[peers]\nlisen = \"0.0.0.0:1\"").unwrap();
+        assert!(NodeConfig::read(&path).unwrap_err().problem.contains("unknown field `lisen`"));
+    }
+}

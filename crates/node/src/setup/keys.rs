@@ -1,0 +1,83 @@
+//! A validator's two secret keys, and the file that holds them.
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::{Digest, Genesis, LinkKey, ValidatorIndex, ValidatorKey};
+
+use super::files::{FileError, InFile, parse_file};
+
+const FORMAT: &str = "tidewater-validator-keys-1";
+const OWNER_ONLY: u32 = 0o600;
+
+/// The BLS key with which a validator signs, and the Ed25519 key of its peer links.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ValidatorKeys {
+    format: String,
+    #[serde(with = "hex")]
+    signing_seed: [u8; 32],
+    #[serde(with = "hex")]
+    link_seed: [u8; 32],
+}
+
+impl ValidatorKeys {
+    /// Fresh keys, from the operating system's randomness.
+    pub fn generate() -> Self {
+        Self::derive(&rand::random(), ValidatorIndex(0))
+    }
+
+    /// The keys of one validator of a test network. Whoever knows `seed` has them all.
+    pub fn derive(seed: &[u8; 32], validator: ValidatorIndex) -> Self {
+        Self {
+            format: FORMAT.into(),
+            signing_seed: Digest::of("signing key", &(seed, validator)).0,
+            link_seed: Digest::of("link key", &(seed, validator)).0,
+        }
+    }
+
+    /// Reads a key file, which only its owner may have access to.
+    pub fn read(path: &Path) -> Result<Self, FileError> {
+        if fs::metadata(path).in_file(path)?.permissions().mode() & 0o077 != 0 {
+            return Err(FileError::new(path, "other users have access to it; `chmod 600` it"));
+        }
+        // The parser's own message might quote a secret.
+        parse_file(path, |text| {
+            let keys = serde_json::from_str::<Self>(text).ok();
+            keys.filter(|keys| keys.format == FORMAT).ok_or(format!("not a `{FORMAT}` file"))
+        })
+    }
+
+    /// Writes a key file for its owner alone. It never replaces one.
+    pub fn write(&self, path: &Path) -> Result<(), FileError> {
+        let text = serde_json::to_string_pretty(self).expect("keys are plain data") + "\n";
+        let file = OpenOptions::new().write(true).create_new(true).mode(OWNER_ONLY).open(path);
+        let mut file = file.in_file(path)?;
+        file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).in_file(path)
+    }
+
+    /// The key that signs votes, batches and results.
+    pub fn signing_key(&self) -> ValidatorKey {
+        ValidatorKey::from_seed(&self.signing_seed)
+    }
+
+    /// The key that authenticates peer links.
+    pub fn link_secret(&self) -> ed25519_consensus::SigningKey {
+        self.link_seed.into()
+    }
+
+    /// The public half of [`Self::link_secret`], which genesis lists.
+    pub fn link_key(&self) -> LinkKey {
+        LinkKey(self.link_secret().verification_key().to_bytes())
+    }
+
+    /// Which validator of `genesis` has both of these keys, if any.
+    pub fn place_in(&self, genesis: &Genesis) -> Option<ValidatorIndex> {
+        let keys = (self.signing_key().public_key(), self.link_key());
+        let mut members = (0..).map(ValidatorIndex).zip(&genesis.validators);
+        members.find(|(_, it)| (it.public_key, it.link_key) == keys).map(|(index, _)| index)
+    }
+}
