@@ -38,8 +38,6 @@ pub enum Action {
     },
     /// A batch is ready to be ordered.
     Certified(Verified<Certificate>),
-    /// A batch is on the disk, so a block that names it can execute.
-    Available(BatchDigest),
 }
 
 /// The answer to a submitted transfer.

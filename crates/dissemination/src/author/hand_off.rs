@@ -174,7 +174,7 @@ impl HandOff {
 
     /// Takes back what has vanished, and remembers with whom.
     pub fn take_overdue(&mut self, step: &Step) -> Vec<Pending> {
-        if step.now < self.next_wake() {
+        if step.now < self.watched_at + WATCH_INTERVAL {
             return Vec::new();
         }
         self.watched_at = step.now;

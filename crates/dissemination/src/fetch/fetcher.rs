@@ -159,7 +159,7 @@ impl Fetcher {
 
     pub fn advance(&mut self, step: &mut Step, presence: &Presence, has_room: bool) {
         self.end_graces(step);
-        if !self.asked.is_empty() && self.watch_at <= step.now {
+        if self.watch_at <= step.now {
             self.watch_at = step.now + WATCH_INTERVAL;
             self.give_up_on_stalls(step);
         }

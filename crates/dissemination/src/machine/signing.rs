@@ -12,6 +12,9 @@ use crate::holdings::{OwnShare, Payload, Stage};
 use crate::job::{Assembled, Work};
 use crate::{Action, BatchShare, Message};
 
+/// The shares that answer an offer must fit one message. The rest is offered again.
+const MOST_OFFERED: usize = 1_024;
+
 impl Dissemination {
     /// Notes that these batches are synced to the disk. Only now may our shares leave (D7).
     pub fn on_stored(&mut self, now: Timestamp, digests: &[BatchDigest], out: &mut Vec<Action>) {
@@ -22,7 +25,6 @@ impl Dissemination {
                 {
                     this.writes.succeeded(batch);
                     holding.payload = Payload::Stored;
-                    step.out.push(Action::Available(*digest));
                     this.holdings.retire(digest);
                 }
             }
@@ -90,7 +92,7 @@ impl Dissemination {
     ) {
         let (mut held, mut credit) = (Vec::new(), Vec::new());
         let mut used = self.holdings.usage(from);
-        let headers = headers.iter().take(self.limits.window_batches as usize);
+        let headers = headers.iter().take(MOST_OFFERED);
         for header in headers.filter(|header| header.author == from) {
             let digest = header.digest();
             if self.holdings.get(&digest).is_some() {

@@ -1,0 +1,115 @@
+//! From the door into a batch.
+
+use tidewater_dissemination::Admission;
+use tidewater_protocol::{Pace, TransferOrder};
+
+use crate::cluster::{Cluster, Disk, ms};
+
+fn accepted(answers: &[Admission]) -> usize {
+    answers.iter().filter(|&&answer| answer == Admission::Accepted).count()
+}
+
+#[test]
+fn d1_a_transfer_in_flight_is_accepted_again_but_batched_once() {
+    let mut cluster = Cluster::new(4);
+    let transfers = cluster.transfers(1, 500);
+    for client in 0..3 {
+        assert_eq!(cluster.submit(0, client, &transfers), [Admission::Accepted]);
+        cluster.wait(ms(10));
+    }
+    cluster.run(ms(100));
+    assert_eq!(cluster.nodes[3].log, [transfers[0].id()]);
+}
+
+#[test]
+fn d2_a_greedy_client_is_refused_while_a_modest_one_goes_first() {
+    let mut cluster = Cluster::with(4, |limits| limits.author_rate_bytes_per_s = 100_000);
+    cluster.lose(|sent| sent.from != 0 && sent.message.kind() != "fetch");
+    let flood = cluster.transfers(4_000, 4_000);
+    let answers = cluster.submit(0, 1, &flood);
+    assert!(matches!(answers.last(), Some(Admission::Busy { .. })));
+    assert!(cluster.status(0).queued_bytes <= (4 << 20) + 4_000, "half of the queue at most");
+
+    let modest = cluster.submit_one(0);
+    cluster.wait(ms(100));
+    let second_batch = &cluster.batches_by(0)[1];
+    assert!(second_batch.transfers().any(|transfer| transfer.id() == modest));
+}
+
+#[test]
+fn d2_when_nothing_commits_clients_are_soon_refused_and_nothing_accepted_is_lost() {
+    let mut cluster = Cluster::with(1, |limits| limits.author_rate_bytes_per_s = 1_000_000);
+    let mut taken = Vec::new();
+    for _ in 0..30 {
+        let transfers = cluster.transfers(100, 500);
+        taken.push(accepted(&cluster.submit(0, 1, &transfers)));
+        cluster.wait(ms(100));
+    }
+    assert_eq!(taken[15..], [0; 15]);
+
+    cluster.run(ms(1_000));
+    assert_eq!(cluster.nodes[0].log.len(), taken.iter().sum::<usize>());
+    cluster.submit_one(0);
+}
+
+#[test]
+fn d3_a_lone_transfer_is_sealed_at_once_and_the_next_ones_share_a_batch() {
+    for (pace, interval_ms) in [(Pace::FULL, 10), (Pace::stretched_by(3.0), 30)] {
+        let mut cluster = Cluster::new(10);
+        cluster.input(0, |machine, _, _| machine.set_pace(pace));
+        cluster.submit_one(0);
+        assert_eq!(cluster.batches_by(0).len(), 1);
+
+        cluster.submit_one(0);
+        cluster.wait(ms(interval_ms - 1));
+        cluster.submit_one(0);
+        assert_eq!(cluster.batches_by(0).len(), 1);
+        cluster.wait(ms(1));
+        assert_eq!(cluster.batches_by(0)[1].header().transfer_count, 2);
+    }
+}
+
+#[test]
+fn d3_a_transfer_whose_deadline_passes_in_the_queue_is_left_out() {
+    let mut cluster = Cluster::new(10);
+    cluster.submit_one(0);
+    let order = TransferOrder { deadline: cluster.now + ms(5), ..cluster.network.order(1, 999) };
+    cluster.submit(0, 0, &[cluster.network.sign(0, &order)]);
+    cluster.run(ms(100));
+    assert_eq!(cluster.nodes[0].log.len(), 1);
+    assert_eq!(cluster.status(0).queued_bytes, 0);
+}
+
+#[test]
+fn d4_the_window_grows_to_carry_a_steady_load_over_a_slow_network() {
+    let mut cluster = Cluster::with(1, |limits| limits.author_rate_bytes_per_s = 1_000_000);
+    let mut taken = Vec::new();
+    for _second in 0..8 {
+        for _ in 0..10 {
+            let transfers = cluster.transfers(160, 500);
+            taken.push(accepted(&cluster.submit(0, 1, &transfers)));
+            cluster.wait(ms(100));
+        }
+        cluster.commit();
+    }
+    assert!(taken[..20].contains(&0), "a second's load is three times the first window");
+    assert_eq!(taken[60..], [160; 20]);
+}
+
+#[test]
+fn d15_a_full_disk_stops_admitting_and_signing_until_there_is_room_again() {
+    let mut cluster = Cluster::new(4);
+    cluster.set_disk(3, Disk::Full);
+    let first = cluster.submit_one(0);
+    let transfers = cluster.transfers(1, 500);
+    assert_eq!(cluster.submit(3, 0, &transfers), [Admission::DiskFull]);
+    let second = cluster.submit_one(1);
+    cluster.run(ms(3_000));
+    assert_eq!(cluster.sent_of("shares").filter(|sent| sent.from == 3).count(), 0);
+    assert_eq!((cluster.nodes[0].log.len(), cluster.nodes[3].log.len()), (2, 0));
+
+    cluster.set_disk(3, Disk::Prompt);
+    cluster.run(ms(1_500));
+    assert!([first, second].iter().all(|id| cluster.nodes[3].log.contains(id)));
+    cluster.submit_one(3);
+}

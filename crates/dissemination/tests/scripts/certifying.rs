@@ -1,0 +1,161 @@
+//! From a batch to its certificate.
+
+use tidewater_dissemination::{BatchShare, Message};
+use tidewater_protocol::{Batch, Transfer, TransferOrder, ValidatorIndex};
+use tidewater_testkit::TestNetwork;
+
+use crate::cluster::{Cluster, Disk, ms};
+
+#[test]
+fn every_committee_size_certifies_and_executes() {
+    for size in 1..=8 {
+        let mut cluster = Cluster::new(size);
+        let id = cluster.submit_one(0);
+        cluster.commit();
+        assert!(cluster.nodes.iter().all(|node| node.log == [id]), "with {size} validators");
+        assert_eq!(cluster.status(0).in_flight_bytes, 0);
+    }
+}
+
+#[test]
+fn real_signatures_make_a_certificate() {
+    let mut cluster = Cluster::on(TestNetwork::with_real_keys(4));
+    let id = cluster.submit_one(2);
+    cluster.commit();
+    assert_eq!(cluster.nodes[0].log, [id]);
+}
+
+#[test]
+fn d5_an_unsound_batch_is_neither_stored_nor_signed() {
+    let cluster = Cluster::new(4);
+    let (network, now) = (&cluster.network, cluster.now);
+    let sound = [network.transfer(0, 1, 5)];
+    let far = TransferOrder { deadline: now + ms(61_000), ..network.order(1, 5) };
+    let cases = [
+        ("a deadline too far ahead", network.batch(1, now, &[network.sign(0, &far)])),
+        ("a zero amount", network.batch(1, now, &[network.transfer(0, 1, 0)])),
+        ("dated in the future", network.batch(1, now + ms(1_001), &sound)),
+        ("expired", network.batch(1, now - ms(30_001), &sound)),
+        ("too long a life", Batch::seal(ValidatorIndex(1), now, now + ms(30_001), &sound)),
+        ("another's name", network.batch(2, now, &sound)),
+        ("empty", network.batch(1, now, &[])),
+    ];
+    for (fault, batch) in cases {
+        let mut cluster = Cluster::new(4);
+        cluster.deliver(1, 0, Message::Push(batch.clone()));
+        cluster.deliver(1, 0, Message::Offer(vec![*batch.header()]));
+        assert!(cluster.nodes[0].stored.is_empty(), "{fault}");
+        assert_eq!(cluster.sent_of("shares").count(), 0, "{fault}");
+    }
+}
+
+pub fn forged(transfer: &Transfer) -> Transfer {
+    Transfer::assemble(transfer.signed_bytes().to_vec(), &[7; 64]).expect("the layout is sound")
+}
+
+#[test]
+fn d5_a_forged_transfer_gets_no_certificate_even_with_f_liars_signing() {
+    for size in [4, 5, 6, 7, 10] {
+        for attempt in 0..20 {
+            let mut cluster = Cluster::new(size);
+            let committee = cluster.network.committee.clone();
+            let forgery = forged(&cluster.network.transfer(0, 1, 1 + attempt));
+            let batch = cluster.network.batch(0, cluster.now, &[forgery]);
+            for honest in committee.max_faulty()..size {
+                cluster.deliver(0, honest as u16, Message::Push(batch.clone()));
+            }
+            let honest_shares = cluster.sent_of("shares").count();
+            assert!(honest_shares + committee.max_faulty() < committee.quorum());
+        }
+    }
+}
+
+#[test]
+fn d7_no_share_leaves_before_the_sync_not_even_on_request() {
+    let mut cluster = Cluster::new(4);
+    (0..3).for_each(|at| cluster.set_disk(at, Disk::Stuck));
+    cluster.submit_one(0);
+    cluster.wait(ms(2_000));
+    assert!(cluster.sent_of("offer").count() > 0);
+    assert!(cluster.sent_of("shares").all(|sent| sent.from == 3));
+
+    cluster.set_disk(1, Disk::Prompt);
+    assert!(cluster.certified.is_empty(), "the author's own share waits for its sync too");
+    cluster.set_disk(0, Disk::Prompt);
+    assert_eq!(cluster.certified.len(), 1);
+}
+
+#[test]
+fn d9_a_share_counts_once_however_often_it_is_sent() {
+    let mut cluster = Cluster::new(4);
+    cluster.lose(|sent| sent.from > 1);
+    cluster.submit_one(0);
+    let share = cluster.sent_of("shares").find(|sent| sent.from == 1).unwrap().message.clone();
+    (0..3).for_each(|_| cluster.deliver(1, 0, share.clone()));
+    assert!(cluster.certified.is_empty());
+}
+
+#[test]
+fn d9_a_bad_share_is_found_and_its_sender_is_ignored_from_then_on() {
+    let mut cluster = Cluster::new(4);
+    cluster.lose(|sent| sent.from > 1);
+    cluster.submit_one(0);
+    let digest = cluster.batches_by(0)[0].digest();
+    let signature = cluster.network.signer(ValidatorIndex(2)).sign_message(b"something else");
+    cluster.deliver(2, 0, Message::Shares(vec![BatchShare { digest, signature }]));
+    assert!(cluster.certified.is_empty());
+
+    cluster.heal();
+    cluster.wait(ms(1_000));
+    cluster.submit_one(0);
+    assert_eq!(cluster.certified.len(), 2);
+    assert!(cluster.certified.iter().all(|(_, it)| !it.signers.contains(ValidatorIndex(2))));
+}
+
+#[test]
+fn d10_a_lost_push_is_sent_again_and_a_lost_share_costs_no_second_copy() {
+    let mut cluster = Cluster::new(4);
+    cluster.lose(|sent| sent.to == 1 || sent.from == 2 || sent.to == 3);
+    cluster.submit_one(0);
+    cluster.lose(|sent| sent.to == 3);
+    cluster.wait(ms(1_000));
+    assert_eq!(cluster.certified.len(), 1);
+    let copies = |to| cluster.sent_of("push").filter(|sent| sent.to == to).count();
+    assert_eq!([copies(1), copies(2), copies(3)], [2, 1, 1]);
+}
+
+#[test]
+fn d10_a_new_link_brings_the_offer_at_once() {
+    let mut cluster = Cluster::new(4);
+    cluster.lose(|_| true);
+    cluster.submit_one(0);
+    cluster.heal();
+    cluster.connect_all();
+    assert_eq!(cluster.certified.len(), 1);
+}
+
+#[test]
+fn d10_a_batch_is_certified_after_everyone_has_restarted() {
+    let mut cluster = Cluster::new(4);
+    cluster.lose(|sent| sent.message.kind() == "shares");
+    let id = cluster.submit_one(0);
+    (0..4).for_each(|at| cluster.restart(at));
+    cluster.heal();
+    cluster.run(ms(1_000));
+    assert!(cluster.nodes.iter().all(|node| node.log == [id]));
+    assert_eq!(cluster.sent_of("push").count(), 3, "the peers signed what they had");
+}
+
+#[test]
+fn d10_credit_buys_one_copy_for_each_offer() {
+    let mut cluster = Cluster::new(4);
+    cluster.lose(|_| true);
+    cluster.submit_one(0);
+    let credit = Message::Credit(vec![cluster.batches_by(0)[0].digest(); 5]);
+    cluster.deliver(1, 0, credit.clone());
+    assert_eq!(cluster.sent_of("push").count(), 3, "nothing has been offered yet");
+
+    cluster.wait(ms(1_000));
+    (0..5).for_each(|_| cluster.deliver(1, 0, credit.clone()));
+    assert_eq!(cluster.sent_of("push").count(), 4);
+}

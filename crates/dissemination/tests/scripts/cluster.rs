@@ -1,0 +1,397 @@
+//! Real dissemination machines joined by an instant network, with a disk each
+//! and an ordering that commits whatever has been certified.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_dissemination::{
+    Action, Admission, ClientId, Config, Dissemination, Job, Message, Restored, Status,
+};
+use tidewater_protocol::{
+    Batch, BatchDigest, Block, BlockHeader, Certificate, Parameters, Timestamp, Transfer,
+    TransferId, TransferOrder, ValidatorIndex, Verified, codec,
+};
+use tidewater_testkit::{START, TestNetwork};
+
+pub const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Disk {
+    Prompt,
+    /// Writes wait for [`Cluster::set_disk`].
+    Stuck,
+    Full,
+}
+
+/// A message that was sent, whether or not it arrived.
+pub struct Sent {
+    pub from: u16,
+    pub to: u16,
+    pub message: Message,
+}
+
+pub struct Node {
+    machine: Dissemination,
+    disk: Disk,
+    unsynced: Vec<Batch>,
+    pub stored: BTreeMap<BatchDigest, Batch>,
+    /// The transfers of the executed blocks, repeats included.
+    pub log: Vec<TransferId>,
+    executed: usize,
+}
+
+pub struct Cluster {
+    pub network: TestNetwork,
+    pub now: Timestamp,
+    pub nodes: Vec<Node>,
+    pub sent: Vec<Sent>,
+    /// Certificates that have not been committed, and who made each.
+    pub certified: Vec<(u16, Certificate)>,
+    /// While this is set, jobs wait in it.
+    pub waiting_jobs: Option<VecDeque<(u16, Job)>>,
+    blocks: Vec<Arc<Block>>,
+    actions: VecDeque<(u16, Action)>,
+    is_lost: Box<dyn Fn(&Sent) -> bool>,
+    transfers_made: u64,
+}
+
+impl Cluster {
+    pub fn new(size: usize) -> Self {
+        Self::with(size, |_| ())
+    }
+
+    pub fn with(size: usize, adjust: impl FnOnce(&mut Parameters)) -> Self {
+        let mut parameters = Parameters::for_committee_of(size);
+        adjust(&mut parameters);
+        Self::on(TestNetwork::with(size, 2, parameters))
+    }
+
+    pub fn on(network: TestNetwork) -> Self {
+        let node = |index| Node {
+            machine: start(&network, index, Restored::default(), START, &mut Vec::new()),
+            disk: Disk::Prompt,
+            unsynced: Vec::new(),
+            stored: BTreeMap::new(),
+            log: Vec::new(),
+            executed: 0,
+        };
+        Self {
+            nodes: (0..network.committee.size() as u16).map(node).collect(),
+            network,
+            now: START,
+            sent: Vec::new(),
+            certified: Vec::new(),
+            waiting_jobs: None,
+            blocks: Vec::new(),
+            actions: VecDeque::new(),
+            is_lost: Box::new(|_| false),
+            transfers_made: 0,
+        }
+    }
+
+    /// New transfers of `size_bytes` each, with the longest deadline that is allowed.
+    pub fn transfers(&mut self, count: usize, size_bytes: usize) -> Vec<Transfer> {
+        let deadline = self.now + self.network.committee.parameters().max_deadline_ahead();
+        let make = |_| {
+            self.transfers_made += 1;
+            let memo = vec![0; size_bytes - Transfer::MIN_BYTES];
+            let order =
+                TransferOrder { deadline, memo, ..self.network.order(1, self.transfers_made) };
+            self.network.sign(0, &order)
+        };
+        (0..count).map(make).collect()
+    }
+
+    /// A new batch of `count` transfers of 500 bytes, which its author's machine knows nothing of.
+    pub fn batch(&mut self, author: u16, count: usize) -> Batch {
+        let transfers = self.transfers(count, 500);
+        self.network.batch(author, self.now, &transfers)
+    }
+
+    pub fn submit(&mut self, at: u16, client: u64, transfers: &[Transfer]) -> Vec<Admission> {
+        let transfers = transfers.iter().cloned().map(Verified::assume).collect();
+        self.input(at, |machine, now, out| machine.submit(now, ClientId(client), transfers, out))
+    }
+
+    /// Submits one new transfer, which must be accepted.
+    pub fn submit_one(&mut self, at: u16) -> TransferId {
+        let transfers = self.transfers(1, 500);
+        assert_eq!(self.submit(at, 0, &transfers), [Admission::Accepted]);
+        transfers[0].id()
+    }
+
+    pub fn deliver(&mut self, from: u16, to: u16, message: Message) {
+        self.input(to, |machine, now, out| {
+            machine.on_message(now, ValidatorIndex(from), message, out)
+        });
+    }
+
+    /// Gives one machine an input, and carries out everything that follows at once.
+    pub fn input<T>(
+        &mut self,
+        at: u16,
+        input: impl FnOnce(&mut Dissemination, Timestamp, &mut Vec<Action>) -> T,
+    ) -> T {
+        let answer = self.call(at, input);
+        self.settle();
+        answer
+    }
+
+    /// From now on these messages are lost, and no others.
+    pub fn lose(&mut self, is_lost: impl Fn(&Sent) -> bool + 'static) {
+        self.is_lost = Box::new(is_lost);
+    }
+
+    pub fn heal(&mut self) {
+        self.lose(|_| false);
+    }
+
+    pub fn connect_all(&mut self) {
+        let size = self.nodes.len() as u16;
+        for (at, peer) in (0..size).flat_map(|at| (0..size).map(move |peer| (at, peer))) {
+            if at != peer {
+                self.input(at, |machine, now, out| {
+                    machine.on_connected(now, ValidatorIndex(peer), out)
+                });
+            }
+        }
+    }
+
+    pub fn set_disk(&mut self, at: u16, disk: Disk) {
+        let node = &mut self.nodes[usize::from(at)];
+        node.disk = disk;
+        self.actions.extend(node.unsynced.drain(..).map(|batch| (at, Action::Store(batch))));
+        self.settle();
+    }
+
+    /// Runs the oldest waiting job, and returns whose bulk it was.
+    pub fn run_one_job(&mut self) -> Option<ValidatorIndex> {
+        let (at, job) =
+            self.waiting_jobs.as_mut().and_then(VecDeque::pop_front).expect("a job waits");
+        let origin = job.origin();
+        let outcome = job.run(&self.network.committee);
+        self.input(at, |machine, now, out| machine.on_outcome(now, outcome, out));
+        origin
+    }
+
+    /// Kills a validator and starts it again from what it had synced.
+    pub fn restart(&mut self, at: u16) {
+        let node = &mut self.nodes[usize::from(at)];
+        let (done, undone) = self.blocks.split_at(node.executed);
+        let executed: Vec<_> =
+            done.iter().flat_map(|block| block.certificates()).map(|it| it.statement).collect();
+        let stored = node.stored.values().map(|batch| *batch.header());
+        let restored = Restored {
+            unexecuted: stored.filter(|header| !executed.contains(header)).collect(),
+            executed,
+            executed_at: done.last().map_or(Timestamp(0), |block| block.timestamp()),
+        };
+        let mut out = Vec::new();
+        node.unsynced.clear();
+        node.machine = start(&self.network, at, restored, self.now, &mut out);
+        undone.iter().for_each(|block| node.machine.on_committed(self.now, block, &mut out));
+        self.actions.extend(out.into_iter().map(|action| (at, action)));
+        self.settle();
+    }
+
+    /// Lets time pass without any commit.
+    pub fn wait(&mut self, time: Duration) {
+        let end = self.now + time;
+        while let Some((wake, at)) = self.first_wake().filter(|&(wake, _)| wake <= end) {
+            self.now = self.now.max(wake);
+            self.input(at, Dissemination::tick);
+        }
+        self.now = end;
+    }
+
+    /// Lets time pass, with a commit every 50 ms.
+    pub fn run(&mut self, time: Duration) {
+        for _ in 0..time.as_millis() / 50 {
+            self.wait(ms(50));
+            self.commit();
+        }
+    }
+
+    /// The next block, of everything certified and still in force.
+    pub fn propose(&mut self) -> Arc<Block> {
+        let mut certificates = BTreeMap::new();
+        for (_, certificate) in self.certified.drain(..) {
+            let header = certificate.statement;
+            let is_ordered =
+                |block: &Arc<Block>| block.certificates().iter().any(|it| it.statement == header);
+            if header.is_in_force_at(self.now)
+                && !self.blocks.iter().rev().take(100).any(is_ordered)
+            {
+                certificates.insert((header.not_before, header.digest()), certificate);
+            }
+        }
+        let parent =
+            self.blocks.last().map_or(self.network.committee.genesis_block(), |it| it.reference());
+        let header: BlockHeader = *self.network.block(parent, self.now, &[]).header();
+        Arc::new(Block::new(header, certificates.into_values().collect()))
+    }
+
+    pub fn commit(&mut self) {
+        let block = self.propose();
+        self.finalize(block);
+    }
+
+    pub fn finalize(&mut self, block: Arc<Block>) {
+        self.blocks.push(block.clone());
+        for at in 0..self.nodes.len() as u16 {
+            self.call(at, |machine, now, out| machine.on_committed(now, &block, out));
+        }
+        self.settle();
+    }
+
+    pub fn status(&self, at: u16) -> Status {
+        self.nodes[usize::from(at)].machine.status()
+    }
+
+    pub fn sent_of(&self, kind: &'static str) -> impl Iterator<Item = &Sent> {
+        self.sent.iter().filter(move |sent| sent.message.kind() == kind)
+    }
+
+    /// The batches that an author has pushed, each once, in order.
+    pub fn batches_by(&self, author: u16) -> Vec<Batch> {
+        let mut batches: Vec<Batch> = Vec::new();
+        for sent in self.sent.iter().filter(|sent| sent.from == author) {
+            match &sent.message {
+                Message::Push(batch) if batches.iter().all(|it| it.digest() != batch.digest()) => {
+                    batches.push(batch.clone());
+                }
+                _ => {}
+            }
+        }
+        batches
+    }
+
+    /// What each validator has sent of the messages that `counts` picks.
+    pub fn bytes_sent(&self, counts: impl Fn(&Sent) -> bool) -> Vec<usize> {
+        let mut bytes = vec![0; self.nodes.len()];
+        for sent in self.sent.iter().filter(|sent| counts(sent)) {
+            bytes[usize::from(sent.from)] += codec::encoded_size(&sent.message);
+        }
+        bytes
+    }
+
+    fn first_wake(&self) -> Option<(Timestamp, u16)> {
+        self.nodes.iter().map(|node| node.machine.next_wake()).zip(0..).min()
+    }
+
+    fn call<T>(
+        &mut self,
+        at: u16,
+        input: impl FnOnce(&mut Dissemination, Timestamp, &mut Vec<Action>) -> T,
+    ) -> T {
+        let mut out = Vec::new();
+        let machine = &mut self.nodes[usize::from(at)].machine;
+        let answer = input(machine, self.now, &mut out);
+        assert!(machine.next_wake() > self.now, "a machine left something due undone");
+        self.actions.extend(out.into_iter().map(|action| (at, action)));
+        answer
+    }
+
+    fn settle(&mut self) {
+        while !self.actions.is_empty() || self.execute() {
+            while let Some((at, action)) = self.actions.pop_front() {
+                self.perform(at, action);
+            }
+        }
+    }
+
+    /// Executes every block whose batches are there, and says whether there were any.
+    fn execute(&mut self) -> bool {
+        let mut has_executed = false;
+        for at in 0..self.nodes.len() {
+            while let Some(block) = self.blocks.get(self.nodes[at].executed).cloned() {
+                let node = &mut self.nodes[at];
+                let digests: Vec<_> =
+                    block.certificates().iter().map(|it| it.statement.digest()).collect();
+                if !digests.iter().all(|digest| node.machine.holds(digest)) {
+                    break;
+                }
+                let transfers = digests.iter().flat_map(|digest| node.stored[digest].transfers());
+                node.log.extend(transfers.map(|transfer| transfer.id()));
+                node.executed += 1;
+                self.call(at as u16, |machine, now, out| machine.on_executed(now, &block, out));
+                has_executed = true;
+            }
+        }
+        has_executed
+    }
+
+    fn perform(&mut self, at: u16, action: Action) {
+        let node = &mut self.nodes[usize::from(at)];
+        match action {
+            Action::Send { to, message } => {
+                for peer in to.resolve(ValidatorIndex(at), self.nodes.len()) {
+                    self.transmit(Sent { from: at, to: peer.0, message: message.clone() });
+                }
+            }
+            Action::Run(job) => match &mut self.waiting_jobs {
+                Some(jobs) => jobs.push_back((at, job)),
+                None => {
+                    let outcome = job.run(&self.network.committee);
+                    self.call(at, |machine, now, out| machine.on_outcome(now, outcome, out));
+                }
+            },
+            Action::Store(batch) => self.store(at, batch),
+            Action::Load(digest) => {
+                let batch = node.stored[&digest].clone();
+                self.call(at, |machine, now, out| machine.on_loaded(now, batch, out));
+            }
+            Action::Release(digests) => node.stored.retain(|digest, _| !digests.contains(digest)),
+            Action::Serve { peer, digests } => {
+                let found =
+                    digests.iter().filter_map(|digest| node.stored.get(digest).cloned()).collect();
+                self.call(at, |machine, now, out| {
+                    machine.on_served(now, peer, digests, found, out)
+                });
+            }
+            Action::Certified(certificate) => {
+                certificate
+                    .check(&self.network.committee)
+                    .expect("only good certificates are announced");
+                self.certified.push((at, certificate.into_inner()));
+            }
+        }
+    }
+
+    fn transmit(&mut self, sent: Sent) {
+        assert!(codec::encoded_size(&sent.message) <= sent.message.lane().max_message_bytes());
+        if !(self.is_lost)(&sent) {
+            let (from, message) = (ValidatorIndex(sent.from), sent.message.clone());
+            self.call(sent.to, |machine, now, out| machine.on_message(now, from, message, out));
+        }
+        self.sent.push(sent);
+    }
+
+    fn store(&mut self, at: u16, batch: Batch) {
+        let (node, digests) = (&mut self.nodes[usize::from(at)], [batch.digest()]);
+        match node.disk {
+            Disk::Stuck => node.unsynced.push(batch),
+            Disk::Full => {
+                self.call(at, |machine, now, out| machine.on_store_failed(now, &digests, out))
+            }
+            Disk::Prompt => {
+                node.stored.insert(batch.digest(), batch);
+                self.call(at, |machine, now, out| machine.on_stored(now, &digests, out));
+            }
+        }
+    }
+}
+
+fn start(
+    network: &TestNetwork,
+    at: u16,
+    restored: Restored,
+    now: Timestamp,
+    out: &mut Vec<Action>,
+) -> Dissemination {
+    let signer = network.signer(ValidatorIndex(at));
+    Dissemination::new(network.committee.clone(), signer, Config::default(), restored, now, out)
+}

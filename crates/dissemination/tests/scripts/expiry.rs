@@ -1,0 +1,65 @@
+//! What is kept, and until when.
+
+use tidewater_dissemination::{Message, Usage};
+use tidewater_protocol::TransferOrder;
+
+use crate::cluster::{Cluster, Disk, ms};
+
+#[test]
+fn d11_an_expired_batch_is_released_and_what_is_still_in_time_is_batched_again() {
+    let mut cluster = Cluster::new(4);
+    let order =
+        TransferOrder { deadline: cluster.now + ms(10_000), ..cluster.network.order(1, 999) };
+    let transfers = [cluster.network.sign(0, &order), cluster.transfers(1, 500).remove(0)];
+    cluster.submit(0, 0, &transfers);
+    let first = cluster.batches_by(0)[0].digest();
+    cluster.certified.clear();
+
+    cluster.run(ms(30_000));
+    assert!(cluster.nodes.iter().all(|node| node.stored.contains_key(&first)), "still in force");
+    cluster.run(ms(100));
+    for node in &cluster.nodes {
+        assert!(!node.stored.contains_key(&first));
+        assert_eq!(node.log, [transfers[1].id()]);
+    }
+    assert_eq!(cluster.status(1).windows[0], Usage::default());
+}
+
+#[test]
+fn d11_the_local_clock_releases_nothing() {
+    let mut cluster = Cluster::new(4);
+    let id = cluster.submit_one(0);
+    let block = cluster.propose();
+    cluster.wait(ms(120_000));
+    cluster.finalize(block);
+    cluster.run(ms(100));
+    assert!(cluster.nodes.iter().all(|node| node.log == [id] && node.stored.len() == 1));
+}
+
+/// The loss in narwhal#182, by another road: a late copy must not look uncommitted.
+#[test]
+fn d11_a_committed_batch_survives_a_late_copy_and_a_restart() {
+    let mut cluster = Cluster::new(4);
+    cluster.submit_one(0);
+    cluster.run(ms(1_000));
+    cluster.restart(2);
+    let batch = cluster.batches_by(0).remove(0);
+    for _ in 0..4 {
+        (1..4).for_each(|to| cluster.deliver(0, to, Message::Push(batch.clone())));
+        cluster.run(ms(10_000));
+    }
+    assert!(cluster.nodes.iter().all(|node| node.stored.contains_key(&batch.digest())));
+}
+
+#[test]
+fn d11_a_batch_that_expires_on_its_way_to_the_disk_is_released_afterwards() {
+    let mut cluster = Cluster::new(4);
+    cluster.set_disk(0, Disk::Stuck);
+    let batch = cluster.batch(1, 1);
+    cluster.deliver(1, 0, Message::Push(batch));
+    cluster.run(ms(31_000));
+    cluster.set_disk(0, Disk::Prompt);
+    assert_eq!(cluster.nodes[0].stored.len(), 1);
+    cluster.run(ms(50));
+    assert!(cluster.nodes[0].stored.is_empty());
+}

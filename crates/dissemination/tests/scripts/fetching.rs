@@ -1,0 +1,169 @@
+//! Getting what was never pushed to us.
+
+use std::ops::Range;
+
+use tidewater_dissemination::Message;
+use tidewater_protocol::{Batch, ValidatorIndex};
+
+use crate::cluster::{Cluster, ms};
+
+/// Certifies batches of validator 0's that only `holders` have.
+fn certify_among(cluster: &mut Cluster, holders: Range<u16>, count: usize) -> Vec<Batch> {
+    let batches: Vec<_> = (0..count).map(|_| cluster.batch(0, 4)).collect();
+    for batch in &batches {
+        for holder in holders.clone() {
+            cluster.nodes[usize::from(holder)].stored.insert(batch.digest(), batch.clone());
+        }
+        let signers = holders.clone().map(ValidatorIndex);
+        cluster.certified.push((0, cluster.network.signed_by(*batch.header(), signers)));
+    }
+    cluster.lose(|_| true);
+    let certified = std::mem::take(&mut cluster.certified);
+    holders.for_each(|holder| cluster.restart(holder));
+    cluster.certified = certified;
+    cluster.heal();
+    batches
+}
+
+#[test]
+fn d12_a_proposed_batch_is_fetched_after_a_grace() {
+    let mut cluster = Cluster::new(4);
+    let batch = certify_among(&mut cluster, 0..3, 1).remove(0);
+    let block = cluster.propose();
+    cluster.input(3, |machine, now, out| machine.on_seen(now, &block, out));
+    cluster.wait(ms(99));
+    assert_eq!(cluster.sent_of("fetch").count(), 0);
+    cluster.wait(ms(1));
+    assert!(cluster.nodes[3].stored.contains_key(&batch.digest()));
+    assert_eq!(cluster.sent_of("fetch").count(), 1);
+}
+
+#[test]
+fn d12_nothing_is_fetched_while_its_authors_backlog_is_arriving() {
+    let mut cluster = Cluster::new(4);
+    let mut backlog = Vec::new();
+    for _ in 0..10 {
+        backlog.extend(certify_among(&mut cluster, 0..3, 1));
+        cluster.wait(ms(1));
+    }
+    cluster.commit();
+    for batch in backlog {
+        cluster.wait(ms(90));
+        cluster.deliver(0, 3, Message::Push(batch));
+    }
+    assert_eq!(cluster.nodes[3].log.len(), 40);
+    assert_eq!(cluster.sent_of("fetch").count(), 0);
+}
+
+#[test]
+fn d12_a_full_window_does_not_hold_up_a_committed_batch() {
+    let mut cluster = Cluster::with(4, |limits| limits.author_window_batches = 2);
+    certify_among(&mut cluster, 0..3, 20);
+    cluster.run(ms(200));
+    assert_eq!(cluster.nodes[3].log.len(), 80);
+}
+
+#[test]
+fn d12_a_batch_that_the_disk_has_lost_is_fetched_again_and_kept() {
+    let mut cluster = Cluster::new(4);
+    cluster.submit_one(0);
+    let certificate = cluster.certified[0].1.clone();
+    cluster.run(ms(40_000));
+    cluster.nodes[1].stored.clear();
+    cluster.input(1, |machine, now, out| machine.on_lost(now, &certificate, out));
+    cluster.run(ms(1_000));
+    assert_eq!(cluster.nodes[1].stored.len(), 1);
+}
+
+#[test]
+fn d13_silent_signers_cost_one_timeout_and_are_then_left_alone() {
+    let mut cluster = Cluster::new(10);
+    certify_among(&mut cluster, 0..7, 50);
+    cluster.lose(|sent| sent.from < 3);
+    cluster.run(ms(1_000));
+    assert!(cluster.nodes[7..].iter().all(|node| node.log.len() == 200));
+
+    certify_among(&mut cluster, 0..7, 50);
+    cluster.lose(|sent| sent.from < 3);
+    cluster.sent.clear();
+    cluster.run(ms(200));
+    assert!(cluster.nodes[7..].iter().all(|node| node.log.len() == 400));
+    assert!(cluster.sent_of("fetch").all(|sent| sent.to >= 3));
+}
+
+#[test]
+fn d13_other_bytes_are_not_taken_for_the_batch() {
+    let mut cluster = Cluster::new(4);
+    let batch = certify_among(&mut cluster, 0..3, 1).remove(0);
+    cluster.lose(|sent| sent.message.kind() == "served");
+    cluster.run(ms(200));
+    let liar = cluster.sent_of("fetch").next().unwrap().to;
+    let batches = vec![cluster.batch(0, 4)];
+    cluster.deliver(liar, 3, Message::Served { batches, lacking: Vec::new() });
+    assert!(cluster.nodes[3].stored.is_empty());
+
+    cluster.heal();
+    cluster.run(ms(1_000));
+    assert_eq!(cluster.nodes[3].stored.keys().collect::<Vec<_>>(), [&batch.digest()]);
+}
+
+#[test]
+fn d13_a_batch_is_found_even_if_every_signer_has_lost_it_or_is_cut_off_for_long() {
+    let mut cluster = Cluster::new(7);
+    let batch = certify_among(&mut cluster, 0..5, 1).remove(0);
+    cluster.lose(|_| true);
+    cluster.run(ms(60_000));
+    (0..5).for_each(|signer| cluster.nodes[signer].stored.clear());
+    cluster.nodes[5].stored.insert(batch.digest(), batch);
+    cluster.heal();
+    cluster.run(ms(2_000));
+    assert_eq!(cluster.nodes[6].log.len(), 4);
+}
+
+/// The storm in sui#2889.
+#[test]
+fn d13_many_who_lack_the_same_batches_fetch_each_once_and_spread_the_load() {
+    let mut cluster = Cluster::new(16);
+    let batches = certify_among(&mut cluster, 0..11, 1_000);
+    cluster.run(ms(300));
+    assert!(cluster.nodes.iter().all(|node| node.log.len() == 4_000));
+
+    let served = cluster.bytes_sent(|sent| sent.message.kind() == "served");
+    let (total, missing) = (served.iter().sum::<usize>(), 5 * 1_000 * batches[0].payload().len());
+    assert!(total < missing * 11 / 10);
+    assert!(served.iter().all(|&bytes| bytes < total / 11 * 12 / 10), "{served:?}");
+    assert!(cluster.sent_of("fetch").count() < 5 * 11 * 3, "many batches a request");
+}
+
+/// The unbounded buffer in constantinople#42.
+#[test]
+fn d13_what_is_asked_for_at_once_is_bounded_in_bytes() {
+    let mut cluster = Cluster::new(4);
+    let transfers = cluster.transfers(2_000, 500);
+    for age in 0..100 {
+        let batch = cluster.network.batch(0, cluster.now - ms(age), &transfers);
+        cluster.certified.push((0, cluster.network.certify(*batch.header()).into_inner()));
+    }
+    cluster.lose(|_| true);
+    cluster.run(ms(1_000));
+    assert_eq!(cluster.sent_of("fetch").filter(|sent| sent.from == 3).count(), 34, "32 MiB");
+}
+
+#[test]
+fn d14_a_greedy_fetcher_gets_the_budget_at_most_and_others_still_get_their_turn() {
+    let mut cluster = Cluster::new(16);
+    let batch = cluster.batch(0, 2_000);
+    cluster.nodes[0].stored.insert(batch.digest(), batch.clone());
+    let request = Message::Fetch(vec![*batch.header()]);
+    let served_to = |cluster: &Cluster, peer| {
+        let is_full = |message: &Message| matches!(message, Message::Served { lacking, .. } if lacking.is_empty());
+        cluster.sent.iter().filter(|sent| sent.to == peer && is_full(&sent.message)).count()
+    };
+    (0..1_000).for_each(|_| cluster.deliver(1, 0, request.clone()));
+    cluster.deliver(2, 0, request);
+    cluster.wait(ms(40));
+    assert_eq!(served_to(&cluster, 2), 1);
+
+    cluster.wait(ms(960));
+    assert!((64..=72).contains(&served_to(&cluster, 1)), "64 MB a second, and a short burst");
+}

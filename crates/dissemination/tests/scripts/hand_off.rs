@@ -1,0 +1,108 @@
+//! One validator with more than its share of the clients.
+
+use std::collections::BTreeSet;
+
+use tidewater_dissemination::{Admission, Message, Parcel};
+use tidewater_protocol::TransferId;
+
+use crate::certifying::forged;
+use crate::cluster::{Cluster, Disk, ms};
+
+/// Offers each of `validators` 2,000 transfers a second, and returns those that were accepted.
+fn offer_load(cluster: &mut Cluster, validators: &[u16], seconds: u64) -> BTreeSet<TransferId> {
+    let mut accepted = BTreeSet::new();
+    for _ in 0..seconds * 20 {
+        for &at in validators {
+            let transfers = cluster.transfers(100, 500);
+            let answers = cluster.submit(at, 0, &transfers).into_iter().zip(&transfers);
+            accepted.extend(answers.filter(|it| it.0 == Admission::Accepted).map(|it| it.1.id()));
+        }
+        cluster.run(ms(50));
+    }
+    accepted
+}
+
+#[test]
+fn d16_with_every_client_at_one_validator_nobody_sends_three_times_the_mean() {
+    for size in [4, 7, 16, 31] {
+        let mut cluster = Cluster::new(size);
+        cluster.connect_all();
+        let accepted = offer_load(&mut cluster, &[0], 5);
+        cluster.run(ms(200));
+        assert_eq!((accepted.len(), cluster.nodes[1].log.len()), (10_000, 10_000), "no repeats");
+        assert_eq!(cluster.status(0).handed_off_bytes, 0);
+
+        let bytes = cluster.bytes_sent(|_| true);
+        let mean = bytes.iter().sum::<usize>() / size;
+        assert!(bytes.iter().all(|&sent| sent < 3 * mean), "{bytes:?}");
+    }
+}
+
+#[test]
+fn d16_an_even_load_takes_no_extra_hop_even_with_a_third_down() {
+    let mut cluster = Cluster::new(7);
+    cluster.lose(|sent| sent.from >= 5 || sent.to >= 5);
+    offer_load(&mut cluster, &[0, 1, 2, 3, 4], 1);
+    cluster.sent.clear();
+    offer_load(&mut cluster, &[0, 1, 2, 3, 4], 3);
+    assert_eq!(cluster.sent_of("hand-off").count(), 0);
+}
+
+#[test]
+fn d17_what_a_helper_swallows_is_handed_to_another() {
+    let mut cluster = Cluster::new(7);
+    cluster.connect_all();
+    cluster.lose(|sent| sent.to >= 5 && sent.message.kind() == "hand-off");
+    let mut accepted = offer_load(&mut cluster, &[0], 2);
+    assert!(cluster.sent_of("hand-off").any(|sent| sent.to >= 5));
+    cluster.sent.clear();
+    accepted.extend(offer_load(&mut cluster, &[0], 3));
+    assert!(cluster.sent_of("hand-off").all(|sent| sent.to < 5), "and is not asked again soon");
+    cluster.run(ms(200));
+    assert_eq!(BTreeSet::from_iter(cluster.nodes[1].log.iter().copied()), accepted);
+}
+
+#[test]
+fn d17_a_batch_shown_only_to_us_does_not_count() {
+    let mut cluster = Cluster::new(7);
+    cluster.connect_all();
+    cluster.lose(|sent| sent.from == 6 && sent.to != 0);
+    let accepted = offer_load(&mut cluster, &[0], 1);
+    cluster.run(ms(2_000));
+    assert!(cluster.nodes[1].log.len() < accepted.len());
+    cluster.run(ms(3_000));
+    assert_eq!(BTreeSet::from_iter(cluster.nodes[1].log.iter().copied()), accepted);
+}
+
+#[test]
+fn d18_a_parcel_is_checked_and_never_handed_on() {
+    let mut cluster = Cluster::new(16);
+    cluster.connect_all();
+    let mut transfers = cluster.transfers(1_000, 500);
+    cluster.deliver(1, 0, Message::HandOff(Parcel { number: 0, transfers: transfers.clone() }));
+    cluster.run(ms(200));
+    assert_eq!((cluster.nodes[3].log.len(), cluster.sent_of("hand-off").count()), (1_000, 0));
+
+    transfers = cluster.transfers(2, 500);
+    transfers[1] = forged(&transfers[1]);
+    cluster.deliver(2, 0, Message::HandOff(Parcel { number: 0, transfers: transfers.clone() }));
+    cluster.deliver(
+        2,
+        0,
+        Message::HandOff(Parcel { number: 1, transfers: transfers[..1].to_vec() }),
+    );
+    cluster.run(ms(200));
+    assert_eq!(cluster.nodes[3].log.len(), 1_000);
+    assert_eq!(cluster.sent_of("decline").count(), 1, "a forger is not listened to");
+}
+
+#[test]
+fn d18_a_helper_without_room_declines_and_the_parcel_goes_elsewhere_at_once() {
+    let mut cluster = Cluster::new(7);
+    cluster.connect_all();
+    cluster.set_disk(6, Disk::Full);
+    let accepted = offer_load(&mut cluster, &[0], 1);
+    cluster.run(ms(100));
+    assert!(cluster.sent_of("decline").any(|sent| sent.from == 6));
+    assert_eq!(cluster.nodes[1].log.len(), accepted.len());
+}

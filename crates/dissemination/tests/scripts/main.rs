@@ -1,0 +1,9 @@
+//! Short stories about a few validators, each citing the rules that it holds them to.
+
+mod admission;
+mod certifying;
+mod cluster;
+mod expiry;
+mod fetching;
+mod hand_off;
+mod quotas;

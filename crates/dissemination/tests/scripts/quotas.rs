@@ -1,0 +1,116 @@
+//! What one author may take of another validator.
+
+use std::collections::VecDeque;
+
+use tidewater_dissemination::Message;
+use tidewater_protocol::ValidatorIndex;
+
+use crate::cluster::{Cluster, ms};
+
+fn flood(cluster: &mut Cluster, author: u16, batches: usize, transfers: usize) {
+    for _ in 0..batches {
+        let batch = cluster.batch(author, transfers);
+        cluster.deliver(author, 0, Message::Push(batch));
+    }
+}
+
+#[test]
+fn d6_an_author_gets_no_more_than_its_window_in_count_or_in_bytes() {
+    let mut cluster = Cluster::with(4, |limits| {
+        limits.author_window_batches = 8;
+        limits.author_window_bytes = 2_000_000;
+    });
+    flood(&mut cluster, 1, 20, 1);
+    flood(&mut cluster, 2, 6, 1_000);
+    let windows = cluster.status(0).windows;
+    assert_eq!((windows[1].batches, windows[2].bytes), (8, 2_000_000));
+    assert_eq!(cluster.nodes[0].stored.len(), 8 + 4);
+
+    cluster.submit_one(3);
+    assert!(cluster.sent_of("shares").any(|sent| (sent.from, sent.to) == (0, 3)));
+}
+
+#[test]
+fn d6_credit_is_given_only_as_commits_make_room() {
+    let mut cluster = Cluster::with(4, |limits| limits.author_window_batches = 2);
+    let batches: Vec<_> = (0..4).map(|_| cluster.batch(1, 1)).collect();
+    let offer = Message::Offer(batches.iter().map(|batch| *batch.header()).collect());
+    for to in [0, 2, 3] {
+        batches.iter().for_each(|batch| cluster.deliver(1, to, Message::Push(batch.clone())));
+    }
+    cluster.deliver(1, 0, offer.clone());
+    assert_eq!(cluster.sent_of("credit").count(), 0);
+
+    cluster.certified.push((1, cluster.network.certify(*batches[0].header()).into_inner()));
+    cluster.commit();
+    cluster.deliver(1, 0, offer);
+    let credits: Vec<_> = cluster.sent_of("credit").map(|sent| &sent.message).collect();
+    assert_eq!(credits, [&Message::Credit(vec![batches[2].digest()])]);
+}
+
+#[test]
+fn d6_the_rate_cap_holds_for_large_batches_and_for_tiny_ones() {
+    // Four seconds of burst and two of flood, at a weight of 50,000 and of 400 bytes each.
+    for (transfers, each_100_ms, allowed) in [(100, 5, 12), (1, 200, 1_500)] {
+        let mut cluster = Cluster::with(4, |limits| {
+            limits.author_rate_bytes_per_s = 100_000;
+            limits.author_window_batches = 10_000;
+        });
+        for _ in 0..=20 {
+            flood(&mut cluster, 1, each_100_ms, transfers);
+            cluster.wait(ms(100));
+        }
+        let stored = cluster.nodes[0].stored.len();
+        assert!((allowed * 3 / 4..=allowed + 1).contains(&stored), "{stored} of {transfers} each");
+    }
+}
+
+/// The starvation in sui#9188.
+#[test]
+fn d6_a_slow_author_goes_ahead_of_a_flood() {
+    let mut cluster = Cluster::new(4);
+    cluster.waiting_jobs = Some(VecDeque::new());
+    flood(&mut cluster, 1, 40, 2_000);
+    flood(&mut cluster, 2, 1, 1);
+    let turn = (0..41).position(|_| cluster.run_one_job() == Some(ValidatorIndex(2)));
+    assert!(turn.is_some_and(|turn| turn <= 10), "only what was already running goes first");
+}
+
+#[test]
+fn d6_memory_is_bounded_when_checks_cannot_keep_up() {
+    let mut cluster = Cluster::new(4);
+    cluster.waiting_jobs = Some(VecDeque::new());
+    let transfers = cluster.transfers(2_000, 500);
+    for (age, author) in (0..100).flat_map(|age| [(age, 1), (age, 2)]) {
+        let batch = cluster.network.batch(author, cluster.now - ms(age), &transfers);
+        cluster.deliver(author, 0, Message::Push(batch));
+    }
+    assert!(cluster.status(0).intake_bytes < 128 << 20);
+    flood(&mut cluster, 3, 1, 1);
+    assert_eq!(cluster.status(0).windows[3].batches, 1, "a newcomer still finds room");
+}
+
+#[test]
+fn d6_a_validator_that_is_catching_up_keeps_taking_new_batches() {
+    let mut cluster = Cluster::with(4, |limits| limits.author_window_batches = 8);
+    let old_block = cluster.propose();
+    cluster.wait(ms(20_000));
+    cluster.finalize(old_block);
+    flood(&mut cluster, 1, 40, 1);
+    assert_eq!(cluster.nodes[0].stored.len(), 40);
+}
+
+#[test]
+fn d6_an_honest_author_under_overload_stays_within_every_quota() {
+    let mut cluster = Cluster::with(4, |limits| limits.author_rate_bytes_per_s = 500_000);
+    for _ in 0..100 {
+        for author in 0..4 {
+            let transfers = cluster.transfers(300, 500);
+            cluster.submit(author, 0, &transfers);
+        }
+        cluster.run(ms(100));
+    }
+    assert_eq!(cluster.sent_of("offer").count() + cluster.sent_of("fetch").count(), 0);
+    let at_the_cap = 4 * 10 * 1_000;
+    assert!(cluster.nodes[0].log.len() > at_the_cap * 9 / 10, "{}", cluster.nodes[0].log.len());
+}
