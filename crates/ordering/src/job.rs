@@ -39,12 +39,12 @@ pub(crate) enum Task {
 pub(crate) enum Finding {
     Votes(Vote, Option<Verified<QuorumCertificate>>),
     CommitVotes(CommitVote, Option<Verified<CommitCertificate>>),
-    Timeouts(Round, Option<Verified<TimeoutCertificate>>),
+    Timeouts(Option<Verified<TimeoutCertificate>>),
     Standing(Option<Verified<Standing>>),
     Candidate(Round, Option<Verified<Proposal>>),
     BlockPart { block: BlockRef, is_sound: bool },
     Certificates(Vec<Verified<Certificate>>),
-    DoubleVote(Option<Verified<DoubleVote>>),
+    DoubleVote(ValidatorIndex, Option<Verified<DoubleVote>>),
 }
 
 impl Job {
@@ -85,7 +85,7 @@ impl Inquiry<'_> {
                 Finding::CommitVotes(*tally.statement(), proof)
             }
             Task::Timeouts { round, timeouts } => {
-                Finding::Timeouts(round, self.timeouts(round, &timeouts))
+                Finding::Timeouts(self.timeouts(round, &timeouts))
             }
             Task::Standing { from, standing } => {
                 Finding::Standing(self.or_blame(from, standing.verify(committee).ok()))
@@ -101,7 +101,8 @@ impl Inquiry<'_> {
             }
             Task::Certificates(offers) => Finding::Certificates(self.certificates(offers)),
             Task::DoubleVote(votes) => {
-                Finding::DoubleVote(self.or_blame(votes.culprit(), votes.verify(committee).ok()))
+                let culprit = votes.culprit();
+                Finding::DoubleVote(culprit, self.or_blame(culprit, votes.verify(committee).ok()))
             }
         }
     }

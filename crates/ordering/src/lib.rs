@@ -1,21 +1,52 @@
-//! Agreement on the order of certified batches.
-#![allow(dead_code, unused_imports)]
+//! Agreement on the order of certified batches, as a state machine without
+//! sockets, files, clocks or threads.
+//!
+//! With at most f of 3f+1 validators faulty, the blocks that honest validators
+//! commit form one chain (P1), whatever the network does. Once the network is
+//! stable, every certificate given to [`Ordering::offer`] is committed (P6).
+//!
+//! ```text
+//! leader ── block ──► everyone votes ──► QC ──► everyone commit-votes ──► final
+//!        ── block ──► ...        (the next does not wait for the last)
+//! ```
+//!
+//! The protocol is Jolteon (two-chain HotStuff), with these departures:
+//!
+//! - Votes go to everyone, and a second vote commits. One honest leader suffices.
+//! - A round holds many blocks, and its leader names the next.
+//! - After a timeout everyone proposes, and a lottery picks the leader, so
+//!   thirty-three dead leaders in a row cost no more than one.
+//! - Every start is treated as if the disk might be old.
+//!
+//! `docs/protocol.md` numbers the rules that comments and tests cite. To read
+//! the code, start at `safety/rules.rs`, which is all that P1 rests on, and then
+//! at `advance` in `machine/mod.rs`.
 
 mod action;
+mod ballots;
+mod chain;
 mod config;
 mod evidence;
+mod intake;
 mod job;
 mod lottery;
+mod machine;
 mod message;
+mod pool;
 mod safety;
 mod standing;
+mod succession;
+mod survey;
+mod suspects;
 mod timeout;
+mod timing;
 
 pub use action::{Action, Restored, Status};
 pub use config::Config;
 pub use evidence::{DoubleVote, DoubleVoteError};
 pub use job::{Job, Outcome};
 pub use lottery::Ticket;
+pub use machine::Ordering;
 pub use message::{Fetch, Message, Pong, Proposal};
 pub use safety::{Ground, Rules, Unsafe, VotingRecord};
 pub use standing::Standing;

@@ -4,10 +4,12 @@
 //! and nobody can foresee another's. Crashed and silent validators draw none.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use tidewater_protocol::{
-    Digest, Kind, Round, Signature, SignerSet, Statement, Threshold, ValidatorIndex,
+    Block, BlockRef, Digest, Kind, Round, Signature, SignerSet, Statement, Threshold,
+    ValidatorIndex,
 };
 
 use crate::Proposal;
@@ -47,6 +49,11 @@ impl Lottery {
 
     pub fn entered(&self) -> &SignerSet {
         &self.entered
+    }
+
+    pub fn block(&self, wanted: &BlockRef) -> Option<&Arc<Block>> {
+        let mut blocks = self.candidates.values().map(|candidate| &candidate.block);
+        blocks.find(|block| block.digest() == wanted.digest)
     }
 
     /// Takes out the best candidate that is left.

@@ -1,0 +1,154 @@
+//! Votes of one kind, gathered unchecked until a quorum of them can be checked as one.
+
+use std::collections::BTreeMap;
+
+use tidewater_protocol::{
+    BlockRef, CommitVote, Committee, Rank, Signed, SignerSet, Statement, Tally, ValidatorIndex,
+    Vote,
+};
+
+/// The most votes held for one voter. A liar that votes far ahead fills only its own share.
+const MAX_PER_VOTER: u16 = 256;
+
+/// A vote of either kind.
+pub(crate) trait Ballot: Statement + Copy + Eq {
+    fn block(&self) -> BlockRef;
+}
+
+impl Ballot for Vote {
+    fn block(&self) -> BlockRef {
+        self.block
+    }
+}
+
+impl Ballot for CommitVote {
+    fn block(&self) -> BlockRef {
+        self.0
+    }
+}
+
+#[derive(Debug)]
+struct Count<S> {
+    tally: Tally<S>,
+    is_being_checked: bool,
+}
+
+/// The votes for the blocks of one rank. At most one of them can reach a quorum.
+#[derive(Debug)]
+struct Contest<S> {
+    counts: Vec<Count<S>>,
+    is_decided: bool,
+}
+
+impl<S> Default for Contest<S> {
+    fn default() -> Self {
+        Self { counts: Vec::new(), is_decided: false }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Ballots<S> {
+    contests: BTreeMap<Rank, Contest<S>>,
+    held: Vec<u16>,
+    /// Nothing up to this rank matters any more.
+    floor: Rank,
+}
+
+impl<S: Ballot> Ballots<S> {
+    pub fn new(committee: &Committee) -> Self {
+        Self { contests: BTreeMap::new(), held: vec![0; committee.size()], floor: Rank::default() }
+    }
+
+    /// Adds a vote that came from its signer. If the signer has voted for something
+    /// else of that rank, returns that earlier vote instead.
+    pub fn add(&mut self, Signed { statement, share }: Signed<S>) -> Option<Signed<S>> {
+        let (rank, held) = (statement.block().rank(), &mut self.held[share.signer.as_usize()]);
+        if rank <= self.floor || *held == MAX_PER_VOTER {
+            return None;
+        }
+        let counts = &mut self.contests.entry(rank).or_default().counts;
+        if let Some(earlier) = counts.iter().find_map(|count| count.vote_of(share.signer)) {
+            return (earlier.statement != statement).then_some(earlier);
+        }
+        if !counts.iter().any(|count| *count.tally.statement() == statement) {
+            counts.push(Count { tally: Tally::new(statement), is_being_checked: false });
+        }
+        *held += 1;
+        self.count_mut(&statement)?.tally.add(share);
+        None
+    }
+
+    /// The votes for `statement`, if they are worth a check that nobody is making yet.
+    pub fn start_check(
+        &mut self,
+        statement: &S,
+        committee: &Committee,
+        liars: &SignerSet,
+    ) -> Option<Tally<S>> {
+        if self.is_decided(statement.block().rank()) {
+            return None;
+        }
+        let count = self.count_mut(statement)?;
+        let credible = count.tally.signers().iter().filter(|&signer| !liars.contains(signer));
+        let is_ready = !count.is_being_checked
+            && count.tally.is_full(committee)
+            && credible.count() >= committee.quorum();
+        count.is_being_checked |= is_ready;
+        is_ready.then(|| count.tally.clone())
+    }
+
+    pub fn finish_check(&mut self, statement: &S) {
+        if let Some(count) = self.count_mut(statement) {
+            count.is_being_checked = false;
+        }
+    }
+
+    pub fn is_being_checked(&self, rank: Rank) -> bool {
+        let mut counts = self.contests.get(&rank).into_iter().flat_map(|contest| &contest.counts);
+        counts.any(|count| count.is_being_checked)
+    }
+
+    /// Whether a certificate of this rank is known, or would come too late to matter.
+    pub fn is_decided(&self, rank: Rank) -> bool {
+        rank <= self.floor || self.has_certificate(rank)
+    }
+
+    /// Notes a certificate of this rank, and says whether it is news.
+    pub fn decide(&mut self, rank: Rank) -> bool {
+        let is_news = !self.is_decided(rank);
+        if is_news {
+            self.contests.entry(rank).or_default().is_decided = true;
+        }
+        is_news
+    }
+
+    pub fn has_certificate(&self, rank: Rank) -> bool {
+        self.contests.get(&rank).is_some_and(|contest| contest.is_decided)
+    }
+
+    pub fn cast_by(&self, voter: ValidatorIndex) -> impl Iterator<Item = Signed<S>> {
+        let counts = self.contests.values().flat_map(|contest| &contest.counts);
+        counts.filter_map(move |count| count.vote_of(voter))
+    }
+
+    pub fn forget_up_to(&mut self, rank: Rank) {
+        self.floor = self.floor.max(rank);
+        while let Some(lowest) = self.contests.first_entry().filter(|entry| *entry.key() <= rank) {
+            for count in lowest.remove().counts {
+                count.tally.signers().iter().for_each(|voter| self.held[voter.as_usize()] -= 1);
+            }
+        }
+    }
+
+    fn count_mut(&mut self, statement: &S) -> Option<&mut Count<S>> {
+        let contest = self.contests.get_mut(&statement.block().rank())?;
+        contest.counts.iter_mut().find(|count| count.tally.statement() == statement)
+    }
+}
+
+impl<S: Ballot> Count<S> {
+    fn vote_of(&self, voter: ValidatorIndex) -> Option<Signed<S>> {
+        self.tally.signers().contains(voter).then_some(())?;
+        Some(Signed { statement: *self.tally.statement(), share: self.tally.share_of(voter)? })
+    }
+}

@@ -1,0 +1,188 @@
+//! The tree of blocks around the last commit, and the one branch of it that is being extended.
+//!
+//! Holding a block says nothing for it. Blocks are only ever reached by digest,
+//! from a certificate or from a child, so a liar's blocks lie here unused.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use tidewater_protocol::{
+    BatchDigest, BatchHeader, Block, BlockDigest, BlockRef, Height, Timestamp,
+};
+
+/// Committed blocks are kept this long for peers that are slightly behind.
+/// Whoever lags further turns to catch-up.
+pub(crate) const KEPT_BLOCKS: u64 = 64;
+
+/// Names a batch, and sorts batches by expiry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct BatchKey(Timestamp, BatchDigest);
+
+impl BatchKey {
+    pub fn of(header: &BatchHeader) -> Self {
+        Self(header.expiry, header.digest())
+    }
+
+    /// Sorts before every batch that is still in force at `time`.
+    pub fn first_at(time: Timestamp) -> Self {
+        Self(time, BatchDigest([0; 32]))
+    }
+}
+
+/// Names a block, and sorts blocks by height.
+pub(crate) type BlockKey = (Height, BlockDigest);
+
+pub(crate) fn parent_of(block: &Block) -> BlockKey {
+    (block.height() - 1, block.header().parent)
+}
+
+fn first_key_at(height: Height) -> BlockKey {
+    (height, BlockDigest([0; 32]))
+}
+
+/// Why a block cannot be reached from the last commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Gap {
+    /// It, or this ancestor, is not here.
+    Missing(BlockKey),
+    /// It does not descend from the last commit.
+    Astray,
+}
+
+/// How the branch changed.
+#[derive(Debug, Default)]
+pub(crate) struct Move {
+    pub left: Vec<Arc<Block>>,
+    pub joined: Vec<Arc<Block>>,
+}
+
+pub(crate) struct Chain {
+    committed: BlockRef,
+    blocks: BTreeMap<BlockKey, Arc<Block>>,
+    /// From the child of the last commit up to the tip.
+    branch: VecDeque<Arc<Block>>,
+    /// The batches on the branch.
+    proposed: BTreeSet<BatchKey>,
+    /// The committed batches that have not expired.
+    ordered: BTreeSet<BatchKey>,
+    /// The timestamp of the last commit.
+    time: Timestamp,
+}
+
+impl Chain {
+    /// A chain whose last committed blocks are `recent`, oldest first.
+    pub fn new(genesis: BlockRef, recent: &[Arc<Block>]) -> Self {
+        let mut chain = Self {
+            committed: recent.last().map_or(genesis, |block| block.reference()),
+            blocks: BTreeMap::new(),
+            branch: VecDeque::new(),
+            proposed: BTreeSet::new(),
+            ordered: recent.iter().flat_map(|block| batches_of(block)).collect(),
+            time: recent.last().map_or(Timestamp(0), |block| block.timestamp()),
+        };
+        recent.iter().rev().take(KEPT_BLOCKS as usize).for_each(|block| chain.insert(block));
+        chain
+    }
+
+    pub fn committed(&self) -> BlockRef {
+        self.committed
+    }
+
+    /// The end of the branch.
+    pub fn tip(&self) -> BlockRef {
+        self.branch.back().map_or(self.committed, |block| block.reference())
+    }
+
+    /// Whether a child of the tip would repeat the batch.
+    pub fn names(&self, batch: &BatchKey) -> bool {
+        self.proposed.contains(batch) || self.ordered.contains(batch)
+    }
+
+    /// Whether the batch is committed, or has expired and never can be.
+    pub fn is_settled(&self, batch: &BatchKey) -> bool {
+        batch.0 < self.time || self.ordered.contains(batch)
+    }
+
+    pub fn get(&self, key: BlockKey) -> Option<&Arc<Block>> {
+        self.blocks.get(&key)
+    }
+
+    pub fn has_any_at(&self, height: Height) -> bool {
+        self.blocks.range(first_key_at(height)..).next().is_some_and(|(key, _)| key.0 == height)
+    }
+
+    pub fn insert(&mut self, block: &Arc<Block>) {
+        self.blocks.insert((block.height(), block.digest()), block.clone());
+    }
+
+    pub fn remove(&mut self, block: &Block) {
+        self.blocks.remove(&(block.height(), block.digest()));
+    }
+
+    pub fn forget_below(&mut self, height: Height) {
+        while self.blocks.first_key_value().is_some_and(|(key, _)| key.0 < height) {
+            self.blocks.pop_first();
+        }
+    }
+
+    /// A block and those of its ancestors that are here, newest first.
+    pub fn ancestry(&self, key: BlockKey) -> impl Iterator<Item = &Arc<Block>> {
+        std::iter::successors(self.get(key), |block| self.get(parent_of(block)))
+    }
+
+    /// Whether the block is the last commit or lies on the branch.
+    pub fn leads_through(&self, (height, digest): BlockKey) -> bool {
+        match height.0.checked_sub(self.committed.height.0) {
+            None => false,
+            Some(0) => digest == self.committed.digest,
+            Some(depth) => {
+                self.branch.get(depth as usize - 1).is_some_and(|block| block.digest() == digest)
+            }
+        }
+    }
+
+    /// Makes `tip` the end of the branch. Changes nothing if it cannot be reached.
+    pub fn follow(&mut self, tip: BlockRef) -> Result<Move, Gap> {
+        let mut joined = Vec::new();
+        let mut fork = (tip.height, tip.digest);
+        while !self.leads_through(fork) {
+            if fork.0 <= self.committed.height {
+                return Err(Gap::Astray);
+            }
+            let block = self.get(fork).ok_or(Gap::Missing(fork))?;
+            fork = parent_of(block);
+            joined.push(block.clone());
+        }
+        joined.reverse();
+        let left: Vec<_> = self.branch.drain(self.depth_of(fork.0)..).collect();
+        for batch in left.iter().flat_map(|block| batches_of(block)) {
+            self.proposed.remove(&batch);
+        }
+        self.proposed.extend(joined.iter().flat_map(|block| batches_of(block)));
+        self.branch.extend(joined.iter().cloned());
+        Ok(Move { left, joined })
+    }
+
+    /// Commits the branch up to `height`, and returns the newly committed blocks.
+    pub fn commit(&mut self, height: Height) -> Vec<Arc<Block>> {
+        let blocks: Vec<_> = self.branch.drain(..self.depth_of(height)).collect();
+        for batch in blocks.iter().flat_map(|block| batches_of(block)) {
+            self.proposed.remove(&batch);
+            self.ordered.insert(batch);
+        }
+        if let Some(last) = blocks.last() {
+            (self.committed, self.time) = (last.reference(), last.timestamp());
+            self.ordered = self.ordered.split_off(&BatchKey::first_at(self.time));
+            self.forget_below(height - KEPT_BLOCKS);
+        }
+        blocks
+    }
+
+    fn depth_of(&self, height: Height) -> usize {
+        (height.0 - self.committed.height.0) as usize
+    }
+}
+
+fn batches_of(block: &Block) -> impl Iterator<Item = BatchKey> {
+    block.certificates().iter().map(|certificate| BatchKey::of(&certificate.statement))
+}

@@ -1,0 +1,60 @@
+//! Getting certificates to whoever proposes next.
+
+use tidewater_protocol::{Certificate, Recipients, Verified};
+
+use super::Ordering;
+use crate::Message;
+use crate::chain::BatchKey;
+use crate::job::Task;
+
+/// Keeps a message far below the limit of its lane, in any committee.
+const MAX_MESSAGE_CERTIFICATES: usize = 256;
+
+impl Ordering {
+    pub(super) fn add_to_pool(&mut self, certificate: Verified<Certificate>) {
+        let batch = BatchKey::of(&certificate.statement);
+        if !self.chain.is_settled(&batch) {
+            self.pool.insert(certificate, self.chain.names(&batch));
+        }
+    }
+
+    pub(super) fn check_certificates(&mut self) {
+        loop {
+            let is_new = |certificate: &Certificate| {
+                let batch = BatchKey::of(&certificate.statement);
+                !self.chain.is_settled(&batch) && self.pool.get(certificate).is_none()
+            };
+            let Some(offers) = self.intake.start_job(is_new) else { return };
+            self.run(Task::Certificates(offers));
+        }
+    }
+
+    pub(super) fn on_certificates_checked(&mut self, certificates: Vec<Verified<Certificate>>) {
+        self.intake.finish_job();
+        certificates.into_iter().for_each(|certificate| self.add_to_pool(certificate));
+    }
+
+    pub(super) fn pass_certificates(&mut self) {
+        let tip = self.tip();
+        let is_open = self.turn.leader.is_none() && tip.block.round < self.turn.round;
+        let collector = (!is_open).then_some(tip.next_proposer);
+        if std::mem::replace(&mut self.collector, collector) != collector {
+            self.pool.hand_over();
+        }
+        let Some(collector) = collector else { return };
+        let mut to = Recipients::One(collector);
+        // With a new leader for every block, a certificate from afar would chase them for ever.
+        let is_broadcast = self.timing.config().tenure.is_zero();
+        if collector == self.me && !is_broadcast {
+            return;
+        }
+        let mut unpassed = self.pool.pass(self.now, self.timing.block_interval());
+        if is_broadcast {
+            unpassed.retain(|certificate| certificate.statement.author == self.me);
+            to = Recipients::All;
+        }
+        for certificates in unpassed.chunks(MAX_MESSAGE_CERTIFICATES) {
+            self.send(to.clone(), Message::Certificates(certificates.to_vec()));
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! Getting rid of a leader that is dead, drags or censors (L4).
+//!
+//! A timeout cannot be taken back, and with f validators down a single hasty one
+//! would stop the round. So a validator first complains, which binds it to
+//! nothing, and times out only once f+1 validators are dissatisfied.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_protocol::{
+    Certificate, Recipients, Round, Signed, Timestamp, ValidatorIndex, Verified,
+};
+
+use super::Ordering;
+use super::leading::MAX_UNCERTIFIED;
+use crate::job::Task;
+use crate::{Action, Message, Timeout, TimeoutCertificate};
+
+/// Fixed and short, so that a healed network moves on at once however long it was cut.
+const TIMEOUT_RESEND: Duration = Duration::from_millis(500);
+
+/// Each validator's latest timeout, unchecked.
+#[derive(Debug, Default)]
+pub(super) struct Timeouts {
+    latest: BTreeMap<ValidatorIndex, Signed<Timeout>>,
+    is_checking: bool,
+}
+
+impl Timeouts {
+    pub fn of_round(&self, round: Round) -> impl Iterator<Item = &Signed<Timeout>> {
+        self.latest.values().filter(move |timeout| timeout.statement.round == round)
+    }
+
+    pub fn has_given_up(&self, validator: ValidatorIndex, round: Round) -> bool {
+        self.latest.get(&validator).is_some_and(|timeout| timeout.statement.round == round)
+    }
+
+    pub fn forget(&mut self, validator: ValidatorIndex) {
+        self.latest.remove(&validator);
+    }
+
+    pub fn forget_before(&mut self, round: Round) {
+        self.latest.retain(|_, timeout| timeout.statement.round >= round);
+    }
+}
+
+impl Ordering {
+    pub(super) fn on_complaint(
+        &mut self,
+        from: ValidatorIndex,
+        round: Round,
+        overdue: Option<Certificate>,
+    ) {
+        if round == self.turn.round {
+            self.turn.complaints.insert(from, self.now);
+        }
+        self.intake.push(from, overdue.into_iter().collect());
+    }
+
+    pub(super) fn on_timeout(&mut self, from: ValidatorIndex, timeout: Signed<Timeout>) {
+        if timeout.share.signer != from {
+            return self.suspect(from);
+        }
+        if timeout.statement.round >= self.turn.round {
+            self.timeouts.latest.insert(from, timeout);
+        }
+    }
+
+    /// A block that is dated far back earns its leader no credit: deadlines must keep passing.
+    pub(super) fn note_progress(&mut self, timestamp: Timestamp) {
+        let credited = self.now.min(timestamp + self.committee.parameters().max_clock_skew() * 2);
+        self.turn.progressed_at = self.turn.progressed_at.max(credited);
+    }
+
+    /// Whether this validator is too far behind to judge a leader, or to be one.
+    pub(super) fn is_lagging(&self) -> bool {
+        self.lag() > MAX_UNCERTIFIED
+    }
+
+    pub(super) fn watch_leader(&mut self) {
+        let Some(fence) = self.safety.fence() else { return };
+        if let Some(timed_out_at) = self.turn.timed_out_at {
+            if self.is_due(timed_out_at + TIMEOUT_RESEND) {
+                self.turn.timed_out_at = Some(self.now);
+                self.wake_after(TIMEOUT_RESEND);
+                self.send_timeout(Recipients::All);
+            }
+            return;
+        }
+        let is_stalled = self.is_due(self.stall_deadline());
+        let overdue = self.overdue_certificate();
+        if is_stalled || overdue.is_some() {
+            self.complain(overdue);
+        }
+        let round = self.turn.round;
+        let has_resigned = self.turn.leader.is_some_and(|it| self.timeouts.has_given_up(it, round));
+        // In a recovery there is no working leader to protect, and no time to lose.
+        let is_recovery_stalled =
+            is_stalled && self.turn.recovery.is_some() && self.is_recovering();
+        if round <= fence || has_resigned || is_recovery_stalled || self.is_leader_rejected() {
+            self.time_out();
+        }
+    }
+
+    /// When a block that we voted for should be final, or else when the next should have come.
+    fn stall_deadline(&self) -> Timestamp {
+        let patience = self.timing.patience();
+        if let Some(&(_, voted_at)) = self.turn.awaiting_commit.front() {
+            return voted_at + patience;
+        }
+        let pause = match self.turn.leader {
+            None => self.timing.recovery_window(),
+            Some(_) => self.timing.config().idle_interval,
+        };
+        self.turn.progressed_at + pause + patience
+    }
+
+    /// A certificate that the leader has had for too long.
+    fn overdue_certificate(&mut self) -> Option<Certificate> {
+        if self.collector? == self.me || self.is_lagging() {
+            return None;
+        }
+        let patience = self.timing.patience();
+        let margin = patience + self.committee.parameters().max_clock_skew();
+        let (since, _) = self.pool.longest_waiting(margin)?;
+        self.is_due(since + patience).then_some(())?;
+        self.pool.longest_waiting(margin).map(|(_, certificate)| certificate.clone())
+    }
+
+    /// Everyone who gets the overdue certificate passes it on and times it, so that
+    /// censoring one author draws complaints from all.
+    fn complain(&mut self, overdue: Option<Certificate>) {
+        let interval = self.timing.patience() / 2;
+        let last = self.turn.complaints.get(&self.me).copied();
+        if last.is_none_or(|last| self.is_due(last + interval)) {
+            self.turn.complaints.insert(self.me, self.now);
+            self.wake_after(interval);
+            if overdue.is_some() {
+                self.pool.pass_again();
+            }
+            self.send(Recipients::All, Message::Complaint { round: self.turn.round, overdue });
+        }
+    }
+
+    /// Whether f+1 validators have given up on this round, or have complained of late.
+    fn is_leader_rejected(&self) -> bool {
+        let (round, patience) = (self.turn.round, self.timing.patience());
+        let complaints = self.turn.complaints.iter().filter(|&(&validator, &then)| {
+            self.now.since(then) < patience && !self.timeouts.has_given_up(validator, round)
+        });
+        complaints.count() + self.timeouts.of_round(round).count() >= self.committee.one_honest()
+    }
+
+    fn time_out(&mut self) {
+        if let Some(record) = self.safety.time_out(self.now) {
+            self.actions.push(Action::Persist(record));
+            self.turn.timed_out_at = Some(self.now);
+            self.wake_after(TIMEOUT_RESEND);
+        }
+    }
+
+    pub(super) fn send_timeout(&mut self, to: Recipients) {
+        if let Some(&timeout) = self.timeouts.latest.get(&self.me) {
+            let standing = self.safety.standing().clone();
+            self.send(to, Message::Timeout { timeout, standing });
+        }
+    }
+
+    /// A timeout counts only once we hold a QC as high as it reports, or a liar could
+    /// make a TC that no proposal can satisfy.
+    pub(super) fn count_timeouts(&mut self) {
+        let (round, certified) = (self.turn.round, self.safety.standing().certified_rank());
+        let backed = self.timeouts.of_round(round).filter(|it| it.statement.highest <= certified);
+        let timeouts: Vec<_> = backed.copied().collect();
+        if !self.timeouts.is_checking && timeouts.len() >= self.committee.quorum() {
+            self.timeouts.is_checking = true;
+            self.run(Task::Timeouts { round, timeouts });
+        }
+    }
+
+    pub(super) fn on_timeouts_checked(&mut self, tc: Option<Verified<TimeoutCertificate>>) {
+        self.timeouts.is_checking = false;
+        if let Some(tc) = tc {
+            self.safety.observe_timed_out(tc);
+        }
+    }
+}

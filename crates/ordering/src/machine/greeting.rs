@@ -1,0 +1,105 @@
+//! Pings, and the handshake that a validator makes of their answers after every start (S6).
+//!
+//! A validator cannot tell that its disk is old or has been replaced. So it
+//! always asks, and always answers, even before it has been answered itself.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_protocol::{Rank, Recipients, Round, Timestamp, ValidatorIndex};
+
+use super::Ordering;
+use crate::{Message, Pong};
+
+const HANDSHAKE_RETRY: Duration = Duration::from_millis(400);
+
+#[derive(Debug)]
+pub(super) struct Greeting {
+    started_at: Timestamp,
+    ping_at: Timestamp,
+    /// How far each peer first said that it had come.
+    answers: BTreeMap<ValidatorIndex, (Round, Rank)>,
+    /// This validator's round trip to a quorum, at best.
+    pub reach: Option<Duration>,
+}
+
+impl Greeting {
+    pub fn new(now: Timestamp) -> Self {
+        Self { started_at: now, ping_at: now, answers: BTreeMap::new(), reach: None }
+    }
+}
+
+impl Ordering {
+    pub(super) fn ping(&mut self) {
+        if self.is_due(self.greeting.ping_at) {
+            self.measure_reach();
+            self.send(Recipients::All, Message::Ping(self.now));
+            let is_awake = self.safety.fence().is_some();
+            let wait = if is_awake { self.survey.interval() } else { HANDSHAKE_RETRY };
+            self.greeting.ping_at = self.wake_after(wait);
+        }
+    }
+
+    fn measure_reach(&mut self) {
+        let reach = self.survey.reach(self.now);
+        self.greeting.reach = reach.map(|reach| reach.best);
+        if let Some(reach) = reach {
+            self.timing.set_reach(reach.usual);
+        }
+    }
+
+    /// This validator's round trip to a quorum, if it could lead well right now.
+    pub(super) fn reach_as_leader(&self) -> Option<Duration> {
+        self.greeting.reach.filter(|_| self.rejoined_at().is_some() && !self.is_lagging())
+    }
+
+    pub(super) fn on_ping(&mut self, from: ValidatorIndex, pinged_at: Timestamp) {
+        let reach_us = self.reach_as_leader().and_then(|reach| reach.as_micros().try_into().ok());
+        let pong = Pong { pinged_at, standing: self.safety.standing().clone(), reach_us };
+        self.send(Recipients::One(from), Message::Pong(pong));
+    }
+
+    pub(super) fn on_pong(&mut self, from: ValidatorIndex, pong: Pong) {
+        // An answer to an earlier life's ping may predate what that life went on to sign.
+        if !(self.greeting.started_at..=self.now).contains(&pong.pinged_at) {
+            return;
+        }
+        self.survey.record(from, pong.pinged_at, pong.reach(), self.now);
+        if self.safety.fence().is_none() {
+            let claim = (pong.standing.round(), pong.standing.certified_rank());
+            self.greeting.answers.entry(from).or_insert(claim);
+        }
+        self.on_standing(from, pong.standing);
+    }
+
+    /// An answer counts once this validator holds proof of all that it claimed.
+    pub(super) fn finish_handshake(&mut self) {
+        if self.safety.fence().is_some() {
+            return;
+        }
+        let ours = self.safety.standing();
+        let is_proven =
+            |claim: &&(Round, Rank)| claim.0 <= ours.round() && claim.1 <= ours.certified_rank();
+        if 1 + self.greeting.answers.values().filter(is_proven).count() >= self.committee.quorum() {
+            self.greeting.answers.clear();
+            self.measure_reach();
+            self.safety.wake();
+        }
+    }
+
+    /// Sends again all that a broken link may have lost and that still matters.
+    pub(super) fn greet(&mut self, peer: ValidatorIndex) {
+        let standing = Message::Standing(self.safety.standing().clone());
+        let mut messages = vec![Message::Ping(self.now), standing];
+        messages.extend(self.last_proposal().map(Message::Proposal));
+        messages.extend(self.votes.cast_by(self.me).map(Message::Vote));
+        messages.extend(self.commit_votes.cast_by(self.me).map(Message::CommitVote));
+        for message in messages {
+            self.send(Recipients::One(peer), message);
+        }
+        self.send_timeout(Recipients::One(peer));
+        if self.collector == Some(peer) {
+            self.pool.pass_again();
+        }
+    }
+}

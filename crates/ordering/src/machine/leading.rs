@@ -1,0 +1,159 @@
+//! Proposing blocks as the leader (L2), and handing over the lead (L3).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_protocol::{
+    Block, BlockHeader, Recipients, SignerSet, Timestamp, ValidatorIndex, Vote,
+};
+
+use super::Ordering;
+use crate::succession::Contender;
+use crate::{Action, Message, Proposal};
+
+/// How far a leader may run ahead of its votes.
+pub(super) const MAX_UNCERTIFIED: u64 = 16;
+/// How far it may run ahead of its commits.
+const MAX_UNPROVEN: u64 = 2 * MAX_UNCERTIFIED;
+/// Closing a round stalls the pipeline, so liars may force that only once in this many blocks.
+const MIN_ROUND_BLOCKS: u32 = 20;
+/// A badly placed leader stays this long, so that noisy measurements cannot keep the lead moving.
+const MIN_TENURE: Duration = Duration::from_secs(2);
+
+impl Ordering {
+    pub(super) fn lead(&mut self) {
+        let tip = self.tip();
+        if !self.may_propose_on(&tip) {
+            return;
+        }
+        let interval = self.timing.block_interval();
+        // A new round is opened at once, unless every block opens one.
+        let is_paced = self.timing.config().tenure.is_zero() && !self.is_recovering();
+        let last =
+            self.turn.proposed_at.or(is_paced.then(|| tip.timestamp.min(self.turn.began_at)));
+        if last.is_some_and(|last| !self.is_due(last + interval)) {
+            return;
+        }
+        let is_idle_due = last.is_none_or(|last| self.is_due(last + self.idle_interval()));
+        let is_closing_due = self.is_closing_due();
+        if !(self.pool.has_waiting() || is_idle_due || is_closing_due) {
+            return;
+        }
+        let timestamp = self.timestamp_after(&tip);
+        let certificates = self.pool.select(timestamp, self.block_capacity());
+        if certificates.is_empty() && !is_idle_due && !is_closing_due {
+            self.wake_after(interval);
+            return;
+        }
+        let header = BlockHeader {
+            round: self.turn.round,
+            height: tip.block.height.next(),
+            parent: tip.block.digest,
+            timestamp,
+            proposer: self.me,
+            successor: self.successor(is_closing_due),
+        };
+        self.propose(Arc::new(Block::new(header, certificates)));
+    }
+
+    fn idle_interval(&self) -> Duration {
+        self.timing.config().idle_interval
+    }
+
+    fn may_propose_on(&self, tip: &Vote) -> bool {
+        let standing = self.safety.standing();
+        let opens_round = tip.block.round < self.turn.round;
+        let is_within_window = tip.block.height
+            < standing.certified_rank().height + MAX_UNCERTIFIED
+            && tip.block.height < standing.committed_rank().height + MAX_UNPROVEN;
+        self.turn.leader == Some(self.me)
+            && tip.next_proposer == self.me
+            && tip.next_round() == self.turn.round
+            && self.safety.takes_part_in(self.turn.round)
+            && self.chain.tip() == tip.block
+            && (opens_round || is_within_window)
+    }
+
+    pub(super) fn timestamp_after(&self, parent: &Vote) -> Timestamp {
+        self.now.max(parent.timestamp + Duration::from_micros(1))
+    }
+
+    /// The proposal needs no sync first: it is not signed, and a leader that restarts
+    /// sits out the rest of its round (S6).
+    fn propose(&mut self, block: Arc<Block>) {
+        let Some(record) = self.safety.vote(&block, self.now) else { return };
+        self.chain.insert(&block);
+        self.turn.proposed_at = Some(self.now);
+        self.wake_after(self.timing.block_interval());
+        let standing = self.safety.standing().clone();
+        let proposal = Proposal { block: block.clone(), standing, ticket: None };
+        self.send(Recipients::All, Message::Proposal(proposal));
+        self.on_voted(&block, record);
+        self.follow(block.reference()).expect("the block is a child of the tip");
+        self.actions.push(Action::Seen(block));
+    }
+
+    /// This validator's last proposal, while it leads the round.
+    pub(super) fn last_proposal(&self) -> Option<Proposal> {
+        let voted = self.turn.proposed_at.and(self.vote_in_round())?.block;
+        let block = self.chain.get((voted.height, voted.digest))?.clone();
+        let standing = self.safety.standing().clone();
+        standing.timed_out.is_none().then_some(Proposal { block, standing, ticket: None })
+    }
+
+    /// A validator that has given up on this round, as every one does that has just started,
+    /// can vote again only in a later one. So the round is closed for it.
+    fn is_closing_due(&mut self) -> bool {
+        let earliest = self.turn.began_at + self.timing.block_interval() * MIN_ROUND_BLOCKS;
+        !self.is_recovering()
+            && self.timeouts.of_round(self.turn.round).next().is_some()
+            && self.is_due(earliest)
+    }
+
+    /// Who is to lead the next round, if this one is to close.
+    fn successor(&self, is_closing_due: bool) -> Option<ValidatorIndex> {
+        let tenure = self.timing.config().tenure;
+        if self.is_recovering() {
+            return None;
+        }
+        let stay = (is_closing_due || tenure.is_zero()).then_some(self.me);
+        let served = self.now.since(self.succession.leading_since());
+        if !self.succession.is_settled(self.now) || served < tenure.min(MIN_TENURE) {
+            return stay;
+        }
+        let mut contenders = self.contenders();
+        let count = self.succession.rank(self.me, &mut contenders, self.now);
+        let mut well_placed = contenders[..count].iter().map(|&(validator, _)| validator);
+        if served < tenure && well_placed.clone().any(|validator| validator == self.me) {
+            return stay;
+        }
+        well_placed.find(|&validator| validator != self.me).or(stay)
+    }
+
+    /// Everyone who has lately said that it is fit to lead, and has done nothing to belie it.
+    fn contenders(&self) -> Vec<Contender> {
+        let reach_of = |validator| {
+            if validator == self.me {
+                return self.reach_as_leader();
+            }
+            let is_trusted = !self.suspects.banned().contains(validator)
+                && !self.accused.contains(validator)
+                && !self.timeouts.has_given_up(validator, self.turn.round);
+            self.survey.claimed_reach(validator, self.now).filter(|_| is_trusted)
+        };
+        let members = self.committee.members();
+        members.filter_map(|validator| Some((validator, reach_of(validator)?))).collect()
+    }
+
+    /// The whole committee: the leader first, then the others in the order in which
+    /// this validator would hand over to them.
+    pub fn upcoming_leaders(&self) -> Vec<ValidatorIndex> {
+        let leader = self.collector.or(self.turn.leader);
+        let mut contenders = self.contenders();
+        self.succession.rank(leader.unwrap_or(self.me), &mut contenders, self.now);
+        let ranked = contenders.into_iter().map(|(validator, _)| validator);
+        let mut listed = SignerSet::default();
+        let everyone = leader.into_iter().chain(ranked).chain(self.committee.members());
+        everyone.filter(|&validator| listed.insert(validator)).collect()
+    }
+}

@@ -1,0 +1,75 @@
+//! Voting for the leader's blocks, one after another, without waiting for their QCs.
+//!
+//! Whether a vote is safe is for [`crate::safety`] to say. Here it is decided
+//! whether the block is valid (V1 to V3). Voting never waits for payloads.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidewater_protocol::{Block, Timestamp, Vote};
+
+use super::Ordering;
+use crate::chain::{BatchKey, parent_of};
+use crate::{Action, VotingRecord};
+
+impl Ordering {
+    pub(super) fn vote(&mut self) {
+        while self.follow(self.tip().block).is_ok()
+            && let Some(block) = self.next_to_vote_for()
+            && let Some(record) = self.safety.vote(&block, self.now)
+        {
+            self.on_voted(&block, record);
+        }
+    }
+
+    pub(super) fn on_voted(&mut self, block: &Block, record: VotingRecord) {
+        self.actions.push(Action::Persist(record));
+        self.turn.awaiting_commit.push_back((block.height(), self.now));
+        self.note_progress(block.timestamp());
+    }
+
+    /// The tip's child, if it is here, valid and due. The branch must end at the tip.
+    fn next_to_vote_for(&mut self) -> Option<Arc<Block>> {
+        let tip = self.tip();
+        if tip.next_round() != self.turn.round || !self.safety.takes_part_in(self.turn.round) {
+            return None;
+        }
+        let (&height, slot) = self.turn.slots.range(tip.block.height.next()..).next()?;
+        let block = slot.block.clone();
+        if height > tip.block.height.next() {
+            self.want(parent_of(&block), Some(block.header().proposer));
+            return None;
+        }
+        if !slot.is_sound() || !block.is_child_of(&tip.block) {
+            return None;
+        }
+        if !self.is_valid_child(&block, &tip) {
+            self.suspect(block.header().proposer);
+            self.turn.slots.get_mut(&height)?.is_rejected = true;
+            return None;
+        }
+        // L6: only a commit ends a recovery. A QC could be one that liars made in private.
+        let closes_too_soon = block.header().successor.is_some() && self.is_recovering();
+        (!closes_too_soon && self.is_due(self.earliest_vote_for(&block))).then_some(block)
+    }
+
+    /// V2: nobody votes for a block that is dated too far ahead of its own clock.
+    pub(super) fn earliest_vote_for(&self, block: &Block) -> Timestamp {
+        block.timestamp() - self.committee.parameters().max_clock_skew()
+    }
+
+    /// V1 and V3, for a child of the end of the branch.
+    fn is_valid_child(&self, block: &Block, parent: &Vote) -> bool {
+        let header = block.header();
+        let mut named = BTreeSet::new();
+        header.proposer == parent.next_proposer
+            && header.timestamp > parent.timestamp
+            && header.successor.is_none_or(|successor| self.committee.contains(successor))
+            && block.certificates().iter().all(|certificate| {
+                let batch = BatchKey::of(&certificate.statement);
+                certificate.statement.is_in_force_at(header.timestamp)
+                    && !self.chain.names(&batch)
+                    && named.insert(batch)
+            })
+    }
+}

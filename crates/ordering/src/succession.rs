@@ -1,0 +1,92 @@
+//! When a leader hands over, and to whom (L3).
+//!
+//! A leader names its own successor, so validators need not agree on anyone's
+//! merits. It picks among those that report the shortest round trip to a quorum.
+//! A report can be a lie, and a failed leader costs everyone a recovery round,
+//! so each handover that ends badly makes leaders keep the lead for much longer.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidewater_protocol::{Committee, Timestamp, ValidatorIndex};
+
+/// How long a leader stays after a recovery, before bad handovers multiply it.
+const SETTLING: Duration = Duration::from_secs(2);
+const SETTLING_FACTOR: u32 = 4;
+const MAX_BAD_HANDOVERS: usize = 3;
+/// A successor that fails within this time was a bad choice.
+const PROBATION: Duration = Duration::from_secs(10);
+/// How long failures are held against anyone.
+const MEMORY: Duration = Duration::from_secs(600);
+/// Reaches that differ by less than this and a tenth are as good as equal.
+const REACH_TOLERANCE: Duration = Duration::from_millis(15);
+
+#[derive(Debug)]
+pub(crate) struct Succession {
+    failed_at: Vec<Option<Timestamp>>,
+    bad_handovers: VecDeque<Timestamp>,
+    recovered_at: Timestamp,
+    handed_over_at: Option<Timestamp>,
+}
+
+/// A validator that is fit to lead, and its round trip to a quorum.
+pub(crate) type Contender = (ValidatorIndex, Duration);
+
+impl Succession {
+    pub fn new(committee: &Committee, now: Timestamp) -> Self {
+        Self {
+            failed_at: vec![None; committee.size()],
+            bad_handovers: VecDeque::new(),
+            recovered_at: now,
+            handed_over_at: None,
+        }
+    }
+
+    pub fn on_handover(&mut self, now: Timestamp) {
+        self.handed_over_at = Some(now);
+    }
+
+    /// A round timed out, and `blamed` led it.
+    pub fn on_failure(&mut self, blamed: Option<ValidatorIndex>, now: Timestamp) {
+        self.recovered_at = now;
+        let handed_over_at = self.handed_over_at.take();
+        let Some(leader) = blamed else { return };
+        self.failed_at[leader.as_usize()] = Some(now);
+        if handed_over_at.is_some_and(|then| now.since(then) < PROBATION) {
+            self.bad_handovers.push_front(now);
+            self.bad_handovers.truncate(MAX_BAD_HANDOVERS);
+        }
+    }
+
+    /// When the present leader took the lead.
+    pub fn leading_since(&self) -> Timestamp {
+        self.handed_over_at.unwrap_or(self.recovered_at)
+    }
+
+    /// Whether it is long enough since the last failure to risk a handover.
+    pub fn is_settled(&self, now: Timestamp) -> bool {
+        let recent = self.bad_handovers.iter().filter(|&&then| now.since(then) < MEMORY).count();
+        now.since(self.recovered_at) >= SETTLING * SETTLING_FACTOR.pow(recent as u32)
+    }
+
+    /// Orders `contenders` as `leader` would choose among them, and says how many are well
+    /// placed. Those take turns by index, so `leader`, if it is one, comes last of them.
+    pub fn rank(
+        &self,
+        leader: ValidatorIndex,
+        contenders: &mut [Contender],
+        now: Timestamp,
+    ) -> usize {
+        let has_failed = |validator: ValidatorIndex| {
+            self.failed_at[validator.as_usize()].is_some_and(|then| now.since(then) < MEMORY)
+        };
+        let unblemished = contenders.iter().filter(|(validator, _)| !has_failed(*validator));
+        let best = unblemished.map(|(_, reach)| *reach).min().unwrap_or_default();
+        let good_enough = best + best / 10 + REACH_TOLERANCE;
+        contenders.sort_by_key(|&(validator, reach)| {
+            (has_failed(validator), reach.max(good_enough), validator <= leader, validator)
+        });
+        contenders
+            .partition_point(|&(validator, reach)| !has_failed(validator) && reach <= good_enough)
+    }
+}

@@ -1,0 +1,106 @@
+//! How long things may take.
+//!
+//! Waits stretch with what this validator measures for itself: its round trip to
+//! a quorum, its signature checks and its syncs. An overloaded network so gives
+//! its leader more time, while a leader that drags on purpose earns none.
+
+use std::time::Duration;
+
+use tidewater_protocol::{Committee, Pace};
+
+use crate::Config;
+
+/// No wait grows beyond this many times its configured length, so that P6 holds after any outage.
+const MAX_STRETCH: u32 = 5;
+/// Liars can spoil some rounds in a row, so only a longer run suggests that waits are too short.
+const ROUNDS_BEFORE_BACKOFF: u32 = 7;
+const MIN_BLOCK_INTERVAL: Duration = Duration::from_millis(5);
+/// Every block costs every validator two messages from each of the others.
+const BLOCK_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(500);
+/// More blocks than this in the time that one takes to be certified would gain next to nothing.
+const BLOCKS_PER_STEP: u32 = 6;
+
+#[derive(Debug)]
+pub(crate) struct Timing {
+    config: Config,
+    committee_size: u32,
+    pace: Pace,
+    reach: Duration,
+    job_lag: Duration,
+    sync_lag: Duration,
+    rounds_without_commit: u32,
+}
+
+impl Timing {
+    pub fn new(config: Config, committee: &Committee) -> Self {
+        Self {
+            config,
+            committee_size: committee.size() as u32,
+            pace: Pace::FULL,
+            reach: Duration::ZERO,
+            job_lag: Duration::ZERO,
+            sync_lag: Duration::ZERO,
+            rounds_without_commit: 0,
+        }
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    pub fn set_pace(&mut self, pace: Pace) {
+        self.pace = pace;
+    }
+
+    pub fn set_reach(&mut self, reach: Duration) {
+        self.reach = reach;
+    }
+
+    pub fn on_job_done(&mut self, took: Duration) {
+        self.job_lag = self.blend(self.job_lag, took);
+    }
+
+    pub fn on_sync_done(&mut self, took: Duration) {
+        self.sync_lag = self.blend(self.sync_lag, took);
+    }
+
+    pub fn on_round_failed(&mut self) {
+        self.rounds_without_commit = self.rounds_without_commit.saturating_add(1);
+    }
+
+    pub fn on_commit(&mut self) {
+        self.rounds_without_commit = 0;
+    }
+
+    /// A moving average that one long pause cannot throw far.
+    fn blend(&self, average: Duration, sample: Duration) -> Duration {
+        (average * 7 + sample.min(self.config.patience * 2)) / 8
+    }
+
+    /// About how long it takes to get something checked, synced and signed by a quorum.
+    pub fn step(&self) -> Duration {
+        self.reach + self.job_lag * 2 + self.sync_lag
+    }
+
+    /// The least time between a leader's blocks.
+    pub fn block_interval(&self) -> Duration {
+        let by_size = (BLOCK_INTERVAL_PER_VALIDATOR * self.committee_size).max(MIN_BLOCK_INTERVAL);
+        self.pace.stretch(by_size).max(self.step() / BLOCKS_PER_STEP)
+    }
+
+    /// How long a leader has to propose a certificate, and then again to get it committed.
+    pub fn patience(&self) -> Duration {
+        self.stretch(self.config.patience, (self.step() + self.block_interval()) * 2)
+    }
+
+    /// How long candidates are collected.
+    pub fn recovery_window(&self) -> Duration {
+        self.stretch(self.config.recovery_window, self.step())
+    }
+
+    fn stretch(&self, least: Duration, measured: Duration) -> Duration {
+        let backoff = self.rounds_without_commit.saturating_sub(ROUNDS_BEFORE_BACKOFF);
+        let wait = least.max(measured);
+        (wait + wait / 2 * backoff.min(2 * MAX_STRETCH)).min(least * MAX_STRETCH)
+    }
+}

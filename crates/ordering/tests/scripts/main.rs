@@ -1,0 +1,7 @@
+//! The ordering protocol, tried on small networks in virtual time.
+//! Each test is a short script, and cites the rule of `docs/protocol.md` that it holds.
+
+mod leaders;
+mod network;
+mod normal;
+mod restarts;

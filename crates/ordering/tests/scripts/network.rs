@@ -1,0 +1,401 @@
+//! A committee of ordering machines, with their links, disks and workers, in virtual time.
+//!
+//! It checks P1 and V3 at every commit, and at every signature S5 and that no
+//! validator ever contradicts itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_ordering::{
+    Action, Config, DoubleVote, Message, Ordering, Outcome, Restored, VotingRecord,
+};
+use tidewater_protocol::{
+    BatchDigest, BatchHeader, Block, Certificate, Commit, Digest, Height, Rank, Timestamp,
+    ValidatorIndex, Verified, Vote,
+};
+use tidewater_scenario::Wan;
+use tidewater_testkit::{START, TestNetwork};
+
+pub const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+const SYNC: Duration = ms(1);
+const SIGNATURE_CHECK: Duration = Duration::from_micros(500);
+
+/// A message on its way. A script may change any of it.
+pub struct Letter {
+    pub from: u16,
+    pub to: u16,
+    pub message: Message,
+    pub delay: Duration,
+    pub is_lost: bool,
+}
+
+enum Event {
+    Message(u16, Message),
+    Outcome(Outcome),
+    Synced(VotingRecord),
+    CaughtUp(Verified<Commit>),
+    Connected(u16),
+    Tick,
+}
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub records: Vec<VotingRecord>,
+    pub commits: Vec<Verified<Commit>>,
+}
+
+#[derive(Default)]
+pub struct Node {
+    pub machine: Option<Ordering>,
+    pub disk: Disk,
+    pub evidence: Vec<Verified<DoubleVote>>,
+    pub signature_checks: usize,
+    /// Added to the time of every job and sync.
+    pub slowness: Duration,
+    life: u32,
+    tick_at: Option<Timestamp>,
+    votes: BTreeMap<Rank, Vote>,
+}
+
+pub struct Network {
+    pub keys: TestNetwork,
+    pub now: Timestamp,
+    pub nodes: Vec<Node>,
+    /// The longest chain that anyone has committed.
+    pub log: Vec<Arc<Block>>,
+    /// For each batch that its author has seen committed: when it was offered, and the wait.
+    pub waits: Vec<(Timestamp, Duration)>,
+    config: Config,
+    delays: Vec<Vec<Duration>>,
+    meddler: Box<dyn FnMut(&mut Letter)>,
+    events: BTreeMap<(Timestamp, u64), (u16, u32, Event)>,
+    counter: u64,
+    ordered: BTreeSet<BatchDigest>,
+}
+
+impl Network {
+    /// `size` validators 5 ms apart, all caught up.
+    pub fn local(size: usize) -> Self {
+        Self::unstarted(TestNetwork::new(size)).started()
+    }
+
+    /// `size` validators spread over Kelpline's regions, all caught up.
+    pub fn worldwide(size: usize) -> Self {
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../networks/kelpline-wan.toml");
+        let placement = Wan::load(path.as_ref()).unwrap().place(size);
+        let row = |from| (0..size as u16).map(|to| placement.one_way(from, to)).collect();
+        let delays = (0..size as u16).map(row).collect();
+        Self { delays, ..Self::unstarted(TestNetwork::new(size)) }.started()
+    }
+
+    pub fn unstarted(keys: TestNetwork) -> Self {
+        let size = keys.committee.size();
+        Self {
+            keys,
+            now: START,
+            nodes: (0..size).map(|_| Node::default()).collect(),
+            log: Vec::new(),
+            waits: Vec::new(),
+            config: Config::default(),
+            delays: vec![vec![ms(5); size]; size],
+            meddler: Box::new(|_| {}),
+            events: BTreeMap::new(),
+            counter: 0,
+            ordered: BTreeSet::new(),
+        }
+    }
+
+    pub fn started(mut self) -> Self {
+        self.everyone().into_iter().for_each(|index| self.start(index));
+        self.within(ms(5_000), Self::have_all_rejoined);
+        self
+    }
+
+    pub fn everyone(&self) -> Vec<u16> {
+        (0..self.nodes.len() as u16).collect()
+    }
+
+    pub fn running(&self) -> Vec<u16> {
+        self.everyone().into_iter().filter(|&index| self.node(index).machine.is_some()).collect()
+    }
+
+    pub fn node(&self, index: u16) -> &Node {
+        &self.nodes[usize::from(index)]
+    }
+
+    pub fn node_mut(&mut self, index: u16) -> &mut Node {
+        &mut self.nodes[usize::from(index)]
+    }
+
+    pub fn machine(&self, index: u16) -> &Ordering {
+        self.node(index).machine.as_ref().expect("it is running")
+    }
+
+    /// The leader and then its likely successors, as the first running validator sees them.
+    pub fn leaders(&self) -> Vec<u16> {
+        self.machine(self.running()[0]).upcoming_leaders().iter().map(|index| index.0).collect()
+    }
+
+    pub fn leader(&self) -> u16 {
+        self.leaders()[0]
+    }
+
+    /// Everyone but the leader.
+    pub fn followers(&self) -> Vec<u16> {
+        self.leaders().split_off(1)
+    }
+
+    pub fn failed_rounds(&self) -> u64 {
+        self.running().iter().map(|&it| self.machine(it).status().failed_rounds).max().unwrap()
+    }
+
+    pub fn have_all_rejoined(&self) -> bool {
+        self.running().iter().all(|&index| self.machine(index).rejoined_at().is_some())
+    }
+
+    /// Starts a validator from what its disk holds.
+    pub fn start(&mut self, index: u16) {
+        let Disk { records, commits } = self.node(index).disk.clone();
+        let blocks = commits.iter().flat_map(|commit| commit.blocks.clone()).collect();
+        let restored =
+            Restored { records, blocks, proof: commits.last().map(|it| it.proof.clone()) };
+        let (committee, signer) =
+            (self.keys.committee.clone(), self.keys.signer(ValidatorIndex(index)));
+        let machine = Ordering::new(committee, signer, self.config, restored, self.now);
+        self.node_mut(index).machine = Some(machine);
+        self.schedule(Duration::ZERO, index, Event::Tick);
+        for peer in self.running().into_iter().filter(|&peer| peer != index) {
+            self.schedule(ms(10), peer, Event::Connected(index));
+            self.schedule(ms(10), index, Event::Connected(peer));
+        }
+    }
+
+    /// Cuts a validator's power: what it has not synced is lost.
+    pub fn crash(&mut self, index: u16) {
+        let node = self.node_mut(index);
+        (node.machine, node.tick_at, node.life) = (None, None, node.life + 1);
+    }
+
+    /// Lets `meddler` see and change every message from now on, in place of the last one.
+    pub fn meddle(&mut self, meddler: impl FnMut(&mut Letter) + 'static) {
+        self.meddler = Box::new(meddler);
+    }
+
+    pub fn heal(&mut self) {
+        self.meddle(|_| {});
+    }
+
+    /// Delivers a message that no machine made.
+    pub fn inject(&mut self, from: u16, to: u16, message: Message) {
+        self.schedule(Duration::ZERO, to, Event::Message(from, message));
+    }
+
+    /// A certificate for a new batch.
+    pub fn certificate(&mut self, author: u16) -> Verified<Certificate> {
+        self.counter += 1;
+        self.keys.certify(BatchHeader {
+            author: ValidatorIndex(author),
+            not_before: self.now,
+            expiry: self.now + self.keys.committee.parameters().max_batch_lifetime(),
+            transfer_count: 1,
+            size_bytes: 200,
+            payload_digest: Digest::of("payload", &self.counter),
+        })
+    }
+
+    /// Has `author` ask for a new batch to be ordered.
+    pub fn offer(&mut self, author: u16) -> BatchDigest {
+        let certificate = self.certificate(author);
+        self.offer_to(author, certificate.clone());
+        certificate.statement.digest()
+    }
+
+    pub fn offer_to(&mut self, index: u16, certificate: Verified<Certificate>) {
+        self.drive(index, |machine, now, actions| machine.offer(now, certificate, actions));
+    }
+
+    pub fn is_ordered(&self, batch: &BatchDigest) -> bool {
+        self.ordered.contains(batch)
+    }
+
+    /// Offers a batch, and returns how long it took to be committed. That must be within `limit`.
+    #[track_caller]
+    pub fn order_within(&mut self, limit: Duration, author: u16) -> Duration {
+        let batch = self.offer(author);
+        self.within(limit, |network| network.is_ordered(&batch))
+    }
+
+    /// Has each of `authors` offer a batch every 100 ms, and returns the batches.
+    pub fn load(&mut self, authors: &[u16], duration: Duration) -> Vec<BatchDigest> {
+        let (end, mut batches) = (self.now + duration, Vec::new());
+        for &author in authors.iter().cycle() {
+            if self.now >= end {
+                break;
+            }
+            batches.push(self.offer(author));
+            self.run(ms(100) / authors.len() as u32);
+        }
+        batches
+    }
+
+    /// Like [`Self::load`], and returns the longest that any of the batches waited.
+    #[track_caller]
+    pub fn worst_wait_under_load(&mut self, authors: &[u16], duration: Duration) -> Duration {
+        self.waits.clear();
+        let count = self.load(authors, duration).len();
+        self.within(ms(10_000), |network| network.waits.len() >= count);
+        self.waits.iter().map(|(_, wait)| *wait).max().unwrap()
+    }
+
+    /// Runs until `is_done`, which must be within `limit`, and returns how long that took.
+    #[track_caller]
+    pub fn within(&mut self, limit: Duration, is_done: impl Fn(&Self) -> bool) -> Duration {
+        let began = self.now;
+        while !is_done(self) {
+            let statuses =
+                || self.running().into_iter().take(7).map(|it| self.machine(it).status());
+            assert!(self.now < began + limit, "too slow: {:?}", statuses().collect::<Vec<_>>());
+            self.run(ms(1));
+        }
+        self.now.since(began)
+    }
+
+    pub fn run(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) {
+            let ((at, _), (index, life, event)) = next.remove_entry();
+            self.now = at;
+            if life == self.node(index).life {
+                self.deliver(index, event);
+            }
+        }
+        self.now = end;
+    }
+
+    fn schedule(&mut self, delay: Duration, index: u16, event: Event) {
+        self.counter += 1;
+        self.events.insert((self.now + delay, self.counter), (index, self.node(index).life, event));
+    }
+
+    fn deliver(&mut self, index: u16, event: Event) {
+        let now = self.now;
+        let node = self.node_mut(index);
+        node.tick_at.take_if(|at| matches!(event, Event::Tick) && *at <= now);
+        if let Event::Synced(record) = &event {
+            node.disk.records.push(record.clone());
+        }
+        self.drive(index, |machine, now, actions| match event {
+            Event::Message(from, message) => {
+                machine.on_message(now, ValidatorIndex(from), message, actions);
+            }
+            Event::Outcome(outcome) => machine.on_outcome(now, outcome, actions),
+            Event::Synced(record) => machine.on_persisted(now, record.sequence, actions),
+            Event::CaughtUp(commit) => machine.adopt(now, commit, actions),
+            Event::Connected(peer) => machine.on_connected(now, ValidatorIndex(peer), actions),
+            Event::Tick if machine.next_wake() <= now => {
+                machine.tick(now, actions);
+                assert!(machine.next_wake() > now, "a tick must not ask for another at once");
+            }
+            Event::Tick => {}
+        });
+    }
+
+    fn drive(
+        &mut self,
+        index: u16,
+        input: impl FnOnce(&mut Ordering, Timestamp, &mut Vec<Action>),
+    ) {
+        let (now, mut actions) = (self.now, Vec::new());
+        let node = self.node_mut(index);
+        let Some(machine) = &mut node.machine else { return };
+        input(machine, now, &mut actions);
+        let wake = machine.next_wake().max(now);
+        if node.tick_at.is_none_or(|at| wake < at) {
+            node.tick_at = Some(wake);
+            self.schedule(wake.since(now), index, Event::Tick);
+        }
+        actions.into_iter().for_each(|action| self.carry_out(index, action));
+    }
+
+    fn carry_out(&mut self, index: u16, action: Action) {
+        let slowness = self.node(index).slowness;
+        match action {
+            Action::Send { to, message } => {
+                self.audit(index, &message);
+                for peer in to.resolve(ValidatorIndex(index), self.nodes.len()) {
+                    self.post(index, peer.0, message.clone());
+                }
+            }
+            Action::Run(job) => {
+                let checks = job.signature_checks();
+                self.node_mut(index).signature_checks += checks;
+                let outcome = Event::Outcome(job.run(&self.keys.committee));
+                self.schedule(SIGNATURE_CHECK * checks as u32 + slowness, index, outcome);
+            }
+            Action::Persist(record) => self.schedule(SYNC + slowness, index, Event::Synced(record)),
+            Action::Commit(commit) => self.record_commit(index, commit),
+            Action::Behind { peer, .. } => {
+                let committed = self.machine(index).status().committed;
+                let known = self.node(peer.0).disk.commits.iter();
+                let newer: Vec<_> =
+                    known.filter(|it| it.tip().height > committed).cloned().collect();
+                newer.into_iter().for_each(|it| self.schedule(ms(100), index, Event::CaughtUp(it)));
+            }
+            Action::Evidence(evidence) => self.node_mut(index).evidence.push(evidence),
+            Action::Seen(_) => {}
+        }
+    }
+
+    fn post(&mut self, from: u16, to: u16, message: Message) {
+        let delay = self.delays[usize::from(from)][usize::from(to)];
+        let mut letter = Letter { from, to, message, delay, is_lost: false };
+        (self.meddler)(&mut letter);
+        if !letter.is_lost {
+            self.schedule(letter.delay, letter.to, Event::Message(letter.from, letter.message));
+        }
+    }
+
+    fn audit(&mut self, index: u16, message: &Message) {
+        let node = self.node_mut(index);
+        let synced = node.disk.records.last();
+        match message {
+            Message::Vote(signed) => {
+                let (vote, rank) = (signed.statement, signed.statement.block.rank());
+                let last_synced = synced.and_then(|record| record.rules.last_vote());
+                assert!(last_synced.is_some_and(|last| last.block.rank() >= rank), "S5: vote");
+                assert_eq!(*node.votes.entry(rank).or_insert(vote), vote, "{index} voted twice");
+            }
+            Message::CommitVote(signed) => {
+                let certified = synced.map(|record| record.standing.certified_rank());
+                assert!(certified >= Some(signed.statement.0.rank()), "S5: commit vote");
+            }
+            Message::Timeout { timeout, .. } => {
+                let given_up = synced.map(|record| record.rules.given_up());
+                assert!(given_up >= Some(timeout.statement.round), "S5: timeout");
+            }
+            _ => {}
+        }
+    }
+
+    fn record_commit(&mut self, index: u16, commit: Verified<Commit>) {
+        let previous = self.node(index).disk.commits.last().map_or(Height(0), |it| it.tip().height);
+        assert_eq!(commit.blocks[0].height(), previous.next(), "commits must be contiguous");
+        Commit::clone(&commit).verify(&self.keys.committee).unwrap();
+        for block in &commit.blocks {
+            let headers = block.certificates().iter().map(|certificate| certificate.statement);
+            if let Some(known) = self.log.get(block.height().0 as usize - 1) {
+                assert_eq!(known, block, "P1: validator {index} committed another block");
+            } else {
+                self.log.push(block.clone());
+                assert!(headers.clone().all(|it| self.ordered.insert(it.digest())), "V3: a repeat");
+            }
+            let own = headers.filter(|header| header.author.0 == index);
+            self.waits.extend(own.map(|it| (it.not_before, self.now.since(it.not_before))));
+        }
+        self.node_mut(index).disk.commits.push(commit);
+    }
+}
