@@ -47,7 +47,7 @@ impl Job {
     /// peer. The others, which every waiting transfer depends on, go first.
     pub fn origin(&self) -> Option<ValidatorIndex> {
         match self {
-            Self::Dissemination(_) => None,
+            Self::Dissemination(job) => job.origin(),
             Self::Chain(job) => Some(job.peer),
             Self::Results(ResultsCheck::Certificates(peer, _)) => Some(*peer),
             Self::Ordering(_) | Self::Results(ResultsCheck::Shares(_)) => None,

@@ -15,8 +15,6 @@
 //! after them: the chain of blocks on their way to the disk and the ledger,
 //! catching up, and the signatures on results.
 
-#![allow(dead_code, unused_imports)]
-
 mod action;
 mod catch_up;
 mod chain;
@@ -30,6 +28,7 @@ mod readiness;
 mod results;
 mod rota;
 mod turnstile;
+mod validator;
 
 pub use action::{Action, Event, Refusal};
 pub use catch_up::{CatchUpMessage, ChainCheck, CheckedChain};
@@ -45,3 +44,4 @@ pub use message::Message;
 pub use readiness::Readiness;
 pub use results::{CheckedResults, ResultsCheck, ResultsMessage};
 pub use tidewater_dissemination::ClientId;
+pub use validator::Validator;

@@ -1,5 +1,6 @@
 //! How a validator is driven.
 
+use tidewater_dissemination as dissemination;
 use tidewater_ordering as ordering;
 use tidewater_protocol::{Timestamp, ValidatorIndex};
 
@@ -21,6 +22,8 @@ pub trait Machine: Send {
 /// The settings that validators need not agree on. The defaults suit any committee.
 #[derive(Clone, Debug, Default)]
 pub struct Config {
+    /// For batching and fetching.
+    pub dissemination: dissemination::Config,
     /// For rounds and their timers.
     pub ordering: ordering::Config,
 }
@@ -38,6 +41,8 @@ pub struct Status {
     pub uncertified_blocks: usize,
     /// Every validator, in the order in which it is expected to lead.
     pub upcoming_leaders: Vec<ValidatorIndex>,
+    /// Batches, quotas and fetches.
+    pub dissemination: dissemination::Status,
     /// Rounds and votes.
     pub ordering: ordering::Status,
 }

@@ -45,3 +45,6 @@ impl ChainCheck {
 
 /// The most commits in a reply, since each costs the asker a signature check.
 const MAX_REPLY_COMMITS: usize = 512;
+
+#[cfg(test)]
+mod tests;

@@ -72,3 +72,6 @@ impl ResultsCheck {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -17,7 +17,7 @@ const MAX_EXECUTING: usize = 8;
 /// The most blocks and certificates that wait in memory: about 64 MB, or four
 /// minutes at Kelpline's target. Beyond it ordering is held back.
 const MAX_BACKLOG: usize = 250_000;
-const FULL_DISK_RETRY: Duration = Duration::from_millis(500);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// How far the chain has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
@@ -48,16 +48,6 @@ impl Unexecuted {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Writer {
-    Idle,
-    /// So many of the oldest unwritten commits are with the disk.
-    Busy(usize),
-    DiskFull {
-        retry_at: Timestamp,
-    },
-}
-
 #[derive(Debug)]
 pub(crate) struct Chain {
     committed: Tip,
@@ -66,7 +56,10 @@ pub(crate) struct Chain {
     /// How many at the front of `unexecuted` the executor has been given.
     executing: usize,
     unwritten: VecDeque<Verified<Commit>>,
-    writer: Writer,
+    /// How many at the front of `unwritten` the disk has been given.
+    writing: usize,
+    /// After a failure, nothing is started until this time.
+    paused_until: Option<Timestamp>,
     /// The weight of `unexecuted` and `unwritten` together.
     backlog: usize,
 }
@@ -89,7 +82,8 @@ impl Chain {
             unexecuted: VecDeque::new(),
             executing: 0,
             unwritten: VecDeque::new(),
-            writer: Writer::Idle,
+            writing: 0,
+            paused_until: None,
             backlog: 0,
         };
         for block in restored.blocks().filter(|block| block.height() > executed.height) {
@@ -135,11 +129,12 @@ impl Chain {
         holds: impl Fn(&BatchDigest) -> bool,
         actions: &mut Vec<Action>,
     ) {
-        if matches!(self.writer, Writer::DiskFull { retry_at } if now < retry_at) {
+        self.paused_until.take_if(|end| *end <= now);
+        if self.paused_until.is_some() {
             return;
         }
-        if !matches!(self.writer, Writer::Busy(_)) && !self.unwritten.is_empty() {
-            self.writer = Writer::Busy(self.unwritten.len());
+        if self.writing == 0 {
+            self.writing = self.unwritten.len();
             actions.extend(self.unwritten.iter().cloned().map(Write::Commit).map(Action::Write));
         }
         for next in self.unexecuted.iter_mut().take(MAX_EXECUTING).skip(self.executing) {
@@ -154,17 +149,18 @@ impl Chain {
 
     pub fn on_written(&mut self, now: Timestamp, written: &Written) {
         for &height in &written.commits {
-            let Writer::Busy(count) = self.writer else { return };
-            if self.unwritten.front().is_none_or(|oldest| oldest.tip().height != height) {
+            let oldest = self.unwritten.front().filter(|_| self.writing > 0);
+            if oldest.is_none_or(|oldest| oldest.tip().height != height) {
                 continue; // A repair of an older commit, or one that followed a failure.
             }
-            if !written.synced {
-                self.writer = Writer::DiskFull { retry_at: now + FULL_DISK_RETRY };
-                return;
+            if written.synced {
+                let commit = self.unwritten.pop_front().expect("it was just looked at");
+                self.backlog -= total_weight(&commit);
+                self.writing -= 1;
+            } else {
+                self.writing = 0;
+                self.paused_until = Some(now + RETRY_PAUSE);
             }
-            let commit = self.unwritten.pop_front().expect("it was just looked at");
-            self.backlog -= total_weight(&commit);
-            self.writer = if count > 1 { Writer::Busy(count - 1) } else { Writer::Idle };
         }
     }
 
@@ -178,18 +174,19 @@ impl Chain {
         block
     }
 
-    /// The executor lacked a batch of the oldest block, and dropped the rest.
-    pub fn on_blocked(&mut self) {
+    /// The executor could not execute the oldest block, and dropped the rest.
+    pub fn on_blocked(&mut self, now: Timestamp) {
         self.executing = 0;
+        self.paused_until = Some(now + RETRY_PAUSE);
         if let Some(oldest) = self.unexecuted.front_mut() {
             *oldest = Unexecuted::new(oldest.block.clone());
         }
     }
 
     pub fn next_wake(&self) -> Timestamp {
-        match self.writer {
-            Writer::DiskFull { retry_at } => retry_at,
-            Writer::Idle | Writer::Busy(_) => Timestamp::NEVER,
-        }
+        self.paused_until.unwrap_or(Timestamp::NEVER)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,100 @@
+use tidewater_protocol::{CommitVote, Recipients, Timestamp};
+use tidewater_testkit::{START, TestNetwork};
+
+use super::*;
+use crate::{Action, Job, Message, Write};
+
+struct Script {
+    network: TestNetwork,
+    commits: Vec<Commit>,
+    requester: Requester,
+    committed: Height,
+    now: Timestamp,
+    actions: Vec<Action>,
+}
+
+impl Script {
+    /// A validator at `committed`, in a network that has committed five blocks.
+    fn new(committed: u64) -> Self {
+        let network = TestNetwork::new(10);
+        let mut parent = network.committee.genesis_block();
+        let commit = |_| {
+            let block = network.block(parent, START, &[]);
+            parent = block.reference();
+            network.commit(&[block]).into_inner()
+        };
+        let commits = (0..5).map(commit).collect();
+        let requester = Requester::new(&network.committee, ValidatorIndex(0));
+        let committed = Height(committed);
+        Self { network, commits, requester, committed, now: START, actions: Vec::new() }
+    }
+
+    /// Waits for the next attempt, and gives whom it asks for what.
+    fn asks(&mut self) -> Option<(Vec<ValidatorIndex>, Height)> {
+        self.now = self.requester.next_wake();
+        self.requester.tick(self.now, self.committed, &mut self.actions);
+        match self.actions.pop()? {
+            Action::Send {
+                to: Recipients::Some(peers),
+                message: Message::CatchUp(CatchUpMessage::Request(from)),
+            } => Some((peers, from)),
+            other => panic!("unexpected {other:?}"),
+        }
+    }
+
+    /// Delivers a reply, and gives the height reached.
+    fn hears(&mut self, peer: ValidatorIndex, commits: Vec<Commit>) -> u64 {
+        self.requester.on_reply(peer, commits, self.committed, &mut self.actions);
+        if let Some(Action::Run(Job::Chain(check))) = self.actions.pop() {
+            let checked = check.run(&self.network.committee);
+            let news =
+                self.requester.on_checked(self.now, checked, self.committed, &mut self.actions);
+            self.committed = news.last().map_or(self.committed, |commit| commit.tip().height);
+        }
+        self.committed.0
+    }
+}
+
+#[test]
+fn it_asks_until_it_reaches_the_proven_height() {
+    let mut script = Script::new(1);
+    script.requester.on_behind(START, Height(5));
+    let (first, from) = script.asks().unwrap();
+    assert_eq!((first.len(), from), (1, Height(2)));
+    assert_eq!(script.hears(first[0], script.commits[..3].to_vec()), 3);
+
+    let (second, from) = script.asks().unwrap();
+    assert_eq!((second.len(), from), (1, Height(4)));
+    assert_ne!(first, second);
+    assert_eq!(script.hears(second[0], script.commits[3..].to_vec()), 5);
+    assert_eq!(script.asks(), None);
+}
+
+/// CometBFT's ASA-2025-001: block sync believed the height that a peer claimed.
+#[test]
+fn a_peer_is_believed_only_with_a_quorums_proof() {
+    let mut script = Script::new(0);
+    script.requester.on_behind(START, Height(5));
+    script.asks();
+    let (peers, _) = script.asks().unwrap();
+
+    let mut forged = script.commits.clone();
+    forged[4].proof = script.network.signed_by(CommitVote(forged[4].tip()), peers.clone());
+    assert_eq!(script.hears(peers[0], forged), 0);
+    assert_eq!(script.hears(peers[1], script.commits[1..].to_vec()), 0, "it leaves a gap");
+    assert_eq!(script.hears(peers[1], script.commits.clone()), 0, "it has had its turn");
+    assert_eq!(script.hears(peers[2], script.commits.clone()), 5);
+}
+
+#[test]
+fn a_damaged_commit_is_written_again() {
+    let mut script = Script::new(5);
+    script.requester.on_damaged(START, Height(2));
+    let (peers, from) = script.asks().unwrap();
+    assert_eq!(from, Height(2));
+    script.hears(peers[0], script.commits[1..].to_vec());
+    let rewritten = |commit: &Commit| *commit == script.commits[1];
+    assert!(matches!(&script.actions[..], [Action::Write(Write::Commit(it))] if rewritten(it)));
+    script.actions.clear();
+    assert_eq!(script.asks(), None);
+}

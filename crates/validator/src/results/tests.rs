@@ -1,0 +1,124 @@
+use tidewater_protocol::{BlockDigest, Digest, Position};
+use tidewater_testkit::{START, TestNetwork};
+
+use super::*;
+use crate::{Action, Event, Evidence, Executed, Job, Message};
+
+const TRUE: BlockResults = BlockResults {
+    height: Height(1),
+    block: BlockDigest([1; 32]),
+    timestamp: START,
+    first_position: Position(0),
+    entry_count: 3,
+    root: Digest([2; 32]),
+};
+const FALSE: BlockResults = BlockResults { root: Digest([9; 32]), ..TRUE };
+
+/// Validator 0 of 7, which needs three signatures.
+struct Script {
+    network: TestNetwork,
+    collector: Collector,
+    certified: Vec<CertifiedResults>,
+    evidence: Vec<Evidence>,
+    sent: Vec<ResultsMessage>,
+}
+
+impl Script {
+    fn new() -> Self {
+        let network = TestNetwork::new(7);
+        let signer = network.signer(ValidatorIndex(0));
+        let collector = Collector::new(network.committee.clone(), signer, Height(0));
+        Self { network, collector, certified: vec![], evidence: vec![], sent: vec![] }
+    }
+
+    fn step(&mut self, step: impl FnOnce(&mut Collector, &mut Vec<Action>)) {
+        let mut actions = Vec::new();
+        step(&mut self.collector, &mut actions);
+        while let Some(action) = actions.pop() {
+            match action {
+                Action::Run(Job::Results(check)) => {
+                    let checked = check.run(&self.network.committee);
+                    self.collector.on_checked(START, checked, &mut actions);
+                }
+                Action::Report(Event::ResultsCertified(it)) => self.certified.push(it.into_inner()),
+                Action::Report(Event::Evidence(evidence)) => self.evidence.push(*evidence),
+                Action::Send { message: Message::Results(message), .. } => self.sent.push(message),
+                _ => {}
+            }
+        }
+    }
+
+    fn executes(&mut self) {
+        let executed = Executed { results: TRUE, is_certified: false };
+        self.step(|collector, actions| collector.on_executed(START, executed, actions));
+    }
+
+    fn signed(&self, signer: u16, results: BlockResults) -> Signed<BlockResults> {
+        self.network.signer(ValidatorIndex(signer)).sign(&self.network.committee, results)
+    }
+
+    fn hears(&mut self, peer: u16, share: Signed<BlockResults>) {
+        self.step(|it, actions| it.on_shares(ValidatorIndex(peer), vec![share], actions));
+    }
+
+    fn is_sent(&mut self, peer: u16, certificate: CertifiedResults) {
+        self.step(|it, actions| {
+            it.on_certificates(ValidatorIndex(peer), vec![certificate], actions)
+        });
+    }
+}
+
+#[test]
+fn nothing_is_certified_before_it_is_executed_here() {
+    let mut script = Script::new();
+    (1..7).for_each(|peer| script.hears(peer, script.signed(peer, TRUE)));
+    assert!(script.certified.is_empty());
+    script.executes();
+    assert_eq!(script.certified.len(), 1);
+    assert_eq!(script.certified[0].check(&script.network.committee), Ok(()));
+}
+
+#[test]
+fn forged_and_borrowed_shares_do_not_count() {
+    let mut script = Script::new();
+    script.executes();
+    script.hears(1, Signed { statement: TRUE, ..script.signed(1, FALSE) });
+    script.hears(2, script.signed(5, TRUE));
+    script.hears(3, script.signed(3, TRUE));
+    assert!(script.certified.is_empty());
+    script.hears(4, script.signed(4, TRUE));
+    assert_eq!(Vec::from(script.certified[0].signers.clone()), [0, 3, 4].map(ValidatorIndex));
+}
+
+#[test]
+fn signing_wrong_results_early_or_late_leaves_evidence() {
+    let mut script = Script::new();
+    script.hears(5, script.signed(5, FALSE));
+    script.executes();
+    (1..3).for_each(|peer| script.hears(peer, script.signed(peer, TRUE)));
+    script.hears(6, script.signed(6, FALSE));
+    let culprits: Vec<_> = script.evidence.iter().map(Evidence::culprit).collect();
+    assert_eq!(culprits, [5, 6].map(ValidatorIndex));
+    assert!(script.evidence.iter().all(|it| it.check(&script.network.committee).is_ok()));
+}
+
+#[test]
+fn one_that_missed_the_shares_asks_for_the_certificate() {
+    let mut script = Script::new();
+    script.executes();
+    script.step(|collector, actions| collector.tick(collector.next_wake(), actions));
+    assert_eq!(script.sent.last(), Some(&ResultsMessage::Request(vec![Height(1)])));
+
+    script.is_sent(5, script.network.signed_by(FALSE, [5, 6].map(ValidatorIndex)));
+    assert!(script.certified.is_empty());
+    script.is_sent(1, script.network.certify(TRUE).into_inner());
+    assert_eq!(script.certified.len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "diverged")]
+fn a_validator_whose_ledger_has_diverged_stops() {
+    let mut script = Script::new();
+    script.executes();
+    script.is_sent(1, script.network.certify(FALSE).into_inner());
+}
