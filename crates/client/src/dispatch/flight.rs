@@ -1,0 +1,82 @@
+//! One transfer on its way.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use tidewater_rpc::Refusal;
+
+use super::Slot;
+use crate::Failure;
+
+/// How many of the endpoints last tried a transfer avoids.
+const REMEMBERED_ENDPOINTS: usize = 8;
+
+#[derive(Debug)]
+pub(super) struct Flight<W> {
+    /// The signed bytes. Every attempt sends exactly these.
+    pub bytes: Bytes,
+    pub waiter: W,
+    /// Further callers who handed in the same transfer.
+    pub followers: Vec<W>,
+    pub deadline: Instant,
+    pub first_sent_at: Instant,
+    /// `None` while the transfer waits for its next turn.
+    pub current: Option<Sending>,
+    /// Where it was sent before the current attempt, latest last.
+    pub tried: Vec<Slot>,
+    /// Whether an earlier attempt may still be alive somewhere.
+    pub copied: bool,
+    pub delays: u32,
+    /// The endpoints that called it invalid.
+    pub objectors: Vec<Slot>,
+    /// The last word on it, if that was a refusal.
+    pub refusal: Option<Refusal>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Sending {
+    pub slot: Slot,
+    pub serial: u64,
+    pub sent_at: Instant,
+}
+
+impl<W> Flight<W> {
+    pub fn new(bytes: Bytes, waiter: W, deadline: Instant, now: Instant) -> Self {
+        Self {
+            bytes,
+            waiter,
+            followers: Vec::new(),
+            deadline,
+            first_sent_at: now,
+            current: None,
+            tried: Vec::new(),
+            copied: false,
+            delays: 0,
+            objectors: Vec::new(),
+            refusal: None,
+        }
+    }
+
+    pub fn is_at(&self, slot: Slot) -> bool {
+        self.current.is_some_and(|sending| sending.slot == slot)
+    }
+
+    /// Stops counting on the current attempt.
+    pub fn leave(&mut self) {
+        if let Some(sending) = self.current.take() {
+            if self.tried.len() == REMEMBERED_ENDPOINTS {
+                self.tried.remove(0);
+            }
+            self.tried.push(sending.slot);
+        }
+    }
+
+    /// The endpoints to stay away from.
+    pub fn avoided(&self) -> Vec<Slot> {
+        [&self.tried[..], &self.objectors[..]].concat()
+    }
+
+    pub fn failure(&self) -> Failure {
+        self.refusal.map_or(Failure::Unanswered, Failure::Refused)
+    }
+}

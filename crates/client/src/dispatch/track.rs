@@ -1,0 +1,138 @@
+//! The transfers that wait at one endpoint, and whether they will ever return.
+//!
+//! Lateness alone proves nothing: the whole network may be slow, and then a
+//! repeat only adds to the trouble, once for every validator. The evidence
+//! used here is *overtaking*, as in TCP's RACK: a transfer is in danger when
+//! one sent after it has come back.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use tidewater_protocol::TransferId;
+
+/// How many transfers of a late endpoint are copied elsewhere at a time to
+/// learn whether the network moves.
+pub(super) const PROBES: usize = 4;
+const LEAST_PATIENCE: Duration = Duration::from_millis(400);
+/// Patience before any receipt has come, and the most there ever is: an
+/// endpoint must not be able to teach us that seconds are normal.
+const MOST_PATIENCE: Duration = Duration::from_millis(1200);
+/// A latency that was measured longer ago than this no longer counts.
+const LATENCY_MEMORY: Duration = Duration::from_secs(5);
+
+/// One sending of one transfer.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Attempt {
+    pub id: TransferId,
+    pub sent_at: Instant,
+    /// Tells this attempt from later ones for the same transfer.
+    pub serial: u64,
+}
+
+/// How the network as a whole has been answering this client.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Pace {
+    /// The age at which an attempt is late.
+    pub patience: Duration,
+    /// The same without its upper limit, for when everybody is slow.
+    pub tolerance: Duration,
+    /// When the youngest transfer that has come back was first sent.
+    pub frontier: Option<Instant>,
+}
+
+impl Pace {
+    pub const INITIAL: Self =
+        Self { patience: MOST_PATIENCE, tolerance: MOST_PATIENCE, frontier: None };
+
+    /// Follows the median endpoint, which a slow minority cannot move.
+    pub fn update(&mut self, tracks: &[Track], now: Instant) {
+        let recent = |track: &&Track| track.progress_at.is_some_and(|at| now - at < LATENCY_MEMORY);
+        let mut latencies: Vec<_> = tracks.iter().filter(recent).map(|t| t.latency).collect();
+        if latencies.is_empty() {
+            return;
+        }
+        let middle = (latencies.len() - 1) / 2;
+        let usual = *latencies.select_nth_unstable(middle).1;
+        self.tolerance = (usual * 2).max(LEAST_PATIENCE);
+        self.patience = self.tolerance.min(MOST_PATIENCE);
+    }
+}
+
+/// What to do about an endpoint's oldest transfers.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    Wait,
+    /// They are late, but nothing shows that anybody else would do better.
+    Probe,
+    /// The endpoint works through its queue, only slower than the others.
+    Slow,
+    /// Those sent up to this moment will not come back.
+    LostUpTo(Instant),
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Track {
+    /// Oldest first. Attempts that were answered or replaced leave lazily.
+    pub attempts: VecDeque<Attempt>,
+    latency: Duration,
+    /// When a transfer that went nowhere else last came back.
+    progress_at: Option<Instant>,
+    /// When the youngest such transfer was sent.
+    frontier: Option<Instant>,
+    overtaken_at: Option<Instant>,
+    probed_at: Option<Instant>,
+}
+
+impl Track {
+    /// A transfer that was sent only here came back.
+    pub fn progressed(&mut self, sent_at: Instant, now: Instant) {
+        let sample = now - sent_at;
+        self.latency = match self.progress_at {
+            Some(_) => self.latency - self.latency / 16 + sample / 16,
+            None => sample,
+        };
+        self.progress_at = Some(now);
+        self.frontier = self.frontier.max(Some(sent_at));
+    }
+
+    /// Judges the front of the queue, which must be a live attempt.
+    pub fn judge(&mut self, pace: &Pace, now: Instant) -> Verdict {
+        let oldest = self.attempts.front().map(|attempt| attempt.sent_at);
+        let Some(sent_at) = oldest.filter(|sent_at| now - *sent_at > pace.patience) else {
+            self.overtaken_at = None;
+            return Verdict::Wait;
+        };
+        if pace.frontier < Some(sent_at) {
+            self.overtaken_at = None;
+            return self.probe(pace, now);
+        }
+        // After a long stall every validator has a backlog, and one of them is
+        // bound to answer first. The longer the stall, the more time the
+        // others get to follow.
+        let overtaken_at = *self.overtaken_at.get_or_insert(now);
+        let grace = overtaken_at.saturating_duration_since(sent_at) / 5;
+        if now - overtaken_at < grace {
+            return Verdict::Wait;
+        }
+        let silent = self.progress_at.is_none_or(|at| now - at > pace.tolerance.max(grace));
+        if silent {
+            self.overtaken_at = None;
+            return Verdict::LostUpTo(now);
+        }
+        let passed_over = self.frontier.and_then(|at| at.checked_sub(pace.tolerance));
+        let hopeless = now.checked_sub(3 * pace.tolerance);
+        match passed_over.max(hopeless) {
+            Some(limit) if sent_at <= limit => Verdict::LostUpTo(limit),
+            _ if pace.frontier > Some(sent_at + pace.patience / 2) => Verdict::Slow,
+            _ => self.probe(pace, now),
+        }
+    }
+
+    fn probe(&mut self, pace: &Pace, now: Instant) -> Verdict {
+        if self.probed_at.is_some_and(|at| now - at < pace.patience) {
+            return Verdict::Wait;
+        }
+        self.probed_at = Some(now);
+        Verdict::Probe
+    }
+}

@@ -1,0 +1,137 @@
+//! The task that joins the [`Dispatcher`] to the clock and the links.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use tidewater_protocol::{Receipt, TransferId, Verified};
+use tidewater_rpc::Subject;
+use tokio::sync::{mpsc, watch};
+use tokio::time::MissedTickBehavior;
+
+use crate::dispatch::{Dispatcher, Order, Slot, TICK};
+use crate::link::{self, Answers, News};
+use crate::{Completion, Counters, Failure, Validator};
+
+const QUEUED_MESSAGES: usize = 256;
+
+/// Where one transfer's ending goes. Its place in the queue is reserved.
+pub(crate) struct Waiter {
+    pub tag: u64,
+    pub completions: mpsc::Sender<Completion>,
+}
+
+impl Waiter {
+    pub fn complete(self, id: TransferId, result: Result<Verified<Receipt>, Failure>, at: Instant) {
+        // This fails only if nobody listens any more.
+        let _ = self.completions.try_send(Completion { tag: self.tag, id, result, at });
+    }
+}
+
+pub(crate) type Orders = mpsc::Sender<Vec<Order<Waiter>>>;
+
+/// Starts the driver. It runs until nobody can submit and every transfer has ended.
+pub(crate) fn start(
+    validators: Vec<Arc<Validator>>,
+    max_faulty: usize,
+    link_capacity: usize,
+) -> (Orders, watch::Receiver<Counters>) {
+    let (orders, order_queue) = mpsc::channel(QUEUED_MESSAGES);
+    let (news, news_queue) = mpsc::channel(QUEUED_MESSAGES);
+    let (counters, counter_view) = watch::channel(Counters::default());
+    let dispatcher = Dispatcher::new(validators.len(), max_faulty, rand::random(), Instant::now());
+    let links = vec![None; validators.len()];
+    let driver = Driver { dispatcher, validators, links, link_capacity, news, counters };
+    tokio::spawn(driver.run(order_queue, news_queue));
+    (orders, counter_view)
+}
+
+struct Driver {
+    dispatcher: Dispatcher<Waiter>,
+    validators: Vec<Arc<Validator>>,
+    links: Vec<Option<mpsc::Sender<Bytes>>>,
+    link_capacity: usize,
+    news: mpsc::Sender<(Slot, News)>,
+    counters: watch::Sender<Counters>,
+}
+
+impl Driver {
+    async fn run(
+        mut self,
+        mut orders: mpsc::Receiver<Vec<Order<Waiter>>>,
+        mut news: mpsc::Receiver<(Slot, News)>,
+    ) {
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut is_open = true;
+        while is_open || !self.dispatcher.is_idle() {
+            tokio::select! {
+                batch = orders.recv(), if is_open => {
+                    is_open = batch.is_some();
+                    let now = Instant::now();
+                    batch.into_iter().flatten().for_each(|order| self.dispatcher.submit(order, now));
+                }
+                Some(item) = news.recv() => self.hear(item),
+                _ = ticks.tick(), if !self.dispatcher.is_idle() => {
+                    // An answer that we have not looked at is not the validator's delay.
+                    let unread = std::iter::from_fn(|| news.try_recv().ok());
+                    unread.take(QUEUED_MESSAGES).for_each(|item| self.hear(item));
+                    self.dispatcher.tick(Instant::now());
+                }
+            }
+            self.flush();
+        }
+    }
+
+    fn hear(&mut self, (slot, news): (Slot, News)) {
+        let now = Instant::now();
+        match news {
+            News::Answers(answers) => self.take_answers(slot, answers, now),
+            News::Closed { lied } => {
+                self.links[slot] = None;
+                self.dispatcher.sends.retain(|(to, _)| *to != slot);
+                if lied {
+                    self.dispatcher.lied(slot, now);
+                } else {
+                    self.dispatcher.disconnected(slot, now);
+                }
+            }
+        }
+    }
+
+    fn take_answers(&mut self, slot: Slot, answers: Answers, now: Instant) {
+        for receipt in answers.receipts {
+            let id = receipt.entry().id;
+            let Some((waiter, followers)) = self.dispatcher.settled(slot, id, now) else {
+                continue;
+            };
+            for follower in followers {
+                follower.complete(id, Ok(receipt.clone()), answers.verified_at);
+            }
+            waiter.complete(id, Ok(receipt), answers.verified_at);
+        }
+        for (subject, refusal) in answers.refused {
+            if let Subject::Id(id) = subject {
+                self.dispatcher.refused(slot, id, refusal, now);
+            }
+        }
+        for id in answers.pending {
+            self.dispatcher.dropped(slot, id, now);
+        }
+    }
+
+    fn flush(&mut self) {
+        self.counters.send_replace(self.dispatcher.counters);
+        for (slot, bytes) in self.dispatcher.sends.drain(..) {
+            let link = self.links[slot].get_or_insert_with(|| {
+                let validator = self.validators[slot].clone();
+                link::open(slot, validator, self.link_capacity, self.news.clone())
+            });
+            // A full or closed link loses the attempt, as a silent validator would.
+            let _ = link.try_send(bytes);
+        }
+        for (id, waiter, failure) in self.dispatcher.failures.drain(..) {
+            waiter.complete(id, Err(failure), Instant::now());
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! The Rust SDK: sign a transfer, get it into the log, and know what became of it.
+//!
+//! Any f validators may be dead, silent or lying. The [`Client`] fails over
+//! past them, sends only the same signed bytes again, so that nothing is paid
+//! twice, and reports an outcome only once it has verified the proof against
+//! genesis.
+//!
+//! ```no_run
+//! use tidewater_client::{Client, ClientConfig, Network};
+//! use tidewater_protocol::{Currency, Genesis, WalletId, WalletKey};
+//!
+//! # async fn pay(key: WalletKey, payee: WalletId) -> Result<(), Box<dyn std::error::Error>> {
+//! let genesis = Genesis::from_json(&std::fs::read_to_string("genesis.json")?)?;
+//! let client = Client::new(Network::new(&genesis)?, ClientConfig::of(&genesis))?;
+//!
+//! let transfer = key.sign(&client.order(payee, Currency::USD, 25_00))?;
+//! // Save the transfer here. After a crash, submit the saved one again.
+//! let receipt = client.submit(transfer).await?;
+//! println!("{:?} at position {}", receipt.entry().outcome, receipt.entry().position);
+//! # Ok(()) }
+//! ```
+//!
+//! For many transfers at once there is [`Client::pipeline`].
+
+mod client;
+mod config;
+mod dispatch;
+mod driver;
+mod error;
+mod link;
+mod network;
+mod pipeline;
+mod reads;
+mod validator;
+
+pub use client::Client;
+pub use config::{ClientConfig, Endpoint};
+pub use error::{ConfigError, Failure, ReadError, SubmitError};
+pub use network::Network;
+pub use pipeline::{Completion, Completions, Counters, Route, Submission, Submitter};
+pub use reads::{Follower, Resolution};
+pub use tidewater_rpc::{
+    Answer, BalanceAnswer, BalanceQuery, LogQuery, LogRecord, Lookup, NodeStatus, Reason, Refusal,
+    StatementPage, StatementQuery,
+};
+pub use validator::Validator;
