@@ -1,0 +1,10 @@
+//! The object store that old segments move to: a folder, or anything that speaks S3.
+//!
+//! Storage decides what moves and checks what comes back. This crate only carries bytes, and
+//! makes sure that a store which is out of reach costs its callers little time: a read gives up
+//! within seconds, and for a while after that the next ones fail at once.
+
+mod config;
+mod objects;
+
+pub use config::{ArchiveConfig, ConfigError};

@@ -1,0 +1,96 @@
+//! Blocking calls, with deadlines, to an asynchronous object store.
+
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
+use tidewater_storage::Archive;
+use tokio::runtime::{Builder, Handle, Runtime};
+
+/// For a whole segment, which only background work waits for.
+pub const SEGMENT_TIMEOUT: Duration = Duration::from_secs(120);
+/// For one record, which a client or a peer waits for.
+const RECORD_TIMEOUT: Duration = Duration::from_secs(2);
+/// For this long after a call has timed out, the others fail at once. Readers of old history
+/// can then keep the validator's few reading threads waiting only a small part of the time.
+const REST_AFTER_TIMEOUT: Duration = Duration::from_secs(8);
+
+pub struct ObjectArchive {
+    objects: Arc<dyn ObjectStore>,
+    /// Started on first use: a young validator never needs it.
+    runtime: Mutex<Option<Runtime>>,
+    last_timeout: Mutex<Option<Instant>>,
+}
+
+impl ObjectArchive {
+    pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
+        Self { objects, runtime: Mutex::default(), last_timeout: Mutex::default() }
+    }
+
+    fn runtime(&self) -> io::Result<Handle> {
+        let mut slot = self.runtime.lock();
+        let runtime = match slot.take() {
+            Some(runtime) => runtime,
+            None => Builder::new_multi_thread()
+                .worker_threads(1)
+                .thread_name("archive-io")
+                .enable_all()
+                .build()?,
+        };
+        Ok(slot.insert(runtime).handle().clone())
+    }
+
+    fn wait_for<T: Send + 'static>(
+        &self,
+        timeout: Duration,
+        call: impl Future<Output = object_store::Result<T>> + Send + 'static,
+    ) -> io::Result<T> {
+        let timed_out = || io::Error::new(io::ErrorKind::TimedOut, "the archive does not answer");
+        if self.last_timeout.lock().is_some_and(|at| at.elapsed() < REST_AFTER_TIMEOUT) {
+            return Err(timed_out());
+        }
+        let (sender, receiver) = mpsc::sync_channel(1);
+        let task = self.runtime()?.spawn(async move { sender.send(call.await).is_ok() });
+        let Ok(outcome) = receiver.recv_timeout(timeout) else {
+            task.abort();
+            *self.last_timeout.lock() = Some(Instant::now());
+            return Err(timed_out());
+        };
+        Ok(outcome?)
+    }
+}
+
+impl Archive for ObjectArchive {
+    fn put(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+        let (objects, path) = (self.objects.clone(), Path::from(name));
+        self.wait_for(
+            SEGMENT_TIMEOUT,
+            async move { objects.put(&path, bytes.into()).await.map(drop) },
+        )
+    }
+
+    fn get(&self, name: &str) -> io::Result<Vec<u8>> {
+        let (objects, path) = (self.objects.clone(), Path::from(name));
+        self.wait_for(SEGMENT_TIMEOUT, async move { objects.get(&path).await?.bytes().await })
+            .map(Vec::from)
+    }
+
+    fn get_range(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let (objects, path) = (self.objects.clone(), Path::from(name));
+        self.wait_for(RECORD_TIMEOUT, async move { objects.get_range(&path, range).await })
+            .map(Vec::from)
+    }
+}
+
+impl Drop for ObjectArchive {
+    fn drop(&mut self) {
+        // Dropping a runtime waits for it, which is not allowed on a thread of another runtime.
+        if let Some(runtime) = self.runtime.get_mut().take() {
+            runtime.shutdown_background();
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! A real store on a real disk, archiving to a folder and to a real S3 server process.
+
+use std::fs;
+use std::net::{TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tidewater_archive::{ArchiveConfig, ConfigError};
+use tidewater_protocol::{Batch, ValidatorIndex};
+use tidewater_storage::{Error, Folder, Identity, Store};
+use tidewater_testkit::{START, TestNetwork};
+
+/// An `s3s-fs` process, which checks every request's signature.
+struct Server(Child);
+
+impl Server {
+    fn start(root: &Path, port: u16) -> Self {
+        fs::create_dir_all(root.join("bucket")).unwrap();
+        let server = Command::new("s3s-fs")
+            .args(["--host", "127.0.0.1", "--port", &port.to_string()])
+            .args(["--access-key", "tester", "--secret-key", "not-a-secret"])
+            .arg(root)
+            .stdout(Stdio::null())
+            .spawn()
+            .map(Self)
+            .expect("s3s-fs is not installed: run scripts/install-test-tools");
+        let is_listening = |_| {
+            std::thread::sleep(Duration::from_millis(20));
+            TcpStream::connect(("127.0.0.1", port)).is_ok()
+        };
+        assert!((0..1000).any(is_listening), "s3s-fs did not start");
+        server
+    }
+
+    fn signal(&self, signal: &str) {
+        let command = format!("kill -{signal} {}", self.0.id());
+        assert!(Command::new("sh").args(["-c", &command]).status().unwrap().success());
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.0.kill().unwrap();
+        self.0.wait().unwrap();
+    }
+}
+
+struct Validator {
+    home: TempDir,
+    store: Store,
+    network: TestNetwork,
+    batches: Vec<Batch>,
+}
+
+impl Validator {
+    fn new(config: ArchiveConfig, secret: &str) -> Self {
+        let (home, network) = (tempfile::tempdir().unwrap(), TestNetwork::new(1));
+        fs::write(home.path().join("s3.key"), format!("tester\n{secret}\n")).unwrap();
+        let mut config = ArchiveConfig { segment_kib: 1, local_segments: 1, ..config };
+        config.resolve_paths(home.path());
+        let options =
+            tidewater_storage::Options { cache_bytes: 0, ..config.store_options().unwrap() };
+        let identity =
+            Identity { network: network.committee.network(), validator: ValidatorIndex(0) };
+        let folder = Arc::new(Folder::open(home.path().join("data")).unwrap());
+        Self {
+            store: Store::open(folder, identity, options).unwrap(),
+            home,
+            network,
+            batches: vec![],
+        }
+    }
+
+    fn on_s3(port: u16, secret: &str) -> Self {
+        let config = ArchiveConfig {
+            location: "s3://bucket/some/prefix".into(),
+            endpoint: format!("http://127.0.0.1:{port}"),
+            credentials: Some("s3.key".into()),
+            ..ArchiveConfig::default()
+        };
+        Self::new(config, secret)
+    }
+
+    /// Writes five batches, each of which fills a segment, and archives what it can.
+    fn grow(&mut self) -> Result<(), Error> {
+        for _ in 0..5 {
+            let transfer = self.network.transfer(0, 1, 1 + self.batches.len() as u64);
+            let batch = self.network.batch(0, START, &vec![transfer; 10]);
+            self.store.write_batches(std::slice::from_ref(&batch)).unwrap();
+            self.batches.push(batch);
+        }
+        while self.store.maintain().unwrap() {}
+        while self.store.archive_one_segment()? {}
+        Ok(())
+    }
+
+    fn read_all(&self) -> Result<(), Error> {
+        for batch in &self.batches {
+            assert_eq!(self.store.batch(batch.digest())?.as_ref(), Some(batch));
+        }
+        Ok(())
+    }
+
+    fn local_segments(&self) -> usize {
+        let names = fs::read_dir(self.home.path().join("data")).unwrap();
+        names
+            .flatten()
+            .filter(|file| file.file_name().to_string_lossy().starts_with("segment"))
+            .count()
+    }
+}
+
+fn free_port() -> u16 {
+    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port()
+}
+
+fn first_object(root: &Path) -> PathBuf {
+    fs::read_dir(root).unwrap().next().unwrap().unwrap().path().join("segment-0000000000")
+}
+
+fn assert_damage_is_noticed(validator: &Validator, object: &Path) {
+    let mut bytes = fs::read(object).unwrap();
+    bytes[500] ^= 1;
+    fs::write(object, bytes).unwrap();
+    assert!(matches!(validator.read_all(), Err(Error::Damaged { .. })));
+    fs::remove_file(object).unwrap();
+    assert!(matches!(validator.read_all(), Err(Error::Damaged { .. })));
+}
+
+#[test]
+fn by_default_segments_move_to_a_folder() {
+    let mut validator = Validator::new(ArchiveConfig::default(), "");
+    validator.grow().unwrap();
+    assert_eq!(validator.local_segments(), 1);
+    validator.read_all().unwrap();
+    assert_damage_is_noticed(&validator, &first_object(&validator.home.path().join("archive")));
+}
+
+#[test]
+fn segments_move_to_s3_and_wait_out_its_absence() {
+    let (root, port) = (tempfile::tempdir().unwrap(), free_port());
+    let mut validator = Validator::on_s3(port, "not-a-secret");
+    let server = Server::start(root.path(), port);
+    validator.grow().unwrap();
+    assert_eq!(validator.local_segments(), 1);
+    validator.read_all().unwrap();
+
+    drop(server);
+    assert!(matches!(validator.grow(), Err(Error::Unavailable(_))));
+    assert_eq!(validator.local_segments(), 6);
+    assert!(matches!(validator.read_all(), Err(Error::Unavailable(_))));
+
+    let _server = Server::start(root.path(), port);
+    validator.grow().unwrap();
+    assert_eq!(validator.local_segments(), 1);
+    validator.read_all().unwrap();
+    assert_damage_is_noticed(&validator, &first_object(&root.path().join("bucket/some/prefix")));
+}
+
+#[test]
+fn a_server_that_hangs_is_given_up_on_and_left_alone() {
+    let (root, port) = (tempfile::tempdir().unwrap(), free_port());
+    let server = Server::start(root.path(), port);
+    let mut validator = Validator::on_s3(port, "not-a-secret");
+    validator.grow().unwrap();
+
+    server.signal("STOP");
+    assert!(matches!(validator.read_all(), Err(Error::Unavailable(_))));
+    server.signal("CONT");
+    assert!(matches!(validator.read_all(), Err(Error::Unavailable(_))), "it is not asked yet");
+}
+
+#[test]
+fn wrong_credentials_move_nothing() {
+    let (root, port) = (tempfile::tempdir().unwrap(), free_port());
+    let _server = Server::start(root.path(), port);
+    let mut validator = Validator::on_s3(port, "a-wrong-guess");
+    assert!(validator.grow().unwrap_err().to_string().contains("SignatureDoesNotMatch"));
+    assert_eq!(validator.local_segments(), 5);
+    validator.read_all().unwrap();
+}
+
+#[test]
+fn a_location_of_no_known_kind_is_refused() {
+    for location in ["", "s3://", "gs://bucket"] {
+        let config = ArchiveConfig { location: location.into(), ..ArchiveConfig::default() };
+        assert!(matches!(config.store_options(), Err(ConfigError::Location(_))), "{location}");
+    }
+}

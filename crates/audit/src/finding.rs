@@ -1,0 +1,59 @@
+//! What an audit can find wrong.
+
+use tidewater_protocol::{BatchDigest, BatchError, CommitError, Height, SignatureError};
+
+use crate::SourceError;
+
+/// Why an audit stopped. Everything below `height` is sound.
+#[derive(Debug, thiserror::Error)]
+#[error("at block {height}: {finding}")]
+pub struct AuditError {
+    /// The block that it stopped at.
+    pub height: Height,
+    /// What it met there.
+    pub finding: Finding,
+}
+
+/// A flaw in a history, or a part of it that could not be had.
+#[derive(Debug, thiserror::Error)]
+pub enum Finding {
+    /// The source failed.
+    #[error("{0}")]
+    Unreadable(SourceError),
+    /// The source lacks the block, or a proof for it.
+    #[error("the block is missing")]
+    MissingBlock,
+    /// The source lacks a batch that the block names.
+    #[error("batch {0} is missing")]
+    MissingBatch(BatchDigest),
+    /// Nothing proves that the block is final.
+    #[error("the block is not proven final: {0}")]
+    Unproven(#[from] CommitError),
+    /// The block does not extend the one before it.
+    #[error("the block is not the child of the block before it")]
+    Fork,
+    /// Time stands still or goes back.
+    #[error("the block is not later than the block before it")]
+    Timestamp,
+    /// The block is over the limit in genesis.
+    #[error("the block names more batches than genesis allows")]
+    Oversized,
+    /// A certificate is not a quorum's.
+    #[error("the certificate of batch {0} is bad: {1}")]
+    Certificate(BatchDigest, SignatureError),
+    /// The block names a batch too early or too late.
+    #[error("batch {0} is not in force at the block's timestamp")]
+    OutOfForce(BatchDigest),
+    /// The chain names a batch for the second time.
+    #[error("batch {0} is ordered twice")]
+    Repeated(BatchDigest),
+    /// A batch holds something that no honest validator signs.
+    #[error("batch {0} should never have been certified: {1}")]
+    Batch(BatchDigest, BatchError),
+    /// The results that the source hands out with receipts are not f+1 validators'.
+    #[error("the signature on the block's results is bad: {0}")]
+    ResultsSignature(SignatureError),
+    /// Replay disagrees with the signed results.
+    #[error("executing the block does not give the results that were signed")]
+    Results,
+}

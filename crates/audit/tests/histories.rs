@@ -1,0 +1,214 @@
+//! A sound history passes, and each way of falsifying one is caught at its block.
+//!
+//! All signatures are real. The forger holds every validator's key, so each flaw is the only one.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use tidewater_audit::{Audit, AuditError, Finding, Source, SourceError, Stretch, Summary};
+use tidewater_lab_disk::MemoryDisk;
+use tidewater_protocol::{
+    Batch, BatchDigest, BatchError, Block, BlockResults, Commit, CommitVote, Height, LogEntry,
+    MerkleTree, Outcome, Position, Timestamp, Transfer, TransferError, ValidatorIndex,
+};
+use tidewater_storage::{Identity, Options, Store};
+use tidewater_testkit::{OPENING_BALANCE, START, TestNetwork};
+
+static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::with_real_keys(4));
+
+fn at(second: u64) -> Timestamp {
+    START + Duration::from_secs(second)
+}
+
+fn batch(amounts: &[u64]) -> Batch {
+    let transfers: Vec<_> = amounts.iter().map(|amount| NETWORK.transfer(0, 1, *amount)).collect();
+    NETWORK.batch(0, START, &transfers)
+}
+
+/// A store that holds one sound block, to which a test adds a second.
+struct History {
+    disk: MemoryDisk,
+    store: Store,
+    first: Arc<Block>,
+}
+
+impl History {
+    fn new() -> Self {
+        let disk = MemoryDisk::new(0);
+        let identity =
+            Identity { network: NETWORK.committee.network(), validator: ValidatorIndex(0) };
+        let options = Options { cache_bytes: 0, ..Options::default() };
+        let store = Store::open(Arc::new(disk.clone()), identity, options).unwrap();
+        let batches = [batch(&[1, OPENING_BALANCE]), batch(&[1, 2])];
+        let first = NETWORK.block(NETWORK.committee.genesis_block(), at(1), &batches);
+        store.write_batches(&batches).unwrap();
+        store.put_commit(&NETWORK.commit(std::slice::from_ref(&first))).unwrap();
+        Self { disk, store, first }
+    }
+
+    fn second(&self, timestamp: Timestamp, batches: &[Batch]) -> Arc<Block> {
+        self.store.write_batches(batches).unwrap();
+        NETWORK.block(self.first.reference(), timestamp, batches)
+    }
+
+    /// The second block of a sound history, and its results as worked out by hand.
+    fn sound_second(&self) -> (Arc<Block>, BlockResults) {
+        let block = self.second(at(2), &[batch(&[7])]);
+        let (id, position) = (NETWORK.transfer(0, 1, 7).id(), Position(3));
+        let entry = LogEntry { id, position, outcome: Outcome::Applied };
+        let results = BlockResults {
+            height: Height(2),
+            block: block.digest(),
+            timestamp: at(2),
+            first_position: position,
+            entry_count: 1,
+            root: MerkleTree::new(vec![entry.leaf()]).root(),
+        };
+        (block, results)
+    }
+
+    fn audit_commit(mut self, commit: &Commit) -> Result<Summary, AuditError> {
+        self.store.put_commit(commit).unwrap();
+        self.store.put_execution(Height(2), Vec::new()).unwrap();
+        let last = self.store.height().unwrap();
+        Audit::new(NETWORK.committee.clone(), &NETWORK.opening_balances).run(
+            &mut self.store,
+            last,
+            |_| {},
+        )
+    }
+
+    /// What the audit finds at `block`.
+    #[track_caller]
+    fn finding(self, block: Arc<Block>) -> Finding {
+        let error = self.audit_commit(&NETWORK.commit(&[block])).unwrap_err();
+        assert_eq!(error.height, Height(2), "{error}");
+        error.finding
+    }
+}
+
+/// What the audit finds in a second block of these batches.
+fn finding_in(timestamp: Timestamp, batches: &[Batch]) -> Finding {
+    let history = History::new();
+    let block = history.second(timestamp, batches);
+    history.finding(block)
+}
+
+#[test]
+fn a_sound_history_passes() {
+    let history = History::new();
+    let (block, results) = history.sound_second();
+    history.store.put_results(&NETWORK.certify(results)).unwrap();
+    let expected = Summary {
+        height: Height(2),
+        block: block.digest(),
+        batches: 3,
+        transfers: 5,
+        applied: 3,
+        rejected: 1,
+        results_confirmed: 1,
+        results_unsigned: 1,
+    };
+    assert_eq!(history.audit_commit(&NETWORK.commit(&[block])).unwrap(), expected);
+}
+
+#[test]
+fn results_must_be_those_of_replay_and_signed_by_enough() {
+    let history = History::new();
+    let (block, results) = history.sound_second();
+    let forged = BlockResults { root: Default::default(), ..results };
+    history.store.put_results(&NETWORK.certify(forged)).unwrap();
+    assert!(matches!(history.finding(block), Finding::Results));
+
+    let history = History::new();
+    let (block, results) = history.sound_second();
+    history.store.put_results(&NETWORK.signed_by(results, [ValidatorIndex(0)])).unwrap();
+    assert!(matches!(history.finding(block), Finding::ResultsSignature(_)));
+}
+
+#[test]
+fn a_block_must_be_committed_by_a_quorum() {
+    let history = History::new();
+    let (block, _) = history.sound_second();
+    let proof = NETWORK.signed_by(CommitVote(block.reference()), [0, 1].map(ValidatorIndex));
+    let error = history.audit_commit(&Commit { blocks: vec![block], proof }).unwrap_err();
+    assert!(matches!(error.finding, Finding::Unproven(_)));
+}
+
+#[test]
+fn a_block_must_extend_the_one_before_it() {
+    let history = History::new();
+    let rival = NETWORK.block(NETWORK.committee.genesis_block(), at(1), &[]);
+    // Rewriting the first block alone leaves a chain that the second's proof does not cover.
+    let error =
+        history.audit_commit(&NETWORK.commit(&[NETWORK.block(rival.reference(), at(2), &[])]));
+    assert!(matches!(error.unwrap_err().finding, Finding::Unproven(_)));
+
+    let mut history = History::new();
+    history
+        .store
+        .put_commit(&NETWORK.commit(&[NETWORK.block(rival.reference(), at(2), &[])]))
+        .unwrap();
+    let audit = Audit::new(NETWORK.committee.clone(), &NETWORK.opening_balances);
+    let error = audit.run(&mut BlockByBlock(&mut history.store), Height(2), |_| {}).unwrap_err();
+    assert!(matches!(error, AuditError { height: Height(2), finding: Finding::Fork }));
+}
+
+/// Gives each block with its own proof, as a liar would who has two forks to join.
+struct BlockByBlock<'a>(&'a mut Store);
+
+impl Source for BlockByBlock<'_> {
+    fn height(&mut self) -> Result<Height, SourceError> {
+        self.0.height()
+    }
+
+    fn stretch(&mut self, first: Height) -> Result<Option<Stretch>, SourceError> {
+        Ok(self.0.commit_from(first, 0)?.map(|commit| Stretch { commit, results: vec![] }))
+    }
+
+    fn batches(&mut self, digests: &[BatchDigest]) -> Result<Vec<Batch>, SourceError> {
+        self.0.batches(digests)
+    }
+}
+
+#[test]
+fn the_voters_rules_are_checked_again() {
+    assert!(matches!(finding_in(at(1), &[]), Finding::Timestamp));
+    assert!(matches!(finding_in(at(31), &[batch(&[7])]), Finding::OutOfForce(_)));
+    assert!(matches!(finding_in(at(30), &[batch(&[1, 2])]), Finding::Repeated(_)));
+}
+
+#[test]
+fn a_certificate_must_be_a_quorum_s_signature_on_its_own_batch() {
+    let history = History::new();
+    let sound = history.second(at(2), &[batch(&[7]), batch(&[8])]);
+    let mut certificates = sound.certificates().to_vec();
+    certificates[1].signature = certificates[0].signature;
+    let finding = history.finding(Arc::new(Block::new(*sound.header(), certificates)));
+    assert!(matches!(finding, Finding::Certificate(digest, _) if digest == batch(&[8]).digest()));
+}
+
+#[test]
+fn a_transfer_must_be_signed_by_its_sender() {
+    let mut bytes = NETWORK.transfer(0, 1, 7).bytes().to_vec();
+    let signature_start = bytes.len() - 64;
+    bytes[signature_start + 40] ^= 1;
+    let forged = NETWORK.batch(0, START, &[Transfer::parse(bytes.into()).unwrap()]);
+    let finding = finding_in(at(2), &[forged]);
+    assert!(matches!(
+        finding,
+        Finding::Batch(_, BatchError::Transfer(TransferError::BadSignature))
+    ));
+}
+
+#[test]
+fn a_batch_that_is_missing_or_damaged_fails_the_audit() {
+    let history = History::new();
+    let block = NETWORK.block(history.first.reference(), at(2), &[batch(&[7])]);
+    assert!(matches!(history.finding(block), Finding::MissingBatch(_)));
+
+    let history = History::new();
+    let (block, _) = history.sound_second();
+    history.disk.tamper("segment-0000000000", |bytes| *bytes.last_mut().unwrap() ^= 1).unwrap();
+    assert!(matches!(history.finding(block), Finding::Unreadable(_)));
+}
