@@ -97,6 +97,13 @@ impl<S: Ballot> Ballots<S> {
         is_ready.then(|| count.tally.clone())
     }
 
+    /// How many have voted for `statement`.
+    pub fn support(&self, statement: &S) -> usize {
+        let counts = self.contests.get(&statement.block().rank()).map(|contest| &contest.counts);
+        let count = counts.and_then(|all| all.iter().find(|it| it.tally.statement() == statement));
+        count.map_or(0, |count| count.tally.signers().len())
+    }
+
     pub fn finish_check(&mut self, statement: &S) {
         if let Some(count) = self.count_mut(statement) {
             count.is_being_checked = false;

@@ -9,20 +9,24 @@ use tidewater_protocol::{Certificate, ValidatorIndex};
 
 const MAX_JOBS: usize = 3;
 const MAX_JOB_CERTIFICATES: usize = 32;
-const MAX_QUEUED_PER_PEER: usize = 256;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Intake {
     queues: BTreeMap<ValidatorIndex, VecDeque<Certificate>>,
     next_peer: ValidatorIndex,
+    max_per_peer: usize,
     jobs: usize,
 }
 
 impl Intake {
+    pub fn new(max_per_peer: usize) -> Self {
+        Self { queues: BTreeMap::new(), next_peer: ValidatorIndex(0), max_per_peer, jobs: 0 }
+    }
+
     /// Queues what fits. An honest peer passes the rest again when it is overdue.
     pub fn push(&mut self, from: ValidatorIndex, certificates: Vec<Certificate>) {
         let queue = self.queues.entry(from).or_default();
-        queue.extend(certificates.into_iter().take(MAX_QUEUED_PER_PEER - queue.len()));
+        queue.extend(certificates.into_iter().take(self.max_per_peer - queue.len()));
     }
 
     pub fn forget(&mut self, peer: ValidatorIndex) {

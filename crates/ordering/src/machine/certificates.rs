@@ -49,6 +49,8 @@ impl Ordering {
             return;
         }
         let mut unpassed = self.pool.pass(self.now, self.timing.block_interval());
+        // The leader takes only so many from one peer, and others' are mostly repeats.
+        unpassed.sort_by_key(|certificate| certificate.statement.author != self.me);
         if is_broadcast {
             unpassed.retain(|certificate| certificate.statement.author == self.me);
             to = Recipients::All;

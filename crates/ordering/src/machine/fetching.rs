@@ -41,6 +41,9 @@ impl Ordering {
         let wanted = &mut self.fetches.wanted;
         let want = wanted.entry(block).or_insert(Want { sole_source, ask_at, sources: 1 });
         want.sole_source = want.sole_source.and(sole_source);
+        if want.ask_at > self.now {
+            self.wake = self.wake.min(want.ask_at);
+        }
         if wanted.len() > MAX_WANTED {
             wanted.pop_last();
         }

@@ -101,6 +101,8 @@ impl Ordering {
             .iter()
             .flat_map(|record| &record.block)
             .for_each(|block| chain.insert(block));
+        // Signers let no author have nearly this many batches uncommitted.
+        let max_backlog = 4 * committee.parameters().author_window_batches as usize;
         let mut ordering = Self {
             me,
             now,
@@ -113,9 +115,9 @@ impl Ordering {
             votes: Ballots::new(&committee),
             commit_votes: Ballots::new(&committee),
             timeouts: deposing::Timeouts::default(),
-            pool: Pool::new(4 * committee.parameters().author_window_batches as usize),
+            pool: Pool::new(max_backlog),
             collector: None,
-            intake: Intake::default(),
+            intake: Intake::new(max_backlog),
             early: BTreeMap::new(),
             claims: Claims::default(),
             fetches: Fetches::default(),

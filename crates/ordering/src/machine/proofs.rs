@@ -42,7 +42,10 @@ impl Ordering {
             return self.suspect(from);
         }
         match self.votes.add(vote) {
-            None => self.check_votes(vote.statement),
+            None => {
+                self.look_out_for(&vote.statement);
+                self.check_votes(vote.statement);
+            }
             Some(first) if self.accused.insert(from) => {
                 self.run(Task::DoubleVote(DoubleVote { first, second: vote }));
             }
@@ -56,6 +59,16 @@ impl Ordering {
         }
         self.commit_votes.add(vote);
         self.check_commit_votes(vote.statement);
+    }
+
+    /// A block that f+1 have voted for exists, even if the leader keeps it from us.
+    fn look_out_for(&mut self, vote: &Vote) {
+        let block = (vote.block.height, vote.block.digest);
+        if self.votes.support(vote) == self.committee.one_honest()
+            && self.chain.get(block).is_none()
+        {
+            self.want(block, None);
+        }
     }
 
     fn check_votes(&mut self, vote: Vote) {
