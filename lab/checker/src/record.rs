@@ -1,7 +1,7 @@
 //! All that the checker is allowed to see.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{Balance, Height, Outcome, Position, Timestamp, Transfer, TransferId};
+use tidewater_protocol::{Balance, Height, LogEntry, Outcome, Position, Timestamp, Transfer, TransferId};
 
 /// What clients sent, got back, and asked honest validators afterwards.
 #[derive(Clone, Debug, Default)]
@@ -71,6 +71,13 @@ pub struct Entry {
     pub transfer: Transfer,
     /// What it is said to have done.
     pub outcome: Outcome,
+}
+
+impl From<&LogEntry> for Ending {
+    /// What a receipt with this entry says.
+    fn from(entry: &LogEntry) -> Self {
+        Self::Settled { position: entry.position, outcome: entry.outcome }
+    }
 }
 
 impl Submission {
