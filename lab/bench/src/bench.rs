@@ -1,0 +1,80 @@
+//! A whole run on one machine.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use tidewater_scenario::Wan;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::process::{self, Launcher};
+use crate::{Layout, Load, Report, Shard, Site, needs_hooks, needs_relays, network, relay};
+
+/// What to run.
+#[derive(Clone, Debug)]
+pub struct Bench {
+    /// The size of the committee.
+    pub validators: usize,
+    /// The delays between them. Without it, and without faults of the network, nothing is relayed.
+    pub wan: Option<Wan>,
+    /// The traffic and the faults.
+    pub load: Load,
+    /// Where the run makes its own folder.
+    pub parent_folder: PathBuf,
+    /// Whether that folder is left behind, with the validators' logs and data.
+    pub keep: bool,
+    /// The `tidewater-lab` program.
+    pub program: PathBuf,
+}
+
+/// Prepares, starts, loads and checks a network. However it ends, it leaves no process behind.
+pub async fn bench(bench: &Bench) -> Result<Report> {
+    let Load { workload, faults, .. } = &bench.load;
+    bench.load.check(bench.validators)?;
+    fs::create_dir_all(&bench.parent_folder)?;
+    let mut builder = tempfile::Builder::new();
+    let folder = builder.prefix("tidewater-lab-").disable_cleanup(bench.keep);
+    let folder = folder.tempdir_in(&bench.parent_folder).context("cannot make the run's folder")?;
+    let layout = Layout {
+        folder: folder.path().canonicalize()?,
+        seed: workload.seed,
+        wallets: workload.wallets,
+        sites: Site::on_loopback(bench.validators)?,
+        placement: bench.wan.clone().unwrap_or_else(Wan::local).place(bench.validators),
+        relayed: bench.wan.is_some() || needs_relays(faults),
+        hooked: needs_hooks(faults, bench.validators, workload.seed),
+    };
+    if bench.keep {
+        eprintln!("{:<12}{}", "folder", layout.folder.display());
+    }
+    let report = tokio::select! {
+        // First, so that the signals are caught before there is anything to clean up.
+        biased;
+        interrupted = interruption() => interrupted,
+        report = run(bench, &layout) => report,
+    };
+    process::stop_all(&layout).await?;
+    report
+}
+
+async fn run(bench: &Bench, layout: &Layout) -> Result<Report> {
+    let launcher = Launcher { program: bench.program.clone(), tethered: true };
+    network::prepare(layout, Shard::WHOLE)?;
+    for first in layout.everyone().step_by(relay::VALIDATORS_PER_PROCESS).filter(|_| layout.relayed)
+    {
+        launcher.relay(layout, first)?;
+    }
+    network::start(layout, Shard::WHOLE, &launcher)?;
+    network::await_ready(layout, Shard::WHOLE).await?;
+    crate::load(layout, Shard::WHOLE, &bench.load, &launcher).await?;
+    Report::new(&crate::check(layout, Shard::WHOLE).await?)
+}
+
+async fn interruption() -> Result<Report> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        _ = interrupt.recv() => bail!("interrupted"),
+        _ = terminate.recv() => bail!("terminated"),
+    }
+}

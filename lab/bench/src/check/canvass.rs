@@ -1,0 +1,58 @@
+//! Asks the whole network through the SDK, liars first, as a client would after a timeout.
+//! Whatever the SDK believes goes into the record, to be held against the log.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use tidewater_checker::{Ending, Record, Submission};
+use tidewater_client::{Client, Resolution};
+use tokio::time::timeout;
+
+use crate::inject::is_malicious;
+use crate::{Layout, Strike, network};
+
+/// Each question may cost f+1 signatures, so there are few.
+const QUESTIONS: usize = 24;
+
+/// No answer is no wrong answer, and a fault that lasts may have left no f+1 to agree.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// Returns how many answers the SDK accepted.
+pub(super) async fn canvass(
+    layout: &Layout,
+    strikes: &[Strike],
+    sample: &[Submission],
+    record: &mut Record,
+) -> Result<u64> {
+    let config = network::directly(layout).preferring(|one| is_malicious(one.0, strikes));
+    let client = network::client(layout, config)?;
+    let few = sample.iter().step_by(sample.len().div_ceil(QUESTIONS).max(1));
+    let answers = join_all(few.map(|sent| timeout(PATIENCE, ask(&client, sent)))).await;
+    let mut accepted = 0;
+    for answers in answers.into_iter().flatten() {
+        accepted += (answers.submissions.len() + answers.balances.len()) as u64;
+        record.submissions.extend(answers.submissions);
+        record.balances.extend(answers.balances);
+    }
+    Ok(accepted)
+}
+
+async fn ask(client: &Client, sent: &Submission) -> Record {
+    let mut record = Record::default();
+    let ending = match client.lookup(sent.id).await {
+        Ok(Resolution::Settled(transfer, receipt)) => {
+            if let Ok(confirmed) =
+                client.confirmed_balance(transfer.sender(), transfer.currency()).await
+            {
+                let signer = confirmed.signers.iter().next().unwrap_or_default();
+                record.balances.push((signer.0, confirmed.statement));
+            }
+            Ending::from(receipt.entry())
+        }
+        Ok(Resolution::Expired(_)) => Ending::Expired,
+        Ok(Resolution::Pending) | Err(_) => return record,
+    };
+    record.submissions.push(Submission { ending, ..*sent });
+    record
+}

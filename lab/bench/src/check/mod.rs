@@ -1,0 +1,208 @@
+//! Reads back what a shard's honest validators hold, and has the checker judge it.
+//!
+//! The order matters: first the validators catch up, then they are asked about transfers and
+//! balances, and last their logs are read, so that the logs cover every earlier answer.
+
+mod canvass;
+mod witness;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::future::join_all;
+use indicatif::HumanCount;
+use procfs::Current;
+use tidewater_checker::{Judge, Promise, Record, Submission, Violation};
+use tidewater_node::NodeConfig;
+use tidewater_protocol::{Committee, Genesis, Height, OpeningBalances, Timestamp};
+use tokio::sync::mpsc;
+use tokio::task::block_in_place;
+
+use self::witness::Witness;
+use crate::inject::{is_excused, is_malicious, outages};
+use crate::progress::Progress;
+use crate::strike::Effects;
+use crate::summary::Traffic;
+use crate::{Layout, Shard, Strike, Summary, load, network};
+
+/// How many acked transfers each validator is asked for by id, and how many of the others.
+const ACKED_LOOKUPS: usize = 200;
+const OTHER_LOOKUPS: usize = 100;
+
+/// Judges this host's record, once the load has ended on every host.
+pub async fn check(layout: &Layout, shard: Shard) -> Result<Summary> {
+    let (run, submissions) = load::saved(layout)?;
+    let strikes = Strike::published(layout)?;
+    let genesis = network::genesis(layout)?;
+    let committee = genesis.committee()?;
+    let (traffic, progress) = run.as_ref().map_or_else(Default::default, |run| {
+        let (start, outages) = (Timestamp(run.start_us), outages(&committee, &strikes));
+        rayon::join(
+            || Traffic::count(run, &layout.placement, &submissions),
+            || tidewater_checker::Progress::new(start, &submissions, &outages),
+        )
+    });
+    let mut summary = Summary {
+        layout: layout.clone(),
+        shards: [shard].into(),
+        run,
+        traffic,
+        progress,
+        strikes,
+        effects: Effects::default(),
+        logs: Vec::new(),
+        violations: Vec::new(),
+        machines: BTreeMap::from([(machine()?, 1)]),
+    };
+    let mut record = Record { submissions, ..Record::default() };
+    let entries_read = Arc::new(AtomicU64::new(0));
+    let expected =
+        summary.traffic.acked_length * shard.validators(layout.validators()).len() as u64;
+    let work = async {
+        let witnesses = question(&mut summary, shard, &mut record).await?;
+        let judge = block_in_place(|| judge(layout, &genesis, &committee, &record, shard))?;
+        read_logs(&mut summary, witnesses, judge, &entries_read).await
+    };
+    tokio::select! {
+        outcome = work => outcome?,
+        never = show_progress(&entries_read, expected) => match never {},
+    }
+    summary.effects = Effects::gather(layout)?;
+    Ok(summary)
+}
+
+/// Waits for the shard's honest validators to catch up and asks them their questions. Returns
+/// those that answer; the first of them has a log that should hold every acked transfer.
+async fn question(
+    summary: &mut Summary,
+    shard: Shard,
+    record: &mut Record,
+) -> Result<Vec<Witness>> {
+    let Summary { layout, strikes, .. } = &*summary;
+    let client = network::inspector(layout)?;
+    let local = shard.validators(layout.validators());
+    let nearest = layout.placement.nearest_first(local.first().copied().unwrap_or(0));
+    let honest: Vec<u16> = nearest.into_iter().filter(|&one| !is_malicious(one, strikes)).collect();
+    // Only the longest honest log anywhere is sure to reach past the receipts of every shard.
+    let statuses = join_all(honest.iter().map(|&one| network::status(&client, one))).await;
+    let lengths = statuses.iter().flatten().map(|status| status.log_length.0);
+    let length = lengths.fold(summary.traffic.acked_length, u64::max);
+
+    let witness = |one| Witness::new(&client, one, local.contains(&one), is_excused(one, strikes));
+    let mut witnesses = Vec::new();
+    for (&one, status) in honest.iter().zip(&statuses) {
+        let has_reference = witnesses.iter().any(|witness: &Witness| !witness.is_excused);
+        if local.contains(&one) || !has_reference && status.is_some() {
+            witnesses.push(witness(one)?);
+        }
+    }
+    witnesses.sort_by_key(|witness| witness.is_excused);
+    let sample = sample(&record.submissions);
+    let answers = join_all(witnesses.iter().map(|one| one.question(layout, length, &sample))).await;
+    let accepted = canvass::canvass(layout, strikes, &sample, record).await?;
+    if let Some(run) = &mut summary.run {
+        run.clients.insert("confirmed_reads".into(), accepted);
+    }
+    let mut answering = Vec::new();
+    for (witness, answers) in witnesses.into_iter().zip(answers) {
+        match answers {
+            Ok((lookups, balances)) => {
+                record.lookups.extend(lookups);
+                record.balances.extend(balances.into_iter().map(|one| (witness.index, one)));
+                answering.push(witness);
+            }
+            Err(error) => summary.violations.extend(unreadable(&witness, &error)),
+        }
+    }
+    let heights = record.balances.iter().map(|(_, balance)| balance.height);
+    if let Some(first) = answering.first_mut() {
+        first.least_height = heights.max().unwrap_or_default();
+    }
+    Ok(answering)
+}
+
+/// Reads all logs at once, the first of them past the judge.
+async fn read_logs(
+    summary: &mut Summary,
+    witnesses: Vec<Witness>,
+    mut judge: Judge<'_>,
+    entries_read: &Arc<AtomicU64>,
+) -> Result<()> {
+    let (to_judge, mut pages) = mpsc::channel(16);
+    let mut to_judge = Some(to_judge);
+    let mut readers = Vec::new();
+    for witness in witnesses {
+        let (to_judge, entries_read) = (to_judge.take(), entries_read.clone());
+        readers.push(tokio::spawn(async move {
+            let outcome = witness.read_log(to_judge, &entries_read).await;
+            (witness, outcome)
+        }));
+    }
+    drop(to_judge);
+    while let Some(page) = pages.recv().await {
+        judge.read(&page);
+    }
+    let mut judged_height = Height(0);
+    for (index, reader) in readers.into_iter().enumerate() {
+        match reader.await? {
+            (witness, Ok((log, height))) => {
+                judged_height = if index == 0 { height } else { judged_height };
+                summary.logs.extend(witness.is_local.then_some(log));
+            }
+            (witness, Err(error)) => summary.violations.extend(unreadable(&witness, &error)),
+        }
+    }
+    summary.violations.extend(judge.finish(judged_height));
+    Ok(())
+}
+
+fn judge<'a>(
+    layout: &Layout,
+    genesis: &Genesis,
+    committee: &'a Committee,
+    record: &Record,
+    shard: Shard,
+) -> Result<Judge<'a>> {
+    let bytes = fs::read(layout.folder.join(NodeConfig::default().opening_balances))?;
+    let opening = OpeningBalances::load(bytes.into(), genesis)?;
+    let judge = Judge::new(committee, &opening, record);
+    Ok(judge.sharing_signatures(shard.index as u64, shard.count as u64))
+}
+
+fn unreadable(witness: &Witness, error: &anyhow::Error) -> Option<Violation> {
+    let detail = format!("validator {} cannot be read: {error:#}", witness.index);
+    (!witness.is_excused).then(|| Violation::new(Promise::AckedIsSaved, detail))
+}
+
+/// Some acked transfers and some others, spread evenly over the record.
+fn sample(submissions: &[Submission]) -> Vec<Submission> {
+    let spread = |acked: bool, wanted: usize| {
+        let all = submissions.iter().filter(move |sent| sent.position().is_some() == acked);
+        all.clone().step_by(all.count().div_ceil(wanted).max(1)).copied()
+    };
+    spread(true, ACKED_LOOKUPS).chain(spread(false, OTHER_LOOKUPS)).collect()
+}
+
+async fn show_progress(entries_read: &AtomicU64, expected: u64) -> std::convert::Infallible {
+    let mut progress = Progress::new("checking", expected);
+    loop {
+        let read = entries_read.load(Relaxed);
+        progress.show(
+            read,
+            format!("{} of {} entries read back", HumanCount(read), HumanCount(expected)),
+        );
+        tokio::time::sleep(Duration::from_millis(250)).await;
+    }
+}
+
+fn machine() -> Result<String> {
+    let processors = procfs::CpuInfo::current().context("cannot read /proc/cpuinfo")?;
+    let memory_gib = procfs::Meminfo::current()?.mem_total >> 30;
+    let model = processors.model_name(0).unwrap_or("unknown processor");
+    Ok(format!("{} × {model}, {memory_gib} GiB", processors.num_cores()))
+}

@@ -1,0 +1,238 @@
+//! Injects a fault file into the processes on this host.
+//!
+//! | kinds | done by | how |
+//! |---|---|---|
+//! | crash, wipe, rollback, pause, corrupt-disk | this module | signals, and the files of the data folder |
+//! | partition, loss | the [relays](crate::relay) | bytes are held; packets are dropped |
+//! | slow-disk, full-disk, clock-skew, the lies | a [lab validator](crate::validator) | the node's hooks |
+//! | power-loss | all three | unsynced writes stay in the process, which is killed behind a silent relay |
+//! | equivocate | this module and the relays | a second process with a copy of the disk |
+
+mod consequences;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use rayon::prelude::*;
+use rustix::process::Signal;
+use tidewater_scenario::{Fault, FaultKind, FaultPlan, Who};
+
+pub(crate) use self::consequences::{is_excused, is_malicious, outages};
+use crate::process::{self, Launcher};
+use crate::strike::Effects;
+use crate::{Instance, Layout, Strike, clock, files, network};
+
+/// How long before it begins a strike is published, so that every process knows of it in time.
+const NOTICE: Duration = Duration::from_millis(200);
+
+/// Whether a plan needs the relays.
+pub fn needs_relays(plan: &FaultPlan) -> bool {
+    use FaultKind::{Equivocate, Loss, Partition, PowerLoss};
+    plan.faults.iter().any(|fault| matches!(fault.kind, Partition | Loss | PowerLoss | Equivocate))
+}
+
+/// The validators that a plan may need to run with the lab's hooks. All others are the shipped
+/// program.
+pub fn needs_hooks(plan: &FaultPlan, validators: usize, seed: u64) -> BTreeSet<u16> {
+    use FaultKind::{CorruptDisk, Crash, Equivocate, Loss, Partition, Pause, Rollback, Wipe};
+    let is_outside = |kind| {
+        matches!(
+            kind,
+            Crash | Wipe | Rollback | Pause | Partition | Loss | CorruptDisk | Equivocate
+        )
+    };
+    let possible_victims = |fault: &Fault| match &fault.who {
+        Who::NextLeaders(_) => Who::All.resolve(validators, seed, &[]),
+        known => known.resolve(validators, seed, &[]),
+    };
+    plan.faults.iter().filter(|fault| !is_outside(fault.kind)).flat_map(possible_victims).collect()
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    Announce,
+    Begin,
+    End,
+}
+
+/// Carries out one plan, on those of its victims that are on this host.
+pub(crate) struct Injector<'a> {
+    layout: &'a Layout,
+    launcher: &'a Launcher,
+    local: &'a [u16],
+    start_us: u64,
+    strikes: Vec<Strike>,
+    effects: Effects,
+}
+
+impl<'a> Injector<'a> {
+    pub fn new(
+        layout: &'a Layout,
+        launcher: &'a Launcher,
+        local: &'a [u16],
+        start_us: u64,
+    ) -> Self {
+        Self { layout, launcher, local, start_us, strikes: Vec::new(), effects: Effects::default() }
+    }
+
+    /// Refuses a plan that this network could not really suffer.
+    pub fn check(&self, plan: &FaultPlan) -> Result<()> {
+        plan.check(self.layout.validators())?;
+        ensure!(
+            self.layout.relayed || !needs_relays(plan),
+            "partition, loss, power-loss and equivocate need the relays of `bench`; on real hosts, \
+             cause them from outside and describe them with --outside-faults"
+        );
+        let hooked = needs_hooks(plan, self.layout.validators(), self.layout.seed);
+        let lacking = hooked.iter().find(|validator| !self.layout.hooked.contains(validator));
+        ensure!(lacking.is_none(), "give these faults to `prepare` too, for the hooks they need");
+        Ok(())
+    }
+
+    /// Returns when the last fault that ends has ended. Faults from `outside` are only noted.
+    pub async fn run(mut self, plan: &FaultPlan, outside: &FaultPlan) -> Result<()> {
+        let faults: Vec<&Fault> = plan.faults.iter().chain(&outside.faults).collect();
+        let mut steps = Vec::new();
+        for (index, fault) in faults.iter().enumerate() {
+            let is_ours = index < plan.faults.len();
+            let is_rollback = is_ours && fault.kind == FaultKind::Rollback;
+            let notice = if is_rollback { Fault::ROLLBACK_AGE } else { NOTICE };
+            let begin_us = self.start_us + clock::micros(fault.start());
+            steps.push((begin_us - clock::micros(notice), Step::Announce, index));
+            if is_ours {
+                steps.push((begin_us, Step::Begin, index));
+                steps.extend(
+                    fault.end().map(|t| (self.start_us + clock::micros(t), Step::End, index)),
+                );
+            }
+        }
+        steps.sort();
+        Strike::publish(self.layout, &[])?;
+        for (due_us, step, index) in steps {
+            tokio::time::sleep(clock::until(due_us)).await;
+            match step {
+                Step::Announce => {
+                    self.announce(index, faults[index], index >= plan.faults.len()).await?
+                }
+                Step::Begin => self.begin(&self.strike(index)).await?,
+                Step::End => self.end(&self.strike(index), due_us).await?,
+            }
+            self.effects.publish(self.layout)?;
+        }
+        Ok(())
+    }
+
+    async fn announce(&mut self, index: usize, fault: &Fault, from_outside: bool) -> Result<()> {
+        let leaders = match fault.who {
+            Who::NextLeaders(_) => network::next_leaders(self.layout, &self.strikes).await?,
+            _ => Vec::new(),
+        };
+        let victims = fault.who.resolve(self.layout.validators(), self.layout.seed, &leaders);
+        let strike = Strike { from_outside, ..Strike::new(index, fault, victims, self.start_us) };
+        self.strikes.push(strike.clone());
+        Strike::publish(self.layout, &self.strikes)?;
+        if fault.kind == FaultKind::Rollback && !from_outside {
+            self.copy_disks(&strike, |validator| self.old_disk(index, validator)).await?;
+        }
+        Ok(())
+    }
+
+    async fn begin(&mut self, strike: &Strike) -> Result<()> {
+        let homes = self.homes(strike, false);
+        let (effect, count) = match strike.kind() {
+            FaultKind::Pause => ("processes_frozen", process::freeze(&homes).await?),
+            FaultKind::CorruptDisk => ("bytes_damaged", self.corrupt_disks(strike)?),
+            FaultKind::Equivocate => ("twins_started", self.start_twins(strike).await?),
+            kind if kind.kills() => ("processes_killed", process::kill(&homes).await?),
+            _ => return Ok(()),
+        };
+        self.effects.add(strike.index, effect, count);
+        if matches!(strike.kind(), FaultKind::Wipe | FaultKind::Rollback) {
+            for validator in self.victims(strike) {
+                let disk = self.layout.data_folder(validator.into());
+                let before = files::allocated_bytes(&disk);
+                fs::remove_dir_all(&disk)?;
+                if strike.kind() == FaultKind::Rollback {
+                    fs::rename(self.old_disk(strike.index, validator), &disk)?;
+                }
+                let lost = before.saturating_sub(files::allocated_bytes(&disk));
+                self.effects.add(strike.index, "disk_bytes_lost", lost);
+            }
+        }
+        Ok(())
+    }
+
+    async fn end(&mut self, strike: &Strike, now_us: u64) -> Result<()> {
+        if strike.kind() == FaultKind::Equivocate {
+            process::kill(&self.homes(strike, true)).await?;
+        }
+        for validator in self.victims(strike) {
+            if strike.kind().kills() && !self.suffers(validator, now_us, FaultKind::kills) {
+                self.launcher.validator(self.layout, validator.into())?;
+                self.effects.add(strike.index, "processes_restarted", 1);
+            }
+            let is_paused = self.suffers(validator, now_us, |kind| kind == FaultKind::Pause);
+            let signal = if is_paused { Signal::STOP } else { Signal::CONT };
+            process::signal(&self.layout.home(validator.into()), signal);
+        }
+        Ok(())
+    }
+
+    fn corrupt_disks(&self, strike: &Strike) -> Result<u64> {
+        let places = strike.fault.amount.unwrap_or(0.0).ceil() as u64;
+        let damage = |validator: u16| {
+            let seed = self.layout.seed ^ ((strike.index as u64) << 16 | u64::from(validator));
+            tidewater_lab_disk::corrupt_folder(&self.layout.data_folder(validator.into()), seed, places)
+        };
+        Ok(self.victims(strike).into_iter().map(damage).sum::<Result<u64, _>>()?)
+    }
+
+    async fn start_twins(&self, strike: &Strike) -> Result<u64> {
+        let twin = |validator| Instance { validator, twin: true };
+        self.copy_disks(strike, |validator| self.layout.data_folder(twin(validator))).await?;
+        for validator in self.victims(strike) {
+            network::configure(self.layout, twin(validator))?;
+            self.launcher.validator(self.layout, twin(validator))?;
+        }
+        Ok(self.victims(strike).len() as u64)
+    }
+
+    /// Copies the victims' disks as they are at one instant, which means holding them still.
+    async fn copy_disks(&self, strike: &Strike, to: impl Fn(u16) -> PathBuf + Sync) -> Result<()> {
+        process::freeze(&self.homes(strike, false)).await?;
+        let copy = |&validator: &u16| {
+            let _ = fs::remove_dir_all(to(validator));
+            files::copy_folder(&self.layout.data_folder(validator.into()), &to(validator))?;
+            if !self.suffers(validator, clock::now_us(), |kind| kind == FaultKind::Pause) {
+                process::signal(&self.layout.home(validator.into()), Signal::CONT);
+            }
+            Ok(())
+        };
+        tokio::task::block_in_place(|| self.victims(strike).par_iter().try_for_each(copy))
+    }
+
+    fn suffers(&self, validator: u16, now_us: u64, kind: impl Fn(FaultKind) -> bool) -> bool {
+        self.strikes.iter().any(|one| kind(one.kind()) && one.hits(validator) && one.is_on(now_us))
+    }
+
+    fn strike(&self, index: usize) -> Strike {
+        let strike = self.strikes.iter().find(|strike| strike.index == index);
+        strike.expect("a strike is announced before it begins").clone()
+    }
+
+    fn victims(&self, strike: &Strike) -> Vec<u16> {
+        self.local.iter().copied().filter(|&validator| strike.hits(validator)).collect()
+    }
+
+    fn homes(&self, strike: &Strike, twin: bool) -> Vec<PathBuf> {
+        let home = |validator| self.layout.home(Instance { validator, twin });
+        self.victims(strike).into_iter().map(home).collect()
+    }
+
+    fn old_disk(&self, strike: usize, validator: u16) -> PathBuf {
+        self.layout.home(validator.into()).join(format!("data-before-fault-{strike}"))
+    }
+}

@@ -1,0 +1,203 @@
+//! Where everything of one run is: the validators' addresses, and the files under its folder.
+
+use std::collections::BTreeSet;
+use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use anyhow::{Context, Result, ensure};
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+use tidewater_scenario::Placement;
+
+use crate::files;
+
+/// One network, as every step of a run sees it. It is kept in `lab.json` in the run's folder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Layout {
+    /// The run's folder.
+    #[serde(skip)]
+    pub folder: PathBuf,
+    /// Decides the keys of validators and wallets.
+    pub seed: u64,
+    /// How many wallets genesis funds.
+    pub wallets: u32,
+    /// Where each validator listens.
+    pub sites: Vec<Site>,
+    /// Which region each validator is in.
+    pub placement: Placement,
+    /// Whether traffic passes through relays, which delay and disturb it.
+    pub relayed: bool,
+    /// The validators that run with the lab's hooks, in place of the shipped program.
+    pub hooked: BTreeSet<u16>,
+}
+
+/// A validator's host, and the first of its block of ports.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Site {
+    /// A name or an IP address.
+    pub host: String,
+    /// The first of [`Site::PORTS`] ports.
+    pub first_port: u16,
+}
+
+/// What a validator listens for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Door {
+    /// Other validators.
+    Peers,
+    /// Clients.
+    Clients,
+    /// Its operator: metrics and health.
+    Admin,
+}
+
+/// One process that holds a validator's key. An equivocator has two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Instance {
+    /// Its index in genesis.
+    pub validator: u16,
+    /// Whether this is the second process with that key.
+    pub twin: bool,
+}
+
+impl From<u16> for Instance {
+    fn from(validator: u16) -> Self {
+        Self { validator, twin: false }
+    }
+}
+
+impl Site {
+    /// Three doors for the validator, three for its twin, and two relays.
+    pub const PORTS: u16 = 8;
+
+    /// Deals validators to hosts in order, as evenly as they go.
+    pub fn spread(hosts: &[String], validators: usize, first_port: u16) -> Result<Vec<Self>> {
+        let mut sites = Vec::new();
+        for (index, host) in hosts.iter().enumerate() {
+            for _ in (Shard { index, count: hosts.len() }).validators(validators) {
+                let neighbours = sites.iter().filter(|site: &&Self| site.host == *host).count();
+                let first = usize::from(first_port) + neighbours * usize::from(Self::PORTS);
+                ensure!(first + usize::from(Self::PORTS) <= 65_536, "{host} runs out of ports");
+                sites.push(Self { host: host.clone(), first_port: first as u16 });
+            }
+        }
+        Ok(sites)
+    }
+
+    /// Finds free ports on this machine. They lie below those that the system gives to outgoing
+    /// connections, one of which could otherwise take a crashed validator's port.
+    pub fn on_loopback(validators: usize) -> Result<Vec<Self>> {
+        const USABLE: Range<u16> = 10_000..32_000;
+        let needed = validators * usize::from(Self::PORTS);
+        ensure!(needed < USABLE.len(), "one machine has no ports for {validators} validators");
+        let is_free = |port| TcpListener::bind((Ipv4Addr::UNSPECIFIED, port)).is_ok();
+        let first_port = (0..100)
+            .map(|_| rand::rng().random_range(USABLE.start..USABLE.end - needed as u16))
+            .find(|&first| (first..first + needed as u16).all(is_free))
+            .context("found no block of free ports")?;
+        Self::spread(&[Ipv4Addr::LOCALHOST.to_string()], validators, first_port)
+    }
+}
+
+/// One host's part of a run, written `INDEX/COUNT`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Shard {
+    /// Which one, from 0.
+    pub index: usize,
+    /// Of how many.
+    pub count: usize,
+}
+
+impl Shard {
+    /// The whole of a run on one machine.
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+
+    /// The validators that run on its host, out of a committee of this size.
+    pub fn validators(self, committee: usize) -> Vec<u16> {
+        let bound = |index| (index * committee / self.count) as u16;
+        (bound(self.index)..bound(self.index + 1)).collect()
+    }
+}
+
+impl FromStr for Shard {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (index, count) = text.split_once('/').context("write a shard as INDEX/COUNT")?;
+        let shard = Self { index: index.parse()?, count: count.parse()? };
+        ensure!(shard.index < shard.count, "shards are counted from 0");
+        Ok(shard)
+    }
+}
+
+impl Layout {
+    /// Reads the layout that `prepare` left in a folder.
+    pub fn open(folder: &Path) -> Result<Self> {
+        let layout = files::read_json(&folder.join("lab.json"));
+        let layout = layout.context("no network here: run `tidewater-lab prepare` first")?;
+        Ok(Self { folder: folder.canonicalize()?, ..layout })
+    }
+
+    pub(crate) fn save(&self) -> Result<()> {
+        files::write_json(&self.folder.join("lab.json"), self)
+    }
+
+    /// The size of the committee.
+    pub fn validators(&self) -> usize {
+        self.sites.len()
+    }
+
+    /// Every validator's index.
+    pub fn everyone(&self) -> Range<u16> {
+        0..self.validators() as u16
+    }
+
+    /// The port on which a process really listens.
+    pub fn port(&self, instance: Instance, door: Door) -> u16 {
+        self.site(instance.validator).first_port + 3 * u16::from(instance.twin) + door as u16
+    }
+
+    /// The address at which a process really listens, past any relay.
+    pub fn address(&self, instance: Instance, door: Door) -> String {
+        format!("{}:{}", self.site(instance.validator).host, self.port(instance, door))
+    }
+
+    /// The port of the relay in front of a validator's door for peers or for clients.
+    pub(crate) fn relay_port(&self, validator: u16, door: Door) -> u16 {
+        self.site(validator).first_port + 6 + door as u16
+    }
+
+    /// The folder with a process's configuration, key, log and data.
+    pub fn home(&self, instance: Instance) -> PathBuf {
+        let name = if instance.twin { "twin" } else { "validator" };
+        self.folder.join(format!("{name}-{}", instance.validator))
+    }
+
+    /// A process's configuration file.
+    pub fn config_file(&self, instance: Instance) -> PathBuf {
+        self.home(instance).join("node.toml")
+    }
+
+    /// A process's disk.
+    pub fn data_folder(&self, instance: Instance) -> PathBuf {
+        self.home(instance).join("data")
+    }
+
+    pub(crate) fn site(&self, validator: u16) -> &Site {
+        &self.sites[usize::from(validator)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn validators_on_one_host_get_ports_of_their_own() {
+        let sites = Site::spread(&["a".into(), "b".into()], 5, 7000).unwrap();
+        let sites: Vec<_> = sites.iter().map(|site| (&*site.host, site.first_port)).collect();
+        assert_eq!(sites, [("a", 7000), ("a", 7008), ("b", 7000), ("b", 7008), ("b", 7016)]);
+    }
+}

@@ -1,0 +1,146 @@
+//! The clients: one SDK instance beside each validator, handed its transfers when they are due.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use tidewater_checker::{Ending, Submission};
+use tidewater_client::{Client, Completion, Completions, Failure, Network, Route, Submitter};
+use tidewater_protocol::{Genesis, Timestamp, Transfer, ValidatorIndex};
+use tidewater_scenario::Payment;
+use tokio::sync::mpsc;
+
+use super::Tally;
+use crate::latencies::Latencies;
+use crate::{Layout, clock, network};
+
+/// A minute of volleys: by then their deadlines have passed, and the SDK makes room again.
+const QUEUED_VOLLEYS: usize = 60_000;
+
+/// What one client is to send in one millisecond. Each is tagged with its own intended time.
+#[derive(Default)]
+pub(super) struct Volley(Vec<tidewater_client::Submission>);
+
+impl Volley {
+    pub fn push(&mut self, payment: Payment, transfer: Transfer) {
+        let via: Vec<ValidatorIndex> = payment.via.into_iter().map(ValidatorIndex).collect();
+        let route = if via.is_empty() { Route::Any } else { Route::Via(via) };
+        self.0.push(tidewater_client::Submission { transfer, route, tag: payment.at_us });
+    }
+}
+
+/// All that the clients saw.
+pub(super) struct Endings {
+    /// A list for each client.
+    pub submissions: Vec<Vec<Submission>>,
+    pub counters: BTreeMap<String, u64>,
+    pub lag: Latencies,
+}
+
+pub(super) struct Clients(BTreeMap<u16, Client>);
+
+/// The start of the load on both clocks. Waits are measured on the one that cannot be set.
+#[derive(Clone, Copy)]
+struct Start {
+    wall: Timestamp,
+    steady: Instant,
+}
+
+impl Clients {
+    pub fn connect(layout: &Layout, genesis: &Genesis, homes: &[u16]) -> Result<Self> {
+        let shared = Network::new(genesis)?;
+        let client =
+            |&home| Ok((home, Client::new(shared.clone(), network::beside(layout, home))?));
+        homes.iter().map(client).collect::<Result<_>>().map(Self)
+    }
+
+    /// Gives each client's queue, and a future that ends once those are closed and all has ended.
+    pub fn run(
+        self,
+        start: Timestamp,
+        tally: &Arc<Tally>,
+    ) -> (BTreeMap<u16, mpsc::Sender<Volley>>, impl Future<Output = Result<Endings>> + use<>) {
+        let start = Start { wall: start, steady: Instant::now() + clock::until(start.0) };
+        let (mut queues, mut tasks) = (BTreeMap::new(), Vec::new());
+        for (home, client) in self.0 {
+            let (queue, volleys) = mpsc::channel(QUEUED_VOLLEYS);
+            let (submitter, completions) = client.pipeline();
+            queues.insert(home, queue);
+            let sending = tokio::spawn(send(volleys, submitter, start, tally.clone()));
+            tasks.push((
+                client,
+                sending,
+                tokio::spawn(record(completions, home, start, tally.clone())),
+            ));
+        }
+        let endings = async move {
+            let (submissions, counters, lag) = (Vec::new(), BTreeMap::new(), Latencies::new(2));
+            let mut endings = Endings { submissions, counters, lag };
+            for (client, sending, recording) in tasks {
+                endings.lag.merge(&sending.await?);
+                endings.submissions.push(recording.await?);
+                let seen = client.counters();
+                let names = ["refusals", "failovers", "bad_answers"];
+                for (name, count) in
+                    names.iter().zip([seen.refusals, seen.failovers, seen.bad_answers])
+                {
+                    *endings.counters.entry(name.to_string()).or_default() += count;
+                }
+            }
+            Ok(endings)
+        };
+        (queues, endings)
+    }
+}
+
+/// Returns how late the transfers were handed over. None is ever early.
+async fn send(
+    mut volleys: mpsc::Receiver<Volley>,
+    submitter: Submitter,
+    start: Start,
+    tally: Arc<Tally>,
+) -> Latencies {
+    let mut lag = Latencies::new(2);
+    while let Some(Volley(volley)) = volleys.recv().await {
+        let due = |tag: u64| start.steady + Duration::from_micros(tag);
+        let last_due = due(volley.last().map_or(0, |last| last.tag));
+        if last_due > Instant::now() {
+            tokio::time::sleep_until(last_due.into()).await;
+        }
+        let now = Instant::now();
+        volley.iter().for_each(|one| lag.record(Some(clock::micros(now - due(one.tag)))));
+        tally.offered.fetch_add(volley.len() as u64, Relaxed);
+        submitter.submit(volley).await;
+    }
+    lag
+}
+
+async fn record(
+    mut completions: Completions,
+    home: u16,
+    start: Start,
+    tally: Arc<Tally>,
+) -> Vec<Submission> {
+    let mut submissions = Vec::new();
+    while let Some(ended) = completions.next().await {
+        let acked = ended.iter().filter(|one| one.result.is_ok()).count();
+        tally.acked.fetch_add(acked as u64, Relaxed);
+        tally.failed.fetch_add((ended.len() - acked) as u64, Relaxed);
+        submissions.extend(ended.into_iter().map(|Completion { tag, id, result, at }| {
+            Submission {
+                id,
+                home,
+                sent_at: start.wall + Duration::from_micros(tag),
+                ended_at: start.wall + (at - start.steady),
+                ending: match result {
+                    Ok(receipt) => Ending::from(receipt.entry()),
+                    Err(Failure::Refused(_)) => Ending::Refused,
+                    Err(Failure::Unanswered) => Ending::Unanswered,
+                },
+            }
+        }));
+    }
+    submissions
+}

@@ -1,0 +1,176 @@
+//! Making a network, starting it, and reaching it as a client.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
+use rayon::prelude::*;
+use sha2::{Digest, Sha256};
+use tidewater_client::{Client, ClientConfig, Endpoint, NodeStatus};
+use tidewater_node::{Network, NetworkPlan, NodeConfig};
+use tidewater_protocol::{
+    Currency, CurrencyRules, Genesis, OpeningBalance, OpeningBalances, Parameters, ValidatorIndex,
+    WalletId, WalletKey,
+};
+use tidewater_scenario::OPENING_BALANCE;
+
+use crate::inject::is_malicious;
+use crate::keys::Keyring;
+use crate::layout::Door;
+use crate::process::{self, Launcher};
+use crate::progress::Progress;
+use crate::relay::Caller;
+use crate::{Instance, Layout, Shard, Strike, clock};
+
+const START_TIMEOUT: Duration = Duration::from_secs(180);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Writes the common files of a network, and the folders of a shard's validators.
+pub fn prepare(layout: &Layout, shard: Shard) -> Result<()> {
+    let seed = |purpose: &str| Sha256::digest(format!("lab {purpose} {}", layout.seed)).into();
+    let issuer = WalletKey::from_seed(&seed("issuer")).id();
+    let site = |validator: u16| tidewater_node::Site {
+        region: layout.placement.regions()[layout.placement.region(validator)].clone(),
+        host: layout.site(validator).host.clone(),
+        peer_port: layout.port(validator.into(), Door::Peers),
+        api_port: layout.port(validator.into(), Door::Clients),
+        admin_port: layout.port(validator.into(), Door::Admin),
+    };
+    let network = Network::new(NetworkPlan {
+        name: format!("lab-{}", layout.seed),
+        seed: seed("validators"),
+        parameters: Parameters::for_committee_of(layout.validators()),
+        currencies: vec![CurrencyRules {
+            currency: Currency::USD,
+            issuer,
+            minimum_first_credit: 1,
+        }],
+        opening_balances: opening_balances(layout)?,
+        sites: layout.everyone().map(site).collect(),
+    });
+    let local = shard.validators(layout.validators());
+    network.write_some(&layout.folder, local.iter().copied().map(ValidatorIndex))?;
+    if layout.relayed {
+        local.iter().try_for_each(|&validator| configure(layout, validator.into()))?;
+    }
+    layout.save()
+}
+
+fn opening_balances(layout: &Layout) -> Result<OpeningBalances> {
+    let open = |&key| OpeningBalance {
+        wallet: WalletId(key),
+        currency: Currency::USD,
+        amount: OPENING_BALANCE,
+    };
+    let keyring = Keyring::derive(layout.seed, layout.wallets);
+    let mut balances: Vec<OpeningBalance> = keyring.public_keys().iter().map(open).collect();
+    // Sorting them here, on all cores, leaves the constructor nothing to sort on one.
+    balances.par_sort_unstable();
+    Ok(OpeningBalances::new(balances)?)
+}
+
+/// Writes the settings of a process that dials its peers through the relays. They are the
+/// validator's own, but for a twin's ports and disk.
+pub(crate) fn configure(layout: &Layout, instance: Instance) -> Result<()> {
+    let mut config = NodeConfig::read(&layout.config_file(instance.validator.into()))?;
+    let through_relay =
+        |peer| (peer, relay_address(layout, Caller::Peer(instance), peer, Door::Peers));
+    config.peers.addresses = layout.everyone().map(through_relay).collect();
+    config.peers.listen.set_port(layout.port(instance, Door::Peers));
+    config.api.listen.set_port(layout.port(instance, Door::Clients));
+    config.admin.listen.set_port(layout.port(instance, Door::Admin));
+    config.data = layout.data_folder(instance);
+    Ok(config.write(&layout.config_file(instance))?)
+}
+
+fn relay_address(layout: &Layout, caller: Caller, callee: u16, door: Door) -> String {
+    SocketAddr::from((caller.address(), layout.relay_port(callee, door))).to_string()
+}
+
+/// Starts those of a shard's validators that are not running.
+pub fn start(layout: &Layout, shard: Shard, launcher: &Launcher) -> Result<()> {
+    let mut local = shard.validators(layout.validators()).into_iter();
+    local.try_for_each(|validator| launcher.validator(layout, validator.into()))
+}
+
+/// Waits until a shard's validators have caught up.
+pub async fn await_ready(layout: &Layout, shard: Shard) -> Result<()> {
+    let (client, began_at) = (inspector(layout)?, Instant::now());
+    let mut waiting = shard.validators(layout.validators());
+    let count = waiting.len();
+    let mut progress = Progress::new("starting", count as u64);
+    while !waiting.is_empty() {
+        waiting.iter().try_for_each(|&validator| ensure_running(layout, validator))?;
+        ensure!(began_at.elapsed() < START_TIMEOUT, "validators {waiting:?} did not get ready");
+        let mut statuses =
+            join_all(waiting.iter().map(|&one| status(&client, one))).await.into_iter();
+        waiting.retain(|_| !statuses.next().flatten().is_some_and(|status| status.caught_up));
+        let ready = count - waiting.len();
+        progress.show(ready as u64, format!("{ready} of {count} validators are ready"));
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    Ok(())
+}
+
+/// Fails with the end of its log if a validator of this host is gone.
+pub(crate) fn ensure_running(layout: &Layout, validator: u16) -> Result<()> {
+    let home = layout.home(validator.into());
+    let is_running = process::find(&home).is_some();
+    ensure!(is_running, "validator {validator} has ended:\n{}", process::last_words(&home));
+    Ok(())
+}
+
+/// The order in which validators would lead from now on, from one that no fault disturbs.
+pub async fn next_leaders(layout: &Layout, strikes: &[Strike]) -> Result<Vec<u16>> {
+    let client = inspector(layout)?;
+    let is_struck = |one| strikes.iter().any(|s| s.hits(one) && s.is_on(clock::now_us()));
+    let mut witnesses: Vec<u16> = layout.everyone().collect();
+    witnesses.sort_by_key(|&one| (is_struck(one), is_malicious(one, strikes)));
+    for witness in witnesses {
+        if let Some(status) = status(&client, witness).await.filter(|status| status.caught_up) {
+            return Ok(status.leaders.iter().map(|leader| leader.0).collect());
+        }
+    }
+    bail!("no validator could say who leads next")
+}
+
+/// What a validator says of itself, if it answers.
+pub(crate) async fn status(client: &Client, validator: u16) -> Option<NodeStatus> {
+    let validator = client.validator(ValidatorIndex(validator))?;
+    tokio::time::timeout(STATUS_TIMEOUT, validator.status()).await.ok()?.ok()
+}
+
+pub(crate) fn genesis(layout: &Layout) -> Result<Genesis> {
+    let text = fs::read_to_string(Network::genesis_path(&layout.folder));
+    Ok(Genesis::from_json(&text.context("cannot read genesis")?)?)
+}
+
+/// A client that reaches every validator directly, whatever the relays are doing.
+pub(crate) fn inspector(layout: &Layout) -> Result<Client> {
+    client(layout, directly(layout))
+}
+
+pub(crate) fn directly(layout: &Layout) -> ClientConfig {
+    let endpoint = |one: u16| endpoint(one, &layout.address(one.into(), Door::Clients));
+    ClientConfig::new(layout.everyone().map(endpoint).collect())
+}
+
+pub(crate) fn client(layout: &Layout, config: ClientConfig) -> Result<Client> {
+    Ok(Client::new(tidewater_client::Network::new(&genesis(layout)?)?, config)?)
+}
+
+/// How the client beside `home` reaches the committee: over the run's network, nearest first.
+pub(crate) fn beside(layout: &Layout, home: u16) -> ClientConfig {
+    let address = |one: u16| match layout.relayed {
+        true => relay_address(layout, Caller::Client(home), one, Door::Clients),
+        false => layout.address(one.into(), Door::Clients),
+    };
+    let nearest_first = layout.placement.nearest_first(home).into_iter();
+    ClientConfig::new(nearest_first.map(|one| endpoint(one, &address(one))).collect())
+}
+
+fn endpoint(validator: u16, address: &str) -> Endpoint {
+    Endpoint::new(ValidatorIndex(validator), format!("http://{address}"))
+}

@@ -1,0 +1,131 @@
+//! Starting, finding and stopping the processes of a run.
+//!
+//! A process is found through the file with its id in its home folder, so any step on that host
+//! can watch or strike it, whoever started it and however often it was restarted.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use procfs::process::Process;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::{Instance, Layout};
+
+const ID_FILE: &str = "pid";
+const LOG_FILE: &str = "log";
+
+/// How processes are started.
+#[derive(Clone, Debug)]
+pub struct Launcher {
+    /// The `tidewater-lab` program.
+    pub program: PathBuf,
+    /// Whether they die with the thread that starts them, even if that is killed.
+    pub tethered: bool,
+}
+
+impl Launcher {
+    /// Starts a validator, unless it runs already.
+    pub fn validator(&self, layout: &Layout, instance: Instance) -> Result<()> {
+        let index = instance.validator.to_string();
+        let mut arguments = vec!["validator", "--index", &index];
+        arguments.extend(instance.twin.then_some("--twin"));
+        self.start(layout, &layout.home(instance), &arguments)
+    }
+
+    /// Starts the relay process that serves validators from `first` on.
+    pub(crate) fn relay(&self, layout: &Layout, first: u16) -> Result<()> {
+        let home = layout.folder.join(format!("relay-{first}"));
+        fs::create_dir_all(&home)?;
+        self.start(layout, &home, &["relay", "--first", &first.to_string()])
+    }
+
+    fn start(&self, layout: &Layout, home: &Path, arguments: &[&str]) -> Result<()> {
+        if find(home).is_some() {
+            return Ok(());
+        }
+        let log = File::options().create(true).append(true).open(home.join(LOG_FILE));
+        let log = log.with_context(|| format!("{} was not prepared here", home.display()))?;
+        let mut command = tokio::process::Command::new(&self.program);
+        command.args(arguments).arg("--dir").arg(&layout.folder);
+        command.args(self.tethered.then_some("--tethered")).current_dir(home);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        // A group of its own keeps a terminal's Ctrl-C from it: the run ends it, in order.
+        command.as_std_mut().process_group(0);
+        let child = command.spawn().with_context(|| format!("cannot start {arguments:?}"))?;
+        Ok(fs::write(home.join(ID_FILE), child.id().unwrap_or(0).to_string())?)
+    }
+}
+
+/// Makes this process die with its parent, also after it has become another program.
+pub fn tether() -> Result<()> {
+    Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?)
+}
+
+/// Allows this process, and those it starts, as many sockets as the system does.
+pub fn raise_open_file_limit() -> Result<()> {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}
+
+/// The living process of a home folder. Ids are reused, so it must also be working there.
+pub(crate) fn find(home: &Path) -> Option<Process> {
+    let id = fs::read_to_string(home.join(ID_FILE)).ok()?.trim().parse().ok()?;
+    Process::new(id).ok().filter(|process| process.cwd().is_ok_and(|folder| folder == home))
+}
+
+/// Signals the process of a home folder, and says whether there was one.
+pub(crate) fn signal(home: &Path, signal: Signal) -> bool {
+    let id = find(home).and_then(|process| Pid::from_raw(process.pid));
+    id.is_some_and(|id| kill_process(id, signal).is_ok())
+}
+
+/// Kills the processes of some home folders at once, waits until their ports and files are free,
+/// and returns how many there were.
+pub(crate) async fn kill(homes: &[PathBuf]) -> Result<u64> {
+    let doomed: Vec<Process> = homes.iter().filter_map(|home| find(home)).collect();
+    let killed = homes.iter().filter(|home| signal(home, Signal::KILL)).count();
+    // A process lets go of its files only when the last of its threads has gone.
+    let lingers =
+        |process: &Process| process.stat().is_ok_and(|s| s.state != 'Z' || s.num_threads > 1);
+    wait_until(|| !doomed.iter().any(lingers)).await.context("a process outlived SIGKILL")?;
+    Ok(killed as u64)
+}
+
+/// Freezes the processes of some home folders, and returns how many the system shows as stopped.
+pub(crate) async fn freeze(homes: &[PathBuf]) -> Result<u64> {
+    let frozen: Vec<_> = homes.iter().filter(|home| signal(home, Signal::STOP)).collect();
+    let runs = |home: &&PathBuf| {
+        let threads = find(home).and_then(|process| process.tasks().ok()).into_iter().flatten();
+        threads.flatten().any(|thread| thread.stat().is_ok_and(|stat| stat.state != 'T'))
+    };
+    wait_until(|| !frozen.iter().any(runs)).await.context("a process outran SIGSTOP")?;
+    Ok(frozen.len() as u64)
+}
+
+/// Kills every process that was started for a run on this host.
+pub async fn stop_all(layout: &Layout) -> Result<u64> {
+    let entries = fs::read_dir(&layout.folder)?.flatten().map(|entry| entry.path());
+    kill(&entries.filter(|path| path.is_dir()).collect::<Vec<_>>()).await
+}
+
+/// The end of a process's log, to say why it is gone.
+pub(crate) fn last_words(home: &Path) -> String {
+    let log = fs::read(home.join(LOG_FILE)).unwrap_or_default();
+    let text = String::from_utf8_lossy(&log[log.len().saturating_sub(2000)..]).into_owned();
+    let lines: Vec<&str> = text.lines().collect();
+    lines[lines.len().saturating_sub(5)..].join("\n")
+}
+
+async fn wait_until(is_done: impl Fn() -> bool) -> Result<()> {
+    let give_up_at = tokio::time::Instant::now() + Duration::from_secs(30);
+    while !is_done() {
+        ensure!(tokio::time::Instant::now() < give_up_at, "waited for 30 s");
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,100 @@
+//! A wide-area network on one machine: TCP relays that delay, hold and drop.
+//!
+//! A relay stands in front of each validator's doors. It needs no privileges and no kernel
+//! support for traffic shaping. It knows who is calling from the loopback address that was
+//! dialled, so a committee needs a port for each door and not one for each pair.
+//!
+//! It is not a packet network. Bytes are delayed faithfully, but TCP's congestion control and
+//! retransmission see only the loopback hop to the relay.
+
+mod pipe;
+mod route;
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::{Arc, Mutex, PoisonError};
+
+use anyhow::{Context, Result};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+pub(crate) use self::route::Caller;
+use self::route::Route;
+use crate::layout::Door;
+use crate::strike::{Effects, POLL_INTERVAL};
+use crate::{Layout, Strike};
+
+/// How many validators one relay process serves. At 100 validators that is about 8,000 sockets,
+/// which stays under common limits on a process's open files.
+pub(crate) const VALIDATORS_PER_PROCESS: usize = 16;
+
+/// What all connections of a relay process share.
+struct Shared {
+    layout: Layout,
+    strikes: watch::Sender<Vec<Strike>>,
+    effects: Mutex<Effects>,
+}
+
+impl Shared {
+    fn count(&self, strike: usize, name: &str, count: u64) {
+        self.effects.lock().unwrap_or_else(PoisonError::into_inner).add(strike, name, count);
+    }
+
+    fn effects(&self) -> Effects {
+        self.effects.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+}
+
+/// Relays all traffic to one process's share of the validators, from `first` on, for ever.
+pub async fn run(layout: Layout, first: u16) -> Result<()> {
+    let validators = layout.everyone().skip(first.into()).take(VALIDATORS_PER_PROCESS);
+    let strikes = watch::Sender::new(Strike::in_force(&layout)?);
+    let shared = Arc::new(Shared { layout, strikes, effects: Mutex::default() });
+    let mut tasks = JoinSet::new();
+    for validator in validators {
+        for door in [Door::Peers, Door::Clients] {
+            let port = shared.layout.relay_port(validator, door);
+            let listener = listen(port).with_context(|| format!("cannot listen on port {port}"))?;
+            tasks.spawn(accept(shared.clone(), listener, validator, door));
+        }
+    }
+    tasks.spawn(follow_strikes(shared));
+    tasks.join_next().await.expect("a task was just spawned")?
+}
+
+/// Listens on every address, since each caller dials another. Strangers are turned away later.
+fn listen(port: u16) -> std::io::Result<TcpListener> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(SocketAddr::from((Ipv4Addr::UNSPECIFIED, port)))?;
+    socket.listen(4096)
+}
+
+async fn accept(shared: Arc<Shared>, listener: TcpListener, callee: u16, door: Door) -> Result<()> {
+    loop {
+        let (socket, _) = listener.accept().await?;
+        let caller =
+            socket.local_addr().ok().and_then(|dialled| Caller::from_address(dialled.ip()));
+        if let Some(caller) =
+            caller.filter(|caller| shared.layout.everyone().contains(&caller.home()))
+        {
+            tokio::spawn(pipe::connect(shared.clone(), socket, Route { caller, callee }, door));
+        }
+    }
+}
+
+async fn follow_strikes(shared: Arc<Shared>) -> Result<()> {
+    let mut published = Effects::default();
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let in_force = Strike::in_force(&shared.layout)?;
+        if *shared.strikes.borrow() != in_force {
+            shared.strikes.send_replace(in_force);
+        }
+        let effects = shared.effects();
+        if effects != published {
+            effects.publish(&shared.layout)?;
+            published = effects;
+        }
+    }
+}

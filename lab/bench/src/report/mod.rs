@@ -1,0 +1,229 @@
+//! The report of a run. `docs/lab.md` defines every field.
+
+mod costs;
+mod text;
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tidewater_checker::{Promise, Violation, check_recovery, compare_logs};
+use tidewater_scenario::{Fault, FaultKind, Workload};
+
+pub use self::costs::Costs;
+use crate::inject::{is_excused, is_malicious};
+use crate::latencies::Latencies;
+use crate::summary::{Counted, Run};
+use crate::usage::Usage;
+use crate::{Strike, Summary};
+
+/// What a run measured, and whether the promises held.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    /// The size of the committee.
+    pub validators: usize,
+    /// The traffic that was asked for.
+    pub workload: Workload,
+    /// How many shards ran on each kind of machine.
+    pub machines: BTreeMap<String, u32>,
+    /// Distinct transfers that clients wanted to make.
+    pub offered: u64,
+    /// Those that ended with a verified receipt.
+    pub acked: u64,
+    /// Those among the acked whose receipt says that they moved nothing.
+    pub rejected: u64,
+    /// Those whose last answer was a refusal.
+    pub refused: u64,
+    /// The rest.
+    pub unanswered: u64,
+    /// Receipts a second over the sending period, after warm-up.
+    pub acked_per_s: f64,
+    /// From intended send time to verified receipt, of all offered after warm-up.
+    pub latency_ms: Quantiles,
+    /// The same for the clients of each region.
+    pub region_latency_ms: BTreeMap<String, Quantiles>,
+    /// The worst of those p99s.
+    pub worst_region_p99_ms: Option<f64>,
+    /// The share of its transfers that the worst-served client got acked.
+    pub worst_client_acked_share: f64,
+    /// The longest time without a new receipt, while a quorum could talk and transfers waited.
+    pub longest_ack_gap_s: f64,
+    /// How late the generator itself was. This is part of the latency.
+    pub generator_lag_ms: Quantiles,
+    /// What the clients counted on the way.
+    pub clients: BTreeMap<String, u64>,
+    /// What honest validators used.
+    #[serde(flatten)]
+    pub costs: Costs,
+    /// Each fault, with the proof that it took effect.
+    pub faults: Vec<FaultReport>,
+    /// How many honest validators' logs were read back and compared.
+    pub logs_compared: usize,
+    /// The length of the longest of them.
+    pub log_length: u64,
+    /// One row for each second.
+    pub timeline: Vec<Second>,
+    /// Empty when all promises held.
+    pub violations: Vec<Violation>,
+}
+
+/// Ranks of a distribution in milliseconds; absent where that rank was never acked.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say it all")]
+pub struct Quantiles {
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+    pub p999: Option<f64>,
+    pub max: Option<f64>,
+}
+
+/// One second of a run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Second {
+    /// From the start of the load.
+    pub second: u64,
+    /// Transfers that were to be sent in it.
+    pub offered: u64,
+    /// Receipts that came in it.
+    pub acked: u64,
+    /// Of the transfers offered in it.
+    pub p50_ms: Option<f64>,
+    /// Of the transfers offered in it.
+    pub p99_ms: Option<f64>,
+    /// The largest honest validator.
+    pub rss_mb: u32,
+    /// The mean honest validator.
+    pub cores: f64,
+}
+
+/// One fault, and what it really did.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FaultReport {
+    /// What the file asked for.
+    #[serde(flatten)]
+    pub fault: Fault,
+    /// Whom it hit.
+    pub victims: Vec<u16>,
+    /// What those who carried it out counted.
+    pub effects: BTreeMap<String, u64>,
+    /// Whether the counts prove that it happened. Absent if it was caused from outside.
+    pub took_effect: Option<bool>,
+}
+
+impl Report {
+    /// Judges what spans shards, and works out the figures. Every shard must be in the summary.
+    pub fn new(summary: &Summary) -> Result<Self> {
+        let Summary { layout, traffic, .. } = summary;
+        let run = summary.run.as_ref().context("no shard sent any load")?;
+        let count = summary.shards.first().map_or(0, |shard| shard.count);
+        let shards = summary.shards.iter().filter(|shard| shard.count == count).count();
+        ensure!(shards == count, "only {shards} of {count} shards are here");
+
+        let is_honest = |validator: u16| !is_malicious(validator, &summary.strikes);
+        let honest: Vec<&Usage> =
+            run.usage.iter().filter(|(one, _)| is_honest(**one)).map(|(_, usage)| usage).collect();
+        let ended = |how| traffic.endings.get(&how).copied().unwrap_or(0);
+        let acked = ended(Counted::Applied) + ended(Counted::Rejected);
+        let mut all = Latencies::new(3);
+        traffic.by_region.values().for_each(|region| all.merge(region));
+        let named = |(&region, latencies): (&usize, &Latencies)| {
+            (layout.placement.regions()[region].clone(), Quantiles::of(latencies))
+        };
+        let p99s: Option<Vec<f64>> =
+            traffic.by_region.values().map(|r| r.quantile_ms(0.99)).collect();
+        let shares =
+            traffic.by_home.values().map(|&(offered, acked)| acked as f64 / offered as f64);
+        let longest =
+            summary.logs.iter().map(|log| &log.fingerprint).max_by_key(|f| f.whole_length());
+        let payload_bytes = longest.map_or(0, |log| log.payload_bytes());
+        Ok(Self {
+            validators: layout.validators(),
+            workload: run.workload.clone(),
+            machines: summary.machines.clone(),
+            offered: traffic.endings.values().sum(),
+            acked,
+            rejected: ended(Counted::Rejected),
+            refused: ended(Counted::Refused),
+            unanswered: ended(Counted::Unanswered),
+            acked_per_s: traffic.steadily_acked as f64 / (run.workload.seconds - run.warm_s()),
+            latency_ms: Quantiles::of(&all),
+            region_latency_ms: traffic.by_region.iter().map(named).collect(),
+            worst_region_p99_ms: p99s.and_then(|p99s| p99s.into_iter().reduce(f64::max)),
+            worst_client_acked_share: shares.fold(1.0, f64::min),
+            longest_ack_gap_s: summary.progress.longest_gap().0.as_secs_f64(),
+            generator_lag_ms: Quantiles::of(&run.generator_lag),
+            clients: run.clients.clone(),
+            costs: Costs::new(run, &honest, acked, payload_bytes),
+            faults: summary
+                .strikes
+                .iter()
+                .map(|strike| FaultReport::new(strike, summary))
+                .collect(),
+            logs_compared: summary.logs.len(),
+            log_length: longest.map_or(0, |log| log.whole_length()),
+            timeline: timeline(summary, run, &honest),
+            violations: violations(summary),
+        })
+    }
+}
+
+impl Quantiles {
+    fn of(latencies: &Latencies) -> Self {
+        let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|q| latencies.quantile_ms(q));
+        Self { p50, p99, p999, max }
+    }
+}
+
+impl FaultReport {
+    fn new(strike: &Strike, summary: &Summary) -> Self {
+        let effects = summary.effects.of(strike.index);
+        let saw = |name: &str| effects.get(name).is_some_and(|&count| count > 0);
+        let proven = match strike.kind() {
+            FaultKind::PowerLoss => saw("processes_killed") && saw("writes_held_until_sync"),
+            FaultKind::Wipe | FaultKind::Rollback => {
+                saw("processes_killed") && saw("disk_bytes_lost")
+            }
+            FaultKind::Equivocate => saw("connections_with_twins"),
+            FaultKind::Crash => saw("processes_killed"),
+            _ => effects.values().any(|&count| count > 0),
+        };
+        let (fault, victims) = (strike.fault.clone(), strike.victims.clone());
+        Self { fault, victims, effects, took_effect: (!strike.from_outside).then_some(proven) }
+    }
+}
+
+fn timeline(summary: &Summary, run: &Run, honest: &[&Usage]) -> Vec<Second> {
+    let traffic = &summary.traffic;
+    let last_receipt = traffic.receipts_by_second.keys().next_back().map_or(0, |last| last + 1);
+    let row = |second: u64| {
+        let sent = traffic.by_second.get(&second);
+        let sample = |samples: &[u32]| samples.get(second as usize).copied().unwrap_or(0);
+        let cpu_ms: u32 = honest.iter().map(|usage| sample(&usage.cpu_ms)).sum();
+        Second {
+            second,
+            offered: sent.map_or(0, Latencies::offered),
+            acked: traffic.receipts_by_second.get(&second).copied().unwrap_or(0),
+            p50_ms: sent.and_then(|sent| sent.quantile_ms(0.5)),
+            p99_ms: sent.and_then(|sent| sent.quantile_ms(0.99)),
+            rss_mb: honest.iter().map(|usage| sample(&usage.rss_mb)).max().unwrap_or(0),
+            cores: f64::from(cpu_ms) / 1000.0 / honest.len().max(1) as f64,
+        }
+    };
+    (0..last_receipt.max(run.workload.seconds.ceil() as u64)).map(row).collect()
+}
+
+fn violations(summary: &Summary) -> Vec<Violation> {
+    let Summary { layout, strikes, logs, .. } = summary;
+    let mut violations = summary.violations.clone();
+    violations.extend(compare_logs(logs, summary.traffic.acked_length));
+    let must_be_read = |&one: &u16| !is_malicious(one, strikes) && !is_excused(one, strikes);
+    let was_read = |one: &u16| logs.iter().any(|log| log.validator == *one);
+    let unread: Vec<u16> =
+        layout.everyone().filter(must_be_read).filter(|v| !was_read(v)).collect();
+    if !unread.is_empty() {
+        let detail = format!("no shard read the logs of the honest validators {unread:?}");
+        violations.push(Violation::new(Promise::AckedIsSaved, detail));
+    }
+    violations.extend(check_recovery(&summary.progress));
+    violations
+}

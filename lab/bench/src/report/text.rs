@@ -1,0 +1,85 @@
+//! A report as a person reads it in a terminal.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display, Formatter};
+
+use indicatif::HumanCount;
+
+use super::{FaultReport, Quantiles, Report};
+
+impl Display for Report {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let costs = &self.costs;
+        let [offered, acked, rejected, refused, unanswered, per_s] = [
+            self.offered,
+            self.acked,
+            self.rejected,
+            self.refused,
+            self.unanswered,
+            self.acked_per_s as u64,
+        ]
+        .map(HumanCount);
+        let mut row = |name: &str, text: String| writeln!(out, "{name:<12}{text}");
+        row(
+            "transfers",
+            format!(
+                "{offered} offered, {acked} acked ({rejected} of them rejected), {refused} refused, {unanswered} unanswered"
+            ),
+        )?;
+        row("throughput", format!("{per_s} acked a second by {} validators", self.validators))?;
+        row("latency", self.latency_ms.to_string())?;
+        row("generator", format!("late by {}", self.generator_lag_ms))?;
+        row("longest gap", format!("{:.2} s between receipts", self.longest_ack_gap_s))?;
+        let (cores, cpu) =
+            (figure(costs.cores_per_validator, 2), figure(costs.cpu_us_per_transfer, 1));
+        let (rss, disk) = (costs.peak_rss_mb, figure(costs.disk_bytes_per_payload_byte, 2));
+        row(
+            "a validator",
+            format!(
+                "{cores} cores, {cpu} µs a transfer, {rss} MB at peak, {disk} disk bytes a byte"
+            ),
+        )?;
+        let [egress, served] =
+            [costs.egress_max_over_mean, costs.fetch_served_max_over_mean].map(|x| figure(x, 2));
+        let ordering = figure(costs.ordering_share_of_bytes.map(|share| share * 100.0), 1);
+        row(
+            "network",
+            format!("busiest over mean: sent {egress}, served {served}; ordering is {ordering}%"),
+        )?;
+        row("stages, ms", list(&costs.stage_mean_ms))?;
+        row("threads, µs", list(&costs.thread_cpu_us_per_transfer))?;
+        row("clients", list(&self.clients))?;
+        self.faults.iter().try_for_each(|fault| row("fault", fault.to_string()))?;
+        self.violations.iter().try_for_each(|found| row("VIOLATION", found.to_string()))?;
+        let verdict = if self.violations.is_empty() { "P1 to P7 held" } else { "BROKEN" };
+        let (logs, length) = (self.logs_compared, HumanCount(self.log_length));
+        row("promises", format!("{verdict}; {logs} logs of {length} entries read back"))
+    }
+}
+
+impl Display for Quantiles {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let [p50, p99, p999, max] = [self.p50, self.p99, self.p999, self.max].map(|x| figure(x, 1));
+        write!(out, "p50 {p50}, p99 {p99}, p99.9 {p999}, max {max} ms")
+    }
+}
+
+impl Display for FaultReport {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        write!(out, "{} of {:?} at {} s: ", self.fault.kind, self.victims, self.fault.at_s)?;
+        match self.took_effect {
+            None => write!(out, "caused from outside"),
+            Some(true) => write!(out, "{}", list(&self.effects)),
+            Some(false) => write!(out, "HAD NO EFFECT {}", list(&self.effects)),
+        }
+    }
+}
+
+fn figure(value: Option<f64>, decimals: usize) -> String {
+    value.map_or("-".into(), |value| format!("{value:.decimals$}"))
+}
+
+fn list(values: &BTreeMap<String, impl Display>) -> String {
+    let items: Vec<_> = values.iter().map(|(name, value)| format!("{name} {value:.1}")).collect();
+    items.join(", ")
+}

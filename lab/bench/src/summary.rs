@@ -1,0 +1,180 @@
+//! What a shard leaves behind: small enough to copy from any number of hosts, and mergeable.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use tidewater_checker::{Ending, Progress, ReadBack, Submission, Violation};
+use tidewater_protocol::{Outcome, Timestamp};
+use tidewater_scenario::{Placement, Workload};
+
+use crate::latencies::Latencies;
+use crate::strike::Effects;
+use crate::usage::Usage;
+use crate::{Layout, Shard, Strike};
+
+/// The start of the sending period, which rates and latencies leave out.
+const WARM_UP_S: f64 = 5.0;
+
+/// What was measured and found by one shard, or by several together.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Summary {
+    pub(crate) layout: Layout,
+    pub(crate) shards: BTreeSet<Shard>,
+    /// Absent where a host only checked.
+    pub(crate) run: Option<Run>,
+    pub(crate) traffic: Traffic,
+    pub(crate) progress: Progress,
+    pub(crate) strikes: Vec<Strike>,
+    pub(crate) effects: Effects,
+    pub(crate) logs: Vec<ReadBack>,
+    pub(crate) violations: Vec<Violation>,
+    /// How many shards ran on each kind of machine.
+    pub(crate) machines: BTreeMap<String, u32>,
+}
+
+/// What the load step knows, besides its submissions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub start_us: u64,
+    /// For a trace: its length and mean rate.
+    pub workload: Workload,
+    pub usage: BTreeMap<u16, Usage>,
+    /// What the clients counted, by name.
+    pub clients: BTreeMap<String, u64>,
+    /// How late the generator handed transfers to the SDK. It is part of their latency.
+    pub generator_lag: Latencies,
+}
+
+impl Run {
+    /// When warm-up is over. A run that is too short for one has none.
+    pub fn warm_s(&self) -> f64 {
+        if self.workload.seconds > WARM_UP_S { WARM_UP_S } else { 0.0 }
+    }
+}
+
+/// The submissions, counted.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Traffic {
+    pub endings: BTreeMap<Counted, u64>,
+    /// Receipts that came after warm-up and within the sending period.
+    pub steadily_acked: u64,
+    pub acked_length: u64,
+    /// Of those sent after warm-up, by the client's region.
+    pub by_region: BTreeMap<usize, Latencies>,
+    /// Offered and acked, by the client's home.
+    pub by_home: BTreeMap<u16, (u64, u64)>,
+    /// By the second in which they were to be sent.
+    pub by_second: BTreeMap<u64, Latencies>,
+    /// By the second in which they came.
+    pub receipts_by_second: BTreeMap<u64, u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Counted {
+    Applied,
+    Rejected,
+    Refused,
+    Unanswered,
+}
+
+impl Traffic {
+    pub fn count(run: &Run, placement: &Placement, submissions: &[Submission]) -> Self {
+        let mut traffic = Self::default();
+        let since_start = |time: Timestamp| time.since(Timestamp(run.start_us));
+        for sent in submissions {
+            let (sent_at, ended_at) = (since_start(sent.sent_at), since_start(sent.ended_at));
+            let waited_us = sent.position().map(|_| sent.ended_at.0.saturating_sub(sent.sent_at.0));
+            *traffic.endings.entry(sent.ending.into()).or_default() += 1;
+            let home = traffic.by_home.entry(sent.home).or_default();
+            *home = (home.0 + 1, home.1 + u64::from(waited_us.is_some()));
+            let second = traffic.by_second.entry(sent_at.as_secs());
+            second.or_insert_with(|| Latencies::new(2)).record(waited_us);
+            if sent_at.as_secs_f64() >= run.warm_s() {
+                let region = traffic.by_region.entry(placement.region(sent.home));
+                region.or_insert_with(|| Latencies::new(3)).record(waited_us);
+            }
+            if let Some(position) = sent.position() {
+                traffic.acked_length = traffic.acked_length.max(position.next().0);
+                *traffic.receipts_by_second.entry(ended_at.as_secs()).or_default() += 1;
+                let is_steady =
+                    (run.warm_s()..run.workload.seconds).contains(&ended_at.as_secs_f64());
+                traffic.steadily_acked += u64::from(is_steady);
+            }
+        }
+        traffic
+    }
+
+    fn merge(&mut self, other: Self) {
+        self.steadily_acked += other.steadily_acked;
+        self.acked_length = self.acked_length.max(other.acked_length);
+        merge_maps(&mut self.endings, other.endings, add);
+        merge_maps(&mut self.by_region, other.by_region, Latencies::merge);
+        merge_maps(&mut self.by_home, other.by_home, |a, b| *a = (a.0 + b.0, a.1 + b.1));
+        merge_maps(&mut self.by_second, other.by_second, Latencies::merge);
+        merge_maps(&mut self.receipts_by_second, other.receipts_by_second, add);
+    }
+}
+
+impl From<Ending> for Counted {
+    fn from(ending: Ending) -> Self {
+        match ending {
+            Ending::Settled { outcome: Outcome::Applied, .. } => Self::Applied,
+            Ending::Settled { .. } => Self::Rejected,
+            Ending::Refused => Self::Refused,
+            Ending::Expired | Ending::Unanswered => Self::Unanswered,
+        }
+    }
+}
+
+impl Summary {
+    /// What was found so far. Comparing the shards may find more.
+    pub fn violations(&self) -> &[Violation] {
+        &self.violations
+    }
+
+    /// Adds another shard of the same run.
+    pub fn merge(&mut self, other: Self) -> Result<()> {
+        let same_network =
+            self.layout.seed == other.layout.seed && self.layout.sites == other.layout.sites;
+        ensure!(same_network, "these summaries are of different networks");
+        ensure!(self.shards.is_disjoint(&other.shards), "a shard is given twice");
+        match (&mut self.run, other.run) {
+            (Some(ours), Some(theirs)) => {
+                ensure!(ours.start_us == theirs.start_us, "these summaries are of different runs");
+                ours.usage.extend(theirs.usage);
+                ours.generator_lag.merge(&theirs.generator_lag);
+                merge_maps(&mut ours.clients, theirs.clients, add);
+            }
+            (ours, theirs) => *ours = ours.take().or(theirs),
+        }
+        for strike in other.strikes {
+            // Hosts that asked for the next leaders a moment apart may have been told differently.
+            match self.strikes.iter_mut().find(|ours| ours.index == strike.index) {
+                Some(ours) => {
+                    let all: BTreeSet<u16> = ours.victims.drain(..).chain(strike.victims).collect();
+                    ours.victims.extend(all);
+                }
+                None => self.strikes.push(strike),
+            }
+        }
+        self.shards.extend(other.shards);
+        self.traffic.merge(other.traffic);
+        self.progress.merge(&other.progress);
+        self.effects.merge(&other.effects);
+        self.logs.extend(other.logs);
+        self.violations.extend(other.violations);
+        merge_maps(&mut self.machines, other.machines, add);
+        Ok(())
+    }
+}
+
+fn add<N: Copy + std::ops::AddAssign>(sum: &mut N, more: &N) {
+    *sum += *more;
+}
+
+fn merge_maps<K: Ord, V>(ours: &mut BTreeMap<K, V>, theirs: BTreeMap<K, V>, add: fn(&mut V, &V)) {
+    for (key, value) in theirs {
+        ours.entry(key).and_modify(|sum| add(sum, &value)).or_insert(value);
+    }
+}

@@ -1,0 +1,45 @@
+//! `tidewater-lab bench`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Args;
+
+use crate::Verdict;
+use crate::options::{LoadOptions, NetworkOptions, ReportOptions};
+
+/// Run real validators on this machine under load and faults, and check every answer
+#[derive(Args)]
+#[command(after_help = "Example:\n  tidewater-lab bench --validators 4 --rate 20000 --seconds 20")]
+pub struct Bench {
+    #[command(flatten)]
+    network: NetworkOptions,
+    #[command(flatten)]
+    load: LoadOptions,
+    /// The validators' data goes in a new folder under this one [default: the temporary folder]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Leave that folder behind, with the validators' logs
+    #[arg(long)]
+    keep: bool,
+    #[command(flatten)]
+    report: ReportOptions,
+}
+
+impl Bench {
+    pub async fn run(self) -> Result<Verdict> {
+        let bench = tidewater_bench::Bench {
+            validators: self.network.validators.into(),
+            wan: self.network.wan()?,
+            load: self.load.load(
+                self.network.validators.into(),
+                self.network.wallets,
+                self.network.seed,
+            )?,
+            parent_folder: self.dir.unwrap_or_else(std::env::temp_dir),
+            keep: self.keep,
+            program: std::env::current_exe()?,
+        };
+        self.report.deliver(&tidewater_bench::bench(&bench).await?)
+    }
+}

@@ -1,0 +1,121 @@
+//! The options that several commands share.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::{Args, value_parser};
+use tidewater_bench::{Layout, Load, Report, Shard};
+use tidewater_scenario::{Burst, FaultPlan, HotSpot, Wan, Workload};
+
+use crate::Verdict;
+
+/// The network to make.
+#[derive(Args)]
+pub struct NetworkOptions {
+    /// The size of the committee
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1024))]
+    pub validators: u16,
+    /// How many wallets open with 1,000,000,000
+    #[arg(long, value_name = "W", default_value_t = 4_000_000)]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    pub wallets: u32,
+    /// Decides keys, traffic and "random" victims
+    #[arg(long, value_name = "K", default_value_t = 1)]
+    pub seed: u64,
+    /// Regions and the round trips between them, as in networks/kelpline-wan.toml
+    #[arg(long, value_name = "FILE")]
+    wan: Option<PathBuf>,
+}
+
+impl NetworkOptions {
+    pub fn wan(&self) -> Result<Option<Wan>> {
+        let load = |path: &Path| Wan::load(path).with_context(|| format!("in {}", path.display()));
+        self.wan.as_deref().map(load).transpose()
+    }
+}
+
+/// The traffic to send, and what goes wrong meanwhile.
+#[derive(Args)]
+pub struct LoadOptions {
+    /// Transfers a second, from all clients together
+    #[arg(long, value_name = "R", required_unless_present = "trace")]
+    rate: Option<f64>,
+    /// For how long to send. The first 5 s are warm-up
+    #[arg(long, value_name = "S", required_unless_present = "trace")]
+    seconds: Option<f64>,
+    /// Send every row of this CSV at its time, whatever --rate and --seconds say
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["hot_spot", "burst"])]
+    trace: Option<PathBuf>,
+    /// Let this share of all traffic enter at one validator, such as 0:0.25
+    #[arg(long, value_name = "VALIDATOR:SHARE")]
+    hot_spot: Option<HotSpot>,
+    /// Multiply the rate for a while, such as 15:5:2. May be repeated
+    #[arg(long, value_name = "AT_S:FOR_S:FACTOR")]
+    burst: Vec<Burst>,
+    /// How long after its send time a transfer's deadline is
+    #[arg(long, value_name = "S", default_value_t = 50, value_parser = value_parser!(u64).range(1..=58))]
+    deadline_s: u64,
+    /// The faults to inject; see faults/
+    #[arg(long, value_name = "FILE")]
+    faults: Option<PathBuf>,
+}
+
+impl LoadOptions {
+    pub fn load(&self, validators: usize, wallets: u32, seed: u64) -> Result<Load> {
+        let steady =
+            Workload::new(self.rate.unwrap_or(0.0), self.seconds.unwrap_or(0.0), wallets, seed);
+        Ok(Load {
+            workload: Workload { hot_spot: self.hot_spot, bursts: self.burst.clone(), ..steady },
+            trace: self.trace.clone(),
+            lifetime: Duration::from_secs(self.deadline_s),
+            faults: faults(self.faults.as_deref(), validators)?,
+            outside_faults: FaultPlan::default(),
+            start_us: None,
+            clients: None,
+        })
+    }
+}
+
+/// Which part of which run.
+#[derive(Args)]
+pub struct ShardOptions {
+    /// The run's folder on this host
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// This host's place in the list of hosts, from 0, and the length of the list
+    #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
+    pub shard: Shard,
+}
+
+impl ShardOptions {
+    pub fn layout(&self) -> Result<Layout> {
+        Layout::open(&self.dir)
+    }
+}
+
+/// Where a report goes, besides the terminal.
+#[derive(Args)]
+pub struct ReportOptions {
+    /// Write the full report here
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+}
+
+impl ReportOptions {
+    pub fn deliver(&self, report: &Report) -> Result<Verdict> {
+        print!("{report}");
+        if let Some(path) = &self.json {
+            std::fs::write(path, serde_json::to_string_pretty(report)? + "\n")
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(if report.violations.is_empty() { Verdict::Held } else { Verdict::Broken })
+    }
+}
+
+pub fn faults(path: Option<&Path>, validators: usize) -> Result<FaultPlan> {
+    let load = |path: &Path| {
+        FaultPlan::load(path, validators).with_context(|| format!("in {}", path.display()))
+    };
+    Ok(path.map(load).transpose()?.unwrap_or_default())
+}
