@@ -1,0 +1,169 @@
+//! `tidewater genesis`: founding a network without any secret leaving its owner.
+//!
+//! Each firm *joins*: it makes its keys and publishes a signed entry. Anyone
+//! *assembles* the entries and the agreed charter, and gets the same genesis.
+//! Everyone *checks* that they hold the same hash.
+
+mod charter;
+mod entry;
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use clap::{Args, Subcommand};
+use serde_json::json;
+use tidewater_node::{NodeConfig, ValidatorKeys};
+use tidewater_protocol::{Digest, Genesis, Member};
+
+use self::charter::Charter;
+use self::entry::Entry;
+use crate::files;
+use crate::output::{self, Ending, Output};
+
+#[derive(Subcommand)]
+pub enum Ceremony {
+    /// Step 1, by each firm: make keys, settings and a signed entry to publish.
+    Join(Join),
+    /// Step 2, by anyone: make genesis from the charter and every firm's entry.
+    Assemble(Assemble),
+    /// Step 3, by everyone: check a genesis file, and print the hash to compare.
+    Check(Check),
+}
+
+impl Ceremony {
+    pub fn run(self, output: Output) -> anyhow::Result<Ending> {
+        match self {
+            Self::Join(join) => join.run(output),
+            Self::Assemble(assemble) => assemble.run(output),
+            Self::Check(check) => check.run(output),
+        }?;
+        Ok(Ending::Success)
+    }
+}
+
+#[derive(Args)]
+pub struct Join {
+    /// The network's name in the charter.
+    #[arg(long)]
+    network: String,
+    /// This firm's name.
+    #[arg(long)]
+    name: String,
+    /// Where its validator is, for clients to choose one nearby.
+    #[arg(long)]
+    region: String,
+    /// Where other validators reach it.
+    #[arg(long, value_name = "HOST:PORT")]
+    peer_address: String,
+    /// Where clients reach it.
+    #[arg(long, value_name = "URL")]
+    client_url: String,
+    /// The validator's folder.
+    #[arg(long, default_value = ".")]
+    dir: PathBuf,
+}
+
+impl Join {
+    fn run(self, output: Output) -> anyhow::Result<()> {
+        let port = self.peer_address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
+        let port = port.context("--peer-address must be a host and a port")?;
+        let is_url = ["https://", "http://"].iter().any(|it| self.client_url.starts_with(it));
+        ensure!(is_url, "--client-url must begin with https:// or http://");
+        let mut config = NodeConfig::default();
+        config.peers.listen = SocketAddr::from((Ipv4Addr::UNSPECIFIED, port));
+        let paths = [&config.keys, &"node.toml".into(), &"entry.json".into()];
+        let paths = paths.map(|name| self.dir.join(name));
+        for path in &paths {
+            ensure!(!path.exists(), "{} exists already; choose another --dir", path.display());
+        }
+
+        let keys = ValidatorKeys::generate();
+        let member = Member {
+            name: self.name,
+            region: self.region,
+            public_key: keys.signing_key().public_key(),
+            proof_of_possession: keys.signing_key().proof_of_possession(),
+            link_key: keys.link_key(),
+            peer_address: self.peer_address,
+            client_url: self.client_url,
+        };
+        let [keys_path, config_path, entry_path] = &paths;
+        config.write(config_path)?;
+        keys.write(keys_path)?;
+        files::create_json(entry_path, &Entry::sign(self.network, member, &keys), files::PUBLIC)?;
+        let notes = ["keep secret, and back up", "review", "send to the other founders"];
+        let rows =
+            paths.iter().zip(notes).map(|(at, note)| [at.display().to_string(), note.into()]);
+        let value = json!({ "keys": keys_path, "config": config_path, "entry": entry_path });
+        output.show(&value, output::table(&rows.collect::<Vec<_>>()))
+    }
+}
+
+#[derive(Args)]
+pub struct Assemble {
+    /// The agreed name, currencies and opening balances, in TOML (docs/ceremony.md).
+    #[arg(long, value_name = "FILE")]
+    charter: PathBuf,
+    /// Where to write genesis and the opening balances.
+    #[arg(long, default_value = ".")]
+    dir: PathBuf,
+    /// Every firm's entry, in any order.
+    #[arg(required = true)]
+    entries: Vec<PathBuf>,
+}
+
+impl Assemble {
+    fn run(self, output: Output) -> anyhow::Result<()> {
+        let charter: Charter = toml::from_str(&files::read(&self.charter)?)
+            .with_context(|| format!("{} is not a charter", self.charter.display()))?;
+        let member = |path: &PathBuf| {
+            let entry: Entry = files::read_json(path, "an entry")?;
+            entry.verify(&charter.name).with_context(|| format!("bad entry {}", path.display()))
+        };
+        let members = self.entries.iter().map(member).collect::<Result<_, _>>()?;
+        let (genesis, balances) = charter.found(members)?;
+        let names = NodeConfig::default();
+        files::create(&self.dir.join(names.genesis), genesis.to_json().as_bytes(), files::PUBLIC)?;
+        files::create(&self.dir.join(names.opening_balances), balances.bytes(), files::PUBLIC)?;
+        summarise(&genesis, output)
+    }
+}
+
+#[derive(Args)]
+pub struct Check {
+    /// The genesis file.
+    #[arg(default_value = "genesis.json")]
+    file: PathBuf,
+    /// Fail unless it has this hash.
+    #[arg(long)]
+    hash: Option<Digest>,
+    /// Fail unless it holds this entry, unchanged. May be repeated.
+    #[arg(long, value_name = "FILE")]
+    entry: Vec<PathBuf>,
+}
+
+impl Check {
+    fn run(self, output: Output) -> anyhow::Result<()> {
+        let genesis = Genesis::from_json(&files::read(&self.file)?)?;
+        let hash = genesis.committee()?.genesis_hash();
+        ensure!(self.hash.is_none_or(|expected| expected == hash), "its hash is {hash} instead");
+        for path in &self.entry {
+            let member = files::read_json::<Entry>(path, "an entry")?.verify(&genesis.name)?;
+            let is_listed = genesis.validators.contains(&member);
+            ensure!(is_listed, "it does not hold the entry of {}", member.name);
+        }
+        summarise(&genesis, output)
+    }
+}
+
+fn summarise(genesis: &Genesis, output: Output) -> anyhow::Result<()> {
+    let mut rows = vec![["index", "name", "region", "peers", "clients"].map(String::from)];
+    for (index, member) in genesis.validators.iter().cloned().enumerate() {
+        let Member { name, region, peer_address, client_url, .. } = member;
+        rows.push([index.to_string(), name, region, peer_address, client_url]);
+    }
+    let (name, hash) = (&genesis.name, genesis.hash());
+    let text = format!("{}\n\nThe genesis of {name} has the hash\n{hash}", output::table(&rows));
+    output.show(&json!({ "name": name, "hash": hash, "network": genesis.network() }), text)
+}

@@ -1,0 +1,9 @@
+//! The commands that fit in a file each.
+
+pub mod credential;
+pub mod node;
+pub mod pay;
+pub mod read;
+pub mod receipt;
+pub mod verdict;
+pub mod wallet;

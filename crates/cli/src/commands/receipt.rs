@@ -1,0 +1,94 @@
+//! `tidewater receipt`.
+
+use std::path::PathBuf;
+
+use clap::{Args, Subcommand};
+use serde_json::json;
+use tidewater_client::{Resolution, SubmitError};
+use tidewater_protocol::TransferId;
+
+use super::verdict::Verdict;
+use crate::connection::{Connection, GenesisFile};
+use crate::files;
+use crate::output::{Ending, Output};
+
+#[derive(Subcommand)]
+pub enum Receipt {
+    /// Ask what became of a transfer.
+    Get {
+        /// The transfer's id.
+        id: TransferId,
+        /// Wait until the answer is final.
+        #[arg(long)]
+        wait: bool,
+        #[command(flatten)]
+        keep: Keep,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Check a receipt against genesis, without any network.
+    ///
+    /// It exits with 0 only if the receipt is genuine and the transfer was applied.
+    Verify {
+        /// A file from `--receipt`, or the HTTP API's answer for one transfer.
+        file: PathBuf,
+        /// The transfer that it must be about.
+        #[arg(long)]
+        id: Option<TransferId>,
+        #[command(flatten)]
+        genesis: GenesisFile,
+    },
+}
+
+impl Receipt {
+    pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
+        match self {
+            Self::Get { id, wait, keep, connection } => {
+                keep.conclude(get(id, wait, &connection).await?, output)
+            }
+            Self::Verify { file, id, genesis } => {
+                let committee = genesis.read()?.committee()?;
+                match files::read_json::<Verdict>(&file, "a receipt")?.verify(id, &committee) {
+                    Ok(verdict) => verdict.show(output),
+                    Err(why) => {
+                        let value = json!({ "status": "forged", "message": why.to_string() });
+                        output.show(&value, format!("NOT A VALID RECEIPT: {why}"))?;
+                        Ok(Ending::Forged)
+                    }
+                }
+            }
+        }
+    }
+}
+
+async fn get(id: TransferId, wait: bool, connection: &Connection) -> anyhow::Result<Verdict> {
+    let client = connection.client()?;
+    if wait && let Err(error) = client.resolve(id).await {
+        return Ok(Verdict::new(id, None, Err(error)));
+    }
+    Ok(match client.lookup(id).await? {
+        Resolution::Settled(transfer, receipt) => Verdict::new(id, Some(&transfer), Ok(receipt)),
+        Resolution::Expired(proof) => Verdict::new(id, None, Err(SubmitError::Expired(proof))),
+        Resolution::Pending => Verdict::new(id, None, Err(SubmitError::Unknown(id))),
+    })
+}
+
+#[derive(Args)]
+pub struct Keep {
+    /// Write the receipt to this file, for `receipt verify`.
+    #[arg(long, value_name = "FILE")]
+    receipt: Option<PathBuf>,
+}
+
+impl Keep {
+    /// The exit code is the transfer's whatever else fails, or a script might
+    /// take a full disk for a failed payment and pay again.
+    pub fn conclude(&self, verdict: Verdict, output: Output) -> anyhow::Result<Ending> {
+        if let Some(path) = self.receipt.as_ref().filter(|_| verdict.is_final())
+            && let Err(error) = std::fs::write(path, serde_json::to_string_pretty(&verdict)? + "\n")
+        {
+            eprintln!("warning: cannot write {}: {error}", path.display());
+        }
+        Ok(verdict.show(output).unwrap_or(verdict.ending()))
+    }
+}

@@ -1,0 +1,120 @@
+//! What became of a transfer, as the commands print it and as a receipt file holds it.
+
+use anyhow::ensure;
+use serde::{Deserialize, Serialize};
+use tidewater_api::json::{self, Status};
+use tidewater_client::{Answer, SubmitError};
+use tidewater_protocol::{Certified, Committee, Expired, Receipt, Transfer, TransferId, Verified};
+
+use crate::output::{self, Ending, Output};
+
+/// The HTTP API's answer, so that either can be given to `receipt verify`,
+/// with f+1 signatures for "expired" where the API has one.
+#[derive(Serialize, Deserialize)]
+pub struct Verdict {
+    #[serde(flatten)]
+    answer: json::Answer,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expired: Option<Certified<Expired>>,
+}
+
+impl Verdict {
+    pub fn new(
+        id: TransferId,
+        transfer: Option<&Transfer>,
+        result: Result<Verified<Receipt>, SubmitError>,
+    ) -> Self {
+        let (mut answer, expired) = match result {
+            Ok(receipt) => (Answer::Settled(receipt.into_inner()).into(), None),
+            Err(SubmitError::Refused(refusal)) => (Answer::refused(id, refusal).into(), None),
+            Err(SubmitError::Unknown(_)) => (Answer::Pending(id).into(), None),
+            Err(SubmitError::Expired(proof)) => {
+                (json::Answer::bare(Some(id), Status::Expired), Some(proof.into_inner()))
+            }
+        };
+        answer.transfer = transfer.map(Into::into);
+        Self { answer, expired }
+    }
+
+    /// Rebuilds the verdict from its proof and its transfer's bytes alone, and
+    /// fails if the file claimed anything else.
+    pub fn verify(
+        self,
+        expected: Option<TransferId>,
+        committee: &Committee,
+    ) -> anyhow::Result<Self> {
+        let claimed = serde_json::to_value(&self)?;
+        let transfer = self.answer.transfer.as_ref().map(parse_transfer).transpose()?;
+        let Some(id) = expected.or(transfer.as_ref().map(Transfer::id)).or(self.answer.id) else {
+            anyhow::bail!("it names no transfer");
+        };
+        let result = match (self.answer.receipt, self.expired) {
+            (Some(receipt), _) => Ok(receipt.verify(id, committee)?),
+            (None, Some(proof)) if proof.statement.id == id => {
+                Err(SubmitError::Expired(proof.verify(committee)?))
+            }
+            (None, _) => anyhow::bail!("it holds no proof about {id}"),
+        };
+        ensure!(transfer.as_ref().is_none_or(|it| it.id() == id), "it shows another transfer");
+        let proven = Self::new(id, transfer.as_ref(), result);
+        ensure!(serde_json::to_value(&proven)? == claimed, "it claims more than its proof shows");
+        Ok(proven)
+    }
+
+    pub fn ending(&self) -> Ending {
+        match self.answer.status {
+            Status::Applied => Ending::Success,
+            Status::Rejected => Ending::Rejected,
+            Status::Expired => Ending::Expired,
+            Status::Refused => Ending::Refused,
+            Status::Pending | Status::Behind => Ending::Unknown,
+        }
+    }
+
+    pub fn is_final(&self) -> bool {
+        self.answer.receipt.is_some() || self.expired.is_some()
+    }
+
+    pub fn show(&self, output: Output) -> anyhow::Result<Ending> {
+        output.show(self, self.text())?;
+        Ok(self.ending())
+    }
+
+    pub fn text(&self) -> String {
+        let mut rows = vec![("outcome", self.headline())];
+        rows.extend(self.answer.id.map(|id| ("transfer", id.to_string())));
+        if let Some(transfer) = &self.answer.transfer {
+            rows.extend([
+                ("amount", format!("{} minor units of {}", transfer.amount, transfer.currency)),
+                ("from", transfer.sender.to_string()),
+                ("to", transfer.payee.to_string()),
+                ("reference", transfer.reference.to_string()),
+            ]);
+        }
+        if let Some(receipt) = &self.answer.receipt {
+            let results = &receipt.results.statement;
+            let block = format!("{} at {}", results.height, output::date(results.timestamp));
+            rows.extend([("position", receipt.entry().position.to_string()), ("block", block)]);
+        }
+        let signers = self.answer.receipt.as_ref().map(|receipt| &receipt.results.signers);
+        if let Some(signers) = signers.or(self.expired.as_ref().map(|proof| &proof.signers)) {
+            let names: Vec<_> = signers.iter().map(|signer| signer.to_string()).collect();
+            rows.push(("verified", format!("signed by validators {}", names.join(", "))));
+        }
+        let rows: Vec<_> = rows.into_iter().map(|(name, value)| [name.into(), value]).collect();
+        output::table(&rows)
+    }
+
+    fn headline(&self) -> String {
+        match (&self.answer.receipt, &self.answer.refusal) {
+            (Some(receipt), _) => output::outcome(receipt.entry().outcome),
+            (_, Some(refusal)) => format!("refused: {}", refusal.message),
+            _ if self.expired.is_some() => "expired: it never took effect; sign it anew".into(),
+            _ => "not known yet: do not sign anew; ask again with `tidewater receipt get`".into(),
+        }
+    }
+}
+
+pub fn parse_transfer(transfer: &json::Transfer) -> anyhow::Result<Transfer> {
+    Ok(Transfer::parse(hex::decode(&transfer.bytes)?.into())?)
+}

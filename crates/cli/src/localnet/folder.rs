@@ -1,0 +1,77 @@
+//! A local network's files: made once, and found again on every later start.
+
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use tidewater_node::{Network, NetworkPlan, Site};
+use tidewater_protocol::{
+    Currency, CurrencyRules, Genesis, OpeningBalance, OpeningBalances, Parameters,
+};
+
+use crate::{files, wallet_file};
+
+const DEFAULT_VALIDATORS: u16 = 4;
+const FUNDED_WALLETS: [&str; 3] = ["alice", "bob", "carol"];
+/// One million dollars, in cents.
+const OPENING_BALANCE: u64 = 100_000_000;
+const MINIMUM_FIRST_CREDIT: u64 = 100;
+
+pub fn wallet_path(folder: &Path, name: &str) -> PathBuf {
+    folder.join(format!("wallets/{name}.key"))
+}
+
+pub fn open_or_create(
+    folder: &Path,
+    validators: Option<u16>,
+    first_port: u16,
+) -> anyhow::Result<Genesis> {
+    let (path, name) = (Network::genesis_path(folder), folder.display());
+    if !path.exists() {
+        let is_empty = folder.read_dir().map_or(true, |mut entries| entries.next().is_none());
+        ensure!(is_empty, "{name} is not empty and holds no network; choose another --dir");
+        return create(folder, validators.unwrap_or(DEFAULT_VALIDATORS), first_port);
+    }
+    let genesis = Genesis::from_json(&files::read(&path)?)?;
+    let size = genesis.validators.len();
+    ensure!(
+        validators.is_none_or(|wanted| usize::from(wanted) == size),
+        "{name} holds a network of {size} validators; choose another --dir, or delete it"
+    );
+    Ok(genesis)
+}
+
+fn create(folder: &Path, validators: u16, first_port: u16) -> anyhow::Result<Genesis> {
+    let sites = sites(validators, first_port)?;
+    let currency = Currency::USD;
+    let new_wallet = |name| wallet_file::create(&wallet_path(folder, name)).map(|key| key.id());
+    let mut balances = Vec::new();
+    for name in FUNDED_WALLETS {
+        let wallet = new_wallet(name)?;
+        balances.push(OpeningBalance { wallet, currency, amount: OPENING_BALANCE });
+    }
+    let issuer = new_wallet("issuer")?;
+    let rules = CurrencyRules { currency, issuer, minimum_first_credit: MINIMUM_FIRST_CREDIT };
+    let network = Network::new(NetworkPlan {
+        name: "localnet".into(),
+        seed: rand::random(),
+        parameters: Parameters::for_committee_of(sites.len()),
+        currencies: vec![rules],
+        opening_balances: OpeningBalances::new(balances)?,
+        sites,
+    });
+    network.write(folder)?;
+    Ok(network.genesis)
+}
+
+/// Three free ports for each validator: clients first, then peers, then the operator.
+fn sites(validators: u16, first_port: u16) -> anyhow::Result<Vec<Site>> {
+    let is_free = |port: &u16| TcpListener::bind((Ipv4Addr::LOCALHOST, *port)).is_ok();
+    let mut ports = (first_port..=u16::MAX).filter(is_free);
+    let mut site = || {
+        let [api, peer, admin] = [ports.next()?, ports.next()?, ports.next()?];
+        Some(Site::local([peer, api, admin]))
+    };
+    let sites = (0..validators).map(|_| site()).collect::<Option<_>>();
+    sites.with_context(|| format!("too few ports are free from {first_port} up"))
+}

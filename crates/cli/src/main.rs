@@ -1,0 +1,91 @@
+//! The `tidewater` command: run a validator, found a network, pay, and verify.
+
+mod ceremony;
+mod commands;
+mod connection;
+mod files;
+mod localnet;
+mod output;
+mod wallet_file;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+use crate::commands::{credential, node, pay, read, receipt, wallet};
+use crate::output::{Ending, Output};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Byzantine-fault-tolerant payments: a signed transfer in, a verifiable receipt out.
+///
+/// New here? `tidewater localnet` starts a network on this machine and shows what to try.
+#[derive(Parser)]
+#[command(version, after_help = Ending::HELP)]
+struct Arguments {
+    /// Print JSON instead of text.
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a network of validators on this machine, until Ctrl-C.
+    Localnet(localnet::Localnet),
+    /// Make or inspect a wallet's key file.
+    #[command(subcommand)]
+    Wallet(wallet::Wallet),
+    /// Sign a transfer, send it, and wait for its verified receipt.
+    Send(pay::Send),
+    /// Send a saved transfer, again or for the first time. Always safe.
+    Submit(pay::Submit),
+    /// Show a wallet's balance, confirmed by f+1 validators.
+    Balance(read::Balance),
+    /// Show a wallet's transfers, in and out, newest first.
+    Statement(read::Statement),
+    /// Show the log of transfers, each with its receipt verified.
+    Log(read::Log),
+    /// Show how far each validator has come.
+    Status(read::Status),
+    /// Fetch a transfer's receipt, or verify one offline.
+    #[command(subcommand)]
+    Receipt(receipt::Receipt),
+    /// Run one validator.
+    Node(node::Node),
+    /// Found a network together with other firms.
+    #[command(subcommand)]
+    Genesis(ceremony::Ceremony),
+    /// Make a bearer token for a client of this validator's API.
+    Credential(credential::Credential),
+}
+
+fn main() -> ExitCode {
+    let Arguments { json, command } = Arguments::parse();
+    let output = Output { json };
+    run(command, output).unwrap_or_else(|error| output.failed(&error)).into()
+}
+
+fn run(command: Command, output: Output) -> anyhow::Result<Ending> {
+    match command {
+        Command::Localnet(command) => block_on(command.run(output)),
+        Command::Wallet(command) => command.run(output),
+        Command::Send(command) => block_on(command.run(output)),
+        Command::Submit(command) => block_on(command.run(output)),
+        Command::Balance(command) => block_on(command.run(output)),
+        Command::Statement(command) => block_on(command.run(output)),
+        Command::Log(command) => block_on(command.run(output)),
+        Command::Status(command) => block_on(command.run(output)),
+        Command::Receipt(command) => block_on(command.run(output)),
+        Command::Node(command) => command.run(),
+        Command::Genesis(command) => command.run(output),
+        Command::Credential(command) => command.run(output),
+    }
+}
+
+/// A validator brings its own threads; every other command needs just this one.
+fn block_on(command: impl Future<Output = anyhow::Result<Ending>>) -> anyhow::Result<Ending> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}

@@ -1,0 +1,95 @@
+//! What a command prints, and how it exits.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::time::{Duration, UNIX_EPOCH};
+
+use serde::Serialize;
+use serde_json::json;
+use tidewater_protocol::{Outcome, Timestamp};
+
+/// The last moment that RFC 3339 can name.
+const LAST_DATE: Duration = Duration::from_secs(253_402_300_799);
+
+/// The exit codes. Scripts may rely on them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    Success = 0,
+    Error = 1,
+    Rejected = 3,
+    Expired = 4,
+    Refused = 5,
+    Unknown = 6,
+    Forged = 7,
+}
+
+impl Ending {
+    pub const HELP: &str = "\
+Exit codes:
+  0  done; for a transfer, applied
+  1  an error
+  2  wrong arguments
+  3  rejected: in the log, and moved nothing
+  4  expired: never took effect, so it is safe to sign anew
+  5  refused as invalid
+  6  outcome not known yet: look it up again, and do not sign anew
+  7  the proof is false";
+}
+
+impl From<Ending> for ExitCode {
+    fn from(ending: Ending) -> Self {
+        Self::from(ending as u8)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Output {
+    pub json: bool,
+}
+
+impl Output {
+    /// Prints one result: as a line of JSON, or as `text`.
+    pub fn show(self, value: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
+        let line = if self.json { serde_json::to_string(value)? } else { text.to_string() };
+        Ok(writeln!(io::stdout(), "{line}")?)
+    }
+
+    /// Prints what only a person needs.
+    pub fn say(self, text: impl Display) -> anyhow::Result<()> {
+        Ok(if self.json { Ok(()) } else { writeln!(io::stdout(), "{text}") }?)
+    }
+
+    pub fn failed(self, error: &anyhow::Error) -> Ending {
+        let message = format!("{error:#}");
+        match error.downcast_ref::<io::Error>().map(io::Error::kind) {
+            // Whoever was reading, such as `head`, has seen enough.
+            Some(io::ErrorKind::BrokenPipe) => {}
+            _ if self.json => eprintln!("{}", json!({ "error": message })),
+            _ => eprintln!("error: {message}"),
+        }
+        Ending::Error
+    }
+}
+
+pub fn date(timestamp: Timestamp) -> impl Display {
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_micros(timestamp.0).min(LAST_DATE))
+}
+
+pub fn outcome(outcome: Outcome) -> String {
+    match outcome {
+        Outcome::Applied => "applied".into(),
+        Outcome::Rejected(why) => format!("rejected: {why}"),
+    }
+}
+
+/// Lines up rows of cells in columns.
+pub fn table<const COLUMNS: usize>(rows: &[[String; COLUMNS]]) -> String {
+    let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+    let widths: [usize; COLUMNS] = std::array::from_fn(width);
+    let line = |row: &[String; COLUMNS]| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        cells.collect::<String>().trim_end().to_owned()
+    };
+    rows.iter().map(line).collect::<Vec<_>>().join("\n")
+}
