@@ -25,6 +25,9 @@ pub enum Unavailable {
     /// It keeps balances for recent heights only.
     #[error("balances at that height are no longer kept; ask for a recent one")]
     HeightTooOld,
+    /// The cursor does not come from this statement.
+    #[error("the cursor does not belong to this wallet and currency; start again without one")]
+    BadCursor,
     /// Its disk or its archive let it down.
     #[error("this validator cannot read its data ({0}); ask another")]
     Storage(String),

@@ -35,7 +35,9 @@ impl CallError {
     fn codes(&self) -> (&'static str, StatusCode, Code) {
         let unavailable = |name| (name, StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable);
         match self {
-            Self::Malformed(_) => ("malformed", StatusCode::BAD_REQUEST, Code::InvalidArgument),
+            Self::Malformed(_) | Self::Unavailable(Unavailable::BadCursor) => {
+                ("malformed", StatusCode::BAD_REQUEST, Code::InvalidArgument)
+            }
             Self::TooLarge => ("too_large", StatusCode::PAYLOAD_TOO_LARGE, Code::InvalidArgument),
             Self::UnknownCall => ("unknown_call", StatusCode::NOT_FOUND, Code::Unimplemented),
             Self::UnknownCredential => {

@@ -31,7 +31,8 @@ pub enum StartError {
     Io(#[from] io::Error),
 }
 
-/// The links to all peers. Dropping it closes them.
+/// The links to all peers. Dropping it closes them and waits for their threads, so it must not be
+/// dropped inside an asynchronous task.
 pub struct Links {
     me: ValidatorIndex,
     peers: Vec<Arc<PeerLinks>>,
@@ -121,12 +122,5 @@ impl Links {
         config.listener.set_nonblocking(true)?;
         tokio::spawn(listener.run(tokio::net::TcpListener::from_std(config.listener)?));
         Ok(())
-    }
-}
-
-impl Drop for Links {
-    fn drop(&mut self) {
-        // Without waiting, because the last handle may be dropped inside an asynchronous task.
-        self.runtimes.drain(..).for_each(Runtime::shutdown_background);
     }
 }

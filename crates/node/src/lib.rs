@@ -1,7 +1,38 @@
-//! The running validator.
+//! The running validator: the threads, sockets, files and clock around the state machine.
+//!
+//! [`run`] is the whole process; [`Node`] is the same without logging and signals, for a program
+//! that embeds one. Both start from a [`NodeConfig`].
+//!
+//! What it guarantees:
+//!
+//! - One thread owns the state machine, and never waits for a disk, a peer or a client.
+//! - Every queue is bounded, and peers and clients take equal turns in each.
+//! - Each submitted transfer gets exactly one answer, and a repeat gets the first receipt.
+//! - A wrong file, folder or port is one clear error, before anything is written.
+//! - If one thread fails, all stop. Stopping at any moment is safe, however it comes about.
 
+mod admin;
+mod backend;
+mod clock;
+mod door;
+mod error;
+mod evidence;
+mod hooks;
+mod metrics;
+mod node;
+mod parts;
+mod ports;
+mod process;
+mod queries;
+mod queues;
 mod setup;
+mod threads;
 
+pub use clock::WallClock;
+pub use error::NodeError;
+pub use hooks::{Hooks, Wrap};
+pub use node::Node;
+pub use process::run;
 pub use setup::{
     AdminConfig, FileError, LogConfig, LogFormat, Network, NetworkPlan, NodeConfig, PeersConfig,
     Resources, Site, ValidatorKeys,

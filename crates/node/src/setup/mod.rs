@@ -2,10 +2,12 @@
 
 mod config;
 mod files;
+mod identity;
 mod keys;
 mod network;
 
 pub use config::{AdminConfig, LogConfig, LogFormat, NodeConfig, PeersConfig, Resources};
 pub use files::FileError;
+pub(crate) use identity::Identity;
 pub use keys::ValidatorKeys;
 pub use network::{Network, NetworkPlan, Site};

@@ -1,0 +1,80 @@
+//! The operator's endpoints, on a port of their own. All are read-only.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use axum::{Json, Router};
+use prometheus_client::registry::Registry;
+use tidewater_api::{Backend, NodeStatus};
+use tidewater_validator::{Evidence, Readiness};
+
+use crate::backend::NodeBackend;
+use crate::metrics::Readings;
+use crate::parts::Parts;
+
+/// The core reports at least once a second, so this long without means that it hangs.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+struct Admin {
+    parts: Arc<Parts>,
+    registry: Registry,
+}
+
+pub(crate) fn routes(parts: Arc<Parts>) -> Router {
+    let registry = parts.metrics.registry(Readings(parts.clone()));
+    Router::new()
+        .route("/metrics", get(metrics))
+        .route("/health", get(health))
+        .route("/ready", get(ready))
+        .route("/status", get(status))
+        .route("/evidence", get(evidence))
+        .with_state(Arc::new(Admin { parts, registry }))
+}
+
+impl Admin {
+    fn is_stuck(&self) -> bool {
+        self.parts.queries.progress.borrow().published.elapsed() > STUCK_AFTER
+    }
+}
+
+async fn metrics(State(admin): State<Arc<Admin>>) -> impl IntoResponse {
+    let mut text = String::new();
+    let encoded = prometheus_client::encoding::text::encode(&mut text, &admin.registry);
+    encoded.expect("writing to memory cannot fail");
+    ([(header::CONTENT_TYPE, OPEN_METRICS)], text)
+}
+
+/// Fails only when a restart would help. A validator that is merely behind is healthy.
+async fn health(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
+    if admin.is_stuck() {
+        (StatusCode::SERVICE_UNAVAILABLE, "stuck\n")
+    } else {
+        (StatusCode::OK, "ok\n")
+    }
+}
+
+/// Succeeds while clients should be sent here.
+async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
+    let readiness = admin.parts.queries.progress.borrow().status.readiness;
+    let obstacle = match readiness {
+        _ if admin.is_stuck() => "stuck\n",
+        Readiness::Starting => "starting\n",
+        Readiness::Behind => "behind\n",
+        Readiness::DiskFull => "disk full\n",
+        Readiness::Ready => return (StatusCode::OK, "ready\n"),
+    };
+    (StatusCode::SERVICE_UNAVAILABLE, obstacle)
+}
+
+async fn status(State(admin): State<Arc<Admin>>) -> Json<NodeStatus> {
+    Json(NodeBackend(admin.parts.clone()).status())
+}
+
+async fn evidence(State(admin): State<Arc<Admin>>) -> Json<Vec<Evidence>> {
+    Json(admin.parts.evidence.all())
+}

@@ -1,0 +1,142 @@
+//! The validator as the client API sees it.
+//!
+//! What is in the log is true for ever, so it is told even by a validator that lags. What is
+//! *not* there, and what is the latest, only one that has caught up may say.
+
+use std::sync::Arc;
+
+use tidewater_api::{
+    Answers, Backend, BalanceAnswer, BalanceQuery, ClientId, LogQuery, LogRecord, Lookup,
+    NodeStatus, StatementPage, StatementQuery, Unavailable, async_trait,
+};
+use tidewater_protocol::{Genesis, Position, Transfer, TransferId};
+use tidewater_replica::{self as replica, Entry, ReadError, Reader};
+
+use crate::parts::Parts;
+use crate::setup::Identity;
+
+pub(crate) struct NodeBackend(pub(crate) Arc<Parts>);
+
+#[async_trait]
+impl Backend for NodeBackend {
+    fn genesis(&self) -> &Genesis {
+        &self.0.identity.genesis
+    }
+
+    fn submit(&self, client: ClientId, transfers: Vec<Transfer>, answers: Answers) {
+        self.0.door.submit(tidewater_validator::ClientId(client.0), transfers, &answers);
+    }
+
+    async fn transfer(&self, id: TransferId) -> Result<Lookup, Unavailable> {
+        let is_caught_up = self.0.queries.is_caught_up();
+        self.read(move |reader, Identity { signer, committee, .. }| {
+            Ok(match reader.transfer(id) {
+                Ok(replica::Lookup::Settled(entry)) => {
+                    Lookup::Settled(entry.transfer, entry.receipt)
+                }
+                Ok(replica::Lookup::Expired(it)) => Lookup::Expired(signer.share(committee, &it)),
+                Ok(replica::Lookup::Pending) | Err(ReadError::Uncertified) if is_caught_up => {
+                    Lookup::Pending
+                }
+                _ => Lookup::Behind,
+            })
+        })
+        .await
+    }
+
+    async fn balance(&self, query: BalanceQuery) -> Result<BalanceAnswer, Unavailable> {
+        self.require_caught_up(query.height.is_none())?;
+        self.read(move |reader, Identity { signer, committee, .. }| {
+            let balance = reader.balance(query.wallet, query.currency, query.height)?;
+            let share = query.signed.then(|| signer.share(committee, &balance));
+            Ok(BalanceAnswer { balance, share })
+        })
+        .await
+    }
+
+    async fn log(&self, query: LogQuery) -> Result<Vec<LogRecord>, Unavailable> {
+        let read = move |reader: &Reader, _: &_| {
+            Ok(records(reader.log(query.from, query.limit)?, query.proofs))
+        };
+        let page = self.read(read).await?;
+        self.require_caught_up(page.is_empty()).map(|()| page)
+    }
+
+    async fn wait_for_position(&self, position: Position) {
+        let mut progress = self.0.queries.progress.clone();
+        while self.0.queries.reader.head().next_position() <= position {
+            if progress.changed().await.is_err() {
+                std::future::pending().await // The node is stopping, and its API with it.
+            }
+        }
+    }
+
+    async fn statement(&self, query: StatementQuery) -> Result<StatementPage, Unavailable> {
+        self.require_caught_up(query.cursor.is_none())?;
+        self.read(move |reader, _| {
+            let page = reader.statement(query.wallet, query.currency, query.cursor, query.limit)?;
+            Ok(StatementPage {
+                records: records(page.entries, query.proofs),
+                next_cursor: page.next,
+            })
+        })
+        .await
+    }
+
+    fn status(&self) -> NodeStatus {
+        let connected = self.0.links.statistics().filter(|(_, peer)| peer.is_connected()).count();
+        let status = self.0.queries.progress.borrow().status.clone();
+        let head = self.0.queries.reader.head();
+        NodeStatus {
+            network: self.0.identity.committee.network(),
+            validator: self.0.identity.signer.index(),
+            caught_up: status.readiness.is_caught_up(),
+            round: status.ordering.round,
+            committed_height: status.committed.height.max(head.height),
+            executed_height: head.height,
+            executed_timestamp: head.timestamp,
+            log_length: head.next_position(),
+            connected_peers: connected as u32,
+            leaders: status.upcoming_leaders,
+        }
+    }
+}
+
+impl NodeBackend {
+    /// Runs `read` on a thread that may wait for the disk, or take its time to sign.
+    async fn read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Reader, &Identity) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, Unavailable> {
+        let parts = self.0.clone();
+        let finished = self
+            .0
+            .queries
+            .try_turn()?
+            .spawn(move || read(&parts.queries.reader, &parts.identity))
+            .await;
+        finished.map_err(|error| Unavailable::Storage(error.to_string()))?.map_err(explain)
+    }
+
+    fn require_caught_up(&self, is_about_the_present: bool) -> Result<(), Unavailable> {
+        let is_stale = is_about_the_present && !self.0.queries.is_caught_up();
+        if is_stale { Err(Unavailable::Behind) } else { Ok(()) }
+    }
+}
+
+fn records(entries: Vec<Entry>, with_proofs: bool) -> Vec<LogRecord> {
+    let record = |Entry { transfer, receipt }| {
+        let mut record = LogRecord::proven(transfer, receipt);
+        record.receipt.take_if(|_| !with_proofs);
+        record
+    };
+    entries.into_iter().map(record).collect()
+}
+
+fn explain(error: ReadError) -> Unavailable {
+    match error {
+        ReadError::Behind | ReadError::Uncertified => Unavailable::Behind,
+        ReadError::TooOld => Unavailable::HeightTooOld,
+        ReadError::BadCursor => Unavailable::BadCursor,
+    }
+}

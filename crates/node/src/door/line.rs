@@ -1,0 +1,117 @@
+//! Transfers that wait for their signatures to be checked: bounded, and fair among clients.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tidewater_api::Answers;
+use tidewater_protocol::Transfer;
+use tidewater_validator::ClientId;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::queues::Turns;
+
+const CAPACITY_BYTES: usize = 32 << 20;
+/// Checking more signatures at once than this gains little, and keeps a worker from urgent jobs.
+const GROUP_TRANSFERS: usize = 512;
+/// Short enough that the core's queue, which is full when a pause begins, cannot run dry.
+const LONGEST_PAUSE: Duration = Duration::from_millis(50);
+
+/// Some transfers of one request.
+pub(super) struct Submission {
+    pub(super) client: ClientId,
+    pub(super) transfers: Vec<Transfer>,
+    pub(super) answers: Answers,
+    pub(super) arrived: Instant,
+    /// Their share of the line's capacity, until the core has seen them.
+    pub(super) room: OwnedSemaphorePermit,
+}
+
+pub(super) struct Line {
+    room: Arc<Semaphore>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    waiting: Turns<ClientId, Submission>,
+    /// Only clients that have something waiting are listed.
+    waiting_bytes: HashMap<ClientId, usize>,
+    paused_until: HashMap<ClientId, Instant>,
+    is_worker_called: bool,
+}
+
+impl Default for Line {
+    fn default() -> Self {
+        Self { room: Arc::new(Semaphore::new(CAPACITY_BYTES)), state: Mutex::default() }
+    }
+}
+
+impl Line {
+    /// Queues as many as there is room for, and returns the rest.
+    ///
+    /// No client may hold more than is still free, so a newcomer always finds room.
+    pub(super) fn join(
+        &self,
+        client: ClientId,
+        transfers: Vec<Transfer>,
+        answers: &Answers,
+    ) -> Vec<Transfer> {
+        let mut rest = transfers.into_iter();
+        let mut state = self.state.lock();
+        while rest.len() > 0 {
+            let part = &rest.as_slice()[..rest.len().min(GROUP_TRANSFERS)];
+            let size_bytes: usize = part.iter().map(|transfer| transfer.bytes().len()).sum();
+            let held_bytes = size_bytes + state.waiting_bytes.get(&client).unwrap_or(&0);
+            let room = self.room.clone().try_acquire_many_owned(size_bytes as u32).ok();
+            let Some(room) = room.filter(|_| held_bytes <= self.room.available_permits()) else {
+                break;
+            };
+            let transfers = rest.by_ref().take(GROUP_TRANSFERS).collect();
+            let (answers, arrived) = (answers.clone(), Instant::now());
+            state.waiting_bytes.insert(client, held_bytes);
+            state.waiting.push(client, Submission { client, transfers, answers, arrived, room });
+        }
+        rest.collect()
+    }
+
+    /// Whether something waits that no worker has been called for. The caller must then call one.
+    pub(super) fn needs_worker(&self) -> bool {
+        let mut state = self.state.lock();
+        !state.waiting_bytes.is_empty() && !std::mem::replace(&mut state.is_worker_called, true)
+    }
+
+    /// Takes turns from the clients until there is a group's worth, or nothing more waits.
+    pub(super) fn next_group(&self) -> Vec<Submission> {
+        let mut state = self.state.lock();
+        state.is_worker_called = false;
+        let (mut group, mut count) = (Vec::new(), 0);
+        while count < GROUP_TRANSFERS
+            && let Some(submission) = state.waiting.pop()
+        {
+            let held_bytes = state.waiting_bytes.entry(submission.client).or_default();
+            *held_bytes -= submission.room.num_permits();
+            if *held_bytes == 0 {
+                state.waiting_bytes.remove(&submission.client);
+            }
+            count += submission.transfers.len();
+            group.push(submission);
+        }
+        group
+    }
+
+    /// The core has no room for this client. Until it may have, checking the client's signatures
+    /// would only take CPU from the transfers that were admitted.
+    pub(super) fn pause(&self, client: ClientId, duration: Duration) {
+        let now = Instant::now();
+        let paused_until = &mut self.state.lock().paused_until;
+        paused_until.retain(|_, until| *until > now);
+        paused_until.insert(client, now + duration.min(LONGEST_PAUSE));
+    }
+
+    /// How much longer the client is paused, if it is.
+    pub(super) fn pause_of(&self, client: ClientId) -> Option<Duration> {
+        self.state.lock().paused_until.get(&client)?.checked_duration_since(Instant::now())
+    }
+}

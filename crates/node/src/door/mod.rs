@@ -1,0 +1,256 @@
+//! Where clients' transfers enter, and where their answers leave.
+//!
+//! ```text
+//! submit ─► line ─► check (on a worker) ─► the core's verdict ─► wait ─► receipt
+//!             │       │         └─ seen before ─► first receipt    │
+//!             └───────┴───────────► refused ◄──────┘               └─► pending
+//! ```
+//!
+//! Each submitted transfer gets exactly one answer. A transfer starts to wait *before* the ledger
+//! is asked about it, so a block that is certified in between cannot pass it by.
+
+mod line;
+mod receipts;
+mod waiters;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_api::{Answer, Answers, Reason, Refusal};
+use tidewater_protocol::{
+    Committee, Position, Receipt, Transfer, TransferError, TransferId, Verified,
+};
+use tidewater_replica::{Lookup, ReadError, Screening};
+use tidewater_validator::{self as validator, ClientId};
+use tokio::sync::OwnedSemaphorePermit;
+
+use self::line::{Line, Submission};
+pub(crate) use self::receipts::hand_out_receipts;
+use self::waiters::Waiters;
+use crate::clock::Clock;
+use crate::metrics::Metrics;
+use crate::queries::Queries;
+use crate::threads::{Arrival, Mailboxes, Tasks};
+
+const RETRY_WHEN_BUSY: Duration = Duration::from_millis(100);
+const RETRY_WHEN_BEHIND: Duration = Duration::from_secs(1);
+const RETRY_WHEN_DISK_FULL: Duration = Duration::from_secs(5);
+
+pub(crate) struct Door {
+    committee: Arc<Committee>,
+    clock: Arc<Clock>,
+    queries: Queries,
+    mailboxes: Arc<Mailboxes>,
+    metrics: Arc<Metrics>,
+    line: Line,
+    waiters: Waiters,
+}
+
+/// Transfers that have passed the door, on their way to the core.
+pub(crate) struct Checked {
+    pub(crate) transfers: Vec<Verified<Transfer>>,
+    pub(crate) ticket: Ticket,
+}
+
+/// What is needed to pass on the core's verdicts about one submission.
+pub(crate) struct Ticket {
+    pub(crate) number: u64,
+    pub(crate) client: ClientId,
+    pub(crate) arrived: Instant,
+    ids: Vec<TransferId>,
+    answers: Answers,
+    _room: OwnedSemaphorePermit,
+}
+
+type Sound = (TransferId, Verified<Transfer>);
+
+impl Door {
+    pub(crate) fn new(
+        committee: &Arc<Committee>,
+        clock: &Arc<Clock>,
+        queries: &Queries,
+        mailboxes: &Arc<Mailboxes>,
+        metrics: &Arc<Metrics>,
+    ) -> Self {
+        Self {
+            committee: committee.clone(),
+            clock: clock.clone(),
+            queries: queries.clone(),
+            mailboxes: mailboxes.clone(),
+            metrics: metrics.clone(),
+            line: Line::default(),
+            waiters: Waiters::default(),
+        }
+    }
+
+    /// How many submitted transfers wait for their receipts.
+    pub(crate) fn waiting(&self) -> usize {
+        self.waiters.len()
+    }
+
+    /// Puts transfers in line for their check, without blocking.
+    pub(crate) fn submit(&self, client: ClientId, transfers: Vec<Transfer>, answers: &Answers) {
+        self.metrics.submitted.inc_by(transfers.len() as u64);
+        let turned_away = self.line.join(client, transfers, answers);
+        self.refuse_all(&turned_away, answers, Refusal::busy(RETRY_WHEN_BUSY));
+        self.call_worker();
+    }
+
+    /// Checks the next group in line. It takes milliseconds, and belongs on a worker.
+    pub(crate) fn check(self: &Arc<Self>) {
+        let mut group = self.line.next_group();
+        self.call_worker();
+        group.retain(|Submission { client, transfers, answers, .. }| {
+            let pause = self.line.pause_of(*client);
+            pause.map(|left| self.refuse_all(transfers, answers, Refusal::busy(left))).is_none()
+        });
+        let transfers = group.iter().flat_map(|it| it.transfers.iter().cloned()).collect();
+        let mut verdicts = self.committee.verify_transfers(transfers).into_iter();
+        for submission in group {
+            let sound = self.keep_sound(&submission, &mut verdicts);
+            self.admit(submission, sound);
+        }
+    }
+
+    /// Passes on what the core said about the transfers of `ticket`.
+    pub(crate) fn on_verdicts(&self, ticket: &Ticket, verdicts: &[Result<(), validator::Refusal>]) {
+        for (&id, verdict) in ticket.ids.iter().zip(verdicts) {
+            match *verdict {
+                Ok(()) => ticket.answers.accepted(id),
+                Err(refusal) => self.withdraw(id, ticket.number, explain(refusal)),
+            }
+        }
+        if let Some(Err(validator::Refusal::Busy { retry_after })) = verdicts.last() {
+            self.line.pause(ticket.client, *retry_after);
+        }
+    }
+
+    fn call_worker(&self) {
+        if self.line.needs_worker() {
+            self.mailboxes.workers.put(Tasks::push_door);
+        }
+    }
+
+    fn keep_sound(
+        &self,
+        submission: &Submission,
+        verdicts: impl Iterator<Item = Result<Verified<Transfer>, TransferError>>,
+    ) -> Vec<Sound> {
+        let latest_deadline = self.clock.now() + self.committee.parameters().max_deadline_ahead();
+        let mut sound = Vec::with_capacity(submission.transfers.len());
+        for (id, verdict) in submission.transfers.iter().map(Transfer::id).zip(verdicts) {
+            match verdict {
+                Err(error) => self.refuse(id, &submission.answers, error.into()),
+                Ok(_) if id.deadline() > latest_deadline => {
+                    self.refuse(id, &submission.answers, Reason::DeadlineTooFar.into());
+                }
+                Ok(transfer) => sound.push((id, transfer)),
+            }
+        }
+        sound
+    }
+
+    fn admit(self: &Arc<Self>, submission: Submission, sound: Vec<Sound>) {
+        let Submission { client, answers, arrived, room, .. } = submission;
+        let Some(number) = self.waiters.add(sound.iter().map(|(id, _)| *id), &answers) else {
+            let busy = Refusal::busy(RETRY_WHEN_BUSY);
+            return sound.iter().for_each(|(id, _)| self.refuse(*id, &answers, busy));
+        };
+        let (ids, transfers): (Vec<_>, _) = self.keep_new(sound, number).into_iter().unzip();
+        if !ids.is_empty() {
+            let ticket = Ticket { number, client, arrived, ids, answers, _room: room };
+            let arrival = Arrival::Transfers(Checked { transfers, ticket });
+            self.mailboxes.core.put(|inbox| inbox.push(arrival));
+        }
+    }
+
+    /// Asks the ledger, and keeps the transfers that could still enter the log.
+    fn keep_new(self: &Arc<Self>, sound: Vec<Sound>, ticket: u64) -> Vec<Sound> {
+        let now = self.clock.now();
+        let screenings =
+            self.queries.reader.screen(sound.iter().map(|(id, it)| (*id, it.sender())));
+        let (mut new, mut old) = (Vec::with_capacity(sound.len()), Vec::new());
+        for ((id, transfer), screening) in sound.into_iter().zip(screenings) {
+            match screening {
+                Screening::Logged(position) => old.push((id, Some(position))),
+                Screening::Late => old.push((id, None)),
+                _ if id.deadline() < now => {
+                    self.withdraw(id, ticket, self.unless_behind(Reason::DeadlinePassed));
+                }
+                Screening::NoWallet => {
+                    self.withdraw(id, ticket, self.unless_behind(Reason::UnknownSender));
+                }
+                Screening::New => new.push((id, transfer)),
+            }
+        }
+        if !old.is_empty() {
+            self.answer_old(old, ticket);
+        }
+        new
+    }
+
+    /// Their receipts may have to be read from the disk, which no worker should wait for.
+    fn answer_old(self: &Arc<Self>, old: Vec<(TransferId, Option<Position>)>, ticket: u64) {
+        let Ok(turn) = self.queries.try_turn() else {
+            let busy = Refusal::busy(RETRY_WHEN_BUSY);
+            return old.into_iter().for_each(|(id, _)| self.withdraw(id, ticket, busy));
+        };
+        let door = self.clone();
+        turn.spawn(move || {
+            for (id, position) in old {
+                match door.first_receipt(id, position) {
+                    Ok(Some(receipt)) => door.settle(receipt),
+                    Ok(None) => door.withdraw(id, ticket, Reason::DeadlinePassed.into()),
+                    Err(ReadError::Uncertified) => {} // It waits, like a new one.
+                    Err(_) => door.withdraw(id, ticket, Refusal::behind(RETRY_WHEN_BEHIND)),
+                }
+            }
+        });
+    }
+
+    /// `None` if the transfer expired without one.
+    fn first_receipt(
+        &self,
+        id: TransferId,
+        position: Option<Position>,
+    ) -> Result<Option<Receipt>, ReadError> {
+        let reader = &self.queries.reader;
+        if let Some(position) = position {
+            return reader.receipt(position).map(Some);
+        }
+        match reader.transfer(id)? {
+            Lookup::Settled(entry) => Ok(Some(entry.receipt)),
+            Lookup::Expired(_) => Ok(None),
+            Lookup::Pending => Err(ReadError::Uncertified),
+        }
+    }
+
+    /// A validator that lags cannot tell what the ledger lacks.
+    fn unless_behind(&self, reason: Reason) -> Refusal {
+        if self.queries.is_caught_up() { reason.into() } else { Refusal::behind(RETRY_WHEN_BEHIND) }
+    }
+
+    /// Refuses a transfer that has begun to wait, unless it has been answered since.
+    fn withdraw(&self, id: TransferId, ticket: u64, refusal: Refusal) {
+        if let Some(answers) = self.waiters.withdraw(id, ticket) {
+            self.refuse(id, &answers, refusal);
+        }
+    }
+
+    fn refuse_all(&self, transfers: &[Transfer], answers: &Answers, refusal: Refusal) {
+        transfers.iter().for_each(|transfer| self.refuse(transfer.id(), answers, refusal));
+    }
+
+    fn refuse(&self, id: TransferId, answers: &Answers, refusal: Refusal) {
+        self.metrics.count_refusal(refusal.reason);
+        answers.send(Answer::refused(id, refusal));
+    }
+}
+
+fn explain(refusal: validator::Refusal) -> Refusal {
+    match refusal {
+        validator::Refusal::Busy { retry_after } => Refusal::busy(retry_after),
+        validator::Refusal::Behind => Refusal::behind(RETRY_WHEN_BEHIND),
+        validator::Refusal::DiskFull => Refusal::busy(RETRY_WHEN_DISK_FULL),
+    }
+}

@@ -1,0 +1,42 @@
+//! Why a validator cannot start, or cannot go on.
+
+use std::io;
+use std::net::SocketAddr;
+
+use crate::FileError;
+
+/// One clear reason. An error at the start has changed nothing in the data folder.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    /// A file that the configuration names is missing or wrong.
+    #[error(transparent)]
+    File(#[from] FileError),
+    /// A port cannot be had.
+    #[error("cannot listen on {address}: {reason}; stop what uses it, or change {setting}")]
+    Listen {
+        /// The setting that names it.
+        setting: &'static str,
+        /// Which.
+        address: SocketAddr,
+        /// What the system says.
+        reason: io::Error,
+    },
+    /// The client API's settings cannot be used.
+    #[error(transparent)]
+    Api(#[from] tidewater_api::BindError),
+    /// The peer links cannot start.
+    #[error(transparent)]
+    Links(#[from] tidewater_links::StartError),
+    /// The data folder is not this validator's, or the disk has failed.
+    #[error(transparent)]
+    Storage(#[from] tidewater_storage::Error),
+    /// The log filter cannot be understood.
+    #[error("log.filter, or RUST_LOG, is not a valid filter: {0}")]
+    LogFilter(String),
+    /// The system refused a thread, a timer or a signal handler.
+    #[error("the system refused a resource: {0}")]
+    System(io::Error),
+    /// One of our own invariants broke.
+    #[error("the {0} thread panicked; this is a bug")]
+    Panicked(&'static str),
+}

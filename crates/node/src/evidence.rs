@@ -1,0 +1,88 @@
+//! Keeps the proofs of lies that this validator has witnessed.
+//!
+//! Each is a JSON file in the data folder, which anyone can check against genesis alone.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_protocol::{Committee, ValidatorIndex};
+use tidewater_storage::Disk;
+use tidewater_storage::disk::WriteMode;
+use tidewater_validator::Evidence;
+
+const FILE_PREFIX: &str = "evidence-";
+
+/// One proof of each kind convicts a validator. Keeping more would let it fill our disk.
+type Charge = (ValidatorIndex, &'static str);
+
+pub(crate) struct EvidenceLocker {
+    disk: Arc<dyn Disk>,
+    kept: Mutex<BTreeMap<Charge, Evidence>>,
+    unsaved: Mutex<Vec<Evidence>>,
+}
+
+impl EvidenceLocker {
+    /// Takes up what earlier runs have saved, as far as it is intact.
+    pub(crate) fn open(disk: Arc<dyn Disk>, committee: &Committee) -> io::Result<Self> {
+        let mut kept = BTreeMap::new();
+        for name in disk.list()?.iter().filter(|name| name.starts_with(FILE_PREFIX)) {
+            match read(&*disk, name).ok().filter(|evidence| evidence.check(committee).is_ok()) {
+                Some(evidence) => _ = kept.insert(charge(&evidence), evidence),
+                None => tracing::warn!(file = name, "a file of evidence is damaged"),
+            }
+        }
+        Ok(Self { disk, kept: Mutex::new(kept), unsaved: Mutex::default() })
+    }
+
+    /// Keeps `evidence` if it is the first of its kind against its culprit. Does not wait.
+    pub(crate) fn add(&self, evidence: Evidence) {
+        let (culprit, kind) = charge(&evidence);
+        self.kept.lock().entry((culprit, kind)).or_insert_with(|| {
+            tracing::error!(%culprit, kind, "a validator was caught lying");
+            self.unsaved.lock().push(evidence.clone());
+            evidence
+        });
+    }
+
+    /// Writes what is new. What a full disk refuses is tried again at the next call.
+    pub(crate) fn save(&self) {
+        let mut unsaved = std::mem::take(&mut *self.unsaved.lock());
+        unsaved.retain(|evidence| write(&*self.disk, evidence).is_err());
+        self.unsaved.lock().extend(unsaved);
+    }
+
+    pub(crate) fn all(&self) -> Vec<Evidence> {
+        self.kept.lock().values().cloned().collect()
+    }
+
+    pub(crate) fn count_by_culprit(&self) -> BTreeMap<ValidatorIndex, usize> {
+        let mut counts = BTreeMap::new();
+        self.kept.lock().keys().for_each(|(culprit, _)| *counts.entry(*culprit).or_default() += 1);
+        counts
+    }
+}
+
+fn charge(evidence: &Evidence) -> Charge {
+    let kind = match evidence {
+        Evidence::DoubleVote(_) => "double-vote",
+        Evidence::WrongResults { .. } => "wrong-results",
+    };
+    (evidence.culprit(), kind)
+}
+
+fn read(disk: &dyn Disk, name: &str) -> io::Result<Evidence> {
+    let file = disk.open(name)?;
+    let mut bytes = vec![0; file.size_bytes()? as usize];
+    file.read_at(0, &mut bytes)?;
+    Ok(serde_json::from_slice(&bytes)?)
+}
+
+fn write(disk: &dyn Disk, evidence: &Evidence) -> io::Result<()> {
+    let (culprit, kind) = charge(evidence);
+    let file = disk.create(&format!("{FILE_PREFIX}{culprit}-{kind}.json"), WriteMode::Buffered)?;
+    file.append(&serde_json::to_vec_pretty(evidence)?)?;
+    file.sync()?;
+    disk.sync_names()
+}

@@ -1,0 +1,39 @@
+//! Where a program that embeds the node can come between its parts.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use tidewater_api::Backend;
+use tidewater_protocol::{Committee, Signer};
+use tidewater_storage::Disk;
+use tidewater_validator::Machine;
+
+use crate::WallClock;
+
+/// Gets a part as the node made it, with the validator's committee and key, and returns the part
+/// to use instead.
+pub type Wrap<Part> = Box<dyn FnOnce(Part, &Arc<Committee>, &Arc<dyn Signer>) -> Part + Send>;
+
+/// The default changes nothing. The lab uses these to run liars and failing disks in real
+/// processes, so that the shipped binary needs no switch for them.
+pub struct Hooks {
+    /// Wraps the state machine.
+    pub machine: Wrap<Box<dyn Machine>>,
+    /// Wraps the data folder.
+    pub disk: Wrap<Arc<dyn Disk>>,
+    /// Wraps what the client API talks to.
+    pub backend: Wrap<Arc<dyn Backend>>,
+    /// Tells the calendar time.
+    pub wall_clock: WallClock,
+}
+
+impl Default for Hooks {
+    fn default() -> Self {
+        Self {
+            machine: Box::new(|machine, _, _| machine),
+            disk: Box::new(|disk, _, _| disk),
+            backend: Box::new(|backend, _, _| backend),
+            wall_clock: Arc::new(SystemTime::now),
+        }
+    }
+}

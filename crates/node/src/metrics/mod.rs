@@ -1,0 +1,156 @@
+//! What the node counts and times as it works. `docs/operations.md` explains each metric.
+
+mod readings;
+mod threads;
+mod trace;
+
+use std::time::{Duration, Instant};
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use tidewater_api::Reason;
+use tidewater_protocol::{Block, ValidatorIndex};
+use tidewater_validator::Message;
+
+pub(crate) use self::readings::Readings;
+pub(crate) use self::trace::{Stage, Tracer};
+
+type Labels<Value, const COUNT: usize> = [(&'static str, Value); COUNT];
+type Timings = Family<Labels<&'static str, 1>, Histogram, fn() -> Histogram>;
+
+pub(crate) struct Metrics {
+    pub(crate) submitted: Counter,
+    pub(crate) receipts: Counter,
+    pub(crate) executed: Counter,
+    pub(crate) repairs: Counter,
+    pub(crate) sent: Traffic,
+    pub(crate) received: Traffic,
+    refused: Family<Labels<&'static str, 1>, Counter>,
+    malformed: Family<Labels<u16, 1>, Counter>,
+    committed_bytes: Family<Labels<u16, 1>, Counter>,
+    proposed_blocks: Family<Labels<u16, 1>, Counter>,
+    stages: Timings,
+    work: Timings,
+    work_wait: Timings,
+}
+
+/// Messages in one direction, by kind.
+#[derive(Default)]
+pub(crate) struct Traffic {
+    messages: Family<Labels<&'static str, 2>, Counter>,
+    bytes: Family<Labels<&'static str, 2>, Counter>,
+}
+
+impl Traffic {
+    pub(crate) fn count(&self, message: &Message, copies: usize, size_bytes: usize) {
+        let part = match message {
+            Message::Dissemination(_) => "dissemination",
+            Message::Ordering(_) => "ordering",
+            Message::CatchUp(_) => "catch-up",
+            Message::Results(_) => "results",
+        };
+        let labels = [("part", part), ("kind", message.kind())];
+        self.messages.get_or_create(&labels).inc_by(copies as u64);
+        self.bytes.get_or_create(&labels).inc_by((copies * size_bytes) as u64);
+    }
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        // From 1 ms to 16 s in steps of √2, and from 0.1 ms to 6.5 s in steps of 4.
+        let fine = || Histogram::new(exponential_buckets(0.001, std::f64::consts::SQRT_2, 29));
+        let coarse = || Histogram::new(exponential_buckets(0.0001, 4.0, 9));
+        Self {
+            submitted: Counter::default(),
+            receipts: Counter::default(),
+            executed: Counter::default(),
+            repairs: Counter::default(),
+            sent: Traffic::default(),
+            received: Traffic::default(),
+            refused: Family::default(),
+            malformed: Family::default(),
+            committed_bytes: Family::default(),
+            proposed_blocks: Family::default(),
+            stages: Timings::new_with_constructor(fine),
+            work: Timings::new_with_constructor(coarse),
+            work_wait: Timings::new_with_constructor(coarse),
+        }
+    }
+}
+
+impl Metrics {
+    /// A registry that shows these metrics, and `readings` as they are at each scrape.
+    pub(crate) fn registry(&self, readings: Readings) -> Registry {
+        let mut registry = Registry::with_prefix("tidewater");
+        macro_rules! register {
+            ($($name:literal, $metric:expr, $help:literal;)*) => {
+                $(registry.register($name, $help, $metric.clone());)*
+            };
+        }
+        register! {
+            "transfers_submitted", self.submitted, "Transfers that clients brought to the door";
+            "transfers_refused", self.refused, "Transfers that the door refused";
+            "receipts", self.receipts, "Receipts handed to waiting clients";
+            "transfers_executed", self.executed, "Log entries executed, from all authors";
+            "stage_seconds", self.stages, "Where sampled transfers of our own clients waited";
+            "work_seconds", self.work, "How long each piece of work took";
+            "work_wait_seconds", self.work_wait, "How long it waited for a thread";
+            "messages_sent", self.sent.messages, "Messages queued for peers";
+            "messages_received", self.received.messages, "Messages from peers";
+            "message_sent_bytes", self.sent.bytes, "Bytes queued for peers";
+            "message_received_bytes", self.received.bytes, "Bytes from peers";
+            "peer_malformed_messages", self.malformed, "Messages that could not be decoded";
+            "peer_committed_bytes", self.committed_bytes, "Committed payload, by its author";
+            "peer_committed_blocks", self.proposed_blocks, "Committed blocks, by their proposer";
+            "repairs", self.repairs, "Times that something on the disk was damaged or missing";
+        }
+        registry.register_collector(Box::new(readings));
+        registry
+    }
+
+    pub(crate) fn observe_stage(&self, stage: Stage, duration: Duration) {
+        let (_, name) = Stage::ALL[stage as usize];
+        self.stages.get_or_create(&[("stage", name)]).observe(duration.as_secs_f64());
+    }
+
+    /// Does `work`, which has waited since `queued`.
+    pub(crate) fn time_work<T>(
+        &self,
+        kind: &'static str,
+        queued: Instant,
+        work: impl FnOnce() -> T,
+    ) -> T {
+        let started = Instant::now();
+        let outcome = work();
+        let labels = [("kind", kind)];
+        self.work.get_or_create(&labels).observe(started.elapsed().as_secs_f64());
+        self.work_wait.get_or_create(&labels).observe((started - queued).as_secs_f64());
+        outcome
+    }
+
+    pub(crate) fn count_refusal(&self, reason: Reason) {
+        let reason = match reason {
+            Reason::Busy | Reason::OverLimit => "busy",
+            Reason::Behind => "behind",
+            Reason::BadSignature => "bad-signature",
+            Reason::UnknownSender => "unknown-sender",
+            Reason::DeadlinePassed | Reason::DeadlineTooFar => "deadline",
+            _ => "invalid",
+        };
+        self.refused.get_or_create(&[("reason", reason)]).inc();
+    }
+
+    pub(crate) fn count_malformed(&self, peer: ValidatorIndex) {
+        self.malformed.get_or_create(&[("peer", peer.0)]).inc();
+    }
+
+    pub(crate) fn count_committed(&self, block: &Block) {
+        self.proposed_blocks.get_or_create(&[("peer", block.header().proposer.0)]).inc();
+        for header in block.certificates().iter().map(|certificate| &certificate.statement) {
+            let author = [("peer", header.author.0)];
+            self.committed_bytes.get_or_create(&author).inc_by(header.size_bytes.into());
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! The metrics that are read at each scrape, and cost nothing in between.
+
+use std::fmt;
+use std::sync::Arc;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeLabelSet, NoLabelSet};
+use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
+use tidewater_links::LaneStatistics;
+use tidewater_protocol::{Lane, Timestamp};
+use tidewater_validator::{Readiness, Status};
+
+use super::threads;
+use crate::parts::Parts;
+
+pub(crate) struct Readings(pub(crate) Arc<Parts>);
+
+/// A metric's type, name and help.
+type Description = (MetricType, &'static str, &'static str);
+
+type LaneReading = fn(&LaneStatistics) -> f64;
+
+const LANE_METRICS: [(Description, LaneReading); 7] = [
+    ((Counter, "peer_sent_bytes", "Bytes sent."), |it| it.sent_bytes as f64),
+    ((Counter, "peer_received_bytes", "Bytes received."), |it| it.received_bytes as f64),
+    ((Counter, "peer_connections", "Connections made."), |it| it.connections as f64),
+    ((Counter, "peer_dropped_frames", "Messages not sent."), |it| it.dropped_frames as f64),
+    ((Counter, "peer_throttled_seconds", "Time not read."), |it| it.throttled.as_secs_f64()),
+    ((Gauge, "peer_outbox_bytes", "Waiting to be sent."), |it| it.outbox_bytes as f64),
+    ((Gauge, "peer_intake_bytes", "Received, not yet dealt with."), |it| it.intake_bytes as f64),
+];
+
+impl Collector for Readings {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let mut page = Page(encoder);
+        let status = self.0.queries.progress.borrow().status.clone();
+        self.write_chain(&mut page, &status)?;
+        self.write_queues(&mut page, &status)?;
+        self.write_peers(&mut page, &status)?;
+        self.write_machine(&mut page)
+    }
+}
+
+impl Readings {
+    fn write_chain(&self, page: &mut Page, status: &Status) -> fmt::Result {
+        let Status { readiness, committed, executed, ordering, .. } = status;
+        let age = |timestamp: Timestamp| self.0.clock.now().since(timestamp).as_secs_f64();
+        let log_length = self.0.queries.reader.head().next_position().0;
+        page.gauge("ready", "1 while transfers are taken.", *readiness == Readiness::Ready)?;
+        page.gauge("round", "The round in progress.", ordering.round.0 as f64)?;
+        let leader = ordering.leader.map_or(-1, |leader| i32::from(leader.0));
+        page.gauge("leader", "Who leads it, or -1.", leader)?;
+        page.gauge("committed_height", "The last final block.", committed.height.0 as f64)?;
+        page.gauge("executed_height", "The last executed block.", executed.height.0 as f64)?;
+        page.gauge("commit_age_seconds", "The last final block's age.", age(committed.timestamp))?;
+        page.gauge("execution_age_seconds", "The last executed one's.", age(executed.timestamp))?;
+        page.gauge("log_length", "Entries in the log.", log_length as f64)?;
+        let quorum = self.0.identity.committee.quorum() as f64;
+        page.gauge("quorum_size", "How many validators a decision takes.", quorum)?;
+        let failed_rounds = (Counter, "failed_rounds", "Rounds that timed out.");
+        page.write(failed_rounds, [(None::<NoLabelSet>, ordering.failed_rounds as f64)])
+    }
+
+    fn write_queues(&self, page: &mut Page, status: &Status) -> fmt::Result {
+        let Status { dissemination: batches, ordering, .. } = status;
+        page.gauge("waiting_transfers", "Submitted, unanswered.", self.0.door.waiting() as f64)?;
+        page.gauge("queued_bytes", "Admitted, not yet in a batch.", batches.queued_bytes as f64)?;
+        page.gauge("in_flight_bytes", "Our unexecuted batches.", batches.in_flight_bytes as f64)?;
+        page.gauge("handed_off_bytes", "With other authors.", batches.handed_off_bytes as f64)?;
+        page.gauge("wanted_batches", "Certified, not here yet.", batches.wanted_batches as f64)?;
+        let certificates = ordering.waiting_certificates as f64;
+        page.gauge("waiting_certificates", "Not yet in a block.", certificates)?;
+        page.gauge("uncertified_blocks", "Executed, unsigned.", status.uncertified_blocks as f64)
+    }
+
+    fn write_peers(&self, page: &mut Page, status: &Status) -> fmt::Result {
+        let peers: Vec<_> = self.0.links.statistics().map(|(peer, it)| (peer.0, it)).collect();
+        let up = peers.iter().map(|(peer, it)| (*peer, it.is_connected().into()));
+        page.by_peer((Gauge, "peer_up", "1 while all lanes are connected."), up)?;
+        let trips =
+            peers.iter().filter_map(|(peer, it)| Some((*peer, it.round_trip?.as_secs_f64())));
+        page.by_peer((Gauge, "peer_round_trip_seconds", "The last ping."), trips)?;
+        let window_bytes = self.0.identity.genesis.parameters.author_window_bytes as f64;
+        let windows = status.dissemination.windows.iter().map(|it| it.bytes as f64 / window_bytes);
+        page.by_peer((Gauge, "peer_window_ratio", "Its quota in use."), (0..).zip(windows))?;
+        let culprits = self.0.evidence.count_by_culprit().into_iter();
+        let proofs = culprits.map(|(peer, count)| (peer.0, count as f64));
+        page.by_peer((Counter, "evidence", "Proofs kept of its lies."), proofs)?;
+
+        LANE_METRICS.into_iter().try_for_each(|(description, read)| {
+            let rows = peers.iter().flat_map(|(peer, it)| {
+                Lane::ALL.into_iter().zip(&it.lanes).map(move |(lane, statistics)| {
+                    let lane = format!("{lane:?}").to_lowercase();
+                    (Some([("peer", peer.to_string()), ("lane", lane)]), read(statistics))
+                })
+            });
+            page.write(description, rows)
+        })
+    }
+
+    fn write_machine(&self, page: &mut Page) -> fmt::Result {
+        page.gauge(
+            "disk_full",
+            "1 while batches are refused for lack of space.",
+            self.0.store.is_full(),
+        )?;
+        if let Ok(bytes) = self.0.store.available_bytes() {
+            page.gauge("disk_available_bytes", "Free space under the data folder.", bytes as f64)?;
+        }
+        if let Some(bytes) = threads::resident_bytes() {
+            page.gauge("resident_memory_bytes", "Memory in use.", bytes as f64)?;
+        }
+        let times = threads::times_by_name();
+        let by_thread =
+            times.iter().map(|(name, times)| (Some([("thread", name.as_str())]), times));
+        let running = by_thread.clone().map(|(labels, it)| (labels, it.running.as_secs_f64()));
+        page.write((Counter, "thread_cpu_seconds", "Time on a core."), running)?;
+        let waiting = by_thread.map(|(labels, it)| (labels, it.waiting.as_secs_f64()));
+        page.write((Counter, "thread_starved_seconds", "Time spent waiting for a core."), waiting)
+    }
+}
+
+impl fmt::Debug for Readings {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Readings")
+    }
+}
+
+/// One scrape being written.
+struct Page<'a>(DescriptorEncoder<'a>);
+
+impl Page<'_> {
+    fn gauge(
+        &mut self,
+        name: &'static str,
+        help: &'static str,
+        value: impl Into<f64>,
+    ) -> fmt::Result {
+        self.write((Gauge, name, help), [(None::<NoLabelSet>, value.into())])
+    }
+
+    fn by_peer(
+        &mut self,
+        metric: Description,
+        rows: impl Iterator<Item = (u16, f64)>,
+    ) -> fmt::Result {
+        self.write(metric, rows.map(|(peer, value)| (Some([("peer", peer)]), value)))
+    }
+
+    fn write(
+        &mut self,
+        (kind, name, help): Description,
+        rows: impl IntoIterator<Item = (Option<impl EncodeLabelSet>, f64)>,
+    ) -> fmt::Result {
+        let mut metric = self.0.encode_descriptor(name, help, None, kind)?;
+        let encode = |row: &mut prometheus_client::encoding::MetricEncoder, value: f64| match kind {
+            Counter => row.encode_counter::<NoLabelSet, _, f64>(&value, None),
+            _ => row.encode_gauge(&value),
+        };
+        rows.into_iter().try_for_each(|(labels, value)| match labels {
+            Some(labels) => encode(&mut metric.encode_family(&labels)?, value),
+            None => encode(&mut metric, value),
+        })
+    }
+}

@@ -1,0 +1,141 @@
+//! Puts the parts together, and takes them apart again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_api::Backend;
+use tidewater_replica::Replica;
+use tidewater_storage::{Disk, Folder, Options, Store};
+use tidewater_validator::{Status, Validator};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::watch;
+
+use crate::backend::NodeBackend;
+use crate::clock::Clock;
+use crate::door::{Door, hand_out_receipts};
+use crate::evidence::EvidenceLocker;
+use crate::metrics::Metrics;
+use crate::parts::Parts;
+use crate::ports::Ports;
+use crate::queries::{Progress, Queries};
+use crate::setup::Identity;
+use crate::threads::{self, Core, Crew, Decoder, Mailboxes};
+use crate::{Hooks, NodeConfig, NodeError, admin};
+
+/// Two, so that one peer's cold read does not hold up all the others.
+const SERVING_THREADS: usize = 2;
+/// More would check signatures faster than the one executor can use them.
+const MOST_WORKERS: usize = 12;
+
+/// A running validator. Dropping it stops it, and frees its ports and its data folder.
+///
+/// Starting and dropping block, so neither belongs inside an asynchronous task.
+pub struct Node {
+    // Dropped in this order: first nothing more is decided, then clients go, then peers.
+    crew: Crew,
+    runtime: Runtime,
+    parts: Arc<Parts>,
+}
+
+impl Node {
+    /// Checks every file and port, recovers from the data folder, and joins the network.
+    pub fn start(config: &NodeConfig, hooks: Hooks) -> Result<Self, NodeError> {
+        let (identity, opening_balances) = Identity::read(config)?;
+        let (committee, signer) = (identity.committee.clone(), identity.signer.clone());
+        // The folder's lock comes before the ports, because it tells a second process more.
+        let disk = (hooks.disk)(Arc::new(Folder::open(&config.data)?), &committee, &signer);
+        let cores = config.resources.planned_cores();
+        let runtime = client_runtime(cores).map_err(NodeError::System)?;
+        let ports = runtime.block_on(Ports::bind(config))?;
+
+        let store = open_store(disk.clone(), &identity, config)?;
+        let Replica { restored, votes, writer, executor, reader, keeper } =
+            Replica::open(store.clone(), committee.clone(), &opening_balances, Default::default())?;
+        let evidence = EvidenceLocker::open(disk, &committee).map_err(NodeError::System)?;
+        let clock = Arc::new(Clock::new(hooks.wall_clock));
+        let settings = Default::default();
+        let validator =
+            Validator::new(committee.clone(), signer.clone(), settings, restored, clock.now());
+        let machine = (hooks.machine)(Box::new(validator), &committee, &signer);
+
+        let (mailboxes, metrics) = <(Arc<Mailboxes>, Arc<Metrics>)>::default();
+        let (publisher, progress) = watch::channel(Progress::new(Status::default()));
+        let queries = Queries::new(reader, progress, runtime.handle().clone());
+        let door = Arc::new(Door::new(&committee, &clock, &queries, &mailboxes, &metrics));
+        let decoder = Decoder { mailboxes: mailboxes.clone(), metrics: metrics.clone() };
+        let links = threads::connect(&identity, &config.peers, ports.peers, decoder)?;
+        let parts =
+            Parts { identity, clock, mailboxes, metrics, links, door, evidence, queries, store };
+        let parts = Arc::new(parts);
+
+        let mut crew = Crew::new(parts.clone());
+        crew.spawn("core", |parts| Core::new(machine, parts, publisher).run())?;
+        crew.spawn("votes", |parts| threads::persist_votes(parts, votes))?;
+        crew.spawn("log", |parts| threads::write_log(parts, writer))?;
+        crew.spawn("executor", |parts| threads::execute(parts, executor))?;
+        crew.spawn("keeper", |parts| threads::keep(parts, keeper))?;
+        crew.spawn("receipts", |parts| hand_out_receipts(&parts.door))?;
+        (0..SERVING_THREADS).try_for_each(|_| crew.spawn("serve", threads::serve))?;
+        (0..cores.clamp(2, MOST_WORKERS)).try_for_each(|_| crew.spawn("worker", threads::work))?;
+
+        let backend: Arc<dyn Backend> = Arc::new(NodeBackend(parts.clone()));
+        let backend = (hooks.backend)(backend, &committee, &signer);
+        runtime.spawn(ports.api.serve(backend, std::future::pending()));
+        runtime.spawn(axum::serve(ports.admin, admin::routes(parts.clone())).into_future());
+        tracing::info!(
+            validator = %signer.index(),
+            genesis = %committee.genesis_hash(),
+            peers = %config.peers.listen,
+            api = %config.api.listen,
+            admin = %config.admin.listen,
+            "started",
+        );
+        Ok(Self { crew, runtime, parts })
+    }
+
+    /// The runtime that serves clients, which an embedding program may use too.
+    pub fn runtime(&self) -> &Handle {
+        self.runtime.handle()
+    }
+
+    /// Runs until `stop` resolves or the validator fails, and then stops it.
+    pub fn run_until(mut self, stop: impl Future<Output = ()>) -> Result<(), NodeError> {
+        self.runtime.block_on(async {
+            tokio::select! {
+                error = self.crew.failure() => Err(error),
+                () = stop => Ok(()),
+            }
+        })?;
+        drop(self.crew);
+        // Nothing depends on this sync, but it spares the next start some signing and fetching.
+        match self.parts.store.sync() {
+            Err(error) if error.is_fatal() => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn client_runtime(cores: usize) -> std::io::Result<Runtime> {
+    Builder::new_multi_thread()
+        .thread_name("api")
+        .worker_threads((cores / 4).clamp(1, 4))
+        // Reads have few threads, so that clients who only read cannot take the whole machine.
+        .max_blocking_threads((cores / 2).clamp(2, 8))
+        // A thread that ended would take its time out of the CPU metrics.
+        .thread_keep_alive(Duration::from_secs(365 * 24 * 3600))
+        .enable_all()
+        .build()
+}
+
+fn open_store(
+    disk: Arc<dyn Disk>,
+    identity: &Identity,
+    config: &NodeConfig,
+) -> Result<Store, NodeError> {
+    let (network, validator) = (identity.committee.network(), identity.signer.index());
+    let options =
+        Options { cache_bytes: config.resources.batch_cache_mib << 20, ..Options::default() };
+    let store = Store::open(disk, tidewater_storage::Identity { network, validator }, options)?;
+    tracing::info!(recovery = ?store.recovery(), "opened the data folder");
+    Ok(store)
+}

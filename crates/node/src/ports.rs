@@ -1,0 +1,39 @@
+//! The three ports that a validator listens on.
+
+use std::io;
+use std::net::SocketAddr;
+
+use tokio::net::{TcpListener, TcpSocket};
+
+use crate::{NodeConfig, NodeError};
+
+/// All lanes of a large committee may dial at once.
+const BACKLOG: u32 = 4096;
+
+/// Bound, but not yet answering.
+pub(crate) struct Ports {
+    pub(crate) peers: std::net::TcpListener,
+    pub(crate) api: tidewater_api::Server,
+    pub(crate) admin: TcpListener,
+}
+
+impl Ports {
+    pub(crate) async fn bind(config: &NodeConfig) -> Result<Self, NodeError> {
+        let peers = listen("peers.listen", config.peers.listen)?;
+        Ok(Self {
+            peers: peers.into_std().map_err(NodeError::System)?,
+            api: tidewater_api::Server::bind(config.api.clone()).await?,
+            admin: listen("admin.listen", config.admin.listen)?,
+        })
+    }
+}
+
+fn listen(setting: &'static str, address: SocketAddr) -> Result<TcpListener, NodeError> {
+    let attempt = || -> io::Result<_> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    attempt().map_err(|reason| NodeError::Listen { setting, address, reason })
+}

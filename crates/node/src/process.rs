@@ -1,0 +1,49 @@
+//! What a validator needs when it is a process of its own: logs, limits and signals.
+
+use std::io::IsTerminal;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+use crate::{Hooks, LogConfig, LogFormat, Node, NodeConfig, NodeError};
+
+/// Runs a validator until SIGTERM or SIGINT, or until it fails. It blocks, and takes over the
+/// process's logging.
+pub fn run(config: &NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
+    start_logging(&config.log)?;
+    allow_many_files();
+    let node = Node::start(config, hooks)?;
+    let (mut terminate, mut interrupt) = {
+        let _inside = node.runtime().enter();
+        let listen = |kind| signal(kind).map_err(NodeError::System);
+        (listen(SignalKind::terminate())?, listen(SignalKind::interrupt())?)
+    };
+    node.run_until(async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!("stopping");
+    })
+}
+
+fn start_logging(config: &LogConfig) -> Result<(), NodeError> {
+    let filter = std::env::var(EnvFilter::DEFAULT_ENV).unwrap_or_else(|_| config.filter.clone());
+    let filter = EnvFilter::try_new(filter).map_err(|it| NodeError::LogFilter(it.to_string()))?;
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // This fails only if the embedding program has set up logging of its own, which then stays.
+    _ = match config.format {
+        LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).try_init(),
+        LogFormat::Json => logger.json().flatten_event(true).try_init(),
+    };
+    Ok(())
+}
+
+/// The usual soft limit of 1,024 is less than the peers and clients of a large committee need.
+fn allow_many_files() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}

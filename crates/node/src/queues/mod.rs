@@ -1,0 +1,17 @@
+//! How the node's threads hand work to one another.
+//!
+//! Putting never blocks, so no cycle of threads can deadlock. The queues are bounded all the same,
+//! where work enters the process, by tokens that travel with the work and are dropped when it is
+//! done:
+//!
+//! - a peer's message carries a `Credit`, and the links stop reading a peer that has none left;
+//! - a client's transfers carry a share of the door's capacity, beyond which the door refuses;
+//! - what the validator starts of its own accord, such as executions, it limits itself.
+
+mod fifo;
+mod mailbox;
+mod turns;
+
+pub(crate) use fifo::Fifo;
+pub(crate) use mailbox::{Closed, Mailbox};
+pub(crate) use turns::Turns;

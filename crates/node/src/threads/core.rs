@@ -1,0 +1,141 @@
+//! The one thread that owns the state machine. It never waits for a disk, a socket or a client.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_protocol::{Lane, Timestamp};
+use tidewater_validator::{Action, Event, Execution, Input, Machine, Write};
+use tokio::sync::watch;
+
+use super::inbox::{Arrival, Hold};
+use super::{Stop, peers};
+use crate::door::{Checked, Ticket};
+use crate::metrics::{Stage, Tracer};
+use crate::parts::Parts;
+use crate::queries::Progress;
+
+/// How stale the published status may be.
+const PUBLISH_GAP: Duration = Duration::from_millis(50);
+/// The core wakes at least this often, so that silence from it means that it is stuck.
+const LONGEST_SLEEP: Duration = Duration::from_secs(1);
+
+pub(crate) struct Core<'a> {
+    machine: Box<dyn Machine>,
+    parts: &'a Parts,
+    progress: watch::Sender<Progress>,
+    tracer: Tracer,
+    /// Submissions that the machine has not answered yet.
+    tickets: HashMap<u64, Ticket>,
+    actions: Vec<Action>,
+    published_at: Timestamp,
+    publish_at: Timestamp,
+}
+
+impl<'a> Core<'a> {
+    pub(crate) fn new(
+        machine: Box<dyn Machine>,
+        parts: &'a Parts,
+        progress: watch::Sender<Progress>,
+    ) -> Self {
+        let tracer = Tracer::new(parts.identity.signer.index());
+        let (tickets, actions, published_at, publish_at) = Default::default();
+        Self { machine, parts, progress, tracer, tickets, actions, published_at, publish_at }
+    }
+
+    pub(crate) fn run(mut self) -> Result<(), Stop> {
+        let mut arrivals = Vec::new();
+        loop {
+            let wake_at = self.machine.next_wake().min(self.publish_at);
+            let deadline = Instant::now() + wake_at.since(self.parts.clock.now());
+            self.parts.mailboxes.core.take_before(deadline, |inbox| {
+                inbox.take_turns(&mut arrivals);
+                (!arrivals.is_empty()).then_some(())
+            })?;
+            // Arrivals first: after a stall, what we were about to time out on may be among them.
+            arrivals.drain(..).for_each(|arrival| self.receive(arrival));
+            let now = self.parts.clock.now();
+            if self.machine.next_wake() <= now {
+                self.step(Input::Tick, None);
+            }
+            if self.publish_at <= now {
+                self.publish(now);
+            }
+        }
+    }
+
+    fn receive(&mut self, arrival: Arrival) {
+        match arrival {
+            Arrival::Local(input, hold) => {
+                if let Input::Execution(Execution::Done(executed)) = &input {
+                    let (height, now) = (executed.results.height, self.parts.clock.now());
+                    self.tracer.on_block(Stage::Execute, height, now, &self.parts.metrics);
+                }
+                self.step(input, hold);
+            }
+            // Votes must flow however slow the disk is, so they hold nothing beyond this step.
+            Arrival::Message { from, lane: Lane::Control, message, credit: _credit } => {
+                self.step(Input::Message { from, message }, None);
+            }
+            Arrival::Message { from, message, credit, .. } => {
+                self.step(Input::Message { from, message }, Some(Arc::new(credit)));
+            }
+            Arrival::Transfers(Checked { transfers, ticket }) => {
+                self.parts.metrics.observe_stage(Stage::Door, ticket.arrived.elapsed());
+                self.tracer.on_submitted(self.parts.clock.now(), &transfers[0]);
+                let input =
+                    Input::Submit { ticket: ticket.number, client: ticket.client, transfers };
+                self.tickets.insert(ticket.number, ticket);
+                self.step(input, None);
+            }
+        }
+    }
+
+    fn step(&mut self, input: Input, hold: Hold) {
+        let now = self.parts.clock.now();
+        let mut actions = std::mem::take(&mut self.actions);
+        self.machine.handle(now, input, &mut actions);
+        for action in actions.drain(..) {
+            self.tracer.on_action(now, &action, &self.parts.metrics);
+            self.carry_out(action, &hold);
+        }
+        self.actions = actions;
+        self.publish_at = self.publish_at.min(self.published_at + PUBLISH_GAP);
+    }
+
+    fn carry_out(&mut self, action: Action, hold: &Hold) {
+        let Parts { mailboxes, links, metrics, .. } = self.parts;
+        match action {
+            Action::Send { to, message } => peers::send(links, metrics, &to, &message),
+            Action::Run(job) => mailboxes.workers.put(|tasks| tasks.push_job(job, hold.clone())),
+            Action::Persist(record) => mailboxes.votes.push(record),
+            Action::Write(write @ Write::Batch(_)) => mailboxes.writes.push((write, hold.clone())),
+            Action::Write(write) => mailboxes.writes.push((write, None)),
+            Action::Read(read) => mailboxes.reads.push(read),
+            Action::Execute(block) => mailboxes.executions.push(block),
+            Action::Report(event) => self.report(event),
+        }
+    }
+
+    fn report(&mut self, event: Event) {
+        match event {
+            Event::Admission { ticket, verdicts } => {
+                let ticket = self.tickets.remove(&ticket).expect("a submission is answered once");
+                self.parts.door.on_verdicts(&ticket, &verdicts);
+            }
+            Event::ResultsCertified(results) => self.parts.mailboxes.receipts.push(results),
+            Event::Committed(block) => self.parts.metrics.count_committed(&block),
+            Event::Readiness(readiness) => {
+                tracing::info!(?readiness, "readiness changed");
+                self.publish_at = Timestamp(0);
+            }
+            Event::Evidence(evidence) => self.parts.evidence.add(*evidence),
+            Event::BatchCertified(_) | Event::Proposed(_) => {}
+        }
+    }
+
+    fn publish(&mut self, now: Timestamp) {
+        self.progress.send_replace(Progress::new(self.machine.status()));
+        (self.published_at, self.publish_at) = (now, now + LONGEST_SLEEP);
+    }
+}

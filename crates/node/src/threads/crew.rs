@@ -1,0 +1,76 @@
+//! Starts threads, and sees to it that when one fails, all stop.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use tokio::sync::mpsc;
+
+use crate::NodeError;
+use crate::parts::Parts;
+use crate::queues::Closed;
+
+/// Why a thread's life ends.
+#[derive(Debug)]
+pub(crate) enum Stop {
+    Asked,
+    Failed(NodeError),
+}
+
+impl From<Closed> for Stop {
+    fn from(_: Closed) -> Self {
+        Self::Asked
+    }
+}
+
+impl From<tidewater_storage::Error> for Stop {
+    fn from(error: tidewater_storage::Error) -> Self {
+        Self::Failed(error.into())
+    }
+}
+
+/// The node's own threads. Dropping it stops them and waits for them.
+pub(crate) struct Crew {
+    parts: Arc<Parts>,
+    threads: Vec<JoinHandle<()>>,
+    failures: mpsc::Sender<NodeError>,
+    first_failure: mpsc::Receiver<NodeError>,
+}
+
+impl Crew {
+    pub(crate) fn new(parts: Arc<Parts>) -> Self {
+        let (failures, first_failure) = mpsc::channel(1);
+        Self { parts, threads: Vec::new(), failures, first_failure }
+    }
+
+    pub(crate) fn spawn(
+        &mut self,
+        name: &'static str,
+        life: impl FnOnce(&Parts) -> Result<(), Stop> + Send + 'static,
+    ) -> Result<(), NodeError> {
+        let (parts, failures) = (self.parts.clone(), self.failures.clone());
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            let life = AssertUnwindSafe(|| life(&parts));
+            let panicked = Err(Stop::Failed(NodeError::Panicked(name)));
+            if let Err(Stop::Failed(error)) = catch_unwind(life).unwrap_or(panicked) {
+                // Later failures are only consequences of the first.
+                _ = failures.try_send(error);
+                parts.mailboxes.close();
+            }
+        });
+        self.threads.push(thread.map_err(NodeError::System)?);
+        Ok(())
+    }
+
+    /// Resolves when a thread has failed.
+    pub(crate) async fn failure(&mut self) -> NodeError {
+        self.first_failure.recv().await.expect("the crew keeps a sender")
+    }
+}
+
+impl Drop for Crew {
+    fn drop(&mut self) {
+        self.parts.mailboxes.close();
+        self.threads.drain(..).for_each(|thread| _ = thread.join());
+    }
+}

@@ -1,0 +1,76 @@
+//! The threads that may wait for the disk. Each function is the life of one.
+
+use std::time::{Duration, Instant};
+
+use tidewater_replica::{Executor, Keeper, LogWriter, VoteWriter};
+use tidewater_validator::{Execution, Input};
+
+use super::Stop;
+use crate::parts::Parts;
+
+const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
+const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) fn persist_votes(parts: &Parts, mut writer: VoteWriter) -> Result<(), Stop> {
+    let Parts { mailboxes, metrics, .. } = parts;
+    loop {
+        let (records, queued) = if writer.is_waiting() {
+            let record = mailboxes.votes.pop_before(Instant::now() + FULL_DISK_RETRY)?;
+            (Vec::from_iter(record), Instant::now())
+        } else {
+            mailboxes.votes.pop_all()?
+        };
+        if let Some(sequence) =
+            metrics.time_work("sync-votes", queued, || writer.persist(records))?
+        {
+            mailboxes.tell_core(Input::Persisted(sequence), None);
+        }
+    }
+}
+
+/// All that arrives during one sync shares the next.
+pub(crate) fn write_log(parts: &Parts, mut writer: LogWriter) -> Result<(), Stop> {
+    let Parts { mailboxes, metrics, .. } = parts;
+    loop {
+        let (group, queued) = mailboxes.writes.pop_all()?;
+        let (writes, _holds): (Vec<_>, Vec<_>) = group.into_iter().unzip();
+        for written in metrics.time_work("sync-log", queued, || writer.write(writes))? {
+            mailboxes.tell_core(Input::Written(written), None);
+        }
+    }
+}
+
+pub(crate) fn execute(parts: &Parts, mut executor: Executor) -> Result<(), Stop> {
+    let Parts { mailboxes, metrics, .. } = parts;
+    loop {
+        let (block, queued) = mailboxes.executions.pop()?;
+        if let Some(execution) = metrics.time_work("execute", queued, || executor.execute(block))? {
+            if let Execution::Done(executed) = &execution {
+                metrics.executed.inc_by(executed.results.entry_count.into());
+            }
+            mailboxes.tell_core(Input::Execution(execution), None);
+        }
+    }
+}
+
+pub(crate) fn serve(parts: &Parts) -> Result<(), Stop> {
+    let Parts { mailboxes, metrics, queries, .. } = parts;
+    loop {
+        let (read, queued) = mailboxes.reads.pop()?;
+        let loaded = metrics.time_work("read-for-peer", queued, || queries.reader.read(read));
+        mailboxes.tell_core(Input::Loaded(loaded), None);
+    }
+}
+
+pub(crate) fn keep(parts: &Parts, mut keeper: Keeper) -> Result<(), Stop> {
+    let Parts { mailboxes, metrics, evidence, .. } = parts;
+    loop {
+        let has_more = keeper.step()?;
+        for missing in keeper.take_missing() {
+            metrics.repairs.inc();
+            mailboxes.tell_core(Input::Missing(missing), None);
+        }
+        evidence.save();
+        mailboxes.rest(if has_more { Duration::ZERO } else { UPKEEP_INTERVAL })?;
+    }
+}

@@ -1,0 +1,65 @@
+//! What waits for the core thread, and in which order it is served.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use tidewater_links::Credit;
+use tidewater_protocol::{Lane, ValidatorIndex};
+use tidewater_validator::{Input, Message};
+
+use crate::door::Checked;
+use crate::queues::Turns;
+
+/// The most that the core takes from each source before it looks at the others again.
+const TURN_SIZE: usize = 32;
+
+/// Keeps a peer's allowance taken while the work that its bulk message caused is unfinished.
+pub(crate) type Hold = Option<Arc<Credit>>;
+
+/// One thing for the core to handle.
+pub(crate) enum Arrival {
+    /// From one of our own threads.
+    Local(Input, Hold),
+    /// From a peer.
+    Message { from: ValidatorIndex, lane: Lane, message: Message, credit: Credit },
+    /// From the door.
+    Transfers(Checked),
+}
+
+#[derive(Default)]
+pub(crate) struct Inbox {
+    local: VecDeque<Arrival>,
+    /// A set, so that a peer that keeps reconnecting takes one place.
+    connected: BTreeSet<ValidatorIndex>,
+    lanes: [Turns<ValidatorIndex, Arrival>; 3],
+    door: VecDeque<Arrival>,
+}
+
+impl Inbox {
+    pub(crate) fn push(&mut self, arrival: Arrival) {
+        match arrival {
+            Arrival::Local(..) => self.local.push_back(arrival),
+            Arrival::Message { from, lane, .. } => self.lanes[lane as usize].push(from, arrival),
+            Arrival::Transfers(_) => self.door.push_back(arrival),
+        }
+    }
+
+    pub(crate) fn push_connected(&mut self, peer: ValidatorIndex) {
+        self.connected.insert(peer);
+    }
+
+    /// Moves one turn from every source to `taken`: the urgent first, and none starved.
+    pub(crate) fn take_turns(&mut self, taken: &mut Vec<Arrival>) {
+        let connected = |peer| Arrival::Local(Input::Connected(peer), None);
+        take_turn(taken, || self.local.pop_front());
+        take_turn(taken, || self.connected.pop_first().map(connected));
+        for lane in &mut self.lanes {
+            take_turn(taken, || lane.pop());
+        }
+        take_turn(taken, || self.door.pop_front());
+    }
+}
+
+fn take_turn(taken: &mut Vec<Arrival>, next: impl FnMut() -> Option<Arrival>) {
+    taken.extend(std::iter::from_fn(next).take(TURN_SIZE));
+}
