@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::{io, process, thread};
 
 use clap::Args;
-use tidewater_node::NodeConfig;
+use tidewater_node::{Hooks, NodeConfig};
 
 use crate::output::Ending;
 
@@ -28,6 +28,7 @@ impl Node {
                 process::exit(0);
             });
         }
-        anyhow::bail!("this build cannot run the validator of {} yet", config.data.display())
+        tidewater_node::run(&config, Hooks::default())?;
+        Ok(Ending::Success)
     }
 }
