@@ -1,6 +1,6 @@
 //! One transfer on its way.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidewater_rpc::Refusal;
@@ -10,6 +10,7 @@ use crate::Failure;
 
 /// How many of the endpoints last tried a transfer avoids.
 const REMEMBERED_ENDPOINTS: usize = 8;
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Debug)]
 pub(super) struct Flight<W> {
@@ -26,7 +27,10 @@ pub(super) struct Flight<W> {
     pub tried: Vec<Slot>,
     /// Whether an earlier attempt may still be alive somewhere.
     pub copied: bool,
-    pub delays: u32,
+    delays: u32,
+    /// The endpoints that it left as a probe. They are to blame if it settles
+    /// while they still show no sign of life.
+    pub unanswered_by: Vec<Slot>,
     /// The endpoints that called it invalid.
     pub objectors: Vec<Slot>,
     /// The last word on it, if that was a refusal.
@@ -52,6 +56,7 @@ impl<W> Flight<W> {
             tried: Vec::new(),
             copied: false,
             delays: 0,
+            unanswered_by: Vec::new(),
             objectors: Vec::new(),
             refusal: None,
         }
@@ -69,6 +74,13 @@ impl<W> Flight<W> {
             }
             self.tried.push(sending.slot);
         }
+    }
+
+    /// How long to wait this time: twice as long as the last.
+    pub fn back_off(&mut self, longest: Duration) -> Duration {
+        let delay = FIRST_RETRY_DELAY * (1 << self.delays);
+        self.delays += u32::from(delay < longest);
+        delay.min(longest)
     }
 
     /// The endpoints to stay away from.

@@ -10,8 +10,11 @@
 
 mod flight;
 mod roster;
+#[cfg(test)]
+mod tests;
 mod track;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -24,17 +27,18 @@ use tidewater_protocol::TransferId;
 use tidewater_rpc::{Reason, Refusal};
 
 use self::flight::{Flight, Sending};
+use self::roster::Roster;
 pub(crate) use self::roster::Slot;
-use self::roster::{Roster, doubled};
-use self::track::{Attempt, PROBES, Pace, Track, Verdict};
+use self::track::{Attempt, Pace, Track, Verdict};
 use crate::{Counters, Failure};
 
 /// How often [`Dispatcher::tick`] is to be called while transfers are out.
 pub(crate) const TICK: Duration = Duration::from_millis(20);
 /// A transfer that made it into a block just in time is answered a little later.
 const WAIT_PAST_DEADLINE: Duration = Duration::from_secs(5);
+/// How many transfers at a time are copied to learn whether the network moves.
+const PROBES: usize = 4;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
 const LONGEST_RETRY_DELAY: Duration = Duration::from_secs(4);
 const LONGEST_OUTAGE_DELAY: Duration = Duration::from_millis(800);
 
@@ -63,6 +67,7 @@ pub(crate) struct Dispatcher<W> {
     /// This many objections include an honest one, or are all there can be.
     enough_objections: usize,
     started_at: Instant,
+    probed_at: Instant,
     swept_at: Instant,
     next_serial: u64,
     rng: SmallRng,
@@ -78,11 +83,12 @@ impl<W> Dispatcher<W> {
         Self {
             flights: HashMap::new(),
             tracks: (0..endpoints).map(|_| Track::default()).collect(),
-            roster: Roster::new(endpoints, now),
+            roster: Roster::new(endpoints, seed, now),
             pace: Pace::INITIAL,
             delayed: BTreeMap::new(),
             enough_objections: endpoints.min(max_faulty + 1),
             started_at: now,
+            probed_at: now,
             swept_at: now,
             next_serial: 0,
             rng: SmallRng::seed_from_u64(seed),
@@ -117,17 +123,20 @@ impl<W> Dispatcher<W> {
     /// A verified receipt came from `slot`. Returns those who waited for it.
     pub fn settled(&mut self, slot: Slot, id: TransferId, now: Instant) -> Option<(W, Vec<W>)> {
         let flight = self.flights.remove(&id)?;
-        self.pace.frontier = self.pace.frontier.max(Some(flight.first_sent_at));
-        if let Some(sending) = flight.current.filter(|sending| sending.slot == slot) {
-            if now - sending.sent_at <= self.pace.tolerance {
-                self.roster.served(slot, sending.sent_at);
+        self.pace.settled(flight.first_sent_at, now);
+        if let Some(Sending { slot: current, sent_at, .. }) = flight.current {
+            // Whoever got the last copy earned the receipt, whoever brought it.
+            if now - sent_at <= self.pace.tolerance {
+                self.roster.served(current, sent_at, now);
             }
-            if !flight.copied {
-                self.tracks[slot].progressed(sending.sent_at, now);
+            if current == slot && !flight.copied {
+                self.tracks[slot].progressed(sent_at, now);
             }
         }
-        for objector in flight.objectors {
-            self.roster.strike(objector, now);
+        let is_idle =
+            |slot: &Slot| self.tracks[*slot].has_been_silent_for(self.pace.tolerance, now);
+        for culprit in flight.unanswered_by.into_iter().filter(is_idle).chain(flight.objectors) {
+            self.roster.strike(culprit, now);
         }
         Some((flight.waiter, flight.followers))
     }
@@ -140,8 +149,7 @@ impl<W> Dispatcher<W> {
         flight.leave();
         flight.refusal = Some(refusal);
         if refusal.reason.is_temporary() {
-            flight.delays += 1;
-            let backoff = doubled(FIRST_RETRY_DELAY, flight.delays, LONGEST_RETRY_DELAY);
+            let backoff = flight.back_off(LONGEST_RETRY_DELAY);
             // The refuser is left alone for as long as it asks. The transfer
             // may meanwhile go to somebody else.
             self.roster.asked_to_wait(slot, refusal.retry_after, now);
@@ -168,8 +176,9 @@ impl<W> Dispatcher<W> {
         if flight.deadline <= now {
             self.fail(id);
         } else {
+            let backoff = flight.back_off(LONGEST_RETRY_DELAY);
             self.roster.strike(slot, now);
-            self.delay(id, FIRST_RETRY_DELAY, now);
+            self.delay(id, backoff, now);
         }
     }
 
@@ -187,8 +196,20 @@ impl<W> Dispatcher<W> {
 
     pub fn tick(&mut self, now: Instant) {
         self.pace.update(&self.tracks, now);
+        let mut doubtful = Vec::new();
         for slot in 0..self.tracks.len() {
-            self.inspect(slot, now);
+            match self.judge(slot, now) {
+                Verdict::Wait => {}
+                Verdict::Probe => doubtful.push(slot),
+                Verdict::Slow => self.roster.strike(slot, now),
+                Verdict::LostUpTo(limit) => {
+                    self.roster.strike(slot, now);
+                    self.rescue(slot, limit, now);
+                }
+            }
+        }
+        if !doubtful.is_empty() && now - self.probed_at >= self.pace.patience {
+            self.probe(&doubtful, now);
         }
         let later = self.delayed.split_off(&(self.tick_number(now) + 1));
         for id in std::mem::replace(&mut self.delayed, later).into_values().flatten() {
@@ -200,19 +221,11 @@ impl<W> Dispatcher<W> {
         }
     }
 
-    fn inspect(&mut self, slot: Slot, now: Instant) {
+    fn judge(&mut self, slot: Slot, now: Instant) -> Verdict {
         while self.tracks[slot].attempts.front().is_some_and(|attempt| !self.is_live(attempt)) {
             self.tracks[slot].attempts.pop_front();
         }
-        match self.tracks[slot].judge(&self.pace, now) {
-            Verdict::Wait => {}
-            Verdict::Probe => self.probe(slot, now),
-            Verdict::Slow => self.roster.strike(slot, now),
-            Verdict::LostUpTo(limit) => {
-                self.roster.strike(slot, now);
-                self.rescue(slot, limit, now);
-            }
-        }
+        self.tracks[slot].judge(&self.pace, now)
     }
 
     fn is_live(&self, attempt: &Attempt) -> bool {
@@ -220,19 +233,22 @@ impl<W> Dispatcher<W> {
         current.is_some_and(|sending| sending.serial == attempt.serial)
     }
 
-    /// Copies the endpoint's *youngest* transfers elsewhere: whichever copy of
-    /// one comes back, it has overtaken all the older ones.
-    fn probe(&mut self, slot: Slot, now: Instant) {
-        let live = self.tracks[slot].attempts.iter().rev().filter(|attempt| self.is_live(attempt));
-        let probes: Vec<TransferId> = live.take(PROBES).map(|attempt| attempt.id).collect();
-        for (index, id) in probes.into_iter().enumerate() {
-            let Some(avoided) = self.give_up_attempt(id) else { continue };
-            let target = match (index, avoided.len()) {
-                (0, 1) => self.roster.next_choice(&avoided, now),
-                _ => self.roster.distant_choice(&avoided, now, &mut self.rng),
-            };
-            self.send(id, target, now);
+    /// Copies the *youngest* transfers of these endpoints elsewhere: whichever
+    /// copy of one comes back, it has overtaken all the older ones.
+    fn probe(&mut self, slots: &[Slot], now: Instant) {
+        let mut candidates = Vec::new();
+        for slot in slots {
+            let youngest_first = self.tracks[*slot].attempts.iter().rev().copied();
+            candidates.extend(youngest_first.filter(|attempt| self.is_live(attempt)).take(PROBES));
         }
+        candidates.sort_by_key(|attempt| Reverse(self.flights[&attempt.id].first_sent_at));
+        for Attempt { id, .. } in candidates.into_iter().take(PROBES) {
+            if let Some(flight) = self.flights.get_mut(&id) {
+                flight.unanswered_by.extend(flight.current.map(|sending| sending.slot));
+            }
+            self.fail_over(id, now);
+        }
+        self.probed_at = now;
     }
 
     /// Sends elsewhere whatever went to `slot` up to `limit`.
@@ -242,18 +258,17 @@ impl<W> Dispatcher<W> {
         let lost: Vec<Attempt> = attempts.drain(..count).collect();
         for attempt in lost {
             if self.is_live(&attempt) {
-                self.give_up_attempt(attempt.id);
-                self.send_again(attempt.id, now);
+                self.fail_over(attempt.id, now);
             }
         }
     }
 
-    fn give_up_attempt(&mut self, id: TransferId) -> Option<Vec<Slot>> {
-        let flight = self.flights.get_mut(&id)?;
+    fn fail_over(&mut self, id: TransferId, now: Instant) {
+        let Some(flight) = self.flights.get_mut(&id) else { return };
         self.counters.failovers += 1;
         flight.leave();
         flight.copied = true;
-        Some(flight.avoided())
+        self.send_again(id, now);
     }
 
     fn send_again(&mut self, id: TransferId, now: Instant) {
@@ -268,8 +283,7 @@ impl<W> Dispatcher<W> {
     fn send(&mut self, id: TransferId, target: Option<Slot>, now: Instant) {
         let Some(flight) = self.flights.get_mut(&id) else { return };
         let Some(slot) = target else {
-            flight.delays += 1;
-            let delay = doubled(FIRST_RETRY_DELAY, flight.delays, LONGEST_OUTAGE_DELAY);
+            let delay = flight.back_off(LONGEST_OUTAGE_DELAY);
             return self.delay(id, delay, now);
         };
         let serial = self.next_serial;

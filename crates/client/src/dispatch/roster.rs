@@ -1,22 +1,34 @@
 //! What the client has learned about each endpoint, and whom it asks next.
 //!
-//! Traffic goes to the most preferred endpoint that has proved itself with a
-//! verified receipt. One that failed gets only a rare trial transfer, at
-//! growing intervals, so that bad validators cannot touch the tail latency of
-//! the rest.
+//! Traffic goes to the favourite. While that is failing, it goes to one
+//! substitute that has lately earned a receipt; if there is none it is
+//! scattered, because neighbours tend to fail together and scattering finds the
+//! good ones in a single round. The favourite wins its place back with rare
+//! trial transfers, after a probation that grows each time it lets us down.
 
 use std::time::{Duration, Instant};
 
-use rand::Rng;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
-/// At most one transfer in this many is risked on an endpoint on trial.
-const TRANSFERS_PER_TRIAL: u32 = 500;
-const FIRST_PROBATION: Duration = Duration::from_secs(1);
-const LONGEST_PROBATION: Duration = Duration::from_secs(64);
-const FIRST_RECONNECT_DELAY: Duration = Duration::from_millis(100);
-/// Short, because commits must be seen again soon after an outage (P6).
-const LONGEST_RECONNECT_DELAY: Duration = Duration::from_secs(1);
+/// How long a receipt vouches for the endpoint that earned it.
+const PROOF_LIFETIME: Duration = Duration::from_secs(10);
+/// A substitute that fails sooner than this is replaced at random, not by the
+/// next in line: the whole front of the line may be bad.
+const SHORT_TERM: Duration = Duration::from_secs(30);
+/// At most one transfer in this many is risked on a trial.
+const TRANSFERS_PER_TRIAL: u32 = 200;
+/// A client with few transfers risks one this often.
+const TIME_PER_TRIAL: Duration = Duration::from_secs(60);
+/// One that loses a tenth of its transfers passes this many trials 3 times in 100.
+const TRIALS_AFTER_A_LOSS: u32 = 32;
+const FIRST_PROBATION: Duration = Duration::from_secs(4);
+/// Each strike makes the probation four times as long, up to this many.
+const MOST_STRIKES: u32 = 4;
+/// Strikes are forgotten after this long without one.
+const GRUDGE: Duration = Duration::from_secs(900);
+const RECONNECT_DELAY: Duration = Duration::from_millis(250);
 /// A validator's request to stay away is honoured only this far: it may lie.
 const LONGEST_REST: Duration = Duration::from_secs(5);
 const LIAR_REST: Duration = Duration::from_secs(60);
@@ -24,156 +36,153 @@ const LIAR_REST: Duration = Duration::from_secs(60);
 /// An endpoint's index in the client's order of preference.
 pub(crate) type Slot = usize;
 
-/// Ordered from the best place for a transfer to the worst.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Trust {
-    Proven,
-    Untried,
-    Suspect,
-}
-
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Standing {
-    trust: Trust,
+    /// How many transfers in a row it must serve to make up for its last failure.
+    owes: u32,
+    proven_until: Instant,
+    /// How often it has failed while it was trusted.
     strikes: u32,
     struck_at: Instant,
-    /// Nothing is sent before this, if anywhere else will do.
+    next_trial_at: Instant,
+    /// No transfer is sent again to it before this.
     rests_until: Instant,
     /// Whether the rest is the endpoint's own wish rather than a failure.
-    busy: bool,
-    next_trial_at: Instant,
+    is_busy: bool,
 }
 
 #[derive(Debug)]
 pub(super) struct Roster {
     standings: Vec<Standing>,
+    /// Who, and since when.
+    substitute: Option<(Slot, Instant)>,
     transfers_since_trial: u32,
+    last_trial_at: Instant,
+    rng: SmallRng,
 }
 
 impl Roster {
-    pub fn new(endpoints: usize, now: Instant) -> Self {
-        let untried = |_| Standing {
-            trust: Trust::Untried,
+    pub fn new(endpoints: usize, seed: u64, now: Instant) -> Self {
+        let unknown = Standing {
+            owes: 0,
+            proven_until: now,
             strikes: 0,
             struck_at: now,
-            rests_until: now,
-            busy: false,
             next_trial_at: now,
+            rests_until: now,
+            is_busy: false,
         };
-        Self { standings: (0..endpoints).map(untried).collect(), transfers_since_trial: 0 }
+        Self {
+            standings: vec![unknown; endpoints],
+            substitute: None,
+            transfers_since_trial: 0,
+            last_trial_at: now,
+            rng: SmallRng::seed_from_u64(seed),
+        }
     }
 
     /// Where a new transfer goes first. `None` while nobody can be reached.
     pub fn first_choice(&mut self, wanted: Option<Slot>, now: Instant) -> Option<Slot> {
         let favourite = wanted.unwrap_or(0);
         let standing = &self.standings[favourite];
-        if standing.trust != Trust::Suspect && standing.rests_until <= now {
+        if standing.rests_until <= now && (standing.owes == 0 || self.try_out(favourite, now)) {
             return Some(favourite);
         }
-        // A retry-after binds the refused transfer. New ones still get their
+        // A retry-after binds the refused transfers. New ones still get their
         // one try, or a backlog of retries would starve them.
-        let best = self.best(&[], now).or_else(|| self.standings.iter().position(|s| s.busy))?;
-        Some(self.trial(favourite, best, now).unwrap_or(best))
+        let mut line = std::iter::once(favourite).chain(0..self.standings.len());
+        self.best(&[], now).or_else(|| line.find(|slot| self.standings[*slot].is_busy))
     }
 
     /// Where a transfer goes next: somewhere it has not been, if possible.
-    pub fn next_choice(&self, tried: &[Slot], now: Instant) -> Option<Slot> {
+    pub fn next_choice(&mut self, tried: &[Slot], now: Instant) -> Option<Slot> {
         self.best(tried, now).or_else(|| self.best(&[], now))
     }
 
-    /// Like [`Self::next_choice`], but ignoring the order of preference, since
-    /// neighbours tend to fail together.
-    pub fn distant_choice(&self, tried: &[Slot], now: Instant, rng: &mut impl Rng) -> Option<Slot> {
-        let best = self.next_choice(tried, now)?;
-        let trust = self.standings[best].trust;
-        let equals = self.awake(tried, now).filter(|(_, standing)| standing.trust == trust);
-        Some(equals.choose(rng).map_or(best, |(slot, _)| slot))
-    }
-
-    fn awake(&self, tried: &[Slot], now: Instant) -> impl Iterator<Item = (Slot, &Standing)> {
-        let all = self.standings.iter().enumerate();
-        all.filter(move |(slot, standing)| standing.rests_until <= now && !tried.contains(slot))
-    }
-
-    fn best(&self, tried: &[Slot], now: Instant) -> Option<Slot> {
-        let rank = |standing: &Standing| match standing.trust {
-            Trust::Suspect => (Trust::Suspect, standing.strikes),
-            trust => (trust, 0),
-        };
-        self.awake(tried, now).min_by_key(|(_, standing)| rank(standing)).map(|(slot, _)| slot)
-    }
-
-    /// Now and then, an endpoint that we would rather use than `best`.
-    fn trial(&mut self, favourite: Slot, best: Slot, now: Instant) -> Option<Slot> {
-        self.transfers_since_trial += 1;
-        if self.transfers_since_trial < TRANSFERS_PER_TRIAL {
-            return None;
+    fn best(&mut self, tried: &[Slot], now: Instant) -> Option<Slot> {
+        // A transfer that has been let down twice stops believing in proofs.
+        if tried.len() < 2
+            && let Some(substitute) = self.substitute(tried, now)
+        {
+            return Some(substitute);
         }
-        self.transfers_since_trial = 0;
-        let slot = std::iter::once(favourite).chain(0..best).find(|slot| {
-            let standing = &self.standings[*slot];
-            standing.next_trial_at.max(standing.rests_until) <= now
-        })?;
-        let standing = &mut self.standings[slot];
-        standing.next_trial_at = now + standing.probation();
-        Some(slot)
+        let all = self.standings.iter().enumerate();
+        let awake = all.filter(|(slot, it)| it.rests_until <= now && !tried.contains(slot));
+        let trusted = awake.clone().filter(|(_, it)| it.owes == 0).choose(&mut self.rng);
+        trusted.or_else(|| awake.choose(&mut self.rng)).map(|(slot, _)| slot)
     }
 
-    /// The endpoint returned a good receipt, in good time, for a transfer that
-    /// was sent to it at `sent_at`.
-    pub fn served(&mut self, slot: Slot, sent_at: Instant) {
+    fn substitute(&mut self, tried: &[Slot], now: Instant) -> Option<Slot> {
+        let fits = |slot: &Slot| self.standings[*slot].is_proven(now) && !tried.contains(slot);
+        let mut candidates = (0..self.standings.len()).filter(fits);
+        let successor = match self.substitute {
+            Some((slot, _)) if fits(&slot) => return Some(slot),
+            Some((slot, _)) if self.standings[slot].is_proven(now) => return candidates.next(),
+            Some((_, since)) if now - since < SHORT_TERM => candidates.choose(&mut self.rng),
+            _ => candidates.next(),
+        }?;
+        self.substitute = Some((successor, now));
+        Some(successor)
+    }
+
+    fn try_out(&mut self, slot: Slot, now: Instant) -> bool {
+        self.transfers_since_trial = self.transfers_since_trial.saturating_add(1);
+        let can_afford = self.transfers_since_trial >= TRANSFERS_PER_TRIAL
+            || now - self.last_trial_at >= TIME_PER_TRIAL;
+        let is_due = can_afford && self.standings[slot].next_trial_at <= now;
+        if is_due {
+            (self.transfers_since_trial, self.last_trial_at) = (0, now);
+        }
+        is_due
+    }
+
+    /// The endpoint got a transfer at `sent_at`, and it settled in good time.
+    pub fn served(&mut self, slot: Slot, sent_at: Instant, now: Instant) {
         let standing = &mut self.standings[slot];
         if sent_at >= standing.struck_at {
-            standing.trust = Trust::Proven;
+            standing.owes = standing.owes.saturating_sub(1);
+            standing.proven_until = now + PROOF_LIFETIME;
         }
     }
 
     /// The endpoint lost transfers, or was much slower than the others.
     pub fn strike(&mut self, slot: Slot, now: Instant) {
-        let standing = &mut self.standings[slot];
-        let since_last = now - standing.struck_at;
-        if standing.trust == Trust::Suspect && since_last < FIRST_PROBATION {
-            return;
-        }
-        if since_last > 4 * LONGEST_PROBATION {
-            standing.strikes = 0;
-        }
-        standing.trust = Trust::Suspect;
-        standing.strikes = standing.strikes.saturating_add(1);
-        standing.struck_at = now;
-        standing.next_trial_at = now + standing.probation();
+        self.standings[slot].strike(TRIALS_AFTER_A_LOSS, now);
     }
 
+    /// A closed connection is an honest way to fail, and is soon made up for.
     pub fn disconnected(&mut self, slot: Slot, now: Instant) {
-        self.strike(slot, now);
-        let strikes = self.standings[slot].strikes;
-        let delay = doubled(FIRST_RECONNECT_DELAY, strikes, LONGEST_RECONNECT_DELAY);
-        self.rest(slot, now + delay, false);
+        self.standings[slot].strike(1, now);
+        self.standings[slot].rest(now + RECONNECT_DELAY, false);
     }
 
     pub fn lied(&mut self, slot: Slot, now: Instant) {
         self.strike(slot, now);
-        self.rest(slot, now + LIAR_REST, false);
+        self.standings[slot].rest(now + LIAR_REST, false);
     }
 
     pub fn asked_to_wait(&mut self, slot: Slot, wait: Duration, now: Instant) {
-        self.rest(slot, now + wait.min(LONGEST_REST), true);
-    }
-
-    fn rest(&mut self, slot: Slot, until: Instant, busy: bool) {
-        let standing = &mut self.standings[slot];
-        standing.rests_until = standing.rests_until.max(until);
-        standing.busy = busy;
+        self.standings[slot].rest(now + wait.min(LONGEST_REST), true);
     }
 }
 
 impl Standing {
-    fn probation(&self) -> Duration {
-        doubled(FIRST_PROBATION, self.strikes, LONGEST_PROBATION)
+    fn is_proven(&self, now: Instant) -> bool {
+        self.owes == 0 && self.proven_until > now && self.rests_until <= now
     }
-}
 
-/// `first` for the first occasion, twice as long for each further one.
-pub(super) fn doubled(first: Duration, occasion: u32, longest: Duration) -> Duration {
-    (first * (1 << occasion.saturating_sub(1).min(16))).min(longest)
+    fn strike(&mut self, trials: u32, now: Instant) {
+        if self.owes == 0 {
+            let earlier = if now - self.struck_at < GRUDGE { self.strikes } else { 0 };
+            self.strikes = (earlier + 1).min(MOST_STRIKES);
+        }
+        self.owes = self.owes.max(trials);
+        self.struck_at = now;
+        self.next_trial_at = now + FIRST_PROBATION * 4_u32.pow(self.strikes - 1);
+    }
+
+    fn rest(&mut self, until: Instant, is_busy: bool) {
+        self.rests_until = self.rests_until.max(until);
+        self.is_busy = is_busy;
+    }
 }

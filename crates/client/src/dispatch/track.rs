@@ -10,9 +10,6 @@ use std::time::{Duration, Instant};
 
 use tidewater_protocol::TransferId;
 
-/// How many transfers of a late endpoint are copied elsewhere at a time to
-/// learn whether the network moves.
-pub(super) const PROBES: usize = 4;
 const LEAST_PATIENCE: Duration = Duration::from_millis(400);
 /// Patience before any receipt has come, and the most there ever is: an
 /// endpoint must not be able to teach us that seconds are normal.
@@ -36,13 +33,25 @@ pub(super) struct Pace {
     pub patience: Duration,
     /// The same without its upper limit, for when everybody is slow.
     pub tolerance: Duration,
-    /// When the youngest transfer that has come back was first sent.
-    pub frontier: Option<Instant>,
+    /// When the youngest transfer that has come back was first sent, and when it came.
+    frontier: Option<(Instant, Instant)>,
 }
 
 impl Pace {
     pub const INITIAL: Self =
         Self { patience: MOST_PATIENCE, tolerance: MOST_PATIENCE, frontier: None };
+
+    pub fn settled(&mut self, first_sent_at: Instant, now: Instant) {
+        self.frontier = self.frontier.max(Some((first_sent_at, now)));
+    }
+
+    /// When the transfer was sent that has overtaken one sent at `sent_at`.
+    /// It must have come back after that one was late: transfers pass each
+    /// other all the time, and the network may have stopped just afterwards.
+    fn overtaker(&self, sent_at: Instant) -> Option<Instant> {
+        let (frontier, seen_at) = self.frontier?;
+        (frontier >= sent_at && seen_at > sent_at + self.patience).then_some(frontier)
+    }
 
     /// Follows the median endpoint, which a slow minority cannot move.
     pub fn update(&mut self, tracks: &[Track], now: Instant) {
@@ -80,7 +89,6 @@ pub(super) struct Track {
     /// When the youngest such transfer was sent.
     frontier: Option<Instant>,
     overtaken_at: Option<Instant>,
-    probed_at: Option<Instant>,
 }
 
 impl Track {
@@ -102,10 +110,10 @@ impl Track {
             self.overtaken_at = None;
             return Verdict::Wait;
         };
-        if pace.frontier < Some(sent_at) {
+        let Some(overtaker) = pace.overtaker(sent_at) else {
             self.overtaken_at = None;
-            return self.probe(pace, now);
-        }
+            return Verdict::Probe;
+        };
         // After a long stall every validator has a backlog, and one of them is
         // bound to answer first. The longer the stall, the more time the
         // others get to follow.
@@ -114,8 +122,9 @@ impl Track {
         if now - overtaken_at < grace {
             return Verdict::Wait;
         }
-        let silent = self.progress_at.is_none_or(|at| now - at > pace.tolerance.max(grace));
-        if silent {
+        if now - sent_at > pace.tolerance
+            && self.has_been_silent_for(pace.tolerance.max(grace), now)
+        {
             self.overtaken_at = None;
             return Verdict::LostUpTo(now);
         }
@@ -123,16 +132,12 @@ impl Track {
         let hopeless = now.checked_sub(3 * pace.tolerance);
         match passed_over.max(hopeless) {
             Some(limit) if sent_at <= limit => Verdict::LostUpTo(limit),
-            _ if pace.frontier > Some(sent_at + pace.patience / 2) => Verdict::Slow,
-            _ => self.probe(pace, now),
+            _ if self.frontier.is_some_and(|own| overtaker > own + pace.patience) => Verdict::Slow,
+            _ => Verdict::Wait,
         }
     }
 
-    fn probe(&mut self, pace: &Pace, now: Instant) -> Verdict {
-        if self.probed_at.is_some_and(|at| now - at < pace.patience) {
-            return Verdict::Wait;
-        }
-        self.probed_at = Some(now);
-        Verdict::Probe
+    pub fn has_been_silent_for(&self, time: Duration, now: Instant) -> bool {
+        self.progress_at.is_none_or(|at| now - at > time)
     }
 }

@@ -1,0 +1,169 @@
+//! Each test is a small story about a hundred validators and one client, whose
+//! transfers take 500 to 800 ms when all is well.
+
+mod world;
+
+use std::time::Duration;
+
+use tidewater_rpc::{Reason, Refusal};
+
+use self::world::{Conduct, LIFETIME_MS, World};
+use crate::Failure;
+
+const SEEDS: std::ops::Range<u64> = 0..10;
+
+fn misconduct() -> [(&'static str, Conduct); 8] {
+    [
+        ("dead", Conduct::Dead),
+        ("silent", Conduct::Silent),
+        ("censoring", Conduct::Censors(100)),
+        ("censoring a tenth", Conduct::Censors(10)),
+        ("dragging", Conduct::DragsMs(2500)),
+        ("forging", Conduct::Forges),
+        ("ever busy", Conduct::Refuses(Refusal::busy(Duration::from_secs(3600)))),
+        ("slandering", Conduct::Refuses(Reason::BadSignature.into())),
+    ]
+}
+
+#[test]
+fn a_healthy_network_gets_each_transfer_once_at_the_preferred_validator() {
+    let mut world = World::new(100, 0);
+    world.offer(1, 20_000);
+    world.drain();
+    assert_eq!(world.repeats(), 0.0);
+    assert!(world.sendings.iter().all(|(_, slot)| *slot == 0));
+}
+
+#[test]
+fn the_33_most_preferred_validators_turning_bad_cost_a_few_seconds_once() {
+    for (name, conduct) in misconduct() {
+        let (mut worst_ms, mut settled_p99_ms) = (0, 0);
+        for seed in SEEDS {
+            let mut world = World::new(100, seed);
+            world.offer(2, 5000);
+            world.conduct[..33].fill(conduct);
+            world.offer(2, 40_000);
+            world.drain();
+            worst_ms = worst_ms.max(world.latency_ms(1.0, 0));
+            settled_p99_ms = settled_p99_ms.max(world.latency_ms(0.99, 15_000));
+        }
+        println!("{name}: worst {worst_ms} ms, p99 from 10 s on {settled_p99_ms} ms");
+        assert!(worst_ms < 8000 && settled_p99_ms < 1000, "{name}");
+    }
+}
+
+#[test]
+fn a_lone_transfer_gets_past_33_bad_validators() {
+    for (name, conduct) in misconduct() {
+        let mut worst_ms = 0;
+        for seed in SEEDS {
+            let mut world = World::new(100, seed);
+            world.conduct[..33].fill(conduct);
+            world.submit(0);
+            world.drain();
+            worst_ms = worst_ms.max(world.latency_ms(1.0, 0));
+        }
+        println!("{name}: worst {worst_ms} ms");
+        assert!(worst_ms < 8000, "{name}");
+    }
+}
+
+#[test]
+fn a_burst_at_a_censor_is_rescued_as_a_whole() {
+    let mut world = World::new(4, 0);
+    world.conduct[0] = Conduct::Censors(100);
+    (0..1000).for_each(|number| world.submit(number));
+    world.drain();
+    assert!(world.latency_ms(1.0, 0) < 3500);
+}
+
+#[test]
+fn a_stalled_network_causes_no_storm_either_during_the_stall_or_after_it() {
+    for seed in SEEDS {
+        let mut world = World::new(100, seed);
+        world.offer(1, 5000);
+        world.stalled_until_ms = 20_000;
+        world.offer(1, 25_000);
+        world.drain();
+        println!("stall: {:.4} repeats a transfer", world.repeats());
+        assert!(world.repeats() < 0.02);
+        assert!(world.latency_ms(0.99, 23_000) < 1000);
+    }
+}
+
+#[test]
+fn a_network_that_turns_slow_causes_no_storm() {
+    for seed in SEEDS {
+        let mut world = World::new(100, seed);
+        world.offer(1, 5000);
+        world.latency_ms = 3000..4500;
+        world.offer(1, 30_000);
+        world.drain();
+        println!("slow: {:.4} repeats a transfer", world.repeats());
+        assert!(world.repeats() < 0.02);
+    }
+}
+
+#[test]
+fn traffic_returns_to_a_preferred_validator_that_has_recovered() {
+    let mut world = World::new(4, 0);
+    world.conduct[0] = Conduct::Silent;
+    world.offer(1, 10_000);
+    assert_ne!(world.sendings.last().unwrap().1, 0);
+    world.conduct[0] = Conduct::Honest;
+    world.offer(1, 20_000);
+    assert_eq!(world.sendings.last().unwrap().1, 0);
+}
+
+#[test]
+fn receipts_resume_within_two_seconds_of_a_total_outage() {
+    let mut world = World::new(4, 0);
+    world.conduct.fill(Conduct::Dead);
+    world.offer(10, 15_000);
+    world.conduct.fill(Conduct::Honest);
+    world.offer(10, 2000);
+    assert!(!world.endings.is_empty());
+    world.drain();
+    assert!(world.endings.values().all(Result::is_ok));
+}
+
+#[test]
+fn a_refused_transfer_waits_as_long_as_it_was_asked_and_ends_at_its_deadline() {
+    let busy = Refusal::busy(Duration::from_secs(2));
+    let mut world = World::new(1, 0);
+    world.conduct[0] = Conduct::Refuses(busy);
+    world.submit(0);
+    world.drain();
+    assert!(world.sendings.len() > 3);
+    assert!(world.sendings.windows(2).all(|pair| pair[1].0 - pair[0].0 >= 2000));
+    assert_eq!(world.endings[&0], Err(Failure::Refused(busy)));
+    assert!(world.now_ms >= LIFETIME_MS);
+}
+
+#[test]
+fn a_transfer_is_invalid_once_one_honest_validator_must_have_said_so() {
+    let invalid = Refusal::from(Reason::UnknownSender);
+    let mut world = World::new(100, 0);
+    world.conduct.fill(Conduct::Refuses(invalid));
+    world.submit(0);
+    world.drain();
+    assert_eq!((world.endings[&0], world.sendings.len()), (Err(Failure::Refused(invalid)), 34));
+}
+
+#[test]
+fn an_unanswered_transfer_ends_soon_after_its_deadline() {
+    let mut world = World::new(4, 0);
+    world.conduct.fill(Conduct::Silent);
+    world.submit(0);
+    world.drain();
+    assert_eq!(world.endings[&0], Err(Failure::Unanswered));
+}
+
+#[test]
+fn a_transfer_handed_in_twice_is_sent_once_and_answered_twice() {
+    let mut world = World::new(4, 0);
+    world.submit(7);
+    world.submit(7);
+    world.drain();
+    assert_eq!((world.sendings.len(), world.endings.len()), (1, 2));
+}

@@ -1,0 +1,216 @@
+//! A dispatcher among imaginary validators, in virtual time.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use tidewater_protocol::TransferId;
+use tidewater_rpc::Refusal;
+
+use crate::Failure;
+use crate::dispatch::{Dispatcher, Order, Slot, Start, TICK};
+
+pub const LIFETIME_MS: u64 = 30_000;
+const ROUND_TRIP_MS: u64 = 20;
+
+#[derive(Clone, Copy)]
+pub enum Conduct {
+    Honest,
+    /// Refuses connections.
+    Dead,
+    /// Takes everything and says nothing.
+    Silent,
+    /// Drops this percentage, but passes on the receipts that others earn.
+    Censors(u64),
+    /// Holds everything back for this long.
+    DragsMs(u64),
+    Refuses(Refusal),
+    Forges,
+}
+
+enum Event {
+    Commit(TransferId),
+    Receipt(Slot, TransferId),
+    Refusal(Slot, TransferId, Refusal),
+    Disconnect(Slot),
+    Forgery(Slot),
+}
+
+#[derive(Default)]
+struct Fate {
+    is_committed: bool,
+    watchers: Vec<Slot>,
+}
+
+pub struct World {
+    pub conduct: Vec<Conduct>,
+    /// From a validator taking a transfer to its commit.
+    pub latency_ms: Range<u64>,
+    /// Nothing commits before this.
+    pub stalled_until_ms: u64,
+    pub now_ms: u64,
+    /// Every sending: when, and to whom.
+    pub sendings: Vec<(u64, Slot)>,
+    /// For each transfer, when it was handed in.
+    pub submitted_at_ms: Vec<u64>,
+    /// For each transfer that has ended, its latency or its failure.
+    pub endings: BTreeMap<usize, Result<u64, Failure>>,
+    dispatcher: Dispatcher<usize>,
+    start: Instant,
+    events: BTreeMap<u64, Vec<Event>>,
+    fates: HashMap<TransferId, Fate>,
+    rng: SmallRng,
+}
+
+impl World {
+    pub fn new(size: usize, seed: u64) -> Self {
+        let start = Instant::now();
+        Self {
+            conduct: vec![Conduct::Honest; size],
+            latency_ms: 500..800,
+            stalled_until_ms: 0,
+            now_ms: 0,
+            sendings: Vec::new(),
+            submitted_at_ms: Vec::new(),
+            endings: BTreeMap::new(),
+            dispatcher: Dispatcher::new(size, (size - 1) / 3, seed, start),
+            start,
+            events: BTreeMap::new(),
+            fates: HashMap::new(),
+            rng: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    /// Hands in a transfer every `every_ms`, for `for_ms`.
+    pub fn offer(&mut self, every_ms: u64, for_ms: u64) {
+        for elapsed_ms in 0..for_ms {
+            if elapsed_ms % every_ms == 0 {
+                self.submit(self.submitted_at_ms.len());
+            }
+            self.step();
+        }
+    }
+
+    /// Hands in the transfer that has this number.
+    pub fn submit(&mut self, number: usize) {
+        let mut id = TransferId([0; 32]);
+        id.0[..8].copy_from_slice(&(number as u64).to_le_bytes());
+        let order = Order {
+            id,
+            bytes: Bytes::copy_from_slice(&id.0),
+            deadline: self.now() + Duration::from_millis(LIFETIME_MS),
+            start: Start::Prefer(None),
+            waiter: self.submitted_at_ms.len(),
+        };
+        self.submitted_at_ms.push(self.now_ms);
+        self.dispatcher.submit(order, self.now());
+    }
+
+    /// Runs until every transfer has ended.
+    pub fn drain(&mut self) {
+        let limit_ms = self.now_ms + LIFETIME_MS + 7000;
+        while !self.dispatcher.is_idle() {
+            assert!(self.now_ms < limit_ms, "a transfer outlived its deadline");
+            self.step();
+        }
+        assert_eq!(self.endings.len(), self.submitted_at_ms.len());
+    }
+
+    /// Among the transfers handed in from `from_ms` on, all of which must have a receipt.
+    pub fn latency_ms(&self, quantile: f64, from_ms: u64) -> u64 {
+        let counted = self.endings.iter().filter(|(n, _)| self.submitted_at_ms[**n] >= from_ms);
+        let mut latencies: Vec<u64> = counted.map(|(_, ending)| ending.unwrap()).collect();
+        latencies.sort_unstable();
+        latencies[((latencies.len() - 1) as f64 * quantile) as usize]
+    }
+
+    /// Sendings beyond the first of each transfer, as a share of the transfers.
+    pub fn repeats(&self) -> f64 {
+        self.sendings.len() as f64 / self.submitted_at_ms.len() as f64 - 1.0
+    }
+
+    fn now(&self) -> Instant {
+        self.start + Duration::from_millis(self.now_ms)
+    }
+
+    fn step(&mut self) {
+        for event in self.events.remove(&self.now_ms).unwrap_or_default() {
+            self.happen(event);
+        }
+        if self.now_ms.is_multiple_of(TICK.as_millis() as u64) {
+            self.dispatcher.tick(self.now());
+        }
+        for (slot, bytes) in std::mem::take(&mut self.dispatcher.sends) {
+            self.sendings.push((self.now_ms, slot));
+            self.receive(slot, bytes[..].try_into().unwrap());
+        }
+        for (_, number, failure) in std::mem::take(&mut self.dispatcher.failures) {
+            self.end(number, Err(failure));
+        }
+        self.now_ms += 1;
+    }
+
+    fn receive(&mut self, slot: Slot, id: TransferId) {
+        let held_ms = match self.conduct[slot] {
+            Conduct::Silent => return,
+            Conduct::Dead => return self.after(ROUND_TRIP_MS, Event::Disconnect(slot)),
+            Conduct::Forges => return self.after(ROUND_TRIP_MS, Event::Forgery(slot)),
+            Conduct::Refuses(why) => {
+                return self.after(ROUND_TRIP_MS, Event::Refusal(slot, id, why));
+            }
+            Conduct::Censors(percent) if self.rng.random_range(0..100) < percent => None,
+            Conduct::Honest | Conduct::Censors(_) => Some(0),
+            Conduct::DragsMs(held_ms) => Some(held_ms),
+        };
+        let fate = self.fates.entry(id).or_default();
+        if fate.is_committed {
+            return self.after(ROUND_TRIP_MS, Event::Receipt(slot, id));
+        }
+        fate.watchers.push(slot);
+        if let Some(held_ms) = held_ms {
+            let latency_ms = self.rng.random_range(self.latency_ms.clone());
+            self.after(held_ms + latency_ms, Event::Commit(id));
+        }
+    }
+
+    fn happen(&mut self, event: Event) {
+        let now = self.now();
+        match event {
+            Event::Commit(id) if self.now_ms < self.stalled_until_ms => {
+                // The backlog takes two seconds to clear, in no particular order.
+                let wait_ms = self.stalled_until_ms - self.now_ms + self.rng.random_range(0..2000);
+                self.after(wait_ms, Event::Commit(id));
+            }
+            Event::Commit(id) => {
+                let fate = self.fates.entry(id).or_default();
+                fate.is_committed = true;
+                for slot in std::mem::take(&mut fate.watchers) {
+                    self.after(1, Event::Receipt(slot, id));
+                }
+            }
+            Event::Receipt(slot, _) if matches!(self.conduct[slot], Conduct::Silent) => {}
+            Event::Receipt(slot, id) => {
+                let Some((waiter, followers)) = self.dispatcher.settled(slot, id, now) else {
+                    return;
+                };
+                for number in std::iter::once(waiter).chain(followers) {
+                    self.end(number, Ok(self.now_ms - self.submitted_at_ms[number]));
+                }
+            }
+            Event::Refusal(slot, id, why) => self.dispatcher.refused(slot, id, why, now),
+            Event::Disconnect(slot) => self.dispatcher.disconnected(slot, now),
+            Event::Forgery(slot) => self.dispatcher.lied(slot, now),
+        }
+    }
+
+    fn after(&mut self, delay_ms: u64, event: Event) {
+        self.events.entry(self.now_ms + delay_ms).or_default().push(event);
+    }
+
+    fn end(&mut self, number: usize, ending: Result<u64, Failure>) {
+        assert!(self.endings.insert(number, ending).is_none(), "a transfer ended twice");
+    }
+}
