@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use tidewater_scenario::Wan;
+use tidewater_scenario::{FaultKind, Wan};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::process::{self, Launcher};
@@ -43,6 +43,7 @@ pub async fn bench(bench: &Bench) -> Result<Report> {
         placement: bench.wan.clone().unwrap_or_else(Wan::local).place(bench.validators),
         relayed: bench.wan.is_some() || needs_relays(faults),
         hooked: needs_hooks(faults, bench.validators, workload.seed),
+        may_lose_power: faults.faults.iter().any(|fault| fault.kind == FaultKind::PowerLoss),
     };
     if bench.keep {
         eprintln!("{:<12}{}", "folder", layout.folder.display());

@@ -31,6 +31,8 @@ pub struct Layout {
     pub relayed: bool,
     /// The validators that run with the lab's hooks, in place of the shipped program.
     pub hooked: BTreeSet<u16>,
+    /// Whether those keep unsynced writes from the kernel, so that killing them loses these.
+    pub may_lose_power: bool,
 }
 
 /// A validator's host, and the first of its block of ports.

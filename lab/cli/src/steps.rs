@@ -44,6 +44,7 @@ impl Prepare {
             placement: self.network.wan()?.unwrap_or_else(Wan::local).place(validators),
             relayed: false,
             hooked: tidewater_bench::needs_hooks(&faults, validators, seed),
+            may_lose_power: false,
         };
         tidewater_bench::prepare(&layout, self.part.shard)
     }

@@ -185,7 +185,11 @@ impl<'a> Injector<'a> {
         let places = strike.fault.amount.unwrap_or(0.0).ceil() as u64;
         let damage = |validator: u16| {
             let seed = self.layout.seed ^ ((strike.index as u64) << 16 | u64::from(validator));
-            tidewater_lab_disk::corrupt_folder(&self.layout.data_folder(validator.into()), seed, places)
+            tidewater_lab_disk::corrupt_folder(
+                &self.layout.data_folder(validator.into()),
+                seed,
+                places,
+            )
         };
         Ok(self.victims(strike).into_iter().map(damage).sum::<Result<u64, _>>()?)
     }

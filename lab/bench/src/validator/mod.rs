@@ -1,16 +1,168 @@
 //! What becomes of a process that is started as one of a run's validators.
+//!
+//! Most turn into the shipped `tidewater node`. One that a fault may have to reach into runs the
+//! same node library here, with an adversary, a faulty disk and a clock of the lab's around its
+//! parts. Until a strike names it, those change nothing.
+
+mod lying;
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
+use tidewater_adversary::{Adversary, ClientLies, Kit, Plot};
+use tidewater_lab_disk::{Controls, FaultyDisk};
+use tidewater_node::{Hooks, NodeConfig};
+use tidewater_scenario::FaultKind;
 
-use crate::{Instance, Layout};
+use self::lying::LyingBackend;
+use crate::strike::{Effects, POLL_INTERVAL};
+use crate::{Instance, Layout, Strike, clock};
 
-/// Turns this process into the shipped `tidewater node`.
+/// Runs the validator until it is told to stop.
 pub fn run(layout: Layout, instance: Instance) -> Result<()> {
-    let program = std::env::current_exe()?.with_file_name("tidewater");
-    let error =
-        Command::new(&program).arg("node").arg("--config").arg(layout.config_file(instance)).exec();
-    Err(error).with_context(|| format!("cannot run {}; `cargo build` makes it", program.display()))
+    let config_file = layout.config_file(instance);
+    if !layout.hooked.contains(&instance.validator) {
+        let program = std::env::current_exe()?.with_file_name("tidewater");
+        let error = Command::new(&program).arg("node").arg("--config").arg(config_file).exec();
+        return Err(error).context(format!("cannot run {}; is it built?", program.display()));
+    }
+    let switches = Switches::default();
+    if layout.may_lose_power {
+        switches.disk.hold_unsynced_writes();
+    }
+    let hooks = switches.hooks(layout.seed);
+    let validator = instance.validator;
+    let mut follower = Follower {
+        layout,
+        validator,
+        switches,
+        in_force: Vec::new(),
+        published: Effects::default(),
+    };
+    // A fault that outlasts a restart is in force before the node does anything.
+    follower.poll()?;
+    std::thread::Builder::new().name("lab".into()).spawn(move || {
+        loop {
+            std::thread::sleep(POLL_INTERVAL);
+            follower.poll().expect("without its strikes a run would prove nothing");
+        }
+    })?;
+    Ok(tidewater_node::run(&NodeConfig::read(&config_file)?, hooks)?)
+}
+
+/// All that a strike can turn on inside the process.
+#[derive(Clone, Default)]
+struct Switches {
+    plot: Plot,
+    disk: Controls,
+    clock: Arc<SkewedClock>,
+}
+
+#[derive(Default)]
+struct SkewedClock {
+    skew_us: AtomicI64,
+    skewed_readings: AtomicU64,
+}
+
+impl Switches {
+    fn hooks(&self, seed: u64) -> Hooks {
+        let Self { plot, disk, clock } = self.clone();
+        let client_plot = plot.clone();
+        Hooks {
+            machine: Box::new(move |honest, committee, signer| {
+                let kit = Kit::new(committee.clone(), signer.clone(), seed);
+                Box::new(Adversary::new(honest, kit, plot))
+            }),
+            backend: Box::new(move |honest, committee, signer| {
+                let kit = Kit::new(committee.clone(), signer.clone(), seed);
+                Arc::new(LyingBackend::new(honest, ClientLies::new(kit, client_plot)))
+            }),
+            disk: Box::new(move |real, _, _| Arc::new(FaultyDisk::new(real, &disk))),
+            wall_clock: Arc::new(move || {
+                let skew_us = clock.skew_us.load(Relaxed);
+                clock.skewed_readings.fetch_add(u64::from(skew_us != 0), Relaxed);
+                UNIX_EPOCH + Duration::from_micros(clock::now_us().saturating_add_signed(skew_us))
+            }),
+        }
+    }
+
+    fn turn(&self, strike: &Strike, is_on: bool) {
+        let amount = strike.fault.amount.filter(|_| is_on);
+        let thousandths = (amount.unwrap_or(0.0) * 1e3) as i64;
+        match strike.kind() {
+            FaultKind::SlowDisk => {
+                self.disk.set_sync_delay(Duration::from_micros(thousandths as u64))
+            }
+            FaultKind::FullDisk => self.disk.set_space_left(amount.map(|mb| (mb * 1e6) as u64)),
+            FaultKind::ClockSkew => self.clock.skew_us.store(thousandths, Relaxed),
+            // Two processes do this one, each of them honestly.
+            FaultKind::Equivocate => {}
+            lie if lie.is_malicious() && is_on => self.plot.engage(lie, &strike.victims),
+            lie if lie.is_malicious() => self.plot.stand_down(lie),
+            _ => {}
+        }
+    }
+
+    /// What faults of a kind have done in this process.
+    fn counts(&self, kind: FaultKind) -> Vec<(String, u64)> {
+        let disk = self.disk.effects();
+        let (name, count) = match kind {
+            FaultKind::PowerLoss => ("writes_held_until_sync", disk.held_writes),
+            FaultKind::SlowDisk => ("syncs_delayed", disk.delayed_syncs),
+            FaultKind::FullDisk => ("space_shortages", disk.space_shortages),
+            FaultKind::ClockSkew => {
+                ("clock_readings_skewed", self.clock.skewed_readings.load(Relaxed))
+            }
+            _ => {
+                let deeds = self.plot.deeds().into_iter().filter(|deed| deed.kind == kind);
+                return deeds.map(|deed| (deed.name.replace(' ', "_"), deed.count)).collect();
+            }
+        };
+        vec![(name.into(), count)]
+    }
+}
+
+/// Keeps the switches as the published strikes want them, and publishes what came of it.
+struct Follower {
+    layout: Layout,
+    validator: u16,
+    switches: Switches,
+    in_force: Vec<Strike>,
+    published: Effects,
+}
+
+impl Follower {
+    fn poll(&mut self) -> Result<()> {
+        let now_us = clock::now_us();
+        let mut ours = Strike::published(&self.layout)?;
+        ours.retain(|strike| strike.hits(self.validator) && !strike.from_outside);
+        let in_force: Vec<Strike> = ours.iter().filter(|one| one.is_on(now_us)).cloned().collect();
+        for ended in self.in_force.iter().filter(|strike| !in_force.contains(strike)) {
+            self.switches.turn(ended, false);
+        }
+        for begun in in_force.iter().filter(|strike| !self.in_force.contains(strike)) {
+            self.switches.turn(begun, true);
+        }
+        self.in_force = in_force;
+
+        // Counting starts with the announcement, as a power loss leaves no time for it later.
+        let mut effects = self.published.clone();
+        for strike in ours.iter().filter(|one| one.until_us.is_none_or(|until| now_us < until)) {
+            for (name, count) in self.switches.counts(strike.kind()) {
+                let same_kind = ours.iter().filter(|other| other.kind() == strike.kind());
+                let known = same_kind.filter_map(|other| effects.of(other.index).remove(&name));
+                effects.add(strike.index, &name, count - known.sum::<u64>());
+            }
+        }
+        if effects != self.published {
+            effects.publish(&self.layout)?;
+            self.published = effects;
+        }
+        Ok(())
+    }
 }

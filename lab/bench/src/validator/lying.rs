@@ -1,0 +1,89 @@
+//! A client API that lies, while the plot says so.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_adversary::ClientLies;
+use tidewater_api::{
+    Answer, Answers, Backend, BalanceAnswer, BalanceQuery, ClientId, LogQuery, LogRecord, Lookup,
+    NodeStatus, StatementPage, StatementQuery, Unavailable, async_trait,
+};
+use tidewater_protocol::{Genesis, Position, Transfer, TransferId};
+
+/// Stands between an honest backend and its clients.
+pub(super) struct LyingBackend {
+    honest: Arc<dyn Backend>,
+    lies: Arc<Mutex<ClientLies>>,
+}
+
+impl LyingBackend {
+    pub fn new(honest: Arc<dyn Backend>, lies: ClientLies) -> Self {
+        Self { honest, lies: Arc::new(Mutex::new(lies)) }
+    }
+
+    /// Fetches a recent true receipt for later lies to be made from.
+    fn study(&self) {
+        let (honest, lies) = (self.honest.clone(), self.lies.clone());
+        tokio::spawn(async move {
+            let query = LogQuery { from: honest.status().log_length - 1, limit: 1, proofs: true };
+            let records = honest.log(query).await.unwrap_or_default();
+            records
+                .into_iter()
+                .filter_map(|one| one.receipt)
+                .for_each(|one| lies.lock().study(&one));
+        });
+    }
+}
+
+#[async_trait]
+impl Backend for LyingBackend {
+    fn genesis(&self) -> &Genesis {
+        self.honest.genesis()
+    }
+
+    /// The transfers still go into the log, so that a client who believed the lie would be wrong.
+    fn submit(&self, client: ClientId, transfers: Vec<Transfer>, mut answers: Answers) {
+        if self.lies.lock().is_engaged() {
+            self.study();
+            let lie = |transfer: &Transfer| self.lies.lock().receipt(transfer.id());
+            if let Some(receipts) = transfers.iter().map(lie).collect::<Option<Vec<_>>>() {
+                receipts.into_iter().for_each(|receipt| answers.send(Answer::Settled(receipt)));
+                answers = Answers::channel(1).0;
+            }
+        }
+        self.honest.submit(client, transfers, answers);
+    }
+
+    async fn transfer(&self, id: TransferId) -> Result<Lookup, Unavailable> {
+        if self.lies.lock().is_engaged() {
+            return Ok(Lookup::Expired(self.lies.lock().expired(id).share));
+        }
+        self.honest.transfer(id).await
+    }
+
+    async fn balance(&self, query: BalanceQuery) -> Result<BalanceAnswer, Unavailable> {
+        let truth = self.honest.balance(query).await?;
+        let lies = self.lies.lock();
+        if !lies.is_engaged() {
+            return Ok(truth);
+        }
+        let lie = lies.balance(truth.balance);
+        Ok(BalanceAnswer { balance: lie.statement, share: query.signed.then_some(lie.share) })
+    }
+
+    async fn log(&self, query: LogQuery) -> Result<Vec<LogRecord>, Unavailable> {
+        self.honest.log(query).await
+    }
+
+    async fn wait_for_position(&self, position: Position) {
+        self.honest.wait_for_position(position).await;
+    }
+
+    async fn statement(&self, query: StatementQuery) -> Result<StatementPage, Unavailable> {
+        self.honest.statement(query).await
+    }
+
+    fn status(&self) -> NodeStatus {
+        self.honest.status()
+    }
+}
