@@ -1,9 +1,9 @@
 //! What the API needs of a validator.
 
 use async_trait::async_trait;
-use tidewater_protocol::{Genesis, Position, Transfer, TransferId};
+use tidewater_protocol::{Batch, BatchDigest, Genesis, Height, Position, Transfer, TransferId};
 use tidewater_rpc::{
-    BalanceAnswer, BalanceQuery, LogQuery, LogRecord, Lookup, NodeStatus, StatementPage,
+    BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus, StatementPage,
     StatementQuery,
 };
 
@@ -62,6 +62,12 @@ pub trait Backend: Send + Sync + 'static {
 
     /// A page of a wallet's statement.
     async fn statement(&self, query: StatementQuery) -> Result<StatementPage, Unavailable>;
+
+    /// Committed blocks from `from` on: at least one.
+    async fn blocks(&self, from: Height) -> Result<BlockPage, Unavailable>;
+
+    /// The first few of these batches, in order: at least one.
+    async fn batches(&self, digests: Vec<BatchDigest>) -> Result<Vec<Batch>, Unavailable>;
 
     /// How far the validator has come.
     fn status(&self) -> NodeStatus;

@@ -3,7 +3,7 @@
 use axum::Router;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
-use tidewater_protocol::{Position, TransferId};
+use tidewater_protocol::{Height, Position, TransferId};
 use tidewater_rpc::proto::tidewater_server::{SERVICE_NAME, Tidewater, TidewaterServer};
 use tidewater_rpc::{MAX_REQUEST_BYTES, Malformed, proto};
 use tonic::{Request, Response, Status, Streaming};
@@ -87,6 +87,23 @@ impl Tidewater for Grpc {
         let (service, message) = open(request);
         let page = service.statement(message.try_into().map_err(CallError::from)?).await?;
         Ok(Response::new(page.into()))
+    }
+
+    async fn get_blocks(
+        &self,
+        request: Request<proto::GetBlocksRequest>,
+    ) -> Reply<proto::GetBlocksResponse> {
+        let (service, message) = open(request);
+        Ok(Response::new(service.blocks(Height(message.from_height)).await?.into()))
+    }
+
+    async fn get_batches(
+        &self,
+        request: Request<proto::GetBatchesRequest>,
+    ) -> Reply<proto::GetBatchesResponse> {
+        let (service, message) = open(request);
+        let batches = service.batches(message.try_into().map_err(CallError::from)?).await?;
+        Ok(Response::new(batches.into()))
     }
 
     async fn get_status(

@@ -22,6 +22,6 @@ pub use http::{json, openapi};
 pub use server::{BindError, Server};
 pub use session::Answers;
 pub use tidewater_rpc::{
-    Answer, BalanceAnswer, BalanceQuery, LogQuery, LogRecord, Lookup, NodeStatus, Reason, Refusal,
-    StatementPage, StatementQuery,
+    Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
+    Reason, Refusal, StatementPage, StatementQuery,
 };

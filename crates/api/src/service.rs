@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{Stream, stream};
-use tidewater_protocol::{Genesis, Position, TransferId};
+use tidewater_protocol::{Batch, BatchDigest, Genesis, Height, Position, TransferId};
 use tidewater_rpc::{
-    BalanceAnswer, BalanceQuery, LogQuery, LogRecord, Lookup, MAX_PAGE_RECORDS, NodeStatus,
-    StatementPage, StatementQuery,
+    BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, MAX_PAGE_RECORDS,
+    NodeStatus, StatementPage, StatementQuery,
 };
 
 use crate::Backend;
@@ -80,6 +80,23 @@ impl Service {
             bytes <= MAX_PAGE_BYTES
         });
         Ok(records)
+    }
+
+    pub async fn blocks(&self, from: Height) -> Result<BlockPage, CallError> {
+        self.call.pay_for_reads(1)?;
+        let page = self.backend.blocks(from).await?;
+        self.call.charge_reads(page.commit.blocks.len());
+        Ok(page)
+    }
+
+    pub async fn batches(&self, mut digests: Vec<BatchDigest>) -> Result<Vec<Batch>, CallError> {
+        digests.truncate(MAX_PAGE_RECORDS);
+        self.call.pay_for_reads(1)?;
+        let batches = self.backend.batches(digests).await?;
+        let price =
+            |batch: &Batch| 1 + batch.header().transfer_count as usize / LOG_RECORDS_PER_READ;
+        self.call.charge_reads(batches.iter().map(price).sum());
+        Ok(batches)
     }
 
     /// The log from `from` on. A page is read only when the client has taken

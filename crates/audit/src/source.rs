@@ -39,11 +39,7 @@ impl Source for Store {
 
     fn stretch(&mut self, first: Height) -> Result<Option<Stretch>, SourceError> {
         let Some(commit) = self.commit_from(first, STRETCH_BYTES)? else { return Ok(None) };
-        let mut results = Vec::new();
-        for block in &commit.blocks {
-            results.extend(self.results(block.height())?.map(|signed| signed.into_inner()));
-        }
-        Ok(Some(Stretch { commit, results }))
+        Ok(Some(Stretch { results: self.results_of(&commit)?, commit }))
     }
 
     fn batches(&mut self, digests: &[BatchDigest]) -> Result<Vec<Batch>, SourceError> {

@@ -1,6 +1,6 @@
 //! The options by which a command finds its network.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use clap::Args;
@@ -19,6 +19,10 @@ pub struct GenesisFile {
 }
 
 impl GenesisFile {
+    pub fn beside(&self, name: &Path) -> PathBuf {
+        self.genesis.with_file_name(name)
+    }
+
     pub fn read(&self) -> anyhow::Result<Genesis> {
         let text = files::read(&self.genesis)
             .context("name the network with --genesis, or start one with `tidewater localnet`")?;
@@ -30,7 +34,7 @@ impl GenesisFile {
 #[command(next_help_heading = "Network")]
 pub struct Connection {
     #[command(flatten)]
-    genesis: GenesisFile,
+    pub genesis: GenesisFile,
     /// The validator to ask first, by index. The others are there to fail over to.
     #[arg(long, env = "TIDEWATER_VALIDATOR", value_name = "INDEX")]
     validator: Option<u16>,

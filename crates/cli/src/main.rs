@@ -12,7 +12,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
-use crate::commands::{credential, node, pay, read, receipt, wallet};
+use crate::commands::{audit, credential, node, pay, read, receipt, wallet};
 use crate::output::{Ending, Output};
 
 #[global_allocator]
@@ -53,6 +53,10 @@ enum Command {
     /// Fetch a transfer's receipt, or verify one offline.
     #[command(subcommand)]
     Receipt(receipt::Receipt),
+    /// Replay a validator's history from genesis, and check every signature and result.
+    ///
+    /// It reads a running validator through its API, or with --data or --config a stopped one's disk.
+    Audit(audit::Audit),
     /// Run one validator.
     Node(node::Node),
     /// Found a network together with other firms.
@@ -79,6 +83,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<Ending> {
         Command::Log(command) => block_on(command.run(output)),
         Command::Status(command) => block_on(command.run(output)),
         Command::Receipt(command) => block_on(command.run(output)),
+        Command::Audit(command) => command.run(output),
         Command::Node(command) => command.run(),
         Command::Genesis(command) => command.run(output),
         Command::Credential(command) => command.run(output),

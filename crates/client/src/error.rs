@@ -58,6 +58,13 @@ pub enum ReadError {
     Unconfirmed,
 }
 
+impl ReadError {
+    /// Whether the validator answered that the same call may succeed a little later.
+    pub fn is_declined_for_now(&self) -> bool {
+        matches!(self, Self::Call(status) if status.metadata().contains_key("grpc-retry-pushback-ms"))
+    }
+}
+
 impl From<Malformed> for ReadError {
     fn from(error: Malformed) -> Self {
         Self::BadAnswer(error.to_string())

@@ -40,7 +40,7 @@ pub use network::Network;
 pub use pipeline::{Completion, Completions, Counters, Route, Submission, Submitter};
 pub use reads::{Follower, Resolution};
 pub use tidewater_rpc::{
-    Answer, BalanceAnswer, BalanceQuery, LogQuery, LogRecord, Lookup, NodeStatus, Reason, Refusal,
-    StatementPage, StatementQuery,
+    Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
+    Reason, Refusal, StatementPage, StatementQuery,
 };
 pub use validator::Validator;

@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
 use tidewater_protocol::{
-    Balance, Expired, Height, Position, Receipt, Share, Signed, Statement, Transfer, TransferId,
-    ValidatorIndex,
+    Balance, Batch, BatchDigest, Expired, Height, Position, Receipt, Share, Signed, Statement,
+    Transfer, TransferId, ValidatorIndex,
 };
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
 use tidewater_rpc::{
-    Answer, BalanceAnswer, BalanceQuery, LogQuery, LogRecord, Lookup, NodeStatus, Replies,
-    StatementPage, StatementQuery, proto,
+    Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
+    Replies, StatementPage, StatementQuery, proto,
 };
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{self, Certificate, Channel, ClientTlsConfig};
@@ -27,6 +27,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A host that lost power closes no connection; only a ping finds that out.
 const PING_INTERVAL: Duration = Duration::from_secs(2);
 const PING_TIMEOUT: Duration = Duration::from_secs(20);
+/// A page of blocks must reach a proof, and those can lie far apart.
+const MAX_BLOCK_PAGE_BYTES: usize = 64 << 20;
 const WINDOW_BYTES: u32 = 4 << 20;
 
 /// One validator. It is connected to when it is first used.
@@ -152,6 +154,18 @@ impl Validator {
         expect(descends, "the records are out of order")?;
         self.verify_records(&mut page.records, query.proofs)?;
         Ok(page)
+    }
+
+    /// Committed blocks from `from` on, for an auditor. Nothing in them is verified here.
+    pub async fn blocks(&self, from: Height) -> Result<BlockPage, ReadError> {
+        let request = self.request(proto::GetBlocksRequest { from_height: from.0 });
+        let mut stub = self.stub().max_decoding_message_size(MAX_BLOCK_PAGE_BYTES);
+        Ok(self.call(stub.get_blocks(request)).await?.try_into()?)
+    }
+
+    /// The first few of these batches, for an auditor, who must compare their digests.
+    pub async fn batches(&self, digests: &[BatchDigest]) -> Result<Vec<Batch>, ReadError> {
+        Ok(self.call(self.stub().get_batches(self.request(digests.into()))).await?.try_into()?)
     }
 
     pub(crate) fn network(&self) -> &Network {

@@ -6,12 +6,13 @@
 use std::sync::Arc;
 
 use tidewater_api::{
-    Answers, Backend, BalanceAnswer, BalanceQuery, ClientId, LogQuery, LogRecord, Lookup,
-    NodeStatus, StatementPage, StatementQuery, Unavailable, async_trait,
+    Answers, Backend, BalanceAnswer, BalanceQuery, BlockPage, ClientId, LogQuery, LogRecord,
+    Lookup, NodeStatus, StatementPage, StatementQuery, Unavailable, async_trait,
 };
-use tidewater_protocol::{Genesis, Position, Transfer, TransferId};
+use tidewater_protocol::{Batch, BatchDigest, Genesis, Height, Position, Transfer, TransferId};
 use tidewater_replica::{self as replica, Entry, ReadError, Reader};
 
+use crate::history;
 use crate::parts::Parts;
 use crate::setup::Identity;
 
@@ -81,6 +82,16 @@ impl Backend for NodeBackend {
             })
         })
         .await
+    }
+
+    async fn blocks(&self, from: Height) -> Result<BlockPage, Unavailable> {
+        let store = self.0.store.clone();
+        self.read(move |_, _| Ok(history::blocks(&store, from))).await?
+    }
+
+    async fn batches(&self, digests: Vec<BatchDigest>) -> Result<Vec<Batch>, Unavailable> {
+        let store = self.0.store.clone();
+        self.read(move |_, _| Ok(history::batches(&store, &digests))).await?
     }
 
     fn status(&self) -> NodeStatus {

@@ -30,6 +30,9 @@ pub enum NodeError {
     /// The data folder is not this validator's, or the disk has failed.
     #[error(transparent)]
     Storage(#[from] tidewater_storage::Error),
+    /// The archive's settings cannot be used.
+    #[error(transparent)]
+    Archive(#[from] tidewater_archive::ConfigError),
     /// The log filter cannot be understood.
     #[error("log.filter, or RUST_LOG, is not a valid filter: {0}")]
     LogFilter(String),

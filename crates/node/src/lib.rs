@@ -17,6 +17,7 @@ mod clock;
 mod door;
 mod error;
 mod evidence;
+mod history;
 mod hooks;
 mod metrics;
 mod node;

@@ -74,6 +74,7 @@ impl Node {
         crew.spawn("log", |parts| threads::write_log(parts, writer))?;
         crew.spawn("executor", |parts| threads::execute(parts, executor))?;
         crew.spawn("keeper", |parts| threads::keep(parts, keeper))?;
+        crew.spawn("archive", threads::archive)?;
         crew.spawn("receipts", |parts| hand_out_receipts(&parts.door))?;
         (0..SERVING_THREADS).try_for_each(|_| crew.spawn("serve", threads::serve))?;
         (0..cores.clamp(2, MOST_WORKERS)).try_for_each(|_| crew.spawn("worker", threads::work))?;
@@ -133,8 +134,10 @@ fn open_store(
     config: &NodeConfig,
 ) -> Result<Store, NodeError> {
     let (network, validator) = (identity.committee.network(), identity.signer.index());
-    let options =
-        Options { cache_bytes: config.resources.batch_cache_mib << 20, ..Options::default() };
+    let options = Options {
+        cache_bytes: config.resources.batch_cache_mib << 20,
+        ..config.archive.store_options()?
+    };
     let store = Store::open(disk, tidewater_storage::Identity { network, validator }, options)?;
     tracing::info!(recovery = ?store.recovery(), "opened the data folder");
     Ok(store)

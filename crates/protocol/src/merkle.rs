@@ -79,8 +79,12 @@ pub struct MerklePath {
 }
 
 impl MerklePath {
-    /// The root that this path leads to from `leaf`, unless it is impossibly long.
+    /// The root that this path leads to from `leaf`, unless it is impossibly long
+    /// or gives a side to a sibling that it lacks.
     pub fn root_from(&self, leaf: Digest) -> Option<Digest> {
+        if (u64::BITS - self.left_sides.leading_zeros()) as usize > self.siblings.len() {
+            return None;
+        }
         self.siblings.iter().zip(0..).try_fold(leaf, |node, (sibling, depth)| {
             let on_left = self.left_sides.checked_shr(depth)? & 1 == 1;
             Some(if on_left { join(sibling, &node) } else { join(&node, sibling) })

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Balance, Currency, Height, NetworkId, Outcome, Position, Receipt, Round, Share, Timestamp,
-    Transfer, TransferId, ValidatorIndex, WalletId,
+    Balance, CertifiedResults, Commit, Currency, Height, NetworkId, Outcome, Position, Receipt,
+    Round, Share, Timestamp, Transfer, TransferId, ValidatorIndex, WalletId,
 };
 
 use crate::Refusal;
@@ -153,6 +153,15 @@ pub struct StatementPage {
     pub records: Vec<LogRecord>,
     /// Where the next page starts, unless this is the last.
     pub next_cursor: Option<Position>,
+}
+
+/// Committed blocks, as an auditor needs them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BlockPage {
+    /// The blocks, and the proof that they are final.
+    pub commit: Commit,
+    /// For those of the blocks whose results the validator has signatures on.
+    pub results: Vec<CertifiedResults>,
 }
 
 /// How far a validator has come, in its own words.

@@ -8,8 +8,8 @@ mod convert;
 mod refusal;
 
 pub use answers::{
-    Answer, BalanceAnswer, BalanceQuery, LogQuery, LogRecord, Lookup, NodeStatus, StatementPage,
-    StatementQuery, Subject,
+    Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
+    StatementPage, StatementQuery, Subject,
 };
 pub use convert::{Malformed, Replies};
 pub use refusal::{Reason, Refusal};

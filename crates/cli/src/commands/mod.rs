@@ -1,5 +1,6 @@
 //! The commands that fit in a file each.
 
+pub mod audit;
 pub mod credential;
 pub mod node;
 pub mod pay;

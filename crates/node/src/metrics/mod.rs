@@ -25,6 +25,8 @@ pub(crate) struct Metrics {
     pub(crate) receipts: Counter,
     pub(crate) executed: Counter,
     pub(crate) repairs: Counter,
+    pub(crate) archived_segments: Counter,
+    pub(crate) archive_failures: Counter,
     pub(crate) sent: Traffic,
     pub(crate) received: Traffic,
     refused: Family<Labels<&'static str, 1>, Counter>,
@@ -67,6 +69,8 @@ impl Default for Metrics {
             receipts: Counter::default(),
             executed: Counter::default(),
             repairs: Counter::default(),
+            archived_segments: Counter::default(),
+            archive_failures: Counter::default(),
             sent: Traffic::default(),
             received: Traffic::default(),
             refused: Family::default(),
@@ -105,6 +109,8 @@ impl Metrics {
             "peer_committed_bytes", self.committed_bytes, "Committed payload, by its author";
             "peer_committed_blocks", self.proposed_blocks, "Committed blocks, by their proposer";
             "repairs", self.repairs, "Times that something on the disk was damaged or missing";
+            "archived_segments", self.archived_segments, "Segments moved to the archive";
+            "archive_failures", self.archive_failures, "Failed tries at moving a segment there";
         }
         registry.register_collector(Box::new(readings));
         registry

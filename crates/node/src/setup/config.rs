@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidewater_api::ApiConfig;
+use tidewater_archive::ArchiveConfig;
 
 use super::files::{FileError, InFile, parse_file, write_file};
 
@@ -27,6 +28,8 @@ pub struct NodeConfig {
     pub api: ApiConfig,
     /// Metrics, health and evidence.
     pub admin: AdminConfig,
+    /// Where old segments go.
+    pub archive: ArchiveConfig,
     /// Threads and memory.
     pub resources: Resources,
     /// Logging.
@@ -96,6 +99,7 @@ impl Default for NodeConfig {
             peers: PeersConfig::default(),
             api: ApiConfig::default(),
             admin: AdminConfig::default(),
+            archive: ArchiveConfig::default(),
             resources: Resources::default(),
             log: LogConfig::default(),
         }
@@ -151,6 +155,7 @@ impl NodeConfig {
         for path in [genesis, opening_balances, keys, data].into_iter().chain(tls) {
             *path = folder.join(&path);
         }
+        config.archive.resolve_paths(folder);
         Ok(config)
     }
 

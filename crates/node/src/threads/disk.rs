@@ -9,6 +9,7 @@ use super::Stop;
 use crate::parts::Parts;
 
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
+const ARCHIVE_INTERVAL: Duration = Duration::from_secs(2);
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) fn persist_votes(parts: &Parts, mut writer: VoteWriter) -> Result<(), Stop> {
@@ -72,5 +73,25 @@ pub(crate) fn keep(parts: &Parts, mut keeper: Keeper) -> Result<(), Stop> {
         }
         evidence.save();
         mailboxes.rest(if has_more { Duration::ZERO } else { UPKEEP_INTERVAL })?;
+    }
+}
+
+/// On a thread of its own, because an object store can keep it waiting for minutes.
+pub(crate) fn archive(parts: &Parts) -> Result<(), Stop> {
+    let Parts { mailboxes, metrics, store, .. } = parts;
+    loop {
+        match store.archive_one_segment() {
+            Ok(true) => {
+                metrics.archived_segments.inc();
+                mailboxes.rest(Duration::ZERO)?;
+            }
+            Ok(false) => mailboxes.rest(ARCHIVE_INTERVAL)?,
+            Err(error) if error.is_fatal() => return Err(error.into()),
+            Err(error) => {
+                metrics.archive_failures.inc();
+                tracing::warn!(%error, "old segments stay in the data folder for now");
+                mailboxes.rest(ARCHIVE_INTERVAL)?;
+            }
+        }
     }
 }

@@ -25,7 +25,7 @@ use tidewater_validator::{Input, Read, VotingRecord, Write};
 
 pub(crate) use self::core::Core;
 pub(crate) use self::crew::{Crew, Stop};
-pub(crate) use self::disk::{execute, keep, persist_votes, serve, write_log};
+pub(crate) use self::disk::{archive, execute, keep, persist_votes, serve, write_log};
 pub(crate) use self::inbox::Arrival;
 use self::inbox::{Hold, Inbox};
 pub(crate) use self::peers::{Decoder, connect};

@@ -89,6 +89,13 @@ impl Store {
         Ok(self.at_height(Kind::Results, height)?.map(Verified::assume))
     }
 
+    /// The signed results of those of `commit`'s blocks that have any.
+    pub fn results_of(&self, commit: &Commit) -> Result<Vec<CertifiedResults>, Error> {
+        let results =
+            commit.blocks.iter().map(|block| self.at_height(Kind::Results, block.height()));
+        results.filter_map(Result::transpose).collect()
+    }
+
     /// Stages the ledger's own record of executing the block at `height`.
     pub fn put_execution(&self, height: Height, bytes: Vec<u8>) -> Result<(), Error> {
         self.log.stage(Record::new(Key::numbered(Kind::Execution, height.0), bytes))

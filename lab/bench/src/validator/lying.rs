@@ -5,10 +5,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidewater_adversary::ClientLies;
 use tidewater_api::{
-    Answer, Answers, Backend, BalanceAnswer, BalanceQuery, ClientId, LogQuery, LogRecord, Lookup,
-    NodeStatus, StatementPage, StatementQuery, Unavailable, async_trait,
+    Answer, Answers, Backend, BalanceAnswer, BalanceQuery, BlockPage, ClientId, LogQuery,
+    LogRecord, Lookup, NodeStatus, StatementPage, StatementQuery, Unavailable, async_trait,
 };
-use tidewater_protocol::{Genesis, Position, Transfer, TransferId};
+use tidewater_protocol::{Batch, BatchDigest, Genesis, Height, Position, Transfer, TransferId};
 
 /// Stands between an honest backend and its clients.
 pub(super) struct LyingBackend {
@@ -81,6 +81,14 @@ impl Backend for LyingBackend {
 
     async fn statement(&self, query: StatementQuery) -> Result<StatementPage, Unavailable> {
         self.honest.statement(query).await
+    }
+
+    async fn blocks(&self, from: Height) -> Result<BlockPage, Unavailable> {
+        self.honest.blocks(from).await
+    }
+
+    async fn batches(&self, digests: Vec<BatchDigest>) -> Result<Vec<Batch>, Unavailable> {
+        self.honest.batches(digests).await
     }
 
     fn status(&self) -> NodeStatus {

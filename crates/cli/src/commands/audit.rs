@@ -1,0 +1,165 @@
+//! `tidewater audit`.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::json;
+use tidewater_audit::{self as audit, AuditError, Finding, Source, SourceError, Stretch, Summary};
+use tidewater_client::{BlockPage, ReadError, Validator};
+use tidewater_node::NodeConfig;
+use tidewater_protocol::{Batch, BatchDigest, Genesis, Height, OpeningBalances};
+use tidewater_storage::{Folder, Identity, Options, Store};
+use tokio::runtime::Runtime;
+
+use crate::connection::Connection;
+use crate::files;
+use crate::output::{Ending, Output};
+
+const BAR: &str = "{wide_bar} block {human_pos} of {human_len}, {msg} transfers, {eta} left";
+/// A validator that is busy, or limits strangers, is waited for this long for each answer.
+const RETRIES: usize = 120;
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+#[derive(Args)]
+pub struct Audit {
+    /// Audit this data folder, whose validator must be stopped.
+    #[arg(long, value_name = "FOLDER")]
+    data: Option<PathBuf>,
+    /// Audit the data folder and the archive of the stopped validator with this configuration.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["data", "opening_balances"])]
+    config: Option<PathBuf>,
+    /// The opening balances that genesis names. By default, the file beside genesis.
+    #[arg(long, value_name = "FILE")]
+    opening_balances: Option<PathBuf>,
+    /// Stop after this block, to compare its digest with another validator's.
+    #[arg(long, value_name = "HEIGHT")]
+    until: Option<u64>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Audit {
+    pub fn run(self, output: Output) -> anyhow::Result<Ending> {
+        let (genesis, opening_path, mut source) = self.open()?;
+        let unreadable =
+            || format!("cannot use the opening balances in {}", opening_path.display());
+        let opening = std::fs::read(&opening_path).with_context(unreadable)?;
+        let opening = OpeningBalances::load(opening.into(), &genesis).with_context(unreadable)?;
+        let newest = source.height().map_err(anyhow::Error::from_boxed)?;
+        let last = self.until.map_or(newest, Height);
+        ensure!(last <= newest, "its history ends at block {newest}");
+
+        let bar = if output.json { ProgressBar::hidden() } else { ProgressBar::new(last.0) };
+        bar.set_style(ProgressStyle::with_template(BAR)?);
+        let audit = audit::Audit::new(genesis.committee()?, &opening);
+        let outcome = audit.run(source.as_mut(), last, |summary| {
+            bar.set_message(summary.transfers.to_string());
+            bar.set_position(summary.height.0);
+        });
+        bar.finish_and_clear();
+        report(outcome, output)
+    }
+
+    /// Genesis, where its opening balances are, and the history to check against them.
+    fn open(&self) -> anyhow::Result<(Genesis, PathBuf, Box<dyn Source>)> {
+        if let Some(path) = &self.config {
+            let config = NodeConfig::read(path)?;
+            let genesis = Genesis::from_json(&files::read(&config.genesis)?)?;
+            let store = open_store(&config.data, &genesis, config.archive.store_options()?)?;
+            return Ok((genesis, config.opening_balances, Box::new(store)));
+        }
+        let beside_genesis =
+            self.connection.genesis.beside(&NodeConfig::default().opening_balances);
+        let opening_path = self.opening_balances.clone().unwrap_or(beside_genesis);
+        if let Some(folder) = &self.data {
+            let genesis = self.connection.genesis.read()?;
+            let store = open_store(folder, &genesis, Options::default())?;
+            return Ok((genesis, opening_path, Box::new(store)));
+        }
+        let runtime = Runtime::new()?;
+        let (genesis, client) = runtime.block_on(async { self.connection.open() })?;
+        let validator = client.validators()[0].clone();
+        Ok((genesis, opening_path, Box::new(Remote { validator, runtime })))
+    }
+}
+
+fn open_store(path: &Path, genesis: &Genesis, options: Options) -> anyhow::Result<Store> {
+    // Opening would otherwise make a data folder out of a mistyped path.
+    ensure!(path.is_dir(), "there is no folder {}", path.display());
+    let folder = Folder::open(path)?;
+    let owner = Identity::of(&folder)?
+        .with_context(|| format!("{} is not a data folder", path.display()))?;
+    let identity = Identity { network: genesis.network(), ..owner };
+    let store = Store::open(Arc::new(folder), identity, Options { cache_bytes: 0, ..options })?;
+    // If the index of archived segments is lost, this rebuilds it. If it fails, reads say why.
+    while store.maintain().unwrap_or(false) {}
+    Ok(store)
+}
+
+fn report(outcome: Result<Summary, AuditError>, output: Output) -> anyhow::Result<Ending> {
+    let error = match outcome {
+        Ok(summary) => return output.show(&summary, describe(&summary)).map(|()| Ending::Success),
+        Err(error) => error,
+    };
+    if matches!(
+        error.finding,
+        Finding::Unreadable(_) | Finding::MissingBlock | Finding::MissingBatch(_)
+    ) {
+        return Err(anyhow::Error::new(error).context("the audit is incomplete"));
+    }
+    let value =
+        json!({ "status": "forged", "height": error.height, "message": error.finding.to_string() });
+    output.show(&value, format!("THE HISTORY IS FALSE {error}"))?;
+    Ok(Ending::Forged)
+}
+
+fn describe(summary: &Summary) -> String {
+    let Summary { height, block, batches, transfers, applied, rejected, .. } = summary;
+    let Summary { results_confirmed, results_unsigned, .. } = summary;
+    format!(
+        "The history is sound up to block {height}, {block}\n\
+         batches    {batches}, each certified by a quorum\n\
+         transfers  {transfers}, each signed by its sender: {applied} applied, {rejected} rejected, \
+         {} repeated or late\n\
+         results    {results_confirmed} signed and confirmed by replay, {results_unsigned} not signed here",
+        transfers - applied - rejected,
+    )
+}
+
+/// A running validator's history, through its client API.
+struct Remote {
+    validator: Arc<Validator>,
+    runtime: Runtime,
+}
+
+impl Remote {
+    fn patiently<T>(&self, call: impl AsyncFn() -> Result<T, ReadError>) -> Result<T, SourceError> {
+        for _ in 0..RETRIES {
+            match self.runtime.block_on(call()) {
+                Err(error) if error.is_declined_for_now() => std::thread::sleep(RETRY_DELAY),
+                outcome => return Ok(outcome?),
+            }
+        }
+        Ok(self.runtime.block_on(call())?)
+    }
+}
+
+impl Source for Remote {
+    fn height(&mut self) -> Result<Height, SourceError> {
+        Ok(self.patiently(async || self.validator.status().await)?.executed_height)
+    }
+
+    fn stretch(&mut self, first: Height) -> Result<Option<Stretch>, SourceError> {
+        let BlockPage { commit, results } =
+            self.patiently(async || self.validator.blocks(first).await)?;
+        Ok(Some(Stretch { commit, results }))
+    }
+
+    fn batches(&mut self, digests: &[BatchDigest]) -> Result<Vec<Batch>, SourceError> {
+        self.patiently(async || self.validator.batches(digests).await)
+    }
+}

@@ -1,0 +1,41 @@
+//! Raw blocks and batches, for auditors.
+
+use tidewater_api::{BlockPage, Unavailable};
+use tidewater_protocol::{Batch, BatchDigest, Height};
+use tidewater_storage::{Error, Store};
+
+/// Small, because a page of empty blocks is a thousand reads even so.
+const BLOCK_PAGE_BYTES: usize = 64 << 10;
+const BATCH_PAGE_BYTES: usize = 1 << 20;
+
+pub(crate) fn blocks(store: &Store, from: Height) -> Result<BlockPage, Unavailable> {
+    let commit = store.commit_from(from, BLOCK_PAGE_BYTES).map_err(unreadable)?;
+    let commit = commit.ok_or(Unavailable::Behind)?;
+    Ok(BlockPage { results: store.results_of(&commit).map_err(unreadable)?, commit })
+}
+
+pub(crate) fn batches(store: &Store, digests: &[BatchDigest]) -> Result<Vec<Batch>, Unavailable> {
+    let (mut page, mut size_bytes) = (Vec::new(), 0);
+    for digest in digests {
+        match store.batch(*digest) {
+            Ok(Some(batch)) => {
+                size_bytes += batch.payload().len();
+                page.push(batch);
+            }
+            _ if !page.is_empty() => break,
+            Ok(None) => return Err(Unavailable::Behind),
+            Err(error) => return Err(unreadable(error)),
+        }
+        if size_bytes >= BATCH_PAGE_BYTES {
+            break;
+        }
+    }
+    Ok(page)
+}
+
+/// The details name files and servers, which are the operator's business alone.
+fn unreadable(error: Error) -> Unavailable {
+    tracing::debug!(%error, "cannot read history for a client");
+    let reason = if matches!(error, Error::Damaged { .. }) { "damaged" } else { "out of reach" };
+    Unavailable::Storage(reason.into())
+}

@@ -1,0 +1,60 @@
+//! Raw blocks and batches. They travel in the protocol's own encoding, which is what is hashed.
+
+use tidewater_protocol::{Batch, BatchDigest, codec};
+
+use super::{Malformed, copy, fixed};
+use crate::{BlockPage, proto};
+
+impl From<BlockPage> for proto::GetBlocksResponse {
+    fn from(page: BlockPage) -> Self {
+        let results = page.results.iter().map(Into::into).collect();
+        Self { commit: codec::encode(&page.commit).into(), results }
+    }
+}
+
+impl TryFrom<proto::GetBlocksResponse> for BlockPage {
+    type Error = Malformed;
+
+    fn try_from(message: proto::GetBlocksResponse) -> Result<Self, Malformed> {
+        Ok(Self {
+            commit: codec::decode(&message.commit).map_err(|_| Malformed("commit"))?,
+            results: message
+                .results
+                .into_iter()
+                .map(TryInto::try_into)
+                .collect::<Result<_, _>>()?,
+        })
+    }
+}
+
+impl From<&[BatchDigest]> for proto::GetBatchesRequest {
+    fn from(digests: &[BatchDigest]) -> Self {
+        Self { digests: digests.iter().map(|digest| copy(&digest.0)).collect() }
+    }
+}
+
+impl TryFrom<proto::GetBatchesRequest> for Vec<BatchDigest> {
+    type Error = Malformed;
+
+    fn try_from(message: proto::GetBatchesRequest) -> Result<Self, Malformed> {
+        message.digests.iter().map(|digest| fixed(digest, "batch digest")).collect()
+    }
+}
+
+impl From<Vec<Batch>> for proto::GetBatchesResponse {
+    fn from(batches: Vec<Batch>) -> Self {
+        Self { batches: batches.iter().map(|batch| codec::encode(batch).into()).collect() }
+    }
+}
+
+impl TryFrom<proto::GetBatchesResponse> for Vec<Batch> {
+    type Error = Malformed;
+
+    fn try_from(message: proto::GetBatchesResponse) -> Result<Self, Malformed> {
+        message
+            .batches
+            .iter()
+            .map(|batch| codec::decode(batch).map_err(|_| Malformed("batch")))
+            .collect()
+    }
+}

@@ -1,0 +1,29 @@
+//! What is fuzzed. Each module says what must hold for it.
+
+mod client_port;
+mod disk;
+mod documents;
+mod grpc;
+mod peer;
+mod proofs;
+
+/// One way into the system.
+#[derive(Clone, Copy)]
+pub struct Target {
+    /// What `scripts/fuzz` calls it.
+    pub name: &'static str,
+    /// Sound inputs to start from.
+    pub examples: fn() -> Vec<Vec<u8>>,
+    /// Takes any bytes, and says whether they got past the first decoder. Panics on a bug.
+    pub run: fn(&[u8]) -> bool,
+}
+
+/// Every target.
+pub const TARGETS: [Target; 6] = [
+    Target { name: "peer", examples: peer::examples, run: peer::run },
+    Target { name: "proofs", examples: proofs::examples, run: proofs::run },
+    Target { name: "grpc", examples: grpc::examples, run: grpc::run },
+    Target { name: "client-port", examples: client_port::examples, run: client_port::run },
+    Target { name: "documents", examples: documents::examples, run: documents::run },
+    Target { name: "disk", examples: disk::examples, run: disk::run },
+];

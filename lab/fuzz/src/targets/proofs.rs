@@ -1,0 +1,77 @@
+//! Everything that is signed, decoded and then checked with the real cryptography.
+//!
+//! The fuzzer holds no key, so only the examples themselves may verify: anything else is a
+//! forgery, or a field that no signature covers.
+
+use std::sync::{Arc, LazyLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_protocol::{
+    Batch, BlockResults, Certificate, Commit, Height, Inclusion, LogEntry, MerkleTree, Outcome,
+    Position, Receipt, Transfer, codec,
+};
+use tidewater_testkit::{START, TestNetwork};
+
+pub(super) static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::with_real_keys(4));
+static EXAMPLES: LazyLock<Vec<Vec<u8>>> = LazyLock::new(examples);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Proof {
+    Transfer(Transfer),
+    Batch(Batch, Certificate),
+    Commit(Commit),
+    Receipt(Receipt),
+}
+
+/// A transfer, and the receipt for it as the second of three entries.
+pub(super) fn settled() -> (Transfer, Receipt) {
+    let transfers = [1, 2, 3].map(|amount| NETWORK.transfer(0, 1, amount));
+    let entry = |index: usize| LogEntry {
+        id: transfers[index].id(),
+        position: Position(index as u64),
+        outcome: Outcome::Applied,
+    };
+    let tree = MerkleTree::new((0..3).map(|index| entry(index).leaf()).collect());
+    let results = BlockResults {
+        height: Height(1),
+        block: NETWORK.committee.genesis_block().digest,
+        timestamp: START,
+        first_position: Position(0),
+        entry_count: 3,
+        root: tree.root(),
+    };
+    let inclusion = Inclusion { entry: entry(1), path: tree.path(1) };
+    (transfers[1].clone(), Receipt { inclusion, results: NETWORK.certify(results).into_inner() })
+}
+
+pub fn examples() -> Vec<Vec<u8>> {
+    let (transfer, receipt) = settled();
+    let batch = NETWORK.batch(0, START, std::slice::from_ref(&transfer));
+    let block =
+        NETWORK.block(NETWORK.committee.genesis_block(), START, std::slice::from_ref(&batch));
+    let proofs = [
+        Proof::Transfer(transfer),
+        Proof::Batch(batch, block.certificates()[0].clone()),
+        Proof::Commit(NETWORK.commit(&[Arc::clone(&block)]).into_inner()),
+        Proof::Receipt(receipt),
+    ];
+    proofs.iter().map(codec::encode).collect()
+}
+
+pub fn run(input: &[u8]) -> bool {
+    let Ok(proof) = codec::decode::<Proof>(input) else { return false };
+    assert_eq!(codec::encode(&proof), input, "a value has one encoding");
+    let committee = &NETWORK.committee;
+    let verifies = match proof {
+        Proof::Transfer(transfer) => committee.verify_transfers(vec![transfer])[0].is_ok(),
+        Proof::Batch(batch, certificate) => {
+            batch.check_fields(committee).and(batch.check_signatures(committee)).is_ok()
+                & certificate.check(committee).is_ok()
+                & (certificate.statement == *batch.header())
+        }
+        Proof::Commit(commit) => commit.verify(committee).is_ok(),
+        Proof::Receipt(receipt) => receipt.clone().verify(receipt.entry().id, committee).is_ok(),
+    };
+    assert_eq!(verifies, EXAMPLES.iter().any(|example| example == input));
+    true
+}
