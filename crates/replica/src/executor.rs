@@ -10,7 +10,7 @@ use tidewater_protocol::{Batch, Block, Certificate, Position, codec};
 use tidewater_validator::{Executed, Execution};
 
 use crate::Error;
-use crate::record::{BatchRecord, Link, Record, run_digest};
+use crate::record::{BatchRecord, Link, Record, SealedRun};
 use crate::shared::{Shared, unless_fatal};
 use crate::snapshot::Pinned;
 
@@ -40,11 +40,11 @@ impl Executor {
     /// Executes `block` if it is the next, and otherwise ignores it.
     pub fn execute(&mut self, block: Arc<Block>) -> Result<Option<Execution>, Error> {
         let height = block.height();
-        if height != self.shared.ledger.read().head().height.next() {
+        if height != self.shared.executed_height().next() {
             return Ok(None);
         }
         let mut progress = self.interrupted.take().unwrap_or_else(|| self.begin(&block));
-        if let Some(lost) = self.apply_batches(&block, &mut progress)? {
+        if let Some(lost) = self.apply_batches(&block, &mut progress) {
             self.interrupted = Some(progress);
             return Ok(Some(Execution::Blocked { height, lost }));
         }
@@ -54,7 +54,7 @@ impl Executor {
             self.interrupted = Some(Progress { executed: executed.into_batches(), ..progress });
             return Ok(Some(Execution::Blocked { height, lost: Vec::new() }));
         };
-        self.finish(block, executed, link).map(|executed| Some(Execution::Done(executed)))
+        Ok(Some(Execution::Done(self.finish(block, executed, link))))
     }
 
     fn begin(&self, block: &Block) -> Progress {
@@ -70,20 +70,16 @@ impl Executor {
     }
 
     /// Applies the batches that are still to do. If it has to stop, it says which are lost.
-    fn apply_batches(
-        &self,
-        block: &Block,
-        progress: &mut Progress,
-    ) -> Result<Option<Vec<Certificate>>, Error> {
+    fn apply_batches(&self, block: &Block, progress: &mut Progress) -> Option<Vec<Certificate>> {
         let certificates = block.certificates();
         for index in progress.records.len()..certificates.len() {
             let digest = certificates[index].statement.digest();
-            match unless_fatal(self.shared.store.batch(digest))?.flatten() {
+            match self.shared.found(self.shared.store.batch(digest)) {
                 Some(batch) => self.apply(&batch, progress),
-                None => return Ok(Some(self.lost_among(&certificates[index..]))),
+                None => return Some(self.lost_among(&certificates[index..])),
             }
         }
-        Ok(None)
+        None
     }
 
     fn lost_among(&self, certificates: &[Certificate]) -> Vec<Certificate> {
@@ -119,7 +115,7 @@ impl Executor {
         let record_bytes = codec::encode(&Record {
             results: *executed.results(),
             previous: self.link,
-            sealed: runs.iter().map(|run| (run.bucket, run_digest(run))).collect(),
+            sealed: runs.iter().map(SealedRun::of).collect(),
             batches: batches.to_vec(),
         });
         let link = self.link.after(block, &record_bytes);
@@ -127,14 +123,9 @@ impl Executor {
         Ok(link)
     }
 
-    fn finish(
-        &mut self,
-        block: Arc<Block>,
-        executed: ExecutedBlock,
-        link: Link,
-    ) -> Result<Executed, Error> {
+    fn finish(&mut self, block: Arc<Block>, executed: ExecutedBlock, link: Link) -> Executed {
         let results = *executed.results();
-        let certified = unless_fatal(self.shared.store.results(results.height))?.flatten();
+        let certified = self.shared.found(self.shared.store.results(results.height));
         {
             let mut fresh = self.shared.fresh.write();
             fresh.push(block, executed);
@@ -153,6 +144,6 @@ impl Executor {
             *self.shared.pinned.lock() = Some(Pinned { capture, link });
         }
         self.link = link;
-        Ok(Executed { results, is_certified: certified.is_some() })
+        Executed { results, is_certified: certified.is_some() }
     }
 }

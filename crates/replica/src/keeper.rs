@@ -1,4 +1,4 @@
-//! Work that nobody waits for: snapshots, and the store's own upkeep.
+//! Work that nobody waits for: snapshots, mending history, and the store's own upkeep.
 
 use std::sync::Arc;
 
@@ -8,33 +8,81 @@ use tidewater_validator::Missing;
 use crate::Error;
 use crate::shared::{Shared, unless_fatal};
 use crate::snapshot::{Step, Taking};
+use crate::sweep::Sweep;
 
 /// The newest, and one to fall back on or for a joining peer to finish reading.
 const SNAPSHOTS_KEPT: usize = 2;
+/// Filling in the past waits while execution is this many blocks behind the present.
+const MAX_LAG_WHILE_FILLING: u64 = 40;
+/// Damage seldom comes alone, so after any the newest blocks are all read: about an hour's.
+const SCRUBBED_BLOCKS: u64 = 72_000;
 
 /// Does background work in short steps.
 pub struct Keeper {
     shared: Arc<Shared>,
-    taking: Option<Box<Taking>>,
+    taking: Option<Taking>,
+    /// Over the blocks that a join jumped over.
+    fill: Option<Sweep>,
+    /// From a block whose id run a reader is waiting for.
+    rebuild: Option<Sweep>,
+    /// Over blocks that nobody has asked for yet.
+    scrub: Option<Sweep>,
 }
 
 impl Keeper {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, taking: None }
+        let fill = Some(Sweep::over(shared.unfilled.lock().clone())).filter(|it| !it.is_done());
+        Self { shared, taking: None, fill, rebuild: None, scrub: None }
     }
 
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
     pub fn step(&mut self) -> Result<bool, Error> {
-        if unless_fatal(self.step_snapshot())? == Some(true) {
-            return Ok(true);
+        self.start_sweeps();
+        let is_busy = unless_fatal(self.step_snapshot())? == Some(true)
+            || advance(&mut self.rebuild, &self.shared)?
+            || self.step_fill()?;
+        if !is_busy {
+            // Never a reason to be called again at once, which is what keeps it slow.
+            advance(&mut self.scrub, &self.shared)?;
         }
-        Ok(unless_fatal(self.shared.store.maintain())? == Some(true))
+        Ok(unless_fatal(self.shared.store.maintain())? == Some(true) || is_busy)
     }
 
     /// What any worker has found damaged or missing since the last call. The validator must be
     /// told of each, after every [`Self::step`].
     pub fn take_missing(&mut self) -> Vec<Missing> {
-        std::mem::take(&mut self.shared.missing.lock())
+        std::mem::take(&mut self.shared.trouble.lock().missing)
+    }
+
+    fn start_sweeps(&mut self) {
+        let (lost_run, is_damaged) = {
+            let mut trouble = self.shared.trouble.lock();
+            (trouble.lost_run.take(), std::mem::take(&mut trouble.is_damaged))
+        };
+        let unfilled = self.shared.unfilled.lock().clone();
+        if let Some(sealer) = lost_run.filter(|sealer| !unfilled.contains(sealer)) {
+            self.rebuild.get_or_insert_with(|| Sweep::over(sealer..sealer.next()));
+        }
+        if is_damaged && self.scrub.is_none() {
+            let end = self.shared.executed_height().min(self.shared.durable_height()).next();
+            let filled_from = if unfilled.is_empty() { Height(1) } else { unfilled.end };
+            self.scrub = Some(Sweep::over(filled_from.max(end - SCRUBBED_BLOCKS)..end));
+        }
+    }
+
+    fn step_fill(&mut self) -> Result<bool, Error> {
+        let shared = &self.shared;
+        if self.fill.is_none()
+            || shared.executed_height() + MAX_LAG_WHILE_FILLING < shared.durable_height()
+        {
+            return Ok(false);
+        }
+        let has_advanced = advance(&mut self.fill, shared)?;
+        *shared.unfilled.lock() = self.fill.as_ref().map(Sweep::remaining).unwrap_or_default();
+        if self.fill.is_none() {
+            tracing::info!("the history behind the snapshot is filled in");
+        }
+        Ok(has_advanced)
     }
 
     fn step_snapshot(&mut self) -> Result<bool, Error> {
@@ -43,23 +91,25 @@ impl Keeper {
             // The ledger could be pinned anew, so any earlier snapshot has only been waiting.
             self.taking = Some(Taking::begin(&self.shared, pinned)?);
         }
-        let Some(taking) = self.taking.take() else { return Ok(false) };
-        let (taking, has_advanced) = match taking.step(&self.shared)? {
-            Step::Advanced(taking) => (Some(taking), true),
-            Step::Waiting(taking) => (Some(taking), false),
-            Step::Published(height) => {
-                self.remove_old_snapshots(height)?;
-                (None, true)
-            }
-        };
-        self.taking = taking;
-        Ok(has_advanced)
+        let Some(mut taking) = self.taking.take() else { return Ok(false) };
+        let step = taking.step(&self.shared)?;
+        if step == Step::Complete {
+            let height = taking.publish()?;
+            tracing::info!(height = height.0, "took a snapshot");
+            let store = &self.shared.store;
+            let mut old = store.snapshots()?.into_iter().rev().skip(SNAPSHOTS_KEPT);
+            old.try_for_each(|height| store.remove_snapshot(height))?;
+        } else {
+            self.taking = Some(taking);
+        }
+        Ok(step != Step::Waiting)
     }
+}
 
-    fn remove_old_snapshots(&self, published: Height) -> Result<(), Error> {
-        tracing::info!(height = published.0, "took a snapshot");
-        let store = &self.shared.store;
-        let mut old = store.snapshots()?.into_iter().rev().skip(SNAPSHOTS_KEPT);
-        old.try_for_each(|height| store.remove_snapshot(height))
-    }
+/// Steps a sweep if there is one, ends it when it is done, and says whether it moved.
+fn advance(slot: &mut Option<Sweep>, shared: &Shared) -> Result<bool, Error> {
+    let Some(sweep) = slot else { return Ok(false) };
+    let has_advanced = unless_fatal(sweep.step(shared))? == Some(true);
+    slot.take_if(|sweep| sweep.is_done());
+    Ok(has_advanced)
 }

@@ -21,6 +21,7 @@ mod record;
 mod recovery;
 mod shared;
 mod snapshot;
+mod sweep;
 mod votes;
 mod writer;
 

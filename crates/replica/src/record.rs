@@ -6,7 +6,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ledger::{Bucket, ExecutedBatch, IdRun, Line};
-use tidewater_protocol::{Block, BlockResults, Digest, MerkleTree, Position, codec};
+use tidewater_protocol::{
+    Batch, Block, BlockResults, Digest, MerkleTree, Position, Transfer, codec,
+};
 
 /// What executing costs beside the payload's bytes, in bytes that take as long.
 const TRANSFER_WORK: u64 = 500;
@@ -15,10 +17,11 @@ const BLOCK_WORK: u64 = 64_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Record {
-    pub results: BlockResults,
+    /// First, so that the validator can follow the chain without knowing the rest.
     pub previous: Link,
+    pub results: BlockResults,
     /// The id runs that the block sealed. Any other bucket that it sealed was empty.
-    pub sealed: Vec<(Bucket, Digest)>,
+    pub sealed: Vec<SealedRun>,
     /// One for each of the block's certificates.
     pub batches: Vec<BatchRecord>,
 }
@@ -37,6 +40,13 @@ pub(crate) struct BatchRecord {
     pub root: Digest,
     /// Left encoded, so that reading one batch's lines does not decode the whole block's.
     lines: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SealedRun {
+    pub bucket: Bucket,
+    pub length: u32,
+    digest: Digest,
 }
 
 /// Where a batch's entries lie in their block.
@@ -63,8 +73,11 @@ impl Link {
     }
 }
 
-pub(crate) fn run_digest(run: &IdRun) -> Digest {
-    Digest::of("id run", run)
+impl SealedRun {
+    pub fn of(run: &IdRun) -> Self {
+        let length = run.entries.len().try_into().expect("a bucket's rows are numbered in 32 bits");
+        Self { bucket: run.bucket, length, digest: Digest::of("id run", run) }
+    }
 }
 
 impl BatchRecord {
@@ -73,8 +86,10 @@ impl BatchRecord {
         Self { entry_count, root: executed.root(), lines: codec::encode(lines) }
     }
 
-    pub fn lines(&self) -> Option<Vec<Line>> {
-        codec::decode(&self.lines).ok()
+    /// Those of the batch's transfers that have a position, in order.
+    pub fn logged(&self, batch: &Batch) -> impl Iterator<Item = (Transfer, Line)> + use<> {
+        let lines: Vec<Line> = codec::decode(&self.lines).expect("an honest validator wrote them");
+        batch.transfers().zip(lines).filter(|(_, line)| *line != Line::Skipped)
     }
 }
 

@@ -13,8 +13,8 @@ use tidewater_protocol::{Commit, Committee, Height, OpeningBalances, Verified};
 use tidewater_storage::Store;
 use tidewater_validator::Restored;
 
-use crate::record::Link;
 use crate::shared::{Shared, unless_fatal};
+use crate::snapshot::State;
 use crate::{Error, Executor, Keeper, LogWriter, Reader, VoteWriter, snapshot};
 
 /// The most blocks and certificates to load. There are far fewer after a snapshot, unless the
@@ -61,7 +61,12 @@ impl Replica {
         config: Config,
     ) -> Result<Self, Error> {
         let (voting_log, voting_history) = store.open_voting_log()?;
-        let (ledger, link, mut commits) = newest_state(&store, &committee, opening)?;
+        let State { ledger, link, commit, unfilled } = newest_state(&store, &committee, opening)?;
+        // The blocks in a peer's snapshot are nowhere else on the disk yet.
+        if let Some(commit) = commit.as_ref().filter(|_| unfilled.contains(&ledger.head().height)) {
+            unless_fatal(store.put_commit(commit))?;
+        }
+        let mut commits = Vec::from_iter(commit);
         extend_commits(&store, &mut commits)?;
 
         let (head, lifetime) = (*ledger.head(), committee.parameters().max_batch_lifetime());
@@ -73,7 +78,9 @@ impl Replica {
             fresh: RwLock::default(),
             durable_height: AtomicU64::new(tip(&commits).0),
             pinned: Mutex::default(),
-            missing: Mutex::default(),
+            unfilled: Mutex::new(unfilled),
+            installing: Mutex::default(),
+            trouble: Mutex::default(),
         });
         Ok(Self {
             restored: Restored {
@@ -97,19 +104,17 @@ fn newest_state(
     store: &Store,
     committee: &Committee,
     opening: &OpeningBalances,
-) -> Result<(Ledger, Link, Vec<Verified<Commit>>), Error> {
+) -> Result<State, Error> {
     for height in store.snapshots()?.into_iter().rev() {
         match snapshot::load(store, height, Ledger::new(committee, opening)) {
-            Ok(snapshot::Loaded { ledger, link, commit }) => {
-                return Ok((ledger, link, vec![commit]));
-            }
+            Ok(state) => return Ok(state),
             Err(error) => {
                 tracing::warn!(height = height.0, %error, "discarding a snapshot");
                 unless_fatal(store.remove_snapshot(height))?;
             }
         }
     }
-    Ok((Ledger::new(committee, opening), Link::default(), Vec::new()))
+    Ok(State::at_genesis(Ledger::new(committee, opening)))
 }
 
 /// Adds the stored commits that follow `commits`, up to the first gap.

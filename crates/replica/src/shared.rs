@@ -1,22 +1,26 @@
-//! What the workers share. Each part has one writer, named beside it, and no lock is held
-//! during a disk access.
+//! What the workers share, and the reads that report what they fail to find.
 
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_ledger::Ledger;
-use tidewater_protocol::Committee;
+use tidewater_protocol::{Batch, Block, Certificate, Committee, Height, codec};
 use tidewater_storage::Store;
-use tidewater_validator::Missing;
+use tidewater_validator::{Missing, RecordsWanted};
 
 use crate::Error;
 use crate::fresh::FreshBlocks;
-use crate::snapshot::Pinned;
+use crate::record::Record;
+use crate::snapshot::{Installing, Pinned};
 
-/// Damage beyond this is reported by the next reader to meet it.
-const MAX_MISSING: usize = 256;
+/// Anything beyond this is reported by the next reader to meet it.
+const MAX_MISSING: usize = 1_024;
+/// How far to look above a lost record or block for one that is intact.
+const MAX_DAMAGED_STRETCH: u64 = 1_024;
 
+/// Each part has one writer, named beside it.
 pub(crate) struct Shared {
     pub committee: Arc<Committee>,
     pub store: Store,
@@ -26,17 +30,104 @@ pub(crate) struct Shared {
     pub fresh: RwLock<FreshBlocks>,
     /// The height of the newest synced commit. Written by the log writer.
     pub durable_height: AtomicU64,
-    /// A snapshot on its way from the executor to the keeper.
+    /// The blocks that a join jumped over and that are not filled in yet. Written by the keeper.
+    pub unfilled: Mutex<Range<Height>>,
+    /// A peer's snapshot, which the log writer is writing.
+    pub installing: Mutex<Option<Installing>>,
+    /// Our own next snapshot, on its way from the executor to the keeper.
     pub pinned: Mutex<Option<Pinned>>,
-    /// On their way from whoever met them to the keeper.
-    pub missing: Mutex<Vec<Missing>>,
+    /// On its way from any worker to the keeper.
+    pub trouble: Mutex<Trouble>,
+}
+
+/// What has been found wrong since the keeper last looked.
+#[derive(Default)]
+pub(crate) struct Trouble {
+    /// What peers can supply.
+    pub missing: Vec<Missing>,
+    /// A block that sealed an id run which is no longer whole.
+    pub lost_run: Option<Height>,
+    /// Whether anything failed its checksum.
+    pub is_damaged: bool,
 }
 
 impl Shared {
+    pub fn executed_height(&self) -> Height {
+        self.ledger.read().head().height
+    }
+
+    pub fn durable_height(&self) -> Height {
+        Height(self.durable_height.load(Ordering::Acquire))
+    }
+
     pub fn report(&self, lost: Missing) {
-        let mut missing = self.missing.lock();
+        let missing = &mut self.trouble.lock().missing;
         if missing.len() < MAX_MISSING && !missing.contains(&lost) {
             missing.push(lost);
+        }
+    }
+
+    /// What a read found, taking note if it met damage.
+    pub fn found<T>(&self, read: Result<Option<T>, Error>) -> Option<T> {
+        if let Err(error @ Error::Damaged { .. }) = &read
+            && !std::mem::replace(&mut self.trouble.lock().is_damaged, true)
+        {
+            tracing::warn!(%error, "found damage on the disk");
+        }
+        read.ok().flatten()
+    }
+
+    /// A committed batch.
+    pub fn batch(&self, certificate: &Certificate) -> Option<Batch> {
+        let batch = self.found(self.store.batch(certificate.statement.digest()));
+        if batch.is_none() {
+            self.report(Missing::Batch(certificate.clone()));
+        }
+        batch
+    }
+
+    /// A committed block. One that is only waiting to be written is not reported.
+    pub fn block(&self, height: Height) -> Option<Arc<Block>> {
+        let block = self.found(self.store.block(height));
+        if block.is_none() && height <= self.durable_height() {
+            self.report(Missing::Commit(height));
+        }
+        block
+    }
+
+    /// Reports the block that keeps a commit from being read, starting at `from`.
+    pub fn report_damaged_commit(&self, from: Height) {
+        let last = self.durable_height().min(from + MAX_DAMAGED_STRETCH);
+        (from.0..=last.0).find(|&height| self.block(Height(height)).is_none());
+    }
+
+    /// The record of an executed block.
+    pub fn record(&self, height: Height) -> Option<Record> {
+        let record = self.stored_record(height);
+        if record.is_none() {
+            self.report_lost_records(height);
+        }
+        record
+    }
+
+    fn stored_record(&self, height: Height) -> Option<Record> {
+        codec::decode(&self.found(self.store.execution(height))?).ok()
+    }
+
+    /// A peer's copy can be checked only against an intact record above it.
+    fn report_lost_records(&self, height: Height) {
+        let unfilled = self.unfilled.lock().clone();
+        let is_unfilled = unfilled.contains(&height);
+        // The records that a join jumped over come in order, so searching among them is futile.
+        let reach = if is_unfilled { 1 } else { MAX_DAMAGED_STRETCH };
+        let above = height.next().0..=self.executed_height().min(height + reach).0;
+        if let Some(intact) = above.map(Height).find_map(|above| self.stored_record(above)) {
+            let oldest = if is_unfilled { unfilled.start } else { height };
+            let heights = oldest..=intact.results.height - 1;
+            self.report(Missing::Records(RecordsWanted {
+                heights,
+                newest: intact.previous.record,
+            }));
         }
     }
 }

@@ -1,9 +1,7 @@
 //! Syncing what ordering must remember before a signature leaves.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
-use tidewater_protocol::Height;
 use tidewater_storage::{VotingEntry, VotingLog};
 use tidewater_validator::VotingRecord;
 
@@ -31,8 +29,7 @@ impl VoteWriter {
         let Some(sequence) = self.unsynced.last().map(|record| record.sequence) else {
             return Ok(None);
         };
-        let durable_height = Height(self.shared.durable_height.load(Ordering::Acquire));
-        unless_fatal(self.log.prune(durable_height))?;
+        unless_fatal(self.log.prune(self.shared.durable_height()))?;
 
         let entries = self
             .unsynced

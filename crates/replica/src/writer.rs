@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering;
 use tidewater_protocol::{Batch, Height};
 use tidewater_validator::{Write, Written};
 
-use crate::Error;
 use crate::shared::{Shared, unless_fatal};
+use crate::{Error, snapshot};
 
 /// Carries out [`Write`]s, as many to one sync as are waiting.
 pub struct LogWriter {
@@ -20,10 +20,11 @@ impl LogWriter {
     }
 
     /// Writes a group. Its batches and its commits are answered apart, because a disk that is
-    /// nearly full refuses batches and still takes commits. Nothing else gets an answer.
+    /// nearly full refuses batches and still takes commits. So is each step of a snapshot.
     pub fn write(&mut self, writes: Vec<Write>) -> Result<Vec<Written>, Error> {
         let store = &self.shared.store;
         let (mut batches, mut commits, mut commits_are_staged) = (Vec::new(), Vec::new(), true);
+        let mut answers = Vec::new();
         for write in writes {
             match write {
                 Write::Batch(batch) => batches.push(batch),
@@ -37,6 +38,12 @@ impl LogWriter {
                     // If these are lost, the first reader to miss them has them signed again.
                     unless_fatal(store.put_results(&certified))?;
                 }
+                Write::Records(records) => {
+                    for (height, bytes) in records {
+                        unless_fatal(store.put_execution(height, bytes))?;
+                    }
+                }
+                Write::Snapshot(step) => answers.push(snapshot::install(&self.shared, step)?),
                 Write::Release(digests) => {
                     // A batch that fails to be released only wastes its space.
                     for digest in digests {
@@ -45,9 +52,9 @@ impl LogWriter {
                 }
             }
         }
-        let batches = self.write_batches(&batches)?;
-        let commits = self.sync_commits(commits, commits_are_staged)?;
-        Ok(batches.into_iter().chain(commits).collect())
+        answers.extend(self.write_batches(&batches)?);
+        answers.extend(self.sync_commits(commits, commits_are_staged)?);
+        Ok(answers)
     }
 
     fn write_batches(&self, batches: &[Batch]) -> Result<Option<Written>, Error> {
@@ -56,7 +63,7 @@ impl LogWriter {
         }
         let synced = unless_fatal(self.shared.store.write_batches(batches))?.is_some();
         let batches = batches.iter().map(Batch::digest).collect();
-        Ok(Some(Written { synced, batches, commits: Vec::new() }))
+        Ok(Some(Written { synced, batches, ..Written::default() }))
     }
 
     /// Costs nothing more if the batches' sync has already taken the commits along.
@@ -66,6 +73,6 @@ impl LogWriter {
         if synced {
             self.shared.durable_height.fetch_max(newest.0, Ordering::Release);
         }
-        Ok(Some(Written { synced, batches: Vec::new(), commits }))
+        Ok(Some(Written { synced, commits, ..Written::default() }))
     }
 }

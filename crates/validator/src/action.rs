@@ -32,6 +32,9 @@ pub enum Action {
     Execute(Arc<Block>),
     /// Tell clients and operators.
     Report(Event),
+    /// Stop, open the disk again and start a new validator from it: it now holds
+    /// a peer's snapshot. Whatever is in flight may be dropped, as in a crash.
+    Restart,
 }
 
 impl Action {

@@ -10,6 +10,8 @@ use tidewater_protocol::{
     Height, Timestamp, ValidatorIndex, Verified,
 };
 
+use crate::{HistoryReply, HistoryRequest, RecordsWanted, SnapshotWrite};
+
 /// Something to sync to the voting log before a signature may leave.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VotingRecord {
@@ -32,6 +34,10 @@ pub enum Write {
     Results(Verified<CertifiedResults>),
     /// Batches that expired without being committed.
     Release(Vec<BatchDigest>),
+    /// Execution records that were [missing](Missing::Records).
+    Records(Vec<(Height, Vec<u8>)>),
+    /// A part of a peer's snapshot.
+    Snapshot(SnapshotWrite),
 }
 
 /// How a group of [`Write`]s ended.
@@ -43,6 +49,9 @@ pub struct Written {
     pub batches: Vec<BatchDigest>,
     /// The commits in the group, each by the height of its newest block.
     pub commits: Vec<Height>,
+    /// The steps of a snapshot in the group, by its height and their number.
+    /// The end has the number after the last piece's.
+    pub snapshot_steps: Vec<(Height, u32)>,
 }
 
 /// Something to read back. Each is answered by exactly one [`Loaded`].
@@ -75,6 +84,13 @@ pub enum Read {
         /// Which.
         heights: Vec<Height>,
     },
+    /// Snapshots or execution records, for a peer that is joining or mending.
+    History {
+        /// Who asked.
+        peer: ValidatorIndex,
+        /// For what.
+        request: HistoryRequest,
+    },
 }
 
 /// The answer to a [`Read`], without whatever was absent or damaged.
@@ -106,6 +122,13 @@ pub enum Loaded {
         certified: Vec<CertifiedResults>,
         /// Those that were executed here but have no signatures yet.
         uncertified: Vec<BlockResults>,
+    },
+    /// Answers [`Read::History`].
+    History {
+        /// Who asked.
+        peer: ValidatorIndex,
+        /// What was found.
+        reply: Option<HistoryReply>,
     },
 }
 
@@ -145,6 +168,8 @@ pub enum Missing {
     Commit(Height),
     /// The signatures on an executed block's results.
     Signatures(BlockResults),
+    /// The records of blocks that were executed, or jumped over by a join.
+    Records(RecordsWanted),
 }
 
 /// What a validator finds on its disk when it starts. The default is an empty disk.

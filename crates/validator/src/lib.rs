@@ -11,15 +11,16 @@
 //! ```
 //!
 //! Dissemination and ordering are crates of their own and know nothing of each
-//! other. This crate joins them, and adds the three parts that lie between and
+//! other. This crate joins them, and adds the parts that lie between and
 //! after them: the chain of blocks on their way to the disk and the ledger,
-//! catching up, and the signatures on results.
+//! catching up, joining from a snapshot, and the signatures on results.
 
 mod action;
 mod catch_up;
 mod chain;
 mod disk;
 mod evidence;
+mod history;
 mod input;
 mod job;
 mod machine;
@@ -37,6 +38,10 @@ pub use disk::{
     Executed, Execution, Loaded, Missing, Read, Restored, VotingRecord, Write, Written,
 };
 pub use evidence::{Evidence, EvidenceError};
+pub use history::{
+    Description, HistoryMessage, HistoryReply, HistoryRequest, Manifest, Offer, RecordsWanted,
+    SnapshotWrite,
+};
 pub use input::Input;
 pub use job::{Job, JobOutcome};
 pub use machine::{Config, Machine, Status};

@@ -1,5 +1,7 @@
 //! How a validator is driven.
 
+use std::time::Duration;
+
 use tidewater_dissemination as dissemination;
 use tidewater_ordering as ordering;
 use tidewater_protocol::{Timestamp, ValidatorIndex};
@@ -20,12 +22,25 @@ pub trait Machine: Send {
 }
 
 /// The settings that validators need not agree on. The defaults suit any committee.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Config {
     /// For batching and fetching.
     pub dissemination: dissemination::Config,
     /// For rounds and their timers.
     pub ordering: ordering::Config,
+    /// How far ahead a snapshot must be, in block time, for a validator that is
+    /// behind to join from it and not execute its way there.
+    pub join_lead: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            dissemination: dissemination::Config::default(),
+            ordering: ordering::Config::default(),
+            join_lead: Duration::from_secs(60),
+        }
+    }
 }
 
 /// How a validator is doing.

@@ -5,7 +5,7 @@ use tidewater_dissemination as dissemination;
 use tidewater_ordering as ordering;
 use tidewater_protocol::Lane;
 
-use crate::{CatchUpMessage, ResultsMessage};
+use crate::{CatchUpMessage, HistoryMessage, HistoryReply, ResultsMessage};
 
 /// One message between validators. Its sender is known from the link that it came by.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -18,6 +18,8 @@ pub enum Message {
     CatchUp(CatchUpMessage),
     /// About what came of executing them.
     Results(ResultsMessage),
+    /// About snapshots and old execution records.
+    History(HistoryMessage),
 }
 
 impl Message {
@@ -26,8 +28,12 @@ impl Message {
         match self {
             Self::Dissemination(message) => message.lane(),
             Self::Ordering(message) => message.lane(),
-            Self::CatchUp(CatchUpMessage::Reply(_)) => Lane::Repair,
-            Self::CatchUp(CatchUpMessage::Request(_)) | Self::Results(_) => Lane::Control,
+            Self::CatchUp(CatchUpMessage::Reply(_)) | Self::History(HistoryMessage::Reply(_)) => {
+                Lane::Repair
+            }
+            Self::CatchUp(CatchUpMessage::Request(_))
+            | Self::Results(_)
+            | Self::History(HistoryMessage::Request(_)) => Lane::Control,
         }
     }
 
@@ -41,6 +47,9 @@ impl Message {
             Self::Results(ResultsMessage::Shares(_)) => "result-shares",
             Self::Results(ResultsMessage::Request(_)) => "results-request",
             Self::Results(ResultsMessage::Certificates(_)) => "results",
+            Self::History(HistoryMessage::Request(_)) => "history-request",
+            Self::History(HistoryMessage::Reply(HistoryReply::Records(_))) => "records",
+            Self::History(HistoryMessage::Reply(_)) => "snapshot",
         }
     }
 }
@@ -48,6 +57,12 @@ impl Message {
 impl From<CatchUpMessage> for Message {
     fn from(message: CatchUpMessage) -> Self {
         Self::CatchUp(message)
+    }
+}
+
+impl From<HistoryMessage> for Message {
+    fn from(message: HistoryMessage) -> Self {
+        Self::History(message)
     }
 }
 

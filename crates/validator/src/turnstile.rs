@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewater_protocol::{Timestamp, ValidatorIndex};
 
-/// What one peer may have us read and send, for one kind of request.
+/// What one peer may have us read and send, for one kind of request, at the least.
 const BYTES_PER_S: f64 = 4e6;
 /// Even an empty answer costs a read.
 const LEAST_PAUSE: Duration = Duration::from_millis(20);
@@ -17,11 +17,18 @@ pub(crate) struct Turnstile<Request> {
     /// The peers that are being served or are pausing, and their next request.
     inside: BTreeMap<ValidatorIndex, Option<Request>>,
     pauses: BTreeSet<(Timestamp, ValidatorIndex)>,
+    bytes_per_s: f64,
 }
 
 impl<Request> Turnstile<Request> {
     pub fn new() -> Self {
-        Self { inside: BTreeMap::new(), pauses: BTreeSet::new() }
+        Self::with_rate(BYTES_PER_S)
+    }
+
+    /// One that allows each peer more, if `bytes_per_s` is more.
+    pub fn with_rate(bytes_per_s: f64) -> Self {
+        let bytes_per_s = bytes_per_s.max(BYTES_PER_S);
+        Self { inside: BTreeMap::new(), pauses: BTreeSet::new(), bytes_per_s }
     }
 
     /// Gives the request back if it may be served now, and otherwise keeps it.
@@ -36,7 +43,8 @@ impl<Request> Turnstile<Request> {
 
     /// Notes that a peer's request was answered with so many bytes.
     pub fn leave(&mut self, now: Timestamp, peer: ValidatorIndex, answer_bytes: usize) {
-        let pause = Duration::from_secs_f64(answer_bytes as f64 / BYTES_PER_S).max(LEAST_PAUSE);
+        let pause =
+            Duration::from_secs_f64(answer_bytes as f64 / self.bytes_per_s).max(LEAST_PAUSE);
         self.pauses.insert((now + pause, peer));
     }
 

@@ -77,7 +77,7 @@ impl Reader {
         let batch = self.history.batch_holding(from)?;
         let results = self.history.certified(&batch.block.record.results)?;
         let entry = |offset: usize| Entry {
-            transfer: batch.transfers[offset].0.clone(),
+            transfer: batch.transfers[offset].clone(),
             receipt: Receipt { inclusion: batch.inclusion(offset), results: results.clone() },
         };
         Ok((batch.offset_of(from)..batch.transfers.len()).take(limit).map(entry).collect())
@@ -125,8 +125,9 @@ impl Reader {
         currency: Currency,
     ) -> Result<Option<Position>, ReadError> {
         let batch = self.history.batch_holding(position)?;
-        let (transfer, line) = &batch.transfers[batch.offset_of(position)];
-        let gap = match *line {
+        let offset = batch.offset_of(position);
+        let transfer = &batch.transfers[offset];
+        let gap = match batch.lines[offset] {
             _ if transfer.currency() != currency => return Err(ReadError::BadCursor),
             Line::Applied { sender_gap, .. } if transfer.sender() == wallet => sender_gap,
             Line::Applied { payee_gap, .. } if transfer.payee() == wallet => payee_gap,

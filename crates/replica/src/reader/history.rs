@@ -10,8 +10,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use tidewater_ledger::{ExecutedBatch, Line};
 use tidewater_protocol::{
-    Batch, Block, BlockResults, Certificate, CertifiedResults, Height, Inclusion, MerkleTree,
-    Position, Transfer, codec,
+    Block, BlockResults, CertifiedResults, Height, Inclusion, MerkleTree, Position, Transfer,
 };
 use tidewater_validator::Missing;
 
@@ -35,7 +34,8 @@ pub(super) struct StoredBatch {
     pub block: Arc<StoredBlock>,
     pub place: BatchPlace,
     /// Those that have a position, in order.
-    pub transfers: Vec<(Transfer, Line)>,
+    pub transfers: Vec<Transfer>,
+    pub lines: Vec<Line>,
     pub executed: ExecutedBatch,
 }
 
@@ -70,8 +70,7 @@ impl History {
 
     /// The record of an executed block.
     pub fn record(&self, height: Height) -> Result<Record, ReadError> {
-        let bytes = self.shared.store.execution(height).ok().flatten();
-        bytes.and_then(|bytes| codec::decode(&bytes).ok()).ok_or(ReadError::Behind)
+        self.shared.record(height).ok_or(ReadError::Behind)
     }
 
     /// The results of an executed block.
@@ -111,8 +110,7 @@ impl History {
             let record = self.record(height)?;
             // A fresh block may have been executed before its commit was written.
             let fresh = self.shared.fresh.read().at_height(height).map(|it| it.block.clone());
-            let block = fresh.or_else(|| self.shared.store.block(height).ok().flatten());
-            let block = block.ok_or_else(|| self.lacking(Missing::Commit(height)))?;
+            let block = fresh.or_else(|| self.shared.block(height)).ok_or(ReadError::Behind)?;
             Ok(Arc::new(StoredBlock { top: record.top_tree(), record, block }))
         })
     }
@@ -130,21 +128,18 @@ impl History {
         place: BatchPlace,
     ) -> Result<Arc<StoredBatch>, ReadError> {
         self.batches.get_or_make(place.first_position, || {
-            let batch = self.payload(&block.block.certificates()[place.index])?;
+            let certificate = &block.block.certificates()[place.index];
+            let batch = self.shared.batch(certificate).ok_or(ReadError::Behind)?;
             let stored = &block.record.batches[place.index];
-            let lines = stored.lines().ok_or(ReadError::Behind)?;
-            let ids = batch.transfers().map(|transfer| transfer.id());
-            let executed = ExecutedBatch::new(place.first_position, ids, &lines);
+            let (transfers, lines): (Vec<_>, Vec<_>) = stored.logged(&batch).unzip();
+            let executed = ExecutedBatch::new(
+                place.first_position,
+                transfers.iter().map(Transfer::id),
+                &lines,
+            );
             assert_eq!(executed.root(), stored.root, "a stored batch must give its stored root");
-            let transfers = batch.transfers().zip(lines).filter(|(_, line)| *line != Line::Skipped);
-            let (block, transfers) = (block.clone(), transfers.collect());
-            Ok(Arc::new(StoredBatch { block, place, transfers, executed }))
+            Ok(Arc::new(StoredBatch { block: block.clone(), place, transfers, lines, executed }))
         })
-    }
-
-    fn payload(&self, certificate: &Certificate) -> Result<Batch, ReadError> {
-        let batch = self.shared.store.batch(certificate.statement.digest()).ok().flatten();
-        batch.ok_or_else(|| self.lacking(Missing::Batch(certificate.clone())))
     }
 
     /// The signatures on an executed block's results.
@@ -153,16 +148,11 @@ impl History {
         if let Some(fresh) = self.shared.fresh.read().at_height(results.height) {
             return fresh.certified.as_deref().cloned().ok_or(ReadError::Uncertified);
         }
-        let stored = self.shared.store.results(results.height).ok().flatten();
+        let stored = self.shared.found(self.shared.store.results(results.height));
         stored.map(|certified| certified.into_inner()).ok_or_else(|| {
             self.shared.report(Missing::Signatures(*results));
             ReadError::Uncertified
         })
-    }
-
-    fn lacking(&self, missing: Missing) -> ReadError {
-        self.shared.report(missing);
-        ReadError::Behind
     }
 }
 

@@ -43,14 +43,17 @@ impl Reader {
         bucket: Bucket,
         id: &TransferId,
     ) -> Result<Option<Position>, ReadError> {
-        match self.shared.store.find_id(bucket.0, &fingerprint(id)) {
-            Ok(IdLookup::Found(position)) => return Ok(Some(position)),
-            Ok(IdLookup::Absent) => return Ok(None),
-            Ok(IdLookup::NoRun) | Err(_) => {}
+        match self.shared.found(self.shared.store.find_id(bucket.0, &fingerprint(id)).map(Some)) {
+            Some(IdLookup::Found(position)) => return Ok(Some(position)),
+            Some(IdLookup::Absent) => return Ok(None),
+            Some(IdLookup::NoRun) | None => {}
         }
         // Either the bucket was empty or its run is lost. The block that sealed it knows which.
         let sealer = self.history.first_block(|results| results.timestamp >= bucket.end())?;
-        let had_ids = self.history.record(sealer)?.sealed.iter().any(|run| run.0 == bucket);
-        if had_ids { Err(ReadError::Behind) } else { Ok(None) }
+        if self.history.record(sealer)?.sealed.iter().all(|run| run.bucket != bucket) {
+            return Ok(None);
+        }
+        self.shared.trouble.lock().lost_run = Some(sealer);
+        Err(ReadError::Behind)
     }
 }

@@ -1,10 +1,16 @@
 //! The reads that the validator asks for, nearly all on behalf of its peers.
 
+use std::ops::RangeInclusive;
+
 use tidewater_protocol::{Batch, BatchDigest, Commit, Height, ValidatorIndex};
-use tidewater_validator::{Loaded, Missing, Read};
+use tidewater_validator::{Description, HistoryReply, HistoryRequest, Loaded, Read};
 
 use super::Reader;
-use crate::Error;
+use crate::{Error, snapshot};
+
+/// The limits on a reply of records, which holds at least one all the same.
+const RECORDS_REPLY_BYTES: usize = 1 << 20;
+const RECORDS_PER_REPLY: usize = 1_024;
 
 impl Reader {
     /// Carries out one of the validator's reads. What is absent or damaged is left out.
@@ -18,11 +24,12 @@ impl Reader {
                 Loaded::Chain { peer, commits: Vec::from_iter(self.commit(from, budget_bytes)) }
             }
             Read::Results { peer, heights } => self.results(peer, heights),
+            Read::History { peer, request } => Loaded::History { peer, reply: self.past(request) },
         }
     }
 
     fn batch(&self, digest: BatchDigest) -> Option<Batch> {
-        self.shared.store.batch(digest).ok().flatten()
+        self.shared.found(self.shared.store.batch(digest))
     }
 
     fn batches(&self, digests: &[BatchDigest], budget_bytes: usize) -> Vec<Batch> {
@@ -40,23 +47,58 @@ impl Reader {
     fn commit(&self, from: Height, budget_bytes: usize) -> Option<Commit> {
         let read = self.shared.store.commit_from(from, budget_bytes);
         if let Err(Error::Damaged { .. }) = read {
-            let is_damaged = |height: &Height| self.shared.store.block(*height).is_err();
-            let damaged = (from.0..=self.head().height.0).map(Height).find(is_damaged);
-            damaged.into_iter().for_each(|height| self.shared.report(Missing::Commit(height)));
+            self.shared.report_damaged_commit(from);
         }
-        read.ok().flatten()
+        self.shared.found(read)
     }
 
     fn results(&self, peer: ValidatorIndex, heights: Vec<Height>) -> Loaded {
         let executed = Height(1)..=self.head().height;
         let (mut certified, mut uncertified) = (Vec::new(), Vec::new());
         for height in heights.into_iter().filter(|height| executed.contains(height)) {
-            let stored = self.shared.store.results(height).ok().flatten();
+            let stored = self.shared.found(self.shared.store.results(height));
             match stored {
                 Some(results) => certified.push(results.into_inner()),
                 None => uncertified.extend(self.history.results(height).ok()),
             }
         }
         Loaded::Results { peer, certified, uncertified }
+    }
+
+    fn past(&self, request: HistoryRequest) -> Option<HistoryReply> {
+        Some(match request {
+            HistoryRequest::Offers => {
+                let heights = self.shared.store.snapshots().ok()?.into_iter().rev();
+                let described = heights.filter_map(|height| self.description(height));
+                HistoryReply::Offers(described.map(|it| it.manifest.offer()).collect())
+            }
+            HistoryRequest::Description(height) => {
+                HistoryReply::Description(Box::new(self.description(height)?))
+            }
+            HistoryRequest::Piece(height, index) => {
+                let file = self.shared.found(self.shared.store.snapshot(height))?;
+                HistoryReply::Piece(height, index, self.shared.found(file.chunk(index as usize))?)
+            }
+            HistoryRequest::Records(heights) => HistoryReply::Records(self.records(heights)),
+        })
+    }
+
+    fn description(&self, height: Height) -> Option<Description> {
+        let file = self.shared.found(self.shared.store.snapshot(height))?;
+        Some(snapshot::read_trailer(&file).ok()?.description)
+    }
+
+    fn records(&self, heights: RangeInclusive<Height>) -> Vec<Vec<u8>> {
+        let (mut records, mut size_bytes) = (Vec::new(), 0);
+        for height in (heights.start().0..=heights.end().0).rev().take(RECORDS_PER_REPLY) {
+            let read = self.shared.store.execution(Height(height));
+            let Some(record) = self.shared.found(read) else { break };
+            size_bytes += record.len();
+            if size_bytes > RECORDS_REPLY_BYTES && !records.is_empty() {
+                break;
+            }
+            records.push(record);
+        }
+        records
     }
 }

@@ -1,20 +1,30 @@
 //! Reading a snapshot back.
 
+use std::ops::Range;
+
 use borsh::BorshDeserialize;
-use tidewater_ledger::{ChunkError, Ledger};
+use tidewater_ledger::{Chunk, ChunkError, Ledger};
 use tidewater_protocol::{Commit, Height, Verified, codec};
 use tidewater_storage::{SnapshotReader, Store};
+use tidewater_validator::Description;
 
-use super::{Piece, Trailer};
+use super::{Item, Trailer};
 use crate::Error;
 use crate::record::Link;
 
-/// The state at a snapshot's height.
-pub(crate) struct Loaded {
+/// What a replica starts from.
+pub(crate) struct State {
     pub ledger: Ledger,
     pub link: Link,
-    /// From a batch lifetime before the snapshot, to its own block or a little beyond.
-    pub commit: Verified<Commit>,
+    /// From a batch lifetime before the ledger's block, to that block or a little beyond.
+    pub commit: Option<Verified<Commit>>,
+    pub unfilled: Range<Height>,
+}
+
+impl State {
+    pub fn at_genesis(ledger: Ledger) -> Self {
+        Self { ledger, link: Link::default(), commit: None, unfilled: Range::default() }
+    }
 }
 
 /// Why a snapshot cannot be used.
@@ -29,25 +39,33 @@ pub(crate) enum LoadError {
 }
 
 /// Brings `ledger` forward to the snapshot at `height`.
-pub(crate) fn load(store: &Store, height: Height, ledger: Ledger) -> Result<Loaded, LoadError> {
+pub(crate) fn load(store: &Store, height: Height, ledger: Ledger) -> Result<State, LoadError> {
     let file = store.snapshot(height)?.ok_or(LoadError::Malformed)?;
-    let Trailer { manifest, anchor } = read(&file, file.chunk_count().saturating_sub(1))?;
+    let Trailer { description: Description { manifest, anchor }, unfilled } = read_trailer(&file)?;
 
     let mut blocks = Vec::new();
-    let chunks = (0..manifest.pieces.len()).filter_map(|index| match read(&file, index) {
-        Ok(Piece::Ledger(chunk)) => Some(Ok(chunk)),
-        Ok(Piece::Blocks(older)) => {
-            blocks.extend(older);
-            None
+    let chunks = (0..manifest.pieces.len()).flat_map(|index| {
+        let mut chunks: Vec<Result<Chunk, LoadError>> = Vec::new();
+        match read::<Vec<Item>>(&file, index) {
+            Ok(items) => items.into_iter().for_each(|item| match item {
+                Item::Ledger(chunk) => chunks.push(Ok(chunk)),
+                Item::Block(block) => blocks.push(block),
+            }),
+            Err(error) => chunks.push(Err(error)),
         }
-        Err(error) => Some(Err(error)),
+        chunks
     });
     let ledger = ledger.restore(manifest.head, chunks)?;
 
     blocks.reverse();
     blocks.extend(anchor.blocks);
-    let commit = Verified::assume(Commit { blocks, proof: anchor.proof });
-    Ok(Loaded { ledger, link: manifest.link, commit })
+    let commit = Some(Verified::assume(Commit { blocks, proof: anchor.proof }));
+    let link = Link { record: manifest.record, work_bytes: manifest.work_bytes };
+    Ok(State { ledger, link, commit, unfilled })
+}
+
+pub(crate) fn read_trailer(file: &SnapshotReader) -> Result<Trailer, LoadError> {
+    read(file, file.chunk_count().saturating_sub(1))
 }
 
 fn read<T: BorshDeserialize>(file: &SnapshotReader, index: usize) -> Result<T, LoadError> {

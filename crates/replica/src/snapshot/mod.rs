@@ -1,20 +1,25 @@
 //! Snapshots: all that a validator needs in order to go on from one height.
 //!
-//! A snapshot file is a list of [`Piece`]s and then a [`Trailer`]. The pieces are the same bytes
-//! on every validator, and the [`Manifest`] in the trailer holds their hashes. Beside the ledger
-//! they hold the blocks of the last batch lifetime, which ordering needs in order to know which
-//! batches are committed already. A restart thus depends on nothing below the snapshot.
+//! A snapshot file is a list of pieces and then a [`Trailer`]. A piece is a list of [`Item`]s, and
+//! is the same bytes on every validator, so peers can vouch for the hashes in the manifest and
+//! share the work of sending them. Beside the ledger, the items hold the blocks of the last batch
+//! lifetime, from which ordering knows which batches are committed already. A start therefore
+//! depends on nothing below the snapshot.
 
+mod install;
 mod load;
 mod take;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ledger::{Capture, Chunk};
-use tidewater_protocol::{Block, BlockResults, Commit, Digest};
+use tidewater_protocol::{Block, Height};
+use tidewater_validator::Description;
 
-pub(crate) use self::load::{Loaded, load};
+pub(crate) use self::install::{Installing, install};
+pub(crate) use self::load::{State, load, read_trailer};
 pub(crate) use self::take::{Step, Taking};
 use crate::record::Link;
 
@@ -25,22 +30,16 @@ pub(crate) struct Pinned {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Piece {
+enum Item {
     Ledger(Chunk),
-    /// Newest first, within the piece and from one piece to the next.
-    Blocks(Vec<Arc<Block>>),
+    /// These come newest first, from the parent of the snapshot's block.
+    Block(Arc<Block>),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Manifest {
-    pub head: BlockResults,
-    pub link: Link,
-    pub pieces: Vec<Digest>,
-}
-
+/// The last chunk of the file.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Trailer {
-    manifest: Manifest,
-    /// From the snapshot's own block up to the first that this validator has a proof for.
-    anchor: Commit,
+pub(crate) struct Trailer {
+    pub description: Description,
+    /// The blocks that this validator jumped over and had yet to fill in.
+    pub unfilled: Range<Height>,
 }

@@ -1,117 +1,138 @@
-//! Writing a snapshot, one piece at a time, while execution goes on.
+//! Writing a snapshot, a little at a time, while execution goes on.
 
-use std::sync::atomic::Ordering;
-
+use tidewater_ledger::Capture;
 use tidewater_protocol::{Digest, Height, codec};
 use tidewater_storage::SnapshotWriter;
-use tidewater_validator::Missing;
+use tidewater_validator::{Description, Manifest};
 
-use super::{Manifest, Piece, Pinned, Trailer};
+use super::{Item, Pinned, Trailer};
 use crate::Error;
-use crate::shared::{Shared, unless_fatal};
+use crate::shared::Shared;
 
-const BLOCKS_PIECE_BYTES: usize = 512 << 10;
+/// A piece ends with the item that takes it to this size. It travels in one message.
+const PIECE_BYTES: usize = 2 << 20;
 
 pub(crate) struct Taking {
     writer: SnapshotWriter,
     manifest: Manifest,
     stage: Stage,
+    piece: Vec<Item>,
+    piece_bytes: usize,
 }
 
 enum Stage {
-    Ledger(Pinned),
+    Ledger(Capture),
     /// The next block to copy.
     Blocks(Height),
     Trailer,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Step {
-    Advanced(Box<Taking>),
+    Advanced,
     /// For the snapshot's block to be written, or for a damaged one to be repaired.
-    Waiting(Box<Taking>),
-    Published(Height),
+    Waiting,
+    /// All is written, and [`Taking::publish`] comes next.
+    Complete,
 }
 
 impl Taking {
-    pub fn begin(shared: &Shared, pinned: Pinned) -> Result<Box<Self>, Error> {
-        let head = *pinned.capture.head();
-        let manifest = Manifest { head, link: pinned.link, pieces: Vec::new() };
-        match shared.store.write_snapshot(head.height) {
-            Ok(writer) => Ok(Box::new(Self { writer, manifest, stage: Stage::Ledger(pinned) })),
-            Err(error) => {
-                shared.ledger.write().unpin(&pinned.capture);
-                Err(error)
-            }
-        }
-    }
-
-    /// Does one piece. After an error the snapshot is given up, and leaves no trace.
-    pub fn step(mut self: Box<Self>, shared: &Shared) -> Result<Step, Error> {
-        let height = self.manifest.head.height;
-        let is_written = shared.durable_height.load(Ordering::Acquire) >= height.0;
-        let piece = match &mut self.stage {
-            Stage::Ledger(pinned) => {
-                let chunk = pinned.capture.next_chunk(&shared.ledger.read());
-                if chunk.is_none() {
-                    self.unpin(shared);
-                    self.stage = Stage::Blocks(height - 1);
-                }
-                chunk.map(Piece::Ledger)
-            }
-            _ if !is_written => return Ok(Step::Waiting(self)),
-            &mut Stage::Blocks(newest) => match self.next_blocks(shared, newest)? {
-                None => return Ok(Step::Waiting(self)),
-                piece => piece,
+    pub fn begin(shared: &Shared, Pinned { capture, link }: Pinned) -> Result<Self, Error> {
+        let head = *capture.head();
+        // We have got there by ourselves, so a peer's copy is of no more use.
+        shared.installing.lock().take_if(|installing| installing.height <= head.height);
+        let writer = shared.store.write_snapshot(head.height);
+        Ok(Self {
+            writer: writer.inspect_err(|_| shared.ledger.write().unpin(&capture))?,
+            manifest: Manifest {
+                head,
+                record: link.record,
+                work_bytes: link.work_bytes,
+                pieces: Vec::new(),
             },
-            Stage::Trailer => return self.publish(shared),
-        };
-        if let Some(piece) = piece {
-            let bytes = codec::encode(&piece);
-            self.manifest.pieces.push(Digest::blake3(&bytes));
-            self.writer.write_chunk(bytes).inspect_err(|_| self.unpin(shared))?;
-        }
-        Ok(Step::Advanced(self))
+            stage: Stage::Ledger(capture),
+            piece: Vec::new(),
+            piece_bytes: 0,
+        })
     }
 
-    /// Lets the ledger forget the snapshot's height, if this still needed it.
-    pub fn unpin(&self, shared: &Shared) {
-        if let Stage::Ledger(pinned) = &self.stage {
-            shared.ledger.write().unpin(&pinned.capture);
-        }
-    }
-
-    /// Copies blocks from `newest` down, as far as the first that is over a batch lifetime old.
-    fn next_blocks(&mut self, shared: &Shared, newest: Height) -> Result<Option<Piece>, Error> {
-        let lifetime = shared.committee.parameters().max_batch_lifetime();
-        let (mut blocks, mut size_bytes) = (Vec::new(), 0);
-        for height in (1..=newest.0).rev().map(Height) {
-            if size_bytes >= BLOCKS_PIECE_BYTES {
-                self.stage = Stage::Blocks(height);
-                return Ok(Some(Piece::Blocks(blocks)));
-            }
-            let Some(block) = unless_fatal(shared.store.block(height))?.flatten() else {
-                shared.report(Missing::Commit(height));
-                return Ok(None);
-            };
-            let is_old_enough = block.timestamp() + lifetime < self.manifest.head.timestamp;
-            size_bytes += codec::encoded_size(&block);
-            blocks.push(block);
-            if is_old_enough {
-                break;
+    /// Goes on until it has written one piece. After an error it must be dropped.
+    pub fn step(&mut self, shared: &Shared) -> Result<Step, Error> {
+        let piece_count = self.manifest.pieces.len();
+        loop {
+            let step = self.add_item(shared).inspect_err(|_| self.unpin(shared))?;
+            if step != Step::Advanced || self.manifest.pieces.len() > piece_count {
+                return Ok(step);
             }
         }
-        self.stage = Stage::Trailer;
-        Ok(Some(Piece::Blocks(blocks)))
     }
 
-    fn publish(mut self: Box<Self>, shared: &Shared) -> Result<Step, Error> {
+    fn add_item(&mut self, shared: &Shared) -> Result<Step, Error> {
+        let head = self.manifest.head;
+        match &mut self.stage {
+            Stage::Ledger(capture) => {
+                let chunk = capture.next_chunk(&shared.ledger.read());
+                if let Some(chunk) = chunk {
+                    return self.push(Item::Ledger(chunk));
+                }
+                self.unpin(shared);
+                self.stage = Stage::Blocks(head.height - 1);
+            }
+            _ if shared.durable_height() < head.height => {
+                return Ok(Step::Waiting);
+            }
+            Stage::Blocks(Height(0)) => self.stage = Stage::Trailer,
+            &mut Stage::Blocks(height) => {
+                let Some(block) = shared.block(height) else {
+                    return Ok(Step::Waiting);
+                };
+                let lifetime = shared.committee.parameters().max_batch_lifetime();
+                let is_last = block.timestamp() + lifetime < head.timestamp;
+                self.stage = if is_last { Stage::Trailer } else { Stage::Blocks(height - 1) };
+                return self.push(Item::Block(block));
+            }
+            Stage::Trailer => return self.write_trailer(shared),
+        }
+        Ok(Step::Advanced)
+    }
+
+    fn unpin(&self, shared: &Shared) {
+        if let Stage::Ledger(capture) = &self.stage {
+            shared.ledger.write().unpin(capture);
+        }
+    }
+
+    fn push(&mut self, item: Item) -> Result<Step, Error> {
+        self.piece_bytes += codec::encoded_size(&item);
+        self.piece.push(item);
+        if self.piece_bytes >= PIECE_BYTES {
+            self.write_piece()?;
+        }
+        Ok(Step::Advanced)
+    }
+
+    fn write_piece(&mut self) -> Result<(), Error> {
+        let bytes = codec::encode(&std::mem::take(&mut self.piece));
+        self.piece_bytes = 0;
+        self.manifest.pieces.push(Digest::blake3(&bytes));
+        self.writer.write_chunk(bytes)
+    }
+
+    fn write_trailer(&mut self, shared: &Shared) -> Result<Step, Error> {
         let height = self.manifest.head.height;
-        let Some(anchor) = unless_fatal(shared.store.commit_from(height, 0))?.flatten() else {
-            shared.report(Missing::Commit(height));
-            return Ok(Step::Waiting(self));
+        let Some(anchor) = shared.found(shared.store.commit_from(height, 0)) else {
+            shared.report_damaged_commit(height);
+            return Ok(Step::Waiting);
         };
-        self.writer.write_chunk(codec::encode(&Trailer { manifest: self.manifest, anchor }))?;
-        self.writer.finish()?;
-        Ok(Step::Published(height))
+        self.write_piece()?;
+        let description = Description { manifest: self.manifest.clone(), anchor };
+        let unfilled = shared.unfilled.lock().clone();
+        self.writer.write_chunk(codec::encode(&Trailer { description, unfilled }))?;
+        Ok(Step::Complete)
+    }
+
+    /// Makes the snapshot visible, after syncing the records and runs that lie below it.
+    pub fn publish(self) -> Result<Height, Error> {
+        self.writer.finish().map(|()| self.manifest.head.height)
     }
 }

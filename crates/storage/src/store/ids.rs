@@ -6,6 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::Position;
 
+use super::chain::intact;
 use super::{Store, decode};
 use crate::Error;
 use crate::record::{Key, Kind, Record};
@@ -52,6 +53,16 @@ impl Store {
             (from, rest) = (page.until, later);
         }
         Ok(())
+    }
+
+    /// Whether every page of the bucket's run is here and intact. This reads them all.
+    pub fn has_ids(&self, bucket: u64) -> Result<bool, Error> {
+        let mut from = Some(Fingerprint::default());
+        while let Some(first) = from {
+            let Some(record) = intact(self.log.get(key(bucket, &first)))? else { return Ok(false) };
+            from = decode::<Page>(&record)?.until;
+        }
+        Ok(true)
     }
 
     /// Looks an id up, reading one page.

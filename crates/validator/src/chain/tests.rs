@@ -30,7 +30,7 @@ fn advance(chain: &mut Chain, now: Timestamp, held: &[Batch]) -> Vec<String> {
 }
 
 fn written(synced: bool, heights: &[u64]) -> Written {
-    Written { synced, batches: Vec::new(), commits: heights.iter().copied().map(Height).collect() }
+    Written { synced, commits: heights.iter().copied().map(Height).collect(), ..Written::default() }
 }
 
 #[test]

@@ -10,8 +10,9 @@ use tidewater_protocol::{Timestamp, Transfer, ValidatorIndex, Verified};
 use crate::chain::Chain;
 use crate::readiness::Vitals;
 use crate::{
-    Action, CatchUpMessage, ClientId, Event, Execution, Input, JobOutcome, Loaded, Machine,
-    Message, Missing, Refusal, ResultsMessage, Status, Written, catch_up, results,
+    Action, CatchUpMessage, ClientId, Event, Execution, HistoryMessage, HistoryReply, Input,
+    JobOutcome, Loaded, Machine, Message, Missing, Refusal, ResultsMessage, Status, Written,
+    catch_up, history, results,
 };
 
 /// An honest validator.
@@ -24,6 +25,9 @@ pub struct Validator {
     chain_server: catch_up::Server,
     results: results::Collector,
     results_server: results::Server,
+    joiner: history::Joiner,
+    records: history::RecordFetcher,
+    history_server: history::Server,
     vitals: Vitals,
     /// What the two inner machines have asked for, until it is relayed.
     from_dissemination: Vec<dissemination::Action>,
@@ -46,7 +50,7 @@ impl Machine for Validator {
             Input::Persisted(sequence) => {
                 self.ordering.on_persisted(now, sequence, &mut self.from_ordering);
             }
-            Input::Written(written) => self.on_written(now, &written),
+            Input::Written(written) => self.on_written(now, &written, actions),
             Input::Loaded(loaded) => self.on_loaded(now, loaded, actions),
             Input::Execution(execution) => self.on_execution(now, execution, actions),
             Input::Missing(missing) => self.on_missing(now, missing, actions),
@@ -70,6 +74,8 @@ impl Machine for Validator {
             .min(self.chain_server.next_wake())
             .min(self.results.next_wake())
             .min(self.results_server.next_wake())
+            .min(self.joiner.next_wake())
+            .min(self.history_server.next_wake())
             .min(self.vitals.next_wake())
     }
 
@@ -137,6 +143,15 @@ impl Validator {
             Message::Results(ResultsMessage::Certificates(certificates)) => {
                 self.results.on_certificates(peer, certificates, actions);
             }
+            Message::History(HistoryMessage::Request(request)) => {
+                self.history_server.on_request(peer, request, actions);
+            }
+            Message::History(HistoryMessage::Reply(HistoryReply::Records(records))) => {
+                self.records.on_reply(peer, records, actions);
+            }
+            Message::History(HistoryMessage::Reply(reply)) => {
+                self.joiner.on_reply(now, peer, reply, actions);
+            }
         }
     }
 
@@ -158,7 +173,8 @@ impl Validator {
         }
     }
 
-    fn on_written(&mut self, now: Timestamp, written: &Written) {
+    fn on_written(&mut self, now: Timestamp, written: &Written, actions: &mut Vec<Action>) {
+        self.joiner.on_written(now, written, actions);
         self.chain.on_written(now, written);
         if written.synced {
             self.dissemination.on_stored(now, &written.batches, &mut self.from_dissemination);
@@ -192,6 +208,9 @@ impl Validator {
                 let shares = shares.collect();
                 self.results_server.answer(now, peer, certified, shares, actions);
             }
+            Loaded::History { peer, reply } => {
+                self.history_server.on_loaded(now, peer, reply, actions);
+            }
         }
     }
 
@@ -215,6 +234,7 @@ impl Validator {
                 self.dissemination.on_lost(now, &certificate, &mut self.from_dissemination);
             }
             Missing::Commit(height) => self.catch_up.on_damaged(now, height),
+            Missing::Records(wanted) => self.records.on_missing(now, wanted, actions),
             Missing::Signatures(results) => {
                 self.results.sign(now, results, actions);
             }
@@ -234,5 +254,7 @@ impl Validator {
         self.chain_server.tick(now, actions);
         self.results.tick(now, actions);
         self.results_server.tick(now, actions);
+        self.joiner.tick(now, actions);
+        self.history_server.tick(now, actions);
     }
 }

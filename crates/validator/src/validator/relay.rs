@@ -24,6 +24,7 @@ impl Validator {
         }
         let change = self.vitals.review(now, &self.chain, self.catch_up.target());
         actions.extend(change.map(Event::Readiness).map(Action::Report));
+        self.joiner.observe(self.chain.executed(), self.vitals.readiness().is_caught_up());
     }
 
     fn relay_from_dissemination(

@@ -9,7 +9,7 @@ use tidewater_protocol::{Committee, Signer, Timestamp, codec};
 use super::Validator;
 use crate::chain::Chain;
 use crate::readiness::Vitals;
-use crate::{Config, Restored, catch_up, results};
+use crate::{Config, Restored, catch_up, history, results};
 
 impl Validator {
     /// A validator that carries on from `restored`, without trusting it to be recent.
@@ -48,6 +48,9 @@ impl Validator {
             chain,
             catch_up: catch_up::Requester::new(&committee, me),
             chain_server: catch_up::Server::new(),
+            joiner: history::Joiner::new(committee.clone(), me, config.join_lead, now),
+            records: history::RecordFetcher::new(&committee, me),
+            history_server: history::Server::new(&committee),
             results: results::Collector::new(committee, signer, restored.executed_height),
             results_server: results::Server::new(),
             vitals: Vitals::default(),

@@ -1,0 +1,148 @@
+//! Fetching a snapshot's pieces from many peers at once, and writing them in order.
+//!
+//! Each peer is asked for one piece at a time, and for another only once it has delivered. So
+//! the fast do most of the work, and a silent or lying peer costs one wait.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tidewater_protocol::{Digest, Height, SignerSet, Timestamp, ValidatorIndex};
+
+use super::{Description, HistoryMessage, HistoryRequest, Offer, SnapshotWrite};
+use crate::{Action, Write};
+
+/// The most pieces that are asked for, held or with the disk: about 40 MB.
+const WINDOW: u32 = 16;
+/// After this a piece is asked of another peer too.
+const PATIENCE: Duration = Duration::from_millis(1_500);
+/// After this long without a piece, the peers have probably moved on to newer snapshots.
+const GIVE_UP: Duration = Duration::from_secs(6);
+
+pub(super) struct Download {
+    description: Box<Description>,
+    offer: Offer,
+    sources: SignerSet,
+    /// Sources with nothing asked of them, those that have delivered first.
+    idle: VecDeque<ValidatorIndex>,
+    /// What each of the others owes, and when it is overdue: `NEVER` once it is.
+    asked: BTreeMap<ValidatorIndex, (u32, Timestamp)>,
+    /// Pieces that came ahead of their turn.
+    held: BTreeMap<u32, Vec<u8>>,
+    /// How many steps the disk has been given, and how many it has finished.
+    given: u32,
+    written: u32,
+    give_up_at: Timestamp,
+}
+
+impl Download {
+    pub fn new(now: Timestamp, description: Box<Description>) -> Self {
+        Self {
+            offer: description.manifest.offer(),
+            description,
+            sources: SignerSet::default(),
+            idle: VecDeque::new(),
+            asked: BTreeMap::new(),
+            held: BTreeMap::new(),
+            given: 0,
+            written: 0,
+            give_up_at: now + GIVE_UP,
+        }
+    }
+
+    pub fn offer(&self) -> Offer {
+        self.offer
+    }
+
+    pub fn height(&self) -> Height {
+        self.offer.height
+    }
+
+    fn piece_count(&self) -> u32 {
+        self.description.manifest.pieces.len() as u32
+    }
+
+    pub fn add_sources(
+        &mut self,
+        now: Timestamp,
+        peers: impl Iterator<Item = ValidatorIndex>,
+        actions: &mut Vec<Action>,
+    ) {
+        self.idle.extend(peers.filter(|&peer| self.sources.insert(peer)));
+        self.ask(now, actions);
+    }
+
+    fn ask(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+        for index in self.given..self.piece_count().min(self.written + WINDOW) {
+            let is_coming =
+                |&(owed, due): &(u32, Timestamp)| owed == index && due < Timestamp::NEVER;
+            if self.held.contains_key(&index) || self.asked.values().any(is_coming) {
+                continue;
+            }
+            let Some(peer) = self.idle.pop_front() else { return };
+            self.asked.insert(peer, (index, now + PATIENCE));
+            let request = HistoryRequest::Piece(self.height(), index);
+            actions.push(Action::send_to(peer, HistoryMessage::Request(request)));
+        }
+    }
+
+    pub fn on_piece(
+        &mut self,
+        now: Timestamp,
+        peer: ValidatorIndex,
+        (index, bytes): (u32, Vec<u8>),
+        actions: &mut Vec<Action>,
+    ) {
+        let Some((owed, due)) = self.asked.remove(&peer) else { return };
+        if owed == index
+            && Digest::blake3(&bytes) == self.description.manifest.pieces[owed as usize]
+        {
+            if due == Timestamp::NEVER {
+                self.idle.push_back(peer);
+            } else {
+                self.idle.push_front(peer);
+            }
+            if index >= self.given {
+                self.held.insert(index, bytes);
+                self.give_up_at = now + GIVE_UP;
+                self.write_in_order(actions);
+            }
+        }
+        self.ask(now, actions);
+    }
+
+    fn write_in_order(&mut self, actions: &mut Vec<Action>) {
+        let mut write = |step| actions.push(Action::Write(Write::Snapshot(step)));
+        while let Some(bytes) = self.held.remove(&self.given) {
+            write(SnapshotWrite::Piece(self.height(), self.given, bytes));
+            self.given += 1;
+        }
+        if self.given == self.piece_count() {
+            write(SnapshotWrite::End(self.description.clone()));
+            self.given += 1;
+            // From here only the disk's answer can end the attempt.
+            self.give_up_at = Timestamp::NEVER;
+        }
+    }
+
+    pub fn on_written(&mut self, now: Timestamp, step: u32, actions: &mut Vec<Action>) {
+        // Anything else answers an earlier attempt at the same snapshot.
+        if step == self.written && step < self.given {
+            self.written += 1;
+            actions.extend((step == self.piece_count()).then_some(Action::Restart));
+            self.ask(now, actions);
+        }
+    }
+
+    /// Asks again for what is overdue, and says whether there is still hope.
+    pub fn tick(&mut self, now: Timestamp, actions: &mut Vec<Action>) -> bool {
+        for (_, due) in self.asked.values_mut().filter(|(_, due)| *due <= now) {
+            *due = Timestamp::NEVER;
+        }
+        self.ask(now, actions);
+        now < self.give_up_at
+    }
+
+    pub fn next_wake(&self) -> Timestamp {
+        self.asked.values().map(|&(_, due)| due).fold(self.give_up_at, Timestamp::min)
+    }
+}

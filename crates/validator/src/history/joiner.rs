@@ -1,0 +1,183 @@
+//! Deciding to join from a snapshot, and from which.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_protocol::{Committee, Recipients, SignerSet, Timestamp, ValidatorIndex};
+
+use super::download::Download;
+use super::{Description, HistoryMessage, HistoryReply, HistoryRequest, Offer};
+use crate::rota::Rota;
+use crate::{Action, Tip, Written};
+
+/// A validator that starts gets this long to catch up the ordinary way.
+const FIRST_POLL: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A liar may offer more, and only these are counted.
+const OFFERS_PER_PEER: usize = 2;
+
+pub(crate) struct Joiner {
+    committee: Arc<Committee>,
+    /// How far ahead of our execution a snapshot must be, to be worth a restart.
+    lead: Duration,
+    executed: Tip,
+    is_caught_up: bool,
+    /// The latest from each peer that has answered a poll.
+    offers: BTreeMap<ValidatorIndex, Vec<Offer>>,
+    /// Peers that may each answer the poll once.
+    polled: SignerSet,
+    /// Peers that may each describe a snapshot once, since that costs us a signature check.
+    asked: SignerSet,
+    rota: Rota,
+    next_poll: Timestamp,
+    download: Option<Download>,
+}
+
+impl Joiner {
+    pub fn new(
+        committee: Arc<Committee>,
+        me: ValidatorIndex,
+        lead: Duration,
+        now: Timestamp,
+    ) -> Self {
+        Self {
+            rota: Rota::new(&committee, me),
+            committee,
+            lead,
+            executed: Tip::default(),
+            is_caught_up: false,
+            offers: BTreeMap::new(),
+            polled: SignerSet::default(),
+            asked: SignerSet::default(),
+            next_poll: now + FIRST_POLL,
+            download: None,
+        }
+    }
+
+    /// Follows the validator's progress. Catching up the ordinary way ends any attempt to join.
+    pub fn observe(&mut self, executed: Tip, is_caught_up: bool) {
+        (self.executed, self.is_caught_up) = (executed, is_caught_up);
+        self.download.take_if(|download| is_caught_up || executed.height >= download.height());
+    }
+
+    pub fn tick(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+        if let Some(download) = &mut self.download
+            && !download.tick(now, actions)
+        {
+            self.download = None;
+            self.offers.clear();
+        }
+        if self.download.is_some() || self.is_caught_up || now < self.next_poll {
+            return;
+        }
+        self.next_poll = now + POLL_INTERVAL;
+        // Our own clock decides only whether asking is worth the messages.
+        if now.since(self.executed.timestamp) >= self.lead {
+            self.ask_for_description(actions);
+            self.polled = self.committee.members().collect();
+            let request = HistoryMessage::Request(HistoryRequest::Offers);
+            actions.push(Action::send(Recipients::All, request));
+        }
+    }
+
+    pub fn on_reply(
+        &mut self,
+        now: Timestamp,
+        peer: ValidatorIndex,
+        reply: HistoryReply,
+        actions: &mut Vec<Action>,
+    ) {
+        match (reply, &mut self.download) {
+            (HistoryReply::Offers(mut offers), _) if self.polled.remove(peer) => {
+                let had_choice = self.vouched().next().is_some();
+                offers.truncate(OFFERS_PER_PEER);
+                offers.shrink_to_fit();
+                self.offers.insert(peer, offers);
+                self.recruit(now, actions);
+                if !had_choice && self.download.is_none() {
+                    self.ask_for_description(actions);
+                }
+            }
+            (HistoryReply::Description(description), None) => {
+                self.on_description(now, peer, description, actions);
+            }
+            (HistoryReply::Piece(height, index, bytes), Some(download))
+                if height == download.height() =>
+            {
+                download.on_piece(now, peer, (index, bytes), actions);
+            }
+            _ => {}
+        }
+    }
+
+    /// The snapshots that f+1 peers vouch for and that are worth joining from, oldest first.
+    fn vouched(&self) -> impl Iterator<Item = Offer> {
+        let mut vouchers = BTreeMap::<Offer, SignerSet>::new();
+        for (&peer, offers) in &self.offers {
+            offers.iter().for_each(|&offer| _ = vouchers.entry(offer).or_default().insert(peer));
+        }
+        vouchers.into_iter().filter_map(|(offer, peers)| {
+            let is_ahead = offer.height > self.executed.height
+                && offer.timestamp >= self.executed.timestamp + self.lead;
+            (is_ahead && peers.len() >= self.committee.one_honest()).then_some(offer)
+        })
+    }
+
+    fn ask_for_description(&mut self, actions: &mut Vec<Action>) {
+        let Some(newest) = self.vouched().last() else { return };
+        let peers = self.rota.next();
+        self.asked.extend(peers.iter().copied());
+        let request = HistoryMessage::Request(HistoryRequest::Description(newest.height));
+        actions.push(Action::send(Recipients::Some(peers), request));
+    }
+
+    fn on_description(
+        &mut self,
+        now: Timestamp,
+        peer: ValidatorIndex,
+        description: Box<Description>,
+        actions: &mut Vec<Action>,
+    ) {
+        if self.asked.remove(peer) && self.is_sound(&description) {
+            self.rota.helped(peer);
+            self.download = Some(Download::new(now, description));
+            self.recruit(now, actions);
+        }
+    }
+
+    fn is_sound(&self, Description { manifest, anchor }: &Description) -> bool {
+        let offer = manifest.offer();
+        self.vouched().any(|vouched| vouched == offer)
+            && anchor.blocks.first().is_some_and(|block| block.digest() == manifest.head.block)
+            && anchor.clone().verify(&self.committee).is_ok()
+    }
+
+    /// Lets the download draw on every peer that offers its snapshot.
+    fn recruit(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+        let Some(download) = &mut self.download else { return };
+        let offer = download.offer();
+        let holders = self.offers.iter().filter(|(_, offers)| offers.contains(&offer));
+        download.add_sources(now, holders.map(|(&peer, _)| peer), actions);
+    }
+
+    pub fn on_written(&mut self, now: Timestamp, written: &Written, actions: &mut Vec<Action>) {
+        let Some(download) = &mut self.download else { return };
+        let height = download.height();
+        for &(_, index) in written.snapshot_steps.iter().filter(|step| step.0 == height) {
+            if !written.synced {
+                (self.download, self.next_poll) = (None, now + POLL_INTERVAL);
+                return;
+            }
+            download.on_written(now, index, actions);
+        }
+    }
+
+    pub fn next_wake(&self) -> Timestamp {
+        match &self.download {
+            Some(download) => download.next_wake(),
+            None if self.is_caught_up => Timestamp::NEVER,
+            None => self.next_poll,
+        }
+    }
+}

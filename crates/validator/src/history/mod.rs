@@ -1,0 +1,122 @@
+//! Joining from a peer's snapshot, and fetching the execution records behind it.
+//!
+//! A validator that is far behind does not execute its way through the whole log. It takes a
+//! snapshot that f+1 peers vouch for, so at least one honest validator made it, writes it to its
+//! own disk and starts again from there, by the path that every restart takes.
+//!
+//! After that nobody needs to vouch for anything. The records of executed blocks form a hash
+//! chain, so the replica can ask for those below the snapshot, or for one that was damaged, and
+//! any single peer's answer can be checked. The blocks, batches and signatures that they lead to
+//! come by the ordinary means of repair.
+
+mod download;
+mod joiner;
+mod records;
+mod server;
+#[cfg(test)]
+mod tests;
+
+use std::ops::RangeInclusive;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_protocol::{BlockResults, Commit, Digest, Height, Timestamp};
+
+pub(crate) use joiner::Joiner;
+pub(crate) use records::RecordFetcher;
+pub(crate) use server::Server;
+
+/// What validators say about their past.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum HistoryMessage {
+    /// A question. One that cannot be answered gets no reply.
+    Request(HistoryRequest),
+    /// An answer.
+    Reply(HistoryReply),
+}
+
+/// A question about a validator's past.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum HistoryRequest {
+    /// Which snapshots do you vouch for?
+    Offers,
+    /// What is in your snapshot at this height?
+    Description(Height),
+    /// Send me this piece of it.
+    Piece(Height, u32),
+    /// Send me the execution records of these blocks, newest first.
+    Records(RangeInclusive<Height>),
+}
+
+/// Answers the [`HistoryRequest`] of the same name.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum HistoryReply {
+    /// Newest first.
+    Offers(Vec<Offer>),
+    /// One snapshot's contents.
+    Description(Box<Description>),
+    /// The snapshot's height, and the piece's number and bytes.
+    Piece(Height, u32, Vec<u8>),
+    /// From the newest asked for downwards, as many as I care to send.
+    Records(Vec<Vec<u8>>),
+}
+
+/// "I hold this snapshot, and it is the state that the log leads to."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Offer {
+    /// The height of its block.
+    pub height: Height,
+    /// The timestamp of its block.
+    pub timestamp: Timestamp,
+    /// The hash of its [`Manifest`].
+    pub manifest: Digest,
+}
+
+/// A snapshot's table of contents, which is the same on every validator.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Manifest {
+    /// The results of its block.
+    pub head: BlockResults,
+    /// The hash of that block's execution record.
+    pub record: Digest,
+    /// How much it takes to execute the log up to there.
+    pub work_bytes: u64,
+    /// The BLAKE3 hash of each piece. Only the replica knows what is in them.
+    pub pieces: Vec<Digest>,
+}
+
+impl Manifest {
+    /// The offer that vouches for exactly this.
+    pub fn offer(&self) -> Offer {
+        let BlockResults { height, timestamp, .. } = self.head;
+        Offer { height, timestamp, manifest: Digest::of("snapshot", self) }
+    }
+}
+
+/// All of a snapshot but its pieces.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Description {
+    /// What it holds.
+    pub manifest: Manifest,
+    /// From its block up to any later one with a proof, for ordering to start from.
+    pub anchor: Commit,
+}
+
+/// One step of writing a peer's snapshot to our disk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SnapshotWrite {
+    /// The snapshot's height, and the piece's number and bytes. Number 0 begins anew.
+    Piece(Height, u32, Vec<u8>),
+    /// Follows the last piece, and makes the snapshot the one that the next start loads.
+    End(Box<Description>),
+}
+
+/// Consecutive execution records that the disk lacks.
+///
+/// A record is opaque here, but for its first 32 bytes: the BLAKE3 hash of the one before it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RecordsWanted {
+    /// Of which blocks.
+    pub heights: RangeInclusive<Height>,
+    /// The hash of the newest of them.
+    pub newest: Digest,
+}

@@ -1,0 +1,78 @@
+//! Fetching execution records that the disk lacks.
+//!
+//! This has no timer of its own. The replica says again what it lacks for as long as it matters,
+//! and each time the peers asked before have had long enough, others are asked.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_protocol::{
+    Committee, Digest, Height, Recipients, SignerSet, Timestamp, ValidatorIndex,
+};
+
+use super::{HistoryMessage, HistoryRequest, RecordsWanted};
+use crate::rota::Rota;
+use crate::{Action, Write};
+
+/// Time for a round trip between continents and a full reply.
+const PATIENCE: Duration = Duration::from_millis(700);
+/// An attempt that is not renewed for this long is forgotten.
+const MEMORY: Duration = Duration::from_secs(5);
+const MAX_ATTEMPTS: usize = 16;
+
+#[derive(Debug)]
+struct Attempt {
+    wanted: RecordsWanted,
+    asked_at: Timestamp,
+}
+
+#[derive(Debug)]
+pub(crate) struct RecordFetcher {
+    rota: Rota,
+    /// By the hash of the newest record wanted, which is how a reply is recognised.
+    attempts: BTreeMap<Digest, Attempt>,
+    /// Peers that may each reply once, since a reply costs us a hash.
+    asked: SignerSet,
+}
+
+impl RecordFetcher {
+    pub fn new(committee: &Committee, me: ValidatorIndex) -> Self {
+        let rota = Rota::new(committee, me);
+        Self { rota, attempts: BTreeMap::new(), asked: SignerSet::default() }
+    }
+
+    pub fn on_missing(&mut self, now: Timestamp, wanted: RecordsWanted, actions: &mut Vec<Action>) {
+        self.attempts.retain(|_, attempt| now < attempt.asked_at + MEMORY);
+        match self.attempts.get(&wanted.newest) {
+            Some(attempt) if now < attempt.asked_at + PATIENCE => return,
+            Some(_) => {}
+            None if self.attempts.len() >= MAX_ATTEMPTS => return,
+            None => self.rota.narrow(),
+        }
+        let peers = self.rota.next();
+        self.asked.extend(peers.iter().copied());
+        let request = HistoryMessage::Request(HistoryRequest::Records(wanted.heights.clone()));
+        actions.push(Action::send(Recipients::Some(peers), request));
+        self.attempts.insert(wanted.newest, Attempt { wanted, asked_at: now });
+    }
+
+    pub fn on_reply(
+        &mut self,
+        peer: ValidatorIndex,
+        records: Vec<Vec<u8>>,
+        actions: &mut Vec<Action>,
+    ) {
+        let first = records.first().filter(|_| self.asked.remove(peer));
+        let attempt = first.and_then(|first| self.attempts.remove(&Digest::blake3(first)));
+        let Some(Attempt { wanted, .. }) = attempt else { return };
+        self.rota.helped(peer);
+
+        let mut expected = Some(wanted.newest);
+        let heights = (wanted.heights.start().0..=wanted.heights.end().0).rev().map(Height);
+        let chained = heights.zip(records).take_while(|(_, record)| {
+            let previous = record.first_chunk().copied().map(Digest);
+            std::mem::replace(&mut expected, previous) == Some(Digest::blake3(record))
+        });
+        actions.push(Action::Write(Write::Records(chained.collect())));
+    }
+}

@@ -1,0 +1,53 @@
+//! Answering peers that are joining or repairing their history.
+
+use tidewater_protocol::{Committee, Timestamp, ValidatorIndex, codec};
+
+use super::{HistoryMessage, HistoryReply, HistoryRequest};
+use crate::turnstile::Turnstile;
+use crate::{Action, Read};
+
+/// What all peers together may have us send. A joiner draws on many peers at once, so a snapshot
+/// comes at about this rate whatever the committee's size.
+const TOTAL_BYTES_PER_S: f64 = 200e6;
+
+#[derive(Debug)]
+pub(crate) struct Server {
+    turnstile: Turnstile<HistoryRequest>,
+}
+
+impl Server {
+    pub fn new(committee: &Committee) -> Self {
+        Self { turnstile: Turnstile::with_rate(TOTAL_BYTES_PER_S / committee.size() as f64) }
+    }
+
+    pub fn on_request(
+        &mut self,
+        peer: ValidatorIndex,
+        request: HistoryRequest,
+        actions: &mut Vec<Action>,
+    ) {
+        let request = self.turnstile.enter(peer, request);
+        actions.extend(request.map(|request| Action::Read(Read::History { peer, request })));
+    }
+
+    pub fn on_loaded(
+        &mut self,
+        now: Timestamp,
+        peer: ValidatorIndex,
+        reply: Option<HistoryReply>,
+        actions: &mut Vec<Action>,
+    ) {
+        self.turnstile.leave(now, peer, codec::encoded_size(&reply));
+        actions.extend(reply.map(|reply| Action::send_to(peer, HistoryMessage::Reply(reply))));
+    }
+
+    pub fn tick(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+        while let Some((peer, request)) = self.turnstile.next_due(now) {
+            actions.push(Action::Read(Read::History { peer, request }));
+        }
+    }
+
+    pub fn next_wake(&self) -> Timestamp {
+        self.turnstile.next_wake()
+    }
+}

@@ -1,0 +1,1 @@
+//! Joining and repair, as short scripts.
