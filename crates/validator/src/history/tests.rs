@@ -1,1 +1,225 @@
-//! Joining and repair, as short scripts.
+//! Joining and fetching records, as short scripts in a committee of four.
+
+use std::time::Duration;
+
+use tidewater_protocol::{BlockResults, Digest, Height, Position, Timestamp, ValidatorIndex};
+use tidewater_testkit::{START, TestNetwork};
+
+use super::*;
+use crate::{Action, Message, Tip, Write, Written};
+
+const PIECES: u8 = 20;
+const HEIGHT: Height = Height(1);
+const LEAD: Duration = Duration::from_secs(60);
+
+fn piece(index: u32) -> Vec<u8> {
+    vec![index as u8; 100]
+}
+
+fn description(network: &TestNetwork) -> Description {
+    let block = network.block(network.committee.genesis_block(), START, &[]);
+    let head = BlockResults {
+        height: HEIGHT,
+        block: block.digest(),
+        timestamp: START,
+        first_position: Position(0),
+        entry_count: 0,
+        root: Digest::default(),
+    };
+    let pieces = (0..PIECES.into()).map(|index| Digest::blake3(&piece(index))).collect();
+    let manifest = Manifest { head, record: Digest::default(), work_bytes: 0, pieces };
+    Description { manifest, anchor: network.commit(&[block]).into_inner() }
+}
+
+/// What one peer answers to a request.
+type Peer = Box<dyn Fn(&HistoryRequest) -> Option<HistoryReply>>;
+
+fn holding(description: Description, piece: fn(u32) -> Option<Vec<u8>>) -> Peer {
+    Box::new(move |request| match *request {
+        HistoryRequest::Offers => Some(HistoryReply::Offers(vec![description.manifest.offer(); 2])),
+        HistoryRequest::Description(_) => {
+            Some(HistoryReply::Description(description.clone().into()))
+        }
+        HistoryRequest::Piece(height, index) => {
+            piece(index).map(|bytes| HistoryReply::Piece(height, index, bytes))
+        }
+        HistoryRequest::Records(_) => None,
+    })
+}
+
+fn honest(network: &TestNetwork) -> Peer {
+    holding(description(network), |index| Some(piece(index)))
+}
+
+fn silent() -> Peer {
+    Box::new(|_| None)
+}
+
+/// Validator 0 among three peers, with a disk that answers at once.
+struct Script {
+    joiner: Joiner,
+    peers: [Peer; 3],
+    now: Timestamp,
+    disk_is_full: bool,
+    written: Vec<SnapshotWrite>,
+    has_restarted: bool,
+}
+
+impl Script {
+    fn new(network: &TestNetwork, peers: [Peer; 3]) -> Self {
+        let joiner = Joiner::new(network.committee.clone(), ValidatorIndex(0), LEAD, START);
+        Self {
+            joiner,
+            peers,
+            now: START,
+            disk_is_full: false,
+            written: vec![],
+            has_restarted: false,
+        }
+    }
+
+    fn run_for(mut self, seconds: u64) -> Self {
+        let end = self.now + Duration::from_secs(seconds);
+        while self.joiner.next_wake() <= end && !self.has_restarted {
+            self.now = self.now.max(self.joiner.next_wake());
+            let mut actions = Vec::new();
+            self.joiner.tick(self.now, &mut actions);
+            while !actions.is_empty() {
+                self.carry_out(actions.remove(0), &mut actions);
+            }
+        }
+        self
+    }
+
+    fn carry_out(&mut self, action: Action, actions: &mut Vec<Action>) {
+        match action {
+            Action::Send { to, message: Message::History(HistoryMessage::Request(request)) } => {
+                for peer in to.resolve(ValidatorIndex(0), 4) {
+                    if let Some(reply) = self.peers[peer.as_usize() - 1](&request) {
+                        self.joiner.on_reply(self.now, peer, reply, actions);
+                    }
+                }
+            }
+            Action::Write(Write::Snapshot(step)) => {
+                let index = if let SnapshotWrite::Piece(_, index, _) = step {
+                    index
+                } else {
+                    PIECES.into()
+                };
+                self.written.truncate(index as usize);
+                self.written.push(step);
+                let (synced, snapshot_steps) = (!self.disk_is_full, vec![(HEIGHT, index)]);
+                let written = Written { synced, snapshot_steps, ..Written::default() };
+                self.joiner.on_written(self.now, &written, actions);
+            }
+            Action::Restart => self.has_restarted = true,
+            other => panic!("unexpected {other:?}"),
+        }
+    }
+
+    fn assert_joined(&self, network: &TestNetwork) {
+        let pieces = (0..PIECES.into()).map(|it| SnapshotWrite::Piece(HEIGHT, it, piece(it)));
+        let end = SnapshotWrite::End(description(network).into());
+        assert_eq!(self.written, Vec::from_iter(pieces.chain([end])));
+        assert!(self.has_restarted);
+    }
+}
+
+#[test]
+fn no_kind_of_liar_in_any_seat_spoils_a_join() {
+    let network = TestNetwork::new(4);
+    let liars: [fn(&TestNetwork) -> Peer; 6] = [
+        |_| silent(),
+        |network| holding(description(network), |_| None),
+        |network| holding(description(network), |index| Some(piece(index + 1))),
+        |network| {
+            let mut forged = description(network);
+            forged.manifest.head.height = Height(9);
+            holding(forged, |index| Some(piece(index)))
+        },
+        |network| {
+            let mut unproven = description(network);
+            let vote = unproven.anchor.proof.statement;
+            unproven.anchor.proof = network.signed_by(vote, [ValidatorIndex(1)]);
+            holding(unproven, |index| Some(piece(index)))
+        },
+        |network| {
+            let other = network.block(network.committee.genesis_block(), Timestamp(1), &[]);
+            let anchor = network.commit(&[other]).into_inner();
+            holding(Description { anchor, ..description(network) }, |index| Some(piece(index)))
+        },
+    ];
+    for liar in liars {
+        for seat in 0..3 {
+            let mut peers = [(); 3].map(|()| honest(&network));
+            peers[seat] = liar(&network);
+            Script::new(&network, peers).run_for(4).assert_joined(&network);
+        }
+    }
+}
+
+#[test]
+fn f_vouchers_are_not_enough_however_often_they_say_it() {
+    let network = TestNetwork::new(4);
+    let script = Script::new(&network, [honest(&network), silent(), silent()]).run_for(30);
+    assert_eq!(script.written, []);
+}
+
+#[test]
+fn a_validator_that_is_not_far_behind_executes_its_way_there() {
+    let network = TestNetwork::new(4);
+    let mut script = Script::new(&network, [(); 3].map(|()| honest(&network)));
+    let timestamp = START - LEAD + Duration::from_micros(1);
+    script.joiner.observe(Tip { height: Height(0), timestamp }, false);
+    assert_eq!(script.run_for(30).written, []);
+}
+
+#[test]
+fn a_join_begins_anew_after_a_full_disk_and_after_the_peers_fall_silent() {
+    let network = TestNetwork::new(4);
+    let half = || holding(description(&network), |index| (index < 10).then(|| piece(index)));
+    let mut script = Script::new(&network, [half(), half(), half()]).run_for(3);
+    assert_eq!((script.written.len(), script.has_restarted), (10, false));
+
+    (script.peers, script.disk_is_full) = ([(); 3].map(|()| honest(&network)), true);
+    script = script.run_for(10);
+    assert!(!script.has_restarted);
+
+    script.disk_is_full = false;
+    script.run_for(2).assert_joined(&network);
+}
+
+/// The records of heights 9 down to 1.
+fn chained_records() -> Vec<Vec<u8>> {
+    let next = |record: &Vec<u8>| Some(Digest::blake3(record).0.to_vec());
+    let mut records: Vec<_> = std::iter::successors(Some(vec![0; 32]), next).take(9).collect();
+    records.reverse();
+    records
+}
+
+/// The heights that get written when the peer that was asked for heights 3 to 9 sends `reply`.
+fn heights_taken(reply: Vec<Vec<u8>>) -> Vec<u64> {
+    let mut fetcher = RecordFetcher::new(&TestNetwork::new(4).committee, ValidatorIndex(0));
+    let newest = Digest::blake3(&chained_records()[0]);
+    let mut actions = Vec::new();
+    for _ in 0..2 {
+        let wanted = RecordsWanted { heights: Height(3)..=Height(9), newest };
+        fetcher.on_missing(START, wanted, &mut actions);
+    }
+    let [Action::Send { to, .. }] = &actions[..] else { panic!("one request: {actions:?}") };
+    fetcher.on_reply(to.resolve(ValidatorIndex(0), 4)[0], reply, &mut actions);
+    match actions.pop() {
+        Some(Action::Write(Write::Records(taken))) => taken.iter().map(|it| it.0.0).collect(),
+        _ => Vec::new(),
+    }
+}
+
+#[test]
+fn records_are_taken_only_as_far_as_they_were_asked_for_and_their_chain_holds() {
+    assert_eq!(heights_taken(chained_records()), [9, 8, 7, 6, 5, 4, 3]);
+    for (forged, expected) in [(0, &[][..]), (2, &[9, 8])] {
+        let mut records = chained_records();
+        records[forged].push(1);
+        assert_eq!(heights_taken(records), expected);
+    }
+}

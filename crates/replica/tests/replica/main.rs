@@ -1,0 +1,9 @@
+//! Replicas over simulated disks. The test plays the validator's part.
+
+mod damage;
+mod full_disk;
+mod history;
+mod joining;
+mod reading;
+mod restarts;
+mod rig;

@@ -1,0 +1,132 @@
+//! What clients and peers can read from a healthy replica.
+
+use tidewater_protocol::{Currency, Expired, Height, Outcome, Position, ValidatorIndex};
+use tidewater_replica::{Entry, Lookup, ReadError, Screening};
+use tidewater_testkit::OPENING_BALANCE;
+use tidewater_validator::{Execution, Loaded, Read};
+
+use crate::history::{BLOCKS, History};
+use crate::rig::Rig;
+
+#[test]
+fn every_transfer_reads_back_by_id_and_by_position_with_a_receipt() {
+    let history = History::new();
+    let rig = Rig::at(&history, BLOCKS);
+    let log = rig.whole_log();
+    assert!(log.iter().map(|entry| &entry.transfer).eq(&history.logged));
+
+    for (position, entry) in (0..).map(Position).zip(log) {
+        let id = entry.transfer.id();
+        assert_eq!(entry.receipt.entry().position, position);
+        assert!(entry.receipt.clone().verify(id, &history.network.committee).is_ok());
+        assert_eq!(rig.reader().receipt(position), Ok(entry.receipt.clone()));
+        assert_eq!(rig.reader().log(position, 1), Ok(vec![entry.clone()]));
+        assert_eq!(rig.reader().transfer(id), Ok(Lookup::Settled(entry.into())));
+    }
+    let end = rig.reader().head().next_position();
+    assert_eq!(rig.reader().log(end, 9), Ok(Vec::new()));
+    assert_eq!(rig.reader().entry(Position(u64::MAX)), Err(ReadError::Behind));
+}
+
+#[test]
+fn l10_a_transfer_is_expired_once_execution_has_passed_its_deadline_without_it() {
+    let history = History::new();
+    let rig = Rig::at(&history, 60);
+    for transfer in &history.late {
+        let (id, is_past) = (transfer.id(), transfer.deadline() < rig.reader().head().timestamp);
+        let expected = if is_past { Lookup::Expired(Expired { id }) } else { Lookup::Pending };
+        assert_eq!(rig.reader().transfer(id), Ok(expected));
+    }
+}
+
+#[test]
+fn fresh_receipts_need_no_disk_and_equal_those_made_again_from_it() {
+    let history = History::new();
+    let mut rig = Rig::at(&history, 2);
+    let read_before = rig.disk.read_bytes();
+    let fresh = rig.reader().inclusions(Height(2), |_| true).unwrap();
+    assert_eq!((fresh.len(), rig.disk.read_bytes()), (4, read_before));
+
+    rig.run_to(BLOCKS);
+    let read_before = rig.disk.read_bytes();
+    assert_eq!(rig.reader().inclusions(Height(2), |_| true), Ok(fresh));
+    assert!(rig.disk.read_bytes() > read_before);
+}
+
+#[test]
+fn a_block_without_signatures_is_pending_and_ends_the_log() {
+    let history = History::new();
+    let mut rig = Rig::at(&history, 1);
+    rig.store_block(Height(2));
+    let Some(Execution::Done(executed)) = rig.execute(Height(2)) else { panic!("it is stored") };
+    assert!(rig.execute(Height(2)).is_none() && rig.execute(Height(4)).is_none());
+
+    let (reader, waiting) = (rig.reader(), &history.logged[4]);
+    assert_eq!((reader.transfer(waiting.id()), rig.whole_log().len()), (Ok(Lookup::Pending), 4));
+    let page = reader.statement(history.network.wallet(4), Currency::USD, None, 9).unwrap();
+    assert!(page.entries.iter().map(|entry| &entry.transfer).eq([&history.logged[0]]));
+    let (peer, heights) = (ValidatorIndex(1), (0..4).map(Height).collect());
+    let Loaded::Results { certified, uncertified, .. } =
+        reader.read(Read::Results { peer, heights })
+    else {
+        panic!("results were asked for")
+    };
+    assert_eq!((certified.len(), uncertified), (1, vec![executed.results]));
+
+    reader.on_certified(&history.network.certify(executed.results));
+    assert_eq!(rig.whole_log().len(), 8);
+}
+
+#[test]
+fn the_door_learns_of_repeats_strangers_and_late_transfers() {
+    let history = History::new();
+    let (rig, network) = (Rig::at(&history, 3), &history.network);
+    let (new, stranger) = (network.transfer(0, 1, 1), network.transfer(99, 1, 1));
+    let transfers = [&new, &stranger, &history.logged[5], &history.late[0]];
+    assert_eq!(
+        rig.reader().screen(transfers.map(|transfer| (transfer.id(), transfer.sender()))),
+        [Screening::New, Screening::NoWallet, Screening::Logged(Position(5)), Screening::Late]
+    );
+}
+
+#[test]
+fn l11_balances_are_told_at_recent_heights_only() {
+    let history = History::new();
+    let (then, now) = (Rig::at(&history, 55), Rig::at(&history, 60));
+    let wallet = history.network.wallet(0);
+    let balance = |rig: &Rig, height| rig.reader().balance(wallet, Currency::USD, height);
+    assert_eq!(balance(&now, Some(Height(55))), balance(&then, None));
+    assert!(balance(&now, None).unwrap().amount < balance(&then, None).unwrap().amount);
+    assert_eq!(balance(&now, Some(Height(61))), Err(ReadError::Behind));
+    assert_eq!(balance(&now, Some(Height(40))), Err(ReadError::TooOld));
+}
+
+#[test]
+fn l12_a_statement_lists_every_movement_once_and_adds_up_to_the_balance() {
+    let history = History::new();
+    let rig = Rig::at(&history, BLOCKS);
+    for (number, opening) in [(0, OPENING_BALANCE), (9, OPENING_BALANCE), (22, 0), (99, 0)] {
+        let wallet = history.network.wallet(number);
+        let (mut entries, mut cursor) = (Vec::new(), None);
+        loop {
+            let page = rig.reader().statement(wallet, Currency::USD, cursor, 7).unwrap();
+            entries.extend(page.entries);
+            let Some(next) = page.next else { break };
+            cursor = Some(next);
+        }
+        let moved_it = |Entry { transfer, receipt }: &Entry| {
+            receipt.entry().outcome == Outcome::Applied
+                && [transfer.sender(), transfer.payee()].contains(&wallet)
+        };
+        assert_eq!(entries, Vec::from_iter(rig.whole_log().into_iter().rev().filter(moved_it)));
+
+        let total = entries.iter().rev().fold(opening, |total, Entry { transfer, .. }| {
+            let amount_if = |party| if party == wallet { transfer.amount() } else { 0 };
+            total + amount_if(transfer.payee()) - amount_if(transfer.sender())
+        });
+        assert_eq!(rig.reader().balance(wallet, Currency::USD, None).unwrap().amount, total);
+    }
+    let stranger = history.network.wallet(99);
+    let page = rig.reader().statement(stranger, Currency::USD, Some(Position(0)), 7);
+    assert_eq!(page, Err(ReadError::BadCursor));
+}

@@ -1,0 +1,67 @@
+//! Starting again after a power loss.
+
+use tidewater_lab_disk::MemoryDisk;
+use tidewater_protocol::Height;
+use tidewater_validator::{HistoryRequest, VotingRecord, Write};
+
+use crate::history::{BLOCKS, History};
+use crate::rig::Rig;
+
+#[test]
+fn a_power_loss_at_any_height_costs_a_short_replay_and_changes_no_answer() {
+    let history = History::new();
+    let peer = Rig::at(&history, BLOCKS);
+    for height in (1..BLOCKS).step_by(9) {
+        let mut rig = Rig::at(&history, height).after_power_loss(height);
+        let restored = rig.replica.restored.clone();
+        assert!(height - restored.executed_height.0 <= 30, "the last snapshot is used");
+
+        let blocks: Vec<_> = restored.blocks().cloned().collect();
+        assert_eq!(blocks, history.blocks[blocks[0].height().0 as usize - 1..height as usize]);
+        let lifetime = history.network.committee.parameters().max_batch_lifetime();
+        let reaches_back = blocks[0].timestamp() + lifetime < restored.executed_timestamp;
+        assert!(blocks[0].height() == Height(1) || reaches_back);
+
+        let unexecuted = blocks.iter().filter(|block| block.height() > restored.executed_height);
+        let batch_count: usize = unexecuted.clone().map(|block| block.certificates().len()).sum();
+        assert_eq!(restored.unexecuted_batches.len(), batch_count);
+        for block in unexecuted {
+            assert!(rig.execute_and_certify(block.height()).is_certified);
+        }
+
+        rig.run_to(BLOCKS);
+        assert!(rig.answers_like(&peer) && !rig.supply(&peer));
+        assert_eq!(rig.ask(HistoryRequest::Offers), peer.ask(HistoryRequest::Offers), "L13");
+    }
+}
+
+#[test]
+fn a_snapshot_waits_for_its_block_to_be_written() {
+    let history = History::new();
+    let mut rig = Rig::open(&history, MemoryDisk::new(0));
+    for block in &history.blocks[..40] {
+        rig.write(history.batches_of(block).into_iter().map(Write::Batch));
+        rig.execute_and_certify(block.height());
+        rig.keep();
+    }
+    assert_eq!(rig.store.snapshots().unwrap(), []);
+
+    rig.write([Write::Commit(history.network.commit(&history.blocks[..40]))]);
+    rig.keep();
+    let restored = rig.after_power_loss(0).replica.restored;
+    assert!(restored.executed_height > Height(0));
+    assert!(restored.blocks().eq(&history.blocks[..40]));
+}
+
+#[test]
+fn voting_records_last_until_their_height_is_committed() {
+    let history = History::new();
+    let mut rig = Rig::at(&history, 10);
+    let body = |sequence| vec![sequence as u8; 4_000];
+    for sequence in 1..=20 {
+        let record = VotingRecord { sequence, keep_until: Height(sequence), body: body(sequence) };
+        assert_eq!(rig.replica.votes.persist(vec![record]).unwrap(), Some(sequence));
+    }
+    let kept = rig.after_power_loss(0).replica.restored.voting_records;
+    assert!(kept.ends_with(&Vec::from_iter((11..=20).map(body))) && kept.len() < 20);
+}
