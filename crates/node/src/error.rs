@@ -39,6 +39,10 @@ pub enum NodeError {
     /// The system refused a thread, a timer or a signal handler.
     #[error("the system refused a resource: {0}")]
     System(io::Error),
+    /// A peer's snapshot is on the disk. [`run`](crate::run) starts again by itself; whoever
+    /// embeds a [`Node`](crate::Node) must start a new one.
+    #[error("the validator must start again, from the snapshot that it has fetched")]
+    Restart,
     /// One of our own invariants broke.
     #[error("the {0} thread panicked; this is a bug")]
     Panicked(&'static str),

@@ -36,5 +36,5 @@ pub use node::Node;
 pub use process::run;
 pub use setup::{
     AdminConfig, FileError, LogConfig, LogFormat, Network, NetworkPlan, NodeConfig, PeersConfig,
-    Resources, Site, ValidatorKeys,
+    Resources, Site, SnapshotsConfig, ValidatorKeys,
 };

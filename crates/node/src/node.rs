@@ -49,11 +49,14 @@ impl Node {
         let ports = runtime.block_on(Ports::bind(config))?;
 
         let store = open_store(disk.clone(), &identity, config)?;
+        let snapshot_interval_bytes = u64::from(config.snapshots.interval_mb.get()) * 1_000_000;
+        let settings = tidewater_replica::Config { snapshot_interval_bytes };
         let Replica { restored, votes, writer, executor, reader, keeper } =
-            Replica::open(store.clone(), committee.clone(), &opening_balances, Default::default())?;
+            Replica::open(store.clone(), committee.clone(), &opening_balances, settings)?;
         let evidence = EvidenceLocker::open(disk, &committee).map_err(NodeError::System)?;
         let clock = Arc::new(Clock::new(hooks.wall_clock));
-        let settings = Default::default();
+        let join_lead = Duration::from_secs(config.snapshots.join_lead_s.into());
+        let settings = tidewater_validator::Config { join_lead, ..Default::default() };
         let validator =
             Validator::new(committee.clone(), signer.clone(), settings, restored, clock.now());
         let machine = (hooks.machine)(Box::new(validator), &committee, &signer);

@@ -1,6 +1,9 @@
 //! What a validator needs when it is a process of its own: logs, limits and signals.
 
-use std::io::IsTerminal;
+use std::env;
+use std::io::{self, IsTerminal};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -19,22 +22,34 @@ pub fn run(config: &NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
         let listen = |kind| signal(kind).map_err(NodeError::System);
         (listen(SignalKind::terminate())?, listen(SignalKind::interrupt())?)
     };
-    node.run_until(async {
+    let ending = node.run_until(async {
         tokio::select! {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
         tracing::info!("stopping");
-    })
+    });
+    if let Err(NodeError::Restart) = ending {
+        tracing::info!("starting again from a snapshot that peers vouch for");
+        return Err(NodeError::System(start_again()));
+    }
+    ending
+}
+
+/// Replaces this process with a new run of the same command, under the same process id, so that
+/// a supervisor notices nothing. It returns only if it fails.
+fn start_again() -> io::Error {
+    let exec = |program| Command::new(program).args(env::args_os().skip(1)).exec();
+    env::current_exe().map_or_else(|error| error, exec)
 }
 
 fn start_logging(config: &LogConfig) -> Result<(), NodeError> {
-    let filter = std::env::var(EnvFilter::DEFAULT_ENV).unwrap_or_else(|_| config.filter.clone());
+    let filter = env::var(EnvFilter::DEFAULT_ENV).unwrap_or_else(|_| config.filter.clone());
     let filter = EnvFilter::try_new(filter).map_err(|it| NodeError::LogFilter(it.to_string()))?;
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
     // This fails only if the embedding program has set up logging of its own, which then stays.
     _ = match config.format {
-        LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).try_init(),
+        LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).try_init(),
         LogFormat::Json => logger.json().flatten_event(true).try_init(),
     };
     Ok(())

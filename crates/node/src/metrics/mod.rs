@@ -52,6 +52,7 @@ impl Traffic {
             Message::Ordering(_) => "ordering",
             Message::CatchUp(_) => "catch-up",
             Message::Results(_) => "results",
+            Message::History(_) => "history",
         };
         let labels = [("part", part), ("kind", message.kind())];
         self.messages.get_or_create(&labels).inc_by(copies as u64);

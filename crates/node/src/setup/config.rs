@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,8 @@ pub struct NodeConfig {
     pub archive: ArchiveConfig,
     /// Threads and memory.
     pub resources: Resources,
+    /// Starting quickly, and joining.
+    pub snapshots: SnapshotsConfig,
     /// Logging.
     pub log: LogConfig,
 }
@@ -69,6 +72,16 @@ pub struct Resources {
     pub batch_cache_mib: usize,
 }
 
+/// The `[snapshots]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SnapshotsConfig {
+    /// How much execution lies between two snapshots.
+    pub interval_mb: NonZeroU32,
+    /// How far ahead peers' snapshots must be for this validator to join from one.
+    pub join_lead_s: u32,
+}
+
 /// The `[log]` table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -101,6 +114,7 @@ impl Default for NodeConfig {
             admin: AdminConfig::default(),
             archive: ArchiveConfig::default(),
             resources: Resources::default(),
+            snapshots: SnapshotsConfig::default(),
             log: LogConfig::default(),
         }
     }
@@ -136,6 +150,12 @@ impl Resources {
             0 => available.div_ceil(self.validators_on_machine.max(1)),
             cores => cores,
         }
+    }
+}
+
+impl Default for SnapshotsConfig {
+    fn default() -> Self {
+        Self { interval_mb: NonZeroU32::new(2_000).expect("it is not zero"), join_lead_s: 60 }
     }
 }
 

@@ -6,7 +6,9 @@ mod identity;
 mod keys;
 mod network;
 
-pub use config::{AdminConfig, LogConfig, LogFormat, NodeConfig, PeersConfig, Resources};
+pub use config::{
+    AdminConfig, LogConfig, LogFormat, NodeConfig, PeersConfig, Resources, SnapshotsConfig,
+};
 pub use files::FileError;
 pub(crate) use identity::Identity;
 pub use keys::ValidatorKeys;

@@ -10,6 +10,7 @@ use tokio::sync::watch;
 
 use super::inbox::{Arrival, Hold};
 use super::{Stop, peers};
+use crate::NodeError;
 use crate::door::{Checked, Ticket};
 use crate::metrics::{Stage, Tracer};
 use crate::parts::Parts;
@@ -30,6 +31,7 @@ pub(crate) struct Core<'a> {
     actions: Vec<Action>,
     published_at: Timestamp,
     publish_at: Timestamp,
+    must_restart: bool,
 }
 
 impl<'a> Core<'a> {
@@ -39,13 +41,23 @@ impl<'a> Core<'a> {
         progress: watch::Sender<Progress>,
     ) -> Self {
         let tracer = Tracer::new(parts.identity.signer.index());
-        let (tickets, actions, published_at, publish_at) = Default::default();
-        Self { machine, parts, progress, tracer, tickets, actions, published_at, publish_at }
+        let (tickets, actions, published_at, publish_at, must_restart) = Default::default();
+        Self {
+            machine,
+            parts,
+            progress,
+            tracer,
+            tickets,
+            actions,
+            published_at,
+            publish_at,
+            must_restart,
+        }
     }
 
     pub(crate) fn run(mut self) -> Result<(), Stop> {
         let mut arrivals = Vec::new();
-        loop {
+        while !self.must_restart {
             let wake_at = self.machine.next_wake().min(self.publish_at);
             let deadline = Instant::now() + wake_at.since(self.parts.clock.now());
             self.parts.mailboxes.core.take_before(deadline, |inbox| {
@@ -62,6 +74,7 @@ impl<'a> Core<'a> {
                 self.publish(now);
             }
         }
+        Err(Stop::Failed(NodeError::Restart))
     }
 
     fn receive(&mut self, arrival: Arrival) {
@@ -114,6 +127,7 @@ impl<'a> Core<'a> {
             Action::Read(read) => mailboxes.reads.push(read),
             Action::Execute(block) => mailboxes.executions.push(block),
             Action::Report(event) => self.report(event),
+            Action::Restart => self.must_restart = true,
         }
     }
 
