@@ -19,7 +19,7 @@ use crate::parts::Parts;
 use crate::ports::Ports;
 use crate::queries::{Progress, Queries};
 use crate::setup::Identity;
-use crate::threads::{self, Core, Crew, Decoder, Mailboxes};
+use crate::threads::{self, Core, Crew, Decoder, Mailboxes, Pacer};
 use crate::{Hooks, NodeConfig, NodeError, admin};
 
 /// Two, so that one peer's cold read does not hold up all the others.
@@ -67,8 +67,19 @@ impl Node {
         let door = Arc::new(Door::new(&committee, &clock, &queries, &mailboxes, &metrics));
         let decoder = Decoder { mailboxes: mailboxes.clone(), metrics: metrics.clone() };
         let links = threads::connect(&identity, &config.peers, ports.peers, decoder)?;
-        let parts =
-            Parts { identity, clock, mailboxes, metrics, links, door, evidence, queries, store };
+        let pacer = Pacer::new(committee.size());
+        let parts = Parts {
+            identity,
+            clock,
+            mailboxes,
+            metrics,
+            pacer,
+            links,
+            door,
+            evidence,
+            queries,
+            store,
+        };
         let parts = Arc::new(parts);
 
         let mut crew = Crew::new(parts.clone());

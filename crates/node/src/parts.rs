@@ -11,7 +11,7 @@ use crate::evidence::EvidenceLocker;
 use crate::metrics::Metrics;
 use crate::queries::Queries;
 use crate::setup::Identity;
-use crate::threads::Mailboxes;
+use crate::threads::{Mailboxes, Pacer};
 
 /// None of the protocol's state is here: the core thread alone owns that.
 pub(crate) struct Parts {
@@ -19,6 +19,7 @@ pub(crate) struct Parts {
     pub(crate) clock: Arc<Clock>,
     pub(crate) mailboxes: Arc<Mailboxes>,
     pub(crate) metrics: Arc<Metrics>,
+    pub(crate) pacer: Pacer,
     pub(crate) links: Links,
     pub(crate) door: Arc<Door>,
     pub(crate) evidence: EvidenceLocker,

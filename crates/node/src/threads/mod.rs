@@ -14,6 +14,7 @@ mod core;
 mod crew;
 mod disk;
 mod inbox;
+mod pacer;
 mod peers;
 mod workers;
 
@@ -28,6 +29,7 @@ pub(crate) use self::crew::{Crew, Stop};
 pub(crate) use self::disk::{archive, execute, keep, persist_votes, serve, write_log};
 pub(crate) use self::inbox::Arrival;
 use self::inbox::{Hold, Inbox};
+pub(crate) use self::pacer::Pacer;
 pub(crate) use self::peers::{Decoder, connect};
 pub(crate) use self::workers::{Tasks, work};
 use crate::queues::{Closed, Fifo, Mailbox};

@@ -57,14 +57,21 @@ impl Tasks {
 
 /// The life of one worker thread.
 pub(crate) fn work(parts: &Parts) -> Result<(), Stop> {
-    let Parts { identity: Identity { committee, .. }, mailboxes, metrics, door, .. } = parts;
     loop {
-        match mailboxes.workers.take(Tasks::pop)? {
-            (Task::Job(job, hold), queued) => {
-                let outcome = metrics.time_work(job.kind(), queued, || job.run(committee));
-                mailboxes.tell_core(Input::Done(outcome), hold);
-            }
-            (Task::Door, queued) => metrics.time_work("check-submissions", queued, || door.check()),
+        let (task, queued) = parts.mailboxes.workers.take(Tasks::pop)?;
+        if let Some(pace) = parts.pacer.watch(queued, || perform(parts, task, queued)) {
+            parts.mailboxes.tell_core(Input::Pace(pace), None);
         }
+    }
+}
+
+fn perform(parts: &Parts, task: Task, queued: Instant) {
+    let Parts { identity: Identity { committee, .. }, mailboxes, metrics, door, .. } = parts;
+    match task {
+        Task::Job(job, hold) => {
+            let outcome = metrics.time_work(job.kind(), queued, || job.run(committee));
+            mailboxes.tell_core(Input::Done(outcome), hold);
+        }
+        Task::Door => metrics.time_work("check-submissions", queued, || door.check()),
     }
 }
