@@ -53,6 +53,11 @@ impl Rules {
         self.last_vote
     }
 
+    /// The rank of the highest certified block that has been seen.
+    pub fn highest_certified(&self) -> Rank {
+        self.highest_certified
+    }
+
     /// The last round in which this validator will sign no vote of either kind.
     pub fn given_up(&self) -> Round {
         self.given_up

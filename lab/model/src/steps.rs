@@ -1,0 +1,193 @@
+//! All that the adversary can ask of an honest validator. The real rules say yes or no.
+
+use tidewater_ordering::{Ground, Rules, Timeout};
+use tidewater_protocol::{Rank, Round};
+
+use crate::block::Block;
+use crate::world::World;
+use crate::{Bounds, Faults, Flaw};
+
+/// Validators are named by their place in the sorted list before the step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Vote { by: usize, block: Block, basis: Basis },
+    CommitVote { by: usize, block: Block },
+    CommitVoteAndForget { by: usize, block: Block },
+    TimeOut { by: usize, round: Round },
+    Restart { by: usize, unheard: usize },
+    Betray { by: usize },
+}
+
+/// What is shown along with a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Basis {
+    Nothing,
+    Qc,
+    QcAndTc(Timeout),
+}
+
+pub fn propose_all(bounds: &Bounds, world: &World, steps: &mut Vec<Step>) {
+    let certified = world.certified(bounds.flaw);
+    let rounds = (1..=u64::from(bounds.rounds)).map(Round);
+    let timed_out: Vec<_> =
+        rounds.clone().filter_map(|it| world.timed_out(bounds.flaw, it)).collect();
+    let proposals = proposals(bounds, world, &certified, &timed_out);
+    let has_begun = |round: &Round| {
+        certified.iter().any(|block| block.vote().next_round() == *round)
+            || timed_out.iter().any(|tc| tc.round.next() == *round)
+    };
+    // A timeout of the last round could only keep its signer from signing more.
+    let begun: Vec<_> = rounds.take(usize::from(bounds.rounds) - 1).filter(has_begun).collect();
+    let may_betray = !world.has_traitor() && world.fence.is_some();
+    let may_restart = bounds.faults != Faults::Traitor && world.fence.is_none();
+    let watchable =
+        certified[1..].iter().filter(|&&it| world.watched.is_none_or(|watched| it == watched));
+
+    for (by, validator) in world.honest.iter().enumerate() {
+        if by > 0 && world.honest[by - 1] == *validator {
+            continue;
+        }
+        steps.extend(proposals.iter().map(|&(block, basis)| Step::Vote { by, block, basis }));
+        for &block in watchable.clone().filter(|_| !validator.has_commit_voted) {
+            steps.push(Step::CommitVote { by, block });
+            if bounds.flaw == Some(Flaw::ReleaseBeforeSync) && may_restart {
+                steps.push(Step::CommitVoteAndForget { by, block });
+            }
+        }
+        let open = begun.iter().filter(|&&round| round >= validator.round);
+        steps.extend(open.map(|&round| Step::TimeOut { by, round }));
+        if may_restart {
+            let others = (0..world.honest.len()).filter(|&other| other != by);
+            steps.extend(others.map(|unheard| Step::Restart { by, unheard }));
+        }
+        steps.extend(may_betray.then_some(Step::Betray { by }));
+    }
+}
+
+/// Every child of every known block, in every round, with every proof that exists for it.
+fn proposals(
+    bounds: &Bounds,
+    world: &World,
+    certified: &[Block],
+    timed_out: &[Timeout],
+) -> Vec<(Block, Basis)> {
+    let known = world.blocks();
+    let mut proposals = Vec::new();
+    let parents = known.iter().copied().chain([Block::GENESIS]);
+    for parent in parents.filter(|parent| parent.height() < Block::MAX_HEIGHT) {
+        let mut bases = vec![Basis::Nothing];
+        if certified.contains(&parent) {
+            bases.push(Basis::Qc);
+            bases.extend(timed_out.iter().map(|&tc| Basis::QcAndTc(tc)));
+        }
+        for round in (1..=u64::from(bounds.rounds)).map(Round) {
+            for closes_round in [false, true] {
+                let [first, twin] = [false, true].map(|it| parent.child(round, it, closes_round));
+                let children = [first].into_iter().chain(known.contains(&first).then_some(twin));
+                for child in children.filter(|it| known.len() < bounds.blocks || known.contains(it))
+                {
+                    proposals.extend(bases.iter().map(|&basis| (child, basis)));
+                }
+            }
+        }
+    }
+    proposals
+}
+
+impl Step {
+    /// The world after the step, unless the rules refuse it.
+    pub fn take(self, bounds: &Bounds, world: &World) -> Option<World> {
+        let flaw = bounds.flaw;
+        let mut next = match self {
+            Self::Vote { by, block, basis } => {
+                let rules = vote(world.honest[by].rules, block, basis, flaw)?;
+                let mut next = remember(world, by, rules, block.round());
+                next.honest[by].votes.insert(block);
+                next
+            }
+            Self::CommitVote { by, block } => {
+                let rules = commit_vote(world.honest[by].rules, block, flaw)?;
+                let mut next = remember(world, by, rules, block.vote().next_round());
+                (next.watched, next.honest[by].has_commit_voted) = (Some(block), true);
+                next
+            }
+            Self::CommitVoteAndForget { by, block } => {
+                commit_vote(world.honest[by].rules, block, flaw)?;
+                let mut next = restart(bounds, world, by, (by + 1) % world.honest.len());
+                (next.watched, next.honest[by].has_commit_voted) = (Some(block), true);
+                next
+            }
+            Self::TimeOut { by, round } => {
+                let mut rules = world.honest[by].rules;
+                let timeout = rules.time_out(round);
+                // Only the lowest report for a round is of use to the adversary.
+                let is_lower = |old: &Timeout| old.round != round || timeout.highest < old.highest;
+                world.honest[by].timeouts.iter().all(is_lower).then_some(())?;
+                let mut next = remember(world, by, rules, round);
+                next.honest[by].timeouts.insert(timeout);
+                next
+            }
+            Self::Restart { by, unheard } => restart(bounds, world, by, unheard),
+            Self::Betray { by } => {
+                let mut next = world.clone();
+                next.honest.remove(by);
+                next
+            }
+        };
+        next.honest.sort_unstable();
+        Some(next)
+    }
+}
+
+fn remember(world: &World, by: usize, rules: Rules, round: Round) -> World {
+    let mut next = world.clone();
+    let validator = &mut next.honest[by];
+    (validator.rules, validator.round) = (rules, validator.round.max(round));
+    next
+}
+
+fn vote(mut rules: Rules, block: Block, basis: Basis, flaw: Option<Flaw>) -> Option<Rules> {
+    let (mut vote, mut parent) = (block.vote(), block.parent().digest());
+    let ground = match basis {
+        Basis::Nothing => Ground::LastVote,
+        Basis::Qc => Ground::Certified(block.parent().vote()),
+        Basis::QcAndTc(mut timeout) => {
+            if flaw == Some(Flaw::IgnoreReports) {
+                timeout.highest = Rank::default();
+            }
+            Ground::Recovery { parent: block.parent().vote(), timeout }
+        }
+    };
+    match flaw {
+        Some(Flaw::VoteOffChain) if basis == Basis::Nothing => {
+            parent = rules.last_vote()?.block.digest
+        }
+        Some(Flaw::VoteAfterClosing) => vote.closes_round = false,
+        _ => {}
+    }
+    rules.vote(vote, parent, ground).ok().map(|()| rules)
+}
+
+fn commit_vote(mut rules: Rules, block: Block, flaw: Option<Flaw>) -> Option<Rules> {
+    let is_safe = rules.commit_vote(block.vote().block).is_ok();
+    (is_safe || flaw == Some(Flaw::CommitVoteAfterTimeout)).then_some(rules)
+}
+
+/// S6, with answers from all but `unheard`. A traitor answers that it knows nothing.
+fn restart(bounds: &Bounds, world: &World, by: usize, unheard: usize) -> World {
+    let mut next = world.clone();
+    let (mut rules, mut round) = match bounds.faults {
+        Faults::Traitor | Faults::TraitorAndRestart => {
+            (world.honest[by].rules, world.honest[by].round)
+        }
+        Faults::WipeThenTraitor => (Rules::default(), Round(1)),
+    };
+    for (_, peer) in world.honest.iter().enumerate().filter(|(it, _)| ![by, unheard].contains(it)) {
+        rules.observe(peer.rules.highest_certified());
+        round = round.max(peer.round);
+    }
+    rules.sit_out(round - u64::from(bounds.flaw == Some(Flaw::ShortFence)));
+    (next.honest[by].rules, next.honest[by].round) = (rules, round);
+    next.fence = Some(rules.given_up());
+    next
+}

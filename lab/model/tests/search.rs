@@ -1,0 +1,50 @@
+//! The searches that fit in seconds. `docs/protocol.md` lists the deeper ones.
+
+use tidewater_model::{Bounds, Faults, Flaw, Report};
+
+fn search(faults: Faults, rounds: u8, blocks: usize, flaw: Option<Flaw>) -> Report {
+    Bounds { faults, rounds, blocks, flaw }.check(2)
+}
+
+#[test]
+fn a_traitor_cannot_fork_the_log() {
+    for (rounds, blocks) in [(2, 3), (3, 2)] {
+        let report = search(Faults::Traitor, rounds, blocks, None);
+        assert_eq!(report.violations, []);
+        let expected = [
+            "commit after a handover",
+            "recovery abandons a certified block",
+            "vote ahead of the QCs",
+        ];
+        assert_eq!(report.reached, expected);
+    }
+}
+
+#[test]
+fn a_traitor_cannot_fork_the_log_while_another_validator_restarts() {
+    let report = search(Faults::TraitorAndRestart, 3, 2, None);
+    assert_eq!(report.violations, []);
+    assert!(report.reached.contains(&"commit after a restart"));
+}
+
+#[test]
+fn every_rule_is_needed() {
+    let flawed = [
+        (Flaw::SmallQuorum, Faults::Traitor, 2, 2),
+        (Flaw::VoteOffChain, Faults::Traitor, 2, 3),
+        (Flaw::VoteAfterClosing, Faults::Traitor, 2, 3),
+        (Flaw::IgnoreReports, Faults::Traitor, 2, 2),
+        (Flaw::CommitVoteAfterTimeout, Faults::Traitor, 2, 2),
+        (Flaw::ReleaseBeforeSync, Faults::TraitorAndRestart, 3, 2),
+        (Flaw::ShortFence, Faults::WipeThenTraitor, 2, 2),
+    ];
+    for (flaw, faults, rounds, blocks) in flawed {
+        assert_ne!(search(faults, rounds, blocks, Some(flaw)).violations, [], "{flaw:?}");
+    }
+}
+
+#[test]
+fn a_wiped_validator_stays_among_the_faulty_for_the_rounds_that_it_forgot() {
+    let report = search(Faults::WipeThenTraitor, 3, 2, Some(Flaw::ForgiveOldRounds));
+    assert_ne!(report.violations, []);
+}
