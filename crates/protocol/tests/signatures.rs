@@ -2,12 +2,16 @@
 
 use tidewater_protocol::{
     BlockDigest, BlockRef, Certified, CommitVote, Height, Round, Share, Signature, SignatureError,
-    SignerSet, Tally, ValidatorIndex, Vote, codec,
+    SignerSet, Tally, Timestamp, ValidatorIndex, Vote, codec,
 };
 use tidewater_testkit::TestNetwork;
 
 fn block(tag: u8) -> BlockRef {
     BlockRef { round: Round(3), height: Height(2), digest: BlockDigest([tag; 32]) }
+}
+
+fn vote(block: BlockRef) -> Vote {
+    Vote { block, timestamp: Timestamp(5), next_proposer: ValidatorIndex(1), closes_round: false }
 }
 
 fn validators<const N: usize>(indices: [u16; N]) -> [ValidatorIndex; N] {
@@ -29,7 +33,7 @@ fn every_set_of_signers_verifies_as_itself_only() {
     let network = TestNetwork::with_real_keys(19);
     for absent in 0..19 {
         let signers = network.committee.members().filter(|member| member.0 != absent);
-        let mut certificate = network.signed_by(Vote(block(1)), signers);
+        let mut certificate = network.signed_by(vote(block(1)), signers);
         assert_eq!(certificate.check(&network.committee), Ok(()));
         certificate.signers.insert(ValidatorIndex(absent));
         assert_eq!(certificate.check(&network.committee), Err(SignatureError::Invalid));
@@ -39,7 +43,7 @@ fn every_set_of_signers_verifies_as_itself_only() {
 #[test]
 fn a_signer_counted_twice_is_no_quorum() {
     let network = TestNetwork::with_real_keys(4);
-    let twice = network.signed_by(Vote(block(1)), validators([0, 1, 1]));
+    let twice = network.signed_by(vote(block(1)), validators([0, 1, 1]));
     let too_few = SignatureError::TooFewSigners { signers: 2, required: 3 };
     assert_eq!(twice.check(&network.committee), Err(too_few));
 }
@@ -48,7 +52,7 @@ fn a_signer_counted_twice_is_no_quorum() {
 fn strangers_do_not_make_up_the_numbers() {
     let network = TestNetwork::with_real_keys(4);
     for stranger in validators([4, 7, 8, 900]) {
-        let mut certificate = network.signed_by(Vote(block(1)), validators([0, 1]));
+        let mut certificate = network.signed_by(vote(block(1)), validators([0, 1]));
         certificate.signers.insert(stranger);
         assert_eq!(certificate.check(&network.committee), Err(SignatureError::Invalid));
     }
@@ -57,9 +61,9 @@ fn strangers_do_not_make_up_the_numbers() {
 #[test]
 fn a_signature_covers_the_kind_the_network_and_every_field() {
     let network = TestNetwork::with_real_keys(4);
-    let Certified { statement: Vote(voted), signers, signature } =
-        network.certify(Vote(block(1))).into_inner();
-    let claim = |block| Certified { statement: Vote(block), signers: signers.clone(), signature };
+    let Certified { statement: Vote { block: voted, .. }, signers, signature } =
+        network.certify(vote(block(1))).into_inner();
+    let claim = |block| Certified { statement: vote(block), signers: signers.clone(), signature };
 
     let as_commit = Certified { statement: CommitVote(voted), signers: signers.clone(), signature };
     assert!(as_commit.check(&network.committee).is_err());
@@ -77,7 +81,7 @@ fn a_signature_covers_the_kind_the_network_and_every_field() {
 #[test]
 fn swapped_signatures_do_not_cancel_in_a_joint_check() {
     let network = TestNetwork::with_real_keys(4);
-    let [mut one, mut two] = [1, 2].map(|tag| network.certify(Vote(block(tag))).into_inner());
+    let [mut one, mut two] = [1, 2].map(|tag| network.certify(vote(block(tag))).into_inner());
     assert_eq!(Certified::check_all([&one, &two], &network.committee), Ok(()));
     std::mem::swap(&mut one.signature, &mut two.signature);
     assert!(Certified::check_all([&one, &two], &network.committee).is_err());
@@ -86,13 +90,13 @@ fn swapped_signatures_do_not_cancel_in_a_joint_check() {
 #[test]
 fn a_tally_names_the_liars_and_certifies_without_them() {
     let network = TestNetwork::with_real_keys(10);
-    let (committee, vote) = (&network.committee, Vote(block(1)));
+    let (committee, truth) = (&network.committee, vote(block(1)));
     let share = |signer| match signer {
-        ValidatorIndex(2) => network.signer(signer).share(committee, &Vote(block(9))),
+        ValidatorIndex(2) => network.signer(signer).share(committee, &vote(block(9))),
         ValidatorIndex(4) => Share { signer, signature: Signature([7; 96]) },
-        _ => network.signer(signer).share(committee, &vote),
+        _ => network.signer(signer).share(committee, &truth),
     };
-    let (mut tally, mut liars) = (Tally::new(vote), SignerSet::default());
+    let (mut tally, mut liars) = (Tally::new(truth), SignerSet::default());
     let (last, certificate) = (committee.members())
         .find_map(|signer| {
             tally.add(share(signer));
