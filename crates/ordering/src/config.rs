@@ -19,7 +19,7 @@ impl Default for Config {
     /// Suits any network up to the size of the Earth.
     fn default() -> Self {
         Self {
-            tenure: Duration::ZERO,
+            tenure: Duration::from_secs(15),
             patience: Duration::from_millis(750),
             recovery_window: Duration::from_millis(350),
             idle_interval: Duration::from_secs(1),

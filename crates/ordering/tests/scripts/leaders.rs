@@ -37,3 +37,111 @@ fn p6_a_partition_without_a_quorum_heals() {
     network.heal();
     network.within(ms(3_000), |network| batches.iter().all(|batch| network.is_ordered(batch)));
 }
+
+#[test]
+fn l4_the_next_f_leaders_drag() {
+    for drag_ms in [300, 500, 700, 1_500] {
+        let mut network = Network::worldwide(16);
+        network.load(&network.everyone(), ms(5_000));
+        let leaders = network.leaders();
+        let (slow, honest) = (leaders[..5].to_vec(), &leaders[5..]);
+        network.meddle(move |letter| {
+            if slow.contains(&letter.from) && matches!(letter.message, Message::Proposal(_)) {
+                letter.delay += ms(drag_ms);
+            }
+        });
+        let worst = network.worst_wait_under_load(honest, ms(15_000));
+        assert!(worst < ms(3_000), "{worst:?} when leaders drag by {drag_ms} ms");
+    }
+}
+
+/// Keeps all of `victim`'s certificates from `censors`, which comes to their leaving them out.
+fn censor(network: &mut Network, censors: Vec<u16>, victim: u16) {
+    network.meddle(move |letter| match &mut letter.message {
+        _ if !censors.contains(&letter.to) => {}
+        Message::Certificates(all) => all.retain(|it| it.statement.author.0 != victim),
+        Message::Complaint { overdue, .. } => *overdue = None,
+        _ => {}
+    });
+}
+
+#[test]
+fn l4_a_leader_that_censors_a_single_author_is_deposed() {
+    let mut network = Network::local(7);
+    let (leader, victim) = (network.leader(), network.followers()[0]);
+    censor(&mut network, vec![leader], victim);
+    let worst = network.worst_wait_under_load(&network.followers(), ms(4_000));
+    assert!((ms(750)..ms(3_500)).contains(&worst), "{worst:?}");
+    assert_ne!(network.leader(), leader);
+}
+
+#[test]
+fn l4_f_complaints_depose_nobody() {
+    let mut network = Network::local(7);
+    let (failed_rounds, followers) = (network.failed_rounds(), network.followers());
+    let complain = |network: &mut Network, complainers: &[u16]| {
+        let round = network.machine(0).status().round;
+        for &from in complainers {
+            network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+        }
+        network.load(&network.everyone(), ms(200));
+    };
+    (0..10).for_each(|_| complain(&mut network, &followers[..2]));
+    assert_eq!(network.failed_rounds(), failed_rounds);
+    complain(&mut network, &followers[..3]);
+    assert_eq!(network.failed_rounds(), failed_rounds + 1);
+}
+
+#[test]
+fn l4_a_validator_that_complained_alone_goes_on_voting() {
+    let mut network = Network::local(4);
+    let (failed_rounds, followers) = (network.failed_rounds(), network.followers());
+    let cut_off = followers[0];
+    network.meddle(move |letter| letter.is_lost = letter.to == cut_off);
+    network.load(&network.everyone(), ms(3_000));
+    network.heal();
+    network.run(ms(2_000));
+    network.crash(followers[1]);
+    network.order_within(ms(100), cut_off);
+    assert_eq!(network.failed_rounds(), failed_rounds);
+}
+
+#[test]
+fn l4_honest_leaders_on_overloaded_machines_are_not_deposed_in_a_loop() {
+    let mut network = Network::worldwide(10);
+    let failed_rounds = network.failed_rounds();
+    network.nodes.iter_mut().for_each(|node| node.slowness = ms(300));
+    network.load(&network.everyone(), ms(10_000));
+    let while_adapting = network.failed_rounds();
+    assert!(while_adapting <= failed_rounds + 2, "{while_adapting}");
+    network.worst_wait_under_load(&network.everyone(), ms(20_000));
+    assert_eq!(network.failed_rounds(), while_adapting);
+}
+
+#[test]
+fn l5_liars_that_show_their_tickets_to_half_spoil_only_the_rounds_that_they_win() {
+    let mut network = Network::worldwide(16);
+    let leaders = network.leaders();
+    let (liars, honest) = (leaders[..5].to_vec(), &leaders[5..]);
+    network.meddle(move |letter| {
+        letter.is_lost = liars.contains(&letter.from)
+            && match letter.message {
+                Message::Proposal(_) => letter.to % 2 == 0,
+                Message::Vote(_) | Message::CommitVote(_) | Message::Timeout { .. } => true,
+                _ => false,
+            };
+    });
+    let worst = network.worst_wait_under_load(honest, ms(30_000));
+    assert!(worst < ms(10_000), "{worst:?}");
+}
+
+/// Aptos's default blocks shrink to nothing when a third is down.
+#[test]
+fn l2_with_f_down_the_full_load_is_still_carried() {
+    let mut network = Network::worldwide(16);
+    network.followers()[..5].iter().for_each(|&index| network.crash(index));
+    let authors = network.running().repeat(5);
+    network.worst_wait_under_load(&authors, ms(5_000));
+    let worst = network.worst_wait_under_load(&authors, ms(5_000));
+    assert!(worst < ms(1_200), "{worst:?}");
+}

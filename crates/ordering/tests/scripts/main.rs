@@ -1,6 +1,9 @@
 //! The ordering protocol, tried on small networks in virtual time.
 //! Each test is a short script, and cites the rule of `docs/protocol.md` that it holds.
 
+mod forgeries;
+mod gaps;
+mod invalid_blocks;
 mod leaders;
 mod network;
 mod normal;

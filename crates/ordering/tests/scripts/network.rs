@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_ordering::{
-    Action, Config, DoubleVote, Message, Ordering, Outcome, Restored, VotingRecord,
+    Action, Config, DoubleVote, Message, Ordering, Outcome, Restored, Standing, VotingRecord,
 };
 use tidewater_protocol::{
     BatchDigest, BatchHeader, Block, Certificate, Commit, Digest, Height, Rank, Timestamp,
@@ -192,6 +192,15 @@ impl Network {
     /// Delivers a message that no machine made.
     pub fn inject(&mut self, from: u16, to: u16, message: Message) {
         self.schedule(Duration::ZERO, to, Event::Message(from, message));
+    }
+
+    pub fn inject_everywhere(&mut self, from: u16, message: Message) {
+        self.everyone().into_iter().for_each(|to| self.inject(from, to, message.clone()));
+    }
+
+    /// The proofs in a validator's last voting record.
+    pub fn standing(&self, index: u16) -> Arc<Standing> {
+        self.node(index).disk.records.last().unwrap().standing.clone()
     }
 
     /// A certificate for a new batch.

@@ -1,5 +1,8 @@
 //! Nobody is faulty.
 
+use std::collections::BTreeSet;
+
+use tidewater_protocol::{ValidatorIndex, Verified};
 use tidewater_testkit::TestNetwork;
 
 use crate::network::{Network, ms};
@@ -39,5 +42,66 @@ fn a_hundred_validators_around_the_world_keep_their_leaders() {
     let failed_rounds = network.failed_rounds();
     let worst = network.worst_wait_under_load(&network.everyone(), ms(3_000));
     assert!(worst < ms(800), "{worst:?}");
+    assert_eq!(network.failed_rounds(), failed_rounds);
+}
+
+#[test]
+fn l2_blocks_do_not_wait_for_each_other() {
+    let mut network = Network::worldwide(16);
+    network.load(&network.everyone(), ms(6_000));
+    let height = network.log.len();
+    network.load(&network.everyone(), ms(1_000));
+    // No quorum answers within 119 ms, so blocks that waited would number 8 at most.
+    assert!(network.log.len() - height > 20, "{}", network.log.len() - height);
+}
+
+#[test]
+fn l3_the_lead_goes_round_the_best_placed() {
+    let mut network = Network::worldwide(16);
+    network.run(ms(6_000));
+    let height = network.log.len();
+    network.run(ms(60_000));
+    let reach = |index: u16| network.machine(index).status().reach.unwrap();
+    let best = network.everyone().into_iter().map(reach).min().unwrap();
+    let leaders: BTreeSet<_> =
+        network.log[height..].iter().map(|it| it.header().proposer.0).collect();
+    assert!(leaders.len() >= 3, "{leaders:?}");
+    assert!(leaders.into_iter().all(|leader| reach(leader) < best + ms(30)));
+}
+
+/// Sui once starved its slow authors (sui#9188).
+#[test]
+fn l2_an_author_with_a_backlog_delays_no_other() {
+    let mut network = Network::local(4);
+    let (leader, modest) = (network.leader(), network.followers()[0]);
+    let backlog: Vec<_> = (0..3_000).map(|_| network.offer(leader)).collect();
+    network.order_within(ms(100), modest);
+    assert!(!backlog.iter().all(|batch| network.is_ordered(batch)), "the backlog was too small");
+    network.within(ms(2_000), |network| backlog.iter().all(|batch| network.is_ordered(batch)));
+}
+
+#[test]
+fn v3_a_batch_that_everyone_offers_is_ordered_once() {
+    let mut network = Network::local(4);
+    let certificate = network.certificate(0);
+    let other_signers =
+        network.keys.signed_by(certificate.statement, [1, 2, 3].map(ValidatorIndex));
+    for _ in 0..3 {
+        network.offer_to(0, certificate.clone());
+        (1..4).for_each(|index| network.offer_to(index, Verified::assume(other_signers.clone())));
+        network.run(ms(1_500));
+    }
+    assert_eq!(network.log.iter().flat_map(|block| block.certificates()).count(), 1);
+}
+
+#[test]
+fn v3_an_expired_certificate_is_dropped_and_nobody_is_blamed() {
+    let mut network = Network::local(4);
+    let (certificate, failed_rounds) = (network.certificate(0), network.failed_rounds());
+    network.run(network.keys.committee.parameters().max_batch_lifetime() + ms(1));
+    network.everyone().into_iter().for_each(|index| network.offer_to(index, certificate.clone()));
+    network.run(ms(3_000));
+    assert!(!network.is_ordered(&certificate.statement.digest()));
+    assert_eq!(network.machine(0).status().waiting_certificates, 0);
     assert_eq!(network.failed_rounds(), failed_rounds);
 }

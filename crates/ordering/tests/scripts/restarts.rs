@@ -1,5 +1,7 @@
 //! Validators come back, with whatever their disks hold.
 
+use tidewater_ordering::Message;
+
 use crate::network::{Disk, Network, ms};
 
 #[test]
@@ -40,4 +42,67 @@ fn s6_a_wiped_validator_catches_up_and_is_needed_again() {
     network.within(ms(3_000), Network::have_all_rejoined);
     network.crash(0);
     network.order_within(ms(3_000), 3);
+}
+
+/// Sui validators equivocated after a wiped or restored disk (sui#18009, sui#19774).
+#[test]
+fn s6_a_validator_with_an_old_disk_votes_in_no_round_that_it_may_have_voted_in() {
+    let mut network = Network::local(4);
+    let forgetful = network.followers()[0];
+    let backup = network.node(forgetful).disk.clone();
+    network.load(&network.everyone(), ms(20_000));
+    let round = network.machine(forgetful).status().round;
+    network.crash(forgetful);
+    network.node_mut(forgetful).disk = backup;
+    network.meddle(move |letter| match &letter.message {
+        _ if letter.from != forgetful => {}
+        Message::Vote(vote) => assert!(vote.statement.block.round > round.next()),
+        Message::CommitVote(vote) => assert!(vote.statement.0.round > round.next()),
+        _ => {}
+    });
+    network.start(forgetful);
+    network.load(&network.everyone(), ms(2_000));
+    assert!(network.have_all_rejoined());
+}
+
+#[test]
+fn s6_nothing_is_signed_until_a_quorum_has_answered() {
+    let mut network = Network::local(4);
+    let (leader, restarted) = (network.leader(), network.followers()[0]);
+    network.crash(restarted);
+    let records = network.node(restarted).disk.records.len();
+    network.meddle(move |letter| {
+        letter.is_lost = matches!(letter.message, Message::Pong(_)) && letter.from != leader;
+    });
+    network.start(restarted);
+    network.load(&network.everyone(), ms(3_000));
+    assert_eq!(network.node(restarted).disk.records.len(), records);
+    assert_eq!(network.machine(restarted).rejoined_at(), None);
+    network.heal();
+    network.within(ms(2_000), Network::have_all_rejoined);
+}
+
+#[test]
+fn l3_the_leader_closes_rounds_so_that_a_restart_costs_no_timeout() {
+    let mut network = Network::worldwide(10);
+    let (failed_rounds, followers) = (network.failed_rounds(), network.followers());
+    followers[..3].iter().for_each(|&index| network.crash(index));
+    network.load(&network.running(), ms(2_000));
+    followers[..3].iter().for_each(|&index| network.start(index));
+    network.load(&followers[3..], ms(5_000));
+    assert!(network.have_all_rejoined());
+    assert_eq!(network.failed_rounds(), failed_rounds);
+}
+
+#[test]
+fn v3_a_restart_forgets_no_committed_batch() {
+    let mut network = Network::local(4);
+    let certificate = network.certificate(0);
+    network.offer_to(0, certificate.clone());
+    network.run(ms(100));
+    network.everyone().into_iter().for_each(|index| network.crash(index));
+    network.everyone().into_iter().for_each(|index| network.start(index));
+    network.everyone().into_iter().for_each(|index| network.offer_to(index, certificate.clone()));
+    network.order_within(ms(2_000), 0);
+    assert_eq!(network.log.iter().flat_map(|block| block.certificates()).count(), 2);
 }

@@ -1,0 +1,213 @@
+//! Signatures and proofs that are not what they claim to be.
+
+use std::sync::Arc;
+
+use tidewater_ordering::{
+    DoubleVote, DoubleVoteError, Message, Proposal, Standing, Ticket, Timeout, TimeoutCertificate,
+};
+use tidewater_protocol::{
+    BlockDigest, Certified, CommitVote, Height, Rank, Round, Signature, Signed, SignerSet,
+    ValidatorIndex, Vote,
+};
+use tidewater_testkit::TestNetwork;
+
+use crate::network::{Network, ms};
+
+/// A vote for a block far beyond any that exists.
+fn far_ahead(network: &Network) -> Vote {
+    let mut vote = network.log.last().unwrap().vote();
+    (vote.block.round, vote.block.height) = (Round(1_000), Height(1_000_000));
+    vote
+}
+
+#[track_caller]
+fn assert_ignored(forge: impl FnOnce(&Network, ValidatorIndex) -> Standing) {
+    let mut network = Network::local(4);
+    let (liar, victim) = (network.followers()[0], network.followers()[1]);
+    let before = network.machine(victim).status();
+    let standing = forge(&network, ValidatorIndex(liar));
+    network.inject(liar, victim, Message::Standing(Arc::new(standing)));
+    network.order_within(ms(100), victim);
+    let after = network.machine(victim).status();
+    assert_eq!((after.round, after.leader), (before.round, before.leader));
+    assert!(after.certified <= before.certified + 2 && after.proven <= before.proven + 2);
+}
+
+/// Aptos took a QC without signatures if it claimed to be for genesis (aptos-core#20002).
+#[test]
+fn a_certificate_for_round_zero_needs_signatures_like_any_other() {
+    assert_ignored(|network, _| {
+        let mut statement = Vote::genesis(&network.keys.committee);
+        statement.next_proposer = ValidatorIndex(3);
+        let (signers, signature) = (SignerSet::default(), Signature([0; 96]));
+        let forged = Standing {
+            certified: Some(Certified { statement, signers, signature }),
+            ..Standing::default()
+        };
+        assert!(forged.clone().verify(&network.keys.committee).is_err());
+        forged
+    });
+}
+
+/// CometBFT's sync believed the height that a peer claimed (ASA-2025-001).
+#[test]
+fn a_height_that_no_quorum_proves_is_not_believed() {
+    assert_ignored(|network, liar| {
+        let mut proof = network.keys.signed_by(CommitVote(far_ahead(network).block), [liar]);
+        proof.signers = network.keys.committee.members().collect();
+        Standing { committed: Some(proof), ..Standing::default() }
+    });
+    assert_ignored(|network, liar| Standing {
+        certified: Some(network.keys.signed_by(far_ahead(network), [liar])),
+        ..Standing::default()
+    });
+}
+
+#[test]
+fn s4_votes_do_not_pass_for_commit_votes() {
+    assert_ignored(|network, _| {
+        let Certified { statement, signers, signature } =
+            network.keys.certify(far_ahead(network)).into_inner();
+        let committed = Certified { statement: CommitVote(statement.block), signers, signature };
+        Standing { committed: Some(committed), ..Standing::default() }
+    });
+}
+
+/// Aptos counted a signer twice (aptos-core#20210).
+#[test]
+fn s3_a_timeout_certificate_needs_a_quorum_of_distinct_signers_for_its_own_round() {
+    let keys = TestNetwork::new(4);
+    let group = |round, height, signers: &[u16]| {
+        let highest = Rank { round: Round(1), height: Height(height) };
+        keys.signed_by(
+            Timeout { round: Round(round), highest },
+            signers.iter().map(|&it| ValidatorIndex(it)),
+        )
+    };
+    let is_sound =
+        |groups| TimeoutCertificate { round: Round(5), groups }.verify(&keys.committee).is_ok();
+    assert!(is_sound(vec![group(5, 1, &[0, 1]), group(5, 2, &[2])]));
+    assert!(!is_sound(vec![group(5, 1, &[0, 1]), group(5, 2, &[1])]));
+    assert!(!is_sound(vec![group(5, 1, &[0, 1]), group(4, 2, &[2])]));
+    assert!(!is_sound(vec![group(5, 1, &[0, 1])]));
+    let mut understated = group(5, 2, &[2]);
+    understated.statement.highest.height = Height(0);
+    assert!(!is_sound(vec![group(5, 1, &[0, 1]), understated]));
+}
+
+/// Aptos matched votes on part of their message (aptos-core#20335).
+#[test]
+fn votes_that_differ_in_any_field_are_counted_apart() {
+    let mut network = Network::local(4);
+    let vote = far_ahead(&network);
+    let variants = [vote, vote, Vote { closes_round: true, ..vote }];
+    for (voter, vote) in (1..4).zip(variants) {
+        let signed = network.keys.signer(ValidatorIndex(voter)).sign(&network.keys.committee, vote);
+        network.inject(voter, 0, Message::Vote(signed));
+    }
+    network.order_within(ms(100), 0);
+    assert!(network.machine(0).status().certified < vote.block.height);
+}
+
+#[test]
+fn a_vote_in_another_validators_name_is_not_counted() {
+    let mut network = Network::local(4);
+    let vote = far_ahead(&network);
+    for voter in (1..4).map(ValidatorIndex) {
+        let signed = network.keys.signer(voter).sign(&network.keys.committee, vote);
+        network.inject(1, 0, Message::Vote(signed));
+    }
+    network.order_within(ms(100), 2);
+    assert!(network.machine(0).status().certified < vote.block.height);
+}
+
+#[test]
+fn bad_signatures_neither_stop_nor_slow_the_rest() {
+    let mut network = Network::local(7);
+    let (failed_rounds, leaders) = (network.failed_rounds(), network.leaders());
+    let (liars, honest) = (leaders[5..].to_vec(), &leaders[..5]);
+    network.meddle(move |letter| {
+        let signature = match &mut letter.message {
+            _ if !liars.contains(&letter.from) => return,
+            Message::Vote(Signed { share, .. }) | Message::CommitVote(Signed { share, .. }) => {
+                &mut share.signature
+            }
+            _ => return,
+        };
+        signature.0[0] ^= 1;
+        letter.delay = ms(0);
+    });
+    let worst = network.worst_wait_under_load(honest, ms(10_000));
+    assert!(worst < ms(100), "{worst:?}");
+    assert_eq!(network.failed_rounds(), failed_rounds);
+}
+
+#[test]
+fn a_flood_of_forged_certificates_costs_a_bounded_number_of_checks() {
+    let mut network = Network::local(4);
+    let (liar, leader) = (network.followers()[0], network.leader());
+    let checks = network.node(leader).signature_checks;
+    for _ in 0..1_000 {
+        let mut forged = network.certificate(liar).into_inner();
+        forged.signature.0[0] ^= 1;
+        network.inject(liar, leader, Message::Certificates(vec![forged; 10]));
+        network.run(ms(1));
+    }
+    assert!(network.node(leader).signature_checks - checks < 100);
+}
+
+#[test]
+fn l5_a_forged_ticket_wins_nothing() {
+    let mut network = Network::local(7);
+    let (failed_rounds, liar) = (network.failed_rounds(), network.followers()[0]);
+    let signature = |number: u16| Signature(std::array::from_fn(|at| number.to_le_bytes()[at % 2]));
+    let best = (0..u16::MAX).map(signature).min_by_key(Ticket::lot).unwrap();
+    network.meddle(move |letter| match &mut letter.message {
+        Message::Proposal(Proposal { ticket: Some(ticket), .. }) if letter.from == liar => {
+            *ticket = best
+        }
+        _ => {}
+    });
+    network.crash(network.leader());
+    network.order_within(ms(2_000), liar);
+    assert_ne!(network.leader(), liar);
+    assert_eq!(network.failed_rounds(), failed_rounds + 1);
+}
+
+#[test]
+fn s3_a_timeout_that_reports_a_rank_without_proof_is_not_counted() {
+    let mut network = Network::local(7);
+    let (keys, liar) = (network.keys.clone(), network.followers()[0]);
+    network.meddle(move |letter| match &mut letter.message {
+        Message::Timeout { timeout, .. } if letter.from == liar => {
+            timeout.statement.highest.height = Height(u64::MAX);
+            *timeout = keys.signer(ValidatorIndex(liar)).sign(&keys.committee, timeout.statement);
+            letter.delay = ms(0);
+        }
+        _ => {}
+    });
+    network.crash(network.leader());
+    network.order_within(ms(3_000), network.running()[0]);
+}
+
+#[test]
+fn two_votes_for_one_rank_become_evidence_that_anyone_can_check() {
+    let mut network = Network::local(4);
+    let (committee, signer) =
+        (network.keys.committee.clone(), network.keys.signer(ValidatorIndex(3)));
+    for digest in 0..5 {
+        let mut vote = far_ahead(&network);
+        vote.block.digest = BlockDigest([digest; 32]);
+        network.inject(3, 0, Message::Vote(signer.sign(&committee, vote)));
+    }
+    network.run(ms(10));
+    let [evidence] = network.node(0).evidence[..] else { panic!("one report is enough") };
+    assert_eq!(evidence.verify(&committee).unwrap().culprit(), ValidatorIndex(3));
+
+    let repeat = DoubleVote { second: evidence.first, ..*evidence };
+    assert_eq!(repeat.verify(&committee), Err(DoubleVoteError::NoConflict));
+    let mut framed = *evidence;
+    (framed.first.share.signer, framed.second.share.signer) =
+        (ValidatorIndex(1), ValidatorIndex(1));
+    assert!(matches!(framed.verify(&committee), Err(DoubleVoteError::Signature(_))));
+}

@@ -1,0 +1,123 @@
+//! A leader proposes what no honest validator may vote for.
+
+use std::sync::Arc;
+
+use tidewater_ordering::{Message, Proposal};
+use tidewater_protocol::{Block, BlockHeader, Certificate, ValidatorIndex};
+
+use crate::network::{Network, ms};
+
+/// A block that the leader could have proposed, and a certificate that is already committed.
+struct Draft {
+    header: BlockHeader,
+    certificates: Vec<Certificate>,
+    committed: Certificate,
+    parent: Arc<Block>,
+}
+
+/// Whether a follower votes at once for the leader's next block, after `spoil` has changed it.
+fn gets_a_vote(spoil: impl FnOnce(&mut Draft, &mut Network)) -> bool {
+    let mut network = Network::local(4);
+    let (leader, voter) = (network.leader(), network.followers()[0]);
+    network.order_within(ms(100), leader);
+    network.run(ms(50));
+    network.crash(leader);
+
+    let parent = network.log.last().unwrap().clone();
+    let (height, timestamp) = (parent.height().next(), network.now);
+    let header = BlockHeader { height, timestamp, parent: parent.digest(), ..*parent.header() };
+    let certificates = vec![network.certificate(0).into_inner()];
+    let mut draft =
+        Draft { header, certificates, committed: parent.certificates()[0].clone(), parent };
+    spoil(&mut draft, &mut network);
+
+    let block = Arc::new(Block::new(draft.header, draft.certificates));
+    let standing = network.standing(voter);
+    let proposal = Proposal { block: block.clone(), standing, ticket: None };
+    network.inject(draft.header.proposer.0, voter, Message::Proposal(proposal));
+    network.run(ms(300));
+    network.node(voter).disk.records.iter().any(|record| record.block.as_ref() == Some(&block))
+}
+
+#[test]
+fn a_valid_block_gets_a_vote() {
+    assert!(gets_a_vote(|_, _| {}));
+}
+
+#[test]
+fn v1_only_the_leader_may_propose() {
+    assert!(!gets_a_vote(|draft, network| {
+        draft.header.proposer = ValidatorIndex(*network.running().last().unwrap());
+    }));
+}
+
+#[test]
+fn v1_a_block_extends_the_tip() {
+    assert!(!gets_a_vote(|draft, _| draft.header.parent = draft.parent.header().parent));
+    assert!(!gets_a_vote(|draft, _| draft.header.height = draft.header.height.next()));
+}
+
+#[test]
+fn v1_a_successor_is_a_validator() {
+    assert!(gets_a_vote(|draft, _| draft.header.successor = Some(ValidatorIndex(3))));
+    assert!(!gets_a_vote(|draft, _| draft.header.successor = Some(ValidatorIndex(4))));
+}
+
+#[test]
+fn v2_timestamps_rise_and_stay_near_the_clock() {
+    assert!(!gets_a_vote(|draft, _| {
+        draft.certificates.clear();
+        draft.header.timestamp = draft.parent.timestamp();
+    }));
+    assert!(gets_a_vote(|draft, network| draft.header.timestamp = network.now + ms(1_200)));
+    assert!(!gets_a_vote(|draft, network| draft.header.timestamp = network.now + ms(1_400)));
+}
+
+#[test]
+fn v3_no_batch_is_named_twice() {
+    assert!(!gets_a_vote(|draft, _| draft.certificates.push(draft.committed.clone())));
+    assert!(!gets_a_vote(|draft, _| draft.certificates.extend_from_within(..)));
+}
+
+#[test]
+fn v3_certificates_are_in_force() {
+    assert!(!gets_a_vote(|draft, network| draft.header.timestamp = network.now - ms(1)));
+    assert!(!gets_a_vote(|draft, network| {
+        let mut header = draft.certificates[0].statement;
+        (header.not_before, header.expiry) = (network.now - ms(9), network.now - ms(1));
+        draft.certificates = vec![network.keys.certify(header).into_inner()];
+    }));
+}
+
+#[test]
+fn v3_every_certificate_is_a_quorums() {
+    assert!(!gets_a_vote(|draft, network| {
+        draft.certificates.extend((0..40).map(|_| network.certificate(1).into_inner()));
+        draft.certificates[37].statement.size_bytes += 1;
+    }));
+    assert!(!gets_a_vote(|draft, network| {
+        let header = draft.certificates[0].statement;
+        draft.certificates = vec![network.keys.signed_by(header, [0, 1].map(ValidatorIndex))];
+    }));
+}
+
+#[test]
+fn v3_knowing_a_batch_does_not_excuse_a_bad_certificate_for_it() {
+    assert!(!gets_a_vote(|draft, network| {
+        let known = network.certificate(2);
+        network.running().into_iter().for_each(|index| network.offer_to(index, known.clone()));
+        let signature = draft.committed.signature;
+        draft.certificates = vec![Certificate { signature, ..known.into_inner() }];
+    }));
+}
+
+#[test]
+fn v3_blocks_are_capped() {
+    let fill = |count| {
+        move |draft: &mut Draft, network: &mut Network| {
+            draft.certificates = (0..count).map(|_| network.certificate(1).into_inner()).collect();
+        }
+    };
+    assert!(gets_a_vote(fill(256)));
+    assert!(!gets_a_vote(fill(257)));
+}
