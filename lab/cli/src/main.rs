@@ -4,6 +4,7 @@ mod bench;
 mod helpers;
 mod options;
 mod plot;
+mod sim;
 mod steps;
 
 use std::process::ExitCode;
@@ -32,6 +33,7 @@ Exit status: 0 if every promise held, 1 if one was broken, 2 if the run could no
 #[derive(Subcommand)]
 enum Command {
     Bench(bench::Bench),
+    Sim(sim::Sim),
     Plot(plot::Plot),
     Prepare(steps::Prepare),
     Start(steps::Start),
@@ -67,6 +69,7 @@ fn run(command: Command) -> Result<Verdict> {
     tidewater_bench::process::raise_open_file_limit()?;
     match command {
         Command::Bench(bench) => return block_on(bench.run()),
+        Command::Sim(sim) => return sim.run(),
         Command::Check(check) => return block_on(check.run()),
         Command::Merge(merge) => return merge.run(),
         Command::Plot(plot) => plot.run()?,

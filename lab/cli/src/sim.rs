@@ -1,0 +1,144 @@
+//! `tidewater-lab sim`: runs a range of seeds in virtual time.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::{Args, value_parser};
+use indicatif::ProgressBar;
+use tidewater_scenario::{FaultPlan, Wan};
+use tidewater_simulator::{Run, Scenario, Situation, Trace, run_seeds, simulate};
+
+use crate::Verdict;
+
+/// Runs networks of validators in virtual time, with faults drawn from each seed.
+///
+/// The validators and their storage are the production code. Signatures are cheap stand-ins.
+/// One seed always takes the same course. See docs/simulator.md.
+#[derive(Args)]
+pub struct Sim {
+    /// The size of the committee.
+    #[arg(long, value_parser = value_parser!(u16).range(1..=1024))]
+    validators: u16,
+    /// `A..B` runs the seeds from A up to but not including B; `A` runs that one.
+    #[arg(long, value_parser = parse_seeds)]
+    seeds: Range<u64>,
+    /// A network file, in place of the reference network or the one drawn.
+    #[arg(long)]
+    wan: Option<PathBuf>,
+    /// A fault file, in place of the faults drawn.
+    #[arg(long, group = "scenario")]
+    faults: Option<PathBuf>,
+    /// A named situation, whose own figures are checked too.
+    #[arg(long, group = "scenario", value_parser = situation_parser())]
+    situation: Option<Situation>,
+    /// No faults and the default limits, for measuring.
+    #[arg(long, group = "scenario")]
+    calm: bool,
+    /// Transfers a second.
+    #[arg(long)]
+    rate: Option<f64>,
+    /// How long transfers are sent.
+    #[arg(long)]
+    seconds: Option<f64>,
+    /// Divides the limits that are counted in bytes, so that a light load presses on them.
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    shrink: Option<u32>,
+    /// How many seconds a leader keeps the lead.
+    #[arg(long)]
+    tenure: Option<u64>,
+    /// Prints faults, changes of state and answers, and all that these validators hear and do.
+    #[arg(long, num_args = 0.., value_delimiter = ',', value_name = "VALIDATORS")]
+    trace: Option<Vec<u16>>,
+    /// Prints nothing before this second.
+    #[arg(long, default_value_t = 0, requires = "trace")]
+    trace_from: u64,
+    /// How many seeds run at once. The default is one on each core.
+    #[arg(long)]
+    jobs: Option<usize>,
+    /// Where to write the report.
+    #[arg(long)]
+    json: Option<PathBuf>,
+}
+
+impl Sim {
+    pub fn run(self) -> Result<Verdict> {
+        let count = self.seeds.end - self.seeds.start;
+        ensure!(self.trace.is_none() || count == 1, "--trace needs a single seed");
+        rayon::ThreadPoolBuilder::new().num_threads(self.jobs.unwrap_or(0)).build_global()?;
+        let wan = self.wan.as_deref().map(Wan::load).transpose()?;
+        let load = |path| FaultPlan::load(path, self.validators.into());
+        let faults = self.faults.as_deref().map(load).transpose()?;
+        let from = Duration::from_secs(self.trace_from);
+        let trace = self.trace.clone().map(|validators| Trace { validators, from });
+
+        let run = |seed| {
+            let scenario = self.scenario(seed, wan.as_ref(), faults.as_ref());
+            trace.iter().for_each(|_| println!("{scenario}"));
+            match self.situation {
+                Some(situation) => situation.simulate(&scenario, trace.as_ref()),
+                None => simulate(&scenario, trace.as_ref()),
+            }
+        };
+        let bar = if count > 1 { ProgressBar::new(count) } else { ProgressBar::hidden() };
+        let summary = run_seeds(self.seeds.clone(), run, |run: &Run| {
+            bar.inc(1);
+            if let Some(violation) = run.violations.first() {
+                bar.suspend(|| println!("seed {}: {violation}", run.seed));
+            }
+        });
+        bar.finish_and_clear();
+
+        println!("{summary}");
+        if let Some(path) = &self.json {
+            let report = serde_json::to_string_pretty(&summary)?;
+            std::fs::write(path, report).with_context(|| format!("writing {}", path.display()))?;
+        }
+        match summary.idle_faults().first().filter(|_| !self.is_drawn()) {
+            _ if summary.failed_runs > 0 => Ok(Verdict::Broken),
+            Some(kind) => bail!("the {kind} fault never took effect"),
+            None => Ok(Verdict::Held),
+        }
+    }
+
+    fn is_drawn(&self) -> bool {
+        self.faults.is_none() && self.situation.is_none() && !self.calm
+    }
+
+    fn scenario(&self, seed: u64, wan: Option<&Wan>, faults: Option<&FaultPlan>) -> Scenario {
+        let validators = self.validators.into();
+        let mut scenario = match (self.situation, faults) {
+            (Some(situation), _) => situation.scenario(validators, seed),
+            (_, Some(faults)) => Scenario::calm(validators, seed).with_faults(faults.clone()),
+            _ if self.calm => Scenario::calm(validators, seed),
+            _ => Scenario::drawn(validators, seed),
+        };
+        if let Some(factor) = self.shrink {
+            scenario = scenario.shrunk(factor);
+        }
+        scenario.wan = wan.cloned().unwrap_or(scenario.wan);
+        let (workload, ordering) = (&mut scenario.workload, &mut scenario.validator.ordering);
+        workload.rate_per_s = self.rate.unwrap_or(workload.rate_per_s);
+        workload.seconds = self.seconds.unwrap_or(workload.seconds);
+        ordering.tenure = self.tenure.map_or(ordering.tenure, Duration::from_secs);
+        scenario
+    }
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>> {
+    let seeds = match text.split_once("..") {
+        Some((first, end)) => first.parse()?..end.parse()?,
+        None => text.parse().map(|seed: u64| seed..seed.saturating_add(1))?,
+    };
+    ensure!(!seeds.is_empty(), "the range holds no seed");
+    Ok(seeds)
+}
+
+fn situation_parser() -> impl TypedValueParser<Value = Situation> {
+    PossibleValuesParser::new(Situation::ALL.map(|situation| situation.name)).map(|name| {
+        let named = Situation::ALL.into_iter().find(|situation| situation.name == name);
+        named.expect("only these names get through")
+    })
+}

@@ -1,0 +1,266 @@
+//! Clients that behave as the SDK does, and the record of all that they were told.
+//!
+//! A client sits beside one validator and is cut off with it. It is not told who is faulty. It
+//! sends the same signed transfer again, elsewhere, when it is refused or hears nothing, and
+//! believes only a receipt that it has verified or f+1 signatures on "expired".
+
+mod orders;
+mod questions;
+
+use std::collections::BTreeMap;
+use std::iter::Peekable;
+use std::time::Duration;
+
+use rand::RngExt;
+use tidewater_checker::{Ending, Record, Submission};
+use tidewater_protocol::{Receipt, Timestamp, Transfer, TransferId, ValidatorIndex};
+use tidewater_scenario::{FaultKind, Payments};
+use tidewater_validator::ClientId;
+
+use self::orders::Order;
+pub use self::questions::lookup;
+use crate::host::{Answer, Caller, Host, HostId, Request, Task};
+use crate::surroundings::{Event, Surroundings};
+
+const PATIENCE: Duration = Duration::from_millis(1500);
+const MOST_PATIENCE: Duration = Duration::from_secs(5);
+const SHUNNED_FOR: Duration = Duration::from_secs(5);
+/// Of so many validators drawn, the first that is not shunned gets the retry.
+const DRAWS: usize = 8;
+/// How long after its deadline a client keeps asking what became of a transfer.
+const ASKING_TIME: Duration = Duration::from_secs(4);
+
+pub enum ClientEvent {
+    /// The next payment of the workload is due.
+    Arrival,
+    /// Unless a later attempt has been made, it is time for one.
+    Retry(Caller),
+    Answer {
+        caller: Caller,
+        from: ValidatorIndex,
+        answer: Box<Answer>,
+    },
+    /// A transfer that has ended is sent once more, by a client that lost its notes.
+    Repeat(usize),
+}
+
+/// One transfer, from its first sending to its last answer.
+pub struct Flight {
+    transfer: Transfer,
+    client: ClientId,
+    attempt: u32,
+    asked: ValidatorIndex,
+    is_open: bool,
+    pub submission: Submission,
+    pub was_told_busy: bool,
+    pub is_repeat: bool,
+}
+
+pub struct Clients {
+    origin: Timestamp,
+    payments: Peekable<Payments>,
+    pub flights: Vec<Flight>,
+    open_count: usize,
+    /// By a client's home, and whom it avoids.
+    shunned_until: BTreeMap<(ValidatorIndex, ValidatorIndex), Timestamp>,
+    /// The lookups and balances. The submissions are in the flights.
+    pub record: Record,
+}
+
+impl Clients {
+    /// Starts the workload now.
+    pub fn start(world: &mut Surroundings<'_>) -> Self {
+        let mut clients = Self {
+            origin: world.now(),
+            payments: world.scenario.workload.payments(world.scenario.validators).peekable(),
+            flights: Vec::new(),
+            open_count: 0,
+            shunned_until: BTreeMap::new(),
+            record: Record::default(),
+        };
+        clients.await_arrival(world);
+        clients
+    }
+
+    pub fn are_done(&mut self) -> bool {
+        self.open_count == 0 && self.payments.peek().is_none()
+    }
+
+    pub fn handle(&mut self, event: ClientEvent, hosts: &[Host], world: &mut Surroundings<'_>) {
+        match event {
+            ClientEvent::Arrival => {
+                let payment = self.payments.next().expect("its arrival was scheduled");
+                self.launch(Order::new(&payment, self.flights.len(), world), false, world);
+                self.await_arrival(world);
+            }
+            ClientEvent::Retry(caller) if self.is_latest(caller) => {
+                self.retry(caller, hosts, world)
+            }
+            ClientEvent::Retry(_) => {}
+            ClientEvent::Answer { caller, from, answer } => self.hear(caller, from, *answer, world),
+            ClientEvent::Repeat(_) if self.payments.peek().is_none() => {}
+            ClientEvent::Repeat(flight) => {
+                self.launch(
+                    Order::repeat(self.flights[flight].transfer.clone(), world),
+                    true,
+                    world,
+                );
+            }
+        }
+    }
+
+    fn await_arrival(&mut self, world: &mut Surroundings<'_>) {
+        if let Some(payment) = self.payments.peek() {
+            let due = self.origin + Duration::from_micros(payment.at_us);
+            world.agenda.schedule(due, Event::Client(ClientEvent::Arrival));
+        }
+    }
+
+    fn launch(&mut self, order: Order, is_repeat: bool, world: &mut Surroundings<'_>) {
+        let Order { transfer, client, home, also_via } = order;
+        let (id, now, ending) = (transfer.id(), world.now(), Ending::Unanswered);
+        self.flights.push(Flight {
+            transfer,
+            client,
+            attempt: 0,
+            asked: home,
+            is_open: true,
+            submission: Submission { id, home: home.0, sent_at: now, ended_at: now, ending },
+            was_told_busy: false,
+            is_repeat,
+        });
+        self.open_count += 1;
+        let flight = self.flights.len() - 1;
+        for validator in also_via {
+            self.post(Caller { flight, attempt: 0, home }, validator, world);
+        }
+        self.attempt(flight, world);
+    }
+
+    fn is_latest(&self, caller: Caller) -> bool {
+        let flight = &self.flights[caller.flight];
+        flight.is_open && flight.attempt == caller.attempt
+    }
+
+    fn attempt(&mut self, index: usize, world: &mut Surroundings<'_>) {
+        let (now, size) = (world.now(), world.scenario.validators as u16);
+        let flight = &mut self.flights[index];
+        let home = ValidatorIndex(flight.submission.home);
+        let is_shunned = |it| self.shunned_until.get(&(home, it)).is_some_and(|&until| until > now);
+        let others = std::iter::repeat_with(|| ValidatorIndex(world.random.random_range(0..size)));
+        let mut choices = std::iter::once(home).filter(|_| flight.attempt == 0).chain(others);
+        let welcome = choices.by_ref().take(DRAWS).find(|&choice| !is_shunned(choice));
+        flight.asked = welcome.or_else(|| choices.next()).expect("the draws never end");
+        flight.attempt += 1;
+
+        let (caller, asked) =
+            (Caller { flight: index, attempt: flight.attempt, home }, flight.asked);
+        let patience = (PATIENCE * flight.attempt).min(MOST_PATIENCE);
+        world.agenda.schedule(now + patience, Event::Client(ClientEvent::Retry(caller)));
+        self.post(caller, asked, world);
+    }
+
+    fn post(&self, caller: Caller, validator: ValidatorIndex, world: &mut Surroundings<'_>) {
+        let [first, twin] = HostId::copies(validator);
+        let host = if caller.flight % 2 == 1 && world.life(twin).is_some() { twin } else { first };
+        if world.network.is_open(HostId::first(caller.home), host) {
+            let Flight { client, transfer, .. } = &self.flights[caller.flight];
+            let request = Request { caller, client: *client, transfer: transfer.clone() };
+            let arrival = world.now().0 + world.network.one_way_us(caller.home, validator);
+            world.assign(Timestamp(arrival), host, Task::Request(Box::new(request)));
+        }
+    }
+
+    fn retry(&mut self, caller: Caller, hosts: &[Host], world: &mut Surroundings<'_>) {
+        let Flight { asked, submission, was_told_busy, .. } = self.flights[caller.flight];
+        let (now, deadline) = (world.now(), submission.id.deadline());
+        if now <= deadline {
+            if !was_told_busy {
+                self.shunned_until.insert((caller.home, asked), now + SHUNNED_FOR);
+            }
+            return self.attempt(caller.flight, world);
+        }
+        match questions::resolve(submission.id, caller.home, hosts, world) {
+            Some(ending) => self.end(caller.flight, ending, world),
+            None if now < deadline.max(submission.sent_at) + ASKING_TIME => {
+                let again = Event::Client(ClientEvent::Retry(caller));
+                world.agenda.schedule(now + Duration::from_secs(1), again);
+            }
+            None if was_told_busy => self.end(caller.flight, Ending::Refused, world),
+            None => self.end(caller.flight, Ending::Unanswered, world),
+        }
+    }
+
+    fn hear(
+        &mut self,
+        caller: Caller,
+        from: ValidatorIndex,
+        answer: Answer,
+        world: &mut Surroundings<'_>,
+    ) {
+        let is_latest = self.is_latest(caller);
+        let flight = &mut self.flights[caller.flight];
+        let least_pause = match answer {
+            Answer::Receipt(receipt) => {
+                if let Some(ending) = believe(receipt, flight.submission.id, from, world) {
+                    return self.end(caller.flight, ending, world);
+                }
+                Duration::ZERO
+            }
+            Answer::Busy(retry_after) => {
+                flight.was_told_busy = true;
+                if is_latest && flight.attempt > world.scenario.most_busy_retries {
+                    return self.end(caller.flight, Ending::Refused, world);
+                }
+                retry_after
+            }
+            Answer::Elsewhere => Duration::ZERO,
+        };
+        if is_latest {
+            let backoff = Duration::from_millis(25 << flight.attempt.min(6));
+            let again = Event::Client(ClientEvent::Retry(caller));
+            world.agenda.schedule(world.now() + backoff.max(least_pause), again);
+        }
+    }
+
+    fn end(&mut self, index: usize, ending: Ending, world: &mut Surroundings<'_>) {
+        let flight = &mut self.flights[index];
+        let submission = Submission { ending, ended_at: world.now(), ..flight.submission };
+        if !flight.is_open {
+            // A second receipt must agree with the first, so the checker gets to see it too.
+            return self.record.submissions.push(submission);
+        }
+        let (id, waited) = (submission.id, world.now().since(submission.sent_at));
+        world.note(format_args!(
+            "client at v{}: {id:?} {ending:?} after {waited:?}",
+            submission.home
+        ));
+        (flight.submission, flight.is_open) = (submission, false);
+        self.open_count -= 1;
+        if world.scenario.has_odd_clients && world.random.random_ratio(1, 10) {
+            let at = world.soon(0..=20_000_000);
+            world.agenda.schedule(at, Event::Client(ClientEvent::Repeat(index)));
+        }
+    }
+}
+
+/// What a client takes from a receipt, if it verifies. An honest validator's must.
+pub fn believe(
+    receipt: Receipt,
+    id: TransferId,
+    from: ValidatorIndex,
+    world: &mut Surroundings<'_>,
+) -> Option<Ending> {
+    match receipt.verify(id, &world.keys.committee) {
+        Ok(receipt) => {
+            let entry = receipt.entry();
+            Some(Ending::Settled { position: entry.position, outcome: entry.outcome })
+        }
+        Err(error) => {
+            let detail = format!("gave a receipt that does not verify: {error}");
+            world.watch.accuse(from, tidewater_checker::Promise::AckedIsSaved, &detail);
+            world.meter.effect(FaultKind::LieToClients, "false receipts seen through", 1);
+            None
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! What clients sign: the workload's payments, with some made awkward on purpose.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use tidewater_protocol::{Reference, Transfer, ValidatorIndex};
+use tidewater_scenario::{OPENING_BALANCE, Payment};
+use tidewater_testkit::TestNetwork;
+use tidewater_validator::ClientId;
+
+use crate::surroundings::Surroundings;
+
+/// Leaves room for a validator whose clock is behind.
+const DEADLINE_MARGIN: Duration = Duration::from_secs(2);
+
+pub struct Order {
+    pub transfer: Transfer,
+    pub client: ClientId,
+    pub home: ValidatorIndex,
+    /// Others that get the first attempt too.
+    pub also_via: Vec<ValidatorIndex>,
+}
+
+impl Order {
+    pub fn new(payment: &Payment, serial: usize, world: &mut Surroundings<'_>) -> Self {
+        let (mut from, mut to) = (u64::from(payment.from), u64::from(payment.to));
+        let mut amount = payment.amount;
+        let mut lifetime = world.committee.parameters().max_deadline_ahead() - DEADLINE_MARGIN;
+        let mut also_via = Vec::new();
+        let random = &mut world.random;
+        match if world.scenario.has_odd_clients { random.random_range(0..40) } else { u32::MAX } {
+            // Whether these are covered depends on their order.
+            0..4 => amount = random.random_range(OPENING_BALANCE / 2..=OPENING_BALANCE),
+            4 => (from, amount) = (TestNetwork::ISSUER, [amount, u64::MAX][serial % 2]),
+            5 => to = TestNetwork::ISSUER,
+            6 => (to, amount) = (1 << 32 | to, amount % 200 + 1),
+            // These race their own deadline.
+            7..10 => lifetime = Duration::from_millis(random.random_range(1..2000)),
+            10..13 => also_via = world.committee.members().take(8).collect(),
+            _ => {}
+        }
+        let mut order = world.keys.order(to, amount);
+        order.reference = Reference((serial as u128).to_le_bytes());
+        order.deadline = world.now() + lifetime;
+        order.memo = vec![0; payment.memo_bytes.into()];
+        let home = ValidatorIndex(payment.home);
+        // Each home has one client that sends most of its traffic, and one that sends little.
+        let client = ClientId(2 * u64::from(home.0) + u64::from(serial.is_multiple_of(10)));
+        Self { transfer: world.keys.sign(from, &order), client, home, also_via }
+    }
+
+    pub fn repeat(transfer: Transfer, world: &mut Surroundings<'_>) -> Self {
+        let home = ValidatorIndex(world.random.random_range(0..world.scenario.validators as u16));
+        Self { transfer, client: ClientId(u64::MAX), home, also_via: Vec::new() }
+    }
+}

@@ -1,0 +1,79 @@
+//! Reads. They are answered on the spot, since nothing about them depends on timing.
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use tidewater_checker::{self as checker, Ending};
+use tidewater_protocol::{Currency, Expired, SignerSet, Tally, TransferId, ValidatorIndex};
+use tidewater_replica::Lookup;
+
+use super::{Clients, believe};
+use crate::host::{Host, HostId, Process};
+use crate::surroundings::Surroundings;
+
+/// What one validator says about a transfer, if it has a final answer.
+pub fn lookup(
+    id: TransferId,
+    validator: ValidatorIndex,
+    process: &Process,
+    world: &mut Surroundings<'_>,
+) -> Option<Ending> {
+    match process.reader.transfer(id).ok()? {
+        Lookup::Settled(entry) => believe(entry.receipt, id, validator, world),
+        Lookup::Expired(_) => Some(Ending::Expired),
+        Lookup::Pending => None,
+    }
+}
+
+/// Asks everyone in reach, liars first, about a transfer whose deadline has passed.
+pub(super) fn resolve(
+    id: TransferId,
+    home: ValidatorIndex,
+    hosts: &[Host],
+    world: &mut Surroundings<'_>,
+) -> Option<Ending> {
+    let side = world.network.side(HostId::first(home));
+    let mut in_reach: Vec<(ValidatorIndex, &Process)> = (hosts.iter())
+        .filter(|host| world.network.side(host.id) == side)
+        .filter_map(|host| Some((host.id.validator, host.awake()?)))
+        .collect();
+    in_reach.sort_by_key(|(_, process)| !process.door.lies.is_engaged());
+    let mut expired = Tally::new(Expired { id });
+    for (validator, process) in in_reach {
+        if process.door.lies.is_engaged() {
+            expired.add(process.door.lies.expired(id).share);
+        } else if let Some(ending) = lookup(id, validator, process, world) {
+            if ending != Ending::Expired {
+                return Some(ending);
+            }
+            expired.add(world.keys.signer(validator).share(&world.committee, expired.statement()));
+        }
+        if expired.certify(&world.keys.committee, &mut SignerSet::default()).is_some() {
+            return Some(Ending::Expired);
+        }
+    }
+    None
+}
+
+impl Clients {
+    /// Asks some honest validators about old transfers and balances, whatever state they are in.
+    /// They may have no answer, but one that they give must be true.
+    pub fn audit(&mut self, hosts: &[Host], world: &mut Surroundings<'_>) {
+        for _ in 0..4 {
+            let Some(flight) = self.flights.choose(&mut world.random) else { return };
+            let host = &hosts[2 * world.random.random_range(0..world.scenario.validators)];
+            let validator = host.id.validator;
+            let Some(process) = host.awake().filter(|_| world.watch.is_honest(validator)) else {
+                continue;
+            };
+            let id = flight.submission.id;
+            if let Some(answer) = lookup(id, validator, process, world) {
+                self.record.lookups.push(checker::Lookup { validator: validator.0, id, answer });
+            }
+            if let Ok(balance) =
+                process.reader.balance(flight.transfer.sender(), Currency::USD, None)
+            {
+                self.record.balances.push((validator.0, balance));
+            }
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! Making the faults of a scenario happen, and end.
+
+mod stability;
+
+use std::time::Duration;
+
+use rand::RngExt;
+use tidewater_adversary::Half;
+use tidewater_lab_disk::Image;
+use tidewater_protocol::{Timestamp, ValidatorIndex};
+use tidewater_scenario::{Fault, FaultKind};
+use tidewater_storage::Options;
+
+pub use self::stability::Stability;
+use crate::host::{Condition, Host, HostId};
+use crate::network::Cut;
+use crate::surroundings::{Event, Surroundings};
+
+pub enum FaultEvent {
+    Begin(usize),
+    End(usize),
+    /// Copies every disk for the rollback with this number, whose victims are not known yet.
+    Backup(usize),
+    /// Ends the last split of a Twins scenario, and begins this one if there is one.
+    Split(usize),
+    /// An operator starts a validator that stopped by itself.
+    Restart(HostId),
+}
+
+#[derive(Default)]
+struct Progress {
+    victims: Vec<u16>,
+    is_in_force: bool,
+    backups: Vec<Image>,
+}
+
+pub struct Injector {
+    faults: Vec<Progress>,
+    /// Faults that begin at one instant mean the same "next leaders".
+    leaders: (Timestamp, Vec<u16>),
+    pub is_split: bool,
+    pub pending_count: usize,
+}
+
+impl Injector {
+    /// Schedules the scenario's faults, counting from now.
+    pub fn start(world: &mut Surroundings<'_>) -> Self {
+        let (scenario, mut timetable) = (world.scenario, Vec::new());
+        for (number, fault) in scenario.faults.faults.iter().enumerate() {
+            if fault.kind == FaultKind::Rollback {
+                let taken_at = fault.start().saturating_sub(Fault::ROLLBACK_AGE);
+                timetable.push((taken_at, FaultEvent::Backup(number)));
+            }
+            timetable.push((fault.start(), FaultEvent::Begin(number)));
+            timetable.extend(fault.end().map(|end| (end, FaultEvent::End(number))));
+        }
+        let mut begins_at = Duration::ZERO;
+        for (number, split) in scenario.twins.splits.iter().enumerate() {
+            timetable.push((begins_at, FaultEvent::Split(number)));
+            begins_at += split.lasts;
+        }
+        timetable.push((begins_at, FaultEvent::Split(scenario.twins.splits.len())));
+
+        let pending_count = timetable.len();
+        for (after, event) in timetable {
+            world.agenda.schedule(world.now() + after, Event::Fault(event));
+        }
+        let faults = scenario.faults.faults.iter().map(|_| Progress::default()).collect();
+        Self { faults, leaders: Default::default(), is_split: false, pending_count }
+    }
+
+    pub fn handle(&mut self, event: FaultEvent, hosts: &mut [Host], world: &mut Surroundings<'_>) {
+        match event {
+            FaultEvent::Begin(number) => self.begin(number, hosts, world),
+            FaultEvent::End(number) => self.end(number, hosts, world),
+            FaultEvent::Backup(number) => {
+                self.faults[number].backups = hosts.iter().map(|host| host.disk.image()).collect();
+            }
+            FaultEvent::Split(number) => self.split(number, world),
+            FaultEvent::Restart(host) => return hosts[host.index()].start(world),
+        }
+        self.pending_count -= 1;
+    }
+
+    fn begin(&mut self, number: usize, hosts: &mut [Host], world: &mut Surroundings<'_>) {
+        let scenario = world.scenario;
+        let fault = &scenario.faults.faults[number];
+        if self.leaders.0 != world.now() {
+            self.leaders = (world.now(), next_leaders(hosts, world));
+        }
+        let victims = fault.who.resolve(scenario.validators, scenario.seed, &self.leaders.1);
+        world.note(format_args!("FAULT {} {:?} begins: {victims:?}", fault.kind, fault.amount));
+        let backups = std::mem::take(&mut self.faults[number].backups);
+        for host in copies(&victims) {
+            strike(fault, &victims, &mut hosts[host.index()], backups.get(host.index()), world);
+        }
+        match fault.kind {
+            FaultKind::Partition => {
+                let cut = Cut { inside: copies(&victims).collect(), is_one_way: fault.one_way };
+                world.network.cut(number, &cut);
+            }
+            FaultKind::Equivocate => victims.iter().for_each(|&it| clone_host(it, hosts, world)),
+            _ => {}
+        }
+        self.faults[number] = Progress { victims, is_in_force: true, ..Progress::default() };
+        self.update_conditions(number, hosts, world);
+    }
+
+    fn end(&mut self, number: usize, hosts: &mut [Host], world: &mut Surroundings<'_>) {
+        let kind = world.scenario.faults.faults[number].kind;
+        world.note(format_args!("FAULT {kind} ends"));
+        self.faults[number].is_in_force = false;
+        if kind == FaultKind::Partition {
+            heal(number, world);
+        }
+        for host in copies(&self.faults[number].victims) {
+            hosts[host.index()].plot.stand_down(kind);
+        }
+        self.update_conditions(number, hosts, world);
+    }
+
+    fn split(&mut self, number: usize, world: &mut Surroundings<'_>) {
+        let name = self.faults.len();
+        heal(name, world);
+        let split = world.scenario.twins.splits.get(number);
+        self.is_split = split.is_some();
+        if let Some(split) = split {
+            let inside: Vec<_> = split.inside.iter().map(HostId::to_string).collect();
+            world.note(format_args!("FAULT split: {inside:?}"));
+            world.network.cut(name, &Cut { inside: split.inside.clone(), is_one_way: false });
+        }
+    }
+
+    /// Faults overlap, so a victim's condition is worked out anew from all that are in force.
+    fn update_conditions(&self, number: usize, hosts: &mut [Host], world: &mut Surroundings<'_>) {
+        for id in copies(&self.faults[number].victims) {
+            let in_force = (world.scenario.faults.faults.iter().zip(&self.faults))
+                .filter(|(_, it)| it.is_in_force && it.victims.contains(&id.validator.0))
+                .map(|(fault, _)| fault);
+            let is_twinned = world.scenario.twins.validators.contains(&id.validator)
+                || in_force.clone().any(|fault| fault.kind == FaultKind::Equivocate);
+            let base = Condition { is_down: id.is_twin && !is_twinned, ..Condition::default() };
+            let (host, condition) = (&mut hosts[id.index()], in_force.fold(base, worsen));
+            if condition.is_down {
+                host.kill(world);
+            }
+            if !condition.is_disk_limited {
+                host.disk.set_capacity(None);
+            }
+            host.set_condition(condition, world);
+        }
+    }
+}
+
+fn copies(victims: &[u16]) -> impl Iterator<Item = HostId> {
+    victims.iter().flat_map(|&victim| HostId::copies(ValidatorIndex(victim)))
+}
+
+/// As the honest validator that has come furthest sees them.
+fn next_leaders(hosts: &[Host], world: &Surroundings<'_>) -> Vec<u16> {
+    let honest = hosts.iter().filter(|host| world.watch.is_honest(host.id.validator));
+    let statuses = honest.filter_map(|host| Some(host.awake()?.status()));
+    let best = statuses.max_by_key(|status| (status.ordering.round, status.committed.height));
+    best.map_or(Vec::new(), |best| best.upcoming_leaders.iter().map(|leader| leader.0).collect())
+}
+
+fn worsen(mut condition: Condition, fault: &Fault) -> Condition {
+    let amount = fault.amount.unwrap_or(0.0);
+    match fault.kind {
+        FaultKind::Pause => condition.is_paused = true,
+        FaultKind::Loss => condition.loss = condition.loss.max(amount / 100.0),
+        FaultKind::SlowDisk => condition.extra_sync_us += (amount * 1e3) as u64,
+        FaultKind::FullDisk => condition.is_disk_limited = true,
+        FaultKind::ClockSkew => condition.skew_us += (amount * 1e3) as i64,
+        kind => condition.is_down |= kind.kills(),
+    }
+    condition
+}
+
+/// What a fault does once, when it begins.
+fn strike(
+    fault: &Fault,
+    victims: &[u16],
+    host: &mut Host,
+    backup: Option<&Image>,
+    world: &mut Surroundings<'_>,
+) {
+    let (kind, amount) = (fault.kind, fault.amount.unwrap_or(0.0));
+    let runs = u64::from(host.process.is_some());
+    if kind.kills() {
+        world.meter.effect(kind, "processes killed", runs);
+        host.kill(world);
+    }
+    if matches!(kind, FaultKind::Wipe | FaultKind::Rollback | FaultKind::CorruptDisk) {
+        world.watch.excuse_memory(host.id.validator);
+    }
+    match kind {
+        FaultKind::PowerLoss => host.disk.power_loss(world.random.random()),
+        FaultKind::Wipe | FaultKind::Rollback => {
+            host.disk.restore(backup.unwrap_or(&Image::default()))
+        }
+        FaultKind::CorruptDisk => {
+            let damaged = host.disk.corrupt(world.random.random(), amount.ceil() as u64);
+            world.meter.effect(kind, "bytes damaged", damaged);
+        }
+        FaultKind::FullDisk => {
+            // Simulated stores keep a smaller reserve, and the space left shrinks with it.
+            let scale = world.scenario.storage.reserve_bytes as f64
+                / Options::default().reserve_bytes as f64;
+            host.disk.set_capacity(Some(host.disk.used_bytes() + (amount * 1e6 * scale) as u64));
+        }
+        FaultKind::ClockSkew => world.meter.effect(kind, "clocks set", runs),
+        _ if kind.is_malicious() => {
+            world.watch.write_off(host.id.validator);
+            let written_off = world.committee.members().filter(|&it| !world.watch.is_honest(it));
+            let colluders: Vec<u16> =
+                written_off.map(|it| it.0).chain(victims.iter().copied()).collect();
+            host.plot.engage(kind, &colluders);
+        }
+        _ => {}
+    }
+}
+
+/// Gives a validator's second host a copy of its disk. The first carries on as it is, and keeps
+/// dealing with everyone until its next start, so that it does not lose the lead by the change.
+fn clone_host(validator: u16, hosts: &mut [Host], world: &mut Surroundings<'_>) {
+    let [first, twin] = HostId::copies(ValidatorIndex(validator));
+    let image = hosts[first.index()].disk.image();
+    let twin = &mut hosts[twin.index()];
+    if twin.process.is_none() {
+        twin.disk.restore(&image);
+        twin.half = Some(Half::Second);
+        world.meter.effect(FaultKind::Equivocate, "second copies", 1);
+    }
+}
+
+fn heal(name: usize, world: &mut Surroundings<'_>) {
+    let all = world.committee.members().flat_map(HostId::copies);
+    let before: Vec<(HostId, u64)> = all.map(|host| (host, world.network.side(host))).collect();
+    world.network.heal(name);
+    for (place, &(one, side)) in before.iter().enumerate() {
+        for &(other, _) in before[..place].iter().filter(|(_, other_side)| *other_side != side) {
+            world.connect(one, other);
+        }
+    }
+}

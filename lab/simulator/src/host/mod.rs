@@ -1,0 +1,196 @@
+//! One simulated machine: a disk that lasts, and a process that comes and goes.
+
+mod clock;
+mod door;
+mod process;
+mod workers;
+
+use std::fmt;
+use std::rc::Rc;
+use std::time::Duration;
+
+use rand::RngExt;
+use tidewater_adversary::{Half, Plot};
+use tidewater_checker::Promise;
+use tidewater_lab_disk::{Image, MemoryDisk};
+use tidewater_protocol::ValidatorIndex;
+use tidewater_scenario::FaultKind;
+use tidewater_validator::{Job, Message, Read};
+
+pub use self::door::{Answer, Caller, Request};
+pub use self::process::Process;
+use crate::surroundings::Surroundings;
+
+/// Roughly what the kernel's buffers hold for a frozen process.
+const MOST_FROZEN_FRAMES: usize = 4096;
+const RESTART_PAUSE: Duration = Duration::from_secs(1);
+
+/// A validator runs on one host, or on two if it equivocates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HostId {
+    pub validator: ValidatorIndex,
+    pub is_twin: bool,
+}
+
+impl HostId {
+    pub const fn first(validator: ValidatorIndex) -> Self {
+        Self { validator, is_twin: false }
+    }
+
+    pub fn copies(validator: ValidatorIndex) -> [Self; 2] {
+        [false, true].map(|is_twin| Self { validator, is_twin })
+    }
+
+    /// For indexing a list with two items for each validator.
+    pub fn index(self) -> usize {
+        2 * self.validator.as_usize() + usize::from(self.is_twin)
+    }
+}
+
+impl fmt::Display for HostId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "v{}{}", self.validator, if self.is_twin { "'" } else { "" })
+    }
+}
+
+/// Something for a process to do.
+pub enum Task {
+    Receive { from: ValidatorIndex, message: Rc<Message> },
+    Connected(ValidatorIndex),
+    Request(Box<Request>),
+    Run(Box<Job>),
+    Read(Box<Read>),
+    SyncVotes,
+    SyncLog,
+    Execute,
+    Keep,
+    Wake,
+}
+
+/// What the faults in force do to a host.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Condition {
+    pub is_down: bool,
+    pub is_paused: bool,
+    pub is_disk_limited: bool,
+    pub loss: f64,
+    pub extra_sync_us: u64,
+    pub skew_us: i64,
+}
+
+pub struct Host {
+    pub id: HostId,
+    pub disk: MemoryDisk,
+    pub plot: Plot,
+    pub condition: Condition,
+    /// Set while it is one of two copies.
+    pub half: Option<Half>,
+    pub process: Option<Box<Process>>,
+    frozen: Vec<Task>,
+}
+
+impl Host {
+    pub fn new(id: HostId, world: &mut Surroundings<'_>) -> Self {
+        Self {
+            id,
+            disk: MemoryDisk::new(world.random.random()),
+            plot: Plot::default(),
+            condition: Condition::default(),
+            half: None,
+            process: None,
+            frozen: Vec::new(),
+        }
+    }
+
+    /// The process, if it runs and is not frozen.
+    pub fn awake(&self) -> Option<&Process> {
+        self.process.as_deref().filter(|_| !self.condition.is_paused)
+    }
+
+    /// Starts the process, unless it runs or a fault keeps it down.
+    pub fn start(&mut self, world: &mut Surroundings<'_>) {
+        if self.process.is_some() || self.condition.is_down {
+            return;
+        }
+        match Process::start(self, world) {
+            Ok(process) => {
+                world.note(format_args!("{} starts", self.id));
+                self.process = Some(Box::new(process));
+                self.reconnect(world);
+            }
+            Err(error) => self.fail(&error, world),
+        }
+    }
+
+    /// Kills the process at a moment when it may be in the middle of writing.
+    pub fn kill(&mut self, world: &mut Surroundings<'_>) {
+        if let Some(process) = self.process.take() {
+            self.disk.fail_after(Some(world.random.random_range(0..6)));
+            process.die();
+            self.disk.fail_after(None);
+        }
+        self.frozen.clear();
+        world.set_running(self.id, false);
+    }
+
+    pub fn perform(&mut self, task: Task, world: &mut Surroundings<'_>) {
+        if self.condition.is_paused {
+            world.meter.effect(FaultKind::Pause, "events held", 1);
+            if self.frozen.len() < MOST_FROZEN_FRAMES || !matches!(task, Task::Receive { .. }) {
+                self.frozen.push(task);
+            }
+        } else if let Some(process) = &mut self.process
+            && let Err(error) = process.perform(task, world)
+        {
+            self.fail(&error, world);
+        }
+    }
+
+    /// Puts the host into a new condition. Killing is left to the caller, who knows how.
+    pub fn set_condition(&mut self, condition: Condition, world: &mut Surroundings<'_>) {
+        let before = std::mem::replace(&mut self.condition, condition);
+        world.network.set_loss(self.id, condition.loss);
+        if let Some(process) = &mut self.process {
+            process.set_condition(condition, world);
+        }
+        if before.is_paused && !condition.is_paused {
+            std::mem::take(&mut self.frozen).into_iter().for_each(|task| self.perform(task, world));
+            self.reconnect(world);
+        }
+        if before.is_down {
+            self.start(world);
+        }
+    }
+
+    fn reconnect(&self, world: &mut Surroundings<'_>) {
+        for peer in world.committee.members().flat_map(HostId::copies) {
+            world.connect(self.id, peer);
+        }
+    }
+
+    /// A validator may stop on a full or damaged disk. Then its operator restarts it, or wipes it.
+    fn fail(&mut self, error: &tidewater_storage::Error, world: &mut Surroundings<'_>) {
+        use tidewater_storage::Error::{Full, NoIdentity};
+
+        world.note(format_args!("{} stops: {error}", self.id));
+        self.process = None;
+        world.set_running(self.id, false);
+        match error {
+            Full if self.condition.is_disk_limited => {
+                world.meter.effect(FaultKind::FullDisk, "starts refused", 1);
+            }
+            NoIdentity if world.watch.is_forgetful(self.id.validator) => {
+                world.meter.effect(FaultKind::CorruptDisk, "folders given up", 1);
+                self.disk.restore(&Image::default());
+            }
+            _ => {
+                let detail = format!("stopped: {error}");
+                return world.watch.accuse(self.id.validator, Promise::AckedIsSaved, &detail);
+            }
+        }
+        let restart = crate::faults::FaultEvent::Restart(self.id);
+        world
+            .agenda
+            .schedule(world.now() + RESTART_PAUSE, crate::surroundings::Event::Fault(restart));
+    }
+}

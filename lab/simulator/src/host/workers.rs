@@ -1,0 +1,63 @@
+//! The replica's workers, each with the queue that a thread of the node would have.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tidewater_protocol::Block;
+use tidewater_replica::{Executor, Keeper, LogWriter, VoteWriter};
+use tidewater_validator::{VotingRecord, Write};
+
+/// Group commit: whatever arrives during one sync waits for the next.
+pub struct Stream<T> {
+    syncing: Option<Vec<T>>,
+    waiting: Vec<T>,
+}
+
+impl<T> Default for Stream<T> {
+    fn default() -> Self {
+        Self { syncing: None, waiting: Vec::new() }
+    }
+}
+
+impl<T> Stream<T> {
+    pub fn push(&mut self, item: T) {
+        self.waiting.push(item);
+    }
+
+    /// Begins a sync if none is under way and one is needed, and says whether it did.
+    pub fn begin(&mut self, even_if_empty: bool) -> bool {
+        let begins = self.syncing.is_none() && (even_if_empty || !self.waiting.is_empty());
+        if begins {
+            self.syncing = Some(std::mem::take(&mut self.waiting));
+        }
+        begins
+    }
+
+    pub fn finish(&mut self) -> Vec<T> {
+        self.syncing.take().unwrap_or_default()
+    }
+}
+
+pub struct Workers {
+    pub vote_writer: VoteWriter,
+    pub votes: Stream<VotingRecord>,
+    pub log_writer: LogWriter,
+    pub writes: Stream<Write>,
+    pub executor: Executor,
+    pub blocks: VecDeque<Arc<Block>>,
+    pub keeper: Keeper,
+}
+
+impl Workers {
+    /// Lets the syncs that are under way get as far as a failing disk allows.
+    pub fn die(mut self, turn: usize) {
+        for worker in (0..3).map(|offset| (turn + offset) % 3) {
+            // Nobody is left to hear how these end.
+            let _ = match worker {
+                0 => self.vote_writer.persist(self.votes.finish()).map(drop),
+                1 => self.log_writer.write(self.writes.finish()).map(drop),
+                _ => self.keeper.step().map(drop),
+            };
+        }
+    }
+}

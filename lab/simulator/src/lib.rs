@@ -1,0 +1,30 @@
+//! Whole networks of production validators in virtual time.
+//!
+//! The validator, its replica and its store are the code that ships. The clock, the network, the
+//! disks and the clients around them are simulated, and all their luck comes from one seed, so a
+//! [`Scenario`] always runs the same way. Signatures are stand-ins that cost nanoseconds, and work
+//! takes no time but the delays drawn for it: the simulator knows nothing about CPU.
+//!
+//! A run is judged twice: by the checker, from what clients saw, and from the inside, by rules
+//! that honest validators must keep even when no client happens to suffer. `docs/simulator.md`
+//! says how to use it.
+
+mod agenda;
+mod campaign;
+mod clients;
+mod faults;
+mod host;
+mod meter;
+mod network;
+mod read_back;
+mod report;
+mod scenario;
+mod surroundings;
+mod watch;
+mod world;
+
+pub use campaign::run_seeds;
+pub use report::{Failure, Run, Spread, Summary};
+pub use scenario::{Scenario, Situation};
+pub use surroundings::Trace;
+pub use world::simulate;

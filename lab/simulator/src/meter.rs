@@ -1,0 +1,166 @@
+//! Counts of bytes, of signature work, and of what the faults really did.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use tidewater_dissemination::Message::{Push, Served};
+use tidewater_protocol::{
+    Batch, BatchDigest, Claim, Committee, Genesis, Recipients, Signature, Signer, Transfer,
+    ValidatorIndex, Verifier,
+};
+use tidewater_scenario::FaultKind;
+use tidewater_testkit::stand_in::{self, StandInVerifier};
+use tidewater_validator::Message;
+
+/// For each kind of fault, what it did and how often.
+pub type Effects = BTreeMap<FaultKind, BTreeMap<&'static str, u64>>;
+
+/// One validator's traffic.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// All that it sent.
+    pub sent_bytes: u64,
+    /// The part of that which belongs to ordering, certificates included.
+    pub ordering_bytes: u64,
+    /// The payload that it sent to peers that had missed it.
+    pub served_bytes: u64,
+    /// The payload that it got after missing it.
+    pub fetched_bytes: u64,
+    /// The part of that which it then stored, and so had lacked.
+    pub missing_bytes: u64,
+    /// How many batches that was.
+    pub missing_batches: u64,
+}
+
+#[derive(Default)]
+struct SignatureWork {
+    signed: AtomicU64,
+    summed: AtomicU64,
+    checks: AtomicU64,
+    claims: AtomicU64,
+    transfers: AtomicU64,
+}
+
+pub struct Meter {
+    pub traffic: Vec<Traffic>,
+    pub bytes_by_kind: BTreeMap<&'static str, u64>,
+    pub effects: Effects,
+    /// Sent to a validator that had missed them, and not stored there since.
+    repaired: BTreeSet<(ValidatorIndex, BatchDigest)>,
+    work: Arc<SignatureWork>,
+}
+
+impl Meter {
+    pub fn new(size: usize) -> Self {
+        Self {
+            traffic: vec![Traffic::default(); size],
+            bytes_by_kind: BTreeMap::new(),
+            effects: Effects::new(),
+            repaired: BTreeSet::new(),
+            work: Arc::default(),
+        }
+    }
+
+    /// Forgets the start-up, which would weigh more in a short run than in a long one.
+    pub fn restart(&mut self) {
+        self.traffic.fill(Traffic::default());
+        self.bytes_by_kind.clear();
+        self.counters().iter().for_each(|(_, counter)| counter.store(0, Relaxed));
+    }
+
+    pub fn committee(&self, genesis: &Genesis) -> Arc<Committee> {
+        let verifier = Counted(StandInVerifier(genesis.validators.len()), self.work.clone());
+        Arc::new(Committee::new(genesis, Box::new(verifier)))
+    }
+
+    pub fn signer(&self, validator: ValidatorIndex) -> Arc<dyn Signer> {
+        Arc::new(Counted(stand_in::signer(validator), self.work.clone()))
+    }
+
+    pub fn effect(&mut self, kind: FaultKind, name: &'static str, count: u64) {
+        if count > 0 {
+            *self.effects.entry(kind).or_default().entry(name).or_default() += count;
+        }
+    }
+
+    pub fn on_sent(&mut self, sender: ValidatorIndex, message: &Message, size_bytes: u64) {
+        *self.bytes_by_kind.entry(message.kind()).or_default() += size_bytes;
+        let traffic = &mut self.traffic[sender.as_usize()];
+        traffic.sent_bytes += size_bytes;
+        if let Message::Ordering(_) = message {
+            traffic.ordering_bytes += size_bytes;
+        }
+    }
+
+    pub fn on_repair(&mut self, from: ValidatorIndex, to: ValidatorIndex, batch: &Batch) {
+        self.traffic[from.as_usize()].served_bytes += batch.payload().len() as u64;
+        self.traffic[to.as_usize()].fetched_bytes += batch.payload().len() as u64;
+        self.repaired.insert((to, batch.digest()));
+    }
+
+    pub fn on_store(&mut self, validator: ValidatorIndex, batch: &Batch) {
+        if self.repaired.remove(&(validator, batch.digest())) {
+            let traffic = &mut self.traffic[validator.as_usize()];
+            traffic.missing_bytes += batch.payload().len() as u64;
+            traffic.missing_batches += 1;
+        }
+    }
+
+    /// The whole committee's.
+    pub fn signature_work(&self) -> BTreeMap<&'static str, u64> {
+        self.counters().into_iter().map(|(name, counter)| (name, counter.load(Relaxed))).collect()
+    }
+
+    fn counters(&self) -> [(&'static str, &AtomicU64); 5] {
+        let work = &self.work;
+        [
+            ("bls_signed", &work.signed),
+            ("bls_shares_summed", &work.summed),
+            ("bls_checks", &work.checks),
+            ("bls_claims_checked", &work.claims),
+            ("transfers_checked", &work.transfers),
+        ]
+    }
+}
+
+/// The batches that a message brings to a peer which had missed them: those that the peer fetched,
+/// and those that their author pushes to it once more.
+pub fn repairs<'a>(message: &'a Message, to: &Recipients) -> &'a [Batch] {
+    match (message, to) {
+        (Message::Dissemination(Served { batches, .. }), _) => batches,
+        (Message::Dissemination(Push(batch)), Recipients::One(_)) => std::slice::from_ref(batch),
+        _ => &[],
+    }
+}
+
+struct Counted<T>(T, Arc<SignatureWork>);
+
+impl Signer for Counted<Arc<dyn Signer>> {
+    fn index(&self) -> ValidatorIndex {
+        self.0.index()
+    }
+
+    fn sign_message(&self, message: &[u8]) -> Signature {
+        self.1.signed.fetch_add(1, Relaxed);
+        self.0.sign_message(message)
+    }
+}
+
+impl Verifier for Counted<StandInVerifier> {
+    fn aggregate(&self, signatures: &[Signature]) -> Option<Signature> {
+        self.1.summed.fetch_add(signatures.len() as u64, Relaxed);
+        self.0.aggregate(signatures)
+    }
+
+    fn verify(&self, claims: &[Claim]) -> bool {
+        self.1.checks.fetch_add(u64::from(!claims.is_empty()), Relaxed);
+        self.1.claims.fetch_add(claims.len() as u64, Relaxed);
+        self.0.verify(claims)
+    }
+
+    fn verify_transfers(&self, transfers: &[Transfer]) -> bool {
+        self.1.transfers.fetch_add(transfers.len() as u64, Relaxed);
+        self.0.verify_transfers(transfers)
+    }
+}

@@ -1,0 +1,205 @@
+//! When a frame arrives, if it does.
+//!
+//! Each ordered pair of validators has one first-in, first-out connection for each lane, as the
+//! real links do. A frame waits for its sender's bandwidth, crosses the wide-area network, is sent
+//! again if a packet is lost, and waits for the receiver's token bucket. It is dropped if the way
+//! is cut or the queue before it is too long.
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use tidewater_protocol::{Lane, Timestamp, ValidatorIndex};
+use tidewater_scenario::Placement;
+
+use crate::Scenario;
+use crate::host::HostId;
+
+/// What TCP adds to a round trip before it sends a packet again.
+const RETRANSMISSION_US: u64 = 10_000;
+/// After so many losses in a row the connection is taken to have been reset.
+const MOST_LOSSES: u32 = 3;
+/// Stands in for the links' bounded outboxes.
+const LONGEST_QUEUE_US: u64 = 5_000_000;
+
+/// Some hosts, cut off from the rest.
+pub struct Cut {
+    pub inside: Vec<HostId>,
+    /// Those inside still hear the rest.
+    pub is_one_way: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Link {
+    one_way_us: u64,
+    last_arrival_us: [u64; 3],
+    /// When the receiver's bucket for batches will be full again.
+    refilled_at_us: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Port {
+    busy_until_us: [u64; 3],
+    loss: f64,
+}
+
+/// Why a frame will not arrive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dropped {
+    Cut,
+    Lost,
+    QueueFull,
+}
+
+pub struct Network {
+    size: usize,
+    links: Vec<Link>,
+    ports: Vec<Port>,
+    /// For each host, one bit for each cut that it is inside of.
+    sides: Vec<u64>,
+    one_way_cuts: u64,
+    cuts: BTreeMap<usize, u32>,
+    bytes_per_us: f64,
+    jitter_us: u64,
+    batch_bytes_per_us: f64,
+    batch_burst_us: u64,
+    pub retransmissions: u64,
+}
+
+impl Network {
+    pub fn new(scenario: &Scenario, placement: &Placement) -> Self {
+        let size = scenario.validators;
+        let link = |pair: usize| {
+            let one_way = placement.one_way((pair / size) as u16, (pair % size) as u16);
+            Link { one_way_us: one_way.as_micros() as u64, ..Link::default() }
+        };
+        let batch_bytes_per_us = scenario.parameters.author_rate_bytes_per_s as f64 * 1.25e-6;
+        let largest_batch_us = f64::from(scenario.parameters.max_batch_bytes) / batch_bytes_per_us;
+        Self {
+            size,
+            links: (0..size * size).map(link).collect(),
+            ports: vec![Port::default(); 2 * size],
+            sides: vec![0; 2 * size],
+            one_way_cuts: 0,
+            cuts: BTreeMap::new(),
+            bytes_per_us: scenario.hardware.bandwidth_bytes_per_s as f64 * 1e-6,
+            jitter_us: scenario.hardware.jitter_us,
+            batch_bytes_per_us,
+            batch_burst_us: 2 * (largest_batch_us as u64).max(1_000_000),
+            retransmissions: 0,
+        }
+    }
+
+    pub fn is_open(&self, from: HostId, to: HostId) -> bool {
+        let (from, to) = (self.sides[from.index()], self.sides[to.index()]);
+        from & !to == 0 && to & !from & !self.one_way_cuts == 0
+    }
+
+    /// Hosts can talk both ways exactly if this is the same for them.
+    pub fn side(&self, host: HostId) -> u64 {
+        self.sides[host.index()]
+    }
+
+    /// Makes a cut that lasts until it is healed under the same `name`.
+    pub fn cut(&mut self, name: usize, cut: &Cut) {
+        let is_free = |bit: &u32| !self.cuts.values().any(|used| used == bit);
+        let bit = (0..u64::BITS).find(is_free).expect("at most 64 partitions may overlap");
+        self.cuts.insert(name, bit);
+        self.one_way_cuts |= u64::from(cut.is_one_way) << bit;
+        cut.inside.iter().for_each(|host| self.sides[host.index()] |= 1 << bit);
+    }
+
+    pub fn heal(&mut self, name: usize) {
+        let others = self.cuts.remove(&name).map_or(u64::MAX, |bit| !(1 << bit));
+        self.one_way_cuts &= others;
+        self.sides.iter_mut().for_each(|side| *side &= others);
+    }
+
+    /// Sets the share of its packets that a host loses, in either direction.
+    pub fn set_loss(&mut self, host: HostId, loss: f64) {
+        self.ports[host.index()].loss = loss;
+    }
+
+    pub fn one_way_us(&self, from: ValidatorIndex, to: ValidatorIndex) -> u64 {
+        self.links[from.as_usize() * self.size + to.as_usize()].one_way_us
+    }
+
+    pub fn carry(
+        &mut self,
+        (from, to): (HostId, HostId),
+        (lane, size_bytes): (Lane, usize),
+        now: Timestamp,
+        random: &mut ChaCha8Rng,
+    ) -> Result<Timestamp, Dropped> {
+        if !self.is_open(from, to) {
+            return Err(Dropped::Cut);
+        }
+        let loss = self.ports[from.index()].loss.max(self.ports[to.index()].loss);
+        let link = &mut self.links[from.validator.as_usize() * self.size + to.validator.as_usize()];
+        let busy_until_us = &mut self.ports[from.index()].busy_until_us[lane as usize];
+        if link.last_arrival_us[lane as usize].max(*busy_until_us) > now.0 + LONGEST_QUEUE_US {
+            return Err(Dropped::QueueFull);
+        }
+        *busy_until_us = now.0.max(*busy_until_us) + (size_bytes as f64 / self.bytes_per_us) as u64;
+
+        let mut arrival_us =
+            *busy_until_us + link.one_way_us + random.random_range(0..=self.jitter_us);
+        let mut losses = 0;
+        while loss > 0.0 && random.random_bool(loss) {
+            self.retransmissions += 1;
+            losses += 1;
+            if losses == MOST_LOSSES {
+                return Err(Dropped::Lost);
+            }
+            arrival_us += 2 * link.one_way_us + RETRANSMISSION_US;
+        }
+        if lane == Lane::Batches {
+            let cost_us = (size_bytes as f64 / self.batch_bytes_per_us) as u64;
+            link.refilled_at_us = link.refilled_at_us.max(arrival_us) + cost_us;
+            arrival_us = arrival_us.max(link.refilled_at_us - self.batch_burst_us);
+        }
+        let last_arrival_us = &mut link.last_arrival_us[lane as usize];
+        *last_arrival_us = arrival_us.max(*last_arrival_us);
+        Ok(Timestamp(*last_arrival_us))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use tidewater_testkit::START;
+
+    use super::*;
+
+    const A: HostId = HostId::first(ValidatorIndex(0));
+    const B: HostId = HostId::first(ValidatorIndex(1));
+
+    fn network() -> (Network, ChaCha8Rng, Scenario) {
+        let scenario = Scenario::calm(100, 0);
+        let network = Network::new(&scenario, &scenario.wan.place(100));
+        (network, ChaCha8Rng::seed_from_u64(0), scenario)
+    }
+
+    #[test]
+    fn a_one_way_cut_loses_only_what_leaves() {
+        let (mut network, ..) = network();
+        network.cut(7, &Cut { inside: vec![A], is_one_way: true });
+        assert!(!network.is_open(A, B) && network.is_open(B, A));
+        network.heal(7);
+        network.cut(8, &Cut { inside: vec![A], is_one_way: false });
+        assert!(!network.is_open(A, B) && !network.is_open(B, A));
+        network.heal(8);
+        assert!(network.is_open(A, B) && network.is_open(B, A));
+    }
+
+    #[test]
+    fn a_flood_is_throttled_and_holds_up_no_other_lane() {
+        let (mut network, mut random, scenario) = network();
+        let second_bytes = scenario.parameters.author_rate_bytes_per_s as usize;
+        let mut send = |frame| network.carry((A, B), frame, START, &mut random);
+        let arrivals: Vec<_> =
+            (0..20).map_while(|_| send((Lane::Batches, second_bytes)).ok()).collect();
+        assert!(arrivals.is_sorted() && (8..=10).contains(&arrivals.len()), "{arrivals:?}");
+        assert!(send((Lane::Control, 100)).unwrap().since(START).as_millis() < 5);
+    }
+}

@@ -1,0 +1,95 @@
+//! Reading everything back from one honest validator, once the load has ended.
+
+use tidewater_checker::{self as checker, Ending, Entry, Log};
+use tidewater_protocol::{Position, TransferId, ValidatorIndex};
+
+use crate::clients::{believe, lookup};
+use crate::host::Process;
+use crate::surroundings::Surroundings;
+
+const PAGE: usize = 1024;
+/// How many acked transfers are also looked up by id, at each validator.
+const LOOKUPS: usize = 24;
+
+/// How far one validator has been read. Reading finds damage and sets off its repair, so it goes
+/// on from where it stopped until all is there.
+pub struct ReadBack {
+    validator: ValidatorIndex,
+    entries: Vec<Entry>,
+    /// The blocks whose batches were all found.
+    blocks_checked: usize,
+    unasked: Vec<TransferId>,
+    pub lookups: Vec<checker::Lookup>,
+}
+
+impl ReadBack {
+    pub fn new(validator: ValidatorIndex, acked: &[TransferId]) -> Self {
+        let stride = acked.len().div_ceil(LOOKUPS).max(1);
+        let sample = acked.iter().skip(validator.as_usize() % stride).step_by(stride);
+        let (entries, lookups) = (Vec::new(), Vec::new());
+        Self { validator, entries, blocks_checked: 0, unasked: sample.copied().collect(), lookups }
+    }
+
+    /// Rises whenever anything more could be read.
+    pub fn progress(&self) -> usize {
+        self.entries.len() + self.blocks_checked + self.lookups.len()
+    }
+
+    /// Reads on, and says what is still lacking of the first `height` blocks.
+    pub fn advance(
+        &mut self,
+        process: &Process,
+        height: usize,
+        world: &mut Surroundings<'_>,
+    ) -> Option<String> {
+        let head = process.reader.head();
+        self.read_log(process, world);
+        if !process.readiness.is_caught_up() || head.height.0 < height as u64 {
+            return Some(format!(
+                "is {:?}, at height {} of {height}",
+                process.readiness, head.height
+            ));
+        }
+        let wanted_length = world.watch.log_length_at(height);
+        if (self.entries.len() as u64) < wanted_length {
+            return Some(format!("serves {} of {wanted_length} entries", self.entries.len()));
+        }
+        for block in &world.watch.chain[self.blocks_checked..height] {
+            let mut digests = block.certificates().iter().map(|it| it.statement.digest());
+            // Damage to a batch that added nothing to the log is found by no reader.
+            let is_excused = world.watch.is_forgetful(self.validator);
+            if let Some(digest) =
+                digests.find(|&it| !process.store.has_batch(it).unwrap_or(is_excused))
+            {
+                return Some(format!("lacks batch {digest:?} of block {}", block.height()));
+            }
+            self.blocks_checked += 1;
+        }
+        while let Some(&id) = self.unasked.last() {
+            let Some(answer) = lookup(id, self.validator, process, world) else {
+                return Some(format!("cannot find {id:?} by its id"));
+            };
+            self.lookups.push(checker::Lookup { validator: self.validator.0, id, answer });
+            self.unasked.pop();
+        }
+        None
+    }
+
+    fn read_log(&mut self, process: &Process, world: &mut Surroundings<'_>) {
+        while let Ok(page) = process.reader.log(Position(self.entries.len() as u64), PAGE)
+            && !page.is_empty()
+        {
+            for tidewater_replica::Entry { transfer, receipt } in page {
+                let results = receipt.results.statement;
+                let ending = believe(receipt, transfer.id(), self.validator, world);
+                let Some(Ending::Settled { position, outcome }) = ending else { return };
+                let (height, timestamp) = (results.height, results.timestamp);
+                self.entries.push(Entry { position, height, timestamp, transfer, outcome });
+            }
+        }
+    }
+
+    pub fn into_log(self, must_be_complete: bool) -> Log {
+        Log { validator: self.validator.0, entries: self.entries, must_be_complete }
+    }
+}

@@ -1,0 +1,82 @@
+//! What one run showed, and what many did.
+
+mod summary;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_checker::{Submission, Violation};
+use tidewater_protocol::{Block, Timestamp};
+use tidewater_scenario::FaultKind;
+
+pub use self::summary::{Failure, Spread, Summary};
+use crate::meter::{Effects, Traffic};
+
+/// The outcome of one seed. All counts are from the start of the load.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Run {
+    /// What replays it.
+    pub seed: u64,
+    /// Empty if every promise held.
+    pub violations: Vec<Violation>,
+    /// The longest wait for a new receipt while the network was stable.
+    pub longest_gap: Duration,
+    /// When the load began.
+    pub origin: Timestamp,
+    /// The virtual time from then to the end of the checks.
+    pub duration: Duration,
+    /// How each distinct transfer ended.
+    pub submissions: Vec<Submission>,
+    /// How many of them were refused as busy at least once.
+    pub told_busy: usize,
+    /// For each honest validator.
+    pub traffic: Vec<Traffic>,
+    /// What all validators sent, by kind of message.
+    pub bytes_by_kind: BTreeMap<&'static str, u64>,
+    /// What all validators signed and checked.
+    pub signature_work: BTreeMap<&'static str, u64>,
+    /// The kinds of fault that were injected.
+    pub faults: BTreeSet<FaultKind>,
+    /// What they did.
+    pub effects: Effects,
+    /// The committed blocks.
+    pub chain: Vec<Arc<Block>>,
+    /// How often a validator proved that another had lied.
+    pub evidence_count: u64,
+    /// For each second, the most payload that an honest validator held in memory.
+    pub held_bytes: Vec<u64>,
+    /// What its [`Situation`](crate::Situation) measured.
+    pub figures: BTreeMap<&'static str, f64>,
+    /// How many events were simulated.
+    pub event_count: u64,
+    /// Differs if any event came at another time or in another order.
+    pub fingerprint: u64,
+}
+
+impl Run {
+    /// How long it took to get a receipt, for the transfers sent in these seconds of the load.
+    pub fn latencies(&self, sent_s: std::ops::Range<f64>) -> impl Iterator<Item = Duration> {
+        let is_meant = move |it: &&Submission| {
+            it.position().is_some() && sent_s.contains(&it.sent_at.since(self.origin).as_secs_f64())
+        };
+        self.submissions.iter().filter(is_meant).map(|it| it.ended_at.since(it.sent_at))
+    }
+
+    /// The sum of one figure over the honest validators.
+    pub fn total(&self, figure: impl Fn(&Traffic) -> u64) -> u64 {
+        self.traffic.iter().map(figure).sum()
+    }
+
+    /// How far the honest validator with the most of one figure is above their mean.
+    pub fn max_over_mean(&self, figure: impl Fn(&Traffic) -> u64) -> Option<f64> {
+        let most = self.traffic.iter().map(&figure).max().filter(|&most| most > 0)?;
+        Some(most as f64 * self.traffic.len() as f64 / self.total(figure) as f64)
+    }
+
+    /// The bytes that honest validators fetched, over the bytes that they lacked.
+    pub fn fetched_over_missing(&self) -> Option<f64> {
+        let missing_bytes = self.total(|it| it.missing_bytes);
+        (missing_bytes > 0).then(|| self.total(|it| it.fetched_bytes) as f64 / missing_bytes as f64)
+    }
+}

@@ -1,0 +1,187 @@
+//! Scenarios drawn from a seed.
+//!
+//! Each seed also draws its own network, machines and limits, since one fixed setting would hide
+//! the same bugs in every run. The faults stay within what Tidewater promises to survive: lies,
+//! lost disks and anything that never ends strike only within one set of f validators. Accidents
+//! that pass may strike anyone, even everyone.
+
+use std::time::Duration;
+
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewater_scenario::FaultKind::{self, *};
+use tidewater_scenario::{Fault, FaultPlan, HotSpot, Wan, Who};
+use tidewater_storage::Options;
+
+use super::twins::Twins;
+use super::{AFTERMATH_S, Scenario};
+
+const ACCIDENTS: [FaultKind; 11] = [
+    Crash, Crash, PowerLoss, PowerLoss, Pause, Partition, Partition, Loss, SlowDisk, FullDisk,
+    ClockSkew,
+];
+const LOST_MEMORY: [FaultKind; 3] = [Wipe, Rollback, CorruptDisk];
+const LIES: [FaultKind; 13] = [
+    Withhold,
+    SwapData,
+    Flood,
+    Replay,
+    Forge,
+    Censor,
+    SilentLeader,
+    SlowLeader,
+    SplitVotes,
+    SplitVotes,
+    Equivocate,
+    Equivocate,
+    LieToClients,
+];
+
+/// Above this size a run is dear, so it is kept short and its network stays the reference.
+const SMALL: usize = 16;
+
+impl Scenario {
+    /// A scenario in which everything but the size of the committee comes from the seed.
+    pub fn drawn(validators: usize, seed: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        random.set_stream(validators as u64);
+        let mut scenario = Self::calm(validators, seed);
+        scenario.has_odd_clients = true;
+        scenario.parameters.max_deadline_ahead_ms = *pick(&[16_000, 30_000, 60_000], &mut random);
+        scenario.parameters.max_batch_lifetime_ms = *pick(&[8_000, 30_000], &mut random);
+        if validators <= SMALL {
+            scenario = scenario.varied(&mut random);
+        } else {
+            scenario = scenario.shrunk(128);
+            scenario.workload.rate_per_s = 8.0;
+        }
+        let mut draw =
+            Draw { validators, horizon_s: if validators <= SMALL { 10.0 } else { 5.0 }, random };
+        if draw.max_faulty() > 0 && draw.random.random_ratio(1, 6) {
+            scenario.twins = Twins::draw(validators, draw.horizon_s, &mut draw.random);
+            scenario.workload.seconds = scenario.twins.length().as_secs_f64() + AFTERMATH_S;
+            return scenario;
+        }
+        scenario.with_faults(draw.plan())
+    }
+
+    fn varied(self, random: &mut ChaCha8Rng) -> Self {
+        let mut scenario = self.shrunk(*pick(&[128, 1024], random));
+        // Flooders are held to this, and the simulator has to execute all that they get through.
+        let parameters = &mut scenario.parameters;
+        parameters.author_rate_bytes_per_s = parameters.author_rate_bytes_per_s.min(60_000);
+        parameters.author_window_bytes = parameters.author_window_bytes.min(200_000);
+        parameters.author_window_batches =
+            *pick(&[8, 32, parameters.author_window_batches], random);
+        parameters.max_block_certificates = *pick(&[8, 1024, 1024], random);
+
+        if random.random_ratio(1, 4) {
+            scenario.wan = Wan::local();
+        }
+        scenario.hardware.jitter_us = *pick(&[200, 2_000, 30_000], random);
+        scenario.hardware.sync_us = *pick(&[100, 1_500, 10_000], random);
+        scenario.hardware.work_us = *pick(&[100, 1_500, 10_000], random);
+        if random.random_ratio(2, 3) {
+            scenario.storage = Options::tiny();
+        }
+        scenario.replica.snapshot_interval_bytes = *pick(&[1_000_000, 4_000_000, 1 << 40], random);
+        let ordering = &mut scenario.validator.ordering;
+        ordering.tenure = *pick(
+            &[Duration::ZERO, Duration::from_secs(1), Duration::from_secs(15), ordering.tenure],
+            random,
+        );
+
+        scenario.workload.rate_per_s = *pick(&[4.0, 10.0, 25.0], random);
+        scenario.workload.wallets = *pick(&[3, 64], random);
+        if random.random_ratio(1, 6) {
+            scenario.workload.hot_spot = Some(HotSpot { validator: 0, share: 1.0 });
+        }
+        scenario
+    }
+}
+
+fn pick<'a, T>(choices: &'a [T], random: &mut ChaCha8Rng) -> &'a T {
+    choices.choose(random).expect("there is a choice")
+}
+
+struct Draw {
+    validators: usize,
+    /// Faults begin before this, and last about as long at most.
+    horizon_s: f64,
+    random: ChaCha8Rng,
+}
+
+impl Draw {
+    fn max_faulty(&self) -> usize {
+        (self.validators - 1) / 3
+    }
+
+    fn plan(&mut self) -> FaultPlan {
+        let grave_count = if self.max_faulty() > 0 { self.random.random_range(0..=3) } else { 0 };
+        // Leaders change, so faults can be sure of the same leaders only if they begin together.
+        let ambush_at_s = self.random.random_ratio(1, 2).then(|| self.moment());
+        let mut faults: Vec<Fault> = (0..grave_count).map(|_| self.grave(ambush_at_s)).collect();
+        for _ in 0..self.random.random_range(u32::from(faults.is_empty())..=3) {
+            let mut accident = self.accident();
+            // Bugs live where one fault strikes during the recovery from another.
+            if let Some(earlier) = faults.last().filter(|_| self.random.random_ratio(1, 3)) {
+                let recovery_s = earlier.at_s + earlier.for_s.unwrap_or(0.0);
+                accident.at_s =
+                    (recovery_s + self.random.random_range(0.0..1.5)).min(2.0 * self.horizon_s);
+            }
+            faults.push(accident);
+        }
+        FaultPlan { faults }
+    }
+
+    /// A fault that counts among the f.
+    fn grave(&mut self, ambush_at_s: Option<f64>) -> Fault {
+        let (kinds, endless_share): (&[FaultKind], f64) = match self.random.random_range(0..10) {
+            0..6 => (&LIES, 0.6),
+            6..9 => (&LOST_MEMORY, 0.0),
+            _ => (&[Crash, Pause, Partition], 1.0),
+        };
+        let most = self.max_faulty();
+        let count =
+            if self.random.random_ratio(3, 4) { most } else { self.random.random_range(1..=most) };
+        let who = if ambush_at_s.is_some() { Who::NextLeaders(count) } else { Who::Random(count) };
+        let mut fault = self.fault(kinds, who);
+        fault.at_s = ambush_at_s.unwrap_or(fault.at_s);
+        fault.for_s = fault.for_s.filter(|_| !self.random.random_bool(endless_share));
+        fault
+    }
+
+    fn accident(&mut self) -> Fault {
+        let count = self.random.random_range(1..=self.validators);
+        let who = match self.random.random_range(0..6) {
+            0 => Who::All,
+            1 | 2 => Who::NextLeaders(count.min(self.max_faulty() + 1)),
+            _ => Who::Listed((0..self.validators as u16).sample(&mut self.random, count)),
+        };
+        self.fault(&ACCIDENTS, who)
+    }
+
+    fn fault(&mut self, kinds: &[FaultKind], who: Who) -> Fault {
+        let kind = *pick(kinds, &mut self.random);
+        let longest_s = *pick(&[0.05, 0.4, 0.4, 1.2], &mut self.random) * self.horizon_s;
+        let for_s = self.random.random_range(longest_s / 8.0..longest_s);
+        let amounts: &[f64] = match kind {
+            Loss => &[1.0, 10.0, 40.0, 70.0],
+            SlowDisk => &[20.0, 100.0, 500.0, 3000.0],
+            FullDisk => &[0.0, 1.0, 140.0, 200.0, 280.0],
+            CorruptDisk => &[1.0, 5.0, 40.0],
+            ClockSkew => &[-5000.0, -1200.0, -400.0, 400.0, 1200.0, 5000.0],
+            _ => &[],
+        };
+        Fault {
+            amount: amounts.choose(&mut self.random).copied(),
+            one_way: kind == Partition && self.random.random_ratio(1, 4),
+            ..Fault::new(kind, who, self.moment(), Some(for_s))
+        }
+    }
+
+    fn moment(&mut self) -> f64 {
+        self.random.random_range(0.5..self.horizon_s)
+    }
+}

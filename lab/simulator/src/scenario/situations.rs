@@ -1,0 +1,251 @@
+//! Named situations, each with figures that it must show on top of the seven promises.
+
+use std::ops::Range;
+
+use tidewater_checker::{Ending, Promise, Submission, Violation};
+use tidewater_scenario::FaultKind::{self, *};
+use tidewater_scenario::{Burst, Fault, FaultPlan, HotSpot, Who};
+
+use crate::{Run, Scenario, Spread, Trace, simulate};
+
+/// The mean size of the workload's transfers.
+const TRANSFER_BYTES: f64 = 503.0;
+/// By how much limits are shrunk where the point is to exceed them.
+const SHRINKAGE: u32 = 1024;
+const OVERLOAD_S: Range<f64> = 6.0..26.0;
+
+/// A hard case that Tidewater claims to come through.
+#[derive(Clone, Copy)]
+pub struct Situation {
+    /// What `--situation` calls it.
+    pub name: &'static str,
+    arrange: fn(Scenario) -> Scenario,
+    figures: fn(&Scenario, &Run) -> Vec<Figure>,
+}
+
+/// A measurement, and the range that it must lie in.
+struct Figure(&'static str, f64, Range<f64>);
+
+const fn situation(
+    name: &'static str,
+    arrange: fn(Scenario) -> Scenario,
+    figures: fn(&Scenario, &Run) -> Vec<Figure>,
+) -> Situation {
+    Situation { name, arrange, figures }
+}
+
+impl Situation {
+    /// Every situation. `docs/simulator.md` describes them.
+    pub const ALL: [Self; 19] = [
+        situation("leaders-crash", |it| next_leaders(it, Crash), all_acked),
+        situation("leaders-silent", |it| next_leaders(it, SilentLeader), all_acked),
+        situation("leaders-drag", |it| next_leaders(it, SlowLeader), all_acked),
+        situation("leaders-censor", |it| next_leaders(it, Censor), all_acked),
+        situation("leaders-equivocate", |it| next_leaders(it, Equivocate), all_acked),
+        situation("leaders-split-votes", |it| next_leaders(it, SplitVotes), all_acked),
+        situation("withhold", |it| authors(it, Withhold), fetched_all),
+        situation("swap-data", |it| authors(it, SwapData), fetched_all),
+        situation("heal-majority", |it| heal(it, 6, 10, 130.0), fetched_fairly),
+        situation("heal-third", |it| heal(it, 33, 100, 220.0), fetched_fairly),
+        situation("glut", glut, memory_is_flat),
+        situation("flood", flood, survived_flood),
+        situation("overload", overload, degraded_gracefully),
+        situation("hot-spot", hot_spot, spread_evenly),
+        situation("repeats", repeats, |_, _| Vec::new()),
+        situation("all-lose-power", |it| restart(it, PowerLoss, Who::All), all_acked),
+        situation("one-more-restarts", one_more_restarts, all_acked),
+        situation("wipe", |it| restart_leaders(it, Wipe), all_acked),
+        situation("rollback", |it| restart_leaders(it, Rollback), all_acked),
+    ];
+
+    /// The situation for a committee on the reference network.
+    pub fn scenario(&self, validators: usize, seed: u64) -> Scenario {
+        (self.arrange)(Scenario::calm(validators, seed))
+    }
+
+    /// Runs a [`Self::scenario`]. A figure out of its range is a violation.
+    pub fn simulate(&self, scenario: &Scenario, trace: Option<&Trace>) -> Run {
+        let mut run = simulate(scenario, trace);
+        if run.violations.is_empty() {
+            for Figure(name, value, range) in (self.figures)(scenario, &run) {
+                run.figures.insert(name, value);
+                if !range.contains(&value) {
+                    let detail = format!("{name} is {value:.3}, outside {range:?}");
+                    run.violations.push(Violation::new(Promise::Recovery, detail));
+                }
+            }
+        }
+        run
+    }
+}
+
+fn third(scenario: &Scenario) -> usize {
+    ((scenario.validators - 1) / 3).max(1)
+}
+
+fn with(scenario: Scenario, faults: impl Into<Vec<Fault>>) -> Scenario {
+    scenario.with_faults(FaultPlan { faults: faults.into() })
+}
+
+fn next_leaders(mut scenario: Scenario, kind: FaultKind) -> Scenario {
+    scenario.workload.rate_per_s = 10.0;
+    let at_s = 1.0 + (scenario.seed % 16) as f64 / 16.0;
+    let who = Who::NextLeaders(third(&scenario));
+    with(scenario, [Fault::new(kind, who, at_s, None)])
+}
+
+fn authors(scenario: Scenario, kind: FaultKind) -> Scenario {
+    let who = Who::Random(third(&scenario));
+    with(scenario, [Fault::new(kind, who, 0.0, None)])
+}
+
+/// Cuts `part` in `whole` of the validators off for 15 s. Nearly each transfer makes a batch.
+fn heal(mut scenario: Scenario, part: usize, whole: usize, rate_per_s: f64) -> Scenario {
+    let who = Who::Random((scenario.validators * part / whole).max(1));
+    scenario.workload.rate_per_s = rate_per_s;
+    with(scenario, [Fault::new(Partition, who, 1.0, Some(15.0))])
+}
+
+fn restart(scenario: Scenario, kind: FaultKind, who: Who) -> Scenario {
+    with(scenario, [Fault::new(kind, who, 6.0, Some(1.0))])
+}
+
+fn restart_leaders(scenario: Scenario, kind: FaultKind) -> Scenario {
+    let who = Who::NextLeaders(third(&scenario));
+    restart(scenario, kind, who)
+}
+
+/// Both faults draw from one shuffle, so the second has exactly one victim more.
+fn one_more_restarts(scenario: Scenario) -> Scenario {
+    let down = Fault::new(Crash, Who::Random(third(&scenario)), 1.0, None);
+    let more = Fault::new(PowerLoss, Who::Random(third(&scenario) + 1), 6.0, Some(1.0));
+    with(scenario, [down, more])
+}
+
+fn repeats(mut scenario: Scenario) -> Scenario {
+    scenario.has_odd_clients = true;
+    scenario.parameters.max_deadline_ahead_ms = 14_000;
+    let replay = Fault::new(Replay, Who::Random(third(&scenario)), 0.0, Some(20.0));
+    with(scenario, [replay, Fault::new(PowerLoss, Who::All, 5.0, Some(1.0))])
+}
+
+/// What all authors together may send, in transfers a second.
+fn capacity_per_s(scenario: &Scenario) -> f64 {
+    scenario.parameters.author_rate_bytes_per_s as f64 * scenario.validators as f64 / TRANSFER_BYTES
+}
+
+/// Every author is offered 1 MB every 50 ms for ten minutes, shrunk.
+fn glut(scenario: Scenario) -> Scenario {
+    let mut scenario = scenario.shrunk(SHRINKAGE);
+    let offered_bytes_per_s = 20e6 / f64::from(SHRINKAGE) * scenario.validators as f64;
+    scenario.workload.rate_per_s = offered_bytes_per_s / TRANSFER_BYTES;
+    scenario.workload.seconds = 600.0;
+    scenario.most_busy_retries = 0;
+    scenario
+}
+
+fn flood(scenario: Scenario) -> Scenario {
+    let who = Who::Random(third(&scenario));
+    with(scenario.shrunk(SHRINKAGE), [Fault::new(Flood, who, 0.0, Some(600.0))])
+}
+
+fn overload(scenario: Scenario) -> Scenario {
+    let mut scenario = scenario.shrunk(SHRINKAGE);
+    let for_s = OVERLOAD_S.end - OVERLOAD_S.start;
+    scenario.workload.bursts = vec![Burst { at_s: OVERLOAD_S.start, for_s, factor: 10.0 }];
+    scenario.workload.rate_per_s = 0.3 * capacity_per_s(&scenario);
+    scenario.workload.seconds = OVERLOAD_S.end + 15.0;
+    scenario.most_busy_retries = 3;
+    scenario
+}
+
+fn hot_spot(mut scenario: Scenario) -> Scenario {
+    scenario.workload.hot_spot = Some(HotSpot { validator: 0, share: 1.0 });
+    (scenario.workload.rate_per_s, scenario.workload.seconds) = (15_000.0, 4.0);
+    scenario
+}
+
+fn acked_share<'a>(submissions: impl Iterator<Item = &'a Submission>) -> f64 {
+    let count =
+        |(acked, all), it: &Submission| (acked + u32::from(it.position().is_some()), all + 1);
+    let (acked, all) = submissions.fold((0, 0), count);
+    f64::from(acked) / f64::from(all)
+}
+
+fn latency_s(run: &Run, sent_s: Range<f64>, quantile: f64) -> f64 {
+    let mut spread = Spread::default();
+    run.latencies(sent_s).for_each(|latency| spread.add(latency.as_secs_f64()));
+    spread.quantile(quantile)
+}
+
+fn all_acked(_: &Scenario, run: &Run) -> Vec<Figure> {
+    vec![Figure("acked_share", acked_share(run.submissions.iter()), 1.0..f64::INFINITY)]
+}
+
+fn fetched_all(scenario: &Scenario, run: &Run) -> Vec<Figure> {
+    let mut figures = all_acked(scenario, run);
+    figures.push(Figure(
+        "missing_bytes",
+        run.total(|it| it.missing_bytes) as f64,
+        1.0..f64::INFINITY,
+    ));
+    figures
+}
+
+fn fetched_fairly(scenario: &Scenario, run: &Run) -> Vec<Figure> {
+    let mut figures = fetched_all(scenario, run);
+    let most_missed = run.traffic.iter().map(|it| it.missing_batches).max().unwrap_or(0);
+    let unevenness = run.max_over_mean(|it| it.served_bytes).unwrap_or(f64::NAN);
+    figures.extend([
+        Figure(
+            "missing_batches",
+            most_missed as f64,
+            20.0 * scenario.validators as f64..f64::INFINITY,
+        ),
+        Figure("fetch_served_max_over_mean", unevenness, 0.0..3.0),
+        Figure("fetched_over_missing", run.fetched_over_missing().unwrap_or(f64::NAN), 0.0..1.3),
+    ]);
+    figures
+}
+
+fn memory_is_flat(scenario: &Scenario, run: &Run) -> Vec<Figure> {
+    let loaded = &run.held_bytes[..run.held_bytes.len().min(scenario.workload.seconds as usize)];
+    let peak = |part: &[u64]| part.iter().max().map_or(f64::NAN, |&most| most as f64);
+    let (early, late) = loaded.split_at(loaded.len() / 2);
+    vec![Figure("late_over_early_held_bytes", peak(late) / peak(early), 0.0..1.5)]
+}
+
+fn survived_flood(scenario: &Scenario, run: &Run) -> Vec<Figure> {
+    memory_is_flat(scenario, run).into_iter().chain(all_acked(scenario, run)).collect()
+}
+
+fn degraded_gracefully(scenario: &Scenario, run: &Run) -> Vec<Figure> {
+    let steady_s = OVERLOAD_S.start + 5.0..OVERLOAD_S.end;
+    let ends_in_it =
+        |it: &&Submission| steady_s.contains(&it.ended_at.since(run.origin).as_secs_f64());
+    let acked = run.submissions.iter().filter(ends_in_it).filter(|it| it.position().is_some());
+    let goodput_per_s = acked.count() as f64 / (steady_s.end - steady_s.start);
+    let count = |ending| run.submissions.iter().filter(|it| it.ending == ending).count() as f64;
+    // Every tenth transfer is a light client's, which asks for less than its fair share.
+    let light_share = acked_share(run.submissions.iter().step_by(10));
+    let recovery = latency_s(run, OVERLOAD_S.end + 10.0..f64::MAX, 0.9)
+        / latency_s(run, 0.0..OVERLOAD_S.start - 1.0, 0.9);
+    vec![
+        Figure(
+            "goodput_over_capacity",
+            goodput_per_s / capacity_per_s(scenario),
+            0.9..f64::INFINITY,
+        ),
+        Figure("refused", count(Ending::Refused), 1.0..f64::INFINITY),
+        Figure("unanswered", count(Ending::Unanswered), 0.0..1.0),
+        Figure("light_clients_acked_share", light_share, 0.95..f64::INFINITY),
+        Figure("latency_after_over_before", recovery, 0.0..1.5),
+    ]
+}
+
+fn spread_evenly(scenario: &Scenario, run: &Run) -> Vec<Figure> {
+    let mut figures = all_acked(scenario, run);
+    let unevenness = run.max_over_mean(|it| it.sent_bytes).unwrap_or(f64::NAN);
+    figures.push(Figure("egress_max_over_mean", unevenness, 0.0..3.0));
+    figures
+}

@@ -1,0 +1,168 @@
+//! What every part of a run shares: time, luck, the network, and those who watch.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewater_checker::Promise;
+use tidewater_protocol::{Committee, Recipients, Timestamp, codec};
+use tidewater_scenario::FaultKind;
+use tidewater_testkit::{START, TestNetwork};
+use tidewater_validator::Message;
+
+use crate::Scenario;
+use crate::agenda::Agenda;
+use crate::clients::ClientEvent;
+use crate::faults::FaultEvent;
+use crate::host::{HostId, Task};
+use crate::meter::{Meter, repairs};
+use crate::network::{Dropped, Network};
+use crate::watch::Watch;
+
+const LONGEST_TRACE_LINE: usize = 600;
+
+/// Which part of a run to print, line by line. Printing changes nothing about the run.
+#[derive(Clone, Debug, Default)]
+pub struct Trace {
+    /// Whose inputs and actions. Faults, changes of state and clients' answers are always shown.
+    pub validators: Vec<u16>,
+    /// From when, counted from the first start of the validators.
+    pub from: Duration,
+}
+
+pub enum Event {
+    /// Is void unless the host's process is still the one that it was meant for.
+    Host {
+        host: HostId,
+        life: u32,
+        task: Task,
+    },
+    Client(ClientEvent),
+    Fault(FaultEvent),
+    Patrol,
+}
+
+pub struct Surroundings<'a> {
+    pub scenario: &'a Scenario,
+    pub keys: TestNetwork,
+    /// The validators' view of the committee, which counts their checks.
+    pub committee: Arc<Committee>,
+    pub agenda: Agenda<Event>,
+    pub random: ChaCha8Rng,
+    pub network: Network,
+    pub meter: Meter,
+    pub watch: Watch,
+    /// For each host, which process runs there, if any.
+    lives: Vec<Option<u32>>,
+    started_count: u32,
+    trace: Option<&'a Trace>,
+}
+
+impl<'a> Surroundings<'a> {
+    pub fn new(scenario: &'a Scenario, trace: Option<&'a Trace>) -> Self {
+        let size = scenario.validators;
+        let wallets = scenario.workload.wallets.into();
+        let mut keys = TestNetwork::with(size, wallets, scenario.parameters.clone());
+        // Tickets are signatures on the network's name, so each run needs a name of its own.
+        keys.genesis.name = format!("run {}", scenario.seed);
+        keys.committee = Meter::new(size).committee(&keys.genesis);
+        let (placement, meter) = (scenario.wan.place(size), Meter::new(size));
+        Self {
+            scenario,
+            committee: meter.committee(&keys.genesis),
+            agenda: Agenda::new(START),
+            random: ChaCha8Rng::seed_from_u64(scenario.seed),
+            network: Network::new(scenario, &placement),
+            watch: Watch::new(keys.committee.clone()),
+            lives: vec![None; 2 * size],
+            started_count: 0,
+            keys,
+            meter,
+            trace,
+        }
+    }
+
+    pub fn now(&self) -> Timestamp {
+        self.agenda.now()
+    }
+
+    /// A moment that many microseconds from now.
+    pub fn soon(&mut self, range_us: RangeInclusive<u64>) -> Timestamp {
+        Timestamp(self.now().0 + self.random.random_range(range_us))
+    }
+
+    pub fn life(&self, host: HostId) -> Option<u32> {
+        self.lives[host.index()]
+    }
+
+    pub fn set_running(&mut self, host: HostId, is_running: bool) {
+        self.started_count += 1;
+        self.lives[host.index()] = is_running.then_some(self.started_count);
+    }
+
+    /// Gives a task to the process that now runs on `host`, if there is one.
+    pub fn assign(&mut self, at: Timestamp, host: HostId, task: Task) {
+        if let Some(life) = self.life(host) {
+            self.agenda.schedule(at, Event::Host { host, life, task });
+        }
+    }
+
+    /// Tells two hosts, after the time that redialling takes, that their link is up.
+    pub fn connect(&mut self, one: HostId, other: HostId) {
+        let can_talk = self.network.is_open(one, other) && self.network.is_open(other, one);
+        let both_run = self.life(one).and(self.life(other)).is_some();
+        if can_talk && both_run && one.validator != other.validator {
+            let handshake_us = 4 * self.network.one_way_us(one.validator, other.validator);
+            let at = self.soon(handshake_us..=handshake_us + 200_000);
+            self.assign(at, one, Task::Connected(other.validator));
+            self.assign(at, other, Task::Connected(one.validator));
+        }
+    }
+
+    pub fn send(&mut self, from: HostId, to: &Recipients, message: Message) {
+        let (lane, size_bytes) = (message.lane(), codec::encoded_size(&message));
+        if size_bytes > lane.max_message_bytes() {
+            let detail = format!("sent a {} of {size_bytes} bytes", message.kind());
+            return self.watch.accuse(from.validator, Promise::Recovery, &detail);
+        }
+        let (message, now, mut copies) = (Rc::new(message), self.now(), 0);
+        let peers = to.resolve(from.validator, self.scenario.validators);
+        for host in peers.into_iter().flat_map(HostId::copies) {
+            let Some(life) = self.lives.get(host.index()).copied().flatten() else { continue };
+            match self.network.carry((from, host), (lane, size_bytes), now, &mut self.random) {
+                Ok(arrival) => {
+                    let task = Task::Receive { from: from.validator, message: message.clone() };
+                    self.agenda.schedule(arrival, Event::Host { host, life, task });
+                    copies += 1;
+                    for batch in repairs(&message, to) {
+                        self.meter.on_repair(from.validator, host.validator, batch);
+                    }
+                }
+                Err(Dropped::Cut) => self.meter.effect(FaultKind::Partition, "frames cut", 1),
+                Err(Dropped::Lost) => self.meter.effect(FaultKind::Loss, "frames lost", 1),
+                Err(Dropped::QueueFull) => {}
+            }
+        }
+        self.meter.on_sent(from.validator, &message, copies * size_bytes as u64);
+    }
+
+    /// Traces something that concerns the whole run.
+    pub fn note(&self, what: fmt::Arguments<'_>) {
+        let age = self.now().since(START);
+        if self.trace.is_some_and(|trace| age >= trace.from) {
+            let line: String = what.to_string().chars().take(LONGEST_TRACE_LINE).collect();
+            println!("{:9.4} {line}", age.as_secs_f64());
+        }
+    }
+
+    /// Traces a detail of one host's work.
+    pub fn detail(&self, host: HostId, what: fmt::Arguments<'_>) {
+        if self.trace.is_some_and(|trace| trace.validators.contains(&host.validator.0)) {
+            self.note(format_args!("{host} {what}"));
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! One run: start the network, load it while the faults happen, read it back, and judge it.
+
+use std::time::Duration;
+
+use tidewater_checker::{Log, Progress, Promise, RECOVERY_LIMIT, check_recovery, judge};
+use tidewater_protocol::{Timestamp, TransferId};
+use tidewater_scenario::FaultKind;
+use tidewater_testkit::START;
+
+use crate::clients::{Clients, Flight};
+use crate::faults::{Injector, Stability};
+use crate::host::{Host, HostId};
+use crate::read_back::ReadBack;
+use crate::surroundings::{Event, Surroundings, Trace};
+use crate::{Run, Scenario};
+
+const STEP: Duration = Duration::from_millis(100);
+const PATROL_INTERVAL: Duration = Duration::from_millis(250);
+/// How long an honest validator may go without getting any closer to having everything.
+const REPAIR_LIMIT: Duration = Duration::from_secs(30);
+/// A transfer that waits this long on a stable network was starved, even if others were not.
+const STARVATION_LIMIT: Duration = Duration::from_secs(25);
+
+/// Runs a scenario to its end, or to the first rule that is broken.
+pub fn simulate(scenario: &Scenario, trace: Option<&Trace>) -> Run {
+    let mut world = World::new(Surroundings::new(scenario, trace));
+    let load = world.start_up();
+    world.load_and_judge(load)
+}
+
+struct World<'a> {
+    around: Surroundings<'a>,
+    hosts: Vec<Host>,
+    /// Sums up the whole course of the run, to show that a seed always takes the same.
+    fingerprint: u64,
+    event_count: u64,
+}
+
+/// What exists only once the network is up.
+struct Load {
+    origin: Timestamp,
+    clients: Clients,
+    injector: Injector,
+    stability: Stability,
+    held_bytes: Vec<u64>,
+}
+
+impl<'a> World<'a> {
+    fn new(mut around: Surroundings<'a>) -> Self {
+        let ids = around.committee.members().flat_map(HostId::copies);
+        let mut hosts: Vec<Host> = ids.map(|id| Host::new(id, &mut around)).collect();
+        for host in &mut hosts {
+            let is_twinned = around.scenario.twins.validators.contains(&host.id.validator);
+            if is_twinned {
+                around.watch.write_off(host.id.validator);
+            }
+            host.condition.is_down = host.id.is_twin && !is_twinned;
+            host.start(&mut around);
+        }
+        Self { around, hosts, fingerprint: 0, event_count: 0 }
+    }
+
+    fn start_up(&mut self) -> Load {
+        let is_ready = |host: &Host| host.awake().is_none_or(|it| it.readiness.is_caught_up());
+        while self.is_sound() && !self.honest_hosts().all(is_ready) {
+            self.advance(STEP, None);
+            if self.around.now() > START + RECOVERY_LIMIT {
+                self.around.watch.report(Promise::Recovery, "a new network did not start".into());
+            }
+        }
+        let around = &mut self.around;
+        around.note(format_args!("the load begins"));
+        around.meter.restart();
+        around.agenda.schedule(around.now(), Event::Patrol);
+        Load {
+            origin: around.now(),
+            clients: Clients::start(around),
+            injector: Injector::start(around),
+            stability: Stability::default(),
+            held_bytes: Vec::new(),
+        }
+    }
+
+    fn load_and_judge(mut self, mut load: Load) -> Run {
+        while self.is_sound() && (load.injector.pending_count > 0 || !load.clients.are_done()) {
+            self.advance(STEP, Some(&mut load));
+        }
+        let logs = self.read_back(&mut load);
+        let Load { origin, clients, stability, held_bytes, .. } = load;
+        let Clients { flights, mut record, .. } = clients;
+        record.submissions.extend(flights.iter().map(|flight| flight.submission));
+
+        let firsts = flights.iter().filter(|flight| !flight.is_repeat);
+        let submissions: Vec<_> = firsts.clone().map(|flight| flight.submission).collect();
+        let progress = Progress::new(origin, &submissions, &stability.outages);
+        let mut violations = std::mem::take(&mut self.around.watch.violations);
+        if violations.is_empty() {
+            let keys = &self.around.keys;
+            violations = judge(&keys.committee, &keys.opening_balances, &record, &logs);
+            violations.extend(check_recovery(&progress));
+            violations
+                .extend(firsts.clone().find_map(|flight| starvation(flight, origin, &stability)));
+        }
+        self.collect_effects();
+        let Surroundings { meter, watch, scenario, .. } = &self.around;
+        let honest = self.around.committee.members().filter(|&it| watch.is_honest(it));
+        Run {
+            seed: scenario.seed,
+            violations,
+            longest_gap: progress.longest_gap().0,
+            origin,
+            duration: self.around.now().since(origin),
+            told_busy: firsts.filter(|flight| flight.was_told_busy).count(),
+            submissions,
+            traffic: honest.map(|validator| meter.traffic[validator.as_usize()]).collect(),
+            bytes_by_kind: meter.bytes_by_kind.clone(),
+            signature_work: meter.signature_work(),
+            faults: scenario.faults.faults.iter().map(|fault| fault.kind).collect(),
+            effects: meter.effects.clone(),
+            chain: watch.chain.clone(),
+            evidence_count: watch.evidence_count,
+            held_bytes,
+            figures: Default::default(),
+            event_count: self.event_count,
+            fingerprint: self.fingerprint,
+        }
+    }
+
+    fn is_sound(&self) -> bool {
+        self.around.watch.violations.is_empty()
+    }
+
+    fn honest_hosts(&self) -> impl Iterator<Item = &Host> {
+        self.hosts.iter().filter(|host| self.around.watch.is_honest(host.id.validator))
+    }
+
+    fn advance(&mut self, by: Duration, mut load: Option<&mut Load>) {
+        let until = self.around.now() + by;
+        while self.is_sound()
+            && let Some(event) = self.around.agenda.next_until(until)
+        {
+            self.event_count += 1;
+            let (around, hosts) = (&mut self.around, &mut self.hosts);
+            match (event, load.as_deref_mut()) {
+                (Event::Host { host, life, task }, _) if around.life(host) == Some(life) => {
+                    let mark = around.now().0 ^ (host.index() as u64) << 52;
+                    self.fingerprint = (self.fingerprint.rotate_left(5) ^ mark).wrapping_mul(31);
+                    hosts[host.index()].perform(task, around);
+                }
+                (Event::Client(event), Some(load)) => load.clients.handle(event, hosts, around),
+                (Event::Fault(event), Some(load)) => {
+                    load.injector.handle(event, hosts, around);
+                    load.stability.review(hosts, load.injector.is_split, around);
+                }
+                (Event::Patrol, Some(load)) => self.patrol(load),
+                _ => {}
+            }
+        }
+    }
+
+    fn patrol(&mut self, load: &mut Load) {
+        let (around, hosts) = (&mut self.around, &self.hosts);
+        load.stability.review(hosts, load.injector.is_split, around);
+        if !load.clients.are_done() {
+            load.clients.audit(hosts, around);
+        }
+        if around.now().since(load.origin).as_secs() >= load.held_bytes.len() as u64 {
+            around.watch.check_quotas();
+            let limit_bytes = around.scenario.validator.dissemination.intake_bytes;
+            for host in hosts {
+                let Some(status) = host.awake().map(|process| process.status()) else { continue };
+                around.detail(host.id, format_args!("{:?}", status.ordering));
+                around.watch.on_status(host.id.validator, &status, limit_bytes);
+            }
+            load.held_bytes.push(std::mem::take(&mut around.watch.peak_held_bytes));
+        }
+        around.agenda.schedule(around.now() + PATROL_INTERVAL, Event::Patrol);
+    }
+
+    /// Waits until every sound validator serves all that was committed, and reads it.
+    fn read_back(&mut self, load: &mut Load) -> Vec<Log> {
+        let flights = load.clients.flights.iter().map(|flight| flight.submission);
+        let acked: Vec<TransferId> =
+            flights.filter_map(|it| it.position().map(|_| it.id)).collect();
+        let height = self.around.watch.chain.len();
+        let running = self.honest_hosts().filter(|host| host.process.is_some());
+        let mut unfinished: Vec<_> = running
+            .map(|host| (host.id, ReadBack::new(host.id.validator, &acked), self.around.now()))
+            .collect();
+        let mut logs = Vec::new();
+        while self.is_sound() && !unfinished.is_empty() {
+            for (host, mut reading, mut advanced_at) in std::mem::take(&mut unfinished) {
+                let Some(process) = self.hosts[host.index()].process.as_deref() else { continue };
+                let before = reading.progress();
+                let lack = reading.advance(process, height, &mut self.around);
+                if reading.progress() > before {
+                    advanced_at = self.around.now();
+                }
+                match lack.as_ref().filter(|_| load.stability.majority.contains(&host)) {
+                    None => {
+                        load.clients.record.lookups.append(&mut reading.lookups);
+                        logs.push(reading.into_log(lack.is_none()));
+                    }
+                    Some(lack) if self.around.now().since(advanced_at) > REPAIR_LIMIT => {
+                        self.around.watch.accuse(host.validator, Promise::AckedIsSaved, lack);
+                    }
+                    Some(_) => unfinished.push((host, reading, advanced_at)),
+                }
+            }
+            self.advance(STEP * u32::from(!unfinished.is_empty()), Some(load));
+        }
+        logs
+    }
+
+    fn collect_effects(&mut self) {
+        let meter = &mut self.around.meter;
+        meter.effect(FaultKind::Loss, "packets sent again", self.around.network.retransmissions);
+        for deed in self.hosts.iter().flat_map(|host| host.plot.deeds()) {
+            meter.effect(deed.kind, deed.name, deed.count);
+        }
+    }
+}
+
+fn starvation(
+    flight: &Flight,
+    origin: Timestamp,
+    stability: &Stability,
+) -> Option<tidewater_checker::Violation> {
+    let sent = flight.submission;
+    if flight.was_told_busy || sent.ended_at.since(sent.sent_at) < STARVATION_LIMIT {
+        return None;
+    }
+    let (waited, from) = Progress::new(origin, &[sent], &stability.outages).longest_gap();
+    let detail = format!("{:?} waited {waited:?} on a stable network, from {from:?}", sent.id);
+    (waited >= STARVATION_LIMIT)
+        .then(|| tidewater_checker::Violation::new(Promise::Recovery, detail))
+}
