@@ -9,6 +9,7 @@ use tidewater_protocol::{
 };
 
 use crate::Parcel;
+use crate::checkers::is_checker;
 use crate::queue::Pending;
 
 /// Work for any thread. Jobs may finish in any order, but each must finish.
@@ -57,7 +58,10 @@ impl Job {
             Work::Check { batch, signer } => {
                 let header = *batch.header();
                 let sign = |()| signer.share(committee, &header).signature;
-                Finding::Checked { header, verdict: check(&batch, committee).map(sign) }
+                Finding::Checked {
+                    header,
+                    verdict: check(&batch, committee, signer.index()).map(sign),
+                }
             }
             Work::Sign { header, signer } => Finding::Signed {
                 digest: header.digest(),
@@ -104,9 +108,9 @@ impl fmt::Debug for Job {
     }
 }
 
-fn check(batch: &Batch, committee: &Committee) -> Result<(), BatchError> {
+fn check(batch: &Batch, committee: &Committee, me: ValidatorIndex) -> Result<(), BatchError> {
     batch.check_fields(committee)?;
-    batch.check_signatures(committee)
+    if is_checker(committee, batch, me) { batch.check_signatures(committee) } else { Ok(()) }
 }
 
 /// An honest forwarder has checked every transfer, so one bad one condemns the parcel.

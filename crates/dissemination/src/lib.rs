@@ -25,6 +25,7 @@
 mod action;
 mod author;
 mod bucket;
+mod checkers;
 mod collector;
 mod fetch;
 mod holdings;

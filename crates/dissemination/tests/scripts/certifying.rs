@@ -159,3 +159,26 @@ fn d10_credit_buys_one_copy_for_each_offer() {
     (0..5).for_each(|_| cluster.deliver(1, 0, credit.clone()));
     assert_eq!(cluster.sent_of("push").count(), 4);
 }
+
+/// Who signs a forgery is exactly who does not check.
+#[test]
+fn d8_every_quorum_holds_f_plus_one_checkers_and_the_work_is_shared_evenly() {
+    for size in 2..=13 {
+        let mut spared = vec![0; size];
+        let committee = Cluster::new(size).network.committee;
+        for attempt in 0..120 {
+            let mut cluster = Cluster::new(size);
+            let forgery = forged(&cluster.network.transfer(0, 1, 1 + attempt));
+            let batch = cluster.network.batch(1, cluster.now, &[forgery]);
+            for peer in (0..size as u16).filter(|&peer| peer != 1) {
+                cluster.deliver(1, peer, Message::Push(batch.clone()));
+            }
+            cluster.sent_of("shares").for_each(|sent| spared[usize::from(sent.from)] += 1);
+            let unchecked = cluster.sent_of("shares").count();
+            assert_eq!(committee.quorum() - unchecked, committee.one_honest(), "of {size}");
+        }
+        let mean = spared.iter().sum::<usize>() / (size - 1);
+        spared.remove(1);
+        assert!(spared.iter().all(|&times| times >= mean / 2), "{spared:?}");
+    }
+}
