@@ -20,6 +20,7 @@ use crate::intake::Intake;
 use crate::job::{Finding, Work};
 use crate::limits::Limits;
 use crate::presence::Presence;
+use crate::short_cut::{EarlyShares, ShortCut};
 use crate::writes::Writes;
 use crate::{Action, Admission, ClientId, Config, Message, Outcome, Parcel};
 
@@ -64,6 +65,8 @@ pub struct Dissemination {
     intake: Intake,
     writes: Writes,
     collector: Collector,
+    short_cut: ShortCut,
+    early_shares: EarlyShares,
     fetcher: Fetcher,
     server: Server,
     presence: Presence,
@@ -97,6 +100,8 @@ impl Dissemination {
             intake: Intake::new(&limits),
             writes: Writes::default(),
             collector: Collector::default(),
+            short_cut: ShortCut::default(),
+            early_shares: EarlyShares::new(limits.size),
             fetcher: Fetcher::new(limits.size),
             server: Server::new(&limits),
             presence: Presence::new(limits.size),
@@ -133,7 +138,7 @@ impl Dissemination {
         self.presence.heard(now, from);
         self.step(now, out, |this, step| match message {
             Message::Push(batch) => this.on_push(step, from, batch),
-            Message::Shares(shares) => this.on_shares(from, &shares),
+            Message::Shares(shares) => this.on_shares(now, from, &shares),
             Message::Offer(headers) => this.on_offer(step, from, &headers),
             Message::Credit(digests) => this.author.batches.on_credit(step, from, &digests),
             Message::Fetch(headers) => this.server.on_fetch(step, from, &headers),
@@ -187,6 +192,12 @@ impl Dissemination {
     /// Stretches the batch interval and the timeouts, from the next input on.
     pub fn set_pace(&mut self, pace: Pace) {
         self.limits.pace = pace;
+    }
+
+    /// Names who will propose the next block. It gets every share, and makes
+    /// certificates itself instead of waiting for the authors' (D9).
+    pub fn set_leader(&mut self, leader: Option<ValidatorIndex>) {
+        self.short_cut.leader = leader;
     }
 
     /// Whether a batch that has not been executed yet is on the disk.
@@ -249,6 +260,7 @@ impl Dissemination {
         }
         self.author.batches.offer_overdue(step, &self.collector);
         self.start_checks(step);
+        self.short_cut.advance(step);
         self.collector.start_jobs(step);
         self.fetcher.advance(step, &self.presence, self.writes.has_room());
         self.server.advance(step);
@@ -258,6 +270,7 @@ impl Dissemination {
 
     fn earliest_timer(&self) -> Timestamp {
         let always = (self.author.batches.next_wake(&self.limits))
+            .min(self.short_cut.next_wake())
             .min(self.writes.next_wake())
             .min(self.fetcher.next_wake())
             .min(self.server.next_wake());

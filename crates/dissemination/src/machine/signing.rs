@@ -80,6 +80,9 @@ impl Dissemination {
             self.intake.admit(step, digest, &header);
             self.holdings.raise(digest, &header, Stage::Uncertified).payload =
                 Payload::Unchecked(batch);
+            for share in self.early_shares.take(&digest) {
+                self.collector.add(&self.committee, digest, &header, share);
+            }
         }
     }
 
@@ -128,7 +131,7 @@ impl Dissemination {
             let Some(holding) = self.holdings.get(&digest) else { continue };
             let Payload::Unchecked(batch) = &holding.payload else { continue };
             if self.intake.is_shunned(step.now, holding.header.author) {
-                self.holdings.remove(&digest);
+                self.reject(&digest);
             } else {
                 self.intake.check_started(batch.header());
                 step.run(Work::Check { batch: batch.clone(), signer: self.signer.clone() });
@@ -151,9 +154,14 @@ impl Dissemination {
             holding.share = OwnShare::Signed(signature);
             self.store(step, batch);
         } else {
-            self.holdings.remove(&digest);
+            self.reject(&digest);
             self.intake.shun(step.now, header.author);
         }
+    }
+
+    fn reject(&mut self, digest: &BatchDigest) {
+        self.holdings.remove(digest);
+        self.collector.forget(digest);
     }
 
     /// Writes a batch that is ours, or checked, or certified.
@@ -202,22 +210,30 @@ impl Dissemination {
             }
         }
         for (author, shares) in by_author {
-            if author == self.limits.me {
-                self.on_shares(author, &shares);
-            } else {
+            self.short_cut.share(&shares);
+            self.on_shares(step.now, self.limits.me, &shares);
+            if author != self.limits.me {
                 step.send(author, Message::Shares(shares));
             }
         }
     }
 
-    pub(super) fn on_shares(&mut self, signer: ValidatorIndex, shares: &[BatchShare]) {
+    pub(super) fn on_shares(
+        &mut self,
+        now: Timestamp,
+        signer: ValidatorIndex,
+        shares: &[BatchShare],
+    ) {
+        let is_leading = self.short_cut.leader == Some(self.limits.me);
         for &BatchShare { digest, signature } in shares {
-            if let Some(holding) = self.holdings.get(&digest)
-                && holding.stage() == Stage::Uncertified
-                && holding.header.author == self.limits.me
-            {
-                let share = Share { signer, signature };
-                self.collector.add(&self.committee, digest, &holding.header, share);
+            let share = Share { signer, signature };
+            match self.holdings.get(&digest) {
+                Some(held) if held.stage() > Stage::Uncertified => {}
+                Some(held) if is_leading || held.header.author == self.limits.me => {
+                    self.collector.add(&self.committee, digest, &held.header, share);
+                }
+                None if is_leading => self.early_shares.keep(now, digest, share),
+                _ => {}
             }
         }
     }

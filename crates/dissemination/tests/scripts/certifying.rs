@@ -182,3 +182,29 @@ fn d8_every_quorum_holds_f_plus_one_checkers_and_the_work_is_shared_evenly() {
         assert!(spared.iter().all(|&times| times >= mean / 2), "{spared:?}");
     }
 }
+
+fn lead(cluster: &mut Cluster, leader: u16) {
+    for at in 0..cluster.nodes.len() as u16 {
+        cluster.input(at, |machine, _, _| machine.set_leader(Some(ValidatorIndex(leader))));
+    }
+}
+
+#[test]
+fn d9_the_leader_makes_the_certificate_without_the_author() {
+    let mut cluster = Cluster::new(7);
+    lead(&mut cluster, 6);
+    cluster.lose(|sent| sent.to == 0);
+    cluster.submit_one(0);
+    assert_eq!(cluster.certified.iter().map(|it| it.0).collect::<Vec<_>>(), [6]);
+}
+
+#[test]
+fn d9_shares_that_overtake_their_batch_count_when_it_comes() {
+    let mut cluster = Cluster::new(7);
+    lead(&mut cluster, 6);
+    cluster.lose(|sent| sent.to == 0 || (sent.to == 6 && sent.message.kind() == "push"));
+    cluster.submit_one(0);
+    assert!(cluster.certified.is_empty());
+    cluster.deliver(0, 6, Message::Push(cluster.batches_by(0).remove(0)));
+    assert_eq!(cluster.certified.len(), 1);
+}

@@ -213,8 +213,8 @@ impl Ordering {
     }
 
     /// Who will propose the next block, as far as this validator can tell.
-    pub fn leaders(&self) -> Vec<ValidatorIndex> {
-        self.collector.into_iter().collect()
+    pub fn next_proposer(&self) -> Option<ValidatorIndex> {
+        self.collector
     }
 
     /// The first height committed above the rounds that were sat out after the start.

@@ -18,6 +18,7 @@ impl Validator {
                 self.relay_from_ordering(now, action, actions);
             }
         }
+        self.dissemination.set_leader(self.ordering.next_proposer());
         self.chain.advance(now, |digest| self.dissemination.holds(digest), actions);
         if let Some(height) = self.ordering.rejoined_at() {
             self.vitals.on_rejoined(height);
