@@ -46,6 +46,7 @@ pub struct Meter {
     pub traffic: Vec<Traffic>,
     pub bytes_by_kind: BTreeMap<&'static str, u64>,
     pub effects: Effects,
+    pub snapshot_joins: u64,
     /// Sent to a validator that had missed them, and not stored there since.
     repaired: BTreeSet<(ValidatorIndex, BatchDigest)>,
     work: Arc<SignatureWork>,
@@ -57,6 +58,7 @@ impl Meter {
             traffic: vec![Traffic::default(); size],
             bytes_by_kind: BTreeMap::new(),
             effects: Effects::new(),
+            snapshot_joins: 0,
             repaired: BTreeSet::new(),
             work: Arc::default(),
         }

@@ -118,7 +118,11 @@ impl<'a> World<'a> {
             faults: scenario.faults.faults.iter().map(|fault| fault.kind).collect(),
             effects: meter.effects.clone(),
             chain: watch.chain.clone(),
-            evidence_count: watch.evidence_count,
+            reached: [
+                ("lies proven", watch.evidence_count),
+                ("joins from a snapshot", meter.snapshot_joins),
+            ]
+            .into(),
             held_bytes,
             figures: Default::default(),
             event_count: self.event_count,

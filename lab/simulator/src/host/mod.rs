@@ -144,6 +144,11 @@ impl Host {
         {
             self.fail(&error, world);
         }
+        if self.process.as_ref().is_some_and(|process| process.wants_restart) {
+            world.meter.snapshot_joins += 1;
+            self.kill(world);
+            self.start(world);
+        }
     }
 
     /// Puts the host into a new condition. Killing is left to the caller, who knows how.

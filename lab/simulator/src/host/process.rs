@@ -31,6 +31,7 @@ pub struct Process {
     pub reader: Reader,
     pub door: Door,
     pub readiness: Readiness,
+    pub wants_restart: bool,
     workers: Workers,
     clock: Clock,
     extra_sync_us: u64,
@@ -60,6 +61,7 @@ impl Process {
             store,
             reader: replica.reader,
             readiness: Readiness::Starting,
+            wants_restart: false,
             workers: Workers {
                 vote_writer: replica.votes,
                 votes: Default::default(),
@@ -225,6 +227,7 @@ impl Process {
                 self.workers.blocks.push_back(block);
                 self.schedule(Task::Execute, work_us, world);
             }
+            Action::Restart => self.wants_restart = true,
             Action::Report(event) => self.report(event, world),
         }
     }

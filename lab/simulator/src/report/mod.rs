@@ -42,8 +42,8 @@ pub struct Run {
     pub effects: Effects,
     /// The committed blocks.
     pub chain: Vec<Arc<Block>>,
-    /// How often a validator proved that another had lied.
-    pub evidence_count: u64,
+    /// How often some rare things happened, to show that runs get to them.
+    pub reached: BTreeMap<&'static str, u64>,
     /// For each second, the most payload that an honest validator held in memory.
     pub held_bytes: Vec<u64>,
     /// What its [`Situation`](crate::Situation) measured.

@@ -41,6 +41,8 @@ pub struct Summary {
     pub signature_work: BTreeMap<&'static str, u64>,
     /// For each kind of fault: in how many runs it was injected and took effect, and what it did.
     pub faults: BTreeMap<FaultKind, BTreeMap<&'static str, u64>>,
+    /// How often some rare things happened.
+    pub reached: BTreeMap<&'static str, u64>,
     /// The virtual time of all runs.
     pub simulated_s: f64,
     /// How many events that took.
@@ -119,6 +121,7 @@ impl Summary {
         self.events += run.event_count;
         self.add_transfers(run);
         self.add_figures(run);
+        add_up(&mut self.reached, &run.reached);
         add_up(&mut self.bytes_by_kind, &run.bytes_by_kind);
         add_up(&mut self.signature_work, &run.signature_work);
         for kind in &run.faults {
@@ -192,7 +195,7 @@ impl fmt::Display for Summary {
         for (kind, &bytes) in &self.bytes_by_kind {
             write!(out, "{kind} {:.1}%  ", 100.0 * bytes as f64 / total_bytes)?;
         }
-        writeln!(out)?;
+        writeln!(out, "\n{:32}{:?}", "reached", self.reached)?;
         for (kind, counts) in &self.faults {
             writeln!(out, "{:32}{counts:?}", kind.to_string())?;
         }

@@ -86,9 +86,10 @@ impl Scenario {
             scenario.storage = Options::tiny();
         }
         scenario.replica.snapshot_interval_bytes = *pick(&[1_000_000, 4_000_000, 1 << 40], random);
+        scenario.validator.join_lead = Duration::from_secs(*pick(&[2, 5, 60], random));
         let ordering = &mut scenario.validator.ordering;
         ordering.tenure = *pick(
-            &[Duration::ZERO, Duration::from_secs(1), Duration::from_secs(15), ordering.tenure],
+            &[Duration::ZERO, Duration::from_secs(1), ordering.tenure, ordering.tenure],
             random,
         );
 
