@@ -18,6 +18,9 @@ use crate::{Layout, clock, files, process};
 const DETAIL_EVERY_S: usize = 3;
 const METRICS_TIMEOUT: Duration = Duration::from_millis(800);
 
+/// The one counter in which it matters which peer is meant.
+pub(crate) const EVIDENCE: &str = "evidence_total";
+
 /// What one validator used from the start of the load until it had drained, over all restarts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
@@ -183,7 +186,8 @@ fn counters(page: &str) -> BTreeMap<String, f64> {
         let is_counter = ["_total", "_sum", "_count"].iter().any(|end| name.ends_with(end));
         if let (true, Ok(value)) = (is_counter && !name.starts_with('#'), value.parse::<f64>()) {
             let labels = labels.split(',').filter_map(|label| label.split_once('='));
-            let kept = labels.filter(|(key, _)| *key != "peer").map(|(_, v)| v.trim_matches('"'));
+            let is_kept = |key: &str| key != "peer" || name.ends_with(EVIDENCE);
+            let kept = labels.filter(|(key, _)| is_kept(key)).map(|(_, v)| v.trim_matches('"'));
             let key = [name.trim_start_matches("tidewater_")].into_iter().chain(kept);
             *sums.entry(key.collect::<Vec<_>>().join("/")).or_default() += value;
         }

@@ -14,7 +14,7 @@ pub use self::costs::Costs;
 use crate::inject::{is_excused, is_malicious};
 use crate::latencies::Latencies;
 use crate::summary::{Counted, Run};
-use crate::usage::Usage;
+use crate::usage::{EVIDENCE, Usage};
 use crate::{Strike, Summary};
 
 /// What a run measured, and whether the promises held.
@@ -162,7 +162,7 @@ impl Report {
             logs_compared: summary.logs.len(),
             log_length: longest.map_or(0, |log| log.whole_length()),
             timeline: timeline(summary, run, &honest),
-            violations: violations(summary),
+            violations: violations(summary, &honest),
         })
     }
 }
@@ -212,7 +212,7 @@ fn timeline(summary: &Summary, run: &Run, honest: &[&Usage]) -> Vec<Second> {
     (0..last_receipt.max(run.workload.seconds.ceil() as u64)).map(row).collect()
 }
 
-fn violations(summary: &Summary) -> Vec<Violation> {
+fn violations(summary: &Summary, honest: &[&Usage]) -> Vec<Violation> {
     let Summary { layout, strikes, logs, .. } = summary;
     let mut violations = summary.violations.clone();
     violations.extend(compare_logs(logs, summary.traffic.acked_length));
@@ -223,6 +223,14 @@ fn violations(summary: &Summary) -> Vec<Violation> {
     if !unread.is_empty() {
         let detail = format!("no shard read the logs of the honest validators {unread:?}");
         violations.push(Violation::new(Promise::AckedIsSaved, detail));
+    }
+    // No client can see a vote. But a restart that forgot one would be a fork waiting to happen.
+    for accused in layout.everyone().filter(|&one| !is_malicious(one, strikes)) {
+        if honest.iter().any(|usage| usage.counters.contains_key(&format!("{EVIDENCE}/{accused}")))
+        {
+            let detail = format!("a peer holds proof that honest validator {accused} lied");
+            violations.push(Violation::new(Promise::OneLog, detail));
+        }
     }
     violations.extend(check_recovery(&summary.progress));
     violations

@@ -1,0 +1,209 @@
+//! Short runs of `tidewater-lab` on real validator processes. They assert the promises, that every
+//! transfer got its receipt, and that every fault took effect; never a speed.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use tempfile::TempDir;
+use tidewater_bench::{Report, Site, files};
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater-lab");
+
+/// A folder to work in, and a share of the machine: each run takes about two cores.
+struct Lab {
+    folder: TempDir,
+    _turn: Option<MutexGuard<'static, ()>>,
+}
+
+impl Lab {
+    fn new() -> Self {
+        static SMALL_MACHINE: Mutex<()> = Mutex::new(());
+        let is_small = std::thread::available_parallelism().unwrap().get() < 8;
+        let turn = is_small.then(|| SMALL_MACHINE.lock().unwrap_or_else(PoisonError::into_inner));
+        let shipped = Path::new(PROGRAM).with_file_name("tidewater");
+        assert!(shipped.exists(), "run `cargo build -p tidewater` first, or test the workspace");
+        Self { folder: tempfile::tempdir().unwrap(), _turn: turn }
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    fn write(&self, name: &str, text: &str) {
+        std::fs::write(self.path(name), text).unwrap();
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(PROGRAM);
+        command.args(arguments.split_whitespace()).current_dir(&self.folder);
+        command
+    }
+
+    #[track_caller]
+    fn expect(&self, status: i32, arguments: &str) -> String {
+        let output = self.command(arguments).output().unwrap();
+        let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+        assert_eq!(output.status.code(), Some(status), "{arguments}\n{said}");
+        said
+    }
+
+    #[track_caller]
+    fn bench(&self, options: &str) -> Report {
+        self.expect(0, &format!("bench --wallets 1000 --dir data --json report.json {options}"));
+        assert_eq!(std::fs::read_dir(self.path("data")).unwrap().count(), 0, "it cleans up");
+        files::read_json(&self.path("report.json")).unwrap()
+    }
+}
+
+/// Runs four validators under faults, each written `KIND WHO AT_S [FOR_S [AMOUNT]]`.
+#[track_caller]
+fn assert_survives(seconds: u32, faults: &[&str]) -> Report {
+    let lab = Lab::new();
+    let table = |fault: &&str| {
+        let words = ["kind", "who", "at_s", "for_s", "amount"].iter().zip(fault.split(' '));
+        let line = |(key, word): (&&str, &str)| match word.starts_with(char::is_alphabetic) {
+            true => format!("{key} = '{word}'\n"),
+            false => format!("{key} = {word}\n"),
+        };
+        format!("[[fault]]\n{}", words.map(line).collect::<String>())
+    };
+    lab.write("faults.toml", &faults.iter().map(table).collect::<String>());
+    let report =
+        lab.bench(&format!("--validators 4 --rate 400 --seconds {seconds} --faults faults.toml"));
+    assert_eq!(report.acked, report.offered, "{report}");
+    assert_eq!(report.faults.len(), faults.len());
+    assert!(report.faults.iter().all(|fault| fault.took_effect == Some(true)), "{report}");
+    report
+}
+
+#[test]
+fn a_trace_over_a_wide_area_network_gets_every_answer_right() {
+    let lab = Lab::new();
+    lab.write(
+        "wan.toml",
+        "regions = ['a', 'b']\nvalidators = [1, 1]\nround_trip_ms = [[2, 80], [80, 2]]",
+    );
+    lab.write(
+        "trace.csv",
+        "at_us,from,to,amount,memo_bytes,via\n\
+         0,1,2,1000000000,4096,0;1;2;3\n\
+         10,3,4,600000000,0,0\n\
+         10,3,5,600000000,0,3\n\
+         20,6,7,18446744073709551615,0,\n\
+         30,8,8,5,0,\n\
+         1000000,9,10,0,0,\n",
+    );
+    let report = lab.bench("--validators 4 --trace trace.csv --wan wan.toml");
+    // One of wallet 3's two payments and the huge one are rejected; the zero is refused.
+    assert_eq!((report.offered, report.acked, report.rejected, report.refused), (6, 5, 2, 1));
+    assert_eq!((report.log_length, report.logs_compared), (5, 4));
+    assert!(report.latency_ms.p50.unwrap() >= 80.0, "no quorum is within one region");
+    assert_eq!(report.latency_ms.max, None);
+    for picture in ["latency", "timeline", "breakdown"] {
+        lab.expect(0, &format!("plot {picture} report.json --out picture.svg"));
+        assert!(std::fs::read_to_string(lab.path("picture.svg")).unwrap().contains("<text"));
+    }
+}
+
+#[test]
+fn acks_survive_a_power_loss_everywhere_and_disks_that_forget() {
+    assert_survives(16, &["power-loss all 2 1", "wipe [1] 7 0.5", "rollback [1] 13 0.5"]);
+}
+
+#[test]
+fn receipts_resume_when_leaders_stop_and_the_network_splits() {
+    let faults = [
+        "pause next-leaders:1 1 3",
+        "partition [0,1] 6 2",
+        "loss all 10 2 2",
+        "crash next-leaders:1 13 1",
+    ];
+    assert_survives(15, &faults);
+}
+
+#[test]
+fn a_failing_disk_and_a_wrong_clock_cost_no_answer() {
+    let faults = [
+        "slow-disk [2] 1 2 100",
+        "clock-skew [2] 3 2 3000",
+        "full-disk [2] 6 2 0",
+        "corrupt-disk [2] 9 1 20",
+        "crash [2] 10 1",
+    ];
+    assert_survives(12, &faults);
+}
+
+#[test]
+fn one_lie_after_another_costs_no_answer() {
+    let faults = [
+        "withhold [3] 1 3",
+        "swap-data [3] 4 3",
+        "replay [3] 1 9",
+        "forge [3] 7 3",
+        "flood [3] 10 1",
+        "lie-to-clients [3] 11 3",
+    ];
+    assert_survives(14, &faults);
+}
+
+/// Apart from the other lies, after which no client would still be talking to the liar.
+#[test]
+fn clients_catch_a_validator_that_lies_to_them() {
+    let report = assert_survives(4, &["lie-to-clients [3] 1"]);
+    assert!(report.clients["bad_answers"] > 0, "{report}");
+    assert!(report.faults[0].effects["false_expiries"] > 0, "{report}");
+    assert!(report.faults[0].effects["false_balances"] > 0, "{report}");
+}
+
+#[test]
+fn a_leader_that_turns_cannot_stop_or_fork_the_log() {
+    for kind in ["silent-leader", "slow-leader", "censor", "split-votes", "equivocate"] {
+        assert_survives(5, &[&format!("{kind} next-leaders:1 1 4")]);
+    }
+}
+
+/// Two "hosts" in folders of their own, whose validators are stopped however the test ends.
+struct Hosts(Lab);
+
+impl Hosts {
+    /// Runs a step on both at once, with the host's number for each `#`.
+    fn step(&self, step: &str, options: &str) -> [Option<i32>; 2] {
+        let command = format!("{step} --dir host# --shard #/2 {options}");
+        let start = |host| self.0.command(&command.replace('#', host)).spawn().unwrap();
+        ["0", "1"].map(start).map(|mut running| running.wait().unwrap().code())
+    }
+}
+
+impl Drop for Hosts {
+    fn drop(&mut self) {
+        for host in ["host0", "host1"] {
+            let _ = self.0.command(&format!("stop --dir {host}")).output();
+        }
+    }
+}
+
+#[test]
+fn the_steps_run_as_shards_and_validators_that_are_gone_fail_the_check() {
+    let hosts = Hosts(Lab::new());
+    let (lab, fine) = (&hosts.0, [Some(0); 2]);
+    let port = Site::on_loopback(4).unwrap()[0].first_port;
+    let network = format!("--hosts 127.0.0.1,127.0.0.1 --first-port {port} --validators 4");
+    assert_eq!(hosts.step("prepare", &format!("{network} --wallets 1000")), fine);
+    assert_eq!(hosts.step("start", "--wait"), fine);
+    let start = (SystemTime::now() + Duration::from_secs(4)).duration_since(UNIX_EPOCH).unwrap();
+    let load = format!("--start-at {} --rate 400 --seconds 2 --hot-spot 0:0.5", start.as_secs());
+    assert_eq!(hosts.step("load", &load), fine);
+    assert_eq!(hosts.step("check", "--summary #.json"), fine);
+
+    lab.expect(0, "merge 0.json 1.json --json report.json");
+    let report: Report = files::read_json(&lab.path("report.json")).unwrap();
+    assert!(report.offered > 600 && report.acked == report.offered, "{report}");
+    assert_eq!((report.log_length, report.logs_compared), (report.offered, 4));
+    assert!(lab.expect(2, "merge 0.json").contains("only 1 of 2 shards"));
+
+    lab.expect(0, "stop --dir host1");
+    lab.expect(1, "check --dir host1 --shard 1/2 --summary 1.json");
+    assert!(lab.expect(1, "merge 0.json 1.json").contains("P2: validator 2 cannot be read"));
+}
