@@ -1,0 +1,78 @@
+# For `promtool test rules`: twenty healthy minutes raise no alert, and twenty bad ones raise all.
+rule_files:
+  - alerts.yml
+evaluation_interval: 1m
+
+tests:
+  - interval: 1m
+    input_series:
+      - series: up{job="tidewater"}
+        values: 1x20 0x20
+      - series: tidewater_ready
+        values: 1x20 0x20
+      - series: tidewater_commit_age_seconds
+        values: 1x20 60+60x20
+      - series: tidewater_quorum_size
+        values: 3x41
+      - series: tidewater_peer_up{peer="1"}
+        values: 1x41
+      - series: tidewater_peer_up{peer="2"}
+        values: 1x41
+      - series: tidewater_peer_up{peer="3"}
+        values: 1x20 0x20
+      - series: tidewater_evidence_total{peer="3"}
+        values: _x21 1x20
+      - series: tidewater_disk_full
+        values: 0x20 1x20
+      - series: tidewater_disk_available_bytes
+        values: 2100x20 2000-100x20
+      - series: tidewater_work_seconds_bucket{kind="sync-log",le="0.1024"}
+        values: 0+60x20 1200x20
+      - series: tidewater_work_seconds_bucket{kind="sync-log",le="0.0256"}
+        values: 0+60x20 1200x20
+      - series: tidewater_work_seconds_bucket{kind="sync-log",le="+Inf"}
+        values: 0+60x41
+      - series: tidewater_repairs_total
+        values: 0x20 1+1x20
+      - series: tidewater_archive_failures_total
+        values: 0x20 30+30x20
+      - series: tidewater_stage_seconds_count{stage="fetch"}
+        values: 0+60x41
+      - series: tidewater_stage_seconds_sum{stage="fetch"}
+        values: 0+6x20 300+180x20
+      - series: tidewater_transfers_submitted_total
+        values: 0+100x41
+      - series: tidewater_transfers_refused_total{reason="busy"}
+        values: 0+1x20 30+10x20
+      - series: tidewater_thread_starved_seconds_total{thread="core"}
+        values: 0+1x20 50+30x20
+      - series: tidewater_failed_rounds_total
+        values: 0+1x20 25+5x20
+      - series: tidewater_peer_outbox_bytes{peer="2",lane="batches"}
+        values: 1000x20 4000000x20
+      - series: tidewater_peer_malformed_messages_total{peer="3"}
+        values: _x21 1+1x20
+    promql_expr_test:
+      - eval_time: 20m
+        expr: ALERTS
+        exp_samples: []
+      - eval_time: 41m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="TidewaterDown"}', value: 1 }
+          - { labels: '{alertname="TidewaterNotReady"}', value: 1 }
+          - { labels: '{alertname="TidewaterNoCommits"}', value: 1 }
+          - { labels: '{alertname="TidewaterQuorumAtRisk"}', value: 1 }
+          - { labels: '{alertname="TidewaterEvidence"}', value: 1 }
+          - { labels: '{alertname="TidewaterDiskFull"}', value: 1 }
+          - { labels: '{alertname="TidewaterDiskFilling"}', value: 1 }
+          - { labels: '{alertname="TidewaterDiskSlow"}', value: 1 }
+          - { labels: '{alertname="TidewaterDiskDamage"}', value: 1 }
+          - { labels: '{alertname="TidewaterArchiveFailing"}', value: 1 }
+          - { labels: '{alertname="TidewaterSlowReceipts"}', value: 1 }
+          - { labels: '{alertname="TidewaterRefusing"}', value: 1 }
+          - { labels: '{alertname="TidewaterShortOfCpu"}', value: 1 }
+          - { labels: '{alertname="TidewaterRoundsFailing"}', value: 1 }
+          - { labels: '{alertname="TidewaterPeerDown"}', value: 1 }
+          - { labels: '{alertname="TidewaterPeerSlow"}', value: 1 }
+          - { labels: '{alertname="TidewaterPeerMisbehaving"}', value: 1 }
