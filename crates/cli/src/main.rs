@@ -12,7 +12,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
-use crate::commands::{audit, credential, node, pay, read, receipt, wallet};
+use crate::commands::{audit, credential, evidence, node, pay, read, receipt, wallet};
 use crate::output::{Ending, Output};
 
 #[global_allocator]
@@ -57,6 +57,9 @@ enum Command {
     ///
     /// It reads a running validator through its API, or with --data or --config a stopped one's disk.
     Audit(audit::Audit),
+    /// Verify proof that a validator lied.
+    #[command(subcommand)]
+    Evidence(evidence::Evidence),
     /// Run one validator.
     Node(node::Node),
     /// Found a network together with other firms.
@@ -84,6 +87,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<Ending> {
         Command::Status(command) => block_on(command.run(output)),
         Command::Receipt(command) => block_on(command.run(output)),
         Command::Audit(command) => command.run(output),
+        Command::Evidence(command) => command.run(output),
         Command::Node(command) => command.run(),
         Command::Genesis(command) => command.run(output),
         Command::Credential(command) => command.run(output),

@@ -2,6 +2,7 @@
 
 pub mod audit;
 pub mod credential;
+pub mod evidence;
 pub mod node;
 pub mod pay;
 pub mod read;

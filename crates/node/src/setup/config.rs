@@ -223,6 +223,16 @@ mod tests {
     }
 
     #[test]
+    fn the_shipped_example_is_the_defaults_with_its_data_under_var_lib() {
+        let mut config =
+            NodeConfig { data: "/var/lib/tidewater/data".into(), ..Default::default() };
+        config.archive.location = "/var/lib/tidewater/archive".into();
+        let expected = explain(&toml::to_string(&config).unwrap());
+        let shipped = include_str!("../../../../deploy/node.toml");
+        assert!(shipped == expected, "deploy/node.toml should be:\n{expected}");
+    }
+
+    #[test]
     fn a_written_file_reads_back_with_paths_from_its_folder() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("node.toml");

@@ -45,14 +45,17 @@ fn peers(genesis: &Genesis, settings: &PeersConfig) -> Vec<Peer> {
 
 fn limits(lane: Lane, parameters: &Parameters) -> LaneLimits {
     let frame_bytes = lane.max_message_bytes();
-    let window_bytes = parameters.author_window_bytes as usize;
+    let one_second_bytes = parameters.author_rate_bytes_per_s as usize;
     let (outbox_bytes, intake_bytes, intake_rate) = match lane {
         // Far above what a leader sends to one peer, yet a flooder cannot bury the core.
         Lane::Control => (4 * MIB, MIB, Rate { bytes_per_second: 8 << 20, burst_bytes: 8 << 20 }),
-        // A batch waits here only for its check and its sync, which half a window outlasts.
-        Lane::Batches => {
-            (window_bytes.min(64 * MIB), (window_bytes / 2).min(32 * MIB), batch_rate(parameters))
-        }
+        // An author that is further ahead of a peer than this offers its batches again later.
+        // On the way in, a batch holds its credit only for its check and its sync.
+        Lane::Batches => (
+            one_second_bytes.clamp(4 * MIB, 64 * MIB),
+            (one_second_bytes / 2).clamp(2 * MIB, 32 * MIB),
+            batch_rate(parameters),
+        ),
         // We asked for what comes, so there is no reason to slow it down.
         Lane::Repair => (8 * MIB, 8 * MIB, Rate::UNLIMITED),
     };

@@ -1,0 +1,110 @@
+//! What clients hear at the door.
+
+use std::time::Duration;
+
+use tidewater_client::{BalanceQuery, LogQuery, Lookup, Reason};
+use tidewater_node::Hooks;
+use tidewater_protocol::{
+    Currency, NetworkId, Outcome, Position, Transfer, TransferOrder, WalletId, WalletKey,
+};
+
+use crate::harness::{FUNDS, Testnet, now, payer, wait_until};
+
+fn balance(testnet: &Testnet, index: usize) -> Option<u64> {
+    let query = BalanceQuery::latest(payer().id(), Currency::USD);
+    testnet.ask(index, async |it| it.balance(query).await).ok().map(|it| it.balance.amount)
+}
+
+#[test]
+fn each_bad_transfer_is_refused_for_its_reason_and_harms_no_other() {
+    let testnet = Testnet::running(1);
+    let changed = |change: fn(&mut TransferOrder)| {
+        let mut order = testnet.order();
+        change(&mut order);
+        payer().sign(&order).unwrap()
+    };
+    let forged = {
+        let (one, other) = (testnet.transfer(), testnet.transfer());
+        Transfer::assemble(one.signed_bytes().to_vec(), &other.signature()).unwrap()
+    };
+    let stranger = WalletKey::from_seed(&[9; 32]).sign(&testnet.order()).unwrap();
+    let (transfers, expected): (Vec<_>, Vec<_>) = [
+        (testnet.transfer(), Ok(Outcome::Applied)),
+        (forged, Err(Reason::BadSignature)),
+        (stranger, Err(Reason::UnknownSender)),
+        (changed(|it| it.amount = 0), Err(Reason::ZeroAmount)),
+        (changed(|it| it.network = NetworkId([0; 16])), Err(Reason::WrongNetwork)),
+        (changed(|it| it.currency = "XXX".parse().unwrap()), Err(Reason::UnknownCurrency)),
+        (changed(|it| it.payee = WalletId([0; 32])), Err(Reason::WeakKey)),
+        (changed(|it| it.deadline = now() - Duration::from_millis(1)), Err(Reason::DeadlinePassed)),
+        (changed(|it| it.deadline.0 = 0), Err(Reason::DeadlinePassed)),
+        (changed(|it| it.deadline = now() + Duration::from_secs(999)), Err(Reason::DeadlineTooFar)),
+        (changed(|it| it.deadline.0 = u64::MAX), Err(Reason::DeadlineTooFar)),
+        (testnet.transfer(), Ok(Outcome::Applied)),
+    ]
+    .into_iter()
+    .unzip();
+    let answers = testnet.submit(0, &transfers).into_iter();
+    assert_eq!(answers.map(|it| it.map(|it| it.entry().outcome)).collect::<Vec<_>>(), expected);
+    assert_eq!(balance(&testnet, 0), Some(FUNDS - 2));
+}
+
+#[test]
+fn copies_at_every_validator_at_once_move_money_once() {
+    let testnet = Testnet::running(4);
+    let once: Vec<_> = (0..300).map(|_| testnet.transfer()).collect();
+    let (testnet, twice) = (&testnet, &[once.clone(), once].concat());
+    let entries_from = |index| -> Vec<_> {
+        testnet.submit(index, twice).into_iter().map(|it| *it.unwrap().entry()).collect()
+    };
+    let [first, others @ ..] = std::thread::scope(|scope| {
+        let clients = [0, 1, 2, 3].map(|index| scope.spawn(move || entries_from(index)));
+        clients.map(|client| client.join().unwrap())
+    });
+    assert!(others.iter().all(|entries| *entries == first) && first[..300] == first[300..]);
+    for index in 0..4 {
+        assert_eq!(balance(testnet, index), Some(FUNDS - 300));
+        assert_eq!(testnet.metric(index, "tidewater_waiting_transfers"), Some(0.0));
+    }
+}
+
+#[test]
+fn a_retry_gets_the_first_receipt_after_a_restart_of_all_and_past_the_deadline() {
+    let mut testnet = Testnet::running(4);
+    let deadline = now() + Duration::from_secs(8);
+    let transfer = payer().sign(&TransferOrder { deadline, ..testnet.order() }).unwrap();
+    let first = testnet.pay(0, &transfer).unwrap().inclusion;
+
+    (0..4).for_each(|index| testnet.stop(index));
+    testnet.start_the_rest();
+    assert_eq!(testnet.pay(1, &transfer).unwrap().inclusion, first);
+
+    wait_until("execution passes the deadline", || {
+        let status = testnet.ask(2, async |it| it.status().await.unwrap());
+        status.executed_timestamp > deadline + Duration::from_secs(3)
+    });
+    assert_eq!(testnet.pay(2, &transfer).unwrap().inclusion, first);
+    assert_eq!(balance(&testnet, 2), Some(FUNDS - 1));
+}
+
+#[test]
+fn a_validator_that_cannot_know_says_behind_and_never_no() {
+    let mut testnet = Testnet::write(4);
+    testnet.start(0, Hooks::default());
+    let transfer = testnet.transfer();
+    let unfunded = WalletKey::from_seed(&[9; 32]).sign(&testnet.order()).unwrap();
+    let late = TransferOrder { deadline: now() - Duration::from_secs(1), ..testnet.order() };
+    for transfer in [&transfer, &unfunded, &payer().sign(&late).unwrap()] {
+        assert_eq!(testnet.pay(0, transfer), Err(Reason::Behind));
+        let lookup = testnet.ask(0, async |it| it.transfer(transfer.id()).await.unwrap());
+        assert_eq!(lookup, Lookup::Behind);
+    }
+    assert_eq!(balance(&testnet, 0), None);
+    let query = LogQuery { from: Position(0), limit: 1, proofs: false };
+    assert!(testnet.ask(0, async |it| it.log(query).await).is_err());
+    assert_eq!(testnet.admin(0, "/ready"), (503, "starting\n".into()));
+    assert_eq!(testnet.admin(0, "/health").0, 200);
+
+    testnet.start_the_rest();
+    assert!(testnet.pay(0, &transfer).is_ok());
+}

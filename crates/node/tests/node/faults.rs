@@ -1,0 +1,110 @@
+//! A full disk, a lying peer and a broken thread, as the operator sees them.
+
+use std::fs;
+use std::sync::Arc;
+
+use tidewater_client::{Lookup, Reason};
+use tidewater_lab_disk::{Controls, FaultyDisk};
+use tidewater_node::{Hooks, NodeError};
+use tidewater_protocol::{Committee, Signer, Timestamp, ValidatorIndex};
+use tidewater_validator::{Action, Evidence, Input, Machine, Message, ResultsMessage, Status};
+
+use crate::harness::{Testnet, wait_until};
+
+type Edit = fn(&mut Action, &Committee, &dyn Signer);
+
+/// An honest machine whose every action passes through `edit`.
+struct Edited {
+    honest: Box<dyn Machine>,
+    committee: Arc<Committee>,
+    signer: Arc<dyn Signer>,
+    edit: Edit,
+}
+
+impl Machine for Edited {
+    fn handle(&mut self, now: Timestamp, input: Input, actions: &mut Vec<Action>) {
+        self.honest.handle(now, input, actions);
+        actions.iter_mut().for_each(|action| (self.edit)(action, &self.committee, &*self.signer));
+    }
+
+    fn next_wake(&self) -> Timestamp {
+        self.honest.next_wake()
+    }
+
+    fn status(&self) -> Status {
+        self.honest.status()
+    }
+}
+
+fn editing(edit: Edit) -> Hooks {
+    Hooks {
+        machine: Box::new(move |honest, committee, signer| {
+            Box::new(Edited { honest, committee: committee.clone(), signer: signer.clone(), edit })
+        }),
+        ..Hooks::default()
+    }
+}
+
+fn sign_false_results(action: &mut Action, committee: &Committee, signer: &dyn Signer) {
+    if let Action::Send { message: Message::Results(ResultsMessage::Shares(shares)), .. } = action {
+        for signed in shares {
+            signed.statement.root.0[0] ^= 1;
+            *signed = signer.sign(committee, signed.statement);
+        }
+    }
+}
+
+#[test]
+fn proof_of_a_lie_is_kept_shown_and_stands_on_genesis_alone() {
+    let mut testnet = Testnet::write(4);
+    testnet.start(3, editing(sign_false_results));
+    testnet.start_the_rest();
+    let path = testnet.configs[0].data.join("evidence-3-wrong-results.json");
+    wait_until("the proof is saved", || {
+        testnet.pay(0, &testnet.transfer()).is_ok() && path.exists()
+    });
+
+    testnet.stop(3);
+    testnet.stop(0);
+    let saved: Evidence = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+    assert_eq!(saved.check(&testnet.genesis.committee().unwrap()), Ok(()));
+    assert_eq!(saved.culprit(), ValidatorIndex(3));
+
+    testnet.start(0, Hooks::default());
+    let shown: Vec<Evidence> = serde_json::from_str(&testnet.admin(0, "/evidence").1).unwrap();
+    assert_eq!(shown, [saved]);
+    assert_eq!(testnet.metric(0, r#"tidewater_evidence_total{peer="3"}"#), Some(1.0));
+}
+
+#[test]
+fn a_full_disk_stops_admitting_but_not_reading() {
+    let controls = Controls::default();
+    let mut testnet = Testnet::write(4);
+    let switches = controls.clone();
+    let disk = Box::new(move |disk, _: &_, _: &_| Arc::new(FaultyDisk::new(disk, &switches)) as _);
+    testnet.start(0, Hooks { disk, ..Hooks::default() });
+    testnet.start_the_rest();
+    let earlier = testnet.transfer();
+    testnet.pay(0, &earlier).unwrap();
+
+    controls.set_space_left(Some(0));
+    wait_until("it is no longer ready", || {
+        testnet.pay(1, &testnet.transfer()).is_ok() && testnet.admin(0, "/ready").0 == 503
+    });
+    assert!(testnet.pay(0, &testnet.transfer()).is_err_and(Reason::is_temporary));
+    assert_eq!(testnet.metric(0, "tidewater_disk_full"), Some(1.0));
+    let lookup = testnet.ask(0, async |it| it.transfer(earlier.id()).await.unwrap());
+    assert!(matches!(lookup, Lookup::Settled(..)));
+
+    controls.set_space_left(None);
+    wait_until("it takes transfers again", || testnet.pay(0, &testnet.transfer()).is_ok());
+}
+
+#[test]
+fn one_broken_thread_stops_the_whole_node_and_frees_its_folder() {
+    let mut testnet = Testnet::write(1);
+    testnet.start(0, editing(|_, _, _| panic!("a broken invariant, planted by this test")));
+    let ending = testnet.nodes[0].take().unwrap().run_until(std::future::pending());
+    assert!(matches!(ending, Err(NodeError::Panicked("core"))));
+    testnet.start_the_rest();
+}

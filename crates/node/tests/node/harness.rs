@@ -1,0 +1,178 @@
+//! A network of real nodes in this process, on loopback.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::Path;
+use std::time::{Duration, Instant, SystemTime};
+
+use tempfile::TempDir;
+use tidewater_client::{Answer, Client, ClientConfig, Reason, Validator};
+use tidewater_node::{Hooks, Network, NetworkPlan, Node, NodeConfig, Site};
+use tidewater_protocol::{
+    Currency, CurrencyRules, Genesis, OpeningBalance, OpeningBalances, Parameters, Receipt,
+    Reference, Timestamp, Transfer, TransferOrder, ValidatorIndex, WalletKey,
+};
+use tokio::runtime::Runtime;
+
+pub const FUNDS: u64 = 1_000_000;
+
+/// The one wallet that opens with money.
+pub fn payer() -> WalletKey {
+    WalletKey::from_seed(&[1; 32])
+}
+
+pub struct Testnet {
+    pub genesis: Genesis,
+    pub configs: Vec<NodeConfig>,
+    pub nodes: Vec<Option<Node>>,
+    pub runtime: Runtime,
+    folder: TempDir,
+}
+
+impl Testnet {
+    /// Writes a network's files, and starts nothing.
+    pub fn write(size: usize) -> Self {
+        let funds = OpeningBalance { wallet: payer().id(), currency: Currency::USD, amount: FUNDS };
+        let issuer = WalletKey::from_seed(&[0; 32]).id();
+        let ports = free_ports(3 * size);
+        let network = Network::new(NetworkPlan {
+            name: "test".into(),
+            seed: rand::random(),
+            parameters: Parameters::for_committee_of(size),
+            currencies: vec![CurrencyRules {
+                currency: Currency::USD,
+                issuer,
+                minimum_first_credit: 1,
+            }],
+            opening_balances: OpeningBalances::new(vec![funds]).unwrap(),
+            sites: ports.as_chunks().0.iter().copied().map(Site::local).collect(),
+        });
+        let folder = tempfile::tempdir().unwrap();
+        network.write(folder.path()).unwrap();
+        let paths =
+            (0..size).map(|it| Network::config_path(folder.path(), ValidatorIndex(it as u16)));
+        Self {
+            genesis: network.genesis,
+            configs: paths.map(|path| NodeConfig::read(&path).unwrap()).collect(),
+            nodes: (0..size).map(|_| None).collect(),
+            runtime: tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap(),
+            folder,
+        }
+    }
+
+    pub fn running(size: usize) -> Self {
+        let mut testnet = Self::write(size);
+        testnet.start_the_rest();
+        testnet
+    }
+
+    pub fn folder(&self) -> &Path {
+        self.folder.path()
+    }
+
+    pub fn start(&mut self, index: usize, hooks: Hooks) {
+        self.nodes[index] = Some(Node::start(&self.configs[index], hooks).unwrap());
+    }
+
+    /// Starts every node that is not running, and waits until all are ready.
+    pub fn start_the_rest(&mut self) {
+        for index in 0..self.nodes.len() {
+            if self.nodes[index].is_none() {
+                self.start(index, Hooks::default());
+            }
+        }
+        (0..self.nodes.len()).for_each(|index| self.wait_for_readiness(index, "ready"));
+    }
+
+    pub fn stop(&mut self, index: usize) {
+        self.nodes[index].take().unwrap().run_until(async {}).unwrap();
+    }
+
+    pub fn wait_for_readiness(&self, index: usize, readiness: &str) {
+        wait_until(readiness, || self.admin(index, "/ready").1.trim() == readiness);
+    }
+
+    /// The status code and body of a page on a node's admin port.
+    pub fn admin(&self, index: usize, path: &str) -> (u16, String) {
+        get(self.configs[index].admin.listen, path)
+    }
+
+    /// The value of one series, such as `tidewater_peer_up{peer="1"}`.
+    pub fn metric(&self, index: usize, series: &str) -> Option<f64> {
+        let page = self.admin(index, "/metrics").1;
+        page.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok())
+    }
+
+    /// An order to pay somebody one cent within half a minute.
+    pub fn order(&self) -> TransferOrder {
+        TransferOrder {
+            network: self.genesis.network(),
+            payee: WalletKey::from_seed(&[2; 32]).id(),
+            currency: Currency::USD,
+            amount: 1,
+            reference: Reference(rand::random()),
+            deadline: now() + Duration::from_secs(30),
+            memo: Vec::new(),
+        }
+    }
+
+    pub fn transfer(&self) -> Transfer {
+        payer().sign(&self.order()).unwrap()
+    }
+
+    /// Asks one validator alone, over a new connection.
+    pub fn ask<T>(&self, index: usize, question: impl AsyncFnOnce(&Validator) -> T) -> T {
+        self.runtime.block_on(async {
+            let network = tidewater_client::Network::new(&self.genesis).unwrap();
+            let client = Client::new(network, ClientConfig::of(&self.genesis)).unwrap();
+            question(client.validator(ValidatorIndex(index as u16)).unwrap()).await
+        })
+    }
+
+    /// Submits once, and returns what came of each transfer, in their order.
+    pub fn submit(&self, index: usize, transfers: &[Transfer]) -> Vec<Result<Receipt, Reason>> {
+        let mut answers = self.ask(index, async |it| it.submit(transfers).await.unwrap());
+        let answer_to = |transfer: &Transfer| {
+            let subject = Answer::Pending(transfer.id()).subject();
+            match answers.remove(answers.iter().position(|it| it.subject() == subject).unwrap()) {
+                Answer::Settled(receipt) => Ok(receipt),
+                Answer::Refused(_, refusal) => Err(refusal.reason),
+                Answer::Pending(_) => panic!("the validator stopped waiting"),
+            }
+        };
+        transfers.iter().map(answer_to).collect()
+    }
+
+    pub fn pay(&self, index: usize, transfer: &Transfer) -> Result<Receipt, Reason> {
+        self.submit(index, std::slice::from_ref(transfer)).remove(0)
+    }
+}
+
+pub fn now() -> Timestamp {
+    SystemTime::now().into()
+}
+
+/// From below the range that the kernel hands out, so that no connection takes one meanwhile.
+pub fn free_ports(count: usize) -> Vec<u16> {
+    let candidates = std::iter::repeat_with(|| rand::random_range(10_000..32_000));
+    let taken = candidates.filter_map(|port| TcpListener::bind(("127.0.0.1", port)).ok());
+    let listeners: Vec<_> = taken.take(count).collect();
+    listeners.iter().map(|listener| listener.local_addr().unwrap().port()).collect()
+}
+
+pub fn get(address: SocketAddr, path: &str) -> (u16, String) {
+    let mut stream = TcpStream::connect(address).unwrap();
+    write!(stream, "GET {path} HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    let (head, body) = response.split_once("\r\n\r\n").unwrap();
+    (head.split(' ').nth(1).unwrap().parse().unwrap(), body.into())
+}
+
+pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !holds() {
+        assert!(Instant::now() < deadline, "gave up waiting for: {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
