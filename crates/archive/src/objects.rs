@@ -2,7 +2,8 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use object_store::path::Path;
@@ -21,27 +22,35 @@ const REST_AFTER_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub struct ObjectArchive {
     objects: Arc<dyn ObjectStore>,
-    /// Started on first use: a young validator never needs it.
-    runtime: Mutex<Option<Runtime>>,
+    driver: Mutex<Driver>,
     last_timeout: Mutex<Option<Instant>>,
+}
+
+/// What runs the calls. It is started on first use, because a young validator never needs it.
+enum Driver {
+    Unstarted,
+    Running(Runtime),
+    Closed,
 }
 
 impl ObjectArchive {
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
-        Self { objects, runtime: Mutex::default(), last_timeout: Mutex::default() }
+        Self { objects, driver: Mutex::new(Driver::Unstarted), last_timeout: Mutex::default() }
     }
 
     fn runtime(&self) -> io::Result<Handle> {
-        let mut slot = self.runtime.lock();
-        let runtime = match slot.take() {
-            Some(runtime) => runtime,
-            None => Builder::new_multi_thread()
-                .worker_threads(1)
-                .thread_name("archive-io")
-                .enable_all()
-                .build()?,
-        };
-        Ok(slot.insert(runtime).handle().clone())
+        let mut driver = self.driver.lock();
+        if matches!(*driver, Driver::Unstarted) {
+            let mut builder = Builder::new_multi_thread();
+            *driver = Driver::Running(
+                builder.worker_threads(1).thread_name("archive-io").enable_all().build()?,
+            );
+        }
+        if let Driver::Running(runtime) = &*driver {
+            Ok(runtime.handle().clone())
+        } else {
+            Err(closed())
+        }
     }
 
     fn wait_for<T: Send + 'static>(
@@ -55,13 +64,20 @@ impl ObjectArchive {
         }
         let (sender, receiver) = mpsc::sync_channel(1);
         let task = self.runtime()?.spawn(async move { sender.send(call.await).is_ok() });
-        let Ok(outcome) = receiver.recv_timeout(timeout) else {
-            task.abort();
-            *self.last_timeout.lock() = Some(Instant::now());
-            return Err(timed_out());
-        };
-        Ok(outcome?)
+        match receiver.recv_timeout(timeout) {
+            Ok(outcome) => Ok(outcome?),
+            Err(RecvTimeoutError::Disconnected) => Err(closed()),
+            Err(RecvTimeoutError::Timeout) => {
+                task.abort();
+                *self.last_timeout.lock() = Some(Instant::now());
+                Err(timed_out())
+            }
+        }
     }
+}
+
+fn closed() -> io::Error {
+    io::Error::other("the archive has been closed")
 }
 
 impl Archive for ObjectArchive {
@@ -84,13 +100,19 @@ impl Archive for ObjectArchive {
         self.wait_for(RECORD_TIMEOUT, async move { objects.get_range(&path, range).await })
             .map(Vec::from)
     }
+
+    fn close(&self) {
+        // Merely dropping a runtime would wait for its work, and is not allowed inside another.
+        if let Driver::Running(runtime) =
+            std::mem::replace(&mut *self.driver.lock(), Driver::Closed)
+        {
+            runtime.shutdown_background();
+        }
+    }
 }
 
 impl Drop for ObjectArchive {
     fn drop(&mut self) {
-        // Dropping a runtime waits for it, which is not allowed on a thread of another runtime.
-        if let Some(runtime) = self.runtime.get_mut().take() {
-            runtime.shutdown_background();
-        }
+        self.close();
     }
 }

@@ -174,6 +174,17 @@ fn a_server_that_hangs_is_given_up_on_and_left_alone() {
 }
 
 #[test]
+fn closing_the_archive_ends_an_upload_that_hangs() {
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut validator = Validator::on_s3(silent.local_addr().unwrap().port(), "unused");
+    let store = validator.store.clone();
+    let upload = std::thread::spawn(move || validator.grow());
+    let _connection = silent.accept().unwrap();
+    store.close_archive();
+    assert!(upload.join().unwrap().unwrap_err().to_string().contains("has been closed"));
+}
+
+#[test]
 fn wrong_credentials_move_nothing() {
     let (root, port) = (tempfile::tempdir().unwrap(), free_port());
     let _server = Server::start(root.path(), port);

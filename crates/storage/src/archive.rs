@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 
-/// An object store. Calls may block, but must give up within seconds when it is out of reach.
+/// An object store. Calls may block, but must give up when it is out of reach.
 ///
 /// It is not trusted: an object is read back and compared before the local copy is removed,
 /// and every record that comes from it later is checked like one from the disk.
@@ -17,4 +17,7 @@ pub trait Archive: Send + Sync {
 
     /// Reads a part of an object.
     fn get_range(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>>;
+
+    /// Makes every call that is waiting, and every later one, fail at once.
+    fn close(&self);
 }

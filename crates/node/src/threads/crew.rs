@@ -71,6 +71,7 @@ impl Crew {
 impl Drop for Crew {
     fn drop(&mut self) {
         self.parts.mailboxes.close();
+        self.parts.store.close_archive();
         self.threads.drain(..).for_each(|thread| _ = thread.join());
     }
 }

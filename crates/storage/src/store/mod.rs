@@ -80,6 +80,11 @@ impl Store {
         self.log.archive_one_segment()
     }
 
+    /// Frees every thread that is waiting for the archive, for good, so that a validator can stop.
+    pub fn close_archive(&self) {
+        self.log.options().archive.iter().for_each(|archive| archive.close());
+    }
+
     /// The free space on the disk, the reserve included.
     pub fn available_bytes(&self) -> Result<u64, Error> {
         self.log.volume().available_bytes()

@@ -52,6 +52,10 @@ impl Archive for MoodyArchive {
     fn get_range(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
         Ok(self.object(name)?[range.start as usize..range.end as usize].to_vec())
     }
+
+    fn close(&self) {
+        *self.mood.lock() = Mood::Unreachable;
+    }
 }
 
 fn open_archiving(disk: &MemoryDisk, archive: &Arc<MoodyArchive>) -> Store {
