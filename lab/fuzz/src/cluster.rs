@@ -2,10 +2,9 @@
 //!
 //! The simulator explores what timing can do. This is far smaller, so that a fuzzer
 //! can afford a whole run for each input. In the story every validator takes some transfers, and
-//! one is cut off for a while, so that every kind of message is sent, catch-up included.
+//! one is cut off at first and then joins from a snapshot, so that most kinds of message are sent.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -19,14 +18,17 @@ use tidewater_validator::{Action, ClientId, Input, Machine, Message, Validator};
 pub static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::new(4));
 
 const LAGGARD: ValidatorIndex = ValidatorIndex(0);
-const CUT_OFF_MS: Range<u64> = 900..3_500;
-const TRANSFERS_AT_MS: [u64; 4] = [600, 800, 1_000, 3_600];
+const CUT_OFF_FOR_MS: u64 = 3_500;
+/// A transfer is due this often, up to a little after the cut has healed.
+const TRANSFER_INTERVAL_MS: u64 = 500;
+/// Short enough that the laggard joins from a snapshot.
+const JOIN_LEAD: Duration = Duration::from_secs(1);
 const LONGEST_STORY: Duration = Duration::from_secs(25);
 /// Something is tried again this often if it is refused.
 const STEP: Duration = Duration::from_millis(100);
 
 /// How long the log is when the story ends.
-pub const LOG_LENGTH: Position = Position(TRANSFERS_AT_MS.len() as u64);
+pub const LOG_LENGTH: Position = Position(9);
 
 pub fn open_replica(
     disk: &MemoryDisk,
@@ -44,9 +46,10 @@ pub fn open_replica(
     Ok((store, replica))
 }
 
-pub fn start_validator(replica: &Replica, index: ValidatorIndex) -> Validator {
+pub fn start_validator(replica: &Replica, index: ValidatorIndex, now: Timestamp) -> Validator {
     let (committee, signer) = (NETWORK.committee.clone(), NETWORK.signer(index));
-    Validator::new(committee, signer, Default::default(), replica.restored.clone(), START)
+    let config = tidewater_validator::Config { join_lead: JOIN_LEAD, ..Default::default() };
+    Validator::new(committee, signer, config, replica.restored.clone(), now)
 }
 
 pub struct Member {
@@ -57,17 +60,16 @@ pub struct Member {
 }
 
 impl Member {
-    fn new(index: ValidatorIndex) -> Self {
-        let disk = MemoryDisk::new(0);
-        let (store, replica) = open_replica(&disk, index).expect("an empty disk opens");
-        Self { validator: start_validator(&replica, index), disk, store, replica }
+    fn start(index: ValidatorIndex, disk: MemoryDisk, now: Timestamp) -> Self {
+        let (store, replica) = open_replica(&disk, index).expect("the disk is sound");
+        Self { validator: start_validator(&replica, index, now), disk, store, replica }
     }
 
     fn log_length(&self) -> Position {
         self.replica.reader.head().next_position()
     }
 
-    /// Carries out an action other than a send, and returns what the validator hears of it.
+    /// Carries out an action that concerns nobody else, and returns what the validator hears of it.
     fn carry_out(&mut self, action: Action) -> Result<Vec<Input>, Error> {
         let Replica { votes, writer, executor, reader, .. } = &mut self.replica;
         Ok(match action {
@@ -82,7 +84,7 @@ impl Member {
             Action::Execute(block) => {
                 Vec::from_iter(executor.execute(block)?.map(Input::Execution))
             }
-            Action::Send { .. } | Action::Report(_) => Vec::new(),
+            Action::Send { .. } | Action::Report(_) | Action::Restart => Vec::new(),
         })
     }
 }
@@ -93,6 +95,7 @@ pub type Meddler<'a> =
 
 pub struct Cluster {
     pub members: Vec<Member>,
+    has_laggard_joined: bool,
     now: Timestamp,
     inputs: VecDeque<(ValidatorIndex, Input)>,
 }
@@ -100,8 +103,10 @@ pub struct Cluster {
 impl Cluster {
     /// Runs the story until every validator has executed every transfer, or panics.
     pub fn run(meddler: &mut Meddler) -> Self {
-        let members = NETWORK.committee.members().map(Member::new).collect();
-        let mut cluster = Self { members, now: START, inputs: VecDeque::new() };
+        let start = |index| Member::start(index, MemoryDisk::new(0), START);
+        let members = NETWORK.committee.members().map(start).collect();
+        let mut cluster =
+            Self { members, has_laggard_joined: false, now: START, inputs: VecDeque::new() };
         let mut next_step = START;
         while cluster.members.iter().any(|member| member.log_length() < LOG_LENGTH) {
             assert!(cluster.now < START + LONGEST_STORY, "the transfers were never executed");
@@ -128,14 +133,16 @@ impl Cluster {
     /// Offers the next transfer, if it is due, each time to another validator.
     fn step(&mut self) {
         let next = self.members.iter().map(Member::log_length).max().unwrap_or_default().0;
-        if TRANSFERS_AT_MS.get(next as usize).is_some_and(|due_ms| *due_ms <= self.elapsed_ms()) {
+        if next < LOG_LENGTH.0 && next * TRANSFER_INTERVAL_MS <= self.elapsed_ms() {
             let transfers = vec![Verified::assume(NETWORK.transfer(0, 1, 1 + next))];
             let entry = ValidatorIndex((self.elapsed_ms() / 100 % 4) as u16);
             self.inputs
                 .push_back((entry, Input::Submit { ticket: 0, client: ClientId(0), transfers }));
         }
-        for member in &mut self.members {
+        for (index, member) in NETWORK.committee.members().zip(&mut self.members) {
             while member.replica.keeper.step().expect("the disk is sound") {}
+            let missing = member.replica.keeper.take_missing().into_iter();
+            self.inputs.extend(missing.map(|missing| (index, Input::Missing(missing))));
         }
     }
 
@@ -143,6 +150,7 @@ impl Cluster {
         let mut actions = Vec::new();
         while let Some((index, input)) = self.inputs.pop_front() {
             self.members[index.as_usize()].validator.handle(self.now, input, &mut actions);
+            let restarts = actions.iter().any(|action| matches!(action, Action::Restart));
             for action in actions.drain(..) {
                 if let Action::Send { to, message } = &action {
                     if let Some((liar, lie)) = meddler(index, message) {
@@ -154,11 +162,19 @@ impl Cluster {
                     self.members[index.as_usize()].carry_out(action).expect("the disk is sound");
                 self.inputs.extend(heard.into_iter().map(|input| (index, input)));
             }
+            if restarts {
+                self.has_laggard_joined = true;
+                let member = &mut self.members[index.as_usize()];
+                *member = Member::start(index, member.disk.clone(), self.now);
+                self.inputs.retain(|(recipient, _)| *recipient != index);
+            }
         }
     }
 
     fn send(&mut self, from: ValidatorIndex, to: &Recipients, message: &Message) {
-        let is_cut_off = CUT_OFF_MS.contains(&self.elapsed_ms());
+        // The laggard is denied the quicker ways back until it has taken the longest.
+        let is_shortcut = matches!(message.kind(), "blocks" | "chain") && !self.has_laggard_joined;
+        let is_cut_off = self.elapsed_ms() < CUT_OFF_FOR_MS || is_shortcut;
         for peer in to.resolve(from, self.members.len()) {
             if !(is_cut_off && [from, peer].contains(&LAGGARD)) {
                 self.inputs.push_back((peer, Input::Message { from, message: message.clone() }));

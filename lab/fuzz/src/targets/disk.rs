@@ -10,6 +10,7 @@ use tidewater_lab_disk::{Image, MemoryDisk};
 use tidewater_protocol::{Position, ValidatorIndex};
 use tidewater_replica::{Entry, Error};
 use tidewater_storage::Disk;
+use tidewater_testkit::START;
 
 use crate::cluster::{Cluster, LOG_LENGTH, open_replica, start_validator};
 
@@ -75,7 +76,7 @@ pub fn run(mut input: &[u8]) -> bool {
         Err(Error::NoIdentity) => return false,
         outcome => outcome.expect("damage does not keep a validator from starting").1,
     };
-    start_validator(&replica, OWNER);
+    start_validator(&replica, OWNER, START);
     for block in replica.restored.blocks() {
         replica.executor.execute(block.clone()).expect("damage is not fatal");
     }

@@ -24,6 +24,7 @@ pub fn examples() -> Vec<Vec<u8>> {
         by_kind.entry(message.kind()).or_default().push(lie);
         None
     });
+    assert!(by_kind.contains_key("snapshot"), "the story reaches its end the long way");
     let spread = |lies: Vec<Lie>| {
         let step = lies.len().div_ceil(EXAMPLES_OF_A_KIND);
         lies.into_iter().step_by(step)
