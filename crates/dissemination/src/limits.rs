@@ -77,6 +77,11 @@ impl Limits {
         (self.rate_bytes_per_s as f64 * time.as_secs_f64()) as u64
     }
 
+    /// How many transfers the rate cap lets one author send in `time`, at most.
+    pub fn transfers_in(&self, time: Duration) -> usize {
+        (self.bytes_in(time) / LEAST_TRANSFER_WEIGHT_BYTES) as usize
+    }
+
     /// The time between one author's batches (D3).
     pub fn batch_interval(&self) -> Duration {
         self.pace.stretch(NETWORK_BATCH_INTERVAL * self.size as u32)

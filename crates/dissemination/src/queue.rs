@@ -10,16 +10,20 @@ use std::time::Duration;
 
 use tidewater_protocol::{Timestamp, Transfer, TransferId, Verified};
 
+use crate::ClientId;
+
 /// A checked transfer that is not yet in a batch.
 #[derive(Clone, Debug)]
 pub(crate) struct Pending {
     pub id: TransferId,
     pub transfer: Verified<Transfer>,
+    /// Whose it is and since when, so that it can take its place in the queue again.
+    pub accepted: Option<(ClientId, Timestamp)>,
 }
 
 impl Pending {
     pub fn new(transfer: Verified<Transfer>) -> Self {
-        Self { id: transfer.id(), transfer }
+        Self { id: transfer.id(), transfer, accepted: None }
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -63,8 +67,11 @@ impl<Source: Copy + Ord, Item> FairQueue<Source, Item> {
     }
 
     pub fn has_room_for(&self, source: Source) -> bool {
-        let own_bytes = self.lines.get(&source).map_or(0, |line| line.bytes);
-        self.bytes + own_bytes < self.capacity_bytes
+        self.bytes + self.bytes_of(source) < self.capacity_bytes
+    }
+
+    pub fn bytes_of(&self, source: Source) -> u64 {
+        self.lines.get(&source).map_or(0, |line| line.bytes)
     }
 
     /// How long the source's oldest item has been waiting.
@@ -73,14 +80,20 @@ impl<Source: Copy + Ord, Item> FairQueue<Source, Item> {
         oldest.map_or(Duration::ZERO, |entry| now.since(entry.queued_at))
     }
 
-    /// Adds an item. The caller has asked [`Self::has_room_for`], or is putting
-    /// back something that was counted elsewhere.
-    pub fn push(&mut self, now: Timestamp, source: Source, item: Item, bytes: u64) {
+    /// Adds an item, in the order of age. The caller has asked [`Self::has_room_for`],
+    /// or is putting back something that was counted elsewhere.
+    pub fn push(&mut self, queued_at: Timestamp, source: Source, item: Item, bytes: u64) {
         let line = self.lines.entry(source).or_insert_with(|| {
             self.turns.insert((self.progress, source));
             Line { entries: VecDeque::new(), bytes: 0 }
         });
-        line.entries.push_back(Entry { item, bytes, queued_at: now });
+        let place = match line.entries.back() {
+            Some(last) if queued_at < last.queued_at => {
+                line.entries.partition_point(|entry| entry.queued_at < queued_at)
+            }
+            _ => line.entries.len(),
+        };
+        line.entries.insert(place, Entry { item, bytes, queued_at });
         line.bytes += bytes;
         self.bytes += bytes;
     }

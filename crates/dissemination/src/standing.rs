@@ -23,6 +23,10 @@ impl Standing {
         now < self.rests_until
     }
 
+    pub fn is_clean(&self) -> bool {
+        self.strikes == 0
+    }
+
     /// It said no, which cost us one round trip.
     pub fn declined(&mut self, now: Timestamp) {
         self.strike(now, u32::from(self.strikes < MOST_STRIKES_FOR_DECLINING));

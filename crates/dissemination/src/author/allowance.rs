@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::Timestamp;
+use tidewater_protocol::{BatchHeader, Timestamp};
 
 use crate::limits::Limits;
 
@@ -20,17 +20,27 @@ const FREE_BYTES_PER_S: f64 = 250_000.0;
 const OPENING_BYTES: f64 = 32_000.0;
 
 /// Savings stop at what the rate cap lets us author in this time.
-const SAVINGS: Duration = Duration::from_millis(500);
+const SAVINGS: Duration = Duration::from_millis(750);
+
+/// What was authored this long ago counts for about a third.
+const MEMORY: Duration = Duration::from_secs(2);
+
+/// An author is busier than the others if it authors this many times the mean.
+const CLEARLY_MORE: f64 = 1.3;
 
 pub(crate) struct Allowance {
     /// In bytes on the wire. Negative when we had nobody to hand off to.
     balance_bytes: f64,
+    /// The payload that we, and the mean live validator, have lately authored.
+    own_bytes: f64,
+    mean_bytes: f64,
     updated_at: Timestamp,
 }
 
 impl Allowance {
     pub fn new(now: Timestamp, limits: &Limits) -> Self {
-        Self { balance_bytes: OPENING_BYTES * limits.peer_count() as f64, updated_at: now }
+        let balance_bytes = OPENING_BYTES * limits.peer_count() as f64;
+        Self { balance_bytes, own_bytes: 0.0, mean_bytes: 0.0, updated_at: now }
     }
 
     /// The payload that we may author now.
@@ -38,19 +48,34 @@ impl Allowance {
         (self.balance_bytes / limits.peer_count().max(1) as f64) as u64
     }
 
+    /// Whether the others are likely to have room that we lack.
+    pub fn is_busier_than_others(&self) -> bool {
+        self.own_bytes > CLEARLY_MORE * self.mean_bytes
+    }
+
     pub fn pass_time(&mut self, now: Timestamp, limits: &Limits) {
-        self.add(limits, FREE_BYTES_PER_S * now.since(self.updated_at).as_secs_f64());
+        let time = now.since(self.updated_at);
         self.updated_at = now;
+        self.add(limits, FREE_BYTES_PER_S * time.as_secs_f64());
+        let remembered = MEMORY.div_duration_f64(MEMORY + time);
+        self.own_bytes *= remembered;
+        self.mean_bytes *= remembered;
     }
 
     /// Somebody, perhaps we, sent a batch to everyone.
-    pub fn saw_batch(&mut self, limits: &Limits, payload_bytes: u64, live_validators: usize) {
-        let mean_bytes = (payload_bytes * limits.peer_count()) as f64 / live_validators as f64;
-        self.add(limits, TIMES_THE_MEAN * mean_bytes);
+    pub fn saw_batch(&mut self, limits: &Limits, header: &BatchHeader, live_validators: usize) {
+        let (bytes, copies) = (f64::from(header.size_bytes), limits.peer_count() as f64);
+        let mean_bytes = bytes / live_validators as f64;
+        self.mean_bytes += mean_bytes;
+        self.add(limits, TIMES_THE_MEAN * mean_bytes * copies);
+        if header.author == limits.me {
+            self.own_bytes += bytes;
+            self.add(limits, -bytes * copies);
+        }
     }
 
-    pub fn spend(&mut self, limits: &Limits, wire_bytes: u64) {
-        self.add(limits, -(wire_bytes as f64));
+    pub fn handed_off(&mut self, limits: &Limits, bytes: u64) {
+        self.add(limits, -(bytes as f64));
     }
 
     fn add(&mut self, limits: &Limits, bytes: f64) {

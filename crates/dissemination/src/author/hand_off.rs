@@ -48,7 +48,7 @@ struct Watched {
     unexecuted: usize,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Copy, Default)]
 struct Helper {
     standing: Standing,
     unseen: usize,
@@ -86,11 +86,16 @@ impl HandOff {
     /// Helpers take turns, so that none of them becomes the busiest sender instead.
     pub fn next_helper(&self, step: &Step, presence: &Presence) -> Option<ValidatorIndex> {
         let size = self.helpers.len();
+        let most_unseen = step.limits.transfers_in(SEEN_WITHIN / 2);
         let mut turns =
             (1..=size).map(|turn| ValidatorIndex(((self.last_helper + turn) % size) as u16));
         turns.find(|&peer| {
+            let Helper { standing, unseen } = self.helpers[peer.as_usize()];
+            // One that has failed us gets a single parcel, as a trial.
+            let most_unseen = if standing.is_clean() { most_unseen } else { 0 };
             presence.is_live(step.now, peer)
-                && !self.helpers[peer.as_usize()].standing.is_resting(step.now)
+                && !standing.is_resting(step.now)
+                && unseen <= most_unseen
         })
     }
 

@@ -34,19 +34,12 @@ const BURST: Duration = Duration::from_millis(1_500);
 /// The most that all peers' parcels together may hold of our workers.
 const MOST_CHECKING_BYTES: u64 = 4 << 20;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Source {
-    /// Transfers that came back from an expired batch or another author.
-    Retries,
-    Client(ClientId),
-}
-
 pub(crate) struct Author {
     pub batches: OwnBatches,
     pub hand_off: HandOff,
     pub allowance: Allowance,
-    /// Our own clients' transfers.
-    local: FairQueue<Source, Pending>,
+    /// Our own clients' transfers. Those from an expired batch are no client's any more.
+    local: FairQueue<Option<ClientId>, Pending>,
     /// Transfers that peers handed to us. They are never handed on.
     handed_in: FairQueue<ValidatorIndex, Pending>,
     checking_bytes: u64,
@@ -89,18 +82,19 @@ impl Author {
         client: ClientId,
         transfers: Vec<Verified<Transfer>>,
     ) -> Vec<Admission> {
-        let source = Source::Client(client);
+        let source = Some(client);
         let wait = self.local.wait_of(source, step.now);
         let is_backed_up = wait > LONGEST_WAIT + step.limits.batch_interval();
         let retry_after = wait.clamp(LONGEST_WAIT / 2, 2 * LONGEST_WAIT);
+        let short_bytes = self.short_queue_bytes(&step.limits);
         let admit = |transfer| {
-            let pending = Pending::new(transfer);
+            let pending = Pending { accepted: Some((client, step.now)), ..Pending::new(transfer) };
             if self.in_flight.contains(&pending.id) || self.hand_off.contains(&pending.id) {
                 Admission::Accepted
-            } else if is_backed_up || !self.local.has_room_for(source) {
+            } else if is_backed_up || !self.has_room_for(source, short_bytes) {
                 Admission::Busy { retry_after }
             } else {
-                self.enqueue(step.now, source, pending);
+                self.enqueue(step.now, pending);
                 Admission::Accepted
             }
         };
@@ -137,7 +131,7 @@ impl Author {
     pub fn retry(&mut self, now: Timestamp, transfers: impl IntoIterator<Item = Pending>) {
         for pending in transfers {
             if now < pending.id.deadline() && !self.in_flight.contains(&pending.id) {
-                self.enqueue(now, Source::Retries, pending);
+                self.enqueue(now, pending);
             }
         }
     }
@@ -173,9 +167,25 @@ impl Author {
         Some(own.batch)
     }
 
-    fn enqueue(&mut self, now: Timestamp, source: Source, pending: Pending) {
+    /// About half a second of what we have lately got through, by ourselves and with help.
+    fn short_queue_bytes(&self, limits: &Limits) -> u64 {
+        let completed_bytes =
+            self.window.completed_bytes() + self.hand_off.window.completed_bytes();
+        let part = LONGEST_WAIT.div_duration_f64(limits.config.target_delay);
+        ((completed_bytes as f64 * part) as u64).max(2 * limits.initial_window_bytes())
+    }
+
+    /// A client with nothing queued is served next, however long the others' lines are.
+    fn has_room_for(&self, source: Option<ClientId>, short_bytes: u64) -> bool {
+        let own_bytes = self.local.bytes_of(source);
+        self.local.has_room_for(source)
+            && (own_bytes == 0 || self.local.bytes() + own_bytes < short_bytes)
+    }
+
+    fn enqueue(&mut self, now: Timestamp, pending: Pending) {
         self.in_flight.insert(pending.id);
         let size_bytes = pending.size_bytes();
-        self.local.push(now, source, pending, size_bytes);
+        let (client, accepted_at) = pending.accepted.unzip();
+        self.local.push(accepted_at.unwrap_or(now), client, pending, size_bytes);
     }
 }

@@ -37,10 +37,8 @@ impl Author {
         let is_due = self.seal_at(&limits) <= step.now;
         self.hand_off_excess(step, presence, is_due);
         let batch = is_due.then(|| self.seal(step))??;
-        let size_bytes = batch.payload().len() as u64;
         self.rate.spend(step.now, limits.weight_bytes(batch.header()));
-        self.allowance.spend(&limits, size_bytes * limits.peer_count());
-        self.allowance.saw_batch(&limits, size_bytes, presence.live_validators(step.now));
+        self.allowance.saw_batch(&limits, batch.header(), presence.live_validators(step.now));
         Some(batch)
     }
 
@@ -101,19 +99,22 @@ impl Author {
             for pending in &taken {
                 self.in_flight.remove(&pending.id);
             }
-            self.allowance.spend(&limits, offered_bytes - room_bytes);
+            self.allowance.handed_off(&limits, offered_bytes - room_bytes);
             self.hand_off.hand(step, helper, taken);
         }
     }
 
-    /// What our clients have queued beyond what our next batch may hold.
+    /// What our clients have queued beyond our allowance, or beyond what we can
+    /// seal soon. When everyone is as busy as we are, the latter has nowhere to go.
     fn excess_bytes(&self, step: &Step) -> u64 {
         let limits = &step.limits;
-        let soon = step.now + 2 * limits.batch_interval();
-        let kept_bytes = (self.allowance.payload_bytes(limits))
-            .min(limits.bytes_in(soon.since(self.rate.opens_at())))
-            .min(self.room_bytes(limits))
-            .min(limits.spare_bytes());
+        let mut kept_bytes = self.allowance.payload_bytes(limits);
+        if self.allowance.is_busier_than_others() {
+            let soon = step.now + 2 * limits.batch_interval();
+            let by_rate = limits.bytes_in(soon.since(self.rate.opens_at()));
+            kept_bytes =
+                kept_bytes.min(by_rate).min(self.room_bytes(limits)).min(limits.spare_bytes());
+        }
         self.local.bytes().saturating_sub(kept_bytes)
     }
 }

@@ -23,6 +23,10 @@ impl Window {
         self.in_flight_bytes
     }
 
+    pub fn completed_bytes(&self) -> u64 {
+        self.completed_bytes
+    }
+
     /// What more may be sent, in a window that is never larger than `most_bytes`.
     pub fn room_bytes(&self, initial_bytes: u64, most_bytes: u64) -> u64 {
         (initial_bytes + self.completed_bytes).min(most_bytes).saturating_sub(self.in_flight_bytes)

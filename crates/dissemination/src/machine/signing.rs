@@ -72,11 +72,7 @@ impl Dissemination {
             && self.intake.has_room(step, &header, self.holdings.usage(from))
         {
             let live_validators = self.presence.live_validators(step.now);
-            self.author.allowance.saw_batch(
-                &self.limits,
-                header.size_bytes.into(),
-                live_validators,
-            );
+            self.author.allowance.saw_batch(&self.limits, &header, live_validators);
             self.intake.admit(step, digest, &header);
             self.holdings.raise(digest, &header, Stage::Uncertified).payload =
                 Payload::Unchecked(batch);
