@@ -16,6 +16,8 @@ const LOOKUPS: usize = 24;
 pub struct ReadBack {
     validator: ValidatorIndex,
     entries: Vec<Entry>,
+    /// How many of the entries belong to blocks that were read to their end.
+    whole_length: usize,
     /// The blocks whose batches were all found.
     blocks_checked: usize,
     unasked: Vec<TransferId>,
@@ -27,7 +29,14 @@ impl ReadBack {
         let stride = acked.len().div_ceil(LOOKUPS).max(1);
         let sample = acked.iter().skip(validator.as_usize() % stride).step_by(stride);
         let (entries, lookups) = (Vec::new(), Vec::new());
-        Self { validator, entries, blocks_checked: 0, unasked: sample.copied().collect(), lookups }
+        Self {
+            validator,
+            entries,
+            whole_length: 0,
+            blocks_checked: 0,
+            unasked: sample.copied().collect(),
+            lookups,
+        }
     }
 
     /// Rises whenever anything more could be read.
@@ -85,11 +94,16 @@ impl ReadBack {
                 let Some(Ending::Settled { position, outcome }) = ending else { return };
                 let (height, timestamp) = (results.height, results.timestamp);
                 self.entries.push(Entry { position, height, timestamp, transfer, outcome });
+                if position.next() == results.next_position() {
+                    self.whole_length = self.entries.len();
+                }
             }
         }
     }
 
-    pub fn into_log(self, must_be_complete: bool) -> Log {
+    /// The checker compares whole blocks, and reading may have stopped in the middle of one.
+    pub fn into_log(mut self, must_be_complete: bool) -> Log {
+        self.entries.truncate(self.whole_length);
         Log { validator: self.validator.0, entries: self.entries, must_be_complete }
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tidewater_checker::{Ending, Record, Submission};
-use tidewater_protocol::{Receipt, Timestamp, Transfer, TransferId, ValidatorIndex};
+use tidewater_protocol::{Receipt, SignerSet, Timestamp, Transfer, TransferId, ValidatorIndex};
 use tidewater_scenario::{FaultKind, Payments};
 use tidewater_validator::ClientId;
 
@@ -23,10 +23,9 @@ use crate::host::{Answer, Caller, Host, HostId, Request, Task};
 use crate::surroundings::{Event, Surroundings};
 
 const PATIENCE: Duration = Duration::from_millis(1500);
-const MOST_PATIENCE: Duration = Duration::from_secs(5);
+/// The most validators that one attempt goes to.
+const WIDEST: u32 = 3;
 const SHUNNED_FOR: Duration = Duration::from_secs(5);
-/// Of so many validators drawn, the first that is not shunned gets the retry.
-const DRAWS: usize = 8;
 /// How long after its deadline a client keeps asking what became of a transfer.
 const ASKING_TIME: Duration = Duration::from_secs(4);
 
@@ -49,7 +48,11 @@ pub struct Flight {
     transfer: Transfer,
     client: ClientId,
     attempt: u32,
-    asked: ValidatorIndex,
+    tried: SignerSet,
+    /// Who was asked last, until it answers.
+    asked: Option<ValidatorIndex>,
+    /// How many attempts in a row got no answer.
+    silences: u32,
     is_open: bool,
     pub submission: Submission,
     pub was_told_busy: bool,
@@ -123,7 +126,9 @@ impl Clients {
             transfer,
             client,
             attempt: 0,
-            asked: home,
+            tried: SignerSet::default(),
+            asked: None,
+            silences: 0,
             is_open: true,
             submission: Submission { id, home: home.0, sent_at: now, ended_at: now, ending },
             was_told_busy: false,
@@ -142,22 +147,39 @@ impl Clients {
         flight.is_open && flight.attempt == caller.attempt
     }
 
+    /// Silence widens the next attempt, so that a run of faulty validators is soon passed.
     fn attempt(&mut self, index: usize, world: &mut Surroundings<'_>) {
-        let (now, size) = (world.now(), world.scenario.validators as u16);
         let flight = &mut self.flights[index];
-        let home = ValidatorIndex(flight.submission.home);
-        let is_shunned = |it| self.shunned_until.get(&(home, it)).is_some_and(|&until| until > now);
-        let others = std::iter::repeat_with(|| ValidatorIndex(world.random.random_range(0..size)));
-        let mut choices = std::iter::once(home).filter(|_| flight.attempt == 0).chain(others);
-        let welcome = choices.by_ref().take(DRAWS).find(|&choice| !is_shunned(choice));
-        flight.asked = welcome.or_else(|| choices.next()).expect("the draws never end");
         flight.attempt += 1;
+        let home = ValidatorIndex(flight.submission.home);
+        let caller = Caller { flight: index, attempt: flight.attempt, home };
+        let width = flight.silences.clamp(1, WIDEST);
+        let patience = PATIENCE * width.min(2);
+        world.agenda.schedule(world.now() + patience, Event::Client(ClientEvent::Retry(caller)));
+        for _ in 0..width {
+            let validator = self.choose(caller, world);
+            self.flights[index].asked = Some(validator);
+            self.post(caller, validator, world);
+        }
+    }
 
-        let (caller, asked) =
-            (Caller { flight: index, attempt: flight.attempt, home }, flight.asked);
-        let patience = (PATIENCE * flight.attempt).min(MOST_PATIENCE);
-        world.agenda.schedule(now + patience, Event::Client(ClientEvent::Retry(caller)));
-        self.post(caller, asked, world);
+    /// Home first, then any that this transfer has not tried, preferring those not shunned.
+    fn choose(&mut self, caller: Caller, world: &mut Surroundings<'_>) -> ValidatorIndex {
+        let (now, size) = (world.now(), world.scenario.validators);
+        let tried = &mut self.flights[caller.flight].tried;
+        if tried.len() == size {
+            *tried = SignerSet::default();
+        }
+        let is_first = caller.attempt == 1;
+        let first = if is_first { caller.home.as_usize() } else { world.random.random_range(0..size) };
+        let everyone = (first..size).chain(0..first).map(|index| ValidatorIndex(index as u16));
+        let untried = everyone.filter(|&validator| !tried.contains(validator));
+        let is_welcome =
+            |&it: &_| self.shunned_until.get(&(caller.home, it)).is_none_or(|&until| until <= now);
+        let choice = untried.clone().find(is_welcome).or_else(|| untried.clone().next());
+        let choice = choice.expect("some validator is untried");
+        tried.insert(choice);
+        choice
     }
 
     fn post(&self, caller: Caller, validator: ValidatorIndex, world: &mut Surroundings<'_>) {
@@ -175,8 +197,9 @@ impl Clients {
         let Flight { asked, submission, was_told_busy, .. } = self.flights[caller.flight];
         let (now, deadline) = (world.now(), submission.id.deadline());
         if now <= deadline {
-            if !was_told_busy {
-                self.shunned_until.insert((caller.home, asked), now + SHUNNED_FOR);
+            if let Some(silent) = asked {
+                self.shunned_until.insert((caller.home, silent), now + SHUNNED_FOR);
+                self.flights[caller.flight].silences += 1;
             }
             return self.attempt(caller.flight, world);
         }
@@ -216,7 +239,8 @@ impl Clients {
             }
             Answer::Elsewhere => Duration::ZERO,
         };
-        if is_latest {
+        if is_latest && flight.asked == Some(from) {
+            (flight.asked, flight.silences) = (None, 0);
             let backoff = Duration::from_millis(25 << flight.attempt.min(6));
             let again = Event::Client(ClientEvent::Retry(caller));
             world.agenda.schedule(world.now() + backoff.max(least_pause), again);

@@ -53,6 +53,9 @@ impl Process {
         let kit = kit(host, world);
         let (signer, config) = (kit.signer.clone(), scenario.validator.clone());
         let now = clock.read(world.now());
+        if let Some(newest) = replica.restored.blocks().last() {
+            world.watch.on_lag(id.validator, now.since(newest.timestamp()));
+        }
         let validator = Validator::new(committee, signer, config, replica.restored, now);
         let mut process = Self {
             id,
@@ -245,7 +248,11 @@ impl Process {
                 world.note(format_args!("{} is {readiness:?}", self.id));
                 self.readiness = readiness;
             }
-            Event::Committed(block) => world.watch.on_committed(self.id.validator, &block),
+            Event::Committed(block) => {
+                let lag = self.clock.read(world.now()).since(block.timestamp());
+                world.watch.on_lag(self.id.validator, lag);
+                world.watch.on_committed(self.id.validator, &block);
+            }
             Event::Evidence(evidence) => world.watch.on_evidence(self.id.validator, &evidence),
             Event::BatchCertified(_) | Event::Proposed(_) => {}
         }

@@ -146,6 +146,11 @@ impl Watch {
         }
     }
 
+    /// Notes how old a block was, by the validator's own clock, when it learnt of its commit.
+    pub fn on_lag(&mut self, validator: ValidatorIndex, lag: std::time::Duration) {
+        self.pledges.on_lag(validator, lag);
+    }
+
     pub fn on_executed(&mut self, validator: ValidatorIndex, results: &BlockResults) {
         if self.is_honest(validator)
             && self.results.entry(results.height).or_insert(*results) != results

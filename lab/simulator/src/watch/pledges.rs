@@ -1,6 +1,7 @@
 //! Who has signed for which batch, until that batch is committed or expires.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tidewater_dissemination::Message;
 use tidewater_protocol::{
@@ -8,11 +9,16 @@ use tidewater_protocol::{
 };
 use tidewater_storage::Store;
 
+/// A validator that lags grants one more window for each such stretch of its lag (D6).
+const LAG_PER_WINDOW_S: u64 = 3;
+
 #[derive(Default)]
 pub struct Pledges {
     open: BTreeMap<BatchDigest, (BatchHeader, SignerSet)>,
     committed: BTreeSet<BatchDigest>,
     committed_until: Timestamp,
+    /// The oldest that a block has been when each validator learnt of its commit.
+    greatest_lag: BTreeMap<ValidatorIndex, Duration>,
 }
 
 impl Pledges {
@@ -52,6 +58,11 @@ impl Pledges {
         })
     }
 
+    pub fn on_lag(&mut self, validator: ValidatorIndex, lag: Duration) {
+        let greatest = self.greatest_lag.entry(validator).or_default();
+        *greatest = lag.max(*greatest);
+    }
+
     pub fn are_kept(&self, validator: ValidatorIndex, store: &Store) -> Result<(), String> {
         let is_owed = |header: &BatchHeader, signers: &SignerSet| {
             signers.contains(validator) && header.expiry >= self.committed_until
@@ -62,26 +73,21 @@ impl Pledges {
 
     pub fn over_quota(&mut self, parameters: &Parameters) -> Vec<(ValidatorIndex, String)> {
         self.open.retain(|_, (header, _)| header.expiry >= self.committed_until);
-        let mut by_author = BTreeMap::<ValidatorIndex, Vec<&(BatchHeader, SignerSet)>>::new();
-        self.open.values().for_each(|open| by_author.entry(open.0.author).or_default().push(open));
-        let exceeds = |batches: &mut dyn Iterator<Item = &&(BatchHeader, SignerSet)>| {
-            let add = |(count, bytes), open: &&(BatchHeader, _)| {
-                (count + 1, bytes + u64::from(open.0.size_bytes))
-            };
-            let (count, bytes) = batches.fold((0, 0), add);
-            count > parameters.author_window_batches || bytes > parameters.author_window_bytes
-        };
-        by_author.retain(|_, batches| exceeds(&mut batches.iter()));
-        let mut found = Vec::new();
-        for (author, batches) in by_author {
-            let signers: SignerSet = batches.iter().flat_map(|open| open.1.iter()).collect();
+        let mut usage = BTreeMap::<(ValidatorIndex, ValidatorIndex), (u64, u64)>::new();
+        for (header, signers) in self.open.values() {
             for signer in signers.iter() {
-                if exceeds(&mut batches.iter().filter(|open| open.1.contains(signer))) {
-                    found.push((signer, format!("signed more than the window of author {author}")));
-                }
+                let (batches, bytes) = usage.entry((signer, header.author)).or_default();
+                (*batches, *bytes) = (*batches + 1, *bytes + u64::from(header.size_bytes));
             }
         }
-        found
+        let excess = |((signer, author), (batches, bytes))| {
+            let lag = self.greatest_lag.get(&signer).copied().unwrap_or_default();
+            let windows = 1 + lag.as_secs() / LAG_PER_WINDOW_S;
+            let is_over = batches > windows * u64::from(parameters.author_window_batches)
+                || bytes > windows * parameters.author_window_bytes;
+            is_over.then(|| (signer, format!("signed more than the window of author {author}")))
+        };
+        usage.into_iter().filter_map(excess).collect()
     }
 }
 
