@@ -171,7 +171,8 @@ impl Clients {
             *tried = SignerSet::default();
         }
         let is_first = caller.attempt == 1;
-        let first = if is_first { caller.home.as_usize() } else { world.random.random_range(0..size) };
+        let first =
+            if is_first { caller.home.as_usize() } else { world.random.random_range(0..size) };
         let everyone = (first..size).chain(0..first).map(|index| ValidatorIndex(index as u16));
         let untried = everyone.filter(|&validator| !tried.contains(validator));
         let is_welcome =
