@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! payments ─► signing threads ─► a queue for each client ─► SDK ─► record
-//!             (up to 1 s ahead)   (released at the intended time)
+//!             (up to 2 s ahead)   (released at the intended time)
 //! ```
 //!
 //! The loop is open: no answer, however late, delays another transfer's intended time.
@@ -87,7 +87,7 @@ pub async fn load(layout: &Layout, shard: Shard, load: &Load, launcher: &Launche
     let genesis = network::genesis(layout)?;
     let clients = Clients::connect(layout, &genesis, &homes)?;
 
-    let start_us = load.start_us.unwrap_or_else(|| clock::now_us() + 1_000_000);
+    let start_us = load.start_us.unwrap_or_else(|| clock::now_us() + 1_500_000);
     ensure!(
         start_us > clock::now_us(),
         "the start had passed by the time that this host was ready"

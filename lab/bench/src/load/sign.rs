@@ -12,8 +12,8 @@ use tidewater_scenario::Payment;
 
 use crate::keys::{Keyring, Nonces};
 
-/// A thread makes about 300,000 transfers a second. Half of that leaves it room to be descheduled.
-const RATE_PER_THREAD: f64 = 150_000.0;
+/// A thread makes about 300,000 transfers a second. It may get little of a busy machine.
+const RATE_PER_THREAD: f64 = 60_000.0;
 
 /// What all transfers of a run have in common.
 pub(super) struct Terms {

@@ -16,7 +16,7 @@ use crate::clock;
 /// How much traffic is signed in one go, and how long before it is due.
 const WINDOW_US: u64 = 50_000;
 const WINDOW_TRANSFERS: usize = 50_000;
-const AHEAD: Duration = Duration::from_secs(1);
+const AHEAD: Duration = Duration::from_secs(2);
 
 type Payments = Box<dyn Iterator<Item = Result<Payment, tidewater_scenario::Error>> + Send>;
 
@@ -58,7 +58,8 @@ pub(super) fn feed(
     let mut offered = 0;
     while let Some(first) = payments.next().transpose()? {
         std::thread::sleep(clock::until((start - AHEAD).0 + first.at_us));
-        let end_us = first.at_us + WINDOW_US;
+        // A generator that has fallen behind catches up in larger windows, which cost less.
+        let end_us = clock::now_us().saturating_sub((start - AHEAD).0) + WINDOW_US;
         let is_in_window =
             |next: &Result<Payment, _>| matches!(next, Ok(one) if one.at_us < end_us);
         let rest = std::iter::from_fn(|| payments.next_if(is_in_window)).take(WINDOW_TRANSFERS);
