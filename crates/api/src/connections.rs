@@ -77,3 +77,26 @@ impl Connections {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+    use crate::ApiConfig;
+    use crate::access::Gate;
+
+    #[test]
+    fn a_flood_of_connections_pushes_out_only_its_own() {
+        let (gate, mut table) = (Gate::new(&ApiConfig::default()), Connections::new(10));
+        let mut open = |host: u8| table.open(gate.stranger(([10, 0, 0, host], 1).into()));
+        let (member, modest_stranger) = (open(1), open(2));
+        member.mark_as_member();
+        let flood: Vec<_> = (0..100).map(|_| open(1)).collect();
+
+        let is_evicted = |connection: &Connection| connection.evicted().now_or_never().is_some();
+        assert!(!is_evicted(&member) && !is_evicted(&modest_stranger));
+        let (old, young) = flood.split_at(92);
+        assert!(old.iter().all(|it| is_evicted(it)) && !young.iter().any(|it| is_evicted(it)));
+    }
+}

@@ -18,7 +18,7 @@ mod session;
 pub use async_trait::async_trait;
 pub use backend::{Backend, ClientId, Unavailable};
 pub use config::{ApiConfig, Credential, Limits, TlsFiles};
-pub use http::{json, openapi};
+pub use http::json;
 pub use server::{BindError, Server};
 pub use session::Answers;
 pub use tidewater_rpc::{

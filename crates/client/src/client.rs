@@ -7,7 +7,6 @@ use tidewater_protocol::{
     Currency, Receipt, Reference, Timestamp, Transfer, TransferOrder, ValidatorIndex, Verified,
     WalletId,
 };
-use tidewater_rpc::Reason;
 use tokio::sync::watch;
 
 use crate::dispatch::Slot;
@@ -86,9 +85,7 @@ impl Client {
         let completion = completions.next().await.and_then(|mut all| all.pop());
         match completion.map_or(Err(Failure::Unanswered), |completion| completion.result) {
             Ok(receipt) => Ok(receipt),
-            Err(Failure::Refused(refusal))
-                if !refusal.reason.is_temporary() && refusal.reason != Reason::DeadlinePassed =>
-            {
+            Err(Failure::Refused(refusal)) if !refusal.reason.is_about_timing() => {
                 Err(SubmitError::Refused(refusal))
             }
             Err(_) => self.resolve(id).await,

@@ -71,6 +71,11 @@ impl Reason {
     pub fn is_temporary(self) -> bool {
         matches!(self, Self::Busy | Self::OverLimit | Self::Behind)
     }
+
+    /// Whether a sound transfer may hear this, even one that has been applied.
+    pub fn is_about_timing(self) -> bool {
+        self.is_temporary() || self == Self::DeadlinePassed
+    }
 }
 
 impl From<Reason> for Refusal {

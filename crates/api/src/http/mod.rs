@@ -52,7 +52,7 @@ fn declared() -> (Router, utoipa::openapi::OpenApi) {
 }
 
 /// The OpenAPI document, as JSON.
-pub fn openapi() -> String {
+fn openapi() -> String {
     declared().1.to_pretty_json().expect("the document is plain data") + "\n"
 }
 
@@ -83,5 +83,19 @@ impl From<PathRejection> for CallError {
 impl From<QueryRejection> for CallError {
     fn from(rejection: QueryRejection) -> Self {
         Self::Malformed(rejection.body_text())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_published_document_is_the_one_that_is_served() {
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/openapi.json");
+        if std::env::var_os("UPDATE_VECTORS").is_some() {
+            std::fs::write(path, super::openapi()).unwrap();
+        }
+        let parse = |text: &str| serde_json::from_str::<serde_json::Value>(text).unwrap();
+        let published = parse(&std::fs::read_to_string(path).unwrap());
+        assert!(published == parse(&super::openapi()), "rerun with UPDATE_VECTORS=1 to publish it");
     }
 }

@@ -98,3 +98,42 @@ pub struct NodeStatus {
     /// The leader, then those most likely to follow it.
     leaders: Vec<u16>,
 }
+
+#[cfg(test)]
+mod tests {
+    use serde::de::DeserializeOwned;
+    use serde_json::{Value, from_value, to_value};
+
+    use super::*;
+
+    fn assert_describes<Schema: DeserializeOwned>(real: &impl serde::Serialize) {
+        from_value::<Schema>(to_value(real).unwrap()).unwrap();
+    }
+
+    #[test]
+    fn the_schemas_have_exactly_the_fields_of_the_real_types() {
+        use tidewater_protocol::{self as real, NetworkId, Signature, ValidatorIndex};
+
+        let vectors: Value =
+            serde_json::from_str(include_str!("../../../../docs/vectors.json")).unwrap();
+        assert_describes::<Receipt>(&vectors["receipts"][0]["receipt"]);
+        real::Outcome::ALL.iter().for_each(assert_describes::<Outcome>);
+        let validator = ValidatorIndex(0);
+        assert_describes::<Share>(&real::Share {
+            signer: validator,
+            signature: Signature([0; 96]),
+        });
+        assert_describes::<NodeStatus>(&crate::NodeStatus {
+            network: NetworkId([0; 16]),
+            validator,
+            caught_up: true,
+            round: Default::default(),
+            committed_height: Default::default(),
+            executed_height: Default::default(),
+            executed_timestamp: Default::default(),
+            log_length: Default::default(),
+            connected_peers: 0,
+            leaders: vec![validator],
+        });
+    }
+}

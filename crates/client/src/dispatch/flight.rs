@@ -88,7 +88,12 @@ impl<W> Flight<W> {
         [&self.tried[..], &self.objectors[..]].concat()
     }
 
-    pub fn failure(&self) -> Failure {
-        self.refusal.map_or(Failure::Unanswered, Failure::Refused)
+    /// "Invalid" is passed on only when enough have said it: the word of one
+    /// liar must not make a caller give up on a transfer that may have been paid.
+    pub fn failure(&self, enough_objections: usize) -> Failure {
+        let is_credible = |refusal: &Refusal| {
+            refusal.reason.is_about_timing() || self.objectors.len() >= enough_objections
+        };
+        self.refusal.filter(is_credible).map_or(Failure::Unanswered, Failure::Refused)
     }
 }

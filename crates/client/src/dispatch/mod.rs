@@ -315,7 +315,7 @@ impl<W> Dispatcher<W> {
 
     fn fail(&mut self, id: TransferId) {
         let Some(flight) = self.flights.remove(&id) else { return };
-        let failure = flight.failure();
+        let failure = flight.failure(self.enough_objections);
         let waiters = std::iter::once(flight.waiter).chain(flight.followers);
         self.failures.extend(waiters.map(|waiter| (id, waiter, failure)));
     }

@@ -167,3 +167,14 @@ fn a_transfer_handed_in_twice_is_sent_once_and_answered_twice() {
     world.drain();
     assert_eq!((world.sendings.len(), world.endings.len()), (1, 2));
 }
+
+#[test]
+fn one_liar_with_the_last_word_cannot_call_a_transfer_invalid() {
+    let mut world = World::new(4, 0);
+    world.conduct.fill(Conduct::Forges);
+    world.conduct[3] = Conduct::Refuses(Reason::BadSignature.into());
+    world.offer(100, 2000);
+    world.drain();
+    assert_eq!(world.sendings.last().unwrap().1, 3);
+    assert!(world.endings.values().all(|ending| *ending == Err(Failure::Unanswered)));
+}

@@ -1,0 +1,72 @@
+//! Four firms found a network.
+
+use std::os::unix::fs::PermissionsExt;
+
+use crate::harness::{Folder, eventually, free_ports};
+
+const FIRMS: [&str; 4] = ["north", "east", "south", "west"];
+
+/// Each firm joins, and the charter of docs/ceremony.md is agreed on.
+fn prepare(folder: &Folder) {
+    let ports = (free_ports()..).step_by(3);
+    for (firm, port) in FIRMS.into_iter().zip(ports) {
+        let [peers, api, admin] = [0, 1, 2].map(|step| format!("127.0.0.1:{}", port + step));
+        let names = format!("--network kelpline --name {firm} --region here --dir {firm}");
+        let addresses = format!("--peer-address {peers} --client-url http://{api}");
+        folder.run(&format!("--json genesis join {names} {addresses}")).json(0);
+        let config = format!("{firm}/node.toml");
+        let settings = folder.read(&config).replace("127.0.0.1:7400", &api);
+        folder.write(&config, settings.replace("127.0.0.1:7402", &admin));
+    }
+    let [issuer, holder] = ["issuer", "holder"]
+        .map(|name| folder.run(&format!("wallet new {name}.key")).output.trim().to_owned());
+    let guide = include_str!("../../../../docs/ceremony.md");
+    let charter = guide.split("```toml").nth(1).unwrap().split("```").next().unwrap();
+    folder.write("charter.toml", charter.replace("ISSUER", &issuer).replace("HOLDER", &holder));
+}
+
+fn assemble(into: &str, firms: &[&str]) -> String {
+    let entries: Vec<_> = firms.iter().map(|firm| format!("{firm}/entry.json")).collect();
+    format!("--json genesis assemble --charter charter.toml --dir {into} {}", entries.join(" "))
+}
+
+#[test]
+fn every_firm_assembles_the_same_genesis_and_the_network_runs() {
+    let folder = Folder::new();
+    prepare(&folder);
+    let mut order = FIRMS;
+    let hashes = FIRMS.map(|firm| {
+        order.rotate_left(1);
+        folder.run(&assemble(firm, &order)).json(0)["hash"].as_str().unwrap().to_owned()
+    });
+    for firm in FIRMS {
+        let check = format!("{firm}/genesis.json --hash {} --entry {firm}/entry.json", hashes[0]);
+        folder.run(&format!("--json genesis check {check}")).json(0);
+        let keys = folder.path(format!("{firm}/validator.key")).metadata().unwrap();
+        assert_eq!(keys.permissions().mode() & 0o777, 0o600);
+    }
+
+    let _validators = FIRMS.map(|firm| folder.node(&format!("{firm}/node.toml")));
+    let network = "--genesis north/genesis.json";
+    eventually("a quorum is ready", || folder.run(&format!("status {network}")).code == 0);
+    let mint = format!("--json send --from issuer.key --to holder.key --amount 5 {network}");
+    folder.run(&mint).json(0);
+    folder.assert_balance(&format!("holder.key {network}"), 100_000_005);
+}
+
+#[test]
+fn a_changed_or_doubled_entry_is_caught() {
+    let folder = Folder::new();
+    prepare(&folder);
+    folder.run(&assemble("doubled", &["north", "north"])).assert_fails_with("two entries");
+
+    folder.run(&assemble("honest", &FIRMS)).json(0);
+    let moved = |text: String| text.replace("\"here\"", "\"there\"");
+    folder.write("rigged.json", moved(folder.read("honest/genesis.json")));
+    let check = folder.run("genesis check rigged.json --entry east/entry.json");
+    check.assert_fails_with("does not hold the entry of east");
+
+    folder.write("west/entry.json", moved(folder.read("west/entry.json")));
+    folder.run(&assemble("changed", &FIRMS)).assert_fails_with("changed after it was signed");
+    assert!(!folder.path("changed").exists());
+}

@@ -1,0 +1,113 @@
+//! The HTTP API, through curl.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tidewater_protocol::{Currency, NetworkId, TransferOrder, WalletId};
+
+use crate::harness::{ALICE, BOB, Folder, Process, curl, eventually};
+
+#[tokio::test]
+async fn each_bad_transfer_gets_its_own_reason_and_harms_no_other() {
+    let folder = Folder::new();
+    let network = folder.localnet(1);
+    let (client, alice, bob) = (folder.client(), folder.wallet(ALICE), folder.wallet(BOB).id());
+    let signed = |change: fn(&mut TransferOrder)| {
+        let mut order = client.order(bob, Currency::USD, 10);
+        change(&mut order);
+        alice.sign(&order).unwrap().bytes().to_vec()
+    };
+    let altered = |change: fn(&mut Vec<u8>)| {
+        let mut bytes = signed(|_| ());
+        change(&mut bytes);
+        bytes
+    };
+    const HOUR: Duration = Duration::from_secs(3600);
+    let good = signed(|_| ());
+    let cases = [
+        ("applied", good.clone()),
+        ("malformed", Vec::new()),
+        ("malformed", altered(|bytes| bytes.push(0))),
+        ("memo_too_long", altered(|bytes| bytes[117..119].fill(0xff))),
+        ("bad_signature", altered(|bytes| bytes[85] += 1)),
+        ("wrong_network", signed(|order| order.network = NetworkId([0; 16]))),
+        ("unknown_currency", signed(|order| order.currency = "EUR".parse().unwrap())),
+        ("zero_amount", signed(|order| order.amount = 0)),
+        ("weak_key", signed(|order| order.payee = WalletId([0; 32]))),
+        ("deadline_passed", signed(|order| order.deadline = order.deadline - HOUR)),
+        ("deadline_too_far", signed(|order| order.deadline = order.deadline + HOUR)),
+        ("rejected", signed(|order| order.amount = u64::MAX)),
+        ("applied", signed(|order| order.memo = vec![0xff; 4096])),
+        ("applied", good),
+    ];
+    let transfers: Vec<_> = cases.iter().map(|(_, bytes)| hex::encode(bytes)).collect();
+    let body = json!({ "transfers": transfers, "wait_ms": 60_000 }).to_string();
+    let (status, reply) = curl(&format!("{}/v1/transfers", network.api()), &[], Some(&body));
+
+    let word =
+        |answer: &Value| answer.pointer("/refusal/reason").unwrap_or(&answer["status"]).clone();
+    let words: Vec<_> = reply["answers"].as_array().unwrap().iter().map(word).collect();
+    assert_eq!((status, json!(words)), (200, json!(cases.map(|(word, _)| word))));
+    folder.assert_balance(BOB, 100_002_520);
+}
+
+#[test]
+fn a_bad_call_gets_a_typed_error() {
+    let folder = Folder::new();
+    let network = folder.localnet(1);
+    let wallet = folder.wallet(BOB).id();
+    let too_many = json!({ "transfers": vec![""; 1025] }).to_string();
+    let too_long = json!({ "transfers": ["0".repeat(3 << 20)] }).to_string();
+    let cases = [
+        ("transfers".into(), Some("{"), 400, "malformed"),
+        ("transfers".into(), Some(r#"{"transfers": [], "wait": 1}"#), 400, "malformed"),
+        ("transfers".into(), Some(&too_many), 413, "too_large"),
+        ("transfers".into(), Some(&too_long), 413, "too_large"),
+        ("transfers/abc".into(), None, 400, "malformed"),
+        ("log?from=-1".into(), None, 400, "malformed"),
+        (format!("wallets/{wallet}/dollars/balance"), None, 400, "malformed"),
+        (format!("wallets/{wallet}/USD/balance?height={}", u64::MAX), None, 503, "behind"),
+        ("nothing".into(), None, 404, "unknown_call"),
+    ];
+    for (path, body, status, reason) in cases {
+        let reply = curl(&format!("{}/v1/{path}", network.api()), &[], body);
+        assert_eq!((reply.0, &reply.1["reason"]), (status, &json!(reason)), "{path}");
+    }
+    let far = curl(&format!("{}/v1/log?from={1}&limit={1}", network.api(), u64::MAX), &[], None);
+    assert_eq!((far.0, &far.1["records"]), (200, &json!([])));
+}
+
+#[test]
+fn a_transfer_sent_without_waiting_shows_up_by_id_by_position_and_in_the_stream() {
+    let folder = Folder::new();
+    let network = folder.localnet(1);
+    let get = |path: &str| curl(&format!("{}/v1/{path}", network.api()), &[], None).1;
+    let mut follow = Command::new("curl");
+    let url = format!("{}/v1/log/stream?from=1&proofs=true", network.api());
+    follow.args(["--silent", "--no-buffer", "--noproxy", "*", "--max-time", "60", &url]);
+    let mut follow = Process(follow.stdout(Stdio::piped()).spawn().unwrap());
+
+    let sign = format!("--json send --from {ALICE} --to {BOB} --amount 9 --sign-only");
+    let transfer = folder.run(&sign).json(0);
+    let body = json!({ "transfers": [transfer["bytes"]], "wait_ms": 0 }).to_string();
+    let (_, reply) = curl(&format!("{}/v1/transfers", network.api()), &[], Some(&body));
+    assert_eq!(reply["answers"], json!([{ "id": transfer["id"], "status": "pending" }]));
+
+    let line = BufReader::new(follow.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let streamed: Value = serde_json::from_str(&line).unwrap();
+    assert_eq!((&streamed["position"], &streamed["transfer"]), (&json!(1), &transfer));
+    assert_eq!(get("log?from=1&proofs=true"), json!({ "records": [streamed], "next": 2 }));
+
+    let by_id = || get(&format!("transfers/{}", transfer["id"].as_str().unwrap()));
+    eventually("it is applied", || by_id()["status"] == "applied");
+    folder.write("answer.json", by_id().to_string());
+    assert_eq!(folder.run("--json receipt verify answer.json").json(0)["transfer"], transfer);
+
+    let payee = transfer["payee"].as_str().unwrap();
+    assert_eq!(get(&format!("wallets/{payee}/USD/balance"))["amount"], 100_002_509);
+    assert_eq!(get("status")["log_length"], 2);
+    assert_eq!(get("genesis"), json!(folder.genesis()));
+    assert!(get("openapi.json")["paths"]["/v1/transfers"]["post"].is_object());
+}
