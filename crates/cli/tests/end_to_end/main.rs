@@ -6,3 +6,4 @@ mod commands;
 mod harness;
 mod http;
 mod localnet;
+mod sdk;

@@ -1,0 +1,86 @@
+//! The Rust SDK, against validators that die and one that is an impostor.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_client::{
+    Client, ClientConfig, Endpoint, Network, Resolution, Route, Submission, SubmitError,
+};
+use tidewater_protocol::{Currency, Outcome, Position, ValidatorIndex};
+
+use crate::harness::{ALICE, BOB, Folder, signal};
+
+const FIRST: ValidatorIndex = ValidatorIndex(0);
+
+/// A client that prefers validator 0, and looks for it at `url`.
+fn preferring_first(folder: &Folder, url: &str, max_in_flight: usize) -> Client {
+    let genesis = folder.genesis();
+    let mut config = ClientConfig::of(&genesis).preferring(|validator| validator == FIRST);
+    config.endpoints[0] = Endpoint::new(FIRST, url);
+    Client::new(Network::new(&genesis).unwrap(), ClientConfig { max_in_flight, ..config }).unwrap()
+}
+
+#[tokio::test]
+async fn a_pipeline_and_a_follower_lose_nothing_when_their_validator_is_killed() {
+    const COUNT: u64 = 5000;
+    let folder = Folder::new();
+    let network = folder.localnet(4);
+    let client = preferring_first(&folder, network.api(), 1000);
+    let (alice, bob) = (folder.wallet(ALICE), folder.wallet(BOB).id());
+    let submission = |tag| {
+        let transfer = alice.sign(&client.order(bob, Currency::USD, 1)).unwrap();
+        Submission { transfer, route: Route::Any, tag }
+    };
+    let submissions = (0..COUNT).map(submission).collect();
+    let (submitter, mut completions) = client.pipeline();
+    tokio::spawn(async move { submitter.submit(submissions).await });
+
+    let mut follower = client.follow(Position(1));
+    let mut followed = follower.next().await;
+    let (mut acked, mut victim) = (BTreeMap::new(), Some(network.validator_processes()[0]));
+    while let Some(batch) = completions.next().await {
+        for completion in batch {
+            let entry = *completion.result.unwrap().entry();
+            assert_eq!((entry.id, entry.outcome), (completion.id, Outcome::Applied));
+            assert_eq!(acked.insert(entry.position, entry.id), None);
+        }
+        victim.take().into_iter().for_each(|process| signal("KILL", process));
+    }
+    assert_eq!(acked.len() as u64, COUNT);
+    assert!(client.counters().failovers > 0);
+
+    while follower.position() <= Position(COUNT) {
+        followed.extend(follower.next().await);
+    }
+    assert!(followed.iter().map(|record| (record.position, record.transfer.id())).eq(acked));
+    folder.assert_balance(BOB, 100_002_500 + COUNT);
+}
+
+/// The validator of another network makes a thorough liar: its receipts, its
+/// "expired" and its balances are all well formed, well signed, and false here.
+#[tokio::test]
+async fn nothing_that_an_impostor_says_is_believed() {
+    let (folder, elsewhere) = (Folder::new(), Folder::new());
+    let (_network, impostor) = (folder.localnet(4), elsewhere.localnet(1));
+    let client = preferring_first(&folder, impostor.api(), 1);
+    let (alice, bob) = (folder.wallet(ALICE), folder.wallet(BOB).id());
+
+    let order = client.order(bob, Currency::USD, 7);
+    let transfer = alice.sign(&order).unwrap();
+    let receipt = client.submit(transfer.clone()).await.unwrap();
+    assert_eq!(client.counters().refusals, 1, "the impostor called it invalid");
+    assert_eq!(client.log(Position(0), 1).await.unwrap()[0].transfer.payee(), bob);
+    assert_eq!(client.follow(Position(0)).next().await[0].transfer.payee(), bob);
+    assert!(client.confirmed_balance(bob, Currency::USD).await.unwrap().statement.amount > 0);
+    assert_eq!(client.resolve(transfer.id()).await.unwrap().inclusion, receipt.inclusion);
+
+    let foreign = elsewhere.client().log(Position(0), 1).await.unwrap()[0].transfer.id();
+    assert!(!matches!(client.lookup(foreign).await.unwrap(), Resolution::Settled(..)));
+
+    let mut stale = order;
+    stale.deadline = stale.deadline - Duration::from_secs(3600);
+    let Err(SubmitError::Expired(proof)) = client.submit(alice.sign(&stale).unwrap()).await else {
+        panic!("it has expired");
+    };
+    assert!(!proof.signers.contains(FIRST) && proof.check(client.network().committee()).is_ok());
+}

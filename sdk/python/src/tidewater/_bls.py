@@ -1,0 +1,29 @@
+"""BLS12-381 with signatures in G1 and proofs of possession."""
+
+from collections.abc import Sequence
+
+from py_arkworks_bls12381 import GT, G1Point, G2Point
+
+SIGNATURE_SUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+POSSESSION_SUITE = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+
+
+def public_key(data: bytes) -> G2Point:
+    """Raises `ValueError` unless this is a point of the group, other than zero."""
+    key = G2Point.from_compressed_bytes(data)
+    if key == G2Point.identity():
+        raise ValueError("the public key is zero")
+    return key
+
+
+def verify(keys: Sequence[G2Point], message: bytes, signature: bytes, suite: bytes) -> bool:
+    """Whether `signature` is the sum of these keys' signatures on `message`."""
+    try:
+        point = G1Point.from_xy_bytes_be(signature)
+    except ValueError:
+        return False
+    if point == G1Point.identity():
+        return False
+    joint_key = sum(keys, G2Point.identity())
+    hashed = G1Point.hash_to_curve(message, suite)
+    return GT.pairing_check([point, -hashed], [G2Point(), joint_key])

@@ -1,0 +1,49 @@
+"""The pieces of Borsh that a client needs (docs/formats.md). Each checks its input."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+from .errors import InvalidProof
+
+Json = Any
+
+
+def uint(value: int, size: int) -> bytes:
+    if type(value) is not int or not 0 <= value < 1 << (8 * size):
+        raise ValueError(f"{value!r} is not an unsigned integer of {size} bytes")
+    return value.to_bytes(size, "little")
+
+
+def sized(value: bytes, size: int) -> bytes:
+    if len(value) != size:
+        raise ValueError(f"expected {size} bytes, not {len(value)}")
+    return value
+
+
+def unhex(value: str, size: int) -> bytes:
+    return sized(bytes.fromhex(value), size)
+
+
+def text(value: str) -> bytes:
+    encoded = value.encode()
+    return uint(len(encoded), 4) + encoded
+
+
+def sequence(items: list[bytes]) -> bytes:
+    return uint(len(items), 4) + b"".join(items)
+
+
+def currency(code: str) -> bytes:
+    if not (len(code) == 3 and code.isascii() and code.isalpha() and code.isupper()):
+        raise ValueError("a currency is three capital letters, such as USD")
+    return code.encode()
+
+
+@contextmanager
+def untrusted(what: str) -> Iterator[None]:
+    """Turns whatever a stranger's JSON makes Python raise into `InvalidProof`."""
+    try:
+        yield
+    except (ArithmeticError, AttributeError, LookupError, TypeError, ValueError) as error:
+        raise InvalidProof(f"malformed {what}: {error!r}") from error

@@ -1,0 +1,101 @@
+"""HTTP calls to one validator, which may be dead, slow or hostile."""
+
+import json
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+
+import urllib3
+
+from ._codec import Json
+from .errors import Unavailable
+
+_CONNECT_TIMEOUT_S = 2.0
+_READ_TIMEOUT_S = 3.0
+_MAX_ANSWER_BYTES = 16 << 20
+_CHUNK_BYTES = 64 << 10
+# The pool does not block when it is full; it only keeps this many for reuse.
+_KEPT_CONNECTIONS = 4
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    """One validator's client API."""
+
+    validator: int
+    url: str
+    token: str | None = field(default=None, repr=False)
+    """The bearer token that this validator's operator issued. It goes nowhere else."""
+    authority: str | None = None
+    """The path of a PEM certificate authority to trust for it, instead of the system's."""
+
+
+class CallFailed(Unavailable):
+    """One validator gave no answer."""
+
+    def __init__(self, why: str, retry_after_s: float | None = None) -> None:
+        super().__init__(why)
+        self.retry_after_s = retry_after_s
+
+
+class Connection:
+    def __init__(self, endpoint: Endpoint) -> None:
+        self.validator = endpoint.validator
+        self._url = endpoint.url.rstrip("/") + "/v1/"
+        self._pool = urllib3.PoolManager(
+            headers={"authorization": f"Bearer {endpoint.token}"} if endpoint.token else {},
+            ca_certs=endpoint.authority,
+            retries=False,
+            maxsize=_KEPT_CONNECTIONS,
+        )
+
+    def call(self, path: str, body: Json = None, wait_s: float = 0) -> Json:
+        """A GET, or with a `body` a POST. The validator may take `wait_s` longer than usual."""
+        with self._open(path, body, wait_s + _READ_TIMEOUT_S) as response:
+            return _read_json(response)
+
+    def lines(self, path: str) -> Iterator[Json]:
+        """A stream of JSON lines. It fails if a line is long in coming."""
+        with self._open(path, None, _READ_TIMEOUT_S) as response:
+            rest, due = b"", time.monotonic() + _READ_TIMEOUT_S
+            while chunk := response.read1(_CHUNK_BYTES):
+                *whole, rest = (rest + chunk).split(b"\n")
+                for line in whole:
+                    yield json.loads(line)
+                    due = time.monotonic() + _READ_TIMEOUT_S
+                _check_progress(len(rest), due)
+
+    @contextmanager
+    def _open(self, path: str, body: Json, timeout_s: float) -> Iterator[urllib3.BaseHTTPResponse]:
+        try:
+            response = self._pool.request(
+                "GET" if body is None else "POST",
+                self._url + path,
+                body=None if body is None else json.dumps(body),
+                timeout=urllib3.Timeout(connect=_CONNECT_TIMEOUT_S, read=timeout_s),
+                preload_content=False,
+                decode_content=False,
+            )
+            with response:
+                if response.status != 200:
+                    problem = _read_json(response)
+                    wait_ms = problem.get("retry_after_ms")
+                    raise CallFailed(problem["message"], wait_ms and wait_ms / 1000)
+                yield response
+        except (urllib3.exceptions.HTTPError, OSError, RecursionError) as error:
+            raise CallFailed(f"validator {self.validator}: {error}") from error
+
+
+def _read_json(response: urllib3.BaseHTTPResponse) -> Json:
+    data, due = bytearray(), time.monotonic() + _READ_TIMEOUT_S
+    while chunk := response.read1(_CHUNK_BYTES):
+        data += chunk
+        _check_progress(len(data), due)
+    return json.loads(data)
+
+
+def _check_progress(size: int, due: float) -> None:
+    """A socket's own timeout would let a liar send a byte a second, or bytes without end."""
+    if size > _MAX_ANSWER_BYTES or time.monotonic() > due:
+        raise CallFailed("the answer is too long, or too slow")

@@ -1,0 +1,51 @@
+"""What can go wrong, and whether it is safe to sign anew."""
+
+from collections.abc import Mapping
+
+
+class TidewaterError(Exception):
+    """The base of this package's errors."""
+
+
+class InvalidProof(TidewaterError):
+    """A receipt, a signature or a genesis file does not prove what it claims."""
+
+
+class Unavailable(TidewaterError):
+    """No validator, or too few, gave an answer that could be verified."""
+
+
+class NoReceipt(TidewaterError):
+    """A transfer ended without a receipt."""
+
+    def __init__(self, id: bytes, why: str) -> None:
+        super().__init__(f"transfer {id.hex()}: {why}")
+        self.id = id
+
+
+class Expired(NoReceipt):
+    """Final: it never took effect and never will, so it is safe to sign anew."""
+
+    def __init__(self, id: bytes, signatures: Mapping[int, bytes]) -> None:
+        super().__init__(id, "expired without taking effect; it is safe to sign it anew")
+        self.signatures = signatures
+        """The proof: f+1 validators' verified signatures, by index."""
+
+
+class Refused(NoReceipt):
+    """An honest validator finds it invalid.
+
+    A fault that can heal, such as a sender without a wallet, is final only once the transfer has
+    expired.
+    """
+
+    def __init__(self, id: bytes, reason: str) -> None:
+        super().__init__(id, f"refused as {reason}")
+        self.reason = reason
+
+
+class UnknownOutcome(NoReceipt):
+    """It may have taken effect. Do not sign anew: submit or resolve it again."""
+
+    def __init__(self, id: bytes) -> None:
+        super().__init__(id, "the outcome is not known yet; ask again before signing anew")

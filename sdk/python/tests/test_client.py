@@ -1,0 +1,117 @@
+"""The client against real validators, some of them dead, frozen or lying."""
+
+import json
+import os
+import signal
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import islice
+from typing import Any
+
+import pytest
+import urllib3
+from conftest import Localnet
+
+from tidewater import Client, Expired, Outcome, Receipt, Refused, UnknownOutcome, Wallet
+
+BOBS_BALANCE = 100_002_500
+
+
+def balance_at(client: Client, wallet: Wallet, receipt: Receipt) -> int:
+    while (balance := client.balance(wallet.id, "USD")).height < receipt.height:
+        pass
+    return balance.amount
+
+
+def test_each_transfer_of_many_gets_its_own_outcome(localnet: Localnet) -> None:
+    client, alice, bob = localnet.client(), localnet.alice, localnet.bob
+    odd = [
+        client.sign(alice, bob.id, "USD", 2**64 - 1),
+        client.sign(Wallet(bytes(32)), bob.id, "USD", 1),
+        client.sign(alice, bob.id, "USD", 1, valid_for_s=-1),
+    ]
+    good = [client.sign(alice, bob.id, "USD", 1) for _ in range(500)]
+    rejected, refused, expired, *applied = client.submit_many([*odd, *good, good[0]])
+
+    assert isinstance(rejected, Receipt) and rejected.outcome is Outcome.INSUFFICIENT_FUNDS
+    assert isinstance(refused, Refused) and refused.reason == "unknown_sender"
+    assert isinstance(expired, Expired) and len(expired.signatures) == 2
+    receipts = [it for it in applied if isinstance(it, Receipt) and it.applied]
+    assert len(receipts) == 501 and receipts[0] == receipts[-1] == client.resolve(good[0].id)
+    last = max(receipts, key=lambda receipt: receipt.height)
+    assert balance_at(client, bob, last) == BOBS_BALANCE + 500
+
+    statement = [record.transfer.id for record in islice(client.statement(bob.id, "USD"), 500)]
+    assert sorted(statement) == sorted(transfer.id for transfer in good)
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_paying_and_following_outlast_the_preferred_validator(
+    localnet: Localnet, fault: signal.Signals
+) -> None:
+    client, log = localnet.client(), localnet.client().follow(0)
+    assert next(log).receipt.position == 0
+    os.kill(localnet.processes[0], fault)
+    receipt = client.submit(client.sign(localnet.alice, localnet.bob.id, "USD", 7))
+    assert next(log).receipt == receipt
+    assert next(client.follow(receipt.position)).transfer.order.amount == 7
+
+
+def test_without_a_network_the_outcome_is_unknown_not_expired(localnet: Localnet) -> None:
+    client = Client(localnet.genesis, resolve_timeout_s=0.5)
+    for process in localnet.processes[1:]:
+        os.kill(process, signal.SIGKILL)
+    with pytest.raises(UnknownOutcome):
+        client.submit(client.sign(localnet.alice, localnet.bob.id, "USD", 7, valid_for_s=0.2))
+
+
+@contextmanager
+def liar(answer: Callable[[str], Any]) -> Iterator[tuple[str, list[str]]]:
+    """A server that says whatever `answer` does. Gives its URL and the paths that it was asked."""
+    asked = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.rfile.read(int(self.headers.get("content-length", 0)))
+            asked.append(self.path)
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(json.dumps(answer(self.path)).encode() + b"\n")
+
+        do_POST = do_GET
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}", asked
+        finally:
+            server.shutdown()
+
+
+def test_no_lie_gets_through(localnet: Localnet) -> None:
+    def ask(path: str) -> Any:
+        return urllib3.request("GET", localnet.genesis.urls[0] + path, retries=5).json()
+
+    alice, bob = localnet.alice, localnet.bob
+    first = next(localnet.client().follow(0))
+    old = {"transfer": {"bytes": first.transfer.data.hex()}, "receipt": first.receipt.proof}
+    share = ask(f"/v1/wallets/{bob.id.hex()}/USD/balance?signed=true")["share"]
+    lies = [
+        {"status": "applied", **old},
+        {"status": "expired", "share": share},
+        {"status": "refused", "refusal": {"reason": "bad_signature"}},
+        {"status": "pending"},
+        {"status": [], "receipt": 7},
+    ]
+    for count, lie in enumerate(lies, 1):
+        said = {"answers": [lie], **lie, "amount": 1, "height": 1, "records": [lie], "next": 9}
+        with liar(lambda _, said=said: said) as (url, asked):  # type: ignore[misc]
+            transfer = localnet.client().sign(alice, bob.id, "USD", 1)
+            receipt = localnet.client(url).submit(transfer)
+            assert (receipt.id, receipt.position) == (transfer.id, count)
+            assert localnet.client(url).resolve(transfer.id) == receipt
+            assert next(localnet.client(url).follow(count)).receipt == receipt
+            assert balance_at(localnet.client(url), bob, receipt) == BOBS_BALANCE + count
+            assert len(asked) >= 4
