@@ -158,6 +158,8 @@ impl<'a> Injector<'a> {
                 if strike.kind() == FaultKind::Rollback {
                     fs::rename(self.old_disk(strike.index, validator), &disk)?;
                 }
+                // An empty disk is still a disk, for an overlapping fault to copy or damage.
+                fs::create_dir_all(&disk)?;
                 let lost = before.saturating_sub(files::allocated_bytes(&disk));
                 self.effects.add(strike.index, "disk_bytes_lost", lost);
             }
