@@ -5,7 +5,9 @@
 //! `u64::MAX`, and so no sum can overflow (L6).
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{Currency, CurrencyRules, OpeningBalances, Position, Rejection, WalletId};
+use tidewater_protocol::{
+    Currency, CurrencyRules, OpeningBalance, OpeningBalances, Position, Rejection, WalletId,
+};
 
 use crate::Instruction;
 use crate::table::{Row, RowNumber, Table};
@@ -26,6 +28,12 @@ pub(crate) struct Account {
     pub wallet: WalletId,
     pub currency: Currency,
     pub standing: Standing,
+}
+
+impl Account {
+    fn new(wallet: WalletId, currency: Currency, balance: u64) -> Self {
+        Self { wallet, currency, standing: Standing { balance, statement_end: Position(0) } }
+    }
 }
 
 impl Row for Account {
@@ -61,25 +69,24 @@ pub(crate) struct Accounts {
 
 impl Accounts {
     pub fn new(currencies: &[CurrencyRules], opening: &OpeningBalances) -> Self {
-        let table = Table::with_capacity(opening.iter().len());
-        let mut accounts = Self { table, opening_count: 0, currencies: currencies.to_vec() };
-        for rules in currencies {
-            accounts.open(rules.issuer, rules.currency, u64::MAX);
+        let mut unissued = vec![u64::MAX; currencies.len()];
+        let issuers = currencies.iter().map(|rules| Account::new(rules.issuer, rules.currency, 0));
+        let holders = opening.iter().filter_map(|OpeningBalance { wallet, currency, amount }| {
+            let issuer = currencies.iter().position(|rules| rules.currency == currency)?;
+            (wallet != currencies[issuer].issuer).then(|| {
+                unissued[issuer] -= amount;
+                Account::new(wallet, currency, amount)
+            })
+        });
+        let mut table = Table::of(issuers.chain(holders));
+        for (issuer, balance) in (0..).zip(unissued) {
+            table[issuer].standing.balance = balance;
         }
-        for balance in opening.iter() {
-            let Some(issuer) = accounts.issuer_of(balance.currency) else { continue };
-            if balance.wallet != accounts.table[issuer].wallet {
-                accounts.table[issuer].standing.balance -= balance.amount;
-                accounts.open(balance.wallet, balance.currency, balance.amount);
-            }
-        }
-        accounts.opening_count = accounts.table.len();
-        accounts
+        Self { opening_count: table.len(), table, currencies: currencies.to_vec() }
     }
 
-    pub fn open(&mut self, wallet: WalletId, currency: Currency, balance: u64) -> AccountNumber {
-        let standing = Standing { balance, statement_end: Position(0) };
-        self.table.push(Account { wallet, currency, standing })
+    pub fn open(&mut self, wallet: WalletId, currency: Currency) -> AccountNumber {
+        self.table.push(Account::new(wallet, currency, 0))
     }
 
     pub fn find(&self, wallet: &WalletId, currency: Currency) -> Option<AccountNumber> {
@@ -92,10 +99,6 @@ impl Accounts {
 
     pub fn is_issuer(&self, account: AccountNumber) -> bool {
         (account as usize) < self.currencies.len()
-    }
-
-    fn issuer_of(&self, currency: Currency) -> Option<AccountNumber> {
-        (0..).zip(&self.currencies).find(|(_, rules)| rules.currency == currency).map(|(n, _)| n)
     }
 
     pub fn parties(&self, instruction: &Instruction) -> Parties {
@@ -142,10 +145,10 @@ impl Accounts {
     }
 
     fn open_by_first_credit(&mut self, credit: &Instruction) -> Result<AccountNumber, Rejection> {
-        let issuer = self.issuer_of(credit.currency).expect("the sender holds this currency");
-        if credit.amount < self.currencies[issuer as usize].minimum_first_credit {
+        let rules = self.currencies.iter().find(|rules| rules.currency == credit.currency);
+        if credit.amount < rules.expect("the sender holds this currency").minimum_first_credit {
             return Err(Rejection::BelowMinimumFirstCredit);
         }
-        Ok(self.open(credit.payee, credit.currency, 0))
+        Ok(self.open(credit.payee, credit.currency))
     }
 }

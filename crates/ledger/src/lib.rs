@@ -13,6 +13,7 @@
 //! Readers never see a block that is half done.
 
 mod accounts;
+mod gap;
 mod instruction;
 mod ledger;
 mod line;

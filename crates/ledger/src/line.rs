@@ -3,7 +3,9 @@
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{Outcome, Rejection, codec};
+use tidewater_protocol::{Outcome, Rejection};
+
+use crate::gap;
 
 /// What became of one transfer in a batch. With the batch itself, these are enough to make any
 /// receipt or statement again, so they are what is stored: about seven bytes each.
@@ -19,10 +21,10 @@ pub enum Line {
     Applied {
         /// How many entries lie between this one and the sender's previous movement, or the
         /// start of the log.
-        #[borsh(serialize_with = "write_gap", deserialize_with = "read_gap")]
+        #[borsh(serialize_with = "gap::write", deserialize_with = "gap::read")]
         sender_gap: u64,
         /// The same for the payee.
-        #[borsh(serialize_with = "write_gap", deserialize_with = "read_gap")]
+        #[borsh(serialize_with = "gap::write", deserialize_with = "gap::read")]
         payee_gap: u64,
     },
 }
@@ -47,12 +49,4 @@ fn read_rejection(reader: &mut impl Read) -> io::Result<Rejection> {
         Outcome::Rejected(rejection) => Ok(rejection),
         Outcome::Applied => Err(io::ErrorKind::InvalidData.into()),
     }
-}
-
-fn write_gap(gap: &u64, writer: &mut impl Write) -> io::Result<()> {
-    leb128::write::unsigned(writer, *gap).map(drop)
-}
-
-fn read_gap(reader: &mut impl Read) -> io::Result<u64> {
-    leb128::read::unsigned(reader).map_err(codec::invalid)
 }

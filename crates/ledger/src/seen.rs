@@ -87,7 +87,7 @@ impl SeenIds {
     }
 
     pub fn bucket_mut(&mut self, bucket: Bucket) -> &mut BucketIds {
-        self.buckets.entry(bucket).or_insert_with(|| Table::with_capacity(0))
+        self.buckets.entry(bucket).or_default()
     }
 
     /// The runs of those of `buckets` that hold any id.

@@ -9,9 +9,9 @@ use tidewater_protocol::{BlockResults, Currency, Position, WalletId};
 
 use crate::accounts::{AccountNumber, Standing};
 use crate::recent::RecentBlocks;
-use crate::seen::{SeenId, SeenIds};
+use crate::seen::SeenIds;
 use crate::table::RowNumber;
-use crate::{Bucket, Ledger};
+use crate::{Bucket, Fingerprint, Ledger, gap};
 
 /// Keeps a chunk under 1 MB, and the time to read one near a millisecond.
 const CHUNK_ROWS: RowNumber = 1 << 14;
@@ -28,7 +28,16 @@ enum Contents {
         /// Those that have moved since genesis.
         moved: Vec<(AccountNumber, Standing)>,
     },
-    Ids(Bucket, Vec<SeenId>),
+    Ids(Bucket, Vec<PackedId>),
+}
+
+/// Ids are most of a busy ledger's snapshot, so their positions are kept short.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct PackedId {
+    fingerprint: Fingerprint,
+    /// From the position of the id before it in the chunk, or from 0.
+    #[borsh(serialize_with = "gap::write", deserialize_with = "gap::read")]
+    gap: u64,
 }
 
 /// A chunk names an account that neither genesis nor an earlier chunk opened.
@@ -74,8 +83,14 @@ impl Capture {
         ledger.seen.buckets.range(current..).find_map(|(&bucket, ids)| {
             let first = if bucket == current { next_row } else { 0 };
             let rows = (first..ids.len()).take(CHUNK_ROWS as usize).map(|row| ids[row]);
-            let entries: Vec<SeenId> =
-                rows.take_while(|&(_, position)| position < self.head.next_position()).collect();
+            let rows = rows.take_while(|&(_, position)| position < self.head.next_position());
+            let pack = |previous: &mut u64, (fingerprint, Position(position))| {
+                Some(PackedId {
+                    fingerprint,
+                    gap: position - std::mem::replace(previous, position),
+                })
+            };
+            let entries: Vec<PackedId> = rows.scan(0, pack).collect();
             self.next_id = (bucket, first + entries.len() as RowNumber);
             (!entries.is_empty()).then_some(Contents::Ids(bucket, entries))
         })
@@ -123,7 +138,7 @@ impl Ledger {
             Contents::Accounts { opened, moved } => {
                 for (number, wallet, currency) in opened {
                     if number == self.accounts.table.len() {
-                        self.accounts.open(wallet, currency, 0);
+                        self.accounts.open(wallet, currency);
                     }
                 }
                 for (number, standing) in moved {
@@ -135,8 +150,10 @@ impl Ledger {
             }
             Contents::Ids(bucket, entries) => {
                 let ids = self.seen.bucket_mut(bucket);
-                for entry in entries {
-                    ids.push(entry);
+                let mut position = Position(0);
+                for PackedId { fingerprint, gap } in entries {
+                    position = position + gap;
+                    ids.push((fingerprint, position));
                 }
             }
         }

@@ -32,15 +32,28 @@ pub(crate) struct Table<R, const SHARDS: usize> {
     len: RowNumber,
 }
 
+impl<R, const SHARDS: usize> Default for Table<R, SHARDS> {
+    fn default() -> Self {
+        let shards = std::array::from_fn(|_| HashTable::new());
+        Self { pages: Vec::new(), shards, hasher: DefaultHashBuilder::default(), len: 0 }
+    }
+}
+
 impl<R: Row, const SHARDS: usize> Table<R, SHARDS> {
-    /// A table whose index takes about `rows` rows without growing.
-    pub fn with_capacity(rows: usize) -> Self {
-        Self {
-            pages: Vec::new(),
-            shards: std::array::from_fn(|_| HashTable::with_capacity(rows / SHARDS)),
-            hasher: DefaultHashBuilder::default(),
-            len: 0,
+    /// A table of these rows. They are indexed one shard at a time, so that each shard stays in
+    /// the cache while it is filled.
+    pub fn of(rows: impl IntoIterator<Item = R>) -> Self {
+        let mut table = Self::default();
+        let mut unindexed = vec![Vec::new(); SHARDS];
+        for row in rows {
+            let (hash, number) = table.append(row);
+            unindexed[Self::shard_of(hash)].push((hash, number));
         }
+        for (shard, entries) in unindexed.into_iter().enumerate() {
+            table.shards[shard] = HashTable::with_capacity(entries.len());
+            entries.into_iter().for_each(|(hash, number)| table.index_row(hash, number));
+        }
+        table
     }
 
     pub fn len(&self) -> RowNumber {
@@ -55,6 +68,12 @@ impl<R: Row, const SHARDS: usize> Table<R, SHARDS> {
     }
 
     pub fn push(&mut self, row: R) -> RowNumber {
+        let (hash, number) = self.append(row);
+        self.index_row(hash, number);
+        number
+    }
+
+    fn append(&mut self, row: R) -> (u64, RowNumber) {
         let number = self.len;
         let hash = self.hasher.hash_one(row.key());
         let (page, _) = place_of(number);
@@ -64,13 +83,15 @@ impl<R: Row, const SHARDS: usize> Table<R, SHARDS> {
         }
         self.pages[page].push(row);
         self.len = number.checked_add(1).expect("memory runs out before row numbers do");
+        (hash, number)
+    }
 
+    fn index_row(&mut self, hash: u64, number: RowNumber) {
         let (pages, hasher) = (&self.pages, &self.hasher);
         self.shards[Self::shard_of(hash)].insert_unique(hash, number, |&moved| {
             let (page, offset) = place_of(moved);
             hasher.hash_one(pages[page][offset].key())
         });
-        number
     }
 
     /// Uses the middle of the hash: within a shard, `hashbrown` relies on both of its ends.
@@ -113,9 +134,9 @@ mod tests {
 
     #[test]
     fn rows_keep_their_numbers_while_pages_and_shards_grow() {
-        let mut table = Table::<(u64, char), 4>::with_capacity(0);
+        let mut table = Table::<(u64, char), 4>::of([(0, 'a'), (7, 'a')]);
         let rows = 3 * PAGE_ROWS as RowNumber;
-        for number in 0..rows {
+        for number in 2..rows {
             assert_eq!(table.push((u64::from(number) * 7, 'a')), number);
         }
         for number in 0..rows {
@@ -126,7 +147,7 @@ mod tests {
 
     #[test]
     fn rows_that_share_a_key_are_told_apart() {
-        let mut table = Table::<(u64, char), 4>::with_capacity(0);
+        let mut table = Table::<(u64, char), 4>::default();
         table.push((9, 'a'));
         table.push((9, 'b'));
         assert_eq!(table.find(&9, |row| row.1 == 'b'), Some(1));
