@@ -4,6 +4,8 @@
 //! and redeeming are then ordinary movements, each currency's accounts always add up to exactly
 //! `u64::MAX`, and so no sum can overflow (L6).
 
+use std::hint::black_box;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
     Currency, CurrencyRules, OpeningBalance, OpeningBalances, Position, Rejection, WalletId,
@@ -42,13 +44,6 @@ impl Row for Account {
     fn key(&self) -> &WalletId {
         &self.wallet
     }
-}
-
-/// The accounts that an instruction names, as far as they existed when they were looked up.
-#[derive(Clone, Copy)]
-pub(crate) struct Parties {
-    sender: Option<AccountNumber>,
-    payee: Option<AccountNumber>,
 }
 
 /// How the two accounts of an applied transfer stood before it.
@@ -101,10 +96,15 @@ impl Accounts {
         (account as usize) < self.currencies.len()
     }
 
-    pub fn parties(&self, instruction: &Instruction) -> Parties {
-        Parties {
-            sender: self.find(&instruction.sender, instruction.currency),
-            payee: self.find(&instruction.payee, instruction.currency),
+    /// Brings the accounts that `instructions` name into the cache, and changes nothing.
+    ///
+    /// A look-up is a chain of cache misses. Taken one link at a time for many look-ups, the
+    /// misses do not depend on each other, and the processor waits for them all at once.
+    pub fn warm(&self, instructions: &[Instruction]) {
+        let wallets = instructions.iter().flat_map(|it| [&it.sender, &it.payee]);
+        let guesses: Vec<_> = wallets.filter_map(|wallet| self.table.guess(wallet)).collect();
+        for account in guesses.into_iter().map(|number| &self.table[number]) {
+            black_box((account.wallet, account.currency, account.standing));
         }
     }
 
@@ -112,15 +112,11 @@ impl Accounts {
     pub fn transfer(
         &mut self,
         instruction: &Instruction,
-        parties: Parties,
         position: Position,
     ) -> Result<Movement, Rejection> {
         let Instruction { currency, amount, .. } = *instruction;
-        // An account that was missing at the look-up may have been opened since.
-        let sender = parties.sender.or_else(|| self.find(&instruction.sender, currency));
-        let payee = parties.payee.or_else(|| self.find(&instruction.payee, currency));
-
-        let sender = self.check_funds(sender, amount)?;
+        let sender = self.check_funds(self.find(&instruction.sender, currency), amount)?;
+        let payee = self.find(&instruction.payee, currency);
         let payee = payee.map_or_else(|| self.open_by_first_credit(instruction), Ok)?;
         let (sender_before, payee_before) =
             (self.table[sender].standing, self.table[payee].standing);

@@ -7,7 +7,7 @@ use tidewater_protocol::{
     TransferId, WalletId,
 };
 
-use crate::accounts::{AccountNumber, Accounts, Movement, Parties, Standing};
+use crate::accounts::{AccountNumber, Accounts, Movement, Standing};
 use crate::recent::{RecentBlock, RecentBlocks};
 use crate::seen::SeenIds;
 use crate::{Bucket, IdRun, Instruction, Line};
@@ -16,8 +16,7 @@ use crate::{Bucket, IdRun, Instruction, Line};
 /// that long to put one question to f+1 validators.
 const RECENT_FOR: Duration = Duration::from_secs(5);
 
-/// Instructions are looked up this many at a time before they are applied. Look-ups that do not
-/// depend on each other overlap their waits for memory, and this many still fit in the cache.
+/// Accounts are fetched from memory for this many instructions at once, which fit in the cache.
 const LOOK_AHEAD: usize = 64;
 
 /// Balances and seen ids, as the committed log leaves them.
@@ -95,16 +94,14 @@ impl Ledger {
     /// Executes the begun block's next batch, and says what became of each instruction.
     pub fn apply(&mut self, instructions: &[Instruction]) -> Vec<Line> {
         let mut lines = Vec::with_capacity(instructions.len());
-        let mut parties = Vec::with_capacity(instructions.len().min(LOOK_AHEAD));
         for group in instructions.chunks(LOOK_AHEAD) {
-            parties.extend(group.iter().map(|instruction| self.accounts.parties(instruction)));
-            let group = group.iter().zip(parties.drain(..));
-            lines.extend(group.map(|(instruction, parties)| self.apply_one(instruction, parties)));
+            self.accounts.warm(group);
+            lines.extend(group.iter().map(|instruction| self.apply_one(instruction)));
         }
         lines
     }
 
-    fn apply_one(&mut self, instruction: &Instruction, parties: Parties) -> Line {
+    fn apply_one(&mut self, instruction: &Instruction) -> Line {
         let block = self.recent.newest().expect("a block has begun");
         let position = block.next_position();
         let is_late = instruction.id.deadline() < block.timestamp;
@@ -112,7 +109,7 @@ impl Ledger {
         if is_late || !self.seen.claim(&instruction.id, position) {
             return Line::Skipped;
         }
-        let result = self.accounts.transfer(instruction, parties, position);
+        let result = self.accounts.transfer(instruction, position);
         block.movements.push(result.unwrap_or_default());
         result.map_or_else(Line::Rejected, |Movement { sender_before, payee_before, .. }| {
             Line::Applied {

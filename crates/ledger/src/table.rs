@@ -67,6 +67,12 @@ impl<R: Row, const SHARDS: usize> Table<R, SHARDS> {
         self.shards[Self::shard_of(hash)].find(hash, matches).copied()
     }
 
+    /// Probably a row with this key, found without reading any row.
+    pub fn guess(&self, key: &R::Key) -> Option<RowNumber> {
+        let hash = self.hasher.hash_one(key);
+        self.shards[Self::shard_of(hash)].find(hash, |_| true).copied()
+    }
+
     pub fn push(&mut self, row: R) -> RowNumber {
         let (hash, number) = self.append(row);
         self.index_row(hash, number);
