@@ -207,3 +207,32 @@ fn the_steps_run_as_shards_and_validators_that_are_gone_fail_the_check() {
     lab.expect(1, "check --dir host1 --shard 1/2 --summary 1.json");
     assert!(lab.expect(1, "merge 0.json 1.json").contains("P2: validator 2 cannot be read"));
 }
+
+#[test]
+fn a_wiped_validator_joins_from_a_snapshot_and_ends_with_the_whole_log() {
+    let hosts = Hosts(Lab::new());
+    let (lab, fine) = (&hosts.0, [Some(0); 2]);
+    lab.write("faults.toml", "[[fault]]\nkind = 'wipe'\nwho = [3]\nat_s = 12\nfor_s = 0.5");
+    let port = Site::on_loopback(4).unwrap()[0].first_port;
+    let network = format!("--hosts 127.0.0.1,127.0.0.1 --first-port {port} --validators 4");
+    let options = format!("{network} --wallets 1000 --faults faults.toml");
+    assert_eq!(hosts.step("prepare", &options), fine);
+    for validator in 0..4 {
+        let file = format!("host{}/validator-{validator}/node.toml", validator / 2);
+        let settings = std::fs::read_to_string(lab.path(&file)).unwrap();
+        let settings = settings.replace("interval_mb = 2000", "interval_mb = 8");
+        lab.write(&file, &settings.replace("join_lead_s = 60", "join_lead_s = 0"));
+    }
+    assert_eq!(hosts.step("start", "--wait"), fine);
+    let start = (SystemTime::now() + Duration::from_secs(4)).duration_since(UNIX_EPOCH).unwrap();
+    let load = "--rate 2000 --seconds 16 --deadline-s 8 --faults faults.toml";
+    assert_eq!(hosts.step("load", &format!("--start-at {} {load}", start.as_secs())), fine);
+    assert_eq!(hosts.step("check", "--summary #.json"), fine);
+
+    lab.expect(0, "merge 0.json 1.json --json report.json");
+    let report: Report = files::read_json(&lab.path("report.json")).unwrap();
+    assert_eq!((report.log_length, report.logs_compared), (report.acked, 4), "{report}");
+    let log = std::fs::read_to_string(lab.path("host1/validator-3/log")).unwrap();
+    assert!(log.contains("starting again from a snapshot"), "{log}");
+    println!("{log}");
+}

@@ -11,6 +11,12 @@ use crate::shared::Shared;
 
 /// A piece ends with the item that takes it to this size. It travels in one message.
 const PIECE_BYTES: usize = 2 << 20;
+/// Every validator takes its snapshot at the same moment, so a burst of writes would slow the
+/// syncs of a whole quorum. Resting after this many pieces holds them to about 40 MB/s.
+const PIECES_BETWEEN_RESTS: usize = 2;
+/// Once execution is this many entries past the snapshot there are no more rests, or a restart
+/// would have too much to replay.
+const HURRY_AFTER_ENTRIES: u64 = 800_000;
 
 pub(crate) struct Taking {
     writer: SnapshotWriter,
@@ -30,7 +36,7 @@ enum Stage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Step {
     Advanced,
-    /// For the snapshot's block to be written, or for a damaged one to be repaired.
+    /// To spare the disk, or for the snapshot's block to be written or a damaged one repaired.
     Waiting,
     /// All is written, and [`Taking::publish`] comes next.
     Complete,
@@ -56,15 +62,18 @@ impl Taking {
         })
     }
 
-    /// Goes on until it has written one piece. After an error it must be dropped.
+    /// Goes on until it has written a few pieces. After an error it must be dropped.
     pub fn step(&mut self, shared: &Shared) -> Result<Step, Error> {
-        let piece_count = self.manifest.pieces.len();
-        loop {
+        let enough = self.manifest.pieces.len() + PIECES_BETWEEN_RESTS;
+        while self.manifest.pieces.len() < enough {
             let step = self.add_item(shared).inspect_err(|_| self.unpin(shared))?;
-            if step != Step::Advanced || self.manifest.pieces.len() > piece_count {
+            if step != Step::Advanced {
                 return Ok(step);
             }
         }
+        let hurry_from = self.manifest.head.next_position() + HURRY_AFTER_ENTRIES;
+        let must_hurry = shared.ledger.read().head().next_position() >= hurry_from;
+        Ok(if must_hurry { Step::Advanced } else { Step::Waiting })
     }
 
     fn add_item(&mut self, shared: &Shared) -> Result<Step, Error> {
