@@ -234,5 +234,4 @@ fn a_wiped_validator_joins_from_a_snapshot_and_ends_with_the_whole_log() {
     assert_eq!((report.log_length, report.logs_compared), (report.acked, 4), "{report}");
     let log = std::fs::read_to_string(lab.path("host1/validator-3/log")).unwrap();
     assert!(log.contains("starting again from a snapshot"), "{log}");
-    println!("{log}");
 }

@@ -11,14 +11,13 @@ use super::{Description, HistoryMessage, HistoryReply, HistoryRequest, Offer};
 use crate::rota::Rota;
 use crate::{Action, Tip, Written};
 
-/// A validator that starts gets this long to catch up the ordinary way.
-const FIRST_POLL: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A liar may offer more, and only these are counted.
 const OFFERS_PER_PEER: usize = 2;
 
 pub(crate) struct Joiner {
     committee: Arc<Committee>,
+    me: ValidatorIndex,
     /// How far ahead of our execution a snapshot must be, to be worth a restart.
     lead: Duration,
     executed: Tip,
@@ -39,18 +38,20 @@ impl Joiner {
         committee: Arc<Committee>,
         me: ValidatorIndex,
         lead: Duration,
+        executed: Tip,
         now: Timestamp,
     ) -> Self {
         Self {
             rota: Rota::new(&committee, me),
             committee,
+            me,
             lead,
-            executed: Tip::default(),
+            executed,
             is_caught_up: false,
             offers: BTreeMap::new(),
             polled: SignerSet::default(),
             asked: SignerSet::default(),
-            next_poll: now + FIRST_POLL,
+            next_poll: now + POLL_INTERVAL,
             download: None,
         }
     }
@@ -68,16 +69,19 @@ impl Joiner {
             self.download = None;
             self.offers.clear();
         }
-        if self.download.is_some() || self.is_caught_up || now < self.next_poll {
-            return;
-        }
-        self.next_poll = now + POLL_INTERVAL;
-        // Our own clock decides only whether asking is worth the messages.
-        if now.since(self.executed.timestamp) >= self.lead {
+        if self.download.is_none() && !self.is_caught_up && self.next_poll <= now {
+            self.next_poll = now + POLL_INTERVAL;
             self.ask_for_description(actions);
-            self.polled = self.committee.members().collect();
-            let request = HistoryMessage::Request(HistoryRequest::Offers);
-            actions.push(Action::send(Recipients::All, request));
+            self.poll(now, Recipients::All, actions);
+        }
+    }
+
+    /// Asks peers what they offer. A validator that has just started asks each as it connects.
+    pub fn poll(&mut self, now: Timestamp, peers: Recipients, actions: &mut Vec<Action>) {
+        // Our own clock decides only whether asking is worth the messages.
+        if !self.is_caught_up && now.since(self.executed.timestamp) >= self.lead {
+            self.polled.extend(peers.resolve(self.me, self.committee.size()));
+            actions.push(Action::send(peers, HistoryMessage::Request(HistoryRequest::Offers)));
         }
     }
 

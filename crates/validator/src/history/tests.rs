@@ -67,7 +67,8 @@ struct Script {
 
 impl Script {
     fn new(network: &TestNetwork, peers: [Peer; 3]) -> Self {
-        let joiner = Joiner::new(network.committee.clone(), ValidatorIndex(0), LEAD, START);
+        let joiner =
+            Joiner::new(network.committee.clone(), ValidatorIndex(0), LEAD, Tip::default(), START);
         Self {
             joiner,
             peers,

@@ -5,7 +5,7 @@ mod start;
 
 use tidewater_dissemination::{self as dissemination, Admission, Dissemination};
 use tidewater_ordering::{self as ordering, Ordering};
-use tidewater_protocol::{Timestamp, Transfer, ValidatorIndex, Verified};
+use tidewater_protocol::{Recipients, Timestamp, Transfer, ValidatorIndex, Verified};
 
 use crate::chain::Chain;
 use crate::readiness::Vitals;
@@ -45,6 +45,7 @@ impl Machine for Validator {
             Input::Connected(peer) => {
                 self.dissemination.on_connected(now, peer, &mut self.from_dissemination);
                 self.ordering.on_connected(now, peer, &mut self.from_ordering);
+                self.joiner.poll(now, Recipients::One(peer), actions);
             }
             Input::Done(outcome) => self.on_done(now, outcome, actions),
             Input::Persisted(sequence) => {

@@ -22,6 +22,7 @@ impl Validator {
     ) -> Self {
         let me = signer.index();
         let chain = Chain::new(&restored);
+        let executed = chain.executed();
         let mut from_dissemination = Vec::new();
         let mut dissemination = Dissemination::new(
             committee.clone(),
@@ -48,7 +49,7 @@ impl Validator {
             chain,
             catch_up: catch_up::Requester::new(&committee, me),
             chain_server: catch_up::Server::new(),
-            joiner: history::Joiner::new(committee.clone(), me, config.join_lead, now),
+            joiner: history::Joiner::new(committee.clone(), me, config.join_lead, executed, now),
             records: history::RecordFetcher::new(&committee, me),
             history_server: history::Server::new(&committee),
             results: results::Collector::new(committee, signer, restored.executed_height),
