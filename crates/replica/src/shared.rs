@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_ledger::Ledger;
-use tidewater_protocol::{Batch, Block, Certificate, Committee, Height, codec};
+use tidewater_protocol::{Batch, Block, BlockResults, Certificate, Committee, Height, codec};
 use tidewater_storage::Store;
 use tidewater_validator::{Missing, RecordsWanted};
 
@@ -93,6 +93,11 @@ impl Shared {
             self.report(Missing::Commit(height));
         }
         block
+    }
+
+    /// Whether a block has all the signatures that it needs, which is none if it has no entries.
+    pub fn has_signatures(&self, results: &BlockResults) -> bool {
+        results.entry_count == 0 || self.found(self.store.results(results.height)).is_some()
     }
 
     /// Reports the block that keeps a commit from being read, starting at `from`.

@@ -97,7 +97,7 @@ impl Sweep {
         let Some(block) = shared.block(record.results.height) else { return Ok(None) };
         let is_stored = |digest| shared.store.has_batch(digest).unwrap_or(false);
         let mut digests = block.certificates().iter().map(|it| it.statement.digest());
-        if !has_signatures(shared, record) || !digests.all(is_stored) {
+        if !shared.has_signatures(&record.results) || !digests.all(is_stored) {
             return Ok(None);
         }
         let record = self.window.pop_front().expect("it was just looked at");
@@ -172,7 +172,7 @@ impl Sweep {
     fn report_missing(&self, shared: &Shared) {
         let mut wanted_bytes = 0;
         for record in &self.window {
-            if !has_signatures(shared, record) {
+            if !shared.has_signatures(&record.results) {
                 shared.report(Missing::Signatures(record.results));
             }
             let Some(block) = shared.block(record.results.height) else { continue };
@@ -187,10 +187,4 @@ impl Sweep {
             }
         }
     }
-}
-
-/// Whether the block has all the signatures that it needs, which is none if it has no entries.
-fn has_signatures(shared: &Shared, record: &Record) -> bool {
-    record.results.entry_count == 0
-        || matches!(shared.store.results(record.results.height), Ok(Some(_)))
 }

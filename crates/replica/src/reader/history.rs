@@ -18,6 +18,7 @@ use super::ReadError;
 use crate::record::{BatchPlace, Record};
 use crate::shared::Shared;
 
+const UNSIGNED_LOOK_AHEAD: u64 = 64;
 const CACHED_RESULTS: NonZeroUsize = NonZeroUsize::new(4_096).unwrap();
 const CACHED_BLOCKS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 const CACHED_BATCHES: NonZeroUsize = NonZeroUsize::new(16).unwrap();
@@ -150,9 +151,20 @@ impl History {
         }
         let stored = self.shared.found(self.shared.store.results(results.height));
         stored.map(|certified| certified.into_inner()).ok_or_else(|| {
-            self.shared.report(Missing::Signatures(*results));
+            self.report_unsigned_from(results.height);
             ReadError::Uncertified
         })
+    }
+
+    /// Signatures are lost in stretches, as when a validator crashes while it catches up. A
+    /// client that reads the log would otherwise wait a round trip for each block.
+    fn report_unsigned_from(&self, first: Height) {
+        let last = self.shared.executed_height().min(first + UNSIGNED_LOOK_AHEAD);
+        for results in (first.0..=last.0).map_while(|height| self.results(Height(height)).ok()) {
+            if !self.shared.has_signatures(&results) {
+                self.shared.report(Missing::Signatures(results));
+            }
+        }
     }
 }
 

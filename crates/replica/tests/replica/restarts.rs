@@ -65,3 +65,17 @@ fn voting_records_last_until_their_height_is_committed() {
     let kept = rig.after_power_loss(0).replica.restored.voting_records;
     assert!(kept.ends_with(&Vec::from_iter((11..=20).map(body))) && kept.len() < 20);
 }
+
+#[test]
+fn a_stretch_of_lost_signatures_is_asked_for_all_at_once() {
+    let history = History::new();
+    let (peer, mut rig) = (Rig::at(&history, 40), Rig::at(&history, 3));
+    for height in (4..=20).map(Height) {
+        rig.store_block(height);
+        rig.execute(height);
+    }
+    rig.run_to(40);
+    assert_eq!(rig.whole_log().len(), 3 * 4);
+    rig.supply(&peer);
+    assert_eq!(rig.whole_log(), peer.whole_log());
+}
