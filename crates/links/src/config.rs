@@ -22,6 +22,9 @@ pub struct Config {
     pub limits: [LaneLimits; 3],
     /// The TCP congestion control to ask for, such as `bbr`. A kernel that lacks it keeps its own.
     pub congestion_control: Option<String>,
+    /// The least time between two wake-ups of a lane's thread. A frame may wait this long at each
+    /// end, and in return one wake-up serves many frames.
+    pub poll_gap: Duration,
 }
 
 /// One member of the committee.

@@ -66,8 +66,8 @@ impl Connection<'_> {
             self.heartbeat.on_heard();
             self.link.counters.received_bytes.fetch_add(HEADER_BYTES as u64, Relaxed);
             match Header::from(header) {
-                Header::Ping => _ = self.link.outbox.push(&Frame::PONG),
-                Header::Pong => self.on_pong(),
+                Header::Ping => self.on_ping().await,
+                Header::Pong => self.on_pong().await,
                 Header::Message { size_bytes } => self.deliver(&mut reader, size_bytes).await?,
             }
             // One read from the socket can hold thousands of frames; other peers get their turns.
@@ -75,7 +75,14 @@ impl Connection<'_> {
         }
     }
 
-    fn on_pong(&self) {
+    /// Pings and pongs count toward the rate, or they would be a way to flood.
+    async fn on_ping(&self) {
+        self.take_credit(0).await;
+        self.link.outbox.push(&Frame::PONG);
+    }
+
+    async fn on_pong(&self) {
+        self.take_credit(0).await;
         if let Some(round_trip) = self.heartbeat.on_pong() {
             *self.peer.round_trip.lock() = Some(round_trip);
         }
@@ -131,6 +138,9 @@ impl Connection<'_> {
             write_together(&mut writer, &frames).await?;
             let size_bytes: usize = frames.drain(..).map(|frame| frame.size_bytes()).sum();
             self.link.counters.sent_bytes.fetch_add(size_bytes as u64, Relaxed);
+            // A thread that was woken to send has not looked at its sockets. This makes it look
+            // before it rests, or steady sending would hold receiving up.
+            tokio::task::yield_now().await;
         }
     }
 }

@@ -12,11 +12,17 @@ use crate::{LaneLimits, Rate};
 
 /// What the smallest frame is charged, which turns the bound on bytes into one on frames too.
 const LEAST_CHARGE_BYTES: usize = 4096;
+/// What it counts as toward the rate, for the same reason.
+const LEAST_RATED_BYTES: usize = 256;
 
 /// Takes what the links receive. It is called on the lanes' threads and must not block.
 pub trait Receiver: Send + Sync + 'static {
     /// A frame has arrived.
     fn on_delivery(&self, delivery: Delivery);
+
+    /// A lane's thread has delivered all that it has for now. To wake another thread here, and
+    /// not for each delivery, is much cheaper.
+    fn on_lull(&self, lane: Lane);
 
     /// All lanes to `peer` are up, after at least one was not. Frames may have been lost.
     fn on_connected(&self, peer: ValidatorIndex);
@@ -91,7 +97,8 @@ impl Allowance {
 
     fn grant(&self, permit: OwnedSemaphorePermit, size_bytes: usize, now: Instant) -> Credit {
         let mut paid_until = self.paid_until.lock();
-        *paid_until = now.max(*paid_until) + self.rate.time_for(size_bytes as u64);
+        *paid_until =
+            now.max(*paid_until) + self.rate.time_for(size_bytes.max(LEAST_RATED_BYTES) as u64);
         Credit { _permit: permit }
     }
 

@@ -3,7 +3,9 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tidewater_protocol::{Lane, ValidatorIndex};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
@@ -14,8 +16,8 @@ use crate::listener::{self, Listener};
 use crate::tls::Identity;
 use crate::{Config, Frame, PeerStatistics, Receiver};
 
-/// The threads' names: one for each of `Lane::ALL`, then the one for handshakes.
-const THREAD_NAMES: [&str; 4] = ["link-control", "link-batches", "link-repair", "link-accept"];
+/// In the order of `Lane::ALL`.
+const LANE_THREADS: [&str; 3] = ["link-control", "link-batches", "link-repair"];
 
 /// Why the links could not start.
 #[derive(Debug, thiserror::Error)]
@@ -54,10 +56,11 @@ impl Links {
             .map(Arc::new)
             .collect();
         let mut links = Self { me: config.me, peers, runtimes: Vec::new() };
-        for name in THREAD_NAMES {
-            let mut builder = Builder::new_multi_thread();
-            links.runtimes.push(builder.worker_threads(1).thread_name(name).enable_all().build()?);
+        for lane in Lane::ALL {
+            let rest = rest_between_polls(lane, config.poll_gap, receiver.clone());
+            links.runtimes.push(thread(LANE_THREADS[lane as usize]).on_thread_park(rest).build()?);
         }
+        links.runtimes.push(thread("link-accept").build()?);
         links.dial_higher_peers(&config, &identity)?;
         links.listen_for_lower_peers(config, &identity)?;
         Ok(links)
@@ -122,5 +125,23 @@ impl Links {
         config.listener.set_nonblocking(true)?;
         tokio::spawn(listener.run(tokio::net::TcpListener::from_std(config.listener)?));
         Ok(())
+    }
+}
+
+fn thread(name: &str) -> Builder {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(1).thread_name(name).enable_all();
+    builder
+}
+
+/// What a lane's thread does whenever it has run out of work. After a quiet spell it goes straight
+/// back to its sockets; while it is busy, it first lets frames gather.
+fn rest_between_polls(lane: Lane, gap: Duration, receiver: Arc<dyn Receiver>) -> impl Fn() {
+    let next_poll = Mutex::new(Instant::now());
+    move || {
+        receiver.on_lull(lane);
+        let mut next_poll = next_poll.lock();
+        std::thread::sleep(next_poll.saturating_duration_since(Instant::now()));
+        *next_poll = Instant::now() + gap;
     }
 }

@@ -32,6 +32,8 @@ impl Receiver for Mailbox {
         self.deliveries.lock().push(delivery);
     }
 
+    fn on_lull(&self, _: Lane) {}
+
     fn on_connected(&self, peer: ValidatorIndex) {
         self.connections.lock().push(peer);
     }
@@ -100,6 +102,7 @@ pub fn configs<const N: usize>() -> [Config; N] {
             listener,
             limits: [LIMITS; 3],
             congestion_control: None,
+            poll_gap: Duration::from_micros(200),
         }
     })
 }

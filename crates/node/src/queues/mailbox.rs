@@ -28,6 +28,13 @@ impl<Queue> Mailbox<Queue> {
         self.filled.notify_one();
     }
 
+    /// Like [`Self::put`], but wakes a thread only if `fill` returns true.
+    pub(crate) fn put_quietly(&self, fill: impl FnOnce(&mut Queue) -> bool) {
+        if self.queue.lock().as_mut().is_some_and(fill) {
+            self.filled.notify_one();
+        }
+    }
+
     /// Waits until `take` finds something.
     pub(crate) fn take<T>(
         &self,

@@ -33,15 +33,26 @@ pub(crate) struct Inbox {
     connected: BTreeSet<ValidatorIndex>,
     lanes: [Turns<ValidatorIndex, Arrival>; 3],
     door: VecDeque<Arrival>,
+    /// How many have been pushed since the core last looked.
+    unseen: usize,
 }
 
 impl Inbox {
     pub(crate) fn push(&mut self, arrival: Arrival) {
+        self.unseen += 1;
         match arrival {
             Arrival::Local(..) => self.local.push_back(arrival),
             Arrival::Message { from, lane, .. } => self.lanes[lane as usize].push(from, arrival),
             Arrival::Transfers(_) => self.door.push_back(arrival),
         }
+    }
+
+    pub(crate) fn has_unseen(&self) -> bool {
+        self.unseen > 0
+    }
+
+    pub(crate) fn has_full_turn(&self) -> bool {
+        self.unseen >= TURN_SIZE
     }
 
     pub(crate) fn push_connected(&mut self, peer: ValidatorIndex) {
@@ -50,6 +61,7 @@ impl Inbox {
 
     /// Moves one turn from every source to `taken`: the urgent first, and none starved.
     pub(crate) fn take_turns(&mut self, taken: &mut Vec<Arrival>) {
+        self.unseen = 0;
         let connected = |peer| Arrival::Local(Input::Connected(peer), None);
         take_turn(taken, || self.local.pop_front());
         take_turn(taken, || self.connected.pop_first().map(connected));

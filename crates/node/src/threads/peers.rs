@@ -2,6 +2,7 @@
 
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_links::{Config, Delivery, Frame, LaneLimits, Links, Peer, Rate, Receiver};
 use tidewater_protocol::{Genesis, Lane, Parameters, Recipients, ValidatorIndex, codec};
@@ -28,8 +29,9 @@ pub(crate) fn connect(
         secret_key: identity.keys.link_secret().to_bytes(),
         peers: peers(&identity.genesis, settings),
         listener,
-        limits: Lane::ALL.map(|lane| limits(lane, &identity.genesis.parameters)),
+        limits: Lane::ALL.map(|lane| limits(lane, &identity.genesis)),
         congestion_control: Some(settings.congestion_control.clone()).filter(|it| !it.is_empty()),
+        poll_gap: poll_gap(identity.committee.size()),
     };
     Ok(Links::start(config, Arc::new(decoder))?)
 }
@@ -43,12 +45,18 @@ fn peers(genesis: &Genesis, settings: &PeersConfig) -> Vec<Peer> {
     members.map(peer).collect()
 }
 
-fn limits(lane: Lane, parameters: &Parameters) -> LaneLimits {
+/// Half a millisecond for 100 validators, whose many small messages take far longer to travel.
+/// None for a handful, who may be so close that it would show.
+fn poll_gap(committee_size: usize) -> Duration {
+    Duration::from_micros(if committee_size < 10 { 0 } else { 5 * committee_size.min(200) as u64 })
+}
+
+fn limits(lane: Lane, genesis: &Genesis) -> LaneLimits {
+    let parameters = &genesis.parameters;
     let frame_bytes = lane.max_message_bytes();
     let one_second_bytes = parameters.author_rate_bytes_per_s as usize;
     let (outbox_bytes, intake_bytes, intake_rate) = match lane {
-        // Far above what a leader sends to one peer, yet a flooder cannot bury the core.
-        Lane::Control => (4 * MIB, MIB, Rate { bytes_per_second: 8 << 20, burst_bytes: 8 << 20 }),
+        Lane::Control => (4 * MIB, MIB, control_rate(genesis.validators.len())),
         // An author that is further ahead of a peer than this offers its batches again later.
         // On the way in, a batch holds its credit only for its check and its sync.
         Lane::Batches => (
@@ -60,6 +68,12 @@ fn limits(lane: Lane, parameters: &Parameters) -> LaneLimits {
         Lane::Repair => (8 * MIB, 8 * MIB, Rate::UNLIMITED),
     };
     LaneLimits { frame_bytes, outbox_bytes, intake_bytes, intake_rate }
+}
+
+/// Several times what a leader sends to one peer, yet f flooders cannot bury the core.
+fn control_rate(committee_size: usize) -> Rate {
+    let bytes_per_second = (64 * MIB / committee_size).max(2 * MIB) as u64;
+    Rate { bytes_per_second, burst_bytes: 2 * bytes_per_second }
 }
 
 /// A little above the most that an honest author sends. Dropping a flooder's batches in the core
@@ -95,9 +109,19 @@ impl Receiver for Decoder {
             Some(message) => {
                 self.metrics.received.count(&message, 1, bytes.len());
                 let arrival = Arrival::Message { from, lane, message, credit };
-                self.mailboxes.core.put(|inbox| inbox.push(arrival));
+                // Waking the core costs more than a vote does, so small messages share a wake-up.
+                self.mailboxes.core.put_quietly(|inbox| {
+                    inbox.push(arrival);
+                    lane != Lane::Control || inbox.has_full_turn()
+                });
             }
             None => self.metrics.count_malformed(from),
+        }
+    }
+
+    fn on_lull(&self, lane: Lane) {
+        if lane == Lane::Control {
+            self.mailboxes.core.put_quietly(|inbox| inbox.has_unseen());
         }
     }
 
