@@ -5,7 +5,7 @@ use std::time::Duration;
 /// The least that each wait lasts. Waits grow by themselves on slower networks and machines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Config {
-    /// How long a leader keeps the lead. With zero, every block closes its round.
+    /// How long a well-placed leader keeps the lead. Each handover stalls the pipeline briefly.
     pub tenure: Duration,
     /// How long a leader may be late before a validator complains.
     pub patience: Duration,
@@ -19,7 +19,7 @@ impl Default for Config {
     /// Suits any network up to the size of the Earth.
     fn default() -> Self {
         Self {
-            tenure: Duration::from_secs(15),
+            tenure: Duration::from_secs(30),
             patience: Duration::from_millis(750),
             recovery_window: Duration::from_millis(350),
             idle_interval: Duration::from_secs(1),

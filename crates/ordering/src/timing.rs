@@ -93,6 +93,11 @@ impl Timing {
         self.stretch(self.config.patience, (self.step() + self.block_interval()) * 2)
     }
 
+    /// How long a winning candidate has to be certified, and then again to become final.
+    pub fn election_step(&self) -> Duration {
+        self.patience() * 3 / 5
+    }
+
     /// How long candidates are collected.
     pub fn recovery_window(&self) -> Duration {
         self.stretch(self.config.recovery_window, self.step())

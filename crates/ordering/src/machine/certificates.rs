@@ -41,22 +41,12 @@ impl Ordering {
         if std::mem::replace(&mut self.collector, collector) != collector {
             self.pool.hand_over();
         }
-        let Some(collector) = collector else { return };
-        let mut to = Recipients::One(collector);
-        // With a new leader for every block, a certificate from afar would chase them for ever.
-        let is_broadcast = self.timing.config().tenure.is_zero();
-        if collector == self.me && !is_broadcast {
-            return;
-        }
+        let Some(collector) = collector.filter(|&collector| collector != self.me) else { return };
         let mut unpassed = self.pool.pass(self.now, self.timing.block_interval());
         // The leader takes only so many from one peer, and others' are mostly repeats.
         unpassed.sort_by_key(|certificate| certificate.statement.author != self.me);
-        if is_broadcast {
-            unpassed.retain(|certificate| certificate.statement.author == self.me);
-            to = Recipients::All;
-        }
         for certificates in unpassed.chunks(MAX_MESSAGE_CERTIFICATES) {
-            self.send(to.clone(), Message::Certificates(certificates.to_vec()));
+            self.send(Recipients::One(collector), Message::Certificates(certificates.to_vec()));
         }
     }
 }

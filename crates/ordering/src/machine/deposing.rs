@@ -13,6 +13,7 @@ use tidewater_protocol::{
 
 use super::Ordering;
 use super::leading::MAX_UNCERTIFIED;
+use super::rounds::Turn;
 use crate::job::Task;
 use crate::{Action, Message, Timeout, TimeoutCertificate};
 
@@ -95,8 +96,7 @@ impl Ordering {
         let round = self.turn.round;
         let has_resigned = self.turn.leader.is_some_and(|it| self.timeouts.has_given_up(it, round));
         // In a recovery there is no working leader to protect, and no time to lose.
-        let is_recovery_stalled =
-            is_stalled && self.turn.recovery.is_some() && self.is_recovering();
+        let is_recovery_stalled = is_stalled && self.is_electing();
         if round <= fence || has_resigned || is_recovery_stalled || self.is_leader_rejected() {
             self.time_out();
         }
@@ -104,15 +104,23 @@ impl Ordering {
 
     /// When a block that we voted for should be final, or else when the next should have come.
     fn stall_deadline(&self) -> Timestamp {
-        let patience = self.timing.patience();
-        if let Some(&(_, voted_at)) = self.turn.awaiting_commit.front() {
-            return voted_at + patience;
+        let Turn { progressed_at, led_since, .. } = self.turn;
+        let awaited_since = self.turn.awaiting_commit.front().map(|&(_, voted_at)| voted_at);
+        if self.is_electing() {
+            // The QC and the commit are timed apart, so that a split vote is given up sooner.
+            let window_ends_at = progressed_at + self.timing.recovery_window();
+            let since = led_since.or(awaited_since).unwrap_or(window_ends_at);
+            return since + self.timing.election_step();
         }
-        let pause = match self.turn.leader {
-            None => self.timing.recovery_window(),
-            Some(_) => self.timing.config().idle_interval,
-        };
-        self.turn.progressed_at + pause + patience
+        let is_unopened = self.tip().block.round < self.turn.round;
+        let pause = if is_unopened { Duration::ZERO } else { self.timing.config().idle_interval };
+        awaited_since.unwrap_or(progressed_at + pause) + self.timing.patience()
+    }
+
+    /// Whether this is a recovery round, and none of its blocks is proven final yet.
+    fn is_electing(&self) -> bool {
+        self.turn.recovery.is_some()
+            && self.safety.standing().committed_rank().round < self.turn.round
     }
 
     /// A certificate that the leader has had for too long.

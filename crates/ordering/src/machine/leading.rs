@@ -15,7 +15,7 @@ use crate::{Action, Message, Proposal};
 pub(super) const MAX_UNCERTIFIED: u64 = 16;
 /// How far it may run ahead of its commits.
 const MAX_UNPROVEN: u64 = 2 * MAX_UNCERTIFIED;
-/// Closing a round stalls the pipeline, so liars may force that only once in this many blocks.
+/// Closing a round stalls the pipeline, so it is done at most once in this many block intervals.
 const MIN_ROUND_BLOCKS: u32 = 20;
 /// A badly placed leader stays this long, so that noisy measurements cannot keep the lead moving.
 const MIN_TENURE: Duration = Duration::from_secs(2);
@@ -26,11 +26,7 @@ impl Ordering {
         if !self.may_propose_on(&tip) {
             return;
         }
-        let interval = self.timing.block_interval();
-        // A new round is opened at once, unless every block opens one.
-        let is_paced = self.timing.config().tenure.is_zero() && !self.is_recovering();
-        let last =
-            self.turn.proposed_at.or(is_paced.then(|| tip.timestamp.min(self.turn.began_at)));
+        let (interval, last) = (self.timing.block_interval(), self.turn.proposed_at);
         if last.is_some_and(|last| !self.is_due(last + interval)) {
             return;
         }
@@ -104,19 +100,23 @@ impl Ordering {
     /// A validator that has given up on this round, as every one does that has just started,
     /// can vote again only in a later one. So the round is closed for it.
     fn is_closing_due(&mut self) -> bool {
-        let earliest = self.turn.began_at + self.timing.block_interval() * MIN_ROUND_BLOCKS;
+        let earliest = self.earliest_closing();
         !self.is_recovering()
             && self.timeouts.of_round(self.turn.round).next().is_some()
             && self.is_due(earliest)
     }
 
+    fn earliest_closing(&self) -> Timestamp {
+        self.turn.began_at + self.timing.block_interval() * MIN_ROUND_BLOCKS
+    }
+
     /// Who is to lead the next round, if this one is to close.
     fn successor(&self, is_closing_due: bool) -> Option<ValidatorIndex> {
         let tenure = self.timing.config().tenure;
-        if self.is_recovering() {
+        if self.is_recovering() || self.now < self.earliest_closing() {
             return None;
         }
-        let stay = (is_closing_due || tenure.is_zero()).then_some(self.me);
+        let stay = is_closing_due.then_some(self.me);
         let served = self.now.since(self.succession.leading_since());
         if !self.succession.is_settled(self.now) || served < tenure.min(MIN_TENURE) {
             return stay;

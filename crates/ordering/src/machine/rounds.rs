@@ -16,6 +16,8 @@ pub(super) struct Turn {
     pub began_at: Timestamp,
     /// Nobody leads a recovery round until one of its candidates is certified.
     pub leader: Option<ValidatorIndex>,
+    /// When the leader became known.
+    pub led_since: Option<Timestamp>,
     pub recovery: Option<Recovery>,
     /// The leader's blocks, at most one for each height.
     pub slots: BTreeMap<Height, Slot>,
@@ -39,6 +41,7 @@ impl Turn {
             round: safety.standing().round(),
             began_at: now,
             leader: None,
+            led_since: None,
             recovery: None,
             slots: BTreeMap::new(),
             progressed_at: now,
@@ -71,9 +74,11 @@ impl Ordering {
             self.timing.on_round_failed();
             self.failed_rounds += 1;
             self.pool.start_over();
+            self.turn.progressed_at = self.now;
             self.turn.recovery = Some(Recovery::new(self.now));
         }
         self.turn.leader = leader;
+        self.turn.led_since = leader.map(|_| self.turn.led_since.unwrap_or(self.now));
     }
 
     fn leave_round(&mut self) {
