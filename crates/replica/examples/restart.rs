@@ -1,0 +1,107 @@
+//! Times a restart and old reads on a real disk, at the target's size: 4,000,000 wallets, and
+//! 150,000 transfers a second with 50 s deadlines, up to just before the second snapshot.
+//! It writes about 2 GB under the temporary folder.
+//!
+//! `cargo run --release -p tidewater-replica --example restart`
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rand::{Rng, RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewater_protocol::{
+    Batch, Block, Currency, Height, Parameters, Position, Timestamp, TransferOrder, ValidatorIndex,
+};
+use tidewater_replica::{Config, Error, Reader, Replica};
+use tidewater_storage::{Folder, Identity, Options, Store};
+use tidewater_testkit::{START, TestNetwork};
+use tidewater_validator::{Execution, Write};
+
+const WALLETS: u64 = 4_000_000;
+const BLOCKS: u32 = 470;
+const BLOCK_INTERVAL: Duration = Duration::from_millis(50);
+const BATCHES_PER_BLOCK: u32 = 50;
+const TRANSFERS_PER_BATCH: u32 = 150;
+
+fn open(network: &TestNetwork, folder: &Path) -> Result<(Replica, Store), Error> {
+    let identity = Identity { network: network.committee.network(), validator: ValidatorIndex(0) };
+    let store = Store::open(Arc::new(Folder::open(folder)?), identity, Options::default())?;
+    let (committee, opening) = (network.committee.clone(), &network.opening_balances);
+    Ok((Replica::open(store.clone(), committee, opening, Config::default())?, store))
+}
+
+fn random_batch(network: &TestNetwork, now: Timestamp, random: &mut impl Rng) -> Batch {
+    let transfer = |_| {
+        // Even in the logarithm, which is close to Zipf's law.
+        let [from, to] = [(); 2].map(|()| (WALLETS as f64).powf(random.random()) as u64 - 1);
+        let order = network.order(to, random.random_range(1..1_000));
+        let (deadline, memo) = (now + Duration::from_secs(50), vec![7; 317]);
+        network.sign(from, &TransferOrder { deadline, memo, ..order })
+    };
+    network.batch(0, now, &(0..TRANSFERS_PER_BATCH).map(transfer).collect::<Vec<_>>())
+}
+
+fn execute(network: &TestNetwork, replica: &mut Replica, block: Arc<Block>) -> Result<(), Error> {
+    let Some(Execution::Done(executed)) = replica.executor.execute(block)? else {
+        panic!("the block is the next, and its batches are stored")
+    };
+    if !executed.is_certified {
+        replica.writer.write(vec![Write::Results(network.certify(executed.results))])?;
+    }
+    Ok(())
+}
+
+fn fill(network: &TestNetwork, folder: &Path, random: &mut impl Rng) -> Result<(), Error> {
+    let (mut replica, store) = open(network, folder)?;
+    let mut tip = network.committee.genesis_block();
+    for now in (0..BLOCKS).map(|number| START + BLOCK_INTERVAL * number) {
+        let batches: Vec<_> =
+            (0..BATCHES_PER_BLOCK).map(|_| random_batch(network, now, random)).collect();
+        let block = network.block(tip, now, &batches);
+        tip = block.reference();
+        let commit = Write::Commit(network.commit(std::slice::from_ref(&block)));
+        replica.writer.write(batches.into_iter().map(Write::Batch).chain([commit]).collect())?;
+        execute(network, &mut replica, block)?;
+        replica.keeper.step()?;
+    }
+    let record_bytes = store.execution(tip.height)?.map_or(0, |record| record.len()) as f64;
+    let transfers = f64::from(BATCHES_PER_BLOCK * TRANSFERS_PER_BATCH);
+    println!("a record: {:.1} bytes a transfer", record_bytes / transfers);
+    store.sync()
+}
+
+fn time_reads(network: &TestNetwork, reader: &Reader, random: &mut impl Rng) {
+    let (started, length) = (Instant::now(), reader.head().next_position().0);
+    for _ in 0..1_000 {
+        reader.entry(Position(random.random_range(0..length))).expect("it is in the log");
+    }
+    println!("an old entry with its receipt: {:.2?}", started.elapsed() / 1_000);
+    for wallet in [0, 1_000] {
+        let started = Instant::now();
+        let page = reader.statement(network.wallet(wallet), Currency::USD, None, 200);
+        let (count, elapsed) = (page.expect("it is whole").entries.len(), started.elapsed());
+        println!("a statement of {count} entries for the wallet of rank {wallet}: {elapsed:.2?}");
+    }
+}
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let network = TestNetwork::with(4, WALLETS, Parameters::for_committee_of(4));
+    let (folder, mut random) = (tempfile::tempdir()?, ChaCha8Rng::seed_from_u64(1));
+    fill(&network, folder.path(), &mut random)?;
+
+    let started = Instant::now();
+    let (mut replica, _) = open(&network, folder.path())?;
+    let restored = std::mem::take(&mut replica.restored);
+    let (Height(height), elapsed) = (restored.executed_height, started.elapsed());
+    println!("opened at the snapshot of height {height} in {elapsed:.2?}");
+
+    let (started, first) = (Instant::now(), replica.reader.head().next_position());
+    for block in restored.blocks().filter(|block| block.height() > restored.executed_height) {
+        execute(&network, &mut replica, block.clone())?;
+    }
+    let replayed = replica.reader.head().next_position().0 - first.0;
+    println!("replayed {replayed} transfers in {:.2?}", started.elapsed());
+    time_reads(&network, &replica.reader, &mut random);
+    Ok(())
+}
