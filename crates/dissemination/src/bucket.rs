@@ -6,7 +6,7 @@ use tidewater_protocol::Timestamp;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Bucket {
-    rate_bytes_per_s: u64,
+    rate_per_s: u64,
     burst: Duration,
     /// When everything spent so far will have been earned.
     paid_at: Timestamp,
@@ -14,8 +14,8 @@ pub(crate) struct Bucket {
 
 impl Bucket {
     /// A full bucket that holds what it earns in `burst`.
-    pub fn new(rate_bytes_per_s: u64, burst: Duration) -> Self {
-        Self { rate_bytes_per_s, burst, paid_at: Timestamp(0) }
+    pub fn new(rate_per_s: u64, burst: Duration) -> Self {
+        Self { rate_per_s, burst, paid_at: Timestamp(0) }
     }
 
     /// When it is next out of debt.
@@ -23,12 +23,8 @@ impl Bucket {
         self.paid_at
     }
 
-    pub fn is_open(&self, now: Timestamp) -> bool {
-        self.paid_at <= now
-    }
-
-    pub fn spend(&mut self, now: Timestamp, bytes: u64) {
-        let cost = Duration::from_micros((bytes * 1_000_000).div_ceil(self.rate_bytes_per_s));
+    pub fn spend(&mut self, now: Timestamp, tokens: u64) {
+        let cost = Duration::from_micros((tokens * 1_000_000).div_ceil(self.rate_per_s));
         self.paid_at = self.paid_at.max(now - self.burst) + cost;
     }
 }

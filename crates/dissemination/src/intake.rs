@@ -5,10 +5,10 @@ use std::time::Duration;
 use tidewater_protocol::{BatchDigest, BatchHeader, Timestamp, ValidatorIndex};
 
 use crate::action::Step;
-use crate::bucket::Bucket;
 use crate::holdings::Usage;
 use crate::limits::Limits;
 use crate::queue::FairQueue;
+use crate::rate_cap::RateCap;
 
 /// More than an author's own burst, because the network bunches batches up.
 const BURST: Duration = Duration::from_secs(4);
@@ -36,13 +36,13 @@ pub(crate) struct Intake {
 
 #[derive(Clone)]
 struct Account {
-    rate: Bucket,
+    rate: RateCap,
     shunned_until: Timestamp,
 }
 
 impl Intake {
     pub fn new(limits: &Limits) -> Self {
-        let rate = Bucket::new(limits.rate_bytes_per_s, BURST);
+        let rate = RateCap::new(limits, BURST);
         Self {
             authors: vec![Account { rate, shunned_until: Timestamp(0) }; limits.size],
             waiting: FairQueue::new(limits.config.intake_bytes),
@@ -73,15 +73,14 @@ impl Intake {
         used.add(header);
         used.batches <= step.limits.window_batches * self.windows
             && used.bytes <= step.limits.window_bytes * self.windows
-            && self.authors[header.author.as_usize()].rate.is_open(step.now)
+            && self.authors[header.author.as_usize()].rate.opens_at() <= step.now
             && self.waiting.has_room_for(header.author)
             && !self.is_shunned(step.now, header.author)
     }
 
     /// Queues a batch for which there is room.
     pub fn admit(&mut self, step: &Step, digest: BatchDigest, header: &BatchHeader) {
-        let weight_bytes = step.limits.weight_bytes(header);
-        self.authors[header.author.as_usize()].rate.spend(step.now, weight_bytes);
+        self.authors[header.author.as_usize()].rate.spend(step.now, header);
         self.waiting.push(step.now, header.author, digest, header.size_bytes.into());
     }
 

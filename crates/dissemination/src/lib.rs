@@ -36,6 +36,7 @@ mod machine;
 mod message;
 mod presence;
 mod queue;
+mod rate_cap;
 mod short_cut;
 mod standing;
 mod writes;

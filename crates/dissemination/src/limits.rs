@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{BatchHeader, Committee, Pace, Transfer, ValidatorIndex};
+use tidewater_protocol::{Committee, Pace, ValidatorIndex};
 
 /// What an operator may set. Everything else follows from genesis.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,8 +31,8 @@ impl Default for Config {
 /// The committee as a whole seals at most one batch in this time.
 const NETWORK_BATCH_INTERVAL: Duration = Duration::from_millis(1);
 
-/// Checking and executing a transfer costs the same however small it is.
-const LEAST_TRANSFER_WEIGHT_BYTES: u64 = 400;
+/// The rate cap allows one transfer for each so many bytes.
+const CAP_BYTES_PER_TRANSFER: u64 = 400;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
@@ -79,7 +79,7 @@ impl Limits {
 
     /// How many transfers the rate cap lets one author send in `time`, at most.
     pub fn transfers_in(&self, time: Duration) -> usize {
-        (self.bytes_in(time) / LEAST_TRANSFER_WEIGHT_BYTES) as usize
+        (self.bytes_in(time) / CAP_BYTES_PER_TRANSFER) as usize
     }
 
     /// The time between one author's batches (D3).
@@ -90,7 +90,7 @@ impl Limits {
     /// The largest batch that we seal after waiting `interval`. Each goes out
     /// n-1 times at once, so a backlog leaves in several and not in one burst.
     pub fn batch_bytes(&self, interval: Duration) -> u64 {
-        (2 * self.bytes_in(interval)).clamp(Transfer::MAX_BYTES as u64, self.max_batch_bytes)
+        (2 * self.bytes_in(interval)).min(self.max_batch_bytes)
     }
 
     /// A queue shorter than this is gone soon, and so is no backlog.
@@ -98,16 +98,18 @@ impl Limits {
         2 * self.bytes_in(self.batch_interval().max(Duration::from_millis(50)))
     }
 
-    /// What a batch costs its author of the rate cap (D6). The floors make the
-    /// one cap a limit on transfers and on batches too.
-    pub fn weight_bytes(&self, header: &BatchHeader) -> u64 {
-        let least = self.bytes_in(NETWORK_BATCH_INTERVAL * self.size as u32 / 2);
-        let for_transfers = u64::from(header.transfer_count) * LEAST_TRANSFER_WEIGHT_BYTES;
-        u64::from(header.size_bytes).max(for_transfers).max(least)
+    /// The most batches that one author may send in a second: twice the usual.
+    pub fn batches_per_s(&self) -> u64 {
+        (2.0 / (NETWORK_BATCH_INTERVAL * self.size as u32).as_secs_f64()).ceil() as u64
+    }
+
+    /// The delay from sealing to execution that an author aims for under overload (D4).
+    pub fn target_delay(&self) -> Duration {
+        self.config.target_delay + 2 * self.batch_interval()
     }
 
     /// What an author may have in flight before anything of its own has executed (D4).
     pub fn initial_window_bytes(&self) -> u64 {
-        self.bytes_in(Duration::from_millis(250).div_f64(self.pace.factor()))
+        self.bytes_in(Duration::from_millis(250).div_f64(self.pace.factor().sqrt()))
     }
 }

@@ -67,11 +67,8 @@ impl<Source: Copy + Ord, Item> FairQueue<Source, Item> {
     }
 
     pub fn has_room_for(&self, source: Source) -> bool {
-        self.bytes + self.bytes_of(source) < self.capacity_bytes
-    }
-
-    pub fn bytes_of(&self, source: Source) -> u64 {
-        self.lines.get(&source).map_or(0, |line| line.bytes)
+        let own_bytes = self.lines.get(&source).map_or(0, |line| line.bytes);
+        self.bytes + own_bytes < self.capacity_bytes
     }
 
     /// How long the source's oldest item has been waiting.

@@ -2,6 +2,7 @@
 //! or another's, until it is executed or past its deadline.
 
 mod allowance;
+mod appetites;
 mod hand_off;
 mod own_batches;
 mod sealing;
@@ -15,13 +16,14 @@ use tidewater_protocol::{
 };
 
 use self::allowance::Allowance;
+use self::appetites::Appetites;
 use self::hand_off::HandOff;
 pub(crate) use self::own_batches::OwnBatches;
 use self::window::Window;
 use crate::action::Step;
-use crate::bucket::Bucket;
 use crate::limits::Limits;
 use crate::queue::{FairQueue, Pending};
+use crate::rate_cap::RateCap;
 use crate::{Admission, ClientId};
 
 /// A client whose oldest transfer has waited this long, beyond the usual wait
@@ -40,13 +42,14 @@ pub(crate) struct Author {
     pub allowance: Allowance,
     /// Our own clients' transfers. Those from an expired batch are no client's any more.
     local: FairQueue<Option<ClientId>, Pending>,
+    appetites: Appetites,
     /// Transfers that peers handed to us. They are never handed on.
     handed_in: FairQueue<ValidatorIndex, Pending>,
     checking_bytes: u64,
     /// What is in either queue or in an unexecuted batch of ours. Never iterated.
     in_flight: HashSet<TransferId>,
     window: Window,
-    rate: Bucket,
+    rate: RateCap,
     sealed_at: Timestamp,
 }
 
@@ -58,11 +61,12 @@ impl Author {
             hand_off: HandOff::new(limits),
             allowance: Allowance::new(now, limits),
             local: FairQueue::new(queue_bytes),
+            appetites: Appetites::default(),
             handed_in: FairQueue::new(queue_bytes),
             checking_bytes: 0,
             in_flight: HashSet::new(),
             window: Window::default(),
-            rate: Bucket::new(limits.rate_bytes_per_s, BURST),
+            rate: RateCap::new(limits, BURST),
             sealed_at: Timestamp(0),
         }
     }
@@ -86,19 +90,29 @@ impl Author {
         let wait = self.local.wait_of(source, step.now);
         let is_backed_up = wait > LONGEST_WAIT + step.limits.batch_interval();
         let retry_after = wait.clamp(LONGEST_WAIT / 2, 2 * LONGEST_WAIT);
-        let short_bytes = self.short_queue_bytes(&step.limits);
+        let most_bytes =
+            self.usual_queue_bytes(&step.limits) as f64 * self.appetites.tolerance(client);
+        let mut accepted_bytes = 0;
         let admit = |transfer| {
             let pending = Pending { accepted: Some((client, step.now)), ..Pending::new(transfer) };
             if self.in_flight.contains(&pending.id) || self.hand_off.contains(&pending.id) {
                 Admission::Accepted
-            } else if is_backed_up || !self.has_room_for(source, short_bytes) {
+            } else if is_backed_up
+                || self.local.bytes() > most_bytes as u64
+                || !self.local.has_room_for(source)
+            {
                 Admission::Busy { retry_after }
             } else {
+                accepted_bytes += pending.size_bytes();
                 self.enqueue(step.now, pending);
                 Admission::Accepted
             }
         };
-        transfers.into_iter().map(admit).collect()
+        let admissions = transfers.into_iter().map(admit).collect();
+        if accepted_bytes > 0 {
+            self.appetites.accepted(step.now, client, accepted_bytes);
+        }
+        admissions
     }
 
     /// Takes on the checking of a parcel, but only out of spare capacity: its
@@ -167,19 +181,13 @@ impl Author {
         Some(own.batch)
     }
 
-    /// About half a second of what we have lately got through, by ourselves and with help.
-    fn short_queue_bytes(&self, limits: &Limits) -> u64 {
+    /// What we have lately got through, by ourselves and with help, in a short wait.
+    fn usual_queue_bytes(&self, limits: &Limits) -> u64 {
         let completed_bytes =
             self.window.completed_bytes() + self.hand_off.window.completed_bytes();
-        let part = LONGEST_WAIT.div_duration_f64(limits.config.target_delay);
-        ((completed_bytes as f64 * part) as u64).max(2 * limits.initial_window_bytes())
-    }
-
-    /// A client with nothing queued is served next, however long the others' lines are.
-    fn has_room_for(&self, source: Option<ClientId>, short_bytes: u64) -> bool {
-        let own_bytes = self.local.bytes_of(source);
-        self.local.has_room_for(source)
-            && (own_bytes == 0 || self.local.bytes() + own_bytes < short_bytes)
+        let wait = LONGEST_WAIT / 2 + 2 * limits.batch_interval();
+        let part = wait.div_duration_f64(limits.target_delay());
+        ((completed_bytes as f64 * part) as u64).max(limits.initial_window_bytes())
     }
 
     fn enqueue(&mut self, now: Timestamp, pending: Pending) {

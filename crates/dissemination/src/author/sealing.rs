@@ -2,14 +2,12 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Batch, Timestamp, Transfer};
+use tidewater_protocol::{Batch, Timestamp};
 
 use super::Author;
 use crate::action::Step;
 use crate::limits::Limits;
 use crate::presence::Presence;
-
-const LARGEST_TRANSFER_BYTES: u64 = Transfer::MAX_BYTES as u64;
 
 impl Author {
     /// When the next batch is due.
@@ -29,15 +27,15 @@ impl Author {
     /// Hands off what is more than our share, and seals a batch if one is due.
     pub fn drain(&mut self, step: &mut Step, presence: &mut Presence) -> Option<Batch> {
         let limits = step.limits;
-        self.window.forget_before(step.now - limits.config.target_delay);
-        self.hand_off.window.forget_before(step.now - limits.config.target_delay);
+        self.window.forget_before(step.now - limits.target_delay());
+        self.hand_off.window.forget_before(step.now - limits.target_delay());
         let overdue = self.hand_off.take_overdue(step);
         self.retry(step.now, overdue);
         self.allowance.pass_time(step.now, &limits);
         let is_due = self.seal_at(&limits) <= step.now;
         self.hand_off_excess(step, presence, is_due);
         let batch = is_due.then(|| self.seal(step))??;
-        self.rate.spend(step.now, limits.weight_bytes(batch.header()));
+        self.rate.spend(step.now, batch.header());
         self.allowance.saw_batch(&limits, batch.header(), presence.live_validators(step.now));
         Some(batch)
     }
@@ -58,20 +56,18 @@ impl Author {
         limits.batch_interval() * (1 << eighths_used.saturating_sub(3).min(4))
     }
 
-    fn next_batch_bytes(&self, limits: &Limits) -> u64 {
-        let room_bytes = self.room_bytes(limits).max(LARGEST_TRANSFER_BYTES);
-        limits.batch_bytes(self.interval(limits)).min(room_bytes)
-    }
-
     fn seal(&mut self, step: &Step) -> Option<Batch> {
-        let mut taken = Vec::new();
-        let batch_bytes = self.next_batch_bytes(&step.limits);
+        let limits = &step.limits;
+        let batch_bytes = limits.batch_bytes(self.interval(limits)).min(self.room_bytes(limits));
         // Each queue is sure of half of the batch, and may have what the other leaves.
-        let mut room_bytes = batch_bytes / 2;
+        let (mut room_bytes, mut taken) = (batch_bytes / 2, Vec::new());
         self.local.take(&mut room_bytes, &mut taken);
         room_bytes += batch_bytes - batch_bytes / 2;
         self.handed_in.take(&mut room_bytes, &mut taken);
         self.local.take(&mut room_bytes, &mut taken);
+        if taken.is_empty() {
+            taken.extend(self.handed_in.pop().or_else(|| self.local.pop()));
+        }
         for late in taken.extract_if(.., |pending| pending.id.deadline() < step.now) {
             self.in_flight.remove(&late.id);
         }
@@ -88,18 +84,20 @@ impl Author {
     /// Sends whole parcels at any time, and a last small one when a batch is due.
     fn hand_off_excess(&mut self, step: &mut Step, presence: &Presence, is_due: bool) {
         let limits = step.limits;
-        let parcel_bytes =
-            (limits.batch_bytes(limits.batch_interval()) / 16).max(LARGEST_TRANSFER_BYTES);
+        let parcel_bytes = (limits.batch_bytes(limits.batch_interval()) / 16).max(1);
         let least_bytes = if is_due { 1 } else { parcel_bytes };
         while self.excess_bytes(step) >= least_bytes && self.hand_off.has_room(&limits) {
             let Some(helper) = self.hand_off.next_helper(step, presence) else { return };
-            let offered_bytes = self.excess_bytes(step).clamp(LARGEST_TRANSFER_BYTES, parcel_bytes);
-            let (mut room_bytes, mut taken) = (offered_bytes, Vec::new());
+            let (mut room_bytes, mut taken) =
+                (self.excess_bytes(step).min(parcel_bytes), Vec::new());
             self.local.take(&mut room_bytes, &mut taken);
+            if taken.is_empty() {
+                taken.extend(self.local.pop());
+            }
             for pending in &taken {
                 self.in_flight.remove(&pending.id);
+                self.allowance.handed_off(&limits, pending.size_bytes());
             }
-            self.allowance.handed_off(&limits, offered_bytes - room_bytes);
             self.hand_off.hand(step, helper, taken);
         }
     }

@@ -42,6 +42,8 @@ pub(super) fn choose(
         (
             source.standing.is_resting(step.now),
             !is_widespread && !certificate.signers.contains(peer),
+            // Half of the signers may be liars, and one timeout is enough for one batch.
+            !tried.is_empty() && source.delivered_at == Timestamp(0),
             !presence.is_live(step.now, peer),
             source.asked_bytes >= most_bytes,
             lot(digest, step.limits.me, peer),

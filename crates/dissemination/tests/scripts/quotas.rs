@@ -50,7 +50,7 @@ fn d6_credit_is_given_only_as_commits_make_room() {
 
 #[test]
 fn d6_the_rate_cap_holds_for_large_batches_and_for_tiny_ones() {
-    // Four seconds of burst and two of flood, at a weight of 50,000 and of 400 bytes each.
+    // Four seconds of burst and two of flood, at 2 large batches or 250 transfers a second.
     for (transfers, each_100_ms, allowed) in [(100, 5, 12), (1, 200, 1_500)] {
         let mut cluster = Cluster::with(4, |limits| {
             limits.author_rate_bytes_per_s = 100_000;

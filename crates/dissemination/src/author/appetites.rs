@@ -1,0 +1,48 @@
+//! How much each client has lately had accepted, compared with the others (D2).
+//!
+//! A queue short enough to keep the wait short has fewer places than there are
+//! clients, so who holds a place says little. This remembers who has had them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_protocol::Timestamp;
+
+use crate::ClientId;
+
+const HALF_LIFE: Duration = Duration::from_secs(2);
+
+/// A client with less than this is forgotten, so a single transfer is soon.
+const LEAST_BYTES: u64 = 100;
+
+#[derive(Default)]
+pub(super) struct Appetites {
+    bytes: BTreeMap<ClientId, u64>,
+    total_bytes: u64,
+    halved_at: Timestamp,
+}
+
+impl Appetites {
+    /// How long a queue the client may join, as a multiple of the usual length:
+    /// 2 for one that has had nothing, down to 1/2 for one that has had far more
+    /// than the mean. Under overload the queue stays at the length where the
+    /// hungriest are refused, and everyone who has had less gets in.
+    pub fn tolerance(&self, client: ClientId) -> f64 {
+        let own_bytes = self.bytes.get(&client).copied().unwrap_or(0);
+        let over_mean =
+            (own_bytes * self.bytes.len() as u64) as f64 / self.total_bytes.max(1) as f64;
+        0.5 + 1.5 / (1.0 + over_mean)
+    }
+
+    pub fn accepted(&mut self, now: Timestamp, client: ClientId, bytes: u64) {
+        let halvings = (now.since(self.halved_at).div_duration_f64(HALF_LIFE) as u32).min(63);
+        if halvings > 0 {
+            self.halved_at = now;
+            self.bytes.values_mut().for_each(|bytes| *bytes >>= halvings);
+            self.bytes.retain(|_, bytes| *bytes >= LEAST_BYTES);
+            self.total_bytes = self.bytes.values().sum();
+        }
+        *self.bytes.entry(client).or_default() += bytes;
+        self.total_bytes += bytes;
+    }
+}
