@@ -86,7 +86,9 @@ impl Node {
         crew.spawn("core", |parts| Core::new(machine, parts, publisher).run())?;
         crew.spawn("votes", |parts| threads::persist_votes(parts, votes))?;
         crew.spawn("log", |parts| threads::write_log(parts, writer))?;
-        crew.spawn("executor", |parts| threads::execute(parts, executor))?;
+        let (prepared, ready) = std::sync::mpsc::sync_channel(1);
+        crew.spawn("prepare", |parts| threads::prepare(parts, prepared))?;
+        crew.spawn("executor", |parts| threads::execute(parts, executor, ready))?;
         crew.spawn("keeper", |parts| threads::keep(parts, keeper))?;
         crew.spawn("archive", threads::archive)?;
         crew.spawn("receipts", |parts| hand_out_receipts(&parts.door))?;

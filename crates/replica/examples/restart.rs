@@ -11,9 +11,9 @@ use std::time::{Duration, Instant};
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_protocol::{
-    Batch, Block, Currency, Height, Parameters, Position, Timestamp, TransferOrder, ValidatorIndex,
+    Batch, Currency, Height, Parameters, Position, Timestamp, TransferOrder, ValidatorIndex,
 };
-use tidewater_replica::{Config, Error, Reader, Replica};
+use tidewater_replica::{Config, Error, Prepared, Reader, Replica};
 use tidewater_storage::{Folder, Identity, Options, Store};
 use tidewater_testkit::{START, TestNetwork};
 use tidewater_validator::{Execution, Write};
@@ -42,7 +42,7 @@ fn random_batch(network: &TestNetwork, now: Timestamp, random: &mut impl Rng) ->
     network.batch(0, now, &(0..TRANSFERS_PER_BATCH).map(transfer).collect::<Vec<_>>())
 }
 
-fn execute(network: &TestNetwork, replica: &mut Replica, block: Arc<Block>) -> Result<(), Error> {
+fn execute(network: &TestNetwork, replica: &mut Replica, block: Prepared) -> Result<(), Error> {
     let Some(Execution::Done(executed)) = replica.executor.execute(block)? else {
         panic!("the block is the next, and its batches are stored")
     };
@@ -62,7 +62,7 @@ fn fill(network: &TestNetwork, folder: &Path, random: &mut impl Rng) -> Result<(
         tip = block.reference();
         let commit = Write::Commit(network.commit(std::slice::from_ref(&block)));
         replica.writer.write(batches.into_iter().map(Write::Batch).chain([commit]).collect())?;
-        execute(network, &mut replica, block)?;
+        execute(network, &mut replica, block.into())?;
         replica.keeper.step()?;
     }
     let record_bytes = store.execution(tip.height)?.map_or(0, |record| record.len()) as f64;
@@ -97,9 +97,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("opened at the snapshot of height {height} in {elapsed:.2?}");
 
     let (started, first) = (Instant::now(), replica.reader.head().next_position());
-    for block in restored.blocks().filter(|block| block.height() > restored.executed_height) {
-        execute(&network, &mut replica, block.clone())?;
-    }
+    let blocks = restored.blocks().filter(|block| block.height() > restored.executed_height);
+    let (reader, (prepared, ready)) = (replica.reader.clone(), std::sync::mpsc::sync_channel(1));
+    // On two threads, as in a node.
+    std::thread::scope(|scope| {
+        let mut blocks = blocks.map(move |block| reader.prepare(block.clone()));
+        scope.spawn(move || blocks.try_for_each(|block| prepared.send(block)));
+        ready.into_iter().try_for_each(|block| execute(&network, &mut replica, block))
+    })?;
     let replayed = replica.reader.head().next_position().0 - first.0;
     println!("replayed {replayed} transfers in {:.2?}", started.elapsed());
     time_reads(&network, &replica.reader, &mut random);

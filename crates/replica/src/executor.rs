@@ -6,13 +6,13 @@
 use std::sync::Arc;
 
 use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Instruction};
-use tidewater_protocol::{Batch, Block, Certificate, Position, codec};
+use tidewater_protocol::{Block, Certificate, Position, codec};
 use tidewater_validator::{Executed, Execution};
 
-use crate::Error;
 use crate::record::{BatchRecord, Link, Record, SealedRun};
 use crate::shared::{Shared, unless_fatal};
 use crate::snapshot::Pinned;
+use crate::{Error, Prepared};
 
 /// Executes blocks, in order.
 pub struct Executor {
@@ -38,13 +38,14 @@ impl Executor {
     }
 
     /// Executes `block` if it is the next, and otherwise ignores it.
-    pub fn execute(&mut self, block: Arc<Block>) -> Result<Option<Execution>, Error> {
+    pub fn execute(&mut self, block: impl Into<Prepared>) -> Result<Option<Execution>, Error> {
+        let Prepared { block, batches: prepared } = block.into();
         let height = block.height();
         if height != self.shared.executed_height().next() {
             return Ok(None);
         }
         let mut progress = self.interrupted.take().unwrap_or_else(|| self.begin(&block));
-        if let Some(lost) = self.apply_batches(&block, &mut progress) {
+        if let Some(lost) = self.apply_batches(&block, &prepared, &mut progress) {
             self.interrupted = Some(progress);
             return Ok(Some(Execution::Blocked { height, lost }));
         }
@@ -70,13 +71,20 @@ impl Executor {
     }
 
     /// Applies the batches that are still to do. If it has to stop, it says which are lost.
-    fn apply_batches(&self, block: &Block, progress: &mut Progress) -> Option<Vec<Certificate>> {
+    fn apply_batches(
+        &self,
+        block: &Block,
+        prepared: &[Vec<Instruction>],
+        progress: &mut Progress,
+    ) -> Option<Vec<Certificate>> {
         let certificates = block.certificates();
         for index in progress.records.len()..certificates.len() {
-            let digest = certificates[index].statement.digest();
-            match self.shared.found(self.shared.store.batch(digest)) {
-                Some(batch) => self.apply(&batch, progress),
-                None => return Some(self.lost_among(&certificates[index..])),
+            if let Some(instructions) = prepared.get(index) {
+                self.apply(instructions, progress);
+            } else if let Some(instructions) = self.shared.instructions(&certificates[index]) {
+                self.apply(&instructions, progress);
+            } else {
+                return Some(self.lost_among(&certificates[index..]));
             }
         }
         None
@@ -90,9 +98,8 @@ impl Executor {
         certificates.iter().filter(is_lost).cloned().collect()
     }
 
-    fn apply(&self, batch: &Batch, progress: &mut Progress) {
-        let instructions = Instruction::all_of(batch);
-        let lines = self.shared.ledger.write().apply(&instructions);
+    fn apply(&self, instructions: &[Instruction], progress: &mut Progress) {
+        let lines = self.shared.ledger.write().apply(instructions);
         let ids = instructions.iter().map(|instruction| instruction.id);
         let executed = ExecutedBatch::new(progress.next_position, ids, &lines);
         progress.next_position = progress.next_position + executed.entries().len() as u64;

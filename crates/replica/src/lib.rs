@@ -16,6 +16,7 @@
 mod executor;
 mod fresh;
 mod keeper;
+mod prepared;
 mod reader;
 mod record;
 mod recovery;
@@ -27,6 +28,7 @@ mod writer;
 
 pub use executor::Executor;
 pub use keeper::Keeper;
+pub use prepared::Prepared;
 pub use reader::{Entry, Lookup, ReadError, Reader, Screening, Statement};
 pub use recovery::{Config, Replica};
 pub use tidewater_storage::Error;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
-use tidewater_ledger::Ledger;
+use tidewater_ledger::{Instruction, Ledger};
 use tidewater_protocol::{Batch, Block, BlockResults, Certificate, Committee, Height, codec};
 use tidewater_storage::Store;
 use tidewater_validator::{Missing, RecordsWanted};
@@ -84,6 +84,12 @@ impl Shared {
             self.report(Missing::Batch(certificate.clone()));
         }
         batch
+    }
+
+    /// A batch, ready to execute. The executor itself reports one that is lost.
+    pub fn instructions(&self, certificate: &Certificate) -> Option<Vec<Instruction>> {
+        let batch = self.found(self.store.batch(certificate.statement.digest()))?;
+        Some(Instruction::all_of(&batch))
     }
 
     /// A committed block. One that is only waiting to be written is not reported.

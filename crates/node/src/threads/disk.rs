@@ -1,8 +1,9 @@
 //! The threads that may wait for the disk. Each function is the life of one.
 
+use std::sync::mpsc::{Receiver, SyncSender};
 use std::time::{Duration, Instant};
 
-use tidewater_replica::{Executor, Keeper, LogWriter, VoteWriter};
+use tidewater_replica::{Executor, Keeper, LogWriter, Prepared, VoteWriter};
 use tidewater_validator::{Execution, Input};
 
 use super::Stop;
@@ -41,10 +42,24 @@ pub(crate) fn write_log(parts: &Parts, mut writer: LogWriter) -> Result<(), Stop
     }
 }
 
-pub(crate) fn execute(parts: &Parts, mut executor: Executor) -> Result<(), Stop> {
+/// A block on its way from [`prepare`] to [`execute`], and when the core asked for it.
+type Ready = (Prepared, Instant);
+
+pub(crate) fn prepare(parts: &Parts, ready: SyncSender<Ready>) -> Result<(), Stop> {
+    loop {
+        let (block, queued) = parts.mailboxes.executions.pop()?;
+        ready.send((parts.queries.reader.prepare(block), queued)).map_err(|_| Stop::Asked)?;
+    }
+}
+
+pub(crate) fn execute(
+    parts: &Parts,
+    mut executor: Executor,
+    ready: Receiver<Ready>,
+) -> Result<(), Stop> {
     let Parts { mailboxes, metrics, .. } = parts;
     loop {
-        let (block, queued) = mailboxes.executions.pop()?;
+        let (block, queued) = ready.recv().map_err(|_| Stop::Asked)?;
         if let Some(execution) = metrics.time_work("execute", queued, || executor.execute(block))? {
             if let Execution::Done(executed) = &execution {
                 metrics.executed.inc_by(executed.results.entry_count.into());

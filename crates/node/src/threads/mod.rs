@@ -4,7 +4,8 @@
 //! link-*, api ─► core ─► worker    checks and makes signatures   ─┐
 //!                 ▲  ├─► votes     syncs the voting log           │
 //!                 │  ├─► log       syncs batches and commits      │
-//!                 │  ├─► executor  runs blocks through the ledger │
+//!                 │  ├─► prepare   reads the next block's batches │
+//!                 │  │   └► executor  runs it through the ledger  │
 //!                 │  ├─► serve     reads for peers                │
 //!                 │  └─► receipts  answers waiting clients        │
 //!                 └───────────────────────────────────────────────┘
@@ -26,7 +27,7 @@ use tidewater_validator::{Input, Read, VotingRecord, Write};
 
 pub(crate) use self::core::Core;
 pub(crate) use self::crew::{Crew, Stop};
-pub(crate) use self::disk::{archive, execute, keep, persist_votes, serve, write_log};
+pub(crate) use self::disk::{archive, execute, keep, persist_votes, prepare, serve, write_log};
 pub(crate) use self::inbox::Arrival;
 use self::inbox::{Hold, Inbox};
 pub(crate) use self::pacer::Pacer;

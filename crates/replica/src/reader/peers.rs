@@ -1,12 +1,13 @@
 //! The reads that the validator asks for, nearly all on behalf of its peers.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use tidewater_protocol::{Batch, BatchDigest, Commit, Height, ValidatorIndex};
+use tidewater_protocol::{Batch, BatchDigest, Block, Commit, Height, ValidatorIndex};
 use tidewater_validator::{Description, HistoryReply, HistoryRequest, Loaded, Read};
 
 use super::Reader;
-use crate::{Error, snapshot};
+use crate::{Error, Prepared, snapshot};
 
 /// The limits on a reply of records, which holds at least one all the same.
 const RECORDS_REPLY_BYTES: usize = 1 << 20;
@@ -26,6 +27,11 @@ impl Reader {
             Read::Results { peer, heights } => self.results(peer, heights),
             Read::History { peer, request } => Loaded::History { peer, reply: self.past(request) },
         }
+    }
+
+    /// Reads a block's batches ahead of the executor, which does without if this is not called.
+    pub fn prepare(&self, block: Arc<Block>) -> Prepared {
+        Prepared::read(&self.shared, block)
     }
 
     fn batch(&self, digest: BatchDigest) -> Option<Batch> {

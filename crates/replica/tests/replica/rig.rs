@@ -63,7 +63,10 @@ impl<'a> Rig<'a> {
     }
 
     pub fn execute(&mut self, height: Height) -> Option<Execution> {
-        self.replica.executor.execute(self.history.block(height)).unwrap()
+        let block = self.history.block(height);
+        let is_prepared = height.0 % 2 == 1;
+        let block = if is_prepared { self.reader().prepare(block) } else { block.into() };
+        self.replica.executor.execute(block).unwrap()
     }
 
     pub fn execute_and_certify(&mut self, height: Height) -> Executed {

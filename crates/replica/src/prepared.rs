@@ -1,0 +1,41 @@
+//! The half of executing a block that needs no ledger: reading its batches and hashing their
+//! transfers. Another thread can do it for the next block while the executor is on this one,
+//! which matters when there is a backlog, as after a restart.
+
+use std::sync::Arc;
+
+use tidewater_ledger::Instruction;
+use tidewater_protocol::Block;
+
+use crate::shared::Shared;
+
+/// About 28 MB. The executor reads the rest of a larger block by itself.
+const MAX_INSTRUCTIONS: usize = 250_000;
+
+/// A block, with the instructions of as many of its first batches as were at hand.
+pub struct Prepared {
+    pub(crate) block: Arc<Block>,
+    pub(crate) batches: Vec<Vec<Instruction>>,
+}
+
+impl Prepared {
+    pub(crate) fn read(shared: &Shared, block: Arc<Block>) -> Self {
+        let (mut batches, mut count) = (Vec::new(), 0);
+        for certificate in block.certificates() {
+            count += certificate.statement.transfer_count as usize;
+            if count > MAX_INSTRUCTIONS {
+                break;
+            }
+            let Some(instructions) = shared.instructions(certificate) else { break };
+            batches.push(instructions);
+        }
+        Self { block, batches }
+    }
+}
+
+/// A block that the executor has to read all by itself.
+impl From<Arc<Block>> for Prepared {
+    fn from(block: Arc<Block>) -> Self {
+        Self { block, batches: Vec::new() }
+    }
+}
