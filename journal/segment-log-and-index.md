@@ -54,3 +54,10 @@ and clear the mark when a commit names it. But a batch can be fetched *after* it
 have stayed marked, been restored as uncommitted, and been released at its expiry. So nothing is
 marked: the list is worked out from the stored blocks, and leaves out any batch that a missing block
 could have named.
+
+## Do the crash tests bite?
+
+We removed each of eight syncs in turn, then the test that tells damage from a torn write, then the
+offset from a header's checksum, and ran `cargo test -p tidewater-storage`. Nine of the ten were
+caught. The tenth, syncing the folder's names at a start, was not: no test asked that a snapshot
+which a restart has shown is still there after a power loss. One does now.

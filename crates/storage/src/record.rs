@@ -158,3 +158,10 @@ impl Extent {
         Self { offset, size_bytes: header.body_bytes.saturating_add(HEADER_BYTES as u32) }
     }
 }
+
+/// Where a record lies in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Location {
+    pub segment: u64,
+    pub extent: Extent,
+}

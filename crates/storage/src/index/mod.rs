@@ -21,8 +21,7 @@ use self::run::Run;
 pub use self::run::RunWriter;
 use self::view::View;
 use crate::Error;
-use crate::log::Location;
-use crate::record::{Key, Kind};
+use crate::record::{Key, Kind, Location};
 use crate::volume::Volume;
 
 /// How many runs a merge joins.

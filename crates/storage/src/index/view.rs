@@ -6,8 +6,7 @@ use std::sync::Arc;
 use super::run::Cursor;
 use super::{Entry, Layer, Table};
 use crate::Error;
-use crate::log::Location;
-use crate::record::Key;
+use crate::record::{Key, Location};
 
 pub struct View {
     keys: RangeInclusive<Key>,

@@ -13,7 +13,7 @@ mod upkeep;
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use parking_lot::{Mutex, RwLock};
 
 pub use self::recovery::Recovery;
@@ -21,7 +21,7 @@ pub(crate) use self::segments::FILE_PREFIX;
 use self::segments::Segments;
 use self::upkeep::Upkeep;
 use crate::index::{Entry, Index};
-use crate::record::{Extent, HEADER_BYTES, Kind, Record};
+use crate::record::{Extent, HEADER_BYTES, Kind, Location, Record};
 use crate::record_file::RecordWriter;
 use crate::volume::Volume;
 use crate::{Error, Options};
@@ -29,13 +29,6 @@ use crate::{Error, Options};
 /// Staging more than either of these syncs first, which bounds memory and the search of it.
 const MAX_STAGED_RECORDS: usize = 1024;
 const MAX_STAGED_BYTES: usize = 16 << 20;
-
-/// Where a record lies in the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Location {
-    pub segment: u64,
-    pub extent: Extent,
-}
 
 pub struct Log {
     volume: Volume,

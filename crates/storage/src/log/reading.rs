@@ -3,10 +3,10 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use super::{Location, Log};
+use super::Log;
 use crate::Error;
 use crate::index::Entry;
-use crate::record::{HEADER_BYTES, Key, Record};
+use crate::record::{HEADER_BYTES, Key, Location, Record};
 
 /// How many segments a reader that meets a damaged index run scans itself. Any more are left
 /// to upkeep, and the reader is told to come back.

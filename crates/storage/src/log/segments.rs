@@ -7,8 +7,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::Location;
-use crate::record::Record;
+use crate::record::{Location, Record};
 use crate::record_file::RecordFile;
 use crate::volume::Volume;
 use crate::{Archive, Error};

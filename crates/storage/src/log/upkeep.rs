@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 
 use super::segments::{FILE_PREFIX, file_name};
-use super::{Location, Log, released_location};
+use super::{Log, released_location};
 use crate::Error;
 use crate::index::{Entry, Merge, RunWriter, Table};
+use crate::record::Location;
 use crate::scan::Scan;
 
 /// Whoever holds this may change the closed part of the index.

@@ -145,6 +145,7 @@ impl Script {
 
         let snapshots = store.snapshots().unwrap();
         assert!(self.snapshots.iter().all(|height| snapshots.contains(height)));
+        self.snapshots.clone_from(&snapshots);
         for height in snapshots {
             let snapshot = store.snapshot(height).unwrap().unwrap();
             assert_eq!(snapshot.chunk(2).unwrap(), Some(bytes_of(height.0 + 2)));

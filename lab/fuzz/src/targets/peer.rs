@@ -4,8 +4,10 @@
 //! bytes, and the validators must still execute every transfer, in the same order.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::LazyLock;
 
-use tidewater_protocol::{Position, ValidatorIndex, codec};
+use tidewater_protocol::{Position, Signature, ValidatorIndex, codec};
 use tidewater_validator::Message;
 
 use crate::cluster::{Cluster, LOG_LENGTH, NETWORK};
@@ -15,15 +17,53 @@ const EXAMPLES_OF_A_KIND: usize = 8;
 /// How many messages are sent before the lie, and who tells it.
 type Lie = (u16, u8, Message);
 
-/// What honest validators say, some of each kind, from all over the story.
-pub fn examples() -> Vec<Vec<u8>> {
-    let mut by_kind = BTreeMap::<_, Vec<Lie>>::new();
-    let mut moments = 0..;
+/// All that is said when nobody lies.
+static TRUTHS: LazyLock<Vec<Lie>> = LazyLock::new(|| {
+    let mut truths = Vec::new();
     Cluster::run(&mut |sender, message| {
-        let lie = (moments.next()?, sender.0 as u8, message.clone());
-        by_kind.entry(message.kind()).or_default().push(lie);
+        truths.push((truths.len() as u16, sender.0 as u8, message.clone()));
         None
     });
+    truths
+});
+
+/// The moment at which each signature is first sent.
+static SIGNED_AT: LazyLock<BTreeMap<Vec<u8>, u16>> = LazyLock::new(|| {
+    let mut signed_at = BTreeMap::new();
+    for (moment, _, message) in TRUTHS.iter().rev() {
+        let bytes = codec::encode(message);
+        signed_at.extend(signatures_in(&bytes).map(|place| (bytes[place].to_vec(), *moment)));
+    }
+    signed_at
+});
+
+/// Where there is something like a stand-in signature: eight bytes, and then only zeros.
+fn signatures_in(bytes: &[u8]) -> impl Iterator<Item = Range<usize>> {
+    let windows = bytes.windows(size_of::<Signature>()).enumerate();
+    let found =
+        windows.filter(|(_, window)| window[7] != 0 && window[8..].iter().all(|&byte| byte == 0));
+    found.map(|(start, _)| start..start + 8)
+}
+
+/// Every run is the same story, so the fuzzer knows signatures before they are made, and an old
+/// corpus holds those of other stories. A real liar has neither. So a lie waits until its
+/// signatures have been made, and any that never are get spoiled.
+fn without_forgery(input: &[u8]) -> Option<Lie> {
+    let (mut bytes, mut earliest) = (input.to_vec(), 0);
+    for place in signatures_in(input) {
+        match SIGNED_AT.get(&input[place.clone()]) {
+            Some(moment) => earliest = earliest.max(*moment),
+            None => bytes[place].reverse(),
+        }
+    }
+    let (moment, liar, message): Lie = codec::decode(&bytes).ok()?;
+    Some((moment.max(earliest), liar, message))
+}
+
+/// Some messages of each kind, from all over the story.
+pub fn examples() -> Vec<Vec<u8>> {
+    let mut by_kind = BTreeMap::<_, Vec<Lie>>::new();
+    TRUTHS.iter().for_each(|truth| by_kind.entry(truth.2.kind()).or_default().push(truth.clone()));
     assert!(by_kind.contains_key("snapshot"), "the story reaches its end the long way");
     let spread = |lies: Vec<Lie>| {
         let step = lies.len().div_ceil(EXAMPLES_OF_A_KIND);
@@ -35,7 +75,7 @@ pub fn examples() -> Vec<Vec<u8>> {
 pub fn run(input: &[u8]) -> bool {
     let Ok(lie) = codec::decode::<Lie>(input) else { return false };
     assert_eq!(codec::encode(&lie), input, "a message has one encoding");
-    let (moment, liar, message) = lie;
+    let Some((moment, liar, message)) = without_forgery(input) else { return false };
     let liar = ValidatorIndex(u16::from(liar) % NETWORK.committee.size() as u16);
 
     let mut moments = 0_u32..;
