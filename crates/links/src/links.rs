@@ -128,9 +128,12 @@ impl Links {
     }
 }
 
-fn thread(name: &str) -> Builder {
+/// A runtime of one thread. Any others that it starts for a while only look up peers' names.
+fn thread(name: &'static str) -> Builder {
+    let name = Mutex::new(Some(name));
     let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(1).thread_name(name).enable_all();
+    builder.thread_name_fn(move || name.lock().take().unwrap_or("link-resolve").into());
+    builder.worker_threads(1).enable_all();
     builder
 }
 

@@ -1,6 +1,7 @@
 //! Puts the parts together, and takes them apart again.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidewater_api::Backend;
@@ -133,9 +134,11 @@ impl Node {
 }
 
 fn client_runtime(cores: usize) -> std::io::Result<Runtime> {
+    let (api_threads, started) = ((cores / 4).clamp(1, 4), AtomicUsize::new(0));
+    let name = move || if started.fetch_add(1, Relaxed) < api_threads { "api" } else { "read" };
     Builder::new_multi_thread()
-        .thread_name("api")
-        .worker_threads((cores / 4).clamp(1, 4))
+        .thread_name_fn(move || name().into())
+        .worker_threads(api_threads)
         // Reads have few threads, so that clients who only read cannot take the whole machine.
         .max_blocking_threads((cores / 2).clamp(2, 8))
         // A thread that ended would take its time out of the CPU metrics.

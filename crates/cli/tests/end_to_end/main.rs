@@ -6,4 +6,5 @@ mod commands;
 mod harness;
 mod http;
 mod localnet;
+mod operator;
 mod sdk;

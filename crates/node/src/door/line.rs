@@ -115,3 +115,26 @@ impl Line {
         self.state.lock().paused_until.get(&client)?.checked_duration_since(Instant::now())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_testkit::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn a_greedy_client_gets_half_of_the_room_and_every_other_turn() {
+        let (line, (answers, _client)) = (Line::default(), Answers::channel(1));
+        let transfer = TestNetwork::new(1).transfer(0, 1, 5);
+        let capacity = CAPACITY_BYTES / transfer.bytes().len();
+        let turned_away = line.join(ClientId(1), vec![transfer.clone(); capacity], &answers);
+        assert!(turned_away.len().abs_diff(capacity / 2) <= GROUP_TRANSFERS);
+        assert!(line.join(ClientId(2), vec![transfer; GROUP_TRANSFERS], &answers).is_empty());
+
+        let groups = std::iter::from_fn(|| line.next_group().pop());
+        let clients: Vec<_> = groups.map(|submission| submission.client.0).collect();
+        assert_eq!(clients[..3], [1, 2, 1]);
+        assert_eq!(line.room.available_permits(), CAPACITY_BYTES);
+        assert!(!line.needs_worker());
+    }
+}

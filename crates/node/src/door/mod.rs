@@ -104,8 +104,14 @@ impl Door {
             let pause = self.line.pause_of(*client);
             pause.map(|left| self.refuse_all(transfers, answers, Refusal::busy(left))).is_none()
         });
-        let transfers = group.iter().flat_map(|it| it.transfers.iter().cloned()).collect();
-        let mut verdicts = self.committee.verify_transfers(transfers).into_iter();
+        // One bad signature slows the check of all that are with it, so clients are kept apart.
+        group.sort_by_key(|submission| submission.client);
+        let verify = |own: &[Submission]| {
+            let transfers = own.iter().flat_map(|it| it.transfers.iter().cloned());
+            self.committee.verify_transfers(transfers.collect())
+        };
+        let by_client = group.chunk_by(|one, other| one.client == other.client);
+        let mut verdicts = by_client.flat_map(verify).collect::<Vec<_>>().into_iter();
         for submission in group {
             let sound = self.keep_sound(&submission, &mut verdicts);
             self.admit(submission, sound);

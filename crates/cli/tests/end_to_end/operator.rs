@@ -1,0 +1,64 @@
+//! `tidewater node` as a supervisor sees it, and `tidewater evidence`.
+
+use std::fs::File;
+use std::process::Stdio;
+
+use serde_json::{Value, json};
+use tidewater_protocol::{
+    BlockDigest, BlockRef, Genesis, Height, Round, Signed, Timestamp, ValidatorIndex, Vote,
+};
+
+use crate::harness::{Folder, Process, eventually, signal};
+
+const CONFIG: &str = "localnet/validator-0/node.toml";
+
+#[test]
+fn a_node_logs_json_keeps_a_second_one_out_and_stops_cleanly_on_sigterm() {
+    let folder = Folder::new();
+    drop(folder.localnet(1));
+    folder.write(CONFIG, folder.read(CONFIG).replace(r#"format = "text""#, r#"format = "json""#));
+    let mut command = folder.command(&format!("node --config {CONFIG}"));
+    command.stdin(Stdio::null()).stderr(File::create(folder.path("log")).unwrap());
+    let mut node = Process(command.spawn().unwrap());
+    eventually("it is ready", || folder.read("log").contains(r#""readiness":"Ready""#));
+
+    let second = folder.run(&format!("node --config {CONFIG}"));
+    second.assert_fails_with("another process is using the data folder");
+    assert_eq!(second.errors.lines().count(), 1);
+
+    signal("TERM", node.0.id().into());
+    assert!(node.0.wait().unwrap().success());
+    let parse = |line| serde_json::from_str::<Value>(line).unwrap();
+    let log = folder.read("log");
+    let lines: Vec<_> = log.lines().map(parse).collect();
+    assert!(lines.iter().all(|line| line["level"] == "INFO"), "{log}");
+    assert!(lines.iter().any(|line| line["message"] == "stopping"), "{log}");
+}
+
+fn vote(folder: &Folder, genesis: &Genesis, digest: u8) -> Signed<Vote> {
+    let keys =
+        tidewater_node::ValidatorKeys::read(&folder.path("localnet/validator-0/validator.key"));
+    let signer = keys.unwrap().signing_key().into_signer(ValidatorIndex(0));
+    let block = BlockRef { round: Round(5), height: Height(9), digest: BlockDigest([digest; 32]) };
+    let next_proposer = ValidatorIndex(0);
+    let vote = Vote { block, timestamp: Timestamp(1), next_proposer, closes_round: false };
+    signer.sign(&genesis.committee().unwrap(), vote)
+}
+
+#[test]
+fn evidence_convicts_offline_and_a_false_accusation_does_not() {
+    let folder = Folder::new();
+    drop(folder.localnet(1));
+    let [first, second] = [1, 2].map(|digest| vote(&folder, &folder.genesis(), digest));
+    let accuse = |second| json!({ "double_vote": { "first": first, "second": second } });
+    let verify = |evidence: Value| {
+        folder.write("evidence.json", evidence.to_string());
+        folder.run("--json evidence verify evidence.json")
+    };
+
+    assert_eq!(verify(accuse(second)).json(0)["name"], "validator-0");
+    assert_eq!(verify(json!([accuse(second)])).json(0)["status"], "proven");
+    assert_eq!(verify(accuse(first)).json(7)["status"], "forged");
+    assert_eq!(verify(accuse(Signed { share: first.share, ..second })).json(7)["status"], "forged");
+    verify(json!([])).assert_fails_with("holds no evidence");
+}
