@@ -137,8 +137,6 @@ fn parse_seeds(text: &str) -> Result<Range<u64>> {
 }
 
 fn situation_parser() -> impl TypedValueParser<Value = Situation> {
-    PossibleValuesParser::new(Situation::ALL.map(|situation| situation.name)).map(|name| {
-        let named = Situation::ALL.into_iter().find(|situation| situation.name == name);
-        named.expect("only these names get through")
-    })
+    PossibleValuesParser::new(Situation::ALL.map(|situation| situation.name))
+        .map(|name| Situation::named(&name).expect("only these names get through"))
 }

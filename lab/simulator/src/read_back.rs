@@ -1,7 +1,7 @@
 //! Reading everything back from one honest validator, once the load has ended.
 
 use tidewater_checker::{self as checker, Ending, Entry, Log};
-use tidewater_protocol::{Position, TransferId, ValidatorIndex};
+use tidewater_protocol::{Position, Transfer, TransferId, ValidatorIndex};
 
 use crate::clients::{believe, lookup};
 use crate::host::Process;
@@ -44,15 +44,17 @@ impl ReadBack {
         self.entries.len() + self.blocks_checked + self.lookups.len()
     }
 
-    /// Reads on, and says what is still lacking of the first `height` blocks.
+    /// Reads on, and says what is still lacking of the first `height` blocks. `transfers` are
+    /// the first that anyone gave for each position: equal logs share them, to save memory.
     pub fn advance(
         &mut self,
         process: &Process,
         height: usize,
+        transfers: &mut Vec<Transfer>,
         world: &mut Surroundings<'_>,
     ) -> Option<String> {
         let head = process.reader.head();
-        self.read_log(process, world);
+        self.read_log(process, transfers, world);
         if !process.readiness.is_caught_up() || head.height.0 < height as u64 {
             return Some(format!(
                 "is {:?}, at height {} of {height}",
@@ -84,7 +86,12 @@ impl ReadBack {
         None
     }
 
-    fn read_log(&mut self, process: &Process, world: &mut Surroundings<'_>) {
+    fn read_log(
+        &mut self,
+        process: &Process,
+        transfers: &mut Vec<Transfer>,
+        world: &mut Surroundings<'_>,
+    ) {
         while let Ok(page) = process.reader.log(Position(self.entries.len() as u64), PAGE)
             && !page.is_empty()
         {
@@ -93,6 +100,11 @@ impl ReadBack {
                 let ending = believe(receipt, transfer.id(), self.validator, world);
                 let Some(Ending::Settled { position, outcome }) = ending else { return };
                 let (height, timestamp) = (results.height, results.timestamp);
+                if transfers.len() == self.entries.len() {
+                    transfers.push(transfer.clone());
+                }
+                let known = &transfers[self.entries.len()];
+                let transfer = if *known == transfer { known.clone() } else { transfer };
                 self.entries.push(Entry { position, height, timestamp, transfer, outcome });
                 if position.next() == results.next_position() {
                     self.whole_length = self.entries.len();

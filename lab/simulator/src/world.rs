@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_checker::{Log, Progress, Promise, RECOVERY_LIMIT, check_recovery, judge};
+use tidewater_checker::{Log, Progress, Promise, RECOVERY_LIMIT, Record, check_recovery, judge};
 use tidewater_protocol::{Timestamp, TransferId};
 use tidewater_scenario::FaultKind;
 use tidewater_testkit::START;
@@ -85,9 +85,10 @@ impl<'a> World<'a> {
         while self.is_sound() && (load.injector.pending_count > 0 || !load.clients.are_done()) {
             self.advance(STEP, Some(&mut load));
         }
-        let logs = self.read_back(&mut load);
-        let Load { origin, clients, stability, held_bytes, .. } = load;
-        let Clients { flights, mut record, .. } = clients;
+        // The record is closed before the logs are read, so that they must hold all of it.
+        let (flights, mut record) = load.clients.close();
+        let logs = self.read_back(&flights, &mut record, &mut load);
+        let Load { origin, stability, held_bytes, .. } = load;
         record.submissions.extend(flights.iter().map(|flight| flight.submission));
 
         let firsts = flights.iter().filter(|flight| !flight.is_repeat);
@@ -182,8 +183,8 @@ impl<'a> World<'a> {
     }
 
     /// Waits until every sound validator serves all that was committed, and reads it.
-    fn read_back(&mut self, load: &mut Load) -> Vec<Log> {
-        let flights = load.clients.flights.iter().map(|flight| flight.submission);
+    fn read_back(&mut self, flights: &[Flight], record: &mut Record, load: &mut Load) -> Vec<Log> {
+        let flights = flights.iter().map(|flight| flight.submission);
         let acked: Vec<TransferId> =
             flights.filter_map(|it| it.position().map(|_| it.id)).collect();
         let height = self.around.watch.chain.len();
@@ -191,18 +192,18 @@ impl<'a> World<'a> {
         let mut unfinished: Vec<_> = running
             .map(|host| (host.id, ReadBack::new(host.id.validator, &acked), self.around.now()))
             .collect();
-        let mut logs = Vec::new();
+        let (mut logs, mut transfers) = (Vec::new(), Vec::new());
         while self.is_sound() && !unfinished.is_empty() {
             for (host, mut reading, mut advanced_at) in std::mem::take(&mut unfinished) {
                 let Some(process) = self.hosts[host.index()].process.as_deref() else { continue };
                 let before = reading.progress();
-                let lack = reading.advance(process, height, &mut self.around);
+                let lack = reading.advance(process, height, &mut transfers, &mut self.around);
                 if reading.progress() > before {
                     advanced_at = self.around.now();
                 }
                 match lack.as_ref().filter(|_| load.stability.majority.contains(&host)) {
                     None => {
-                        load.clients.record.lookups.append(&mut reading.lookups);
+                        record.lookups.append(&mut reading.lookups);
                         logs.push(reading.into_log(lack.is_none()));
                     }
                     Some(lack) if self.around.now().since(advanced_at) > REPAIR_LIMIT => {

@@ -37,7 +37,7 @@ pub enum ClientEvent {
     Answer {
         caller: Caller,
         from: ValidatorIndex,
-        answer: Box<Answer>,
+        answer: Answer,
     },
     /// A transfer that has ended is sent once more, by a client that lost its notes.
     Repeat(usize),
@@ -62,12 +62,13 @@ pub struct Flight {
 pub struct Clients {
     origin: Timestamp,
     payments: Peekable<Payments>,
-    pub flights: Vec<Flight>,
+    flights: Vec<Flight>,
     open_count: usize,
+    is_closed: bool,
     /// By a client's home, and whom it avoids.
     shunned_until: BTreeMap<(ValidatorIndex, ValidatorIndex), Timestamp>,
     /// The lookups and balances. The submissions are in the flights.
-    pub record: Record,
+    record: Record,
 }
 
 impl Clients {
@@ -78,6 +79,7 @@ impl Clients {
             payments: world.scenario.workload.payments(world.scenario.validators).peekable(),
             flights: Vec::new(),
             open_count: 0,
+            is_closed: false,
             shunned_until: BTreeMap::new(),
             record: Record::default(),
         };
@@ -89,8 +91,15 @@ impl Clients {
         self.open_count == 0 && self.payments.peek().is_none()
     }
 
+    /// Hands over all that was seen. Answers that are still on their way go unheard.
+    pub fn close(&mut self) -> (Vec<Flight>, Record) {
+        self.is_closed = true;
+        (std::mem::take(&mut self.flights), std::mem::take(&mut self.record))
+    }
+
     pub fn handle(&mut self, event: ClientEvent, hosts: &[Host], world: &mut Surroundings<'_>) {
         match event {
+            _ if self.is_closed => {}
             ClientEvent::Arrival => {
                 let payment = self.payments.next().expect("its arrival was scheduled");
                 self.launch(Order::new(&payment, self.flights.len(), world), false, world);
@@ -100,7 +109,7 @@ impl Clients {
                 self.retry(caller, hosts, world)
             }
             ClientEvent::Retry(_) => {}
-            ClientEvent::Answer { caller, from, answer } => self.hear(caller, from, *answer, world),
+            ClientEvent::Answer { caller, from, answer } => self.hear(caller, from, answer, world),
             ClientEvent::Repeat(_) if self.payments.peek().is_none() => {}
             ClientEvent::Repeat(flight) => {
                 self.launch(
@@ -226,7 +235,7 @@ impl Clients {
         let flight = &mut self.flights[caller.flight];
         let least_pause = match answer {
             Answer::Receipt(receipt) => {
-                if let Some(ending) = believe(receipt, flight.submission.id, from, world) {
+                if let Some(ending) = believe(*receipt, flight.submission.id, from, world) {
                     return self.end(caller.flight, ending, world);
                 }
                 Duration::ZERO

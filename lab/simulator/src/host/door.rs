@@ -34,7 +34,7 @@ pub struct Request {
 #[derive(Debug)]
 pub enum Answer {
     /// Unchecked, and perhaps a lie.
-    Receipt(Receipt),
+    Receipt(Box<Receipt>),
     Busy(Duration),
     /// This validator cannot help now.
     Elsewhere,
@@ -66,7 +66,7 @@ impl Door {
         if self.lies.is_engaged()
             && let Some(lie) = self.lies.receipt(id)
         {
-            self.answer(caller, Answer::Receipt(lie), world);
+            self.answer(caller, Answer::Receipt(lie.into()), world);
         }
         let answer = match reader.screen([(id, transfer.sender())])[0] {
             Screening::New if in_time.contains(&id.deadline()) => {
@@ -78,7 +78,7 @@ impl Door {
             }
             Screening::New | Screening::NoWallet => Answer::Elsewhere,
             Screening::Logged(_) | Screening::Late => match reader.transfer(id) {
-                Ok(Lookup::Settled(entry)) => Answer::Receipt(entry.receipt),
+                Ok(Lookup::Settled(entry)) => Answer::Receipt(entry.receipt.into()),
                 Ok(Lookup::Pending) => {
                     self.waiters.entry(id).or_default().push(caller);
                     return None;
@@ -125,7 +125,7 @@ impl Door {
             self.lies.study(&receipt);
             if !self.lies.is_engaged() {
                 for caller in callers {
-                    self.answer(caller, Answer::Receipt(receipt.clone()), world);
+                    self.answer(caller, Answer::Receipt(receipt.clone().into()), world);
                 }
             }
         }
@@ -142,7 +142,7 @@ impl Door {
     fn answer(&self, caller: Caller, answer: Answer, world: &mut Surroundings<'_>) {
         if world.network.is_open(self.host, HostId::first(caller.home)) {
             let way_us = world.network.one_way_us(self.host.validator, caller.home);
-            let (from, answer) = (self.host.validator, Box::new(answer));
+            let from = self.host.validator;
             let event = Event::Client(ClientEvent::Answer { caller, from, answer });
             world.agenda.schedule(Timestamp(world.now().0 + way_us), event);
         }

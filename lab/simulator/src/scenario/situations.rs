@@ -10,8 +10,11 @@ use crate::{Run, Scenario, Spread, Trace, simulate};
 
 /// The mean size of the workload's transfers.
 const TRANSFER_BYTES: f64 = 503.0;
-/// By how much limits are shrunk where the point is to exceed them.
-const SHRINKAGE: u32 = 1024;
+/// By how much limits are shrunk to be exceeded. Much more, and one transfer takes so much of an
+/// author's rate that latency means nothing.
+const SHRINKAGE: u32 = 128;
+/// The same for ten minutes, of which every simulated disk must hold all.
+const LONG_SHRINKAGE: u32 = 1024;
 const OVERLOAD_S: Range<f64> = 6.0..26.0;
 
 /// A hard case that Tidewater claims to come through.
@@ -45,8 +48,8 @@ impl Situation {
         situation("leaders-split-votes", |it| next_leaders(it, SplitVotes), all_acked),
         situation("withhold", |it| authors(it, Withhold), fetched_all),
         situation("swap-data", |it| authors(it, SwapData), fetched_all),
-        situation("heal-majority", |it| heal(it, 6, 10, 130.0), fetched_fairly),
-        situation("heal-third", |it| heal(it, 33, 100, 220.0), fetched_fairly),
+        situation("heal", heal_most, fetched_fairly),
+        situation("heal-no-quorum", heal_no_quorum, fetched_all),
         situation("glut", glut, memory_is_flat),
         situation("flood", flood, survived_flood),
         situation("overload", overload, degraded_gracefully),
@@ -57,6 +60,11 @@ impl Situation {
         situation("wipe", |it| restart_leaders(it, Wipe), all_acked),
         situation("rollback", |it| restart_leaders(it, Rollback), all_acked),
     ];
+
+    /// The situation with this name.
+    pub fn named(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|situation| situation.name == name)
+    }
 
     /// The situation for a committee on the reference network.
     pub fn scenario(&self, validators: usize, seed: u64) -> Scenario {
@@ -99,11 +107,27 @@ fn authors(scenario: Scenario, kind: FaultKind) -> Scenario {
     with(scenario, [Fault::new(kind, who, 0.0, None)])
 }
 
-/// Cuts `part` in `whole` of the validators off for 15 s. Nearly each transfer makes a batch.
-fn heal(mut scenario: Scenario, part: usize, whole: usize, rate_per_s: f64) -> Scenario {
-    let who = Who::Random((scenario.validators * part / whole).max(1));
-    scenario.workload.rate_per_s = rate_per_s;
-    with(scenario, [Fault::new(Partition, who, 1.0, Some(15.0))])
+/// Cuts some validators off for 15 s, while nearly each transfer makes a batch of its own.
+fn cut_off(mut scenario: Scenario, count: usize) -> Scenario {
+    scenario.workload.rate_per_s = 2.2 * scenario.validators.max(50) as f64;
+    with(scenario, [Fault::new(Partition, Who::Random(count), 1.0, Some(15.0))])
+}
+
+/// A quorum signs every batch, so a cut alone leaves at most f without it. To have six in ten lack
+/// the same batches, some that were not cut off lose their disks just as the cut heals.
+fn heal_most(scenario: Scenario) -> Scenario {
+    let (size, seed, cut_count) = (scenario.validators, scenario.seed, third(&scenario));
+    let draw = |count| Who::Random(count).resolve(size, seed, &[]);
+    let mut wiped = draw((size * 6 / 10).max(cut_count + 1));
+    wiped.retain(|victim| !draw(cut_count).contains(victim));
+    let mut scenario = cut_off(scenario, cut_count);
+    scenario.faults.faults.push(Fault::new(Wipe, Who::Listed(wiped), 16.0, Some(0.001)));
+    scenario
+}
+
+fn heal_no_quorum(scenario: Scenario) -> Scenario {
+    let count = (scenario.validators * 6 / 10).max(1);
+    cut_off(scenario, count)
 }
 
 fn restart(scenario: Scenario, kind: FaultKind, who: Who) -> Scenario {
@@ -136,8 +160,8 @@ fn capacity_per_s(scenario: &Scenario) -> f64 {
 
 /// Every author is offered 1 MB every 50 ms for ten minutes, shrunk.
 fn glut(scenario: Scenario) -> Scenario {
-    let mut scenario = scenario.shrunk(SHRINKAGE);
-    let offered_bytes_per_s = 20e6 / f64::from(SHRINKAGE) * scenario.validators as f64;
+    let mut scenario = scenario.shrunk(LONG_SHRINKAGE);
+    let offered_bytes_per_s = 20e6 / f64::from(LONG_SHRINKAGE) * scenario.validators as f64;
     scenario.workload.rate_per_s = offered_bytes_per_s / TRANSFER_BYTES;
     scenario.workload.seconds = 600.0;
     scenario.most_busy_retries = 0;
@@ -146,7 +170,7 @@ fn glut(scenario: Scenario) -> Scenario {
 
 fn flood(scenario: Scenario) -> Scenario {
     let who = Who::Random(third(&scenario));
-    with(scenario.shrunk(SHRINKAGE), [Fault::new(Flood, who, 0.0, Some(600.0))])
+    with(scenario.shrunk(LONG_SHRINKAGE), [Fault::new(Flood, who, 0.0, Some(600.0))])
 }
 
 fn overload(scenario: Scenario) -> Scenario {

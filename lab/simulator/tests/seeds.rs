@@ -1,0 +1,89 @@
+//! A slice of the campaign in `docs/simulator.md`, and proof that the simulator itself works.
+
+use std::ops::Range;
+
+use tidewater_checker::Promise;
+use tidewater_scenario::{FaultKind, FaultPlan};
+use tidewater_simulator::{Run, Scenario, Situation, Summary, Trace, run_seeds, simulate};
+
+fn passing(seeds: Range<u64>, run: impl Fn(u64) -> Run + Sync) -> Summary {
+    let summary = run_seeds(seeds, run, |_| {});
+    assert_eq!(summary.failed_runs, 0, "{:#?}", summary.violations);
+    summary
+}
+
+fn drawn(validators: usize, seeds: Range<u64>) -> Summary {
+    passing(seeds, |seed| simulate(&Scenario::drawn(validators, seed), None))
+}
+
+fn with_faults(validators: usize, faults: &str) -> Scenario {
+    Scenario::calm(validators, 0).with_faults(FaultPlan::parse_for(faults, validators).unwrap())
+}
+
+#[test]
+fn four_validators_keep_every_promise_under_every_kind_of_fault() {
+    let summary = drawn(4, 0..200);
+    assert_eq!(summary.faults.len(), FaultKind::LieToClients as usize + 1);
+    assert_eq!(summary.idle_faults(), []);
+    assert!(summary.reached.values().all(|&count| count > 0), "{:?}", summary.reached);
+    assert!(summary.transfers["expired"] > 0 && summary.transfers["acked"] > 10_000);
+}
+
+#[test]
+fn so_do_committees_of_other_sizes() {
+    for (validators, seeds) in [(1, 10), (2, 10), (3, 10), (5, 20), (6, 10), (7, 20), (10, 10)] {
+        drawn(validators, 0..seeds);
+    }
+}
+
+#[test]
+fn a_hundred_validators_outlast_their_next_33_leaders() {
+    let situation = Situation::named("leaders-crash").unwrap();
+    passing(0..1, |seed| situation.simulate(&situation.scenario(100, seed), None));
+}
+
+#[test]
+fn seven_validators_come_through_the_short_situations() {
+    let is_long = |name| ["glut", "flood", "overload", "hot-spot"].contains(&name);
+    for situation in Situation::ALL.into_iter().filter(|situation| !is_long(situation.name)) {
+        let summary = passing(0..2, |seed| situation.simulate(&situation.scenario(7, seed), None));
+        assert_eq!(summary.idle_faults(), [], "{}", situation.name);
+    }
+}
+
+#[test]
+fn a_seed_always_takes_the_same_course_even_when_traced() {
+    let trace = Trace { from: std::time::Duration::from_secs(12), ..Trace::default() };
+    let mut fingerprints = Vec::new();
+    for seed in 0..24 {
+        let run = simulate(&Scenario::drawn(4, seed), None);
+        assert!(run == simulate(&Scenario::drawn(4, seed), Some(&trace)), "seed {seed}");
+        assert!(!fingerprints.contains(&run.fingerprint));
+        fingerprints.push(run.fingerprint);
+    }
+}
+
+#[test]
+fn more_than_f_equivocators_fork_the_log_and_are_found_out() {
+    let faults = "[[fault]]\nat_s = 1\nkind = 'equivocate'\nwho = 'next-leaders:2'";
+    let run = simulate(&with_faults(4, faults), None);
+    assert_eq!(run.violations.first().map(|first| first.promise), Some(Promise::OneLog));
+}
+
+#[test]
+fn wiping_every_disk_loses_acked_transfers_and_is_found_out() {
+    let faults = "[[fault]]\nat_s = 3\nfor_s = 1\nkind = 'wipe'\nwho = 'all'";
+    assert_ne!(simulate(&with_faults(4, faults), None).violations, []);
+}
+
+#[test]
+fn a_stall_is_found_out_unless_there_is_no_quorum() {
+    let cut = "[[fault]]\nat_s = 1\nfor_s = 15\nkind = 'partition'\nwho = 'random:2'";
+    assert_eq!(simulate(&with_faults(4, cut), None).violations, []);
+
+    let mut sluggish =
+        with_faults(4, "[[fault]]\nat_s = 1\nkind = 'crash'\nwho = 'next-leaders:1'");
+    sluggish.validator.ordering.patience = std::time::Duration::from_secs(12);
+    let violations = simulate(&sluggish, None).violations;
+    assert_eq!(violations.first().map(|first| first.promise), Some(Promise::Recovery));
+}
