@@ -159,3 +159,29 @@ impl<S: Ballot> Count<S> {
         Some(Signed { statement: *self.tally.statement(), share: self.tally.share_of(voter)? })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::Height;
+    use tidewater_testkit::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn a_liar_that_votes_far_ahead_fills_only_its_own_share() {
+        let keys = TestNetwork::new(4);
+        let (liar, honest) = (ValidatorIndex(0), ValidatorIndex(1));
+        let vote = |voter, height| {
+            let block = BlockRef { height: Height(height), ..keys.committee.genesis_block() };
+            keys.signer(voter).sign(&keys.committee, CommitVote(block))
+        };
+        let mut ballots = Ballots::new(&keys.committee);
+        (1..10_000).for_each(|height| _ = ballots.add(vote(liar, height)));
+        ballots.add(vote(honest, 20_000));
+        assert_eq!(ballots.contests.len(), usize::from(MAX_PER_VOTER) + 1);
+
+        ballots.forget_up_to(vote(liar, 10_000).statement.0.rank());
+        ballots.add(vote(liar, 20_000));
+        assert_eq!(ballots.support(&vote(liar, 20_000).statement), 2);
+    }
+}

@@ -50,7 +50,8 @@ impl Ordering {
 
     /// This validator's round trip to a quorum, if it could lead well right now.
     pub(super) fn reach_as_leader(&self) -> Option<Duration> {
-        self.greeting.reach.filter(|_| self.rejoined_at().is_some() && !self.is_lagging())
+        let is_in_step = self.rejoined_at().is_some() && !self.is_lagging();
+        self.greeting.reach.filter(|_| is_in_step && self.safety.takes_part_in(self.turn.round))
     }
 
     pub(super) fn on_ping(&mut self, from: ValidatorIndex, pinged_at: Timestamp) {

@@ -35,7 +35,10 @@ impl Ordering {
         if !(self.pool.has_waiting() || is_idle_due || is_closing_due) {
             return;
         }
-        let timestamp = self.timestamp_after(&tip);
+        // Batches need not wait for a leader whose clock is a little behind their authors'.
+        let horizon = self.now + self.committee.parameters().max_clock_skew() / 2;
+        let latest_start = self.pool.latest_start(horizon).unwrap_or_default();
+        let timestamp = self.timestamp_after(&tip).max(latest_start);
         let certificates = self.pool.select(timestamp, self.block_capacity());
         if certificates.is_empty() && !is_idle_due && !is_closing_due {
             self.wake_after(interval);

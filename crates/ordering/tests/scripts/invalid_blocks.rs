@@ -31,10 +31,14 @@ fn gets_a_vote(spoil: impl FnOnce(&mut Draft, &mut Network)) -> bool {
         Draft { header, certificates, committed: parent.certificates()[0].clone(), parent };
     spoil(&mut draft, &mut network);
 
-    let block = Arc::new(Block::new(draft.header, draft.certificates));
+    is_voted_for(&mut network, voter, Block::new(draft.header, draft.certificates))
+}
+
+fn is_voted_for(network: &mut Network, voter: u16, block: Block) -> bool {
+    let block = Arc::new(block);
     let standing = network.standing(voter);
     let proposal = Proposal { block: block.clone(), standing, ticket: None };
-    network.inject(draft.header.proposer.0, voter, Message::Proposal(proposal));
+    network.inject(block.header().proposer.0, voter, Message::Proposal(proposal));
     network.run(ms(300));
     network.node(voter).disk.records.iter().any(|record| record.block.as_ref() == Some(&block))
 }
@@ -120,4 +124,36 @@ fn v3_blocks_are_capped() {
     };
     assert!(gets_a_vote(fill(256)));
     assert!(!gets_a_vote(fill(257)));
+}
+
+#[test]
+fn l6_a_recovery_round_cannot_be_closed_before_a_commit() {
+    let gets_a_vote_after_the_lottery = |successor| {
+        let mut network = Network::local(4);
+        let deposed = network.leader();
+        network.crash(deposed);
+        network.meddle(|letter| letter.is_lost = matches!(letter.message, Message::CommitVote(_)));
+        network.within(ms(5_000), |network| network.leader() != deposed && has_a_leader(network));
+        let winner = network.leader();
+        network.crash(winner);
+        network.run(ms(20));
+
+        let voter = network.running()[0];
+        let parent = network.node(voter).disk.records.last().unwrap().rules.last_vote().unwrap();
+        let header = BlockHeader {
+            round: parent.block.round,
+            height: parent.block.height.next(),
+            parent: parent.block.digest,
+            timestamp: network.now,
+            proposer: ValidatorIndex(winner),
+            successor,
+        };
+        is_voted_for(&mut network, voter, Block::new(header, Vec::new()))
+    };
+    assert!(gets_a_vote_after_the_lottery(None));
+    assert!(!gets_a_vote_after_the_lottery(Some(ValidatorIndex(0))));
+}
+
+fn has_a_leader(network: &Network) -> bool {
+    network.running().into_iter().all(|index| network.machine(index).status().leader.is_some())
 }

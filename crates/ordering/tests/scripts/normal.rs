@@ -105,3 +105,12 @@ fn v3_an_expired_certificate_is_dropped_and_nobody_is_blamed() {
     assert_eq!(network.machine(0).status().waiting_certificates, 0);
     assert_eq!(network.failed_rounds(), failed_rounds);
 }
+
+#[test]
+fn l2_an_author_whose_clock_is_a_little_ahead_waits_no_longer() {
+    let mut network = Network::local(4);
+    let mut header = network.certificate(0).statement;
+    header.not_before = network.now + ms(400);
+    network.offer_to(0, network.keys.certify(header));
+    network.within(ms(100), |network| network.is_ordered(&header.digest()));
+}

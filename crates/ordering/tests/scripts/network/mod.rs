@@ -1,28 +1,25 @@
 //! A committee of ordering machines, with their links, disks and workers, in virtual time.
-//!
-//! It checks P1 and V3 at every commit, and at every signature S5 and that no
-//! validator ever contradicts itself.
+
+mod audit;
+mod events;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_ordering::{
-    Action, Config, DoubleVote, Message, Ordering, Outcome, Restored, Standing, VotingRecord,
-};
+use tidewater_ordering::{Config, DoubleVote, Message, Ordering, Restored, Standing, VotingRecord};
 use tidewater_protocol::{
-    BatchDigest, BatchHeader, Block, Certificate, Commit, Digest, Height, Rank, Timestamp,
-    ValidatorIndex, Verified, Vote,
+    BatchDigest, BatchHeader, Block, Certificate, Commit, Digest, Rank, Timestamp, ValidatorIndex,
+    Verified, Vote,
 };
 use tidewater_scenario::Wan;
 use tidewater_testkit::{START, TestNetwork};
 
+use self::events::Event;
+
 pub const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
-
-const SYNC: Duration = ms(1);
-const SIGNATURE_CHECK: Duration = Duration::from_micros(500);
 
 /// A message on its way. A script may change any of it.
 pub struct Letter {
@@ -31,15 +28,6 @@ pub struct Letter {
     pub message: Message,
     pub delay: Duration,
     pub is_lost: bool,
-}
-
-enum Event {
-    Message(u16, Message),
-    Outcome(Outcome),
-    Synced(VotingRecord),
-    CaughtUp(Verified<Commit>),
-    Connected(u16),
-    Tick,
 }
 
 #[derive(Clone, Default)]
@@ -271,140 +259,5 @@ impl Network {
             self.run(ms(1));
         }
         self.now.since(began)
-    }
-
-    pub fn run(&mut self, duration: Duration) {
-        let end = self.now + duration;
-        while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) {
-            let ((at, _), (index, life, event)) = next.remove_entry();
-            self.now = at;
-            if life == self.node(index).life {
-                self.deliver(index, event);
-            }
-        }
-        self.now = end;
-    }
-
-    fn schedule(&mut self, delay: Duration, index: u16, event: Event) {
-        self.counter += 1;
-        self.events.insert((self.now + delay, self.counter), (index, self.node(index).life, event));
-    }
-
-    fn deliver(&mut self, index: u16, event: Event) {
-        let now = self.now;
-        let node = self.node_mut(index);
-        node.tick_at.take_if(|at| matches!(event, Event::Tick) && *at <= now);
-        if let Event::Synced(record) = &event {
-            node.disk.records.push(record.clone());
-        }
-        self.drive(index, |machine, now, actions| match event {
-            Event::Message(from, message) => {
-                machine.on_message(now, ValidatorIndex(from), message, actions);
-            }
-            Event::Outcome(outcome) => machine.on_outcome(now, outcome, actions),
-            Event::Synced(record) => machine.on_persisted(now, record.sequence, actions),
-            Event::CaughtUp(commit) => machine.adopt(now, commit, actions),
-            Event::Connected(peer) => machine.on_connected(now, ValidatorIndex(peer), actions),
-            Event::Tick if machine.next_wake() <= now => {
-                machine.tick(now, actions);
-                assert!(machine.next_wake() > now, "a tick must not ask for another at once");
-            }
-            Event::Tick => {}
-        });
-    }
-
-    fn drive(
-        &mut self,
-        index: u16,
-        input: impl FnOnce(&mut Ordering, Timestamp, &mut Vec<Action>),
-    ) {
-        let (now, mut actions) = (self.now, Vec::new());
-        let node = self.node_mut(index);
-        let Some(machine) = &mut node.machine else { return };
-        input(machine, now, &mut actions);
-        let wake = machine.next_wake().max(now);
-        if node.tick_at.is_none_or(|at| wake < at) {
-            node.tick_at = Some(wake);
-            self.schedule(wake.since(now), index, Event::Tick);
-        }
-        actions.into_iter().for_each(|action| self.carry_out(index, action));
-    }
-
-    fn carry_out(&mut self, index: u16, action: Action) {
-        let slowness = self.node(index).slowness;
-        match action {
-            Action::Send { to, message } => {
-                self.audit(index, &message);
-                for peer in to.resolve(ValidatorIndex(index), self.nodes.len()) {
-                    self.post(index, peer.0, message.clone());
-                }
-            }
-            Action::Run(job) => {
-                let checks = job.signature_checks();
-                self.node_mut(index).signature_checks += checks;
-                let outcome = Event::Outcome(job.run(&self.keys.committee));
-                self.schedule(SIGNATURE_CHECK * checks as u32 + slowness, index, outcome);
-            }
-            Action::Persist(record) => self.schedule(SYNC + slowness, index, Event::Synced(record)),
-            Action::Commit(commit) => self.record_commit(index, commit),
-            Action::Behind { peer, .. } => {
-                let committed = self.machine(index).status().committed;
-                let known = self.node(peer.0).disk.commits.iter();
-                let newer: Vec<_> =
-                    known.filter(|it| it.tip().height > committed).cloned().collect();
-                newer.into_iter().for_each(|it| self.schedule(ms(100), index, Event::CaughtUp(it)));
-            }
-            Action::Evidence(evidence) => self.node_mut(index).evidence.push(evidence),
-            Action::Seen(_) => {}
-        }
-    }
-
-    fn post(&mut self, from: u16, to: u16, message: Message) {
-        let delay = self.delays[usize::from(from)][usize::from(to)];
-        let mut letter = Letter { from, to, message, delay, is_lost: false };
-        (self.meddler)(&mut letter);
-        if !letter.is_lost {
-            self.schedule(letter.delay, letter.to, Event::Message(letter.from, letter.message));
-        }
-    }
-
-    fn audit(&mut self, index: u16, message: &Message) {
-        let node = self.node_mut(index);
-        let synced = node.disk.records.last();
-        match message {
-            Message::Vote(signed) => {
-                let (vote, rank) = (signed.statement, signed.statement.block.rank());
-                let last_synced = synced.and_then(|record| record.rules.last_vote());
-                assert!(last_synced.is_some_and(|last| last.block.rank() >= rank), "S5: vote");
-                assert_eq!(*node.votes.entry(rank).or_insert(vote), vote, "{index} voted twice");
-            }
-            Message::CommitVote(signed) => {
-                let certified = synced.map(|record| record.standing.certified_rank());
-                assert!(certified >= Some(signed.statement.0.rank()), "S5: commit vote");
-            }
-            Message::Timeout { timeout, .. } => {
-                let given_up = synced.map(|record| record.rules.given_up());
-                assert!(given_up >= Some(timeout.statement.round), "S5: timeout");
-            }
-            _ => {}
-        }
-    }
-
-    fn record_commit(&mut self, index: u16, commit: Verified<Commit>) {
-        let previous = self.node(index).disk.commits.last().map_or(Height(0), |it| it.tip().height);
-        assert_eq!(commit.blocks[0].height(), previous.next(), "commits must be contiguous");
-        Commit::clone(&commit).verify(&self.keys.committee).unwrap();
-        for block in &commit.blocks {
-            let headers = block.certificates().iter().map(|certificate| certificate.statement);
-            if let Some(known) = self.log.get(block.height().0 as usize - 1) {
-                assert_eq!(known, block, "P1: validator {index} committed another block");
-            } else {
-                self.log.push(block.clone());
-                assert!(headers.clone().all(|it| self.ordered.insert(it.digest())), "V3: a repeat");
-            }
-            let own = headers.filter(|header| header.author.0 == index);
-            self.waits.extend(own.map(|it| (it.not_before, self.now.since(it.not_before))));
-        }
-        self.node_mut(index).disk.commits.push(commit);
     }
 }

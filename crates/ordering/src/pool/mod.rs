@@ -110,6 +110,15 @@ impl Pool {
         });
     }
 
+    /// The earliest time at which all that will be in force by `horizon` already is.
+    pub fn latest_start(&self, horizon: Timestamp) -> Option<Timestamp> {
+        let entries = self.waiting.values().flat_map(BTreeMap::values);
+        entries
+            .map(|entry| entry.certificate.statement.not_before)
+            .filter(|&it| it <= horizon)
+            .max()
+    }
+
     /// L2: up to `limit` certificates for a block of this timestamp. Each author's
     /// oldest comes before any author's second.
     pub fn select(&self, timestamp: Timestamp, limit: usize) -> Vec<Certificate> {
@@ -194,3 +203,6 @@ impl Pool {
             .min_by_key(|(since, _)| *since)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,117 @@
+//! Carrying out the machines' actions, each after its delay.
+
+use std::time::Duration;
+
+use tidewater_ordering::{Action, Message, Ordering, Outcome, VotingRecord};
+use tidewater_protocol::{Commit, Timestamp, ValidatorIndex, Verified};
+
+use super::{Letter, Network, ms};
+
+const SYNC: Duration = ms(1);
+const SIGNATURE_CHECK: Duration = Duration::from_micros(500);
+
+pub(super) enum Event {
+    Message(u16, Message),
+    Outcome(Outcome),
+    Synced(VotingRecord),
+    CaughtUp(Verified<Commit>),
+    Connected(u16),
+    Tick,
+}
+
+impl Network {
+    pub fn run(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) {
+            let ((at, _), (index, life, event)) = next.remove_entry();
+            self.now = at;
+            if life == self.node(index).life {
+                self.deliver(index, event);
+            }
+        }
+        self.now = end;
+    }
+
+    pub(super) fn schedule(&mut self, delay: Duration, index: u16, event: Event) {
+        self.counter += 1;
+        self.events.insert((self.now + delay, self.counter), (index, self.node(index).life, event));
+    }
+
+    fn deliver(&mut self, index: u16, event: Event) {
+        let now = self.now;
+        let node = self.node_mut(index);
+        node.tick_at.take_if(|at| matches!(event, Event::Tick) && *at <= now);
+        if let Event::Synced(record) = &event {
+            node.disk.records.push(record.clone());
+        }
+        self.drive(index, |machine, now, actions| match event {
+            Event::Message(from, message) => {
+                machine.on_message(now, ValidatorIndex(from), message, actions);
+            }
+            Event::Outcome(outcome) => machine.on_outcome(now, outcome, actions),
+            Event::Synced(record) => machine.on_persisted(now, record.sequence, actions),
+            Event::CaughtUp(commit) => machine.adopt(now, commit, actions),
+            Event::Connected(peer) => machine.on_connected(now, ValidatorIndex(peer), actions),
+            Event::Tick if machine.next_wake() <= now => {
+                machine.tick(now, actions);
+                assert!(machine.next_wake() > now, "a tick must not ask for another at once");
+            }
+            Event::Tick => {}
+        });
+    }
+
+    pub(super) fn drive(
+        &mut self,
+        index: u16,
+        input: impl FnOnce(&mut Ordering, Timestamp, &mut Vec<Action>),
+    ) {
+        let (now, mut actions) = (self.now, Vec::new());
+        let node = self.node_mut(index);
+        let Some(machine) = &mut node.machine else { return };
+        input(machine, now, &mut actions);
+        let wake = machine.next_wake().max(now);
+        if node.tick_at.is_none_or(|at| wake < at) {
+            node.tick_at = Some(wake);
+            self.schedule(wake.since(now), index, Event::Tick);
+        }
+        actions.into_iter().for_each(|action| self.carry_out(index, action));
+    }
+
+    fn carry_out(&mut self, index: u16, action: Action) {
+        let slowness = self.node(index).slowness;
+        match action {
+            Action::Send { to, message } => {
+                self.audit(index, &message);
+                for peer in to.resolve(ValidatorIndex(index), self.nodes.len()) {
+                    self.post(index, peer.0, message.clone());
+                }
+            }
+            Action::Run(job) => {
+                let checks = job.signature_checks();
+                self.node_mut(index).signature_checks += checks;
+                let outcome = Event::Outcome(job.run(&self.keys.committee));
+                self.schedule(SIGNATURE_CHECK * checks as u32 + slowness, index, outcome);
+            }
+            Action::Persist(record) => self.schedule(SYNC + slowness, index, Event::Synced(record)),
+            Action::Commit(commit) => self.record_commit(index, commit),
+            Action::Behind { peer, .. } => {
+                let committed = self.machine(index).status().committed;
+                let known = self.node(peer.0).disk.commits.iter();
+                let newer: Vec<_> =
+                    known.filter(|it| it.tip().height > committed).cloned().collect();
+                newer.into_iter().for_each(|it| self.schedule(ms(100), index, Event::CaughtUp(it)));
+            }
+            Action::Evidence(evidence) => self.node_mut(index).evidence.push(evidence),
+            Action::Seen(_) => {}
+        }
+    }
+
+    fn post(&mut self, from: u16, to: u16, message: Message) {
+        let delay = self.delays[usize::from(from)][usize::from(to)];
+        let mut letter = Letter { from, to, message, delay, is_lost: false };
+        (self.meddler)(&mut letter);
+        if !letter.is_lost {
+            self.schedule(letter.delay, letter.to, Event::Message(letter.from, letter.message));
+        }
+    }
+}
