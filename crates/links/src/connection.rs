@@ -19,13 +19,21 @@ use crate::{Credit, Delivery, Frame};
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Ended {
     #[error(transparent)]
-    Io(#[from] io::Error),
+    Io(io::Error),
+    #[error("the peer closed the connection")]
+    Closed,
     #[error("the peer announced a frame of {0} bytes, more than the lane allows")]
     Oversized(usize),
     #[error("the peer fell silent")]
     Silent,
     #[error("the control lane ended")]
     Reset,
+}
+
+impl From<io::Error> for Ended {
+    fn from(error: io::Error) -> Self {
+        if error.kind() == io::ErrorKind::UnexpectedEof { Self::Closed } else { Self::Io(error) }
+    }
 }
 
 struct Connection<'a> {
@@ -38,7 +46,7 @@ struct Connection<'a> {
 /// Runs `stream` as the connection of `lane` to `peer`. Dropping the future closes it.
 pub(crate) async fn carry(peer: &PeerLinks, lane: Lane, stream: Stream) {
     let link = peer.lane(lane);
-    let connection = Connection { peer, lane, link, heartbeat: Heartbeat::default() };
+    let connection = Connection { peer, lane, link, heartbeat: Heartbeat::new() };
     let (reader, writer) = tokio::io::split(stream);
     let reset = peer.reset.notified();
     let _up = peer.mark_up(lane);

@@ -4,6 +4,7 @@
 //! validator a third as much. TCP's own keepalive would not do, because the kernel of a frozen
 //! process, or a proxy in between, goes on answering.
 
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -14,12 +15,16 @@ use crate::Frame;
 use crate::outbox::Outbox;
 
 const BEAT: Duration = Duration::from_secs(1);
-const BEATS_PER_PING: usize = 2;
+/// A peer that we hear from anyway is pinged only this often, for the round trip's sake.
+const BEATS_PER_MEASUREMENT: usize = 10;
+const SILENT_BEATS_UNTIL_PING: u32 = 2;
 /// Beats are counted, not seconds, so that a pause of our own is not held against the peer.
 const SILENT_BEATS_UNTIL_DEAD: u32 = 5;
 
+/// All connections beat in step, and so share one wake-up.
+static FIRST_BEAT: LazyLock<Instant> = LazyLock::new(Instant::now);
+
 /// The heartbeat of one connection.
-#[derive(Default)]
 pub(crate) struct Heartbeat {
     has_heard: AtomicBool,
     is_throttled: AtomicBool,
@@ -27,6 +32,11 @@ pub(crate) struct Heartbeat {
 }
 
 impl Heartbeat {
+    /// The handshake counts as having heard from the peer.
+    pub(crate) fn new() -> Self {
+        Self { has_heard: true.into(), is_throttled: false.into(), unanswered_ping: None.into() }
+    }
+
     pub(crate) fn on_heard(&self) {
         self.has_heard.store(true, Relaxed);
     }
@@ -43,17 +53,18 @@ impl Heartbeat {
 
     /// Pings the peer, and returns once it has been silent for too long.
     pub(crate) async fn until_dead(&self, outbox: &Outbox) {
-        let mut beats = tokio::time::interval(BEAT);
-        beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut beats = tokio::time::interval_at((*FIRST_BEAT).into(), BEAT);
+        beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut silent_beats = 0;
-        for phase in (0..BEATS_PER_PING).cycle() {
+        for phase in (0..BEATS_PER_MEASUREMENT).cycle() {
             beats.tick().await;
             let is_alive = self.has_heard.swap(false, Relaxed) || self.is_throttled.load(Relaxed);
             silent_beats = if is_alive { 0 } else { silent_beats + 1 };
             if silent_beats >= SILENT_BEATS_UNTIL_DEAD {
                 return;
             }
-            if phase == 0 && outbox.push(&Frame::PING) {
+            let is_due = phase == 0 || silent_beats >= SILENT_BEATS_UNTIL_PING;
+            if is_due && outbox.push(&Frame::PING) {
                 self.unanswered_ping.lock().get_or_insert_with(Instant::now);
             }
         }
