@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tidewater_replica::{Executor, Keeper, LogWriter, Prepared, VoteWriter};
 use tidewater_validator::{Execution, Input};
 
-use super::Stop;
+use super::{Stop, gathering};
 use crate::parts::Parts;
 
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
@@ -30,15 +30,18 @@ pub(crate) fn persist_votes(parts: &Parts, mut writer: VoteWriter) -> Result<(),
     }
 }
 
-/// All that arrives during one sync shares the next.
+/// All that arrives between two syncs shares the second.
 pub(crate) fn write_log(parts: &Parts, mut writer: LogWriter) -> Result<(), Stop> {
     let Parts { mailboxes, metrics, .. } = parts;
+    let gap = gathering::sync_gap(parts.identity.committee.size());
     loop {
         let (group, queued) = mailboxes.writes.pop_all()?;
+        let started = Instant::now();
         let (writes, _holds): (Vec<_>, Vec<_>) = group.into_iter().unzip();
         for written in metrics.time_work("sync-log", queued, || writer.write(writes))? {
             mailboxes.tell_core(Input::Written(written), None);
         }
+        mailboxes.rest(gap.saturating_sub(started.elapsed()))?;
     }
 }
 

@@ -14,6 +14,7 @@
 mod core;
 mod crew;
 mod disk;
+mod gathering;
 mod inbox;
 mod pacer;
 mod peers;

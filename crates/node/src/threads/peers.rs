@@ -2,14 +2,13 @@
 
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidewater_links::{Config, Delivery, Frame, LaneLimits, Links, Peer, Rate, Receiver};
 use tidewater_protocol::{Genesis, Lane, Parameters, Recipients, ValidatorIndex, codec};
 use tidewater_validator::Message;
 
-use super::Mailboxes;
 use super::inbox::Arrival;
+use super::{Mailboxes, gathering};
 use crate::metrics::Metrics;
 use crate::setup::Identity;
 use crate::{NodeError, PeersConfig};
@@ -31,7 +30,7 @@ pub(crate) fn connect(
         listener,
         limits: Lane::ALL.map(|lane| limits(lane, &identity.genesis)),
         congestion_control: Some(settings.congestion_control.clone()).filter(|it| !it.is_empty()),
-        poll_gap: poll_gap(identity.committee.size()),
+        poll_gap: gathering::poll_gap(identity.committee.size()),
     };
     Ok(Links::start(config, Arc::new(decoder))?)
 }
@@ -43,12 +42,6 @@ fn peers(genesis: &Genesis, settings: &PeersConfig) -> Vec<Peer> {
         address: settings.addresses.get(&index).unwrap_or(&member.peer_address).clone(),
     };
     members.map(peer).collect()
-}
-
-/// Half a millisecond for 100 validators, whose many small messages take far longer to travel.
-/// None for a handful, who may be so close that it would show.
-fn poll_gap(committee_size: usize) -> Duration {
-    Duration::from_micros(if committee_size < 10 { 0 } else { 5 * committee_size.min(200) as u64 })
 }
 
 fn limits(lane: Lane, genesis: &Genesis) -> LaneLimits {
