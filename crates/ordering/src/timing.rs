@@ -10,8 +10,11 @@ use tidewater_protocol::{Committee, Pace};
 
 use crate::Config;
 
-/// No wait grows beyond this many times its configured length, so that P6 holds after any outage.
-const MAX_STRETCH: u32 = 5;
+/// No wait grows beyond this many times its configured length. Waits are worked out afresh at
+/// every step, so one that was long for a starved machine shrinks as the machine recovers.
+const MAX_STRETCH: u32 = 12;
+/// Each further failed round adds half a wait, this many times, so that P6 holds after any outage.
+const MAX_BACKOFF: u32 = 8;
 /// Liars can spoil some rounds in a row, so only a longer run suggests that waits are too short.
 const ROUNDS_BEFORE_BACKOFF: u32 = 7;
 const MIN_BLOCK_INTERVAL: Duration = Duration::from_millis(5);
@@ -106,6 +109,6 @@ impl Timing {
     fn stretch(&self, least: Duration, measured: Duration) -> Duration {
         let backoff = self.rounds_without_commit.saturating_sub(ROUNDS_BEFORE_BACKOFF);
         let wait = least.max(measured);
-        (wait + wait / 2 * backoff.min(2 * MAX_STRETCH)).min(least * MAX_STRETCH)
+        (wait + wait / 2 * backoff.min(MAX_BACKOFF)).min(least * MAX_STRETCH)
     }
 }

@@ -17,7 +17,7 @@ use super::rounds::Turn;
 use crate::job::Task;
 use crate::{Action, Message, Timeout, TimeoutCertificate};
 
-/// Fixed and short, so that a healed network moves on at once however long it was cut.
+/// It never backs off, so that a healed network moves on at once however long it was cut.
 const TIMEOUT_RESEND: Duration = Duration::from_millis(500);
 
 /// Each validator's latest timeout, unchecked.
@@ -81,9 +81,10 @@ impl Ordering {
     pub(super) fn watch_leader(&mut self) {
         let Some(fence) = self.safety.fence() else { return };
         if let Some(timed_out_at) = self.turn.timed_out_at {
-            if self.is_due(timed_out_at + TIMEOUT_RESEND) {
+            let interval = self.timing.step().max(TIMEOUT_RESEND);
+            if self.is_due(timed_out_at + interval) {
                 self.turn.timed_out_at = Some(self.now);
-                self.wake_after(TIMEOUT_RESEND);
+                self.wake_after(interval);
                 self.send_timeout(Recipients::All);
             }
             return;

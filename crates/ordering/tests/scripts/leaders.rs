@@ -145,3 +145,18 @@ fn l2_with_f_down_the_full_load_is_still_carried() {
     let worst = network.worst_wait_under_load(&authors, ms(5_000));
     assert!(worst < ms(1_200), "{worst:?}");
 }
+
+#[test]
+fn l4_starved_machines_are_slow_but_do_not_stop() {
+    let mut network = Network::worldwide(10);
+    network.nodes.iter_mut().for_each(|node| node.slowness = ms(1_200));
+    network.load(&network.everyone(), ms(60_000));
+    let (height, failed_rounds) = (network.log.len(), network.failed_rounds());
+    network.load(&network.everyone(), ms(20_000));
+    assert!(network.log.len() > height + 5);
+    assert_eq!(network.failed_rounds(), failed_rounds);
+
+    network.nodes.iter_mut().for_each(|node| node.slowness = ms(0));
+    network.crash(network.leader());
+    network.order_within(ms(10_000), network.running()[0]);
+}
