@@ -6,20 +6,20 @@
 use std::sync::Arc;
 
 use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Instruction};
-use tidewater_protocol::{Block, Certificate, Position, codec};
+use tidewater_protocol::{Block, Certificate, Digest, Position, codec};
 use tidewater_validator::{Executed, Execution};
 
-use crate::record::{BatchRecord, Link, Record, SealedRun};
+use crate::record::{BatchRecord, Record, SealedRun};
 use crate::shared::{Shared, unless_fatal};
-use crate::snapshot::Pinned;
+use crate::snapshot::{Pinned, Schedule};
 use crate::{Error, Prepared};
 
 /// Executes blocks, in order.
 pub struct Executor {
     shared: Arc<Shared>,
-    /// From the last finished block's record.
-    link: Link,
-    snapshot_interval_bytes: u64,
+    /// The hash of the last finished block's record.
+    last_record: Digest,
+    schedule: Schedule,
     /// The block that had to stop.
     interrupted: Option<Progress>,
 }
@@ -33,8 +33,8 @@ struct Progress {
 }
 
 impl Executor {
-    pub(crate) fn new(shared: Arc<Shared>, link: Link, snapshot_interval_bytes: u64) -> Self {
-        Self { shared, link, snapshot_interval_bytes, interrupted: None }
+    pub(crate) fn new(shared: Arc<Shared>, last_record: Digest, schedule: Schedule) -> Self {
+        Self { shared, last_record, schedule, interrupted: None }
     }
 
     /// Executes `block` if it is the next, and otherwise ignores it.
@@ -51,11 +51,12 @@ impl Executor {
         }
         let batches = std::mem::take(&mut progress.executed);
         let executed = ExecutedBlock::new(&block, progress.first_position, batches);
-        let Some(link) = unless_fatal(self.store(&block, &executed, &progress.records))? else {
+        let Some(record) = unless_fatal(self.store(&block, &executed, &progress.records))? else {
             self.interrupted = Some(Progress { executed: executed.into_batches(), ..progress });
             return Ok(Some(Execution::Blocked { height, lost: Vec::new() }));
         };
-        Ok(Some(Execution::Done(self.finish(block, executed, link))))
+        self.last_record = record;
+        Ok(Some(Execution::Done(self.finish(block, executed))))
     }
 
     fn begin(&self, block: &Block) -> Progress {
@@ -107,31 +108,31 @@ impl Executor {
         progress.executed.push(executed);
     }
 
-    /// Stages the runs that the block seals and then its record. None of it needs a sync: what a
-    /// crash takes away is made again from the last snapshot.
+    /// Stages the runs that the block seals and then its record, whose hash it returns. None of
+    /// it needs a sync: what a crash takes away is made again from the last snapshot.
     fn store(
         &self,
         block: &Block,
         executed: &ExecutedBlock,
         batches: &[BatchRecord],
-    ) -> Result<Link, Error> {
+    ) -> Result<Digest, Error> {
         let runs = self.shared.ledger.read().runs_sealed_by(block);
         for run in &runs {
             self.shared.store.put_ids(run.bucket.0, &run.entries)?;
         }
         let record_bytes = codec::encode(&Record {
             results: *executed.results(),
-            previous: self.link,
+            previous: self.last_record,
             sealed: runs.iter().map(SealedRun::of).collect(),
             batches: batches.to_vec(),
         });
-        let link = self.link.after(block, &record_bytes);
+        let digest = Digest::blake3(&record_bytes);
         self.shared.store.put_execution(block.height(), record_bytes)?;
-        Ok(link)
+        Ok(digest)
     }
 
-    fn finish(&mut self, block: Arc<Block>, executed: ExecutedBlock, link: Link) -> Executed {
-        let results = *executed.results();
+    fn finish(&mut self, block: Arc<Block>, executed: ExecutedBlock) -> Executed {
+        let (results, is_snapshot_due) = (*executed.results(), self.schedule.count(&block));
         let certified = self.shared.found(self.shared.store.results(results.height));
         {
             let mut fresh = self.shared.fresh.write();
@@ -142,15 +143,11 @@ impl Executor {
             }
         }
 
-        let interval_of = |link: Link| link.work_bytes / self.snapshot_interval_bytes;
         let mut ledger = self.shared.ledger.write();
         ledger.finish_block(results);
-        if interval_of(link) > interval_of(self.link)
-            && let Some(capture) = ledger.pin()
-        {
-            *self.shared.pinned.lock() = Some(Pinned { capture, link });
+        if is_snapshot_due && let Some(capture) = ledger.pin() {
+            *self.shared.pinned.lock() = Some(Pinned { capture, record: self.last_record });
         }
-        self.link = link;
         Executed { results, is_certified: certified.is_some() }
     }
 }

@@ -6,32 +6,18 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ledger::{Bucket, ExecutedBatch, IdRun, Line};
-use tidewater_protocol::{
-    Batch, Block, BlockResults, Digest, MerkleTree, Position, Transfer, codec,
-};
-
-/// What executing costs beside the payload's bytes, in bytes that take as long.
-const TRANSFER_WORK: u64 = 500;
-const BATCH_WORK: u64 = 16_000;
-const BLOCK_WORK: u64 = 64_000;
+use tidewater_protocol::{Batch, BlockResults, Digest, MerkleTree, Position, Transfer, codec};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Record {
-    /// First, so that the validator can follow the chain without knowing the rest.
-    pub previous: Link,
+    /// The hash of the record before, or all zero. It comes first, so that the validator can
+    /// follow the chain without knowing the rest.
+    pub previous: Digest,
     pub results: BlockResults,
     /// The id runs that the block sealed. Any other bucket that it sealed was empty.
     pub sealed: Vec<SealedRun>,
     /// One for each of the block's certificates.
     pub batches: Vec<BatchRecord>,
-}
-
-/// What one record hands on to the next. The default is what genesis hands to the first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Link {
-    pub record: Digest,
-    /// How much it takes to execute the log so far. Snapshots are spaced evenly by this.
-    pub work_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -57,20 +43,6 @@ pub(crate) struct BatchPlace {
     /// Among the leaves of the block's tree, which leaves out batches without entries.
     pub leaf: usize,
     pub first_position: Position,
-}
-
-impl Link {
-    /// The link after `block`, whose record is `record_bytes`.
-    pub fn after(self, block: &Block, record_bytes: &[u8]) -> Self {
-        let batch_work = block.certificates().iter().map(|certificate| {
-            let header = &certificate.statement;
-            BATCH_WORK
-                + u64::from(header.size_bytes)
-                + u64::from(header.transfer_count) * TRANSFER_WORK
-        });
-        let work_bytes = self.work_bytes + BLOCK_WORK + batch_work.sum::<u64>();
-        Self { record: Digest::blake3(record_bytes), work_bytes }
-    }
 }
 
 impl SealedRun {

@@ -14,7 +14,7 @@ use tidewater_storage::Store;
 use tidewater_validator::Restored;
 
 use crate::shared::{Shared, unless_fatal};
-use crate::snapshot::State;
+use crate::snapshot::{Schedule, State};
 use crate::{Error, Executor, Keeper, LogWriter, Reader, VoteWriter, snapshot};
 
 /// The most blocks and certificates to load. There are far fewer after a snapshot, unless the
@@ -24,13 +24,13 @@ const MAX_RESTORED_WEIGHT: usize = 200_000;
 /// How a replica works.
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
-    /// How much execution lies between two snapshots, where a transfer counts as its size plus
+    /// The most execution between two snapshots, where a transfer counts as its size plus
     /// 500 bytes. Validators that differ in this cannot vouch for each other's snapshots.
     pub snapshot_interval_bytes: u64,
 }
 
 impl Default for Config {
-    /// About two million transfers, which take some three seconds to replay.
+    /// About two million transfers, which take two or three seconds to replay.
     fn default() -> Self {
         Self { snapshot_interval_bytes: 2_000_000_000 }
     }
@@ -61,7 +61,7 @@ impl Replica {
         config: Config,
     ) -> Result<Self, Error> {
         let (voting_log, voting_history) = store.open_voting_log()?;
-        let State { ledger, link, commit, unfilled } = newest_state(&store, &committee, opening)?;
+        let State { ledger, record, commit, unfilled } = newest_state(&store, &committee, opening)?;
         // The blocks in a peer's snapshot are nowhere else on the disk yet.
         if let Some(commit) = commit.as_ref().filter(|_| unfilled.contains(&ledger.head().height)) {
             unless_fatal(store.put_commit(commit))?;
@@ -71,6 +71,7 @@ impl Replica {
 
         let (head, lifetime) = (*ledger.head(), committee.parameters().max_batch_lifetime());
         let unexecuted = unless_fatal(store.uncommitted_batches(head.height, lifetime))?;
+        let schedule = Schedule::new(config.snapshot_interval_bytes, head.timestamp);
         let shared = Arc::new(Shared {
             committee,
             store,
@@ -92,7 +93,7 @@ impl Replica {
             },
             votes: VoteWriter::new(shared.clone(), voting_log),
             writer: LogWriter::new(shared.clone()),
-            executor: Executor::new(shared.clone(), link, config.snapshot_interval_bytes),
+            executor: Executor::new(shared.clone(), record, schedule),
             reader: Reader::new(shared.clone()),
             keeper: Keeper::new(shared),
         })

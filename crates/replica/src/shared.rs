@@ -135,10 +135,7 @@ impl Shared {
         if let Some(intact) = above.map(Height).find_map(|above| self.stored_record(above)) {
             let oldest = if is_unfilled { unfilled.start } else { height };
             let heights = oldest..=intact.results.height - 1;
-            self.report(Missing::Records(RecordsWanted {
-                heights,
-                newest: intact.previous.record,
-            }));
+            self.report(Missing::Records(RecordsWanted { heights, newest: intact.previous }));
         }
     }
 }

@@ -76,7 +76,7 @@ pub struct Resources {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SnapshotsConfig {
-    /// How much execution lies between two snapshots.
+    /// The most execution between two snapshots.
     pub interval_mb: NonZeroU32,
     /// How far ahead peers' snapshots must be for this validator to join from one.
     pub join_lead_s: u32,

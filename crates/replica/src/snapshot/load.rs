@@ -4,18 +4,18 @@ use std::ops::Range;
 
 use borsh::BorshDeserialize;
 use tidewater_ledger::{Chunk, ChunkError, Ledger};
-use tidewater_protocol::{Commit, Height, Verified, codec};
+use tidewater_protocol::{Commit, Digest, Height, Verified, codec};
 use tidewater_storage::{SnapshotReader, Store};
 use tidewater_validator::Description;
 
 use super::{Item, Trailer};
 use crate::Error;
-use crate::record::Link;
 
 /// What a replica starts from.
 pub(crate) struct State {
     pub ledger: Ledger,
-    pub link: Link,
+    /// The hash of the record of the ledger's block.
+    pub record: Digest,
     /// From a batch lifetime before the ledger's block, to that block or a little beyond.
     pub commit: Option<Verified<Commit>>,
     pub unfilled: Range<Height>,
@@ -23,7 +23,7 @@ pub(crate) struct State {
 
 impl State {
     pub fn at_genesis(ledger: Ledger) -> Self {
-        Self { ledger, link: Link::default(), commit: None, unfilled: Range::default() }
+        Self { ledger, record: Digest::default(), commit: None, unfilled: Range::default() }
     }
 }
 
@@ -60,8 +60,7 @@ pub(crate) fn load(store: &Store, height: Height, ledger: Ledger) -> Result<Stat
     blocks.reverse();
     blocks.extend(anchor.blocks);
     let commit = Some(Verified::assume(Commit { blocks, proof: anchor.proof }));
-    let link = Link { record: manifest.record, work_bytes: manifest.work_bytes };
-    Ok(State { ledger, link, commit, unfilled })
+    Ok(State { ledger, record: manifest.record, commit, unfilled })
 }
 
 pub(crate) fn read_trailer(file: &SnapshotReader) -> Result<Trailer, LoadError> {

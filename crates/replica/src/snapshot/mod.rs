@@ -8,6 +8,7 @@
 
 mod install;
 mod load;
+mod schedule;
 mod take;
 
 use std::ops::Range;
@@ -15,18 +16,19 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ledger::{Capture, Chunk};
-use tidewater_protocol::{Block, Height};
+use tidewater_protocol::{Block, Digest, Height};
 use tidewater_validator::Description;
 
 pub(crate) use self::install::{Installing, install};
 pub(crate) use self::load::{State, load, read_trailer};
+pub(crate) use self::schedule::Schedule;
 pub(crate) use self::take::{Step, Taking};
-use crate::record::Link;
 
 /// A height that the ledger has been pinned at, so that a snapshot can be taken.
 pub(crate) struct Pinned {
     pub capture: Capture,
-    pub link: Link,
+    /// The hash of that height's record.
+    pub record: Digest,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

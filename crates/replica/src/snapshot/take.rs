@@ -43,19 +43,14 @@ pub(crate) enum Step {
 }
 
 impl Taking {
-    pub fn begin(shared: &Shared, Pinned { capture, link }: Pinned) -> Result<Self, Error> {
+    pub fn begin(shared: &Shared, Pinned { capture, record }: Pinned) -> Result<Self, Error> {
         let head = *capture.head();
         // We have got there by ourselves, so a peer's copy is of no more use.
         shared.installing.lock().take_if(|installing| installing.height <= head.height);
         let writer = shared.store.write_snapshot(head.height);
         Ok(Self {
             writer: writer.inspect_err(|_| shared.ledger.write().unpin(&capture))?,
-            manifest: Manifest {
-                head,
-                record: link.record,
-                work_bytes: link.work_bytes,
-                pieces: Vec::new(),
-            },
+            manifest: Manifest { head, record, pieces: Vec::new() },
             stage: Stage::Ledger(capture),
             piece: Vec::new(),
             piece_bytes: 0,

@@ -12,7 +12,7 @@ use tidewater_validator::{
 
 use crate::history::{BLOCKS, History};
 
-/// A snapshot about every 27 blocks.
+/// A snapshot every ten seconds, which is 20 blocks.
 const CONFIG: Config = Config { snapshot_interval_bytes: 2_900_000 };
 
 pub struct Rig<'a> {

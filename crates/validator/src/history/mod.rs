@@ -78,8 +78,6 @@ pub struct Manifest {
     pub head: BlockResults,
     /// The hash of that block's execution record.
     pub record: Digest,
-    /// How much it takes to execute the log up to there.
-    pub work_bytes: u64,
     /// The BLAKE3 hash of each piece. Only the replica knows what is in them.
     pub pieces: Vec<Digest>,
 }

@@ -27,7 +27,7 @@ fn description(network: &TestNetwork) -> Description {
         root: Digest::default(),
     };
     let pieces = (0..PIECES.into()).map(|index| Digest::blake3(&piece(index))).collect();
-    let manifest = Manifest { head, record: Digest::default(), work_bytes: 0, pieces };
+    let manifest = Manifest { head, record: Digest::default(), pieces };
     Description { manifest, anchor: network.commit(&[block]).into_inner() }
 }
 
