@@ -10,6 +10,8 @@ use tidewater_protocol::Timestamp;
 
 const TICK_US: u64 = 100;
 const RING_TICKS: u64 = 4096;
+/// Room for more than this in a tick is given back, or every slot would grow to the largest burst.
+const USUAL_EVENTS: usize = 256;
 
 /// The events still to come, and the one true clock.
 pub struct Agenda<E> {
@@ -48,6 +50,7 @@ impl<E> Agenda<E> {
                 return None;
             }
             // The slot just emptied stands for the tick that now comes within reach.
+            self.slot(self.tick).shrink_to(USUAL_EVENTS);
             let reached = self.tick + RING_TICKS;
             if let Some(entry) = self.beyond_ring.first_entry().filter(|far| *far.key() == reached)
             {

@@ -82,8 +82,8 @@ impl Spread {
         found.map_or(0.0, |(bits, _)| (f64::from_bits(bits << 39) * 1e3).round() / 1e3)
     }
 
-    fn landmarks(&self) -> [(&'static str, f64); 4] {
-        [("p50", 0.5), ("p90", 0.9), ("p99", 0.99), ("max", 1.0)]
+    fn landmarks(&self) -> [(&'static str, f64); 5] {
+        [("min", 0.0), ("p50", 0.5), ("p90", 0.9), ("p99", 0.99), ("max", 1.0)]
             .map(|(name, at)| (name, self.quantile(at)))
     }
 }
@@ -96,7 +96,7 @@ impl Serialize for Spread {
 
 impl fmt::Display for Spread {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.landmarks().iter().try_for_each(|(name, value)| write!(out, "{name} {value:<12}"))
+        self.landmarks().iter().try_for_each(|(name, value)| write!(out, "{name} {value:<11}"))
     }
 }
 
