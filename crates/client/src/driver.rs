@@ -102,11 +102,11 @@ impl Driver {
     fn take_answers(&mut self, slot: Slot, answers: Answers, now: Instant) {
         for receipt in answers.receipts {
             let id = receipt.entry().id;
-            let Some((waiter, followers)) = self.dispatcher.settled(slot, id, now) else {
+            let Some((waiter, fellows)) = self.dispatcher.settled(slot, id, now) else {
                 continue;
             };
-            for follower in followers {
-                follower.complete(id, Ok(receipt.clone()), answers.verified_at);
+            for fellow in fellows {
+                fellow.complete(id, Ok(receipt.clone()), answers.verified_at);
             }
             waiter.complete(id, Ok(receipt), answers.verified_at);
         }

@@ -32,7 +32,7 @@ pub enum SubmitError {
     /// Final: it never took effect and never will, so it is safe to sign anew.
     #[error("the transfer expired without taking effect; it is safe to sign it anew")]
     Expired(Verified<Certified<Expired>>),
-    /// An honest validator finds it invalid. A fault that can heal, such as a
+    /// f+1 validators find it invalid, or all that the client knows. A fault that can heal, such as a
     /// sender without a wallet, is final only once the transfer has expired.
     #[error("refused: {0}")]
     Refused(Refusal),

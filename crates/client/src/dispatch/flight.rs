@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tidewater_rpc::Refusal;
+use tidewater_rpc::{Reason, Refusal};
 
 use super::Slot;
 use crate::Failure;
@@ -18,7 +18,7 @@ pub(super) struct Flight<W> {
     pub bytes: Bytes,
     pub waiter: W,
     /// Further callers who handed in the same transfer.
-    pub followers: Vec<W>,
+    pub fellows: Vec<W>,
     pub deadline: Instant,
     pub first_sent_at: Instant,
     /// `None` while the transfer waits for its next turn.
@@ -31,8 +31,8 @@ pub(super) struct Flight<W> {
     /// The endpoints that it left as a probe. They are to blame if it settles
     /// while they still show no sign of life.
     pub unanswered_by: Vec<Slot>,
-    /// The endpoints that called it invalid.
-    pub objectors: Vec<Slot>,
+    /// The endpoints that called it invalid, each with its reason.
+    pub objections: Vec<(Slot, Reason)>,
     /// The last word on it, if that was a refusal.
     pub refusal: Option<Refusal>,
 }
@@ -49,7 +49,7 @@ impl<W> Flight<W> {
         Self {
             bytes,
             waiter,
-            followers: Vec::new(),
+            fellows: Vec::new(),
             deadline,
             first_sent_at: now,
             current: None,
@@ -57,7 +57,7 @@ impl<W> Flight<W> {
             copied: false,
             delays: 0,
             unanswered_by: Vec::new(),
-            objectors: Vec::new(),
+            objections: Vec::new(),
             refusal: None,
         }
     }
@@ -85,14 +85,24 @@ impl<W> Flight<W> {
 
     /// The endpoints to stay away from.
     pub fn avoided(&self) -> Vec<Slot> {
-        [&self.tried[..], &self.objectors[..]].concat()
+        self.tried.iter().copied().chain(self.objectors()).collect()
+    }
+
+    pub fn objectors(&self) -> impl Iterator<Item = Slot> {
+        self.objections.iter().map(|(slot, _)| *slot)
+    }
+
+    /// Reasons count apart, or liars could add theirs to an honest validator's milder one.
+    pub fn objections_for(&self, reason: Reason) -> usize {
+        self.objections.iter().filter(|(_, given)| *given == reason).count()
     }
 
     /// "Invalid" is passed on only when enough have said it: the word of one
     /// liar must not make a caller give up on a transfer that may have been paid.
     pub fn failure(&self, enough_objections: usize) -> Failure {
         let is_credible = |refusal: &Refusal| {
-            refusal.reason.is_about_timing() || self.objectors.len() >= enough_objections
+            refusal.reason.is_about_timing()
+                || self.objections_for(refusal.reason) >= enough_objections
         };
         self.refusal.filter(is_credible).map_or(Failure::Unanswered, Failure::Refused)
     }

@@ -94,12 +94,8 @@ impl Roster {
         self.best(&[], now).or_else(|| line.find(|slot| self.standings[*slot].is_busy))
     }
 
-    /// Where a transfer goes next: somewhere it has not been, if possible.
-    pub fn next_choice(&mut self, tried: &[Slot], now: Instant) -> Option<Slot> {
-        self.best(tried, now).or_else(|| self.best(&[], now))
-    }
-
-    fn best(&mut self, tried: &[Slot], now: Instant) -> Option<Slot> {
+    /// The best endpoint that is not among those `tried`, if any can be reached.
+    pub fn best(&mut self, tried: &[Slot], now: Instant) -> Option<Slot> {
         // A transfer that has been let down twice stops believing in proofs.
         if tried.len() < 2
             && let Some(substitute) = self.substitute(tried, now)

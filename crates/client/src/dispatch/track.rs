@@ -28,7 +28,7 @@ pub(super) struct Attempt {
 
 /// How the network as a whole has been answering this client.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Pace {
+pub(super) struct Tempo {
     /// The age at which an attempt is late.
     pub patience: Duration,
     /// The same without its upper limit, for when everybody is slow.
@@ -37,7 +37,7 @@ pub(super) struct Pace {
     frontier: Option<(Instant, Instant)>,
 }
 
-impl Pace {
+impl Tempo {
     pub const INITIAL: Self =
         Self { patience: MOST_PATIENCE, tolerance: MOST_PATIENCE, frontier: None };
 
@@ -104,13 +104,13 @@ impl Track {
     }
 
     /// Judges the front of the queue, which must be a live attempt.
-    pub fn judge(&mut self, pace: &Pace, now: Instant) -> Verdict {
+    pub fn judge(&mut self, tempo: &Tempo, now: Instant) -> Verdict {
         let oldest = self.attempts.front().map(|attempt| attempt.sent_at);
-        let Some(sent_at) = oldest.filter(|sent_at| now - *sent_at > pace.patience) else {
+        let Some(sent_at) = oldest.filter(|sent_at| now - *sent_at > tempo.patience) else {
             self.overtaken_at = None;
             return Verdict::Wait;
         };
-        let Some(overtaker) = pace.overtaker(sent_at) else {
+        let Some(overtaker) = tempo.overtaker(sent_at) else {
             self.overtaken_at = None;
             return Verdict::Probe;
         };
@@ -122,17 +122,17 @@ impl Track {
         if now - overtaken_at < grace {
             return Verdict::Wait;
         }
-        if now - sent_at > pace.tolerance
-            && self.has_been_silent_for(pace.tolerance.max(grace), now)
+        if now - sent_at > tempo.tolerance
+            && self.has_been_silent_for(tempo.tolerance.max(grace), now)
         {
             self.overtaken_at = None;
             return Verdict::LostUpTo(now);
         }
-        let passed_over = self.frontier.and_then(|at| at.checked_sub(pace.tolerance));
-        let hopeless = now.checked_sub(3 * pace.tolerance);
+        let passed_over = self.frontier.and_then(|at| at.checked_sub(tempo.tolerance));
+        let hopeless = now.checked_sub(3 * tempo.tolerance);
         match passed_over.max(hopeless) {
             Some(limit) if sent_at <= limit => Verdict::LostUpTo(limit),
-            _ if self.frontier.is_some_and(|own| overtaker > own + pace.patience) => Verdict::Slow,
+            _ if self.frontier.is_some_and(|own| overtaker > own + tempo.patience) => Verdict::Slow,
             _ => Verdict::Wait,
         }
     }

@@ -1,6 +1,7 @@
 """Gets a group of transfers into the log, through one validator after another."""
 
 import time
+from collections import defaultdict
 from collections.abc import Sequence
 
 from ._codec import Json, untrusted
@@ -25,7 +26,8 @@ class Submission:
     def __init__(self, transfers: Sequence[Transfer], genesis: Genesis, roster: Roster) -> None:
         self._genesis, self._roster = genesis, roster
         self._open = {transfer.id: transfer for transfer in transfers}
-        self._objectors: dict[bytes, set[int]] = {id: set() for id in self._open}
+        # By reason, or liars could add theirs to an honest validator's milder one.
+        self._objectors: dict[tuple[bytes, str], set[int]] = defaultdict(set)
         self._enough_objectors = min(genesis.one_honest, len(roster.line()))
         self._wait_s, self._pause_s = _FIRST_WAIT_S, _FIRST_PAUSE_S
         self._results: dict[bytes, Receipt | Refused] = {}
@@ -68,9 +70,9 @@ class Submission:
             self._results[id] = Receipt.verify(answer["receipt"], id, self._genesis)
         elif refusal := answer.get("refusal"):
             self._pause_s = max(self._pause_s, refusal.get("retry_after_ms", 0) / 1000)
-            if refusal["reason"] not in _ABOUT_TIMING:
-                self._objectors[id].add(validator)
-            if len(self._objectors[id]) >= self._enough_objectors:
-                self._results[id] = Refused(id, refusal["reason"])
+            if (reason := refusal["reason"]) not in _ABOUT_TIMING:
+                self._objectors[id, reason].add(validator)
+                if len(self._objectors[id, reason]) >= self._enough_objectors:
+                    self._results[id] = Refused(id, reason)
         if id in self._results:
             del self._open[id]

@@ -178,3 +178,17 @@ fn one_liar_with_the_last_word_cannot_call_a_transfer_invalid() {
     assert_eq!(world.sendings.last().unwrap().1, 3);
     assert!(world.endings.values().all(|ending| *ending == Err(Failure::Unanswered)));
 }
+
+/// The honest validator's clock runs ahead, or it has not seen the sender's first credit yet.
+#[test]
+fn liars_cannot_borrow_an_honest_refusal_for_another_reason() {
+    for honest_reason in [Reason::DeadlinePassed, Reason::UnknownSender] {
+        let mut world = World::new(4, 0);
+        world.conduct.fill(Conduct::Dead);
+        world.conduct[0] = Conduct::Refuses(honest_reason.into());
+        world.conduct[1] = Conduct::Refuses(Reason::BadSignature.into());
+        world.submit(0);
+        world.drain();
+        assert_ne!(world.endings[&0], Err(Failure::Refused(Reason::BadSignature.into())));
+    }
+}

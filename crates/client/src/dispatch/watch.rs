@@ -1,0 +1,83 @@
+//! Looks over the endpoints, and moves the transfers that are in danger.
+
+use std::cmp::Reverse;
+use std::time::Instant;
+
+use tidewater_protocol::TransferId;
+
+use super::track::{Attempt, Verdict};
+use super::{Dispatcher, Slot};
+
+/// How many transfers at a time are copied to learn whether the network moves.
+const PROBES: usize = 4;
+
+impl<W> Dispatcher<W> {
+    pub(super) fn watch(&mut self, now: Instant) {
+        self.tempo.update(&self.tracks, now);
+        let mut doubtful = Vec::new();
+        for slot in 0..self.tracks.len() {
+            match self.judge(slot, now) {
+                Verdict::Wait => {}
+                Verdict::Probe => doubtful.push(slot),
+                Verdict::Slow => self.roster.strike(slot, now),
+                Verdict::LostUpTo(limit) => {
+                    self.roster.strike(slot, now);
+                    self.rescue(slot, limit, now);
+                }
+            }
+        }
+        if !doubtful.is_empty() && now - self.probed_at >= self.tempo.patience {
+            self.probe(&doubtful, now);
+        }
+    }
+
+    fn judge(&mut self, slot: Slot, now: Instant) -> Verdict {
+        while self.tracks[slot].attempts.front().is_some_and(|attempt| !self.is_live(attempt)) {
+            self.tracks[slot].attempts.pop_front();
+        }
+        self.tracks[slot].judge(&self.tempo, now)
+    }
+
+    fn is_live(&self, attempt: &Attempt) -> bool {
+        let current = self.flights.get(&attempt.id).and_then(|flight| flight.current);
+        current.is_some_and(|sending| sending.serial == attempt.serial)
+    }
+
+    /// Copies the *youngest* transfers of these endpoints elsewhere: whichever
+    /// copy of one comes back, it has overtaken all the older ones.
+    fn probe(&mut self, slots: &[Slot], now: Instant) {
+        let mut candidates = Vec::new();
+        for slot in slots {
+            let youngest_first = self.tracks[*slot].attempts.iter().rev().copied();
+            candidates.extend(youngest_first.filter(|attempt| self.is_live(attempt)).take(PROBES));
+        }
+        candidates.sort_by_key(|attempt| Reverse(self.flights[&attempt.id].first_sent_at));
+        for Attempt { id, .. } in candidates.into_iter().take(PROBES) {
+            if let Some(flight) = self.flights.get_mut(&id) {
+                flight.unanswered_by.extend(flight.current.map(|sending| sending.slot));
+            }
+            self.fail_over(id, now);
+        }
+        self.probed_at = now;
+    }
+
+    /// Sends elsewhere whatever went to `slot` up to `limit`.
+    pub(super) fn rescue(&mut self, slot: Slot, limit: Instant, now: Instant) {
+        let attempts = &mut self.tracks[slot].attempts;
+        let count = attempts.partition_point(|attempt| attempt.sent_at <= limit);
+        let lost: Vec<Attempt> = attempts.drain(..count).collect();
+        for attempt in lost {
+            if self.is_live(&attempt) {
+                self.fail_over(attempt.id, now);
+            }
+        }
+    }
+
+    fn fail_over(&mut self, id: TransferId, now: Instant) {
+        let Some(flight) = self.flights.get_mut(&id) else { return };
+        self.counters.failovers += 1;
+        flight.leave();
+        flight.copied = true;
+        self.send_again(id, now);
+    }
+}

@@ -1,0 +1,52 @@
+# When the SDK sends a transfer again
+
+## The problem
+
+A third of the validators may swallow what they are given, so a client must try elsewhere, and
+within a second or two if the tail is to stay under 3 s. But a repeat that was not needed is copied
+to all 100 validators, and the moments when every answer is late (a partition, overload) are just
+the moments when the network can least afford it. From one client's seat the two look the same.
+
+We wrote the decision as a state machine without I/O, and ran it against imaginary validators in
+virtual time: `cargo test -p tidewater-client --lib -- --nocapture`. There are 100 of them, a
+transfer takes 500 to 800 ms, and the 33 that turn bad are the 33 that the client likes best.
+
+## The options
+
+The fixed timeouts were a three-line experiment in `Track::judge`, with the same choice of where to
+go next. The p99 is over the 40 s after the fault, the median of 10 seeds.
+
+| send again | p99, 33 censor | p99, 33 silent | repeats a transfer, 15 s stall | repeats a transfer, all take 3 to 4.5 s |
+|---|---|---|---|---|
+| after 1.2 s | 1,959 ms | 1,767 ms | 3.2 | 2.2 |
+| after 5 s | 5,797 ms | 5,782 ms | 0.64 | 0 |
+| **when overtaken** | 2,520 ms | 1,675 ms | 0.0017 | 0.0005 |
+
+No timeout is good in both halves of the table. Overtaking is: a transfer is sent again when one
+that was sent after it has come back, which shows that the network moves. TCP's RACK reasons the
+same way. While nothing comes back, four probes go elsewhere every 1.2 s. They are the *youngest*
+transfers, so whichever copy of one commits, it has overtaken the rest, and we need not know which
+copy it was. The price is one extra commit's wait when the validator really is bad.
+
+On real processes, 4 validators at 150,000 a second on a machine too busy to carry it (p50 2.0 s,
+382,177 refusals) saw 102 failovers in 1,498,919 transfers, and all were acked.
+
+## What we got wrong
+
+The first version (5e50aa1) failed three of its first twelve tests.
+
+- It trusted whoever *delivered* a receipt. A censor delivers the receipts that others earn.
+- It failed over in order of preference. With a bad neighbourhood, that took longer than the deadline.
+  Scattering at random looks wasteful, but finds the good validators in one round.
+- It probed for each validator separately. In a stall the probes made more queues to probe: 8%
+  repeats. One budget for the whole client gave 6.8%, so that was not the main cause. The rest was
+  ordinary reordering just before the stall, which passed for overtaking.
+- Then a validator that drops a tenth passed its one trial nine times in ten, won the traffic back,
+  and kept p99 at 2.4 s. It now takes 32 trials in a row: p99 799 ms from 10 s on.
+
+## What is left
+
+The unluckiest single transfer in those runs takes 7.3 s, since each attempt meets another bad
+validator one time in three. And refused transfers are retried until their deadline, so after a long
+overload the client's own backlog keeps the validators' queues full until it is through. We could
+hold retries back in favour of new transfers, but only by letting more of the old ones expire.
