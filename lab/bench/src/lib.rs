@@ -14,6 +14,7 @@
 mod bench;
 mod check;
 pub mod clock;
+mod consequences;
 pub mod files;
 mod inject;
 mod keys;

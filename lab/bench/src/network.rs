@@ -16,7 +16,7 @@ use tidewater_protocol::{
 };
 use tidewater_scenario::OPENING_BALANCE;
 
-use crate::inject::is_malicious;
+use crate::consequences::is_malicious;
 use crate::keys::Keyring;
 use crate::layout::Door;
 use crate::process::{self, Launcher};

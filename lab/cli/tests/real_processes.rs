@@ -155,6 +155,7 @@ fn clients_catch_a_validator_that_lies_to_them() {
     assert!(report.clients["bad_answers"] > 0, "{report}");
     assert!(report.faults[0].effects["false_expiries"] > 0, "{report}");
     assert!(report.faults[0].effects["false_balances"] > 0, "{report}");
+    assert!(report.costs.counters.contains_key("evidence_total/3"), "peers keep the proof");
 }
 
 #[test]

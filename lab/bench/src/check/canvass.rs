@@ -9,7 +9,7 @@ use tidewater_checker::{Ending, Record, Submission};
 use tidewater_client::{Client, Resolution};
 use tokio::time::timeout;
 
-use crate::inject::is_malicious;
+use crate::consequences::is_malicious;
 use crate::{Layout, Strike, network};
 
 /// Each question may cost f+1 signatures, so there are few.

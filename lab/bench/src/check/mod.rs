@@ -24,7 +24,7 @@ use tokio::sync::mpsc;
 use tokio::task::block_in_place;
 
 use self::witness::Witness;
-use crate::inject::{is_excused, is_malicious, outages};
+use crate::consequences::{is_excused, is_malicious, outages};
 use crate::progress::Progress;
 use crate::strike::Effects;
 use crate::summary::Traffic;

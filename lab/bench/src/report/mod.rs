@@ -11,7 +11,7 @@ use tidewater_checker::{Promise, Violation, check_recovery, compare_logs};
 use tidewater_scenario::{Fault, FaultKind, Workload};
 
 pub use self::costs::Costs;
-use crate::inject::{is_excused, is_malicious};
+use crate::consequences::{is_excused, is_malicious};
 use crate::latencies::Latencies;
 use crate::summary::{Counted, Run};
 use crate::usage::{EVIDENCE, Usage};

@@ -8,8 +8,6 @@
 //! | power-loss | all three | unsynced writes stay in the process, which is killed behind a silent relay |
 //! | equivocate | this module and the relays | a second process with a copy of the disk |
 
-mod consequences;
-
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
@@ -20,7 +18,6 @@ use rayon::prelude::*;
 use rustix::process::Signal;
 use tidewater_scenario::{Fault, FaultKind, FaultPlan, Who};
 
-pub(crate) use self::consequences::{is_excused, is_malicious, outages};
 use crate::process::{self, Launcher};
 use crate::strike::Effects;
 use crate::{Instance, Layout, Strike, clock, files, network};
