@@ -20,7 +20,7 @@ pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(40);
 /// One fault as it really struck.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Strike {
-    /// Its place in the fault file, which names it in [`Effects`].
+    /// Its place in the fault file, by which its effects are counted.
     pub index: usize,
     /// What the file asked for.
     pub fault: Fault,
