@@ -7,12 +7,13 @@ use std::sync::Arc;
 
 use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Instruction};
 use tidewater_protocol::{Block, Certificate, Digest, Position, codec};
+use tidewater_storage::Error;
 use tidewater_validator::{Executed, Execution};
 
+use crate::Prepared;
 use crate::record::{BatchRecord, Record, SealedRun};
 use crate::shared::{Shared, unless_fatal};
 use crate::snapshot::{Pinned, Schedule};
-use crate::{Error, Prepared};
 
 /// Executes blocks, in order.
 pub struct Executor {

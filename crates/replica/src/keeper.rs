@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use tidewater_protocol::Height;
+use tidewater_storage::Error;
 use tidewater_validator::Missing;
 
-use crate::Error;
 use crate::shared::{Shared, unless_fatal};
 use crate::snapshot::{Step, Taking};
 use crate::sweep::Sweep;

@@ -10,12 +10,12 @@ use std::sync::atomic::AtomicU64;
 use parking_lot::{Mutex, RwLock};
 use tidewater_ledger::Ledger;
 use tidewater_protocol::{Commit, Committee, Height, OpeningBalances, Verified};
-use tidewater_storage::Store;
+use tidewater_storage::{Error, Store};
 use tidewater_validator::Restored;
 
 use crate::shared::{Shared, unless_fatal};
 use crate::snapshot::{Schedule, State};
-use crate::{Error, Executor, Keeper, LogWriter, Reader, VoteWriter, snapshot};
+use crate::{Executor, Keeper, LogWriter, Reader, VoteWriter, snapshot};
 
 /// The most blocks and certificates to load. There are far fewer after a snapshot, unless the
 /// snapshots are lost; the rest then comes by catch-up, as execution makes room for it.

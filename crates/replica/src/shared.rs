@@ -7,10 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::{Mutex, RwLock};
 use tidewater_ledger::{Instruction, Ledger};
 use tidewater_protocol::{Batch, Block, BlockResults, Certificate, Committee, Height, codec};
-use tidewater_storage::Store;
+use tidewater_storage::{Error, Store};
 use tidewater_validator::{Missing, RecordsWanted};
 
-use crate::Error;
 use crate::fresh::FreshBlocks;
 use crate::record::Record;
 use crate::snapshot::{Installing, Pinned};

@@ -11,9 +11,9 @@ use std::sync::Arc;
 
 use tidewater_ledger::{Bucket, IdRun, fingerprint};
 use tidewater_protocol::{Batch, Block, Height};
+use tidewater_storage::Error;
 use tidewater_validator::Missing;
 
-use crate::Error;
 use crate::record::{BatchPlace, Record, SealedRun};
 use crate::shared::{Shared, unless_fatal};
 

@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use tidewater_storage::{VotingEntry, VotingLog};
+use tidewater_storage::{Error, VotingEntry, VotingLog};
 use tidewater_validator::VotingRecord;
 
-use crate::Error;
 use crate::shared::{Shared, unless_fatal};
 
 /// Writes voting records, in order.

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tidewater_protocol::{Batch, Height};
+use tidewater_storage::Error;
 use tidewater_validator::{Write, Written};
 
 use crate::shared::{Shared, unless_fatal};
-use crate::{Error, snapshot};
+use crate::snapshot;
 
 /// Carries out [`Write`]s, as many to one sync as are waiting.
 pub struct LogWriter {

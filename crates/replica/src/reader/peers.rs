@@ -4,10 +4,11 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tidewater_protocol::{Batch, BatchDigest, Block, Commit, Height, ValidatorIndex};
+use tidewater_storage::Error;
 use tidewater_validator::{Description, HistoryReply, HistoryRequest, Loaded, Read};
 
 use super::Reader;
-use crate::{Error, Prepared, snapshot};
+use crate::{Prepared, snapshot};
 
 /// The limits on a reply of records, which holds at least one all the same.
 const RECORDS_REPLY_BYTES: usize = 1 << 20;

@@ -1,11 +1,10 @@
 //! Writing a snapshot that peers vouch for. The validator has checked every byte of it.
 
 use tidewater_protocol::{Height, codec};
-use tidewater_storage::SnapshotWriter;
+use tidewater_storage::{Error, SnapshotWriter};
 use tidewater_validator::{SnapshotWrite, Written};
 
 use super::Trailer;
-use crate::Error;
 use crate::shared::{Shared, unless_fatal};
 
 /// A peer's snapshot, part written. Dropping it leaves no trace.

@@ -5,11 +5,10 @@ use std::ops::Range;
 use borsh::BorshDeserialize;
 use tidewater_ledger::{Chunk, ChunkError, Ledger};
 use tidewater_protocol::{Commit, Digest, Height, Verified, codec};
-use tidewater_storage::{SnapshotReader, Store};
+use tidewater_storage::{Error, SnapshotReader, Store};
 use tidewater_validator::Description;
 
 use super::{Item, Trailer};
-use crate::Error;
 
 /// What a replica starts from.
 pub(crate) struct State {

@@ -2,11 +2,10 @@
 
 use tidewater_ledger::Capture;
 use tidewater_protocol::{Digest, Height, codec};
-use tidewater_storage::SnapshotWriter;
+use tidewater_storage::{Error, SnapshotWriter};
 use tidewater_validator::{Description, Manifest};
 
 use super::{Item, Pinned, Trailer};
-use crate::Error;
 use crate::shared::Shared;
 
 /// A piece ends with the item that takes it to this size. It travels in one message.
@@ -81,9 +80,6 @@ impl Taking {
                 }
                 self.unpin(shared);
                 self.stage = Stage::Blocks(head.height - 1);
-            }
-            _ if shared.durable_height() < head.height => {
-                return Ok(Step::Waiting);
             }
             Stage::Blocks(Height(0)) => self.stage = Stage::Trailer,
             &mut Stage::Blocks(height) => {
