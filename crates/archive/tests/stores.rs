@@ -75,13 +75,7 @@ impl Validator {
     }
 
     fn on_s3(port: u16, secret: &str) -> Self {
-        let config = ArchiveConfig {
-            location: "s3://bucket/some/prefix".into(),
-            endpoint: format!("http://127.0.0.1:{port}"),
-            credentials: Some("s3.key".into()),
-            ..ArchiveConfig::default()
-        };
-        Self::new(config, secret)
+        Self::new(s3_config(port), secret)
     }
 
     /// Writes five batches, each of which fills a segment, and archives what it can.
@@ -110,6 +104,15 @@ impl Validator {
             .flatten()
             .filter(|file| file.file_name().to_string_lossy().starts_with("segment"))
             .count()
+    }
+}
+
+fn s3_config(port: u16) -> ArchiveConfig {
+    ArchiveConfig {
+        location: "s3://bucket/some/prefix".into(),
+        endpoint: format!("http://127.0.0.1:{port}"),
+        credentials: Some("s3.key".into()),
+        ..ArchiveConfig::default()
     }
 }
 
@@ -158,6 +161,19 @@ fn segments_move_to_s3_and_wait_out_its_absence() {
     assert_eq!(validator.local_segments(), 1);
     validator.read_all().unwrap();
     assert_damage_is_noticed(&validator, &first_object(&root.path().join("bucket/some/prefix")));
+}
+
+#[test]
+fn a_range_that_runs_past_an_object_s_end_is_cut_short() {
+    let (root, port) = (tempfile::tempdir().unwrap(), free_port());
+    let _server = Server::start(root.path(), port);
+    fs::write(root.path().join("s3.key"), "tester not-a-secret").unwrap();
+    for mut config in [ArchiveConfig::default(), s3_config(port)] {
+        config.resolve_paths(root.path());
+        let archive = config.store_options().unwrap().archive.unwrap();
+        archive.put("object", b"abcdef".to_vec()).unwrap();
+        assert_eq!(archive.get_range("object", 2..1 << 20).unwrap(), b"cdef");
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ pub trait Archive: Send + Sync {
     /// Reads a whole object.
     fn get(&self, name: &str) -> io::Result<Vec<u8>>;
 
-    /// Reads a part of an object.
+    /// Reads a part of an object. A range that runs past its end is cut short.
     fn get_range(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>>;
 
     /// Makes every call that is waiting, and every later one, fail at once.

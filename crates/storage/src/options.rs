@@ -11,7 +11,8 @@ pub struct Options {
     pub segment_bytes: u64,
     /// The size at which a file of the voting log is closed.
     pub voting_file_bytes: u64,
-    /// The memory for batches that were lately written or read.
+    /// The memory for batches that were lately written or read. A sixteenth as much again
+    /// goes to reading ahead in the archive.
     pub cache_bytes: usize,
     /// Batches and snapshots leave this much of the disk free, and the rest of the log half as
     /// much. So a validator whose disk fills stops signing batches first, and voting last.

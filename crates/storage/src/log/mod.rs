@@ -6,6 +6,7 @@
 //!
 //! Readers take no lock that is ever held across a write to the disk.
 
+mod read_ahead;
 mod reading;
 mod recovery;
 mod segments;

@@ -28,7 +28,7 @@ impl Log {
         let unindexed_tail = local.last().copied().filter(|last| !index.has_run_for(*last));
         let state = State { staged: Vec::new(), staged_bytes: 0, index, released: Vec::new() };
         let log = Self {
-            segments: Segments::new(volume.clone(), options.archive.clone()),
+            segments: Segments::new(volume.clone(), &options),
             volume,
             options,
             writer: Mutex::default(),

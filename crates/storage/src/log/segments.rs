@@ -7,10 +7,11 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::read_ahead::ReadAhead;
 use crate::record::{Location, Record};
 use crate::record_file::RecordFile;
 use crate::volume::Volume;
-use crate::{Archive, Error};
+use crate::{Archive, Error, Options};
 
 pub const FILE_PREFIX: &str = "segment-";
 
@@ -23,12 +24,18 @@ pub fn file_name(segment: u64) -> String {
 pub struct Segments {
     volume: Volume,
     archive: Option<Arc<dyn Archive>>,
+    read_ahead: ReadAhead,
     open_files: Mutex<LruCache<u64, RecordFile>>,
 }
 
 impl Segments {
-    pub fn new(volume: Volume, archive: Option<Arc<dyn Archive>>) -> Self {
-        Self { volume, archive, open_files: Mutex::new(LruCache::new(MAX_OPEN_FILES)) }
+    pub fn new(volume: Volume, options: &Options) -> Self {
+        Self {
+            volume,
+            archive: options.archive.clone(),
+            read_ahead: ReadAhead::new(options.cache_bytes / 16),
+            open_files: Mutex::new(LruCache::new(MAX_OPEN_FILES)),
+        }
     }
 
     /// The segment's file, unless it has left the data folder.
@@ -47,14 +54,16 @@ impl Segments {
         let bytes = self.read_bytes(segment, extent.offset, extent.size_bytes.into())?;
         Record::decode(self.volume.seal(&name), extent.offset, bytes)
             .ok_or_else(|| Error::damaged(&name, extent.offset))
+            .inspect_err(|_| self.read_ahead.forget())
     }
 
     /// A part of a segment, unchecked.
     pub fn read_bytes(&self, segment: u64, offset: u64, size_bytes: u64) -> Result<Vec<u8>, Error> {
         match (self.local(segment)?, &self.archive) {
             (Some(file), _) => file.read_bytes(offset, size_bytes),
-            (None, Some(archive)) => archive
-                .get_range(&self.object_name(segment), offset..offset + size_bytes)
+            (None, Some(archive)) => self
+                .read_ahead
+                .read(archive.as_ref(), &self.object_name(segment), offset..offset + size_bytes)
                 .map_err(|error| Error::reading(&file_name(segment), offset, &error)),
             (None, None) => Err(Error::damaged(&file_name(segment), offset)),
         }

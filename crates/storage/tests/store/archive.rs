@@ -23,6 +23,7 @@ enum Mood {
 #[derive(Default)]
 struct MoodyArchive {
     mood: Mutex<Mood>,
+    range_requests: Mutex<usize>,
     objects: Mutex<BTreeMap<String, Vec<u8>>>,
 }
 
@@ -50,7 +51,9 @@ impl Archive for MoodyArchive {
     }
 
     fn get_range(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
-        Ok(self.object(name)?[range.start as usize..range.end as usize].to_vec())
+        *self.range_requests.lock() += 1;
+        let object = self.object(name)?;
+        Ok(object[range.start as usize..object.len().min(range.end as usize)].to_vec())
     }
 
     fn close(&self) {
@@ -102,6 +105,28 @@ fn an_archive_that_is_down_or_careless_loses_nothing_and_stops_nothing() {
     store.write_batches(&[batch(99)]).unwrap();
     *archive.mood.lock() = Mood::Sound;
     assert_holds(&store, &batches);
+}
+
+#[test]
+fn reading_on_through_the_archive_takes_few_requests_and_keeps_no_garbled_bytes() {
+    let (disk, archive) = (MemoryDisk::new(0), Arc::<MoodyArchive>::default());
+    let archiving =
+        Options { archive: Some(archive.clone()), local_segments: 1, ..Options::default() };
+    let options = Options { segment_bytes: 3 << 20, ..archiving };
+    let store = open_with(&disk, options.clone());
+    let batches: Vec<_> = (0..3000).map(batch).collect();
+    store.write_batches(&batches).unwrap();
+    store.write_batches(&[batch(3000)]).unwrap();
+    settle(&store);
+    archive_all(&store).unwrap();
+
+    let store = open_with(&disk, options);
+    let garble = || archive.objects.lock().first_entry().unwrap().get_mut()[200] ^= 1;
+    garble();
+    assert!(matches!(store.batch(batches[0].digest()), Err(Error::Damaged { .. })));
+    garble();
+    assert_holds(&store, &batches);
+    assert_eq!(*archive.range_requests.lock(), 1 + 4);
 }
 
 #[test]
