@@ -4,6 +4,7 @@
 //! *not* there, and what is the latest, only one that has caught up may say.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_api::{
     Answers, Backend, BalanceAnswer, BalanceQuery, BlockPage, ClientId, LogQuery, LogRecord,
@@ -15,6 +16,10 @@ use tidewater_replica::{self as replica, Entry, ReadError, Reader};
 use crate::history;
 use crate::parts::Parts;
 use crate::setup::Identity;
+
+/// Two seconds in all: several of the validator's requests for signatures.
+const SIGNATURE_POLLS: usize = 40;
+const SIGNATURE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct NodeBackend(pub(crate) Arc<Parts>);
 
@@ -29,20 +34,14 @@ impl Backend for NodeBackend {
     }
 
     async fn transfer(&self, id: TransferId) -> Result<Lookup, Unavailable> {
-        let is_caught_up = self.0.queries.is_caught_up();
-        self.read(move |reader, Identity { signer, committee, .. }| {
-            Ok(match reader.transfer(id) {
-                Ok(replica::Lookup::Settled(entry)) => {
-                    Lookup::Settled(entry.transfer, entry.receipt)
-                }
-                Ok(replica::Lookup::Expired(it)) => Lookup::Expired(signer.share(committee, &it)),
-                Ok(replica::Lookup::Pending) | Err(ReadError::Uncertified) if is_caught_up => {
-                    Lookup::Pending
-                }
-                _ => Lookup::Behind,
-            })
-        })
-        .await
+        // Right after a restart, a transfer that was acked may lack its signatures for a moment.
+        for _ in 0..SIGNATURE_POLLS {
+            if let Some(lookup) = self.look_up(id).await? {
+                return Ok(lookup);
+            }
+            tokio::time::sleep(SIGNATURE_POLL_INTERVAL).await;
+        }
+        Ok(Lookup::Behind)
     }
 
     async fn balance(&self, query: BalanceQuery) -> Result<BalanceAnswer, Unavailable> {
@@ -114,6 +113,23 @@ impl Backend for NodeBackend {
 }
 
 impl NodeBackend {
+    /// `None` while the transfer is in the log and its receipt is not signed yet.
+    async fn look_up(&self, id: TransferId) -> Result<Option<Lookup>, Unavailable> {
+        let is_caught_up = self.0.queries.is_caught_up();
+        self.read(move |reader, Identity { signer, committee, .. }| {
+            Ok(Some(match reader.transfer(id) {
+                Ok(replica::Lookup::Settled(entry)) => {
+                    Lookup::Settled(entry.transfer, entry.receipt)
+                }
+                Ok(replica::Lookup::Expired(it)) => Lookup::Expired(signer.share(committee, &it)),
+                Ok(replica::Lookup::Pending) if is_caught_up => Lookup::Pending,
+                Err(ReadError::Uncertified) => return Ok(None),
+                _ => Lookup::Behind,
+            }))
+        })
+        .await
+    }
+
     /// Runs `read` on a thread that may wait for the disk, or take its time to sign.
     async fn read<T: Send + 'static>(
         &self,

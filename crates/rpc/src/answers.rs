@@ -85,7 +85,7 @@ pub enum Lookup {
     Settled(Transfer, Receipt),
     /// The validator's signature on [`tidewater_protocol::Expired`].
     Expired(Share),
-    /// It is not in the log yet, or its receipt is not ready.
+    /// It is not in the log yet, and may still enter it.
     Pending,
     /// The validator cannot tell.
     Behind,

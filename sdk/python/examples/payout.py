@@ -13,6 +13,7 @@ import csv
 import json
 import sqlite3
 import sys
+import time
 import uuid
 from collections import Counter
 
@@ -97,7 +98,11 @@ def main(genesis_file: str, key_file: str, payouts_csv: str, journal_file: str) 
     while transfers := sign_next(journal, client, wallet):
         print(f"sending {len(transfers)} payouts", flush=True)
         pay(journal, client, transfers)
-    agrees = reconcile(journal, client, wallet)
+    # The validator that gives the statement may be a moment behind the one that gave a receipt.
+    for delay_s in [0, 1, 3]:
+        time.sleep(delay_s)
+        if agrees := reconcile(journal, client, wallet):
+            break
     print("the ledger agrees with the journal" if agrees else "THE LEDGER DISAGREES")
     return 0 if agrees else 1
 

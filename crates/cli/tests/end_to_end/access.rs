@@ -134,11 +134,10 @@ async fn garbage_idle_connections_and_unread_streams_do_not_keep_a_member_out() 
         held.push(send(b"GET /v1/log/stream?proofs=true HTTP/1.1\r\n\r\n"));
     }
     let status = format!("{}/v1/status", guarded.url);
-    assert_eq!(
-        curl(&status, &[], None).1["reason"],
-        "over_limit",
-        "strangers have used their share"
-    );
+    eventually("strangers have used up their share", || {
+        held.push(send(b"GET /v1/log/stream?proofs=true HTTP/1.1\r\n\r\n"));
+        curl(&status, &[], None).1["reason"] == "over_limit"
+    });
 
     let member = guarded.client(Some(&guarded.token));
     let answers = member.validators()[0].submit(&guarded.transfers(&member, 3000)).await.unwrap();

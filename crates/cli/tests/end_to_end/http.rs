@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tidewater_protocol::{Currency, NetworkId, TransferOrder, WalletId};
+use tidewater_protocol::{Currency, NetworkId, Reference, Timestamp, TransferOrder, WalletId};
 
 use crate::harness::{ALICE, BOB, Folder, Process, curl, eventually};
 
@@ -110,4 +110,41 @@ fn a_transfer_sent_without_waiting_shows_up_by_id_by_position_and_in_the_stream(
     assert_eq!(get("status")["log_length"], 2);
     assert_eq!(get("genesis"), json!(folder.genesis()));
     assert!(get("openapi.json")["paths"]["/v1/transfers"]["post"].is_object());
+}
+
+/// An overflow stops a validator, so no number that a client can name may cause one.
+#[test]
+fn extreme_numbers_are_answered_like_any_others() {
+    let folder = Folder::new();
+    let network = folder.localnet(1);
+    let wallet = folder.wallet(BOB).id();
+    for number in [0, 1, u64::from(u32::MAX), 1 << 63, u64::MAX - 1, u64::MAX] {
+        for path in [
+            format!("transfers/{number:016x}{number:048x}"),
+            format!("log?from={number}&limit={number}&proofs=true"),
+            format!("wallets/{wallet}/USD/balance?height={number}&signed=true"),
+            format!("wallets/{number:064x}/ZZZ/balance?signed=true"),
+            format!("wallets/{wallet}/USD/statement?cursor={number}&limit={number}"),
+        ] {
+            let (status, reply) = curl(&format!("{}/v1/{path}", network.api()), &[], None);
+            let reason = reply["reason"].as_str().unwrap_or_default();
+            let is_declined = ["behind", "height_too_old", "malformed"].contains(&reason);
+            assert!(status == 200 || is_declined, "{path}: {status} {reply}");
+        }
+        let order = TransferOrder {
+            network: folder.genesis().network(),
+            payee: wallet,
+            currency: Currency::USD,
+            amount: number,
+            reference: Reference([0; 16]),
+            deadline: Timestamp(number),
+            memo: Vec::new(),
+        };
+        let transfer = hex::encode(folder.wallet(ALICE).sign(&order).unwrap().bytes());
+        let body = json!({ "transfers": [transfer], "wait_ms": number }).to_string();
+        let (_, reply) = curl(&format!("{}/v1/transfers", network.api()), &[], Some(&body));
+        let status = reply["answers"][0]["status"].as_str().unwrap();
+        assert!(status == "refused" || (number, status) == (1, "pending"), "{reply}");
+    }
+    folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 1")).json(0);
 }

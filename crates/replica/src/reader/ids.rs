@@ -13,7 +13,7 @@ pub enum Lookup {
     Settled(Box<Entry>),
     /// It is not in the log and never will be. The validator may sign this.
     Expired(Expired),
-    /// It has no receipt yet, and may still get one.
+    /// It is not in the log yet, and may still enter it.
     Pending,
 }
 
@@ -30,7 +30,6 @@ impl Reader {
         };
         match position.map(|position| self.entry(position)) {
             Some(Ok(entry)) if entry.receipt.entry().id == id => Ok(Lookup::Settled(entry.into())),
-            Some(Err(ReadError::Uncertified)) => Ok(Lookup::Pending),
             Some(Err(error)) => Err(error),
             // Another id has used this one's fingerprint up.
             Some(Ok(_)) if id.deadline() >= self.head().timestamp => Ok(Lookup::Pending),

@@ -62,7 +62,8 @@ fn a_block_without_signatures_is_pending_and_ends_the_log() {
     assert!(rig.execute(Height(2)).is_none() && rig.execute(Height(4)).is_none());
 
     let (reader, waiting) = (rig.reader(), &history.logged[4]);
-    assert_eq!((reader.transfer(waiting.id()), rig.whole_log().len()), (Ok(Lookup::Pending), 4));
+    assert_eq!(reader.transfer(waiting.id()), Err(ReadError::Uncertified));
+    assert_eq!(rig.whole_log().len(), 4);
     let page = reader.statement(history.network.wallet(4), Currency::USD, None, 9).unwrap();
     assert!(page.entries.iter().map(|entry| &entry.transfer).eq([&history.logged[0]]));
     let (peer, heights) = (ValidatorIndex(1), (0..4).map(Height).collect());

@@ -140,7 +140,9 @@ impl<'a> Rig<'a> {
         let mut is_complete = true;
         for transfer in self.history.logged.iter().chain(&self.history.late) {
             match self.reader().transfer(transfer.id()) {
-                Err(ReadError::Behind) | Ok(Lookup::Pending) => is_complete = false,
+                Err(ReadError::Behind | ReadError::Uncertified) | Ok(Lookup::Pending) => {
+                    is_complete = false
+                }
                 answer => assert_eq!(answer, peer.reader().transfer(transfer.id())),
             }
         }

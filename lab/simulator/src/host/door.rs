@@ -7,7 +7,7 @@ use tidewater_adversary::ClientLies;
 use tidewater_protocol::{
     CertifiedResults, Receipt, Timestamp, Transfer, TransferId, ValidatorIndex, Verified,
 };
-use tidewater_replica::{Lookup, Reader, Screening};
+use tidewater_replica::{Lookup, ReadError, Reader, Screening};
 use tidewater_validator::{ClientId, Input, Refusal};
 
 use super::HostId;
@@ -79,7 +79,7 @@ impl Door {
             Screening::New | Screening::NoWallet => Answer::Elsewhere,
             Screening::Logged(_) | Screening::Late => match reader.transfer(id) {
                 Ok(Lookup::Settled(entry)) => Answer::Receipt(entry.receipt.into()),
-                Ok(Lookup::Pending) => {
+                Ok(Lookup::Pending) | Err(ReadError::Uncertified) => {
                     self.waiters.entry(id).or_default().push(caller);
                     return None;
                 }
