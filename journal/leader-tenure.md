@@ -61,3 +61,9 @@ the best for p50 but not for p99 (998 ms against 955). We left it at that.
 
 Round trips are self-reported, so liars will claim the best. Each successor that fails at once
 therefore makes leaders stay four times as long before they try another.
+
+At first a leader tried a handover 2 s after any recovery. But a badly placed leader costs at most
+130 ms, and a failed one over two seconds. Now, if the leader that failed is still answering pings,
+the next stays for 32 s. With the next five of 16 leaders dragging (`--situation leaders-drag
+--seconds 40 --seeds 0..100`), p99 went from 1,985 to 1,803 ms, and the longest gap in nine runs of
+ten from under 2.15 s to under 1.49 s. With silent leaders p99 hardly moved (1,994 to 1,959 ms).

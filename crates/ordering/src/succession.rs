@@ -3,17 +3,21 @@
 //! A leader names its own successor, so validators need not agree on anyone's
 //! merits. It picks among those that report the shortest round trip to a quorum.
 //! A report can be a lie, and a failed leader costs everyone a recovery round,
-//! so each handover that ends badly makes leaders keep the lead for much longer.
+//! while a badly placed one costs little. So any sign of liars makes leaders stay much longer.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidewater_protocol::{Committee, Timestamp, ValidatorIndex};
 
-/// How long a leader stays after a recovery, before bad handovers multiply it.
+use crate::survey::Survey;
+
+/// How long a leader stays after a recovery, before each strike multiplies it.
 const SETTLING: Duration = Duration::from_secs(2);
 const SETTLING_FACTOR: u32 = 4;
-const MAX_BAD_HANDOVERS: usize = 3;
+const MAX_STRIKES: usize = 3;
+/// A bad handover is one strike. It is this many if the last leader failed without being dead.
+const STRIKES_IF_ALIVE: usize = 2;
 /// A successor that fails within this time was a bad choice.
 const PROBATION: Duration = Duration::from_secs(10);
 /// How long failures are held against anyone.
@@ -26,6 +30,8 @@ pub(crate) struct Succession {
     failed_at: Vec<Option<Timestamp>>,
     bad_handovers: VecDeque<Timestamp>,
     recovered_at: Timestamp,
+    /// The last leader to fail, and when.
+    last_deposed: Option<(ValidatorIndex, Timestamp)>,
     handed_over_at: Option<Timestamp>,
 }
 
@@ -38,6 +44,7 @@ impl Succession {
             failed_at: vec![None; committee.size()],
             bad_handovers: VecDeque::new(),
             recovered_at: now,
+            last_deposed: None,
             handed_over_at: None,
         }
     }
@@ -52,9 +59,10 @@ impl Succession {
         let handed_over_at = self.handed_over_at.take();
         let Some(leader) = blamed else { return };
         self.failed_at[leader.as_usize()] = Some(now);
+        self.last_deposed = Some((leader, now));
         if handed_over_at.is_some_and(|then| now.since(then) < PROBATION) {
             self.bad_handovers.push_front(now);
-            self.bad_handovers.truncate(MAX_BAD_HANDOVERS);
+            self.bad_handovers.truncate(MAX_STRIKES);
         }
     }
 
@@ -64,9 +72,12 @@ impl Succession {
     }
 
     /// Whether it is long enough since the last failure to risk a handover.
-    pub fn is_settled(&self, now: Timestamp) -> bool {
+    pub fn is_settled(&self, survey: &Survey, now: Timestamp) -> bool {
         let recent = self.bad_handovers.iter().filter(|&&then| now.since(then) < MEMORY).count();
-        now.since(self.recovered_at) >= SETTLING * SETTLING_FACTOR.pow(recent as u32)
+        let is_alive =
+            self.last_deposed.is_some_and(|(leader, then)| survey.has_answered_since(leader, then));
+        let strikes = (recent + if is_alive { STRIKES_IF_ALIVE } else { 0 }).min(MAX_STRIKES);
+        now.since(self.recovered_at) >= SETTLING * SETTLING_FACTOR.pow(strikes as u32)
     }
 
     /// Orders `contenders` as `leader` would choose among them, and says how many are well

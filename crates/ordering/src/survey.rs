@@ -69,6 +69,11 @@ impl Survey {
         known.filter(|known| now.since(known.pinged_at) <= self.memory())
     }
 
+    /// Whether a peer has answered a ping that was sent after `time`.
+    pub fn has_answered_since(&self, peer: ValidatorIndex, time: Timestamp) -> bool {
+        self.peers[peer.as_usize()].is_some_and(|known| known.pinged_at > time)
+    }
+
     /// The usual round trip to a peer that has answered of late.
     pub fn round_trip(&self, peer: ValidatorIndex, now: Timestamp) -> Option<Duration> {
         self.live(peer, now).map(|known| known.sorted()[1])

@@ -121,7 +121,7 @@ impl Ordering {
         }
         let stay = is_closing_due.then_some(self.me);
         let served = self.now.since(self.succession.leading_since());
-        if !self.succession.is_settled(self.now) || served < tenure.min(MIN_TENURE) {
+        if !self.succession.is_settled(&self.survey, self.now) || served < tenure.min(MIN_TENURE) {
             return stay;
         }
         let mut contenders = self.contenders();

@@ -168,7 +168,7 @@ impl Pool {
     }
 
     /// The leader has been deposed, and the next owes nothing yet. These have waited long
-/// enough, so the next cannot buy more time by handing over.
+    /// enough, so the next cannot buy more time by handing over.
     pub fn start_over(&mut self) {
         self.reopen(|entry| (entry.since, entry.is_extended) = (None, true));
     }

@@ -160,3 +160,16 @@ fn l4_starved_machines_are_slow_but_do_not_stop() {
     network.crash(network.leader());
     network.order_within(ms(10_000), network.running()[0]);
 }
+
+#[test]
+fn l3_after_a_leader_has_failed_alive_the_next_one_does_not_try_its_friends() {
+    let mut network = Network::worldwide(16);
+    network.run(ms(5_000));
+    let (failed_rounds, silent) = (network.failed_rounds(), network.leaders()[..5].to_vec());
+    network.meddle(move |letter| {
+        letter.is_lost =
+            silent.contains(&letter.from) && matches!(letter.message, Message::Proposal(_));
+    });
+    network.run(ms(30_000));
+    assert_eq!(network.failed_rounds(), failed_rounds + 1);
+}
