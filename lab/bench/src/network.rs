@@ -19,8 +19,8 @@ use tidewater_scenario::OPENING_BALANCE;
 use crate::consequences::is_malicious;
 use crate::keys::Keyring;
 use crate::layout::Door;
+use crate::meter::Meter;
 use crate::process::{self, Launcher};
-use crate::progress::Progress;
 use crate::relay::Caller;
 use crate::{Instance, Layout, Shard, Strike, clock};
 
@@ -100,7 +100,7 @@ pub async fn await_ready(layout: &Layout, shard: Shard) -> Result<()> {
     let (client, began_at) = (inspector(layout)?, Instant::now());
     let mut waiting = shard.validators(layout.validators());
     let count = waiting.len();
-    let mut progress = Progress::new("starting", count as u64);
+    let mut progress = Meter::new("starting", count as u64);
     while !waiting.is_empty() {
         waiting.iter().try_for_each(|&validator| ensure_running(layout, validator))?;
         ensure!(began_at.elapsed() < START_TIMEOUT, "validators {waiting:?} did not get ready");

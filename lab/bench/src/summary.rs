@@ -25,6 +25,7 @@ pub struct Summary {
     pub(crate) run: Option<Run>,
     pub(crate) traffic: Traffic,
     pub(crate) progress: Progress,
+    pub(crate) longest_client_gap_s: f64,
     pub(crate) strikes: Vec<Strike>,
     pub(crate) effects: Effects,
     pub(crate) logs: Vec<ReadBack>,
@@ -161,6 +162,7 @@ impl Summary {
         self.shards.extend(other.shards);
         self.traffic.merge(other.traffic);
         self.progress.merge(&other.progress);
+        self.longest_client_gap_s = self.longest_client_gap_s.max(other.longest_client_gap_s);
         self.effects.merge(&other.effects);
         self.logs.extend(other.logs);
         self.violations.extend(other.violations);

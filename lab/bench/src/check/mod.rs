@@ -17,7 +17,8 @@ use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use indicatif::HumanCount;
 use procfs::Current;
-use tidewater_checker::{Judge, Promise, Record, Submission, Violation};
+use rayon::prelude::*;
+use tidewater_checker::{Judge, Outage, Progress, Promise, Record, Submission, Violation};
 use tidewater_node::NodeConfig;
 use tidewater_protocol::{Committee, Genesis, Height, OpeningBalances, Timestamp};
 use tokio::sync::mpsc;
@@ -25,7 +26,7 @@ use tokio::task::block_in_place;
 
 use self::witness::Witness;
 use crate::consequences::{is_excused, is_malicious, outages};
-use crate::progress::Progress;
+use crate::meter::Meter;
 use crate::strike::Effects;
 use crate::summary::Traffic;
 use crate::{Layout, Shard, Strike, Summary, load, network};
@@ -40,19 +41,16 @@ pub async fn check(layout: &Layout, shard: Shard) -> Result<Summary> {
     let strikes = Strike::published(layout)?;
     let genesis = network::genesis(layout)?;
     let committee = genesis.committee()?;
-    let (traffic, progress) = run.as_ref().map_or_else(Default::default, |run| {
-        let (start, outages) = (Timestamp(run.start_us), outages(&committee, &strikes));
-        rayon::join(
-            || Traffic::count(run, &layout.placement, &submissions),
-            || tidewater_checker::Progress::new(start, &submissions, &outages),
-        )
-    });
+    let traffic = run.as_ref().map(|run| Traffic::count(run, &layout.placement, &submissions));
+    let start = Timestamp(run.as_ref().map_or(0, |run| run.start_us));
+    let (progress, longest_client_gap) = gaps(start, &submissions, &outages(&committee, &strikes));
     let mut summary = Summary {
         layout: layout.clone(),
         shards: [shard].into(),
         run,
-        traffic,
+        traffic: traffic.unwrap_or_default(),
         progress,
+        longest_client_gap_s: longest_client_gap.as_secs_f64(),
         strikes,
         effects: Effects::default(),
         logs: Vec::new(),
@@ -74,6 +72,15 @@ pub async fn check(layout: &Layout, shard: Shard) -> Result<Summary> {
     }
     summary.effects = Effects::gather(layout)?;
     Ok(summary)
+}
+
+/// When receipts came for all clients together, and the longest that any one went without.
+fn gaps(start: Timestamp, submissions: &[Submission], outages: &[Outage]) -> (Progress, Duration) {
+    let by_client = submissions.par_chunk_by(|a, b| a.home == b.home);
+    let each: Vec<_> = by_client.map(|sent| Progress::new(start, sent, outages)).collect();
+    let mut all = Progress::default();
+    each.iter().for_each(|one| all.merge(one));
+    (all, each.iter().map(|one| one.longest_gap().0).max().unwrap_or_default())
 }
 
 /// Waits for the shard's honest validators to catch up and asks them their questions. Returns
@@ -189,7 +196,7 @@ fn sample(submissions: &[Submission]) -> Vec<Submission> {
 }
 
 async fn show_progress(entries_read: &AtomicU64, expected: u64) -> std::convert::Infallible {
-    let mut progress = Progress::new("checking", expected);
+    let mut progress = Meter::new("checking", expected);
     loop {
         let read = entries_read.load(Relaxed);
         progress.show(

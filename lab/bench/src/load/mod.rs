@@ -29,8 +29,8 @@ use self::client::Clients;
 use self::sign::{Signers, Terms};
 use crate::inject::Injector;
 use crate::keys::Keyring;
+use crate::meter::Meter;
 use crate::process::Launcher;
-use crate::progress::Progress;
 use crate::summary::Run;
 use crate::usage::Watch;
 use crate::{Layout, Shard, clock, files, network};
@@ -119,7 +119,7 @@ pub async fn load(layout: &Layout, shard: Shard, load: &Load, launcher: &Launche
 }
 
 async fn show_progress(tally: &Tally, start_us: u64, seconds: f64) -> std::convert::Infallible {
-    let mut progress = Progress::new("load", seconds as u64);
+    let mut progress = Meter::new("load", seconds as u64);
     let mut acked_before = 0;
     let mut second = 0;
     loop {

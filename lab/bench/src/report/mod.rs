@@ -48,6 +48,9 @@ pub struct Report {
     pub worst_client_acked_share: f64,
     /// The longest time without a new receipt, while a quorum could talk and transfers waited.
     pub longest_ack_gap_s: f64,
+    /// The same for the one client that went longest without. Early reports lack it.
+    #[serde(default)]
+    pub longest_client_gap_s: f64,
     /// How late the generator itself was. This is part of the latency.
     pub generator_lag_ms: Quantiles,
     /// What the clients counted on the way.
@@ -151,6 +154,7 @@ impl Report {
             worst_region_p99_ms: p99s.and_then(|p99s| p99s.into_iter().reduce(f64::max)),
             worst_client_acked_share: shares.fold(1.0, f64::min),
             longest_ack_gap_s: summary.progress.longest_gap().0.as_secs_f64(),
+            longest_client_gap_s: summary.longest_client_gap_s,
             generator_lag_ms: Quantiles::of(&run.generator_lag),
             clients: run.clients.clone(),
             costs: Costs::new(run, &honest, acked, payload_bytes),

@@ -5,55 +5,57 @@ use std::fmt::{self, Display, Formatter};
 
 use indicatif::HumanCount;
 
-use super::{FaultReport, Quantiles, Report};
+use super::{Costs, FaultReport, Quantiles, Report};
 
 impl Display for Report {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        let costs = &self.costs;
-        let [offered, acked, rejected, refused, unanswered, per_s] = [
-            self.offered,
-            self.acked,
-            self.rejected,
-            self.refused,
-            self.unanswered,
-            self.acked_per_s as u64,
-        ]
-        .map(HumanCount);
-        let mut row = |name: &str, text: String| writeln!(out, "{name:<12}{text}");
-        row(
-            "transfers",
-            format!(
-                "{offered} offered, {acked} acked ({rejected} of them rejected), {refused} refused, {unanswered} unanswered"
-            ),
-        )?;
-        row("throughput", format!("{per_s} acked a second by {} validators", self.validators))?;
-        row("latency", self.latency_ms.to_string())?;
-        row("generator", format!("late by {}", self.generator_lag_ms))?;
-        row("longest gap", format!("{:.2} s between receipts", self.longest_ack_gap_s))?;
-        let (cores, cpu) =
-            (figure(costs.cores_per_validator, 2), figure(costs.cpu_us_per_transfer, 1));
-        let (rss, disk) = (costs.peak_rss_mb, figure(costs.disk_bytes_per_payload_byte, 2));
-        row(
-            "a validator",
-            format!(
-                "{cores} cores, {cpu} µs a transfer, {rss} MB at peak, {disk} disk bytes a byte"
-            ),
-        )?;
-        let [egress, served] =
-            [costs.egress_max_over_mean, costs.fetch_served_max_over_mean].map(|x| figure(x, 2));
-        let ordering = figure(costs.ordering_share_of_bytes.map(|share| share * 100.0), 1);
-        row(
-            "network",
-            format!("busiest over mean: sent {egress}, served {served}; ordering is {ordering}%"),
-        )?;
-        row("stages, ms", list(&costs.stage_mean_ms))?;
-        row("threads, µs", list(&costs.thread_cpu_us_per_transfer))?;
-        row("clients", list(&self.clients))?;
-        self.faults.iter().try_for_each(|fault| row("fault", fault.to_string()))?;
-        self.violations.iter().try_for_each(|found| row("VIOLATION", found.to_string()))?;
+        let Self { validators, costs, logs_compared, .. } = self;
+        let mut row = |name: &str, text: &str| writeln!(out, "{name:<12}{text}");
+        row("transfers", &self.endings())?;
+        let per_s = HumanCount(self.acked_per_s as u64);
+        row("throughput", &format!("{per_s} acked a second by {validators} validators"))?;
+        row("latency", &self.latency_ms.to_string())?;
+        row("generator", &format!("late by {}", self.generator_lag_ms))?;
+        let (all, one) = (self.longest_ack_gap_s, self.longest_client_gap_s);
+        row("longest gap", &format!("{all:.2} s between receipts; {one:.2} s for one client"))?;
+        row("a validator", &costs.resources())?;
+        row("network", &costs.network())?;
+        row("stages, ms", &list(&costs.stage_mean_ms))?;
+        row("threads, µs", &list(&costs.thread_cpu_us_per_transfer))?;
+        row("clients", &list(&self.clients))?;
+        self.faults.iter().try_for_each(|fault| row("fault", &fault.to_string()))?;
+        self.violations.iter().try_for_each(|found| row("VIOLATION", &found.to_string()))?;
         let verdict = if self.violations.is_empty() { "P1 to P7 held" } else { "BROKEN" };
-        let (logs, length) = (self.logs_compared, HumanCount(self.log_length));
-        row("promises", format!("{verdict}; {logs} logs of {length} entries read back"))
+        let length = HumanCount(self.log_length);
+        row("promises", &format!("{verdict}; {logs_compared} logs of {length} entries read back"))
+    }
+}
+
+impl Report {
+    fn endings(&self) -> String {
+        let [offered, acked, rejected, refused, unanswered] =
+            [self.offered, self.acked, self.rejected, self.refused, self.unanswered]
+                .map(HumanCount);
+        format!(
+            "{offered} offered, {acked} acked ({rejected} of them rejected), \
+             {refused} refused, {unanswered} unanswered"
+        )
+    }
+}
+
+impl Costs {
+    fn resources(&self) -> String {
+        let cores = figure(self.cores_per_validator, 2);
+        let cpu = figure(self.cpu_us_per_transfer, 1);
+        let (rss, disk) = (self.peak_rss_mb, figure(self.disk_bytes_per_payload_byte, 2));
+        format!("{cores} cores, {cpu} µs a transfer, {rss} MB at peak, {disk} disk bytes a byte")
+    }
+
+    fn network(&self) -> String {
+        let sent = figure(self.egress_max_over_mean, 2);
+        let served = figure(self.fetch_served_max_over_mean, 2);
+        let ordering = figure(self.ordering_share_of_bytes.map(|share| share * 100.0), 1);
+        format!("busiest over mean: sent {sent}, served {served}; ordering is {ordering}%")
     }
 }
 

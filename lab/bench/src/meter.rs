@@ -7,12 +7,12 @@ use indicatif::{ProgressBar, ProgressStyle};
 
 const LINE_INTERVAL: Duration = Duration::from_secs(5);
 
-pub(crate) struct Progress {
+pub(crate) struct Meter {
     bar: ProgressBar,
     last_line_at: Instant,
 }
 
-impl Progress {
+impl Meter {
     pub fn new(step: &'static str, length: u64) -> Self {
         let style = ProgressStyle::with_template("{prefix:<12}{bar:24} {elapsed:>4}  {wide_msg}");
         let bar = ProgressBar::new(length).with_prefix(step);
@@ -29,7 +29,7 @@ impl Progress {
     }
 }
 
-impl Drop for Progress {
+impl Drop for Meter {
     fn drop(&mut self) {
         self.bar.finish_and_clear();
     }
