@@ -46,6 +46,14 @@ pub enum Event {
     Patrol,
 }
 
+struct Frame {
+    from: HostId,
+    to: HostId,
+    life: u32,
+    message: Rc<Message>,
+    size_bytes: usize,
+}
+
 pub struct Surroundings<'a> {
     pub scenario: &'a Scenario,
     pub keys: TestNetwork,
@@ -59,6 +67,7 @@ pub struct Surroundings<'a> {
     /// For each host, which process runs there, if any.
     lives: Vec<Option<u32>>,
     started_count: u32,
+    stalled: Vec<Frame>,
     trace: Option<&'a Trace>,
 }
 
@@ -80,6 +89,7 @@ impl<'a> Surroundings<'a> {
             watch: Watch::new(keys.committee.clone()),
             lives: vec![None; 2 * size],
             started_count: 0,
+            stalled: Vec::new(),
             keys,
             meter,
             trace,
@@ -129,25 +139,50 @@ impl<'a> Surroundings<'a> {
             let detail = format!("sent a {} of {size_bytes} bytes", message.kind());
             return self.watch.accuse(from.validator, Promise::Recovery, &detail);
         }
-        let (message, now, mut copies) = (Rc::new(message), self.now(), 0);
+        let (message, mut copies) = (Rc::new(message), 0);
         let peers = to.resolve(from.validator, self.scenario.validators);
         for host in peers.into_iter().flat_map(HostId::copies) {
             let Some(life) = self.lives.get(host.index()).copied().flatten() else { continue };
-            match self.network.carry((from, host), (lane, size_bytes), now, &mut self.random) {
-                Ok(arrival) => {
-                    let task = Task::Receive { from: from.validator, message: message.clone() };
-                    self.agenda.schedule(arrival, Event::Host { host, life, task });
-                    copies += 1;
-                    for batch in repairs(&message, to) {
-                        self.meter.on_repair(from.validator, host.validator, batch);
-                    }
+            let frame = Frame { from, to: host, life, message: message.clone(), size_bytes };
+            if self.transmit(frame) {
+                copies += 1;
+                for batch in repairs(&message, to) {
+                    self.meter.on_repair(from.validator, host.validator, batch);
                 }
-                Err(Dropped::Cut) => self.meter.effect(FaultKind::Partition, "frames cut", 1),
-                Err(Dropped::Lost) => self.meter.effect(FaultKind::Loss, "frames lost", 1),
-                Err(Dropped::QueueFull) => {}
             }
         }
         self.meter.on_sent(from.validator, &message, copies * size_bytes as u64);
+    }
+
+    /// Says whether the frame is on its way.
+    fn transmit(&mut self, frame: Frame) -> bool {
+        let (way, load) = ((frame.from, frame.to), (frame.message.lane(), frame.size_bytes));
+        match self.network.carry(way, load, self.now(), &mut self.random) {
+            Ok(arrival) => {
+                let Frame { from, to: host, life, message, .. } = frame;
+                let task = Task::Receive { from: from.validator, message };
+                self.agenda.schedule(arrival, Event::Host { host, life, task });
+                return true;
+            }
+            Err(Dropped::Cut) => {
+                self.meter.effect(FaultKind::Partition, "frames cut", 1);
+                if self.stalled.len() < self.scenario.hardware.most_stalled_frames {
+                    self.stalled.push(frame);
+                }
+            }
+            Err(Dropped::Lost) => self.meter.effect(FaultKind::Loss, "frames lost", 1),
+            Err(Dropped::QueueFull) => {}
+        }
+        false
+    }
+
+    /// Sends on, long out of date, what was held up at cuts that have since healed.
+    pub fn release_stalled(&mut self) {
+        let is_free = |frame: &mut Frame| self.network.is_open(frame.from, frame.to);
+        for frame in self.stalled.extract_if(.., is_free).collect::<Vec<_>>() {
+            let is_late = self.transmit(frame);
+            self.meter.effect(FaultKind::Partition, "frames delivered late", is_late.into());
+        }
     }
 
     /// Traces something that concerns the whole run.

@@ -31,7 +31,9 @@ struct Play {
 impl Play {
     fn of(agent: &Agent, round: Round) -> Self {
         let (fewest, half) = (agent.fewest_honest(), agent.honest_count() / 2);
-        let (proposals, votes, commit_votes) = match agent.agreed_choice(round.0, 5) {
+        // In half of all runs they stick to one play, since any one may be the worst.
+        let occasion = if agent.agreed_choice(u64::MAX, 2) == 0 { 0 } else { round.0 };
+        let (proposals, votes, commit_votes) = match agent.agreed_choice(occasion, 5) {
             // No quorum anywhere.
             0 | 1 => (half, 0, 0),
             // A quorum certificate that one honest validator knows of.

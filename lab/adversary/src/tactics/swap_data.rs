@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use rand::RngExt;
+use rand::seq::IndexedMutRandom;
 use tidewater_dissemination::Message::Served;
 use tidewater_ordering::Message::Blocks;
 use tidewater_protocol::{Batch, BatchHeader, Block};
 use tidewater_scenario::FaultKind::SwapData as KIND;
-use tidewater_validator::{CatchUpMessage, Message, ResultsMessage};
+use tidewater_validator::{CatchUpMessage, HistoryMessage, HistoryReply, Message, ResultsMessage};
 
 use super::withhold::hoard;
 use super::{Outgoing, Tactic};
@@ -39,6 +40,7 @@ impl Tactic for SwapData {
                     agent.count(KIND, "results swapped");
                 }
             }
+            Message::History(HistoryMessage::Reply(reply)) => rewrite_history(agent, reply),
             _ => {}
         }
     }
@@ -63,5 +65,26 @@ fn swap_one(agent: &mut Agent, blocks: &mut [Arc<Block>]) {
         header.timestamp.0 += u64::from(block.certificates().is_empty());
         *block = Arc::new(Block::new(header, Vec::new()));
         agent.count(KIND, "blocks swapped");
+    }
+}
+
+/// Vouches for a newer snapshot that does not exist, and for true ones, which it then spoils.
+fn rewrite_history(agent: &mut Agent, reply: &mut HistoryReply) {
+    let bytes = match reply {
+        HistoryReply::Offers(offers) => {
+            if let Some(mut invented) = offers.first().copied() {
+                invented.height = invented.height.next();
+                offers.pop_if(|_| agent.random.random());
+                offers.insert(0, invented);
+            }
+            None
+        }
+        HistoryReply::Piece(_, _, bytes) => Some(bytes),
+        HistoryReply::Records(records) => records.choose_mut(&mut agent.random),
+        HistoryReply::Description(_) => None,
+    };
+    if let Some(byte) = bytes.and_then(|bytes| bytes.choose_mut(&mut agent.random)) {
+        *byte ^= 1;
+        agent.count(KIND, "history swapped");
     }
 }

@@ -4,7 +4,7 @@ use tidewater_dissemination::Message::{Fetch, Offer, Push};
 use tidewater_ordering as ordering;
 use tidewater_protocol::ValidatorIndex;
 use tidewater_scenario::FaultKind;
-use tidewater_validator::{CatchUpMessage, Message, ResultsMessage};
+use tidewater_validator::{CatchUpMessage, HistoryMessage, Message, ResultsMessage};
 
 use super::{Heed, Outgoing, Tactic};
 use crate::agent::Agent;
@@ -22,6 +22,7 @@ impl Tactic for Withhold {
             Message::Dissemination(Fetch(_))
                 | Message::Ordering(ordering::Message::Fetch(_))
                 | Message::CatchUp(CatchUpMessage::Request(_))
+                | Message::History(HistoryMessage::Request(_))
                 | Message::Results(ResultsMessage::Request(_))
         );
         if !is_request || agent.colludes_with(from) {

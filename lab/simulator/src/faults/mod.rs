@@ -238,6 +238,7 @@ fn heal(name: usize, world: &mut Surroundings<'_>) {
     let all = world.committee.members().flat_map(HostId::copies);
     let before: Vec<(HostId, u64)> = all.map(|host| (host, world.network.side(host))).collect();
     world.network.heal(name);
+    world.release_stalled();
     for (place, &(one, side)) in before.iter().enumerate() {
         for &(other, _) in before[..place].iter().filter(|(_, other_side)| *other_side != side) {
             world.connect(one, other);

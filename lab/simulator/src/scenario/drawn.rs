@@ -10,6 +10,7 @@ use std::time::Duration;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidewater_protocol::Pace;
 use tidewater_scenario::FaultKind::{self, *};
 use tidewater_scenario::{Fault, FaultPlan, HotSpot, Wan, Who};
 use tidewater_storage::Options;
@@ -40,6 +41,8 @@ const LIES: [FaultKind; 13] = [
 
 /// Above this size a run is dear, so it is kept short and its network stays the reference.
 const SMALL: usize = 16;
+/// The time that a validator gets to have all of its history again.
+const RECOVERY_S: f64 = 15.0;
 
 impl Scenario {
     /// A scenario in which everything but the size of the committee comes from the seed.
@@ -63,7 +66,9 @@ impl Scenario {
             scenario.workload.seconds = scenario.twins.length().as_secs_f64() + AFTERMATH_S;
             return scenario;
         }
-        scenario.with_faults(draw.plan())
+        let is_rolling =
+            validators <= SMALL && draw.max_faulty() > 0 && draw.random.random_ratio(1, 20);
+        scenario.with_faults(if is_rolling { draw.rolling_plan() } else { draw.plan() })
     }
 
     fn varied(self, random: &mut ChaCha8Rng) -> Self {
@@ -80,6 +85,7 @@ impl Scenario {
             scenario.wan = Wan::local();
         }
         scenario.hardware.jitter_us = *pick(&[200, 2_000, 30_000], random);
+        scenario.hardware.most_stalled_frames = *pick(&[0, 200, 20_000], random);
         scenario.hardware.sync_us = *pick(&[100, 1_500, 10_000], random);
         scenario.hardware.work_us = *pick(&[100, 1_500, 10_000], random);
         if random.random_ratio(2, 3) {
@@ -93,7 +99,9 @@ impl Scenario {
             random,
         );
 
-        scenario.workload.rate_per_s = *pick(&[4.0, 10.0, 25.0], random);
+        scenario.workload.rate_per_s =
+            *pick(&[4.0, 4.0, 10.0, 10.0, 10.0, 25.0, 25.0, 100.0], random);
+        scenario.pace = Pace::stretched_by(*pick(&[1.0, 1.0, 1.0, 2.0], random));
         scenario.workload.wallets = *pick(&[3, 64], random);
         if random.random_ratio(1, 6) {
             scenario.workload.hot_spot = Some(HotSpot { validator: 0, share: 1.0 });
@@ -133,7 +141,34 @@ impl Draw {
             }
             faults.push(accident);
         }
+        if self.random.random_ratio(1, 5) {
+            faults.extend(self.storm());
+        }
         FaultPlan { faults }
+    }
+
+    /// Many short accidents, hard on each other's heels.
+    fn storm(&mut self) -> Vec<Fault> {
+        let mut at_s = self.moment();
+        let count = self.random.random_range(4..12);
+        let gust = |_| {
+            let for_s = self.random.random_range(0.001..0.6);
+            at_s += self.random.random_range(0.0..1.0);
+            Fault { at_s, for_s: Some(for_s), ..self.accident() }
+        };
+        (0..count).map(gust).collect()
+    }
+
+    /// One set of f after another loses its disks, each after the last has had time to recover.
+    /// In the end the log survives only as copies of copies.
+    fn rolling_plan(&mut self) -> FaultPlan {
+        let (size, most) = (self.validators, self.max_faulty());
+        let loss = |turn: usize| {
+            let victims = (turn * most..(turn + 1) * most).map(|index| (index % size) as u16);
+            let fault = self.fault(&[Wipe, Wipe, Rollback], Who::Listed(victims.collect()));
+            Fault { at_s: 6.0 + turn as f64 * RECOVERY_S, for_s: Some(0.5), ..fault }
+        };
+        FaultPlan { faults: (0..4).map(loss).collect() }
     }
 
     /// A fault that counts among the f.

@@ -55,6 +55,8 @@ pub(crate) struct Hardware {
     pub bandwidth_bytes_per_s: u64,
     /// The most that is added to a frame's way by chance.
     pub jitter_us: u64,
+    /// How many frames wait out a partition in buffers, where the others are lost.
+    pub most_stalled_frames: usize,
     /// A usual sync.
     pub sync_us: u64,
     /// The most that a job, a read or an execution takes.
@@ -79,6 +81,7 @@ impl Scenario {
             hardware: Hardware {
                 bandwidth_bytes_per_s: 1_250_000_000,
                 jitter_us: 500,
+                most_stalled_frames: 0,
                 sync_us: 1_500,
                 work_us: 1_500,
             },
