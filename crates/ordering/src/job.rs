@@ -1,8 +1,8 @@
 //! Signature checks, which are too slow for the thread that runs the protocol.
 
 use tidewater_protocol::{
-    BlockRef, Certificate, CommitCertificate, CommitVote, Committee, QuorumCertificate, Round,
-    Share, Signed, SignerSet, Tally, Timestamp, ValidatorIndex, Verified, Vote,
+    Certificate, CommitCertificate, CommitVote, Committee, QuorumCertificate, Round, Share, Signed,
+    SignerSet, Tally, Timestamp, ValidatorIndex, Verified, Vote,
 };
 
 use crate::{DoubleVote, Proposal, Standing, Ticket, Timeout, TimeoutCertificate};
@@ -30,7 +30,7 @@ pub(crate) enum Task {
     Timeouts { round: Round, timeouts: Vec<Signed<Timeout>> },
     Standing { from: ValidatorIndex, standing: Standing },
     Candidate(Proposal),
-    BlockPart { from: ValidatorIndex, block: BlockRef, certificates: Vec<Certificate> },
+    BlockPart { from: ValidatorIndex, slot: u64, certificates: Vec<Certificate> },
     Certificates(Vec<(ValidatorIndex, Certificate)>),
     DoubleVote(DoubleVote),
 }
@@ -42,7 +42,7 @@ pub(crate) enum Finding {
     Timeouts(Option<Verified<TimeoutCertificate>>),
     Standing(Option<Verified<Standing>>),
     Candidate(Round, Option<Verified<Proposal>>),
-    BlockPart { block: BlockRef, is_sound: bool },
+    BlockPart { slot: u64, is_sound: bool },
     Certificates(Vec<Verified<Certificate>>),
     DoubleVote(ValidatorIndex, Option<Verified<DoubleVote>>),
 }
@@ -95,9 +95,9 @@ impl Inquiry<'_> {
                 let candidate = self.candidate(proposal);
                 Finding::Candidate(header.round, self.or_blame(header.proposer, candidate))
             }
-            Task::BlockPart { from, block, certificates } => {
+            Task::BlockPart { from, slot, certificates } => {
                 let checked = Certificate::check_all(&certificates, committee).ok();
-                Finding::BlockPart { block, is_sound: self.or_blame(from, checked).is_some() }
+                Finding::BlockPart { slot, is_sound: self.or_blame(from, checked).is_some() }
             }
             Task::Certificates(offers) => Finding::Certificates(self.certificates(offers)),
             Task::DoubleVote(votes) => {

@@ -123,7 +123,7 @@ impl Ordering {
             Finding::Timeouts(tc) => self.on_timeouts_checked(tc),
             Finding::Standing(standing) => self.on_standing_checked(standing),
             Finding::Candidate(round, candidate) => self.on_candidate_checked(round, candidate),
-            Finding::BlockPart { block, is_sound } => self.on_part_checked(block, is_sound),
+            Finding::BlockPart { slot, is_sound } => self.on_part_checked(slot, is_sound),
             Finding::Certificates(certificates) => self.on_certificates_checked(certificates),
             Finding::DoubleVote(culprit, evidence) => {
                 self.on_double_vote_checked(culprit, evidence)

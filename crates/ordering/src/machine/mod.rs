@@ -78,6 +78,7 @@ pub struct Ordering {
     /// Those against whom evidence is being checked, or has been reported.
     accused: SignerSet,
     failed_rounds: u64,
+    slots_opened: u64,
 }
 
 impl Ordering {
@@ -129,6 +130,7 @@ impl Ordering {
             suspects: Suspects::default(),
             accused: SignerSet::default(),
             failed_rounds: 0,
+            slots_opened: 0,
             committee,
         };
         ordering.forget_settled_votes();

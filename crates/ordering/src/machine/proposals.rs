@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Block, BlockRef, ValidatorIndex};
+use tidewater_protocol::{Block, ValidatorIndex};
 
 use super::Ordering;
 use super::leading::MAX_UNCERTIFIED;
@@ -20,6 +20,8 @@ const MAX_PARTS: usize = 4;
 #[derive(Debug)]
 pub(super) struct Slot {
     pub block: Arc<Block>,
+    /// Tells this slot from an earlier one for the same block, whose checks may still be running.
+    pub number: u64,
     pub unchecked_parts: usize,
     pub is_rejected: bool,
 }
@@ -111,10 +113,13 @@ impl Ordering {
         let unknown = certificates.filter(|&named| self.pool.get(named) != Some(named));
         let unknown: Vec<_> = unknown.cloned().collect();
         let parts = unknown.chunks(unknown.len().div_ceil(MAX_PARTS).max(MIN_PART));
-        let slot = Slot { block: block.clone(), unchecked_parts: parts.len(), is_rejected: false };
+        self.slots_opened += 1;
+        let number = self.slots_opened;
+        let slot =
+            Slot { block: block.clone(), number, unchecked_parts: parts.len(), is_rejected: false };
         for part in parts {
             let (from, certificates) = (block.header().proposer, part.to_vec());
-            self.run(Task::BlockPart { from, block: block.reference(), certificates });
+            self.run(Task::BlockPart { from, slot: number, certificates });
         }
         if slot.is_sound() {
             self.actions.push(Action::Seen(block.clone()));
@@ -125,9 +130,9 @@ impl Ordering {
         self.turn.slots = self.turn.slots.split_off(&(certified - MAX_UNCERTIFIED));
     }
 
-    pub(super) fn on_part_checked(&mut self, block: BlockRef, is_sound: bool) {
-        let slot = self.turn.slots.get_mut(&block.height);
-        let Some(slot) = slot.filter(|slot| slot.block.reference() == block) else { return };
+    pub(super) fn on_part_checked(&mut self, number: u64, is_sound: bool) {
+        let slot = self.turn.slots.values_mut().find(|slot| slot.number == number);
+        let Some(slot) = slot else { return };
         slot.unchecked_parts -= 1;
         slot.is_rejected |= !is_sound;
         if slot.is_sound() {
