@@ -6,11 +6,14 @@
 mod ballots;
 mod pledges;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewater_checker::{Promise, Violation};
-use tidewater_protocol::{Block, BlockResults, Committee, Height, SignerSet, ValidatorIndex};
+use tidewater_ordering as ordering;
+use tidewater_protocol::{
+    Block, BlockDigest, BlockResults, Committee, Height, SignerSet, ValidatorIndex,
+};
 use tidewater_storage::Store;
 use tidewater_validator::{Evidence, Message, Restored, Status};
 
@@ -25,6 +28,9 @@ pub struct Watch {
     /// Honest validators whose disks have lost what they promised to remember.
     forgetful: SignerSet,
     ballots: Vec<Ballots>,
+    /// Blocks proposed on a QC lower than their TC demands, and blocks proposed on one that is not.
+    below_lock: BTreeSet<BlockDigest>,
+    well_grounded: BTreeSet<BlockDigest>,
     pledges: Pledges,
     /// The first block that any honest validator committed at each height, from 1.
     pub chain: Vec<Arc<Block>>,
@@ -42,6 +48,8 @@ impl Watch {
             committee,
             liars: SignerSet::default(),
             forgetful: SignerSet::default(),
+            below_lock: BTreeSet::new(),
+            well_grounded: BTreeSet::new(),
             pledges: Pledges::default(),
             chain: Vec::new(),
             results: BTreeMap::new(),
@@ -108,6 +116,23 @@ impl Watch {
     pub fn on_send(&mut self, sender: ValidatorIndex, message: &Message, store: &Store) {
         let (is_honest, remembers) = (self.is_honest(sender), !self.is_forgetful(sender));
         match message {
+            Message::Ordering(ordering::Message::Proposal(proposal)) => {
+                let standing = &proposal.standing;
+                let lock = standing.timed_out.as_ref().map(|tc| tc.highest());
+                if lock.is_some_and(|lock| lock > standing.certified_rank()) {
+                    self.below_lock.insert(proposal.block.digest());
+                } else if let Some(qc) = &standing.certified
+                    && proposal.block.is_child_of(&qc.statement.block)
+                {
+                    self.well_grounded.insert(proposal.block.digest());
+                }
+            }
+            Message::Ordering(ordering::Message::Vote(vote))
+                if self.below_lock.contains(&vote.statement.block.digest)
+                    && !self.well_grounded.contains(&vote.statement.block.digest) =>
+            {
+                self.accuse(sender, Promise::OneLog, "voted for a block that ignores its TC");
+            }
             Message::Ordering(message) if is_honest => {
                 let check = self.ballots[sender.as_usize()].on_send(message, remembers);
                 self.require(sender, Promise::OneLog, check);
