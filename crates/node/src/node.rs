@@ -45,7 +45,7 @@ impl Node {
         let (committee, signer) = (identity.committee.clone(), identity.signer.clone());
         // The folder's lock comes before the ports, because it tells a second process more.
         let disk = (hooks.disk)(Arc::new(Folder::open(&config.data)?), &committee, &signer);
-        let cores = config.resources.planned_cores();
+        let cores = config.resources.planned_cores().ceil() as usize;
         let runtime = client_runtime(cores).map_err(NodeError::System)?;
         let ports = runtime.block_on(Ports::bind(config))?;
 
@@ -68,7 +68,7 @@ impl Node {
         let door = Arc::new(Door::new(&committee, &clock, &queries, &mailboxes, &metrics));
         let decoder = Decoder { mailboxes: mailboxes.clone(), metrics: metrics.clone() };
         let links = threads::connect(&identity, &config.peers, ports.peers, decoder)?;
-        let pacer = Pacer::new(committee.size());
+        let pacer = Pacer::new(committee.size(), config.resources.planned_cores());
         let parts = Parts {
             identity,
             clock,

@@ -63,7 +63,7 @@ impl Pace {
     /// No stretching.
     pub const FULL: Self = Self(1.0);
     /// The most stretching.
-    pub const SLOWEST: Self = Self(8.0);
+    pub const SLOWEST: Self = Self(16.0);
 
     /// The pace nearest to stretching by `factor`.
     pub fn stretched_by(factor: f64) -> Self {

@@ -13,6 +13,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::queues::Turns;
 
 const CAPACITY_BYTES: usize = 32 << 20;
+/// A client that has already waited this long here is better off hearing "busy".
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// Checking more signatures at once than this gains little, and keeps a worker from urgent jobs.
 const GROUP_TRANSFERS: usize = 512;
 /// Short enough that the core's queue, which is full when a pause begins, cannot run dry.
@@ -60,7 +62,9 @@ impl Line {
     ) -> Vec<Transfer> {
         let mut rest = transfers.into_iter();
         let mut state = self.state.lock();
-        while rest.len() > 0 {
+        let is_overdue = |oldest: &Submission| oldest.arrived.elapsed() > LONGEST_WAIT;
+        let is_moving = !state.waiting.oldest_of(client).is_some_and(is_overdue);
+        while is_moving && rest.len() > 0 {
             let part = &rest.as_slice()[..rest.len().min(GROUP_TRANSFERS)];
             let size_bytes: usize = part.iter().map(|transfer| transfer.bytes().len()).sum();
             let held_bytes = size_bytes + state.waiting_bytes.get(&client).unwrap_or(&0);
@@ -121,6 +125,16 @@ mod tests {
     use tidewater_testkit::TestNetwork;
 
     use super::*;
+
+    #[test]
+    fn a_client_whose_transfers_stand_still_is_turned_away_and_no_other() {
+        let (line, (answers, _client)) = (Line::default(), Answers::channel(1));
+        let transfers = vec![TestNetwork::new(1).transfer(0, 1, 5)];
+        assert!(line.join(ClientId(1), transfers.clone(), &answers).is_empty());
+        std::thread::sleep(LONGEST_WAIT);
+        assert_eq!(line.join(ClientId(1), transfers.clone(), &answers), transfers);
+        assert!(line.join(ClientId(2), transfers, &answers).is_empty());
+    }
 
     #[test]
     fn a_greedy_client_gets_half_of_the_room_and_every_other_turn() {

@@ -32,7 +32,7 @@ use crate::metrics::Metrics;
 use crate::queries::Queries;
 use crate::threads::{Arrival, Mailboxes, Tasks};
 
-const RETRY_WHEN_BUSY: Duration = Duration::from_millis(100);
+const RETRY_WHEN_BUSY: Duration = Duration::from_millis(250);
 const RETRY_WHEN_BEHIND: Duration = Duration::from_secs(1);
 const RETRY_WHEN_DISK_FULL: Duration = Duration::from_secs(5);
 

@@ -26,6 +26,11 @@ impl<Owner: Copy + Eq + Hash, Item> Turns<Owner, Item> {
         queue.push_back(item);
     }
 
+    /// The item that `owner` has had waiting the longest.
+    pub(crate) fn oldest_of(&self, owner: Owner) -> Option<&Item> {
+        self.queues.get(&owner)?.front()
+    }
+
     pub(crate) fn pop(&mut self) -> Option<Item> {
         let owner = self.order.pop_front()?;
         let Entry::Occupied(mut queue) = self.queues.entry(owner) else {

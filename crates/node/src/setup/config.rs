@@ -143,12 +143,12 @@ impl Default for Resources {
 }
 
 impl Resources {
-    /// How many cores to plan threads for.
-    pub fn planned_cores(&self) -> usize {
+    /// How many cores to count on, which may be less than one.
+    pub fn planned_cores(&self) -> f64 {
         let available = std::thread::available_parallelism().map_or(1, usize::from);
         match self.cores {
-            0 => available.div_ceil(self.validators_on_machine.max(1)),
-            cores => cores,
+            0 => available as f64 / self.validators_on_machine.max(1) as f64,
+            cores => cores as f64,
         }
     }
 }

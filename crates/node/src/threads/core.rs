@@ -56,6 +56,7 @@ impl<'a> Core<'a> {
     }
 
     pub(crate) fn run(mut self) -> Result<(), Stop> {
+        self.step(Input::Pace(self.parts.pacer.pace()), None);
         let mut arrivals = Vec::new();
         while !self.must_restart {
             let wake_at = self.machine.next_wake().min(self.publish_at);

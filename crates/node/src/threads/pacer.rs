@@ -19,8 +19,12 @@ const TOLERANCE_PER_VALIDATOR: Duration = Duration::from_micros(100);
 /// Quick to back off and slow to return, since a pace too fast costs far more than one too slow.
 const SLOWING: f64 = 1.3;
 const QUICKENING: f64 = 0.95;
+/// At full pace, batches and blocks alone cost about a core, which should be well under half of
+/// what there is. A validator known to have less need not find that out by falling behind.
+const CORES_FOR_FULL_PACE: f64 = 2.5;
 
 pub(crate) struct Pacer {
+    fastest: Pace,
     tolerance: Duration,
     state: Mutex<State>,
 }
@@ -33,10 +37,12 @@ struct State {
 }
 
 impl Pacer {
-    pub(crate) fn new(committee_size: usize) -> Self {
+    pub(crate) fn new(committee_size: usize, cores: f64) -> Self {
+        let fastest = Pace::stretched_by(CORES_FOR_FULL_PACE / cores);
         let review_at = Instant::now() + REVIEW_INTERVAL;
-        let state = State { pace: Pace::FULL, review_at, jobs: 0, waited: Duration::ZERO };
-        Self { tolerance: TOLERANCE_PER_VALIDATOR * committee_size as u32, state: state.into() }
+        let state = State { pace: fastest, review_at, jobs: 0, waited: Duration::ZERO };
+        let tolerance = TOLERANCE_PER_VALIDATOR * committee_size as u32;
+        Self { fastest, tolerance, state: state.into() }
     }
 
     pub(crate) fn pace(&self) -> Pace {
@@ -67,7 +73,7 @@ impl Pacer {
         } else {
             1.0
         };
-        let pace = Pace::stretched_by(old.factor() * change);
+        let pace = Pace::stretched_by(self.fastest.factor().max(old.factor() * change));
         *state = State { pace, review_at: now + REVIEW_INTERVAL, jobs: 0, waited: Duration::ZERO };
         (pace != old).then_some(pace)
     }
@@ -91,8 +97,15 @@ mod tests {
     }
 
     #[test]
+    fn a_small_share_of_a_machine_never_runs_at_full_pace() {
+        let (pacer, mut now) = (Pacer::new(100, 0.5), Instant::now());
+        assert_eq!(pacer.pace().factor(), 5.0);
+        assert_eq!(settle(&pacer, &mut now, 0), 5.0);
+    }
+
+    #[test]
     fn the_pace_follows_the_wait_for_a_core_and_comes_back() {
-        let (pacer, mut now) = (Pacer::new(100), Instant::now());
+        let (pacer, mut now) = (Pacer::new(100, 4.0), Instant::now());
         assert_eq!(settle(&pacer, &mut now, 5), 1.0);
         assert!((3.0..4.0).contains(&settle(&pacer, &mut now, 30)));
         assert_eq!(settle(&pacer, &mut now, 900), Pace::SLOWEST.factor());

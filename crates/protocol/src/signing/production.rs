@@ -113,6 +113,10 @@ impl ProductionVerifier {
         let signatures: Vec<_> =
             claims.iter().map(|claim| point(&claim.signature)).collect::<Option<_>>()?;
         let messages: Vec<_> = claims.iter().map(|claim| claim.message.as_slice()).collect();
+        if let ([key], [signature], [message]) = (&keys[..], &signatures[..], &messages[..]) {
+            // One claim cannot be offset by another, so it needs no weight.
+            return Some(signature.verify(true, message, SIGNATURE_SUITE, &[], key, false));
+        }
         let weights: Vec<_> = claims.iter().map(|_| random_weight()).collect();
         Some(bls::Signature::verify_multiple_aggregate_signatures(
             &messages,
