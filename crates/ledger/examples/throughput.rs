@@ -11,6 +11,10 @@ use tidewater_ledger::{ChunkError, ExecutedBatch, ExecutedBlock, Instruction, Le
 use tidewater_protocol::{Batch, Block, Parameters, Timestamp, TransferOrder, codec};
 use tidewater_testkit::{START, TestNetwork};
 
+/// As in a node. It decides whether the tables lie in huge pages.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const WALLETS: u64 = 4_000_000;
 const BLOCKS: u32 = 800;
 const BLOCK_INTERVAL: Duration = Duration::from_millis(50);

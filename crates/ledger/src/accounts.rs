@@ -96,16 +96,10 @@ impl Accounts {
         (account as usize) < self.currencies.len()
     }
 
-    /// Brings the accounts that `instructions` name into the cache, and changes nothing.
-    ///
-    /// A look-up is a chain of cache misses. Taken one link at a time for many look-ups, the
-    /// misses do not depend on each other, and the processor waits for them all at once.
+    /// Brings the accounts that `instructions` name into the cache.
     pub fn warm(&self, instructions: &[Instruction]) {
         let wallets = instructions.iter().flat_map(|it| [&it.sender, &it.payee]);
-        let guesses: Vec<_> = wallets.filter_map(|wallet| self.table.guess(wallet)).collect();
-        for account in guesses.into_iter().map(|number| &self.table[number]) {
-            black_box((account.wallet, account.currency, account.standing));
-        }
+        self.table.warm(wallets, |account| _ = black_box(account.clone()));
     }
 
     /// Moves the money, or changes nothing (L5 to L7).

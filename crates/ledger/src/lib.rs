@@ -20,6 +20,7 @@ mod line;
 mod recent;
 mod results;
 mod seen;
+mod shard;
 mod snapshot;
 mod table;
 

@@ -76,6 +76,13 @@ impl SeenIds {
         ids.find(&fingerprint(id), |_| true).map(|row| ids[row].1)
     }
 
+    /// Brings the place where `id` would be into the cache.
+    pub fn warm(&self, id: &TransferId) {
+        if let Some(ids) = self.buckets.get(&Bucket::at(id.deadline())) {
+            ids.warm_index(&fingerprint(id));
+        }
+    }
+
     /// Uses `id` up, unless it is used already.
     pub fn claim(&mut self, id: &TransferId, position: Position) -> bool {
         let (ids, fingerprint) = (self.bucket_mut(Bucket::at(id.deadline())), fingerprint(id));

@@ -72,7 +72,11 @@ impl Capture {
         let opened = (first.max(accounts.opening_count)..self.next_account)
             .map(|number| (number, accounts.table[number].wallet, accounts.table[number].currency));
         let moved = (first..self.next_account)
-            .map(|number| (number, ledger.standing(number, self.head.height)))
+            .map(|number| match accounts.table[number].standing {
+                // Nearly all have not moved since, and this spares them the search for our block.
+                now if now.statement_end <= self.head.next_position() => (number, now),
+                _ => (number, ledger.standing(number, self.head.height)),
+            })
             .filter(|(_, standing)| standing.statement_end > Position(0));
         (first < self.next_account)
             .then(|| Contents::Accounts { opened: opened.collect(), moved: moved.collect() })

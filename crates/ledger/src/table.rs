@@ -10,12 +10,12 @@
 use std::hash::{BuildHasher, Hash};
 use std::ops::{Index, IndexMut};
 
-use hashbrown::{DefaultHashBuilder, HashTable};
+use foldhash::quality::RandomState;
+
+pub(crate) use crate::shard::RowNumber;
+use crate::shard::Shard;
 
 const PAGE_ROWS: usize = 1 << 14;
-
-/// A row's number in its table.
-pub(crate) type RowNumber = u32;
 
 /// A row that can be found by a part of itself. Several rows may share a key.
 pub(crate) trait Row {
@@ -27,15 +27,15 @@ pub(crate) trait Row {
 #[derive(Clone)]
 pub(crate) struct Table<R, const SHARDS: usize> {
     pages: Vec<Vec<R>>,
-    shards: [HashTable<RowNumber>; SHARDS],
-    hasher: DefaultHashBuilder,
+    shards: [Shard; SHARDS],
+    hasher: RandomState,
     len: RowNumber,
 }
 
 impl<R, const SHARDS: usize> Default for Table<R, SHARDS> {
     fn default() -> Self {
-        let shards = std::array::from_fn(|_| HashTable::new());
-        Self { pages: Vec::new(), shards, hasher: DefaultHashBuilder::default(), len: 0 }
+        let shards = std::array::from_fn(|_| Shard::default());
+        Self { pages: Vec::new(), shards, hasher: RandomState::default(), len: 0 }
     }
 }
 
@@ -46,12 +46,12 @@ impl<R: Row, const SHARDS: usize> Table<R, SHARDS> {
         let mut table = Self::default();
         let mut unindexed = vec![Vec::new(); SHARDS];
         for row in rows {
-            let (hash, number) = table.append(row);
-            unindexed[Self::shard_of(hash)].push((hash, number));
+            let (shard, hash) = table.hash(row.key());
+            unindexed[shard].push((hash, table.append(row)));
         }
-        for (shard, entries) in unindexed.into_iter().enumerate() {
-            table.shards[shard] = HashTable::with_capacity(entries.len());
-            entries.into_iter().for_each(|(hash, number)| table.index_row(hash, number));
+        for (shard, entries) in table.shards.iter_mut().zip(unindexed) {
+            *shard = Shard::with_capacity(entries.len());
+            entries.into_iter().for_each(|(hash, number)| shard.insert(hash, number));
         }
         table
     }
@@ -62,26 +62,41 @@ impl<R: Row, const SHARDS: usize> Table<R, SHARDS> {
 
     /// A row with this key that `accept` agrees to.
     pub fn find(&self, key: &R::Key, accept: impl Fn(&R) -> bool) -> Option<RowNumber> {
-        let hash = self.hasher.hash_one(key);
+        let (shard, hash) = self.hash(key);
         let matches = |&number: &RowNumber| self[number].key() == key && accept(&self[number]);
-        self.shards[Self::shard_of(hash)].find(hash, matches).copied()
+        self.shards[shard].candidates(hash).find(matches)
     }
 
-    /// Probably a row with this key, found without reading any row.
-    pub fn guess(&self, key: &R::Key) -> Option<RowNumber> {
-        let hash = self.hasher.hash_one(key);
-        self.shards[Self::shard_of(hash)].find(hash, |_| true).copied()
+    /// Brings the rows with these keys into the cache, by way of `touch`, and changes nothing.
+    ///
+    /// A look-up is a chain of cache misses. Taken one link at a time for many look-ups, the
+    /// misses do not depend on each other, and the processor waits for them all at once.
+    pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a R::Key>, touch: impl Fn(&R))
+    where
+        R::Key: 'a,
+    {
+        let hashes: Vec<_> = keys.map(|key| self.hash(key)).collect();
+        hashes.iter().for_each(|&(shard, hash)| self.shards[shard].warm(hash));
+        let first = |(shard, hash): (usize, u32)| self.shards[shard].candidates(hash).next();
+        let numbers: Vec<_> = hashes.into_iter().filter_map(first).collect();
+        numbers.into_iter().for_each(|number| touch(&self[number]));
+    }
+
+    /// The first link alone, for a key that is not expected to be here.
+    pub fn warm_index(&self, key: &R::Key) {
+        let (shard, hash) = self.hash(key);
+        self.shards[shard].warm(hash);
     }
 
     pub fn push(&mut self, row: R) -> RowNumber {
-        let (hash, number) = self.append(row);
-        self.index_row(hash, number);
+        let (shard, hash) = self.hash(row.key());
+        let number = self.append(row);
+        self.shards[shard].insert(hash, number);
         number
     }
 
-    fn append(&mut self, row: R) -> (u64, RowNumber) {
+    fn append(&mut self, row: R) -> RowNumber {
         let number = self.len;
-        let hash = self.hasher.hash_one(row.key());
         let (page, _) = place_of(number);
         if page == self.pages.len() {
             // Only the first page grows by doubling, which keeps small tables small.
@@ -89,20 +104,13 @@ impl<R: Row, const SHARDS: usize> Table<R, SHARDS> {
         }
         self.pages[page].push(row);
         self.len = number.checked_add(1).expect("memory runs out before row numbers do");
-        (hash, number)
+        number
     }
 
-    fn index_row(&mut self, hash: u64, number: RowNumber) {
-        let (pages, hasher) = (&self.pages, &self.hasher);
-        self.shards[Self::shard_of(hash)].insert_unique(hash, number, |&moved| {
-            let (page, offset) = place_of(moved);
-            hasher.hash_one(pages[page][offset].key())
-        });
-    }
-
-    /// Uses the middle of the hash: within a shard, `hashbrown` relies on both of its ends.
-    fn shard_of(hash: u64) -> usize {
-        (hash >> 32) as usize % SHARDS
+    /// The key's shard, and its hash within that.
+    fn hash(&self, key: &R::Key) -> (usize, u32) {
+        let hash = self.hasher.hash_one(key);
+        ((hash >> 32) as usize % SHARDS, hash as u32)
     }
 }
 
