@@ -20,7 +20,7 @@ use crate::parts::Parts;
 use crate::ports::Ports;
 use crate::queries::{Progress, Queries};
 use crate::setup::Identity;
-use crate::threads::{self, Core, Crew, Decoder, Mailboxes, Pacer};
+use crate::threads::{self, Core, Crew, Decoder, Mailboxes, Pacer, Priority};
 use crate::{Hooks, NodeConfig, NodeError, admin};
 
 /// Two, so that one peer's cold read does not hold up all the others.
@@ -90,11 +90,14 @@ impl Node {
         let (prepared, ready) = std::sync::mpsc::sync_channel(1);
         crew.spawn("prepare", |parts| threads::prepare(parts, prepared))?;
         crew.spawn("executor", |parts| threads::execute(parts, executor, ready))?;
-        crew.spawn("keeper", |parts| threads::keep(parts, keeper))?;
-        crew.spawn("archive", threads::archive)?;
+        crew.spawn_at(Priority::Background, "keeper", |parts| threads::keep(parts, keeper))?;
+        crew.spawn_at(Priority::Background, "archive", threads::archive)?;
         crew.spawn("receipts", |parts| hand_out_receipts(&parts.door))?;
         (0..SERVING_THREADS).try_for_each(|_| crew.spawn("serve", threads::serve))?;
-        (0..cores.clamp(2, MOST_WORKERS)).try_for_each(|_| crew.spawn("worker", threads::work))?;
+        for _ in 0..cores.clamp(1, MOST_WORKERS) {
+            crew.spawn("verifier", threads::work_urgently)?;
+            crew.spawn_at(Priority::Bulk, "checker", threads::work_in_bulk)?;
+        }
 
         let backend: Arc<dyn Backend> = Arc::new(NodeBackend(parts.clone()));
         let backend = (hooks.backend)(backend, &committee, &signer);

@@ -1,7 +1,9 @@
 //! All that the checker is allowed to see.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{Balance, Height, LogEntry, Outcome, Position, Timestamp, Transfer, TransferId};
+use tidewater_protocol::{
+    Balance, Height, LogEntry, Outcome, Position, Timestamp, Transfer, TransferId,
+};
 
 /// What clients sent, got back, and asked honest validators afterwards.
 #[derive(Clone, Debug, Default)]

@@ -30,7 +30,7 @@ use self::waiters::Waiters;
 use crate::clock::Clock;
 use crate::metrics::Metrics;
 use crate::queries::Queries;
-use crate::threads::{Arrival, Mailboxes, Tasks};
+use crate::threads::{Arrival, Mailboxes};
 
 const RETRY_WHEN_BUSY: Duration = Duration::from_millis(250);
 const RETRY_WHEN_BEHIND: Duration = Duration::from_secs(1);
@@ -133,7 +133,7 @@ impl Door {
 
     fn call_worker(&self) {
         if self.line.needs_worker() {
-            self.mailboxes.workers.put(Tasks::push_door);
+            self.mailboxes.workers.push_door();
         }
     }
 

@@ -121,7 +121,7 @@ impl<'a> Core<'a> {
         let Parts { mailboxes, links, metrics, .. } = self.parts;
         match action {
             Action::Send { to, message } => peers::send(links, metrics, &to, &message),
-            Action::Run(job) => mailboxes.workers.put(|tasks| tasks.push_job(job, hold.clone())),
+            Action::Run(job) => mailboxes.workers.push_job(job, hold),
             Action::Persist(record) => mailboxes.votes.push(record),
             Action::Write(write @ Write::Batch(_)) => mailboxes.writes.push((write, hold.clone())),
             Action::Write(write) => mailboxes.writes.push((write, None)),

@@ -6,6 +6,7 @@ use std::thread::{self, JoinHandle};
 
 use tokio::sync::mpsc;
 
+use super::Priority;
 use crate::NodeError;
 use crate::parts::Parts;
 use crate::queues::Closed;
@@ -60,6 +61,18 @@ impl Crew {
         });
         self.threads.push(thread.map_err(NodeError::System)?);
         Ok(())
+    }
+
+    pub(crate) fn spawn_at(
+        &mut self,
+        priority: Priority,
+        name: &'static str,
+        life: impl FnOnce(&Parts) -> Result<(), Stop> + Send + 'static,
+    ) -> Result<(), NodeError> {
+        self.spawn(name, move |parts| {
+            priority.assume();
+            life(parts)
+        })
     }
 
     /// Resolves when a thread has failed.

@@ -1,8 +1,9 @@
 //! The node's threads, and the mailboxes between them.
 //!
 //! ```text
-//! link-*, api ─► core ─► worker    checks and makes signatures   ─┐
-//!                 ▲  ├─► votes     syncs the voting log           │
+//! link-*, api ─► core ─► checker   checks batches, and signs them ─┐
+//!                 ▲  ├─► verifier  checks blocks and votes        │
+//!                 │  ├─► votes     syncs the voting log           │
 //!                 │  ├─► log       syncs batches and commits      │
 //!                 │  ├─► prepare   reads the next block's batches │
 //!                 │  │   └► executor  runs it through the ledger  │
@@ -18,6 +19,7 @@ mod gathering;
 mod inbox;
 mod pacer;
 mod peers;
+mod priority;
 mod workers;
 
 use std::sync::Arc;
@@ -33,14 +35,16 @@ pub(crate) use self::inbox::Arrival;
 use self::inbox::{Hold, Inbox};
 pub(crate) use self::pacer::Pacer;
 pub(crate) use self::peers::{Decoder, connect};
-pub(crate) use self::workers::{Tasks, work};
+pub(crate) use self::priority::Priority;
+use self::workers::Workers;
+pub(crate) use self::workers::{work_in_bulk, work_urgently};
 use crate::queues::{Closed, Fifo, Mailbox};
 
 /// What waits for each thread. See [`crate::queues`] for why none of it can grow without bound.
 #[derive(Default)]
 pub(crate) struct Mailboxes {
     pub(crate) core: Mailbox<Inbox>,
-    pub(crate) workers: Mailbox<Tasks>,
+    pub(crate) workers: Workers,
     pub(crate) receipts: Fifo<Verified<CertifiedResults>>,
     votes: Fifo<VotingRecord>,
     writes: Fifo<(Write, Hold)>,

@@ -1,9 +1,9 @@
-//! The pool that checks and makes signatures.
+//! The two pools that check and make signatures.
 //!
-//! Jobs that every waiting transfer depends on go first. Bulk work takes turns: one for each peer
-//! that has sent some, and one for our own clients.
+//! Jobs that every waiting transfer depends on have a pool of their own, so that they never wait
+//! for a long check to end. Bulk work runs at a lower priority and takes turns: one for each peer
+//! that has sent some, and one for our own clients. Neither pool can starve the other.
 
-use std::collections::VecDeque;
 use std::time::Instant;
 
 use tidewater_protocol::ValidatorIndex;
@@ -12,12 +12,7 @@ use tidewater_validator::{Input, Job};
 use super::Stop;
 use super::inbox::Hold;
 use crate::parts::Parts;
-use crate::queues::Turns;
-use crate::setup::Identity;
-
-/// After this many urgent jobs in a row, bulk work gets a turn. Otherwise liars who provoke urgent
-/// work without end could stop all batches.
-const URGENT_STREAK: u32 = 4;
+use crate::queues::{Mailbox, Turns};
 
 enum Task {
     Job(Job, Hold),
@@ -25,40 +20,46 @@ enum Task {
     Door,
 }
 
+/// Tasks by the peer that caused them, and since when they wait.
+type Pool = Mailbox<Turns<Option<ValidatorIndex>, (Task, Instant)>>;
+
 #[derive(Default)]
-pub(crate) struct Tasks {
-    urgent: VecDeque<(Task, Instant)>,
-    /// By peer, with `None` for the door.
-    bulk: Turns<Option<ValidatorIndex>, (Task, Instant)>,
-    urgent_streak: u32,
+pub(crate) struct Workers {
+    urgent: Pool,
+    bulk: Pool,
 }
 
-impl Tasks {
-    pub(super) fn push_job(&mut self, job: Job, hold: Hold) {
-        match job.origin() {
-            None => self.urgent.push_back((Task::Job(job, None), Instant::now())),
-            origin => self.bulk.push(origin, (Task::Job(job, hold), Instant::now())),
-        }
+impl Workers {
+    pub(super) fn push_job(&self, job: Job, hold: &Hold) {
+        let origin = job.origin();
+        let (pool, hold) =
+            if origin.is_some() { (&self.bulk, hold.clone()) } else { (&self.urgent, None) };
+        pool.put(|tasks| tasks.push(origin, (Task::Job(job, hold), Instant::now())));
     }
 
-    pub(crate) fn push_door(&mut self) {
-        self.bulk.push(None, (Task::Door, Instant::now()));
+    pub(crate) fn push_door(&self) {
+        self.bulk.put(|tasks| tasks.push(None, (Task::Door, Instant::now())));
     }
 
-    fn pop(&mut self) -> Option<(Task, Instant)> {
-        if self.urgent_streak < URGENT_STREAK && !self.urgent.is_empty() {
-            self.urgent_streak += 1;
-            return self.urgent.pop_front();
-        }
-        self.urgent_streak = 0;
-        self.bulk.pop().or_else(|| self.urgent.pop_front())
+    pub(super) fn close(&self) {
+        self.urgent.close();
+        self.bulk.close();
     }
 }
 
-/// The life of one worker thread.
-pub(crate) fn work(parts: &Parts) -> Result<(), Stop> {
+/// The life of a thread that checks proposals, votes and results.
+pub(crate) fn work_urgently(parts: &Parts) -> Result<(), Stop> {
+    work(parts, &parts.mailboxes.workers.urgent)
+}
+
+/// The life of a thread that checks clients' signatures.
+pub(crate) fn work_in_bulk(parts: &Parts) -> Result<(), Stop> {
+    work(parts, &parts.mailboxes.workers.bulk)
+}
+
+fn work(parts: &Parts, pool: &Pool) -> Result<(), Stop> {
     loop {
-        let (task, queued) = parts.mailboxes.workers.take(Tasks::pop)?;
+        let (task, queued) = pool.take(Turns::pop)?;
         if let Some(pace) = parts.pacer.watch(queued, || perform(parts, task, queued)) {
             parts.mailboxes.tell_core(Input::Pace(pace), None);
         }
@@ -66,10 +67,10 @@ pub(crate) fn work(parts: &Parts) -> Result<(), Stop> {
 }
 
 fn perform(parts: &Parts, task: Task, queued: Instant) {
-    let Parts { identity: Identity { committee, .. }, mailboxes, metrics, door, .. } = parts;
+    let Parts { identity, mailboxes, metrics, door, .. } = parts;
     match task {
         Task::Job(job, hold) => {
-            let outcome = metrics.time_work(job.kind(), queued, || job.run(committee));
+            let outcome = metrics.time_work(job.kind(), queued, || job.run(&identity.committee));
             mailboxes.tell_core(Input::Done(outcome), hold);
         }
         Task::Door => metrics.time_work("check-submissions", queued, || door.check()),

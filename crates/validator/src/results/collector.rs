@@ -9,6 +9,7 @@ use tidewater_protocol::{
     Tally, Timestamp, ValidatorIndex, Verified,
 };
 
+use super::race::Race;
 use super::{CheckedResults, MAX_HEIGHTS, ResultsCheck, ResultsMessage};
 use crate::rota::Rota;
 use crate::{Action, Event, Evidence, Executed, Job, Write};
@@ -42,6 +43,7 @@ pub(crate) struct Collector {
     uncertified: BTreeMap<Height, Uncertified>,
     recent: BTreeMap<Height, CertifiedResults>,
     liars: SignerSet,
+    pub race: Race,
     rota: Rota,
     next_request: Timestamp,
 }
@@ -57,6 +59,7 @@ impl Collector {
             uncertified: BTreeMap::new(),
             recent: BTreeMap::new(),
             liars: SignerSet::default(),
+            race: Race::new(),
             next_request: Timestamp::NEVER,
         }
     }
@@ -68,6 +71,7 @@ impl Collector {
     pub fn on_executed(&mut self, now: Timestamp, executed: Executed, actions: &mut Vec<Action>) {
         let Executed { results, is_certified } = executed;
         self.executed = results.height;
+        self.race.on_executed(results.height);
         let early = self.early.remove(&results.height).unwrap_or_default();
         if is_certified || results.entry_count == 0 {
             return;
@@ -101,12 +105,21 @@ impl Collector {
 
     pub fn on_shares(
         &mut self,
+        now: Timestamp,
         peer: ValidatorIndex,
         shares: Vec<Signed<BlockResults>>,
         actions: &mut Vec<Action>,
     ) {
         let own = shares.into_iter().take(MAX_HEIGHTS).filter(|it| it.share.signer == peer);
-        own.for_each(|share| self.on_share(share, actions));
+        for share in own {
+            self.on_share(share, actions);
+            let height = share.statement.height;
+            // More than half, so that liars alone cannot make us turn clients away.
+            if self.early.get(&height).is_some_and(|early| early.len() > self.committee.size() / 2)
+            {
+                self.race.on_most_executed(now, height);
+            }
+        }
     }
 
     fn on_share(&mut self, signed: Signed<BlockResults>, actions: &mut Vec<Action>) {

@@ -6,6 +6,7 @@
 //! its own share if it has not. So a restart never strands a receipt.
 
 mod collector;
+mod race;
 mod server;
 
 use borsh::{BorshDeserialize, BorshSerialize};

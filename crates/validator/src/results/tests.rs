@@ -58,7 +58,7 @@ impl Script {
     }
 
     fn hears(&mut self, peer: u16, share: Signed<BlockResults>) {
-        self.step(|it, actions| it.on_shares(ValidatorIndex(peer), vec![share], actions));
+        self.step(|it, actions| it.on_shares(START, ValidatorIndex(peer), vec![share], actions));
     }
 
     fn is_sent(&mut self, peer: u16, certificate: CertifiedResults) {
@@ -76,6 +76,18 @@ fn nothing_is_certified_before_it_is_executed_here() {
     script.executes();
     assert_eq!(script.certified.len(), 1);
     assert_eq!(script.certified[0].check(&script.network.committee), Ok(()));
+}
+
+#[test]
+fn a_validator_is_outrun_only_by_a_majority_and_only_until_it_executes() {
+    let (mut script, later) = (Script::new(), START + std::time::Duration::from_secs(1));
+    (1..4).for_each(|peer| script.hears(peer, script.signed(peer, TRUE)));
+    assert!(!script.collector.race.is_outrun(later));
+    script.hears(4, script.signed(4, TRUE));
+    assert!(!script.collector.race.is_outrun(START));
+    assert!(script.collector.race.is_outrun(later));
+    script.executes();
+    assert!(!script.collector.race.is_outrun(later));
 }
 
 #[test]

@@ -58,6 +58,7 @@ impl Machine for Validator {
             Input::Pace(pace) => {
                 self.dissemination.set_pace(pace);
                 self.ordering.set_pace(pace);
+                self.results.race.set_pace(pace);
             }
             Input::Tick => self.tick(now, actions),
         }
@@ -100,7 +101,8 @@ impl Validator {
         client: ClientId,
         transfers: Vec<Verified<Transfer>>,
     ) -> Vec<Result<(), Refusal>> {
-        if let Some(refusal) = self.vitals.readiness().refusal() {
+        let outrun = self.results.race.is_outrun(now).then_some(Refusal::Behind);
+        if let Some(refusal) = self.vitals.readiness().refusal().or(outrun) {
             return vec![Err(refusal); transfers.len()];
         }
         let verdict = |admission| match admission {
@@ -136,7 +138,7 @@ impl Validator {
                 self.catch_up.on_reply(peer, commits, self.chain.committed().height, actions);
             }
             Message::Results(ResultsMessage::Shares(shares)) => {
-                self.results.on_shares(peer, shares, actions);
+                self.results.on_shares(now, peer, shares, actions);
             }
             Message::Results(ResultsMessage::Request(heights)) => {
                 self.results_server.on_request(peer, &heights, actions);

@@ -1,0 +1,42 @@
+//! Whether most validators are executing blocks well before we do.
+//!
+//! Our clients get their receipts only when *we* have executed, so a slow machine makes them wait
+//! although the network is quick. It serves them best by saying so at once. The measure is relative:
+//! when everybody is slow there is nowhere better to go, and nobody is outrun.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_protocol::{Height, Pace, Timestamp};
+
+/// More than a client loses by being refused and turning to a neighbour.
+const MAX_LEAD: Duration = Duration::from_millis(200);
+
+#[derive(Debug)]
+pub(crate) struct Race {
+    /// Blocks that we have not executed, and when most validators had said that they have.
+    lost_at: BTreeMap<Height, Timestamp>,
+    max_lead: Duration,
+}
+
+impl Race {
+    pub fn new() -> Self {
+        Self { lost_at: BTreeMap::new(), max_lead: MAX_LEAD }
+    }
+
+    pub fn set_pace(&mut self, pace: Pace) {
+        self.max_lead = pace.stretch(MAX_LEAD / 2).max(MAX_LEAD);
+    }
+
+    pub(super) fn on_most_executed(&mut self, now: Timestamp, height: Height) {
+        self.lost_at.entry(height).or_insert(now);
+    }
+
+    pub(super) fn on_executed(&mut self, height: Height) {
+        self.lost_at.remove(&height);
+    }
+
+    pub fn is_outrun(&self, now: Timestamp) -> bool {
+        self.lost_at.values().next().is_some_and(|&since| now.since(since) > self.max_lead)
+    }
+}
