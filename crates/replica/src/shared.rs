@@ -15,7 +15,7 @@ use crate::record::Record;
 use crate::snapshot::{Installing, Pinned};
 
 /// Anything beyond this is reported by the next reader to meet it.
-const MAX_MISSING: usize = 1_024;
+const MAX_MISSING: usize = 4_096;
 /// How far to look above a lost record or block for one that is intact.
 const MAX_DAMAGED_STRETCH: u64 = 1_024;
 
@@ -64,6 +64,11 @@ impl Shared {
         if missing.len() < MAX_MISSING && !missing.contains(&lost) {
             missing.push(lost);
         }
+    }
+
+    /// Whether all the batches of the largest block could still be reported.
+    pub fn has_room_to_report(&self) -> bool {
+        self.trouble.lock().missing.len() < MAX_MISSING / 4
     }
 
     /// What a read found, taking note if it met damage.
