@@ -27,26 +27,40 @@ struct Count {
 }
 
 impl Collector {
+    /// Adds a share, and says whether it is the one that makes a quorum.
     pub fn add(
         &mut self,
         committee: &Committee,
         digest: BatchDigest,
         header: &BatchHeader,
         share: Share,
-    ) {
+    ) -> bool {
         if self.liars.contains(share.signer) {
-            return;
+            return false;
         }
         let new = || Count { tally: Tally::new(*header), is_submitted: false };
-        self.counts.entry(digest).or_insert_with(new).tally.add(share);
+        let tally = &mut self.counts.entry(digest).or_insert_with(new).tally;
+        let makes_quorum = tally.add(share) && tally.signers().len() == committee.quorum();
         self.submit_if_full(committee, digest);
+        makes_quorum
     }
 
     /// Those whose share we have for a batch, or do not want.
     pub fn heard_from(&self, digest: &BatchDigest) -> SignerSet {
         let mut heard = self.liars.clone();
-        heard.extend(self.counts.get(digest).iter().flat_map(|count| count.tally.signers().iter()));
+        heard.extend(self.signers(digest).into_iter().flat_map(SignerSet::iter));
         heard
+    }
+
+    pub fn signers(&self, digest: &BatchDigest) -> Option<&SignerSet> {
+        self.counts.get(digest).map(|count| count.tally.signers())
+    }
+
+    /// Whether a quorum has signed a batch, and it still lacks the shares of its checkers.
+    pub fn lacks_checkers(&self, committee: &Committee, digest: &BatchDigest) -> bool {
+        self.counts.get(digest).is_some_and(|Count { tally, .. }| {
+            tally.signers().len() >= committee.quorum() && !tally.is_full(committee)
+        })
     }
 
     pub fn forget(&mut self, digest: &BatchDigest) {

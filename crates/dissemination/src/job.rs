@@ -9,7 +9,6 @@ use tidewater_protocol::{
 };
 
 use crate::Parcel;
-use crate::checkers::is_checker;
 use crate::queue::Pending;
 
 /// Work for any thread. Jobs may finish in any order, but each must finish.
@@ -110,7 +109,7 @@ impl fmt::Debug for Job {
 
 fn check(batch: &Batch, committee: &Committee, me: ValidatorIndex) -> Result<(), BatchError> {
     batch.check_fields(committee)?;
-    if is_checker(committee, batch, me) { batch.check_signatures(committee) } else { Ok(()) }
+    if batch.header().excused.contains(me) { Ok(()) } else { batch.check_signatures(committee) }
 }
 
 /// An honest forwarder has checked every transfer, so one bad one condemns the parcel.

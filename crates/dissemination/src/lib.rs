@@ -25,7 +25,6 @@
 mod action;
 mod author;
 mod bucket;
-mod checkers;
 mod collector;
 mod fetch;
 mod holdings;

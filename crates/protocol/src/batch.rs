@@ -7,8 +7,8 @@ use bytes::Bytes;
 
 use crate::codec::{self, byte_string};
 use crate::{
-    Certified, Committee, Digest, Kind, Statement, Threshold, Timestamp, Transfer, TransferError,
-    ValidatorIndex,
+    Certified, Committee, Digest, Kind, SignerSet, Statement, Threshold, Timestamp, Transfer,
+    TransferError, ValidatorIndex,
 };
 
 byte_string! {
@@ -17,12 +17,13 @@ byte_string! {
 }
 
 /// Proof that a quorum signed a batch's header, so that at least f+1 honest
-/// validators hold the batch.
+/// validators hold the batch, and one has checked its client signatures.
 pub type Certificate = Certified<BatchHeader>;
 
 /// What a validator signs about a batch. The signature says: this batch is
 /// synced to my disk, where it stays for good if it is committed, and otherwise
-/// until I have committed a block later than its expiry.
+/// until I have committed a block later than its expiry. Unless I am excused, I
+/// have checked that every transfer is signed by its sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct BatchHeader {
     /// Who made the batch, and whose quota it uses.
@@ -37,11 +38,48 @@ pub struct BatchHeader {
     pub size_bytes: u32,
     /// The payload's BLAKE3 hash.
     pub payload_digest: Digest,
+    /// Who may sign without checking the senders' signatures.
+    pub excused: Excused,
+}
+
+/// The validators that a batch's author excuses from checking its client signatures. The
+/// default is nobody. Validator `i` is bit `i % 128`, so a header has one size in any committee.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Excused(u128);
+
+impl Excused {
+    /// In a larger committee than this, several validators share a bit.
+    pub const PLACES: usize = u128::BITS as usize;
+
+    /// These validators, and any that share their bits.
+    pub fn only(validators: impl IntoIterator<Item = ValidatorIndex>) -> Self {
+        Self(validators.into_iter().fold(0, |bits, validator| bits | Self::bit(validator)))
+    }
+
+    /// Everyone but these validators and any that share their bits.
+    pub fn all_but(validators: impl IntoIterator<Item = ValidatorIndex>) -> Self {
+        Self(!Self::only(validators).0)
+    }
+
+    /// Whether the validator is excused.
+    pub fn contains(self, validator: ValidatorIndex) -> bool {
+        self.0 & Self::bit(validator) != 0
+    }
+
+    fn bit(validator: ValidatorIndex) -> u128 {
+        1 << (validator.as_usize() % Self::PLACES)
+    }
 }
 
 impl Statement for BatchHeader {
     const KIND: Kind = Kind::BatchStored;
     const THRESHOLD: Threshold = Threshold::Quorum;
+
+    /// One of f+1 checkers is honest, so every transfer is well signed.
+    fn is_vouched_for_by(&self, signers: &SignerSet, committee: &Committee) -> bool {
+        let checkers = signers.iter().filter(|&signer| !self.excused.contains(signer));
+        checkers.count() >= committee.one_honest()
+    }
 }
 
 impl BatchHeader {
@@ -122,8 +160,15 @@ impl Batch {
             transfer_count: parts.len().try_into().expect("batches are small"),
             size_bytes: payload.len().try_into().expect("batches are small"),
             payload_digest: Digest::blake3(&payload),
+            excused: Excused::default(),
         };
         Self { header, digest: header.digest(), payload }
+    }
+
+    /// The same transfers in a batch, with another name, that excuses these validators.
+    pub fn excusing(self, excused: Excused) -> Self {
+        let header = BatchHeader { excused, ..self.header };
+        Self { header, digest: header.digest(), payload: self.payload }
     }
 
     /// Joins a header and a payload that came from a peer or a disk.

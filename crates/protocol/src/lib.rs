@@ -29,7 +29,7 @@ mod transfer;
 mod wallet;
 
 pub use attestation::{Balance, Expired};
-pub use batch::{Batch, BatchDigest, BatchError, BatchHeader, Certificate};
+pub use batch::{Batch, BatchDigest, BatchError, BatchHeader, Certificate, Excused};
 pub use block::{
     Block, BlockDigest, BlockHeader, BlockRef, Commit, CommitCertificate, CommitError, CommitVote,
     QuorumCertificate, Rank, Vote,

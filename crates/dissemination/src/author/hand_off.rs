@@ -51,6 +51,7 @@ struct Watched {
 #[derive(Clone, Copy, Default)]
 struct Helper {
     standing: Standing,
+    parcels: usize,
     unseen: usize,
 }
 
@@ -80,7 +81,7 @@ impl HandOff {
 
     /// Whether this author's next batches may hold transfers of ours.
     pub fn is_waiting_for(&self, author: ValidatorIndex) -> bool {
-        self.helpers[author.as_usize()].unseen > 0
+        self.helpers[author.as_usize()].parcels > 0
     }
 
     /// Helpers take turns, so that none of them becomes the busiest sender instead.
@@ -90,7 +91,7 @@ impl HandOff {
         let mut turns =
             (1..=size).map(|turn| ValidatorIndex(((self.last_helper + turn) % size) as u16));
         turns.find(|&peer| {
-            let Helper { standing, unseen } = self.helpers[peer.as_usize()];
+            let Helper { standing, unseen, .. } = self.helpers[peer.as_usize()];
             // One that has failed us gets a single parcel, as a trial.
             let most_unseen = if standing.is_clean() { most_unseen } else { 0 };
             presence.is_live(step.now, peer)
@@ -114,6 +115,7 @@ impl HandOff {
         let copies = transfers.iter().map(|pending| (*pending.transfer).clone()).collect();
         step.send(helper, Message::HandOff(Parcel { number, transfers: copies }));
         let count = transfers.len();
+        self.helpers[helper.as_usize()].parcels += 1;
         self.helpers[helper.as_usize()].unseen += count;
         let transfers = transfers.into_iter().map(|pending| Some((pending, false))).collect();
         let watched =
@@ -151,6 +153,7 @@ impl HandOff {
             parcel.unexecuted -= 1;
             if parcel.unexecuted == 0 {
                 helper.standing.delivered();
+                helper.parcels -= 1;
                 self.parcels.remove(&number);
             }
         }
@@ -198,7 +201,9 @@ impl HandOff {
 
     fn take_back(&mut self, number: u64) -> Vec<Pending> {
         let parcel = self.parcels.remove(&number).expect("the caller found it");
-        self.helpers[parcel.helper.as_usize()].unseen -= parcel.unseen;
+        let helper = &mut self.helpers[parcel.helper.as_usize()];
+        helper.parcels -= 1;
+        helper.unseen -= parcel.unseen;
         let transfers: Vec<_> =
             parcel.transfers.into_iter().flatten().map(|(pending, _)| pending).collect();
         for pending in &transfers {

@@ -3,6 +3,7 @@
 
 mod allowance;
 mod appetites;
+mod checkers;
 mod hand_off;
 mod own_batches;
 mod sealing;
@@ -17,6 +18,7 @@ use tidewater_protocol::{
 
 use self::allowance::Allowance;
 use self::appetites::Appetites;
+use self::checkers::Checkers;
 use self::hand_off::HandOff;
 pub(crate) use self::own_batches::OwnBatches;
 use self::window::Window;
@@ -40,6 +42,7 @@ pub(crate) struct Author {
     pub batches: OwnBatches,
     pub hand_off: HandOff,
     pub allowance: Allowance,
+    pub checkers: Checkers,
     /// Our own clients' transfers. Those from an expired batch are no client's any more.
     local: FairQueue<Option<ClientId>, Pending>,
     appetites: Appetites,
@@ -60,6 +63,7 @@ impl Author {
             batches: OwnBatches::default(),
             hand_off: HandOff::new(limits),
             allowance: Allowance::new(now, limits),
+            checkers: Checkers::default(),
             local: FairQueue::new(queue_bytes),
             appetites: Appetites::default(),
             handed_in: FairQueue::new(queue_bytes),
@@ -167,6 +171,11 @@ impl Author {
 
     pub fn batch_expired(&mut self, now: Timestamp, digest: &BatchDigest) {
         self.hand_off.batch_expired(digest);
+        self.batch_again(now, digest);
+    }
+
+    /// Gives up on a batch of ours, and queues its transfers again.
+    pub fn batch_again(&mut self, now: Timestamp, digest: &BatchDigest) {
         if let Some(batch) = self.disown(digest) {
             self.window.lost(batch.payload().len() as u64);
             self.retry(now, batch.transfers().map(Verified::assume).map(Pending::new));

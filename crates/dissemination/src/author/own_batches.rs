@@ -56,25 +56,30 @@ impl OwnBatches {
         oldest.map_or(Timestamp::NEVER, |(&sealed_at, _)| sealed_at.max(self.offered_at) + interval)
     }
 
-    /// Reminds every peer of the batches that it should have signed by now.
-    pub fn offer_overdue(&mut self, step: &mut Step, collector: &Collector) {
-        if self.next_wake(&step.limits) <= step.now {
-            self.offered_at = step.now;
-            let sealed_by = step.now - step.limits.pace.stretch(OFFER_INTERVAL);
-            self.offer(step, collector, step.limits.peers(), sealed_by);
+    /// The batches that should have been certified by now, if it is time to look.
+    pub fn overdue(&mut self, step: &Step) -> Option<Vec<BatchDigest>> {
+        if step.now < self.next_wake(&step.limits) {
+            return None;
         }
+        self.offered_at = step.now;
+        let sealed_by = step.now - step.limits.pace.stretch(OFFER_INTERVAL);
+        Some(self.uncertified.range(..=sealed_by).map(|(_, &digest)| digest).collect())
     }
 
-    /// Offers each of `peers` the batches sealed by `sealed_by` that lack its share.
+    pub fn uncertified(&self) -> Vec<BatchDigest> {
+        self.uncertified.values().copied().collect()
+    }
+
+    /// Offers each of `peers` those of these batches that lack its share.
     pub fn offer(
         &mut self,
         step: &mut Step,
         collector: &Collector,
         peers: impl Iterator<Item = ValidatorIndex>,
-        sealed_by: Timestamp,
+        digests: &[BatchDigest],
     ) {
         let mut offers: Vec<_> = peers.map(|peer| (peer, Vec::new())).collect();
-        for (_, digest) in self.uncertified.range(..=sealed_by) {
+        for digest in digests {
             let own = self.batches.get_mut(digest).expect("an uncertified batch is one of ours");
             if own.batch.header().expiry < step.now {
                 continue;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Batch, Timestamp};
+use tidewater_protocol::{Batch, Committee, Timestamp};
 
 use super::Author;
 use crate::action::Step;
@@ -25,7 +25,12 @@ impl Author {
     }
 
     /// Hands off what is more than our share, and seals a batch if one is due.
-    pub fn drain(&mut self, step: &mut Step, presence: &mut Presence) -> Option<Batch> {
+    pub fn drain(
+        &mut self,
+        step: &mut Step,
+        committee: &Committee,
+        presence: &mut Presence,
+    ) -> Option<Batch> {
         let limits = step.limits;
         self.window.forget_before(step.now - limits.target_delay());
         self.hand_off.window.forget_before(step.now - limits.target_delay());
@@ -34,7 +39,7 @@ impl Author {
         self.allowance.pass_time(step.now, &limits);
         let is_due = self.seal_at(&limits) <= step.now;
         self.hand_off_excess(step, presence, is_due);
-        let batch = is_due.then(|| self.seal(step))??;
+        let batch = is_due.then(|| self.seal(step, committee))??;
         self.rate.spend(step.now, batch.header());
         self.allowance.saw_batch(&limits, batch.header(), presence.live_validators(step.now));
         Some(batch)
@@ -56,7 +61,7 @@ impl Author {
         limits.batch_interval() * (1 << eighths_used.saturating_sub(3).min(4))
     }
 
-    fn seal(&mut self, step: &Step) -> Option<Batch> {
+    fn seal(&mut self, step: &Step, committee: &Committee) -> Option<Batch> {
         let limits = &step.limits;
         let batch_bytes = limits.batch_bytes(self.interval(limits)).min(self.room_bytes(limits));
         // Each queue is sure of half of the batch, and may have what the other leaves.
@@ -76,7 +81,8 @@ impl Author {
         }
         let expiry = step.now + step.limits.batch_lifetime;
         let transfers = taken.iter().map(|pending| &*pending.transfer);
-        let batch = Batch::seal(step.limits.me, step.now, expiry, transfers);
+        let batch = Batch::seal(step.limits.me, step.now, expiry, transfers)
+            .excusing(self.checkers.choose(step, committee));
         self.adopt(batch.clone(), taken.iter().map(|pending| pending.id).collect());
         Some(batch)
     }

@@ -1,5 +1,6 @@
 //! The state machine: one method for each input, and then whatever has become possible.
 
+mod certifying;
 mod chain;
 mod repair;
 mod signing;
@@ -138,7 +139,7 @@ impl Dissemination {
         self.presence.heard(now, from);
         self.step(now, out, |this, step| match message {
             Message::Push(batch) => this.on_push(step, from, batch),
-            Message::Shares(shares) => this.on_shares(now, from, &shares),
+            Message::Shares(shares) => this.on_shares(step, from, &shares),
             Message::Offer(headers) => this.on_offer(step, from, &headers),
             Message::Credit(digests) => this.author.batches.on_credit(step, from, &digests),
             Message::Fetch(headers) => this.server.on_fetch(step, from, &headers),
@@ -175,7 +176,8 @@ impl Dissemination {
     pub fn on_connected(&mut self, now: Timestamp, peer: ValidatorIndex, out: &mut Vec<Action>) {
         self.presence.heard(now, peer);
         self.step(now, out, |this, step| {
-            this.author.batches.offer(step, &this.collector, [peer].into_iter(), now);
+            let digests = this.author.batches.uncertified();
+            this.author.batches.offer(step, &this.collector, [peer].into_iter(), &digests);
         });
     }
 
@@ -253,12 +255,12 @@ impl Dissemination {
         let step = &mut Step { now, limits: self.limits, out };
         let answer = handle(self, step);
         self.writes.retry(step);
+        self.chase_overdue(step);
         if self.writes.has_room()
-            && let Some(batch) = self.author.drain(step, &mut self.presence)
+            && let Some(batch) = self.author.drain(step, &self.committee, &mut self.presence)
         {
             self.publish(step, batch);
         }
-        self.author.batches.offer_overdue(step, &self.collector);
         self.start_checks(step);
         self.short_cut.advance(step);
         self.collector.start_jobs(step);

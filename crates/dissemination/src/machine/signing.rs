@@ -1,15 +1,13 @@
-//! A batch's way from a push to a certificate: check, store, sync, sign, gather (D5 to D10).
+//! A batch's way from a push to our share: check, store, sync, sign (D5 to D7).
 
 use std::collections::BTreeMap;
 
-use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Share, Signature, Timestamp, ValidatorIndex,
-};
+use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Signature, Timestamp, ValidatorIndex};
 
 use super::Dissemination;
 use crate::action::Step;
 use crate::holdings::{OwnShare, Payload, Stage};
-use crate::job::{Assembled, Work};
+use crate::job::Work;
 use crate::{Action, BatchShare, Message};
 
 /// The shares that answer an offer must fit one message. The rest is offered again.
@@ -207,40 +205,9 @@ impl Dissemination {
         }
         for (author, shares) in by_author {
             self.short_cut.share(&shares);
-            self.on_shares(step.now, self.limits.me, &shares);
+            self.on_shares(step, self.limits.me, &shares);
             if author != self.limits.me {
                 step.send(author, Message::Shares(shares));
-            }
-        }
-    }
-
-    pub(super) fn on_shares(
-        &mut self,
-        now: Timestamp,
-        signer: ValidatorIndex,
-        shares: &[BatchShare],
-    ) {
-        let is_leading = self.short_cut.leader == Some(self.limits.me);
-        for &BatchShare { digest, signature } in shares {
-            let share = Share { signer, signature };
-            match self.holdings.get(&digest) {
-                Some(held) if held.stage() > Stage::Uncertified => {}
-                Some(held) if is_leading || held.header.author == self.limits.me => {
-                    self.collector.add(&self.committee, digest, &held.header, share);
-                }
-                None if is_leading => self.early_shares.keep(now, digest, share),
-                _ => {}
-            }
-        }
-    }
-
-    pub(super) fn on_assembled(&mut self, step: &mut Step, assembled: Assembled) {
-        self.collector.job_finished(&self.committee, &assembled);
-        for certificate in assembled.certificates {
-            let digest = certificate.statement.digest();
-            if self.holdings.get(&digest).is_some_and(|held| held.stage() < Stage::Committed) {
-                self.certified(step, digest, &certificate.statement, Stage::Certified);
-                step.out.push(Action::Certified(certificate));
             }
         }
     }

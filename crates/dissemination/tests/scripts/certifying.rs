@@ -1,7 +1,7 @@
 //! From a batch to its certificate.
 
 use tidewater_dissemination::{BatchShare, Message};
-use tidewater_protocol::{Batch, Transfer, TransferOrder, ValidatorIndex};
+use tidewater_protocol::{Batch, Excused, Transfer, TransferOrder, ValidatorIndex};
 use tidewater_testkit::TestNetwork;
 
 use crate::cluster::{Cluster, Disk, ms};
@@ -56,16 +56,20 @@ pub fn forged(transfer: &Transfer) -> Transfer {
 #[test]
 fn d5_a_forged_transfer_gets_no_certificate_even_with_f_liars_signing() {
     for size in [4, 5, 6, 7, 10] {
-        for attempt in 0..20 {
+        for excused_bits in 0..1 << size {
             let mut cluster = Cluster::new(size);
             let committee = cluster.network.committee.clone();
-            let forgery = forged(&cluster.network.transfer(0, 1, 1 + attempt));
-            let batch = cluster.network.batch(0, cluster.now, &[forgery]);
+            let excused =
+                Excused::only(committee.members().filter(|it| excused_bits >> it.0 & 1 == 1));
+            let forgery = forged(&cluster.network.transfer(0, 1, 1));
+            let batch = cluster.network.batch(0, cluster.now, &[forgery]).excusing(excused);
             for honest in committee.max_faulty()..size {
                 cluster.deliver(0, honest as u16, Message::Push(batch.clone()));
             }
-            let honest_shares = cluster.sent_of("shares").count();
-            assert!(honest_shares + committee.max_faulty() < committee.quorum());
+            let fooled = cluster.sent_of("shares").map(|sent| ValidatorIndex(sent.from));
+            let signers = committee.members().take(committee.max_faulty()).chain(fooled);
+            let best_attempt = cluster.network.signed_by(*batch.header(), signers);
+            assert!(best_attempt.check(&committee).is_err(), "{excused:?} of {size}");
         }
     }
 }
@@ -160,27 +164,58 @@ fn d10_credit_buys_one_copy_for_each_offer() {
     assert_eq!(cluster.sent_of("push").count(), 4);
 }
 
-/// Who signs a forgery is exactly who does not check.
+fn checkers_of(cluster: &Cluster, batch: &Batch) -> Vec<u16> {
+    let members = cluster.network.committee.members();
+    members.filter(|&it| !batch.header().excused.contains(it)).map(|it| it.0).collect()
+}
+
 #[test]
-fn d8_every_quorum_holds_f_plus_one_checkers_and_the_work_is_shared_evenly() {
-    for size in 2..=13 {
-        let mut spared = vec![0; size];
-        let committee = Cluster::new(size).network.committee;
-        for attempt in 0..120 {
-            let mut cluster = Cluster::new(size);
-            let forgery = forged(&cluster.network.transfer(0, 1, 1 + attempt));
-            let batch = cluster.network.batch(1, cluster.now, &[forgery]);
-            for peer in (0..size as u16).filter(|&peer| peer != 1) {
-                cluster.deliver(1, peer, Message::Push(batch.clone()));
-            }
-            cluster.sent_of("shares").for_each(|sent| spared[usize::from(sent.from)] += 1);
-            let unchecked = cluster.sent_of("shares").count();
-            assert_eq!(committee.quorum() - unchecked, committee.one_honest(), "of {size}");
+fn d8_a_first_batch_names_enough_checkers_for_any_quorum_and_later_ones_few() {
+    for (size, at_first, later) in
+        [(1, 1, 1), (3, 2, 1), (4, 3, 2), (16, 11, 7), (100, 67, 40), (130, 109, 54)]
+    {
+        let mut cluster = Cluster::new(size);
+        for _ in 0..2 {
+            cluster.submit_one(0);
+            cluster.wait(ms(200));
         }
-        let mean = spared.iter().sum::<usize>() / (size - 1);
-        spared.remove(1);
-        assert!(spared.iter().all(|&times| times >= mean / 2), "{spared:?}");
+        let stored = cluster.nodes[0].stored.values();
+        let mut counts: Vec<_> = stored.map(|batch| checkers_of(&cluster, batch).len()).collect();
+        counts.sort_unstable();
+        assert!(counts[0] <= later && counts[1] <= at_first, "{counts:?} of {size}");
+        assert_eq!(cluster.certified.len(), 2);
     }
+}
+
+#[test]
+fn d8_the_checking_goes_round_those_who_answer() {
+    let mut cluster = Cluster::new(10);
+    cluster.lose(|sent| sent.from >= 7);
+    let mut turns = [0; 10];
+    for _ in 0..61 {
+        cluster.submit_one(0);
+        cluster.run(ms(50));
+    }
+    for batch in &cluster.batches_by(0)[1..] {
+        checkers_of(&cluster, batch).into_iter().for_each(|it| turns[usize::from(it)] += 1);
+    }
+    assert_eq!(turns, [60, 30, 30, 30, 30, 30, 30, 0, 0, 0]);
+}
+
+#[test]
+fn d8_a_batch_whose_checkers_have_gone_is_replaced_once() {
+    let mut cluster = Cluster::new(4);
+    cluster.submit_one(0);
+    cluster.run(ms(50));
+    cluster.lose(|sent| sent.from == 1);
+    for _ in 0..100 {
+        cluster.submit_one(0);
+        cluster.run(ms(50));
+    }
+    cluster.run(ms(1_000));
+    assert_eq!(cluster.nodes[2].log.len(), 101);
+    let abandoned = cluster.status(2).windows[0].batches;
+    assert!((1..=15).contains(&abandoned), "only what was sealed before it was noticed");
 }
 
 fn lead(cluster: &mut Cluster, leader: u16) {

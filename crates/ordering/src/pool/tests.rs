@@ -19,6 +19,7 @@ fn certificate(author: u16, number: u64) -> Verified<Certificate> {
         transfer_count: 1,
         size_bytes: 200,
         payload_digest: Digest::default(),
+        excused: Default::default(),
     })
 }
 

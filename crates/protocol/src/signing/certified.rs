@@ -16,6 +16,9 @@ pub enum SignatureError {
         /// How many must.
         required: usize,
     },
+    /// Enough signed, but too many of them were excused from checking.
+    #[error("too few of the signers had to check what they signed")]
+    TooFewCheckers,
     /// The named validators did not sign this, on this network.
     #[error("the signature is not that of the named validators of this network")]
     Invalid,
@@ -93,6 +96,9 @@ impl<S: Statement> Certified<S> {
         let (signers, required) = (self.signers.len(), committee.required(S::THRESHOLD));
         if signers < required {
             return Err(SignatureError::TooFewSigners { signers, required });
+        }
+        if !self.statement.is_vouched_for_by(&self.signers, committee) {
+            return Err(SignatureError::TooFewCheckers);
         }
         let message = committee.message(&self.statement);
         Ok(Claim { signers: self.signers.clone(), message, signature: self.signature })

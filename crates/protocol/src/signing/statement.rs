@@ -2,6 +2,8 @@
 
 use borsh::BorshSerialize;
 
+use crate::{Committee, SignerSet};
+
 /// Every kind of thing that a validator signs. The kind is part of the signed
 /// bytes, and this one list keeps two kinds from sharing a number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
@@ -42,4 +44,9 @@ pub trait Statement: BorshSerialize {
     const KIND: Kind;
     /// How many signers certify it.
     const THRESHOLD: Threshold;
+
+    /// Whether these signers, who are enough in number, are also the right ones.
+    fn is_vouched_for_by(&self, _signers: &SignerSet, _committee: &Committee) -> bool {
+        true
+    }
 }

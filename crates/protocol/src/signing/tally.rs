@@ -56,6 +56,7 @@ impl<S: Statement + Clone> Tally<S> {
     /// Whether there are enough shares, should they all be good.
     pub fn is_full(&self, committee: &Committee) -> bool {
         self.shares.len() >= committee.required(S::THRESHOLD)
+            && self.statement.is_vouched_for_by(&self.signers, committee)
     }
 
     /// The sum of the shares, unchecked, for a caller that checks many at once.

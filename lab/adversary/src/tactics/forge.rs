@@ -8,8 +8,8 @@ use tidewater_dissemination::Message::{Push, Shares};
 use tidewater_ordering::Message::{Certificates, CommitVote, Standing, Timeout, Vote};
 use tidewater_ordering::{self as ordering, TimeoutCertificate};
 use tidewater_protocol::{
-    self as protocol, Block, BlockHeader, Certified, Commit, Rank, Signature, Statement, Transfer,
-    TransferOrder, ValidatorIndex, codec,
+    self as protocol, Block, BlockHeader, Certified, Commit, Excused, Rank, Signature, Statement,
+    Transfer, TransferOrder, ValidatorIndex, codec,
 };
 use tidewater_scenario::FaultKind::Forge as KIND;
 use tidewater_validator::{CatchUpMessage, Machine, Message, ResultsMessage};
@@ -64,7 +64,7 @@ impl Tactic for Forge {
 
     fn strike(&mut self, agent: &mut Agent, _: &dyn Machine) -> Option<Duration> {
         if let Some(seen) = &self.transfer {
-            let batch = agent.seal([&theft(agent, seen)]);
+            let batch = agent.seal([&theft(agent, seen)]).excusing(victims(agent));
             let certificate = counterfeit(agent, *batch.header());
             agent.publish(batch);
             agent.send(agent.everyone(), Message::Ordering(Certificates(vec![certificate])));
@@ -77,6 +77,14 @@ impl Tactic for Forge {
         }
         Some(INTERVAL)
     }
+}
+
+/// Mostly all the honest, who then sign the theft unseen. Now and then one has to look.
+fn victims(agent: &mut Agent) -> Excused {
+    let members = agent.committee().members();
+    let witness = ValidatorIndex(agent.random.random_range(0..4 * members.len() as u16));
+    let me = agent.me();
+    Excused::all_but(members.filter(|&it| it == me || it == witness || agent.colludes_with(it)))
 }
 
 /// A larger payment from the same wallet, under the signature of the one that was seen.

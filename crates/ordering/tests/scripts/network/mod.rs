@@ -201,6 +201,7 @@ impl Network {
             transfer_count: 1,
             size_bytes: 200,
             payload_digest: Digest::of("payload", &self.counter),
+            excused: Default::default(),
         })
     }
 

@@ -1,0 +1,74 @@
+//! Whom an author excuses from checking its batch's client signatures (D8).
+//!
+//! Whatever it chooses is safe, because a certificate needs f+1 signers who
+//! were not excused. The choice decides only how much work the committee does,
+//! and whether the batch gets its certificate.
+
+use tidewater_protocol::{Committee, Excused, SignerSet, Timestamp, ValidatorIndex};
+
+use crate::action::Step;
+
+/// One more checker is named for each so many that are needed, so that a lost
+/// packet or a slow disk at one of them holds nothing up.
+const NEEDED_FOR_EACH_SPARE: usize = 5;
+
+#[derive(Default)]
+pub(crate) struct Checkers {
+    /// The first quorum to sign our last batch, which is likely to be up and near.
+    prompt: Vec<ValidatorIndex>,
+    prompt_until: Timestamp,
+    cautious_until: Timestamp,
+    /// Where the next choice begins, so that the work goes round.
+    start: usize,
+}
+
+impl Checkers {
+    pub fn answered(&mut self, step: &Step, signers: &SignerSet) {
+        self.prompt = signers.iter().filter(|&signer| signer != step.limits.me).collect();
+        self.prompt_until = step.now + step.limits.target_delay();
+    }
+
+    /// A batch has a quorum of shares and too few from its checkers. It takes up our window at
+    /// our peers until it expires, and until then we risk no more of them.
+    pub fn failed(&mut self, step: &Step) {
+        self.cautious_until = step.now + step.limits.batch_lifetime;
+    }
+
+    pub fn is_cautious(&self, now: Timestamp) -> bool {
+        now < self.cautious_until
+    }
+
+    pub fn choose(&mut self, step: &Step, committee: &Committee) -> Excused {
+        self.start = self.start.wrapping_add(1);
+        if step.now < self.prompt_until && !self.is_cautious(step.now) {
+            self.all_but_a_few(step, committee)
+        } else {
+            self.no_more_than_any_quorum_can_spare(step, committee)
+        }
+    }
+
+    fn all_but_a_few(&self, step: &Step, committee: &Committee) -> Excused {
+        let others = committee.max_faulty() + committee.one_honest() / NEEDED_FOR_EACH_SPARE;
+        let named = self.in_turn(&self.prompt, step).take(others).chain([step.limits.me]);
+        Excused::all_but(named)
+    }
+
+    fn no_more_than_any_quorum_can_spare(&self, step: &Step, committee: &Committee) -> Excused {
+        let spare = committee.quorum() - committee.one_honest();
+        let places = committee.size().div_ceil(Excused::PLACES);
+        let peers: Vec<_> = step.limits.peers().collect();
+        Excused::only(self.in_turn(&peers, step).take(spare / places))
+    }
+
+    /// Neighbouring authors and consecutive batches begin far apart.
+    fn in_turn<'a>(
+        &self,
+        validators: &'a [ValidatorIndex],
+        step: &Step,
+    ) -> impl Iterator<Item = ValidatorIndex> + use<'a> {
+        const LARGE_PRIME: usize = 1_000_003;
+        let turn = (self.start + step.limits.me.as_usize()).wrapping_mul(LARGE_PRIME);
+        let (before, after) = validators.split_at(turn % validators.len().max(1));
+        after.iter().chain(before).copied()
+    }
+}

@@ -1,0 +1,70 @@
+//! From shares to a certificate, and what an author does when they do not come (D8 to D10).
+
+use tidewater_protocol::{BatchDigest, Share, ValidatorIndex};
+
+use super::Dissemination;
+use crate::action::Step;
+use crate::holdings::Stage;
+use crate::job::Assembled;
+use crate::{Action, BatchShare};
+
+impl Dissemination {
+    pub(super) fn on_shares(&mut self, step: &Step, signer: ValidatorIndex, shares: &[BatchShare]) {
+        let is_leading = self.short_cut.leader == Some(self.limits.me);
+        for &BatchShare { digest, signature } in shares {
+            let share = Share { signer, signature };
+            let Some(held) = self.holdings.get(&digest) else {
+                if is_leading {
+                    self.early_shares.keep(step.now, digest, share);
+                }
+                continue;
+            };
+            let is_ours = held.header.author == self.limits.me;
+            if held.stage() == Stage::Uncertified && (is_ours || is_leading) {
+                let makes_quorum = self.collector.add(&self.committee, digest, &held.header, share);
+                if makes_quorum && is_ours {
+                    self.on_quorum(step, digest);
+                }
+            }
+        }
+    }
+
+    fn on_quorum(&mut self, step: &Step, digest: BatchDigest) {
+        let signers = self.collector.signers(&digest).expect("a share has just been added");
+        self.author.checkers.answered(step, signers);
+        if self.author.checkers.is_cautious(step.now) {
+            self.replace_if_stuck(step, &digest);
+        }
+    }
+
+    /// Offers our overdue batches again. If one of them waits only for its checkers, they are
+    /// taken to be gone, and no other batch waits for them any longer.
+    pub(super) fn chase_overdue(&mut self, step: &mut Step) {
+        let Some(mut overdue) = self.author.batches.overdue(step) else { return };
+        let is_stuck = |digest: &mut _| self.collector.lacks_checkers(&self.committee, digest);
+        if overdue.extract_if(.., is_stuck).count() > 0 {
+            self.author.checkers.failed(step);
+            for digest in self.author.batches.uncertified() {
+                self.replace_if_stuck(step, &digest);
+            }
+        }
+        self.author.batches.offer(step, &self.collector, step.limits.peers(), &overdue);
+    }
+
+    fn replace_if_stuck(&mut self, step: &Step, digest: &BatchDigest) {
+        if self.collector.lacks_checkers(&self.committee, digest) {
+            self.author.batch_again(step.now, digest);
+        }
+    }
+
+    pub(super) fn on_assembled(&mut self, step: &mut Step, assembled: Assembled) {
+        self.collector.job_finished(&self.committee, &assembled);
+        for certificate in assembled.certificates {
+            let digest = certificate.statement.digest();
+            if self.holdings.get(&digest).is_some_and(|held| held.stage() < Stage::Committed) {
+                self.certified(step, digest, &certificate.statement, Stage::Certified);
+                step.out.push(Action::Certified(certificate));
+            }
+        }
+    }
+}
