@@ -15,6 +15,9 @@ const HALF_LIFE: Duration = Duration::from_secs(2);
 /// A client with less than this is forgotten, so a single transfer is soon.
 const LEAST_BYTES: u64 = 100;
 
+/// Being refused is free, so it must not buy a place in memory without limit.
+const MOST_REFUSED_CLIENTS: usize = 16_384;
+
 #[derive(Default)]
 pub(super) struct Appetites {
     bytes: BTreeMap<ClientId, u64>,
@@ -34,7 +37,27 @@ impl Appetites {
         0.5 + 1.5 / (1.0 + over_mean)
     }
 
-    pub fn accepted(&mut self, now: Timestamp, client: ClientId, bytes: u64) {
+    /// Counts one submission. Refusals raise a client to the mean and no higher: it loses the
+    /// favour shown to newcomers, and still cannot be starved by one that gets more than it does.
+    pub fn note(
+        &mut self,
+        now: Timestamp,
+        client: ClientId,
+        accepted_bytes: u64,
+        was_refused: bool,
+    ) {
+        self.forget(now);
+        if accepted_bytes == 0 && (!was_refused || self.bytes.len() >= MOST_REFUSED_CLIENTS) {
+            return;
+        }
+        let mean_bytes = self.total_bytes / self.bytes.len().max(1) as u64;
+        let own_bytes = self.bytes.entry(client).or_default();
+        let raised_bytes =
+            (*own_bytes + accepted_bytes).max(if was_refused { mean_bytes } else { 0 });
+        self.total_bytes += raised_bytes - std::mem::replace(own_bytes, raised_bytes);
+    }
+
+    fn forget(&mut self, now: Timestamp) {
         let halvings = (now.since(self.halved_at).div_duration_f64(HALF_LIFE) as u32).min(63);
         if halvings > 0 {
             self.halved_at = now;
@@ -42,7 +65,5 @@ impl Appetites {
             self.bytes.retain(|_, bytes| *bytes >= LEAST_BYTES);
             self.total_bytes = self.bytes.values().sum();
         }
-        *self.bytes.entry(client).or_default() += bytes;
-        self.total_bytes += bytes;
     }
 }

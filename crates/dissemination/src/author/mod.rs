@@ -32,6 +32,9 @@ use crate::{Admission, ClientId};
 /// for a batch, is refused more (D2).
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
+/// The wait that the queue's length is set for under overload.
+const USUAL_WAIT: Duration = Duration::from_millis(200);
+
 /// What we have saved of the rate cap while idle or stalled may be spent at once.
 const BURST: Duration = Duration::from_millis(1_500);
 
@@ -112,10 +115,9 @@ impl Author {
                 Admission::Accepted
             }
         };
-        let admissions = transfers.into_iter().map(admit).collect();
-        if accepted_bytes > 0 {
-            self.appetites.accepted(step.now, client, accepted_bytes);
-        }
+        let admissions: Vec<_> = transfers.into_iter().map(admit).collect();
+        let was_refused = admissions.iter().any(|&answer| answer != Admission::Accepted);
+        self.appetites.note(step.now, client, accepted_bytes, was_refused);
         admissions
     }
 
@@ -194,7 +196,7 @@ impl Author {
     fn usual_queue_bytes(&self, limits: &Limits) -> u64 {
         let completed_bytes =
             self.window.completed_bytes() + self.hand_off.window.completed_bytes();
-        let wait = LONGEST_WAIT / 2 + 2 * limits.batch_interval();
+        let wait = USUAL_WAIT + limits.batch_interval() * 3 / 2;
         let part = wait.div_duration_f64(limits.target_delay());
         ((completed_bytes as f64 * part) as u64).max(limits.initial_window_bytes())
     }

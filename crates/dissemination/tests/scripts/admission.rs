@@ -113,3 +113,23 @@ fn d15_a_full_disk_stops_admitting_and_signing_until_there_is_room_again() {
     assert!([first, second].iter().all(|id| cluster.nodes[3].log.contains(id)));
     cluster.submit_one(3);
 }
+
+#[test]
+fn d2_under_overload_clients_get_equal_shares_however_much_they_offer() {
+    let mut cluster = Cluster::with(1, |limits| limits.author_rate_bytes_per_s = 1_000_000);
+    let mut taken = [0; 3];
+    for round in 0..2_000 {
+        // They offer ten times, twice and a tenth of the 2,000 a second that there is room for.
+        for (client, count) in [200, 40, 2].into_iter().enumerate() {
+            let transfers = cluster.transfers(count, 500);
+            let answers = cluster.submit(0, client as u64, &transfers);
+            taken[client] += if round < 500 { 0 } else { accepted(&answers) };
+        }
+        cluster.wait(ms(10));
+        cluster.commit();
+    }
+    let [greediest, greedy, modest] = taken;
+    assert_eq!(modest, 3_000);
+    assert!(greediest + greedy > 26_000, "{taken:?}");
+    assert!(greediest.max(greedy) < greediest.min(greedy) * 3 / 2, "{taken:?}");
+}
