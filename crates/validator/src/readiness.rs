@@ -1,4 +1,4 @@
-//! Whether a validator is fit to take transfers and answer questions.
+//! Whether a validator is fit to take transfers and answer questions (C5).
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Whom to ask for something that any peer may have.
+//! Whom to ask for something that any peer may have (C4).
 
 use std::collections::VecDeque;
 

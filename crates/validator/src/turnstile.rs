@@ -1,4 +1,4 @@
-//! Keeps any one peer from making us read more than a little at a time.
+//! Keeps any one peer from making us read more than a little at a time (C4).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -1,6 +1,6 @@
 //! Getting committed blocks that ordering missed, or that the disk has damaged.
 //!
-//! No peer is believed. A height to catch up to comes only from a verified
+//! No peer is believed (C3). A height to catch up to comes only from a verified
 //! certificate, and blocks are taken only under a quorum's commit votes. The
 //! batches that they name are fetched afterwards, by dissemination.
 

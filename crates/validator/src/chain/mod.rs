@@ -1,7 +1,7 @@
 //! Committed blocks on their way to the disk and through the ledger.
 //!
 //! Blocks execute in order, and only once every batch that they name is held
-//! (P4). Commits reach the disk in order: a group is written only after the one
+//! (C1, P4). Commits reach the disk in order: a group is written only after the one
 //! before it is synced, and is written again if the disk was full.
 
 use std::collections::VecDeque;
@@ -15,7 +15,7 @@ use crate::{Action, Restored, Write, Written};
 /// Enough to keep the executor busy while its answers travel back.
 const MAX_EXECUTING: usize = 8;
 /// The most blocks and certificates that wait in memory: about 64 MB, or four
-/// minutes at Kelpline's target. Beyond it ordering is held back.
+/// minutes at Kelpline's target. Beyond it ordering is held back (C2).
 const MAX_BACKLOG: usize = 250_000;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 

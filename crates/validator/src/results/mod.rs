@@ -1,4 +1,4 @@
-//! Gathering the f+1 signatures that turn a block's results into receipts.
+//! Gathering the f+1 signatures that turn a block's results into receipts (R1 to R4).
 //!
 //! Each validator broadcasts its share as soon as it has executed a block. One
 //! that still lacks signatures a little later, because it was slow, cut off or

@@ -1,4 +1,4 @@
-//! Whether most validators are executing blocks well before we do.
+//! Whether most validators are executing blocks well before we do (C5).
 //!
 //! Our clients get their receipts only when *we* have executed, so a slow machine makes them wait
 //! although the network is quick. It serves them best by saying so at once. The measure is relative:
