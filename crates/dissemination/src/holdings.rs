@@ -6,6 +6,7 @@
 //! released from under the log (D11).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Signature, Timestamp, ValidatorIndex};
 
@@ -13,8 +14,9 @@ use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Signature, Timestamp, 
 #[derive(Debug)]
 pub(crate) enum Payload {
     Absent,
-    /// Pushed to us, and waiting for its check or in the middle of it.
-    Unchecked(Batch),
+    /// Pushed to us, and waiting for its check or in the middle of it. The job holds it only
+    /// weakly, so a check that is no longer needed when its turn comes costs nothing.
+    Unchecked(Arc<Batch>),
     /// On its way to the disk, and kept in case the write fails.
     Storing(Batch),
     Stored,

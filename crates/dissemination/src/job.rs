@@ -1,7 +1,7 @@
 //! The work that is too heavy for the thread that owns the state.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use tidewater_protocol::{
     Batch, BatchDigest, BatchError, BatchHeader, Certificate, Certified, Committee, Signature,
@@ -19,8 +19,8 @@ pub struct Job(pub(crate) Work);
 pub struct Outcome(pub(crate) Finding);
 
 pub(crate) enum Work {
-    /// Check a pushed batch, and sign it if it is sound.
-    Check { batch: Batch, signer: Arc<dyn Signer> },
+    /// Check a pushed batch, if that is still wanted, and sign it if it is sound.
+    Check { header: BatchHeader, batch: Weak<Batch>, signer: Arc<dyn Signer> },
     /// Sign a batch that needs no check.
     Sign { header: BatchHeader, signer: Arc<dyn Signer> },
     /// Turn full tallies into certificates.
@@ -33,7 +33,7 @@ pub(crate) enum Work {
 
 #[derive(Debug)]
 pub(crate) enum Finding {
-    Checked { header: BatchHeader, verdict: Result<Signature, BatchError> },
+    Checked { header: BatchHeader, verdict: Option<Result<Signature, BatchError>> },
     Signed { digest: BatchDigest, signature: Signature },
     Assembled(Assembled),
     ParcelChecked { from: ValidatorIndex, size_bytes: u64, transfers: Option<Vec<Pending>> },
@@ -54,13 +54,10 @@ impl Job {
     /// Does the work.
     pub fn run(self, committee: &Committee) -> Outcome {
         Outcome(match self.0 {
-            Work::Check { batch, signer } => {
-                let header = *batch.header();
+            Work::Check { header, batch, signer } => {
                 let sign = |()| signer.share(committee, &header).signature;
-                Finding::Checked {
-                    header,
-                    verdict: check(&batch, committee, signer.index()).map(sign),
-                }
+                let judge = |batch: Arc<Batch>| check(&batch, committee, signer.index()).map(sign);
+                Finding::Checked { header, verdict: batch.upgrade().map(judge) }
             }
             Work::Sign { header, signer } => Finding::Signed {
                 digest: header.digest(),
@@ -83,7 +80,8 @@ impl Job {
     /// certificate, so they should go first.
     pub fn origin(&self) -> Option<ValidatorIndex> {
         match &self.0 {
-            Work::Check { batch, .. } | Work::List(batch) => Some(batch.header().author),
+            Work::Check { header, .. } => Some(header.author),
+            Work::List(batch) => Some(batch.header().author),
             Work::CheckParcel { from, .. } => Some(*from),
             Work::Sign { .. } | Work::Assemble(_) => None,
         }

@@ -108,8 +108,9 @@ impl Limits {
         self.config.target_delay + 2 * self.batch_interval()
     }
 
-    /// What an author may have in flight before anything of its own has executed (D4).
+    /// What an author may have in flight before anything of its own has executed (D4): enough
+    /// for half its cap over a wide-area network, so that a sudden load is not refused.
     pub fn initial_window_bytes(&self) -> u64 {
-        self.bytes_in(Duration::from_millis(250).div_f64(self.pace.factor().sqrt()))
+        self.bytes_in(Duration::from_millis(750).div_f64(self.pace.factor()))
     }
 }

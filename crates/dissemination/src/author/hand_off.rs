@@ -75,7 +75,7 @@ impl HandOff {
     }
 
     pub fn has_room(&self, limits: &Limits) -> bool {
-        let initial_bytes = limits.initial_window_bytes() * limits.peer_count() / 2;
+        let initial_bytes = limits.initial_window_bytes() * limits.peer_count() / 4;
         self.window.room_bytes(initial_bytes, MOST_IN_FLIGHT_BYTES) > 0
     }
 

@@ -198,7 +198,7 @@ impl Author {
             self.window.completed_bytes() + self.hand_off.window.completed_bytes();
         let wait = USUAL_WAIT + limits.batch_interval() * 3 / 2;
         let part = wait.div_duration_f64(limits.target_delay());
-        ((completed_bytes as f64 * part) as u64).max(limits.initial_window_bytes())
+        ((completed_bytes as f64 * part) as u64).max(limits.initial_window_bytes() / 3)
     }
 
     fn enqueue(&mut self, now: Timestamp, pending: Pending) {

@@ -29,7 +29,8 @@ impl Window {
 
     /// What more may be sent, in a window that is never larger than `most_bytes`.
     pub fn room_bytes(&self, initial_bytes: u64, most_bytes: u64) -> u64 {
-        (initial_bytes + self.completed_bytes).min(most_bytes).saturating_sub(self.in_flight_bytes)
+        let size_bytes = initial_bytes.max(self.completed_bytes + initial_bytes / 3);
+        size_bytes.min(most_bytes).saturating_sub(self.in_flight_bytes)
     }
 
     pub fn sent(&mut self, bytes: u64) {

@@ -1,6 +1,6 @@
 //! What follows from blocks being proposed, committed and executed (D11, D12).
 
-use tidewater_protocol::{BatchDigest, BatchHeader, Block, Timestamp, TransferId};
+use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Block, Timestamp, TransferId};
 
 use super::Dissemination;
 use crate::Action;
@@ -65,7 +65,7 @@ impl Dissemination {
         self.collector.forget(&digest);
         self.author.batches.certified(&digest);
         if let Payload::Unchecked(batch) = &self.holdings.raise(digest, header, stage).payload {
-            let batch = batch.clone();
+            let batch = Batch::clone(batch);
             self.store(step, batch);
         }
     }

@@ -155,7 +155,7 @@ impl Dissemination {
     /// Handles what a job found.
     pub fn on_outcome(&mut self, now: Timestamp, outcome: Outcome, out: &mut Vec<Action>) {
         self.step(now, out, |this, step| match outcome.0 {
-            Finding::Checked { header, verdict } => this.on_checked(step, &header, verdict.ok()),
+            Finding::Checked { header, verdict } => this.on_checked(step, &header, verdict),
             Finding::Signed { digest, signature } => this.on_signed(step, digest, signature),
             Finding::Assembled(assembled) => this.on_assembled(step, assembled),
             Finding::Listed { digest, ids } => this.on_listed(now, digest, ids),

@@ -1,8 +1,11 @@
 //! A batch's way from a push to our share: check, store, sync, sign (D5 to D7).
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Signature, Timestamp, ValidatorIndex};
+use tidewater_protocol::{
+    Batch, BatchDigest, BatchError, BatchHeader, Signature, Timestamp, ValidatorIndex,
+};
 
 use super::Dissemination;
 use crate::action::Step;
@@ -73,7 +76,7 @@ impl Dissemination {
             self.author.allowance.saw_batch(&self.limits, &header, live_validators);
             self.intake.admit(step, digest, &header);
             self.holdings.raise(digest, &header, Stage::Uncertified).payload =
-                Payload::Unchecked(batch);
+                Payload::Unchecked(Arc::new(batch));
             for share in self.early_shares.take(&digest) {
                 self.collector.add(&self.committee, digest, &header, share);
             }
@@ -127,8 +130,9 @@ impl Dissemination {
             if self.intake.is_shunned(step.now, holding.header.author) {
                 self.reject(&digest);
             } else {
-                self.intake.check_started(batch.header());
-                step.run(Work::Check { batch: batch.clone(), signer: self.signer.clone() });
+                let (header, batch) = (holding.header, Arc::downgrade(batch));
+                self.intake.check_started(&header);
+                step.run(Work::Check { header, batch, signer: self.signer.clone() });
             }
         }
     }
@@ -137,14 +141,15 @@ impl Dissemination {
         &mut self,
         step: &mut Step,
         header: &BatchHeader,
-        signature: Option<Signature>,
+        verdict: Option<Result<Signature, BatchError>>,
     ) {
         let digest = header.digest();
         self.intake.check_finished(header);
         let Some(holding) = self.holdings.get_mut(&digest) else { return };
         let Payload::Unchecked(batch) = &holding.payload else { return };
-        if let Some(signature) = signature {
-            let batch = batch.clone();
+        let Some(verdict) = verdict else { return };
+        if let Ok(signature) = verdict {
+            let batch = Batch::clone(batch);
             holding.share = OwnShare::Signed(signature);
             self.store(step, batch);
         } else {

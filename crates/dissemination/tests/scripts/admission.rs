@@ -40,12 +40,12 @@ fn d2_a_greedy_client_is_refused_while_a_modest_one_goes_first() {
 fn d2_when_nothing_commits_clients_are_soon_refused_and_nothing_accepted_is_lost() {
     let mut cluster = Cluster::with(1, |limits| limits.author_rate_bytes_per_s = 1_000_000);
     let mut taken = Vec::new();
-    for _ in 0..30 {
+    for _ in 0..36 {
         let transfers = cluster.transfers(100, 500);
         taken.push(accepted(&cluster.submit(0, 1, &transfers)));
         cluster.wait(ms(100));
     }
-    assert_eq!(taken[15..], [0; 15]);
+    assert_eq!(taken[21..], [0; 15], "750 ms of the cap in flight, and 250 ms queued");
 
     cluster.run(ms(1_000));
     assert_eq!(cluster.nodes[0].log.len(), taken.iter().sum::<usize>());
@@ -84,16 +84,16 @@ fn d3_a_transfer_whose_deadline_passes_in_the_queue_is_left_out() {
 fn d4_the_window_grows_to_carry_a_steady_load_over_a_slow_network() {
     let mut cluster = Cluster::with(1, |limits| limits.author_rate_bytes_per_s = 1_000_000);
     let mut taken = Vec::new();
-    for _second in 0..8 {
-        for _ in 0..10 {
+    for _commit in 0..8 {
+        for _ in 0..20 {
             let transfers = cluster.transfers(160, 500);
             taken.push(accepted(&cluster.submit(0, 1, &transfers)));
             cluster.wait(ms(100));
         }
         cluster.commit();
     }
-    assert!(taken[..20].contains(&0), "a second's load is three times the first window");
-    assert_eq!(taken[60..], [160; 20]);
+    assert!(taken[..20].contains(&0), "one delay's load is twice the first window");
+    assert_eq!(taken[120..], [160; 40]);
 }
 
 #[test]

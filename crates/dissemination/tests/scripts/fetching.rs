@@ -1,10 +1,12 @@
 //! Getting what was never pushed to us.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use tidewater_dissemination::Message;
 use tidewater_protocol::{Batch, ValidatorIndex};
 
+use crate::certifying::forged;
 use crate::cluster::{Cluster, ms};
 
 /// Certifies batches of validator 0's that only `holders` have.
@@ -166,4 +168,28 @@ fn d14_a_greedy_fetcher_gets_the_budget_at_most_and_others_still_get_their_turn(
 
     cluster.wait(ms(960));
     assert!((64..=72).contains(&served_to(&cluster, 1)), "64 MB a second, and a short burst");
+}
+
+#[test]
+fn d12_a_proposed_batch_goes_to_the_disk_at_once_and_its_queued_check_is_dropped() {
+    let mut cluster = Cluster::new(4);
+    let batch = cluster.batch(0, 1);
+    let forgery =
+        cluster.network.batch(1, cluster.now, &[forged(&cluster.network.transfer(0, 1, 1))]);
+    cluster.waiting_jobs = Some(VecDeque::new());
+    cluster.deliver(0, 3, Message::Push(batch.clone()));
+    cluster.deliver(1, 3, Message::Push(forgery.clone()));
+    let block =
+        cluster.network.block(cluster.network.committee.genesis_block(), cluster.now, &[batch]);
+    cluster.input(3, |machine, now, out| machine.on_seen(now, &block, out));
+    assert_eq!(cluster.nodes[3].stored.len(), 1);
+
+    let mut findings = cluster
+        .waiting_jobs
+        .take()
+        .unwrap()
+        .into_iter()
+        .map(|(_, job)| format!("{:?}", job.run(&cluster.network.committee)));
+    assert!(findings.next().unwrap().contains("verdict: None"));
+    assert!(findings.next().unwrap().contains("BadSignature"));
 }
