@@ -1,11 +1,9 @@
 //! Runs `tidewater` and `curl` in a temporary folder.
 
 use std::io::{BufRead, BufReader, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
@@ -22,10 +20,15 @@ pub const BOB: &str = "localnet/wallets/bob.key";
 
 /// The first of some free ports, below those that the system hands out by itself.
 pub fn free_ports() -> u16 {
-    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(10_000..30_000).into());
     loop {
-        let first = NEXT.fetch_add(PORTS_PER_NETWORK, Ordering::Relaxed);
-        if (first..first + PORTS_PER_NETWORK).all(|it| TcpListener::bind(("0.0.0.0", it)).is_ok()) {
+        let first = rand::random_range(600..1900) * PORTS_PER_NETWORK;
+        // The last stays taken, so that no other test, in any process, picks the same ones.
+        let Ok(claim) = TcpListener::bind(("127.0.0.1", first + PORTS_PER_NETWORK - 1)) else {
+            continue;
+        };
+        let is_free = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
+        if (first..first + PORTS_PER_NETWORK - 1).all(is_free) {
+            std::mem::forget(claim);
             return first;
         }
     }
@@ -166,8 +169,10 @@ impl Localnet {
         self.validator_processes().iter().any(|process| {
             let mut ps = Command::new("ps");
             let state = ps.args(["-o", "stat=", "-p", &process.to_string()]).output().unwrap();
-            // An orphan that has exited stays listed until somebody collects it.
-            state.stdout.trim_ascii().first().is_some_and(|state| *state != b'Z')
+            // An orphan that has exited stays listed, as Z, until somebody collects it. While
+            // it is also marked l, it still has threads, and they hold its ports and its folder.
+            let state = state.stdout.trim_ascii();
+            !state.is_empty() && (!state.starts_with(b"Z") || state.contains(&b'l'))
         })
     }
 }

@@ -20,7 +20,10 @@ fn a_node_logs_json_keeps_a_second_one_out_and_stops_cleanly_on_sigterm() {
     let mut command = folder.command(&format!("node --config {CONFIG}"));
     command.stdin(Stdio::null()).stderr(File::create(folder.path("log")).unwrap());
     let mut node = Process(command.spawn().unwrap());
-    eventually("it is ready", || folder.read("log").contains(r#""readiness":"Ready""#));
+    eventually("it is ready", || {
+        assert!(node.0.try_wait().unwrap().is_none(), "{}", folder.read("log"));
+        folder.read("log").contains(r#""readiness":"Ready""#)
+    });
 
     let second = folder.run(&format!("node --config {CONFIG}"));
     second.assert_fails_with("another process is using the data folder");
