@@ -13,8 +13,8 @@ transfer takes 500 to 800 ms, and the 33 that turn bad are the 33 that the clien
 
 ## The options
 
-The fixed timeouts were a three-line experiment in `Track::judge`, with the same choice of where to
-go next. The p99 is over the 40 s after the fault, the median of 10 seeds.
+The fixed timeouts were a one-line experiment in `Track::judge` (at 087f245), with the same choice of
+where to go next. The p99 is over the 40 s after the fault, the median of 10 seeds.
 
 | send again | p99, 33 censor | p99, 33 silent | repeats a transfer, 15 s stall | repeats a transfer, all take 3 to 4.5 s |
 |---|---|---|---|---|
@@ -44,9 +44,28 @@ The first version (5e50aa1) failed three of its first twelve tests.
 - Then a validator that drops a tenth passed its one trial nine times in ten, won the traffic back,
   and kept p99 at 2.4 s. It now takes 32 trials in a row: p99 799 ms from 10 s on.
 
+Then real processes found what the model had not been asked. After a spell of 2 s latency, a client
+whose two nearest validators froze got no receipt for 14 s. Putting that story into the model gave a
+p99 of 5.9 s, and pulling on it brought out four more faults:
+
+- Probes went to the substitute, on the strength of a proof from before the freeze. They now go to
+  validators drawn at random, and a failure voids every proof but the newest.
+- In a slow spell every transfer is late and overtaken, so that evidence was already in hand when the
+  trouble began. No probe was sent, and a stall after a slow spell repeated 19% of all transfers.
+- One receipt made a substitute, so three lossy ones in a row could cost 10 s. Four now share the
+  traffic for 6 s, and the bad ones show at the same time.
+- When the load ended, nothing could overtake the last stragglers, and they left four at a time. We
+  saw that only on running 100 more seeds than the tests do: 28 s for the worst.
+
+That story now has a p99 of 3.3 s. Over 110 seeds, the p99 after the fault is 2,458 ms with 33 censors
+and 1,651 ms with 33 silent, in the median, and 2,701 ms at worst.
+
 ## What is left
 
-The unluckiest single transfer in those runs takes 7.3 s, since each attempt meets another bad
-validator one time in three. And refused transfers are retried until their deadline, so after a long
+The unluckiest single transfer in those 110 seeds takes 8.8 s, since a random attempt meets another
+bad validator one time in three. In 4 of them, validators that drop a tenth were still spoiling the
+p99 after 10 s.
+
+Refused transfers are retried until their deadline, so after a long
 overload the client's own backlog keeps the validators' queues full until it is through. We could
 hold retries back in favour of new transfers, but only by letting more of the old ones expire.

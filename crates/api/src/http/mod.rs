@@ -6,21 +6,15 @@ mod reads;
 mod schema;
 mod submit;
 
-use axum::extract::DefaultBodyLimit;
-use axum::extract::rejection::{BytesRejection, PathRejection, QueryRejection};
-use axum::http::StatusCode;
+use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::header::CONTENT_TYPE;
 use axum::{Router, routing};
 use bytes::Bytes;
-use tidewater_rpc::MAX_REQUEST_BYTES;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::error::CallError;
-
-/// Hexadecimal doubles the bytes; the rest is room for JSON's punctuation.
-const MAX_BODY_BYTES: usize = 2 * MAX_REQUEST_BYTES + (64 << 10);
 
 #[derive(utoipa::OpenApi)]
 #[openapi(
@@ -62,16 +56,6 @@ pub(crate) fn routes() -> Router {
         .0
         .route("/v1/openapi.json", routing::get(document))
         .fallback(async || CallError::UnknownCall)
-        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-}
-
-impl From<BytesRejection> for CallError {
-    fn from(rejection: BytesRejection) -> Self {
-        match rejection.status() {
-            StatusCode::PAYLOAD_TOO_LARGE => Self::TooLarge,
-            _ => Self::Malformed(rejection.body_text()),
-        }
-    }
 }
 
 impl From<PathRejection> for CallError {

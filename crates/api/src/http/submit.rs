@@ -3,18 +3,22 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use axum::extract::rejection::BytesRejection;
+use axum::body::Body;
 use axum::{Extension, Json};
 use bytes::Bytes;
+use futures_util::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::Transfer;
-use tidewater_rpc::{Answer, MAX_TRANSFERS_PER_REQUEST, Subject};
+use tidewater_rpc::{Answer, MAX_REQUEST_BYTES, MAX_TRANSFERS_PER_REQUEST, Subject};
 use utoipa::ToSchema;
 
 use super::json;
 use crate::error::CallError;
 use crate::service::Service;
 
+/// Hexadecimal doubles the bytes; the rest is room for JSON's punctuation.
+const MAX_BODY_BYTES: usize = 2 * MAX_REQUEST_BYTES + (64 << 10);
+const MAX_DISCARDED_BYTES: usize = 16 * MAX_BODY_BYTES;
 const DEFAULT_WAIT_MS: u64 = 10_000;
 const LONGEST_WAIT_MS: u64 = 60_000;
 /// How long a client that does not wait for receipts waits for the door.
@@ -49,9 +53,9 @@ pub(super) struct Answers {
 )]
 pub(super) async fn submit(
     Extension(service): Extension<Service>,
-    body: Result<Bytes, BytesRejection>,
+    body: Body,
 ) -> Result<Json<Answers>, CallError> {
-    let (transfers, wait_ms) = read(&body?)?;
+    let (transfers, wait_ms) = read(&receive(body).await?)?;
     let mut session = service.session(wait_ms > 0);
     let mut known = HashMap::new();
     let mut note = |answers: Vec<Answer>| {
@@ -73,6 +77,22 @@ pub(super) async fn submit(
         }
     };
     Ok(Json(Answers { answers: (0..).zip(transfers).map(answer).collect() }))
+}
+
+/// An oversized body is read to its end and thrown away. Hanging up on a client
+/// that is still sending resets the connection, and it never sees the error.
+async fn receive(body: Body) -> Result<Vec<u8>, CallError> {
+    let (mut chunks, mut kept, mut size) = (body.into_data_stream(), Vec::new(), 0);
+    let broken = |error: axum::Error| CallError::Malformed(error.to_string());
+    while size <= MAX_DISCARDED_BYTES
+        && let Some(chunk) = chunks.try_next().await.map_err(broken)?
+    {
+        size += chunk.len();
+        if size <= MAX_BODY_BYTES {
+            kept.extend_from_slice(&chunk);
+        }
+    }
+    if size <= MAX_BODY_BYTES { Ok(kept) } else { Err(CallError::TooLarge) }
 }
 
 fn read(body: &[u8]) -> Result<(Vec<Bytes>, u64), CallError> {

@@ -28,9 +28,9 @@ pub(super) struct Flight<W> {
     /// Whether an earlier attempt may still be alive somewhere.
     pub copied: bool,
     delays: u32,
-    /// The endpoints that it left as a probe. They are to blame if it settles
-    /// while they still show no sign of life.
-    pub unanswered_by: Vec<Slot>,
+    /// Where it went first, if it left there as a probe. That endpoint is to
+    /// blame if it settles while the endpoint still shows no sign of life.
+    pub probed_from: Option<Slot>,
     /// The endpoints that called it invalid, each with its reason.
     pub objections: Vec<(Slot, Reason)>,
     /// The last word on it, if that was a refusal.
@@ -56,7 +56,7 @@ impl<W> Flight<W> {
             tried: Vec::new(),
             copied: false,
             delays: 0,
-            unanswered_by: Vec::new(),
+            probed_from: None,
             objections: Vec::new(),
             refusal: None,
         }
@@ -74,6 +74,12 @@ impl<W> Flight<W> {
             }
             self.tried.push(sending.slot);
         }
+    }
+
+    /// Stops counting on the current attempt, although it may yet succeed.
+    pub fn abandon(&mut self) {
+        self.leave();
+        self.copied = true;
     }
 
     /// How long to wait this time: twice as long as the last.

@@ -126,9 +126,7 @@ impl<W> Dispatcher<W> {
         }
         let is_idle =
             |slot: &Slot| self.tracks[*slot].has_been_silent_for(self.tempo.tolerance, now);
-        for culprit in
-            flight.unanswered_by.iter().copied().filter(is_idle).chain(flight.objectors())
-        {
+        for culprit in flight.probed_from.filter(is_idle).into_iter().chain(flight.objectors()) {
             self.roster.strike(culprit, now);
         }
         Some((flight.waiter, flight.fellows))
@@ -163,8 +161,7 @@ impl<W> Dispatcher<W> {
         let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.is_at(slot)) else {
             return;
         };
-        flight.leave();
-        flight.copied = true;
+        flight.abandon();
         if flight.deadline <= now {
             self.fail(id);
         } else {

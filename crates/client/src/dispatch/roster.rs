@@ -1,10 +1,11 @@
 //! What the client has learned about each endpoint, and whom it asks next.
 //!
-//! Traffic goes to the favourite. While that is failing, it goes to one
-//! substitute that has lately earned a receipt; if there is none it is
-//! scattered, because neighbours tend to fail together and scattering finds the
-//! good ones in a single round. The favourite wins its place back with rare
-//! trial transfers, after a probation that grows each time it lets us down.
+//! Traffic goes to the favourite. While that is failing, it goes to a few
+//! substitutes that have lately earned a receipt, and later to the best of
+//! those. If there are none it is scattered, because neighbours tend to fail
+//! together and scattering finds the good ones in a single round. The favourite
+//! wins its place back with rare trial transfers, after a probation that grows
+//! each time it lets us down.
 
 use std::time::{Duration, Instant};
 
@@ -14,9 +15,12 @@ use rand::seq::IteratorRandom;
 
 /// How long a receipt vouches for the endpoint that earned it.
 const PROOF_LIFETIME: Duration = Duration::from_secs(10);
-/// A substitute that fails sooner than this is replaced at random, not by the
-/// next in line: the whole front of the line may be bad.
-const SHORT_TERM: Duration = Duration::from_secs(30);
+/// After a failure, a proof that is this much older than the newest is void.
+const STALE_PROOF_AGE: Duration = Duration::from_millis(500);
+/// One receipt does not show that an endpoint loses nothing, so this many
+/// substitutes share the traffic for this long. The bad ones all show at once.
+const PANEL_SIZE: usize = 4;
+const AUDITION: Duration = Duration::from_secs(6);
 /// At most one transfer in this many is risked on a trial.
 const TRANSFERS_PER_TRIAL: u32 = 200;
 /// A client with few transfers risks one this often.
@@ -54,8 +58,9 @@ struct Standing {
 #[derive(Debug)]
 pub(super) struct Roster {
     standings: Vec<Standing>,
-    /// Who, and since when.
-    substitute: Option<(Slot, Instant)>,
+    /// The substitutes.
+    panel: Vec<Slot>,
+    panel_since: Instant,
     transfers_since_trial: u32,
     last_trial_at: Instant,
     rng: SmallRng,
@@ -74,7 +79,8 @@ impl Roster {
         };
         Self {
             standings: vec![unknown; endpoints],
-            substitute: None,
+            panel: Vec::new(),
+            panel_since: now,
             transfers_since_trial: 0,
             last_trial_at: now,
             rng: SmallRng::seed_from_u64(seed),
@@ -96,12 +102,11 @@ impl Roster {
 
     /// The best endpoint that is not among those `tried`, if any can be reached.
     pub fn best(&mut self, tried: &[Slot], now: Instant) -> Option<Slot> {
-        // A transfer that has been let down twice stops believing in proofs.
-        if tried.len() < 2
-            && let Some(substitute) = self.substitute(tried, now)
-        {
-            return Some(substitute);
-        }
+        self.substitute(tried, now).or_else(|| self.any(tried, now))
+    }
+
+    /// The same, but drawn at random, whatever is proven.
+    pub fn any(&mut self, tried: &[Slot], now: Instant) -> Option<Slot> {
         let all = self.standings.iter().enumerate();
         let awake = all.filter(|(slot, it)| it.rests_until <= now && !tried.contains(slot));
         let trusted = awake.clone().filter(|(_, it)| it.owes == 0).choose(&mut self.rng);
@@ -109,16 +114,27 @@ impl Roster {
     }
 
     fn substitute(&mut self, tried: &[Slot], now: Instant) -> Option<Slot> {
-        let fits = |slot: &Slot| self.standings[*slot].is_proven(now) && !tried.contains(slot);
-        let mut candidates = (0..self.standings.len()).filter(fits);
-        let successor = match self.substitute {
-            Some((slot, _)) if fits(&slot) => return Some(slot),
-            Some((slot, _)) if self.standings[slot].is_proven(now) => return candidates.next(),
-            Some((_, since)) if now - since < SHORT_TERM => candidates.choose(&mut self.rng),
-            _ => candidates.next(),
-        }?;
-        self.substitute = Some((successor, now));
-        Some(successor)
+        self.renew_panel(now);
+        let is_free = |slot: &Slot| self.standings[*slot].rests_until <= now;
+        let fitting = self.panel.iter().copied().filter(is_free).filter(|it| !tried.contains(it));
+        if now - self.panel_since < AUDITION {
+            fitting.choose(&mut self.rng)
+        } else {
+            fitting.min()
+        }
+    }
+
+    fn renew_panel(&mut self, now: Instant) {
+        self.panel.retain(|slot| self.standings[*slot].is_proven(now));
+        if self.panel.is_empty() {
+            self.panel_since = now;
+        }
+        // A latecomer would not be watched for long enough.
+        if self.panel.len() < PANEL_SIZE && now - self.panel_since < AUDITION / 8 {
+            let proven = (0..self.standings.len()).filter(|it| self.standings[*it].is_proven(now));
+            let newcomer = proven.filter(|slot| !self.panel.contains(slot)).choose(&mut self.rng);
+            self.panel.extend(newcomer);
+        }
     }
 
     fn try_out(&mut self, slot: Slot, now: Instant) -> bool {
@@ -143,7 +159,20 @@ impl Roster {
 
     /// The endpoint lost transfers, or was much slower than the others.
     pub fn strike(&mut self, slot: Slot, now: Instant) {
+        if self.standings[slot].owes == 0 {
+            self.forget_stale_proofs();
+        }
         self.standings[slot].strike(TRIALS_AFTER_A_LOSS, now);
+    }
+
+    /// Whatever has hit one endpoint may have hit others since they last served.
+    fn forget_stale_proofs(&mut self) {
+        let newest = self.standings.iter().map(|standing| standing.proven_until).max();
+        for standing in &mut self.standings {
+            if Some(standing.proven_until + STALE_PROOF_AGE) < newest {
+                standing.proven_until = standing.struck_at;
+            }
+        }
     }
 
     /// A closed connection is an honest way to fail, and is soon made up for.
@@ -164,7 +193,7 @@ impl Roster {
 
 impl Standing {
     fn is_proven(&self, now: Instant) -> bool {
-        self.owes == 0 && self.proven_until > now && self.rests_until <= now
+        self.owes == 0 && self.proven_until > now
     }
 
     fn strike(&mut self, trials: u32, now: Instant) {

@@ -42,15 +42,25 @@ impl Tempo {
         Self { patience: MOST_PATIENCE, tolerance: MOST_PATIENCE, frontier: None };
 
     pub fn settled(&mut self, first_sent_at: Instant, now: Instant) {
-        self.frontier = self.frontier.max(Some((first_sent_at, now)));
+        // A stale frontier gives way even to an older transfer: once nothing new
+        // is being sent, those are the only sign that the network moves.
+        let current = self.frontier.filter(|(_, seen_at)| now - *seen_at < self.patience);
+        self.frontier = current.max(Some((first_sent_at, now)));
     }
 
-    /// When the transfer was sent that has overtaken one sent at `sent_at`.
-    /// It must have come back after that one was late: transfers pass each
-    /// other all the time, and the network may have stopped just afterwards.
-    fn overtaker(&self, sent_at: Instant) -> Option<Instant> {
+    /// When the transfer was sent that has overtaken one sent at `sent_at`. It
+    /// must have come back after `trouble_at`: transfers pass each other
+    /// all the time, and the network may have stopped just afterwards.
+    fn overtaker(&self, sent_at: Instant, trouble_at: Instant) -> Option<Instant> {
         let (frontier, seen_at) = self.frontier?;
-        (frontier >= sent_at && seen_at > sent_at + self.patience).then_some(frontier)
+        (frontier >= sent_at && seen_at > trouble_at).then_some(frontier)
+    }
+
+    /// How long an endpoint may say nothing. The usual latency is learned from
+    /// endpoints that answer, so the latest overtaker may know better.
+    fn allowance(&self) -> Duration {
+        let latest = self.frontier.map(|(sent_at, seen_at)| 2 * (seen_at - sent_at));
+        latest.map_or(self.tolerance, |latest| latest.clamp(self.patience, self.tolerance))
     }
 
     /// Follows the median endpoint, which a slow minority cannot move.
@@ -110,7 +120,10 @@ impl Track {
             self.overtaken_at = None;
             return Verdict::Wait;
         };
-        let Some(overtaker) = tempo.overtaker(sent_at) else {
+        let stopped_at = self.progress_at.filter(|at| now - *at > tempo.patience);
+        let late_at = sent_at + tempo.patience;
+        let trouble_at = stopped_at.map_or(late_at, |at| late_at.max(at + tempo.patience / 2));
+        let Some(overtaker) = tempo.overtaker(sent_at, trouble_at) else {
             self.overtaken_at = None;
             return Verdict::Probe;
         };
@@ -122,9 +135,8 @@ impl Track {
         if now - overtaken_at < grace {
             return Verdict::Wait;
         }
-        if now - sent_at > tempo.tolerance
-            && self.has_been_silent_for(tempo.tolerance.max(grace), now)
-        {
+        let allowance = tempo.allowance();
+        if now - sent_at > allowance && self.has_been_silent_for(allowance.max(grace), now) {
             self.overtaken_at = None;
             return Verdict::LostUpTo(now);
         }

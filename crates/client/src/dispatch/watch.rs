@@ -3,8 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Instant;
 
-use tidewater_protocol::TransferId;
-
+use super::flight::Flight;
 use super::track::{Attempt, Verdict};
 use super::{Dispatcher, Slot};
 
@@ -53,10 +52,17 @@ impl<W> Dispatcher<W> {
         }
         candidates.sort_by_key(|attempt| Reverse(self.flights[&attempt.id].first_sent_at));
         for Attempt { id, .. } in candidates.into_iter().take(PROBES) {
-            if let Some(flight) = self.flights.get_mut(&id) {
-                flight.unanswered_by.extend(flight.current.map(|sending| sending.slot));
+            let Some(flight) = self.flights.get_mut(&id) else { continue };
+            if !flight.copied {
+                flight.probed_from = flight.current.map(|sending| sending.slot);
             }
-            self.fail_over(id, now);
+            flight.abandon();
+            self.counters.failovers += 1;
+            // Not to the substitute, which may have failed along with the others.
+            match self.roster.any(&flight.avoided(), now) {
+                None => self.send_again(id, now),
+                target => self.send(id, target, now),
+            }
         }
         self.probed_at = now;
     }
@@ -68,16 +74,10 @@ impl<W> Dispatcher<W> {
         let lost: Vec<Attempt> = attempts.drain(..count).collect();
         for attempt in lost {
             if self.is_live(&attempt) {
-                self.fail_over(attempt.id, now);
+                self.flights.entry(attempt.id).and_modify(Flight::abandon);
+                self.counters.failovers += 1;
+                self.send_again(attempt.id, now);
             }
         }
-    }
-
-    fn fail_over(&mut self, id: TransferId, now: Instant) {
-        let Some(flight) = self.flights.get_mut(&id) else { return };
-        self.counters.failovers += 1;
-        flight.leave();
-        flight.copied = true;
-        self.send_again(id, now);
     }
 }

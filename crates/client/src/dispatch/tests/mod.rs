@@ -192,3 +192,49 @@ fn liars_cannot_borrow_an_honest_refusal_for_another_reason() {
         assert_ne!(world.endings[&0], Err(Failure::Refused(Reason::BadSignature.into())));
     }
 }
+
+/// In the slow spell probes vouch for the neighbours, and long waits come to look normal.
+#[test]
+fn what_was_learned_in_a_slow_spell_does_not_delay_leaving_frozen_validators() {
+    for (size, frozen) in [(7, 2), (100, 33)] {
+        let mut worst_ms = 0;
+        for seed in 0..30 {
+            let mut world = World::new(size, seed);
+            world.latency_ms = 1800..2400;
+            world.offer(4, 10_000);
+            world.latency_ms = 500..800;
+            world.conduct[..frozen].fill(Conduct::Silent);
+            world.offer(4, 20_000);
+            world.drain();
+            worst_ms = worst_ms.max(world.latency_ms(0.99, 10_000));
+        }
+        println!("{frozen} of {size} freeze after a slow spell: worst p99 {worst_ms} ms");
+        assert!(worst_ms < 4000);
+    }
+}
+
+#[test]
+fn a_stall_that_follows_a_slow_spell_causes_no_storm() {
+    for seed in SEEDS {
+        let mut world = World::new(100, seed);
+        world.latency_ms = 1800..2400;
+        world.offer(1, 10_000);
+        world.stalled_until_ms = 25_000;
+        world.offer(1, 20_000);
+        world.drain();
+        println!("slow, then stall: {:.4} repeats a transfer", world.repeats());
+        assert!(world.repeats() < 0.02);
+    }
+}
+
+#[test]
+fn stragglers_are_rescued_together_after_the_last_transfer_has_come_back() {
+    let mut world = World::new(4, 0);
+    world.offer(1, 3000);
+    world.conduct[0] = Conduct::Censors(50);
+    world.offer(1, 200);
+    world.conduct[0] = Conduct::Honest;
+    world.offer(1, 10);
+    world.drain();
+    assert!(world.latency_ms(1.0, 0) < 4000);
+}
