@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Block, Commit, CommitCertificate, Height, Recipients, Round, ValidatorIndex, Verified,
+    Block, Certificate, Commit, CommitCertificate, Height, Recipients, Round, ValidatorIndex,
+    Verified,
 };
 
 use crate::{DoubleVote, Job, Message, VotingRecord};
@@ -23,8 +24,10 @@ pub enum Action {
     Run(Job),
     /// Append the record to the voting log, sync, and report its sequence number.
     Persist(VotingRecord),
-    /// The leader proposed this block and its certificates are sound: its batches may be fetched.
+    /// The leader proposed this block, and this validator has found no fault in its certificates.
     Seen(Arc<Block>),
+    /// These certificates are sound and have been proposed: their batches may be fetched.
+    Named(Vec<Certificate>),
     /// These blocks are final. They follow on from the last commit, adopted ones included.
     Commit(Verified<Commit>),
     /// Blocks are proven final that ordering cannot get by itself. Repeated while that lasts.
@@ -63,7 +66,7 @@ pub struct Status {
     pub proven: Height,
     /// The height committed here.
     pub committed: Height,
-    /// How many timeout certificates have been seen since the start.
+    /// How many rounds have timed out, but for those that were sat out after the start.
     pub failed_rounds: u64,
     /// How many certificates wait here for a block.
     pub waiting_certificates: usize,

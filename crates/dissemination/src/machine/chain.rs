@@ -1,6 +1,8 @@
 //! What follows from blocks being proposed, committed and executed (D11, D12).
 
-use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Block, Timestamp, TransferId};
+use tidewater_protocol::{
+    Batch, BatchDigest, BatchHeader, Block, Certificate, Timestamp, TransferId,
+};
 
 use super::Dissemination;
 use crate::Action;
@@ -9,10 +11,10 @@ use crate::fetch::Urgency;
 use crate::holdings::{Payload, Stage};
 
 impl Dissemination {
-    /// Makes sure of the batches of a proposal whose certificates have been verified.
-    pub fn on_seen(&mut self, now: Timestamp, block: &Block, out: &mut Vec<Action>) {
+    /// Makes sure of batches that have been proposed, and whose certificates are sound.
+    pub fn on_seen(&mut self, now: Timestamp, certificates: &[Certificate], out: &mut Vec<Action>) {
         self.step(now, out, |this, step| {
-            for certificate in block.certificates() {
+            for certificate in certificates {
                 let header = &certificate.statement;
                 let digest = header.digest();
                 // Our own batch stays uncertified here until ordering has had its

@@ -32,7 +32,7 @@ fn d12_a_proposed_batch_is_fetched_after_a_grace() {
     let mut cluster = Cluster::new(4);
     let batch = certify_among(&mut cluster, 0..3, 1).remove(0);
     let block = cluster.propose();
-    cluster.input(3, |machine, now, out| machine.on_seen(now, &block, out));
+    cluster.input(3, |machine, now, out| machine.on_seen(now, block.certificates(), out));
     cluster.wait(ms(99));
     assert_eq!(cluster.sent_of("fetch").count(), 0);
     cluster.wait(ms(1));

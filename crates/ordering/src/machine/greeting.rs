@@ -21,11 +21,26 @@ pub(super) struct Greeting {
     answers: BTreeMap<ValidatorIndex, (Round, Rank)>,
     /// This validator's round trip to a quorum, at best.
     pub reach: Option<Duration>,
+    /// The least by which its other work trailed the chain between the last two pings.
+    strain: Duration,
+    /// The same since the last ping.
+    least_strain: Option<Duration>,
 }
 
 impl Greeting {
     pub fn new(now: Timestamp) -> Self {
-        Self { started_at: now, ping_at: now, answers: BTreeMap::new(), reach: None }
+        Self {
+            started_at: now,
+            ping_at: now,
+            answers: BTreeMap::new(),
+            reach: None,
+            strain: Duration::ZERO,
+            least_strain: None,
+        }
+    }
+
+    pub fn note_strain(&mut self, lag: Duration) {
+        self.least_strain = Some(self.least_strain.map_or(lag, |least| least.min(lag)));
     }
 }
 
@@ -33,6 +48,7 @@ impl Ordering {
     pub(super) fn ping(&mut self) {
         if self.is_due(self.greeting.ping_at) {
             self.measure_reach();
+            self.greeting.strain = self.greeting.least_strain.take().unwrap_or_default();
             self.send(Recipients::All, Message::Ping(self.now));
             let is_awake = self.safety.fence().is_some();
             let wait = if is_awake { self.survey.interval() } else { HANDSHAKE_RETRY };
@@ -48,10 +64,11 @@ impl Ordering {
         }
     }
 
-    /// This validator's round trip to a quorum, if it could lead well right now.
+    /// This validator's round trip to a quorum and its strain, if it could lead right now.
     pub(super) fn reach_as_leader(&self) -> Option<Duration> {
         let is_in_step = self.rejoined_at().is_some() && !self.is_lagging();
-        self.greeting.reach.filter(|_| is_in_step && self.safety.takes_part_in(self.turn.round))
+        let reach = self.greeting.reach? + self.greeting.strain;
+        (is_in_step && self.safety.takes_part_in(self.turn.round)).then_some(reach)
     }
 
     pub(super) fn on_ping(&mut self, from: ValidatorIndex, pinged_at: Timestamp) {

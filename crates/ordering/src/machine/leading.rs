@@ -89,7 +89,7 @@ impl Ordering {
         self.send(Recipients::All, Message::Proposal(proposal));
         self.on_voted(&block, record);
         self.follow(block.reference()).expect("the block is a child of the tip");
-        self.actions.push(Action::Seen(block));
+        self.actions.extend([Action::Named(block.certificates().to_vec()), Action::Seen(block)]);
     }
 
     /// This validator's last proposal, while it leads the round.

@@ -5,6 +5,7 @@
 //! file beside this one holds the steps of one concern.
 
 mod certificates;
+mod checking;
 mod commits;
 mod deposing;
 mod fetching;
@@ -67,6 +68,8 @@ pub struct Ordering {
     intake: Intake,
     /// Proposals that cannot be placed until the proofs beside them are verified.
     early: BTreeMap<ValidatorIndex, VecDeque<Proposal>>,
+    /// How many jobs are verifying certificates of the leader's blocks.
+    running_parts: usize,
     claims: Claims,
     fetches: Fetches,
 
@@ -121,6 +124,7 @@ impl Ordering {
             collector: None,
             intake: Intake::new(max_backlog),
             early: BTreeMap::new(),
+            running_parts: 0,
             claims: Claims::default(),
             fetches: Fetches::default(),
             greeting: Greeting::new(now),
@@ -150,6 +154,12 @@ impl Ordering {
     /// Who will propose the next block, as far as this validator can tell.
     pub fn next_proposer(&self) -> Option<ValidatorIndex> {
         self.collector
+    }
+
+    /// Tells how far this validator's other work trails the chain. A lag that lasts makes
+    /// it rank as a leader as if it were that much further away.
+    pub fn set_strain(&mut self, lag: Duration) {
+        self.greeting.note_strain(lag);
     }
 
     /// The first height committed above the rounds that were sat out after the start.
@@ -189,6 +199,7 @@ impl Ordering {
         self.place_proposals();
         self.commit();
         self.hold_lottery();
+        self.check_blocks();
         self.vote();
         self.lead();
         self.check_certificates();

@@ -181,6 +181,7 @@ impl Ordering {
         if !self.votes.decide(block.rank()) {
             return self.safety.observe_certified(qc);
         }
+        self.on_block_vouched_for(block);
         if self.turn.leader.is_none() {
             self.keep_winning_candidate(&qc.statement);
         }

@@ -1,36 +1,15 @@
-//! Taking in the leader's blocks, and verifying their certificates.
-//!
-//! The checks of several blocks, and of the parts of one, run side by side.
+//! Taking in proposals, which may come too early, too late, or from the wrong validator.
 
 use std::sync::Arc;
 
 use tidewater_protocol::{Block, ValidatorIndex};
 
 use super::Ordering;
+use super::checking::Slot;
 use super::leading::MAX_UNCERTIFIED;
-use crate::job::Task;
-use crate::{Action, Proposal};
+use crate::Proposal;
 
 const MAX_EARLY_PER_PEER: usize = 4;
-/// Fewer certificates than this in one check would waste its fixed cost.
-const MIN_PART: usize = 8;
-const MAX_PARTS: usize = 4;
-
-/// A block of the leader's, on its way to a vote.
-#[derive(Debug)]
-pub(super) struct Slot {
-    pub block: Arc<Block>,
-    /// Tells this slot from an earlier one for the same block, whose checks may still be running.
-    pub number: u64,
-    pub unchecked_parts: usize,
-    pub is_rejected: bool,
-}
-
-impl Slot {
-    pub fn is_sound(&self) -> bool {
-        self.unchecked_parts == 0 && !self.is_rejected
-    }
-}
 
 impl Ordering {
     /// The most certificates in a block. Room for four from every author drains a
@@ -109,34 +88,10 @@ impl Ordering {
     }
 
     pub(super) fn open_slot(&mut self, block: Arc<Block>) {
-        let certificates = block.certificates().iter();
-        let unknown = certificates.filter(|&named| self.pool.get(named) != Some(named));
-        let unknown: Vec<_> = unknown.cloned().collect();
-        let parts = unknown.chunks(unknown.len().div_ceil(MAX_PARTS).max(MIN_PART));
         self.slots_opened += 1;
-        let number = self.slots_opened;
-        let slot =
-            Slot { block: block.clone(), number, unchecked_parts: parts.len(), is_rejected: false };
-        for part in parts {
-            let (from, certificates) = (block.header().proposer, part.to_vec());
-            self.run(Task::BlockPart { from, slot: number, certificates });
-        }
-        if slot.is_sound() {
-            self.actions.push(Action::Seen(block.clone()));
-        }
-        self.turn.slots.insert(block.height(), slot);
+        self.turn.slots.insert(block.height(), Slot::new(block, self.slots_opened));
         // A validator that lags commits nothing, so nothing else would clear its slots.
         let certified = self.safety.standing().certified_rank().height;
         self.turn.slots = self.turn.slots.split_off(&(certified - MAX_UNCERTIFIED));
-    }
-
-    pub(super) fn on_part_checked(&mut self, number: u64, is_sound: bool) {
-        let slot = self.turn.slots.values_mut().find(|slot| slot.number == number);
-        let Some(slot) = slot else { return };
-        slot.unchecked_parts -= 1;
-        slot.is_rejected |= !is_sound;
-        if slot.is_sound() {
-            self.actions.push(Action::Seen(slot.block.clone()));
-        }
     }
 }

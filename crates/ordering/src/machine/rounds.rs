@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tidewater_protocol::{Height, Rank, Round, Timestamp, ValidatorIndex, Vote};
 
 use super::Ordering;
-use super::proposals::Slot;
+use super::checking::Slot;
 use super::recovery::Recovery;
 use crate::safety::Safety;
 
@@ -72,7 +72,7 @@ impl Ordering {
             let is_to_blame = was_watching && round == old_round.next();
             self.succession.on_failure(old_leader.filter(|_| is_to_blame), self.now);
             self.timing.on_round_failed();
-            self.failed_rounds += 1;
+            self.failed_rounds += u64::from(was_watching);
             self.pool.start_over();
             self.turn.progressed_at = self.now;
             self.turn.recovery = Some(Recovery::new(self.now));

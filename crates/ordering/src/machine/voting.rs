@@ -1,7 +1,7 @@
 //! Voting for the leader's blocks, one after another, without waiting for their QCs.
 //!
 //! Whether a vote is safe is for [`crate::safety`] to say. Here it is decided
-//! whether the block is valid (V1 to V3). Voting never waits for payloads.
+//! whether the block is valid (V1 to V4). Voting never waits for payloads.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

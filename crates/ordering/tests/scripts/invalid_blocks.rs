@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewater_ordering::{Message, Proposal};
 use tidewater_protocol::{Block, BlockHeader, Certificate, ValidatorIndex};
 
-use crate::network::{Network, ms};
+use crate::network::{Network, Node, ms};
 
 /// A block that the leader could have proposed, and a certificate that is already committed.
 struct Draft {
@@ -15,10 +15,19 @@ struct Draft {
     parent: Arc<Block>,
 }
 
-/// Whether a follower votes at once for the leader's next block, after `spoil` has changed it.
+/// Whether anyone votes at once for the leader's next block, after `spoil` has changed it.
 fn gets_a_vote(spoil: impl FnOnce(&mut Draft, &mut Network)) -> bool {
+    votes_for(spoil) > 0
+}
+
+/// Whether the three followers' votes and the lying leader's own would make a QC.
+fn could_be_certified(spoil: impl FnOnce(&mut Draft, &mut Network)) -> bool {
+    votes_for(spoil) + 1 >= 3
+}
+
+fn votes_for(spoil: impl FnOnce(&mut Draft, &mut Network)) -> usize {
     let mut network = Network::local(4);
-    let (leader, voter) = (network.leader(), network.followers()[0]);
+    let leader = network.leader();
     network.order_within(ms(100), leader);
     network.run(ms(50));
     network.crash(leader);
@@ -31,21 +40,22 @@ fn gets_a_vote(spoil: impl FnOnce(&mut Draft, &mut Network)) -> bool {
         Draft { header, certificates, committed: parent.certificates()[0].clone(), parent };
     spoil(&mut draft, &mut network);
 
-    is_voted_for(&mut network, voter, Block::new(draft.header, draft.certificates))
+    count_votes(&mut network, Block::new(draft.header, draft.certificates))
 }
 
-fn is_voted_for(network: &mut Network, voter: u16, block: Block) -> bool {
-    let block = Arc::new(block);
-    let standing = network.standing(voter);
+fn count_votes(network: &mut Network, block: Block) -> usize {
+    let (block, standing) = (Arc::new(block), network.standing(network.running()[0]));
     let proposal = Proposal { block: block.clone(), standing, ticket: None };
-    network.inject(block.header().proposer.0, voter, Message::Proposal(proposal));
+    network.inject_everywhere(block.header().proposer.0, Message::Proposal(proposal));
     network.run(ms(300));
-    network.node(voter).disk.records.iter().any(|record| record.block.as_ref() == Some(&block))
+    let has_voted =
+        |node: &&Node| node.disk.records.iter().any(|it| it.block.as_ref() == Some(&block));
+    network.nodes.iter().filter(has_voted).count()
 }
 
 #[test]
-fn a_valid_block_gets_a_vote() {
-    assert!(gets_a_vote(|_, _| {}));
+fn a_valid_block_gets_every_vote() {
+    assert_eq!(votes_for(|_, _| {}), 3);
 }
 
 #[test]
@@ -94,20 +104,22 @@ fn v3_certificates_are_in_force() {
 }
 
 #[test]
-fn v3_every_certificate_is_a_quorums() {
-    assert!(!gets_a_vote(|draft, network| {
-        draft.certificates.extend((0..40).map(|_| network.certificate(1).into_inner()));
-        draft.certificates[37].statement.size_bytes += 1;
-    }));
-    assert!(!gets_a_vote(|draft, network| {
+fn v4_every_certificate_is_a_quorums() {
+    for index in 0..=40 {
+        assert!(!could_be_certified(|draft, network| {
+            draft.certificates.extend((0..40).map(|_| network.certificate(1).into_inner()));
+            draft.certificates[index].statement.size_bytes += 1;
+        }));
+    }
+    assert!(!could_be_certified(|draft, network| {
         let header = draft.certificates[0].statement;
         draft.certificates = vec![network.keys.signed_by(header, [0, 1].map(ValidatorIndex))];
     }));
 }
 
 #[test]
-fn v3_knowing_a_batch_does_not_excuse_a_bad_certificate_for_it() {
-    assert!(!gets_a_vote(|draft, network| {
+fn v4_knowing_a_batch_does_not_excuse_a_bad_certificate_for_it() {
+    assert!(!could_be_certified(|draft, network| {
         let known = network.certificate(2);
         network.running().into_iter().for_each(|index| network.offer_to(index, known.clone()));
         let signature = draft.committed.signature;
@@ -148,7 +160,7 @@ fn l6_a_recovery_round_cannot_be_closed_before_a_commit() {
             proposer: ValidatorIndex(winner),
             successor,
         };
-        is_voted_for(&mut network, voter, Block::new(header, Vec::new()))
+        count_votes(&mut network, Block::new(header, Vec::new())) > 0
     };
     assert!(gets_a_vote_after_the_lottery(None));
     assert!(!gets_a_vote_after_the_lottery(Some(ValidatorIndex(0))));

@@ -114,3 +114,25 @@ fn l2_an_author_whose_clock_is_a_little_ahead_waits_no_longer() {
     network.offer_to(0, network.keys.certify(header));
     network.within(ms(100), |network| network.is_ordered(&header.digest()));
 }
+
+#[test]
+fn l3_a_leader_under_strain_hands_over() {
+    let mut network = Network::local(4);
+    let (strained, failed_rounds) = (network.leader(), network.failed_rounds());
+    for _ in 0..50 {
+        network.node_mut(strained).machine.as_mut().unwrap().set_strain(ms(200));
+        network.load(&network.everyone(), ms(100));
+    }
+    assert_eq!(network.leaders().last(), Some(&strained));
+    assert_eq!(network.failed_rounds(), failed_rounds);
+}
+
+#[test]
+fn v4_a_slow_validator_skips_the_blocks_that_are_certified_without_it() {
+    let mut network = Network::local(7);
+    let (slow, quick) = (network.followers()[0], network.followers()[1]);
+    network.node_mut(slow).slowness = ms(200);
+    network.load(&[network.leader()].repeat(300), ms(1_000));
+    let checks = [slow, quick].map(|index| network.node(index).signature_checks);
+    assert!(checks[0] * 2 < checks[1], "{checks:?}");
+}

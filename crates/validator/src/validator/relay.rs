@@ -20,6 +20,8 @@ impl Validator {
         }
         self.dissemination.set_leader(self.ordering.next_proposer());
         self.chain.advance(now, |digest| self.dissemination.holds(digest), actions);
+        let (committed, executed) = (self.chain.committed(), self.chain.executed());
+        self.ordering.set_strain(committed.timestamp.since(executed.timestamp));
         if let Some(height) = self.ordering.rejoined_at() {
             self.vitals.on_rejoined(height);
         }
@@ -73,9 +75,9 @@ impl Validator {
                 keep_until: record.keep_until(),
                 body: codec::encode(&record),
             })),
-            Asked::Seen(block) => {
-                self.dissemination.on_seen(now, &block, &mut self.from_dissemination);
-                actions.push(Action::Report(Event::Proposed(block)));
+            Asked::Seen(block) => actions.push(Action::Report(Event::Proposed(block))),
+            Asked::Named(certificates) => {
+                self.dissemination.on_seen(now, &certificates, &mut self.from_dissemination);
             }
             Asked::Commit(commit) => self.on_commit(now, commit, actions),
             Asked::Behind { proven, .. } => self.catch_up.on_behind(now, proven),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_ordering::{Action, Message, Ordering, Outcome, VotingRecord};
-use tidewater_protocol::{Commit, Timestamp, ValidatorIndex, Verified};
+use tidewater_protocol::{Certificate, Commit, Timestamp, ValidatorIndex, Verified};
 
 use super::{Letter, Network, ms};
 
@@ -102,6 +102,10 @@ impl Network {
                 newer.into_iter().for_each(|it| self.schedule(ms(100), index, Event::CaughtUp(it)));
             }
             Action::Evidence(evidence) => self.node_mut(index).evidence.push(evidence),
+            Action::Named(certificates) => {
+                Certificate::check_all(&certificates, &self.keys.committee)
+                    .expect("V4: they are sound");
+            }
             Action::Seen(_) => {}
         }
     }
