@@ -181,7 +181,7 @@ fn d12_a_proposed_batch_goes_to_the_disk_at_once_and_its_queued_check_is_dropped
     cluster.deliver(1, 3, Message::Push(forgery.clone()));
     let block =
         cluster.network.block(cluster.network.committee.genesis_block(), cluster.now, &[batch]);
-    cluster.input(3, |machine, now, out| machine.on_seen(now, &block, out));
+    cluster.input(3, |machine, now, out| machine.on_seen(now, block.certificates(), out));
     assert_eq!(cluster.nodes[3].stored.len(), 1);
 
     let mut findings = cluster
