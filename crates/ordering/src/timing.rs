@@ -17,6 +17,7 @@ const MAX_STRETCH: u32 = 12;
 const MAX_BACKOFF: u32 = 8;
 /// Liars can spoil some rounds in a row, so only a longer run suggests that waits are too short.
 const ROUNDS_BEFORE_BACKOFF: u32 = 7;
+const MAX_LAG_OVER_LAST_SYNC: u32 = 8;
 const MIN_BLOCK_INTERVAL: Duration = Duration::from_millis(5);
 /// Every block costs every validator two messages from each of the others.
 const BLOCK_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(500);
@@ -63,8 +64,10 @@ impl Timing {
         self.job_lag = self.blend(self.job_lag, took);
     }
 
+    /// One quick sync shows that a stall is over. A recovery round has only one sync to learn
+    /// from, and a validator that waits longer than the others' rounds last never votes in any.
     pub fn on_sync_done(&mut self, took: Duration) {
-        self.sync_lag = self.blend(self.sync_lag, took);
+        self.sync_lag = self.blend(self.sync_lag, took).min(took * MAX_LAG_OVER_LAST_SYNC);
     }
 
     pub fn on_round_failed(&mut self) {
@@ -110,5 +113,22 @@ impl Timing {
         let backoff = self.rounds_without_commit.saturating_sub(ROUNDS_BEFORE_BACKOFF);
         let wait = least.max(measured);
         (wait + wait / 2 * backoff.min(MAX_BACKOFF)).min(least * MAX_STRETCH)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_testkit::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn the_waits_are_back_to_normal_as_soon_as_the_disk_is() {
+        let config = Config::default();
+        let mut timing = Timing::new(config, &TestNetwork::new(4).committee);
+        (0..20).for_each(|_| timing.on_sync_done(Duration::from_secs(3)));
+        assert!(timing.recovery_window() > config.recovery_window * 3);
+        timing.on_sync_done(Duration::from_millis(5));
+        assert_eq!(timing.recovery_window(), config.recovery_window);
     }
 }
