@@ -55,15 +55,18 @@ impl Keeper {
     }
 
     fn start_sweeps(&mut self) {
-        let (lost_run, is_damaged) = {
+        let (lost_run, is_scrub_due) = {
             let mut trouble = self.shared.trouble.lock();
-            (trouble.lost_run.take(), std::mem::take(&mut trouble.is_damaged))
+            trouble.is_damaged |= self.shared.store.take_loss();
+            // Damage found during a scrub may lie in what it has passed, so another must follow.
+            let is_due = self.scrub.is_none() && std::mem::take(&mut trouble.is_damaged);
+            (trouble.lost_run.take(), is_due)
         };
         let unfilled = self.shared.unfilled.lock().clone();
         if let Some(sealer) = lost_run.filter(|sealer| !unfilled.contains(sealer)) {
             self.rebuild.get_or_insert_with(|| Sweep::over(sealer..sealer.next()));
         }
-        if is_damaged && self.scrub.is_none() {
+        if is_scrub_due {
             let end = self.shared.executed_height().min(self.shared.durable_height()).next();
             let filled_from = if unfilled.is_empty() { Height(1) } else { unfilled.end };
             self.scrub = Some(Sweep::over(filled_from.max(end - SCRUBBED_BLOCKS)..end));

@@ -13,6 +13,7 @@ mod segments;
 mod upkeep;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::BorshDeserialize;
 use parking_lot::{Mutex, RwLock};
@@ -39,6 +40,7 @@ pub struct Log {
     writer: Mutex<Option<RecordWriter>>,
     state: RwLock<State>,
     upkeep: Mutex<Upkeep>,
+    has_lost_records: AtomicBool,
 }
 
 /// What readers see. A record passes from `staged` to `index` in one step.
@@ -54,6 +56,10 @@ struct State {
 impl Log {
     pub fn volume(&self) -> &Volume {
         &self.volume
+    }
+
+    pub fn take_loss(&self) -> bool {
+        self.has_lost_records.swap(false, Ordering::Relaxed)
     }
 
     pub fn options(&self) -> &Options {

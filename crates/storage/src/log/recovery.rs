@@ -34,6 +34,7 @@ impl Log {
             writer: Mutex::default(),
             state: RwLock::new(state),
             upkeep: Mutex::default(),
+            has_lost_records: false.into(),
         };
         let torn_bytes = unindexed_tail.map_or(Ok(0), |last| log.cut_torn_tail(last))?;
         let scanned_segments = log.index_local_segments(local.first().copied().unwrap_or(0))?;

@@ -109,6 +109,7 @@ impl Log {
         let scan = Scan::of(self.volume.seal(&name), &bytes);
         for offset in scan.gaps {
             tracing::error!(file = name, offset, "records are lost to damage");
+            self.has_lost_records.store(true, std::sync::atomic::Ordering::Relaxed);
         }
         let mut table = Table::new();
         let mut released = Vec::new();

@@ -52,6 +52,12 @@ impl Store {
         self.recovery
     }
 
+    /// Whether indexing has had to step over unreadable records since the last call. No read will
+    /// ever call those damaged: they look as if they had never been written.
+    pub fn take_loss(&self) -> bool {
+        self.log.take_loss()
+    }
+
     /// Opens the voting log, which must be done only once, and returns what it holds.
     pub fn open_voting_log(&self) -> Result<(VotingLog, VotingHistory), Error> {
         VotingLog::open(self.log.volume().clone(), self.log.options().voting_file_bytes)
