@@ -85,6 +85,11 @@ impl<'a> World<'a> {
         while self.is_sound() && (load.injector.pending_count > 0 || !load.clients.are_done()) {
             self.advance(STEP, Some(&mut load));
         }
+        // A clock that was set back takes a while to be right, and until then it may cost the quorum.
+        while self.is_sound() && self.hosts.iter().any(|host| host.is_clock_settling(self.around.now())) {
+            self.advance(STEP, Some(&mut load));
+        }
+        load.stability.review(&self.hosts, false, &self.around);
         // The record is closed before the logs are read, so that they must hold all of it.
         let (flights, mut record) = load.clients.close();
         let logs = self.read_back(&flights, &mut record, &mut load);

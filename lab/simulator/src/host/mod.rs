@@ -107,6 +107,11 @@ impl Host {
         self.process.as_deref().filter(|_| !self.condition.is_paused)
     }
 
+    pub fn is_clock_settling(&self, now: tidewater_protocol::Timestamp) -> bool {
+        let skew = Duration::from_micros(self.condition.skew_us.unsigned_abs());
+        self.awake().is_some_and(|process| process.clock_error(now) > skew)
+    }
+
     /// Starts the process, unless it runs or a fault keeps it down.
     pub fn start(&mut self, world: &mut Surroundings<'_>) {
         if self.process.is_some() || self.condition.is_down {

@@ -15,6 +15,10 @@ const LAG_PER_WINDOW_S: u64 = 3;
 #[derive(Default)]
 pub struct Pledges {
     open: BTreeMap<BatchDigest, (BatchHeader, SignerSet)>,
+    /// Those open batches that a block has been proposed with. They wait for no quota (D6).
+    proposed: BTreeSet<BatchDigest>,
+    /// Those who signed for them only after that.
+    uncharged: BTreeSet<(BatchDigest, ValidatorIndex)>,
     committed: BTreeSet<BatchDigest>,
     committed_until: Timestamp,
     /// The oldest that a block has been when each validator learnt of its commit.
@@ -37,10 +41,17 @@ impl Pledges {
                 let until = self.committed_until;
                 let open = self.open.get_mut(&share.digest).filter(|open| open.0.expiry >= until);
                 let is_new = open.is_some_and(|(_, signers)| signers.insert(sender));
+                if is_new && self.proposed.contains(&share.digest) {
+                    self.uncharged.insert((share.digest, sender));
+                }
                 if is_new { holds(store, share.digest) } else { Ok(()) }
             }),
             _ => Ok(()),
         }
+    }
+
+    pub fn on_proposed(&mut self, block: &Block) {
+        self.proposed.extend(block.certificates().iter().map(|it| it.statement.digest()));
     }
 
     /// Closes the pledges that a block settles, and checks that it was entitled to name them.
@@ -74,8 +85,10 @@ impl Pledges {
     pub fn over_quota(&mut self, parameters: &Parameters) -> Vec<(ValidatorIndex, String)> {
         self.open.retain(|_, (header, _)| header.expiry >= self.committed_until);
         let mut usage = BTreeMap::<(ValidatorIndex, ValidatorIndex), (u64, u64)>::new();
-        for (header, signers) in self.open.values() {
-            for signer in signers.iter() {
+        self.proposed.retain(|digest| self.open.contains_key(digest));
+        self.uncharged.retain(|(digest, _)| self.open.contains_key(digest));
+        for (&digest, (header, signers)) in &self.open {
+            for signer in signers.iter().filter(|&it| !self.uncharged.contains(&(digest, it))) {
                 let (batches, bytes) = usage.entry((signer, header.author)).or_default();
                 (*batches, *bytes) = (*batches + 1, *bytes + u64::from(header.size_bytes));
             }
