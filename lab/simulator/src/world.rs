@@ -86,7 +86,9 @@ impl<'a> World<'a> {
             self.advance(STEP, Some(&mut load));
         }
         // A clock that was set back takes a while to be right, and until then it may cost the quorum.
-        while self.is_sound() && self.hosts.iter().any(|host| host.is_clock_settling(self.around.now())) {
+        while self.is_sound()
+            && self.hosts.iter().any(|host| host.is_clock_settling(self.around.now()))
+        {
             self.advance(STEP, Some(&mut load));
         }
         load.stability.review(&self.hosts, false, &self.around);

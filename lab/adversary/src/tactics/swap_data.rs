@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::seq::IndexedMutRandom;
 use tidewater_dissemination::Message::Served;
 use tidewater_ordering::Message::Blocks;
-use tidewater_protocol::{Batch, BatchHeader, Block};
+use tidewater_protocol::{Batch, BatchHeader, Block, Commit};
 use tidewater_scenario::FaultKind::SwapData as KIND;
 use tidewater_validator::{CatchUpMessage, HistoryMessage, HistoryReply, Message, ResultsMessage};
 
@@ -32,7 +32,12 @@ impl Tactic for SwapData {
             Message::Ordering(Blocks(blocks)) => swap_one(agent, blocks),
             Message::CatchUp(CatchUpMessage::Reply(commits)) if !commits.is_empty() => {
                 let chosen = agent.random.random_range(0..commits.len());
-                swap_one(agent, &mut commits[chosen].blocks);
+                let Commit { blocks, proof } = &mut commits[chosen];
+                let tip_only =
+                    blocks.len().saturating_sub(1) * usize::from(agent.random.random::<bool>());
+                swap_one(agent, &mut blocks[tip_only..]);
+                // If the tip was swapped, all now fits together but the signature.
+                proof.statement.0 = blocks.last().map_or(proof.statement.0, |tip| tip.reference());
             }
             Message::Results(ResultsMessage::Certificates(certificates)) => {
                 for certificate in certificates {
@@ -57,7 +62,7 @@ fn look_alike(batch: &Batch) -> Batch {
     Batch::seal(author, not_before, expiry, &transfers)
 }
 
-/// Makes one block skip its batches, and leaves the proof that stands beside it.
+/// Makes one block skip its batches.
 fn swap_one(agent: &mut Agent, blocks: &mut [Arc<Block>]) {
     if !blocks.is_empty() {
         let block = &mut blocks[agent.random.random_range(0..blocks.len())];
