@@ -53,7 +53,7 @@ thing in memory after the accounts, and most of a snapshot.
 
 A bucket without ids writes nothing, or a network that was down for a day would write 86,400 empty
 runs. That made "no run" ambiguous, and "expired" must never rest on it. The record of the block
-that sealed the bucket settles it (L10).
+that sealed the bucket settles it (E10).
 
 ## One chain for three jobs
 

@@ -2,7 +2,7 @@
 //!
 //! An issuer's account in its own currency holds the money that has *not* been issued. Minting
 //! and redeeming are then ordinary movements, each currency's accounts always add up to exactly
-//! `u64::MAX`, and so no sum can overflow (L6).
+//! `u64::MAX`, and so no sum can overflow (E6).
 
 use std::hint::black_box;
 
@@ -102,7 +102,7 @@ impl Accounts {
         self.table.warm(wallets, |account| _ = black_box(account.clone()));
     }
 
-    /// Moves the money, or changes nothing (L5 to L7).
+    /// Moves the money, or changes nothing (E5 to E7).
     pub fn transfer(
         &mut self,
         instruction: &Instruction,

@@ -70,7 +70,7 @@ impl Ledger {
     /// Starts on the next block.
     ///
     /// # Panics
-    /// Unless `block` is the child of the last finished block (L1).
+    /// Unless `block` is the child of the last finished block (E1).
     pub fn begin_block(&mut self, block: &Block) {
         assert_eq!(block.header().parent, self.head.block, "blocks execute in committed order");
         assert!(block.timestamp() > self.head.timestamp, "block time never goes back");
@@ -106,7 +106,7 @@ impl Ledger {
         let block = self.recent.newest().expect("a block has begun");
         let position = block.next_position();
         let is_late = instruction.id.deadline() < block.timestamp;
-        // The id is used up before the funds are looked at, so a rejection is final (L4).
+        // The id is used up before the funds are looked at, so a rejection is final (E4).
         if is_late || !self.seen.claim(&instruction.id, position) {
             return Line::Skipped;
         }
@@ -143,7 +143,7 @@ impl Ledger {
         self.accounts.has_wallet(wallet)
     }
 
-    /// What the wallet held after the block at `height`, if that is finished and recent (L11).
+    /// What the wallet held after the block at `height`, if that is finished and recent (E11).
     pub fn balance(&self, wallet: &WalletId, currency: Currency, height: Height) -> Option<u64> {
         let account = self.accounts.find(wallet, currency);
         let holder = account.filter(|&account| !self.accounts.is_issuer(account));

@@ -1,7 +1,7 @@
 //! Executes committed transfers: balances, seen ids and results.
 //!
 //! The [`Ledger`] is a function of the committed log and of nothing else: it has no clock, no
-//! disk and no threads. The rules that it keeps are numbered L1 to L14 in `docs/ledger.md`.
+//! disk and no threads. The rules that it keeps are numbered E1 to E14 in `docs/ledger.md`.
 //!
 //! A block is executed in steps, so that whoever shares the ledger with readers can let them in
 //! between two batches, and can hash outside the lock:

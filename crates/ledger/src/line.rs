@@ -11,13 +11,13 @@ use crate::gap;
 /// receipt or statement again, so they are what is stored: about seven bytes each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Line {
-    /// A repeat, or past its deadline. It has no position and no receipt (L2, L3).
+    /// A repeat, or past its deadline. It has no position and no receipt (E2, E3).
     Skipped,
     /// In the log, and moved nothing.
     Rejected(
         #[borsh(serialize_with = "write_rejection", deserialize_with = "read_rejection")] Rejection,
     ),
-    /// In the log, and moved money. The gaps chain each account's transfers together (L12).
+    /// In the log, and moved money. The gaps chain each account's transfers together (E12).
     Applied {
         /// How many entries lie between this one and the sender's previous movement, or the
         /// start of the log.

@@ -1,7 +1,7 @@
 //! A block's results tree, from which its receipts are cut.
 //!
 //! The tree has two levels: one subtree for each batch that added any entry, and a tree over
-//! their roots (L9). A receipt for an old transfer therefore needs only that transfer's batch and
+//! their roots (E9). A receipt for an old transfer therefore needs only that transfer's batch and
 //! the other batches' roots, however large the block was.
 
 use tidewater_protocol::{

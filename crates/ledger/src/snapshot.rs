@@ -1,4 +1,4 @@
-//! The ledger at one height, as a list of chunks that is the same on every validator (L13).
+//! The ledger at one height, as a list of chunks that is the same on every validator (E13).
 //!
 //! Taking a snapshot copies nothing up front. It pins the height, and each chunk is then read
 //! through the recent movements while later blocks execute. Chunks hold only what differs from

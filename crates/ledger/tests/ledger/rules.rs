@@ -43,14 +43,14 @@ fn outcomes(lines: &[Line]) -> Vec<Option<Outcome>> {
 
 #[test]
 #[should_panic(expected = "blocks execute in committed order")]
-fn l1_a_block_cannot_be_skipped() {
+fn e1_a_block_cannot_be_skipped() {
     let mut books = Books::new();
     books.tip = books.network.block(books.tip, START, &[]).reference();
     books.execute(1, &[]);
 }
 
 #[test]
-fn l2_a_transfer_is_in_time_up_to_its_deadline_and_no_longer() {
+fn e2_a_transfer_is_in_time_up_to_its_deadline_and_no_longer() {
     let mut books = Books::new();
     let transfers = [499, 500, 501].map(|deadline_ms| books.transfer((0, 1, 5), 0, deadline_ms));
     let (block, lines) = books.execute(500, &[&transfers]);
@@ -59,7 +59,7 @@ fn l2_a_transfer_is_in_time_up_to_its_deadline_and_no_longer() {
 }
 
 #[test]
-fn l3_a_repeat_gets_no_position_wherever_it_turns_up() {
+fn e3_a_repeat_gets_no_position_wherever_it_turns_up() {
     let mut books = Books::new();
     let twice = [(); 2].map(|()| books.transfer((0, 1, 5), 0, 30_000));
     let (first, _) = books.execute(0, &[&twice, &twice]);
@@ -73,7 +73,7 @@ fn l3_a_repeat_gets_no_position_wherever_it_turns_up() {
 }
 
 #[test]
-fn l4_a_rejected_transfer_stays_rejected_once_the_wallet_is_funded() {
+fn e4_a_rejected_transfer_stays_rejected_once_the_wallet_is_funded() {
     let mut books = Books::new();
     let too_much = books.transfer((0, 1, OPEN + 1), 0, 30_000);
     let funding = books.transfer((2, 0, 1), 1, 30_000);
@@ -82,7 +82,7 @@ fn l4_a_rejected_transfer_stays_rejected_once_the_wallet_is_funded() {
 }
 
 #[test]
-fn l5_no_balance_goes_negative() {
+fn e5_no_balance_goes_negative() {
     check(&[
         (0, 1, 30, Applied, OPEN - 30, OPEN + 30),
         (0, 1, OPEN - 29, Rejected(InsufficientFunds), OPEN - 30, OPEN + 30),
@@ -95,7 +95,7 @@ fn l5_no_balance_goes_negative() {
 }
 
 #[test]
-fn l6_the_issuer_mints_and_redeems_within_64_bits() {
+fn e6_the_issuer_mints_and_redeems_within_64_bits() {
     check(&[
         (BANK, 0, UNISSUED + 1, Rejected(Overflow), 0, OPEN),
         (BANK, 0, UNISSUED, Applied, 0, OPEN + UNISSUED),
@@ -108,7 +108,7 @@ fn l6_the_issuer_mints_and_redeems_within_64_bits() {
 }
 
 #[test]
-fn l7_only_the_first_credit_has_a_minimum() {
+fn e7_only_the_first_credit_has_a_minimum() {
     check(&[
         (0, NEW, 99, Rejected(BelowMinimumFirstCredit), OPEN, 0),
         (BANK, NEW, 99, Rejected(BelowMinimumFirstCredit), 0, 0),
@@ -120,7 +120,7 @@ fn l7_only_the_first_credit_has_a_minimum() {
 }
 
 #[test]
-fn l7_a_wallet_exists_once_it_is_credited() {
+fn e7_a_wallet_exists_once_it_is_credited() {
     let mut books = Books::new();
     let exists = |books: &Books, wallet| books.ledger.has_wallet(&books.network.wallet(wallet));
     assert!(exists(&books, BANK) && exists(&books, 0));
@@ -131,7 +131,7 @@ fn l7_a_wallet_exists_once_it_is_credited() {
 }
 
 #[test]
-fn l8_currencies_do_not_mix() {
+fn e8_currencies_do_not_mix() {
     let mut network = TestNetwork::new(4);
     let euro: Currency = "EUR".parse().unwrap();
     let rules =
@@ -153,7 +153,7 @@ fn l8_currencies_do_not_mix() {
 }
 
 #[test]
-fn l9_every_entry_and_nothing_else_is_proven() {
+fn e9_every_entry_and_nothing_else_is_proven() {
     let mut books = Books::new();
     let all: Vec<_> = (0..12).map(|serial| books.transfer((0, 1, 1), serial, 30_000)).collect();
     books.execute(0, &[&all[..2]]);
@@ -170,7 +170,7 @@ fn l9_every_entry_and_nothing_else_is_proven() {
 }
 
 #[test]
-fn l10_an_id_is_known_in_memory_until_its_run_has_been_handed_out() {
+fn e10_an_id_is_known_in_memory_until_its_run_has_been_handed_out() {
     let mut books = Books::new();
     let [paid, lost] = [0, 1].map(|serial| books.transfer((0, 1, 1), serial, 1_500));
     let (paid_id, bucket) = (paid.id(), Bucket::at(paid.deadline()));
@@ -192,7 +192,7 @@ fn l10_an_id_is_known_in_memory_until_its_run_has_been_handed_out() {
 }
 
 #[test]
-fn l11_a_half_executed_block_is_invisible() {
+fn e11_a_half_executed_block_is_invisible() {
     let mut books = Books::new();
     let transfer = books.transfer((0, 1, 5), 0, 30_000);
     let block = books.network.block(books.tip, START, &[]);

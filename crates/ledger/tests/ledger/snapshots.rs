@@ -1,4 +1,4 @@
-//! L13: a snapshot is the state at one height, whatever executes while it is read.
+//! E13: a snapshot is the state at one height, whatever executes while it is read.
 
 use tidewater_ledger::{Chunk, ChunkError};
 use tidewater_protocol::{Transfer, codec};

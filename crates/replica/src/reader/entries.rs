@@ -84,7 +84,7 @@ impl Reader {
     }
 
     /// Up to `limit` transfers that moved the wallet's money, going back in time from `cursor`,
-    /// or from the latest (L12).
+    /// or from the latest (E12).
     pub fn statement(
         &self,
         wallet: WalletId,

@@ -19,7 +19,7 @@ pub enum Lookup {
 
 impl Reader {
     /// Looks a transfer up. "Expired" is said only on positive proof of absence, never because
-    /// something could not be found (L10).
+    /// something could not be found (E10).
     pub fn transfer(&self, id: TransferId) -> Result<Lookup, ReadError> {
         let sighting = self.shared.ledger.read().sight(&id);
         let position = match sighting {

@@ -94,7 +94,7 @@ impl Reader {
         transfers.into_iter().map(screen).collect()
     }
 
-    /// A balance at the head, or at a height in the last few seconds before it (L11).
+    /// A balance at the head, or at a height in the last few seconds before it (E11).
     pub fn balance(
         &self,
         wallet: WalletId,

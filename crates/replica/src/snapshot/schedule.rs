@@ -1,4 +1,4 @@
-//! When a snapshot is due (L13). It depends only on the log, so all validators agree.
+//! When a snapshot is due (E13). It depends only on the log, so all validators agree.
 //!
 //! What matters is how long a restart has to replay. Executing is a small part of a validator's
 //! work, so one that kept up with ten seconds of traffic replays them in far less, however little

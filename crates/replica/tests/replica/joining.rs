@@ -1,4 +1,4 @@
-//! L14: starting from a peer's snapshot, and filling in what lies behind it.
+//! E14: starting from a peer's snapshot, and filling in what lies behind it.
 
 use tidewater_protocol::{Height, Position};
 use tidewater_replica::ReadError;

@@ -29,7 +29,7 @@ fn every_transfer_reads_back_by_id_and_by_position_with_a_receipt() {
 }
 
 #[test]
-fn l10_a_transfer_is_expired_once_execution_has_passed_its_deadline_without_it() {
+fn e10_a_transfer_is_expired_once_execution_has_passed_its_deadline_without_it() {
     let history = History::new();
     let rig = Rig::at(&history, 60);
     for transfer in &history.late {
@@ -91,7 +91,7 @@ fn the_door_learns_of_repeats_strangers_and_late_transfers() {
 }
 
 #[test]
-fn l11_balances_are_told_at_recent_heights_only() {
+fn e11_balances_are_told_at_recent_heights_only() {
     let history = History::new();
     let (then, now) = (Rig::at(&history, 55), Rig::at(&history, 60));
     let wallet = history.network.wallet(0);
@@ -103,7 +103,7 @@ fn l11_balances_are_told_at_recent_heights_only() {
 }
 
 #[test]
-fn l12_a_statement_lists_every_movement_once_and_adds_up_to_the_balance() {
+fn e12_a_statement_lists_every_movement_once_and_adds_up_to_the_balance() {
     let history = History::new();
     let rig = Rig::at(&history, BLOCKS);
     for (number, opening) in [(0, OPENING_BALANCE), (9, OPENING_BALANCE), (22, 0), (99, 0)] {

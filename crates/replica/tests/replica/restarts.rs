@@ -31,7 +31,7 @@ fn a_power_loss_at_any_height_costs_a_short_replay_and_changes_no_answer() {
 
         rig.run_to(BLOCKS);
         assert!(rig.answers_like(&peer) && !rig.supply(&peer));
-        assert_eq!(rig.ask(HistoryRequest::Offers), peer.ask(HistoryRequest::Offers), "L13");
+        assert_eq!(rig.ask(HistoryRequest::Offers), peer.ask(HistoryRequest::Offers), "E13");
     }
 }
 
