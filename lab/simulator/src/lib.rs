@@ -12,6 +12,7 @@
 mod agenda;
 mod campaign;
 mod clients;
+mod event;
 mod faults;
 mod host;
 mod meter;

@@ -13,7 +13,7 @@ use tidewater_protocol::{Lane, Timestamp, ValidatorIndex};
 use tidewater_scenario::Placement;
 
 use crate::Scenario;
-use crate::host::HostId;
+use crate::event::HostId;
 
 /// What TCP adds to a round trip before it sends a packet again.
 const RETRANSMISSION_US: u64 = 10_000;

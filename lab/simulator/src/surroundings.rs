@@ -16,9 +16,7 @@ use tidewater_validator::Message;
 
 use crate::Scenario;
 use crate::agenda::Agenda;
-use crate::clients::ClientEvent;
-use crate::faults::FaultEvent;
-use crate::host::{HostId, Task};
+use crate::event::{Event, HostId, Task};
 use crate::meter::{Meter, repairs};
 use crate::network::{Dropped, Network};
 use crate::watch::Watch;
@@ -32,18 +30,6 @@ pub struct Trace {
     pub validators: Vec<u16>,
     /// From when, counted from the first start of the validators.
     pub from: Duration,
-}
-
-pub enum Event {
-    /// Is void unless the host's process is still the one that it was meant for.
-    Host {
-        host: HostId,
-        life: u32,
-        task: Task,
-    },
-    Client(ClientEvent),
-    Fault(FaultEvent),
-    Patrol,
 }
 
 struct Frame {

@@ -2,16 +2,19 @@
 
 use std::time::Duration;
 
-use tidewater_checker::{Log, Progress, Promise, RECOVERY_LIMIT, Record, check_recovery, judge};
+use tidewater_checker::{
+    Log, Progress, Promise, RECOVERY_LIMIT, Record, Violation, check_recovery, judge,
+};
 use tidewater_protocol::{Timestamp, TransferId};
 use tidewater_scenario::FaultKind;
 use tidewater_testkit::START;
 
 use crate::clients::{Clients, Flight};
+use crate::event::{Event, HostId};
 use crate::faults::{Injector, Stability};
-use crate::host::{Host, HostId};
+use crate::host::Host;
 use crate::read_back::ReadBack;
-use crate::surroundings::{Event, Surroundings, Trace};
+use crate::surroundings::{Surroundings, Trace};
 use crate::{Run, Scenario};
 
 const STEP: Duration = Duration::from_millis(100);
@@ -233,17 +236,12 @@ impl<'a> World<'a> {
     }
 }
 
-fn starvation(
-    flight: &Flight,
-    origin: Timestamp,
-    stability: &Stability,
-) -> Option<tidewater_checker::Violation> {
+fn starvation(flight: &Flight, origin: Timestamp, stability: &Stability) -> Option<Violation> {
     let sent = flight.submission;
     if flight.was_told_busy || sent.ended_at.since(sent.sent_at) < STARVATION_LIMIT {
         return None;
     }
     let (waited, from) = Progress::new(origin, &[sent], &stability.outages).longest_gap();
     let detail = format!("{:?} waited {waited:?} on a stable network, from {from:?}", sent.id);
-    (waited >= STARVATION_LIMIT)
-        .then(|| tidewater_checker::Violation::new(Promise::Recovery, detail))
+    (waited >= STARVATION_LIMIT).then(|| Violation::new(Promise::Recovery, detail))
 }

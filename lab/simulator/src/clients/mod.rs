@@ -13,14 +13,15 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tidewater_checker::{Ending, Record, Submission};
-use tidewater_protocol::{Receipt, SignerSet, Timestamp, Transfer, TransferId, ValidatorIndex};
-use tidewater_scenario::{FaultKind, Payments};
+use tidewater_protocol::{SignerSet, Timestamp, Transfer, ValidatorIndex};
+use tidewater_scenario::Payments;
 use tidewater_validator::ClientId;
 
 use self::orders::Order;
-pub use self::questions::lookup;
-use crate::host::{Answer, Caller, Host, HostId, Request, Task};
-use crate::surroundings::{Event, Surroundings};
+pub use self::questions::{believe, lookup};
+use crate::event::{Answer, Caller, ClientEvent, Event, HostId, Request, Task};
+use crate::host::Host;
+use crate::surroundings::Surroundings;
 
 const PATIENCE: Duration = Duration::from_millis(1500);
 /// The most validators that one attempt goes to.
@@ -28,20 +29,6 @@ const WIDEST: u32 = 3;
 const SHUNNED_FOR: Duration = Duration::from_secs(5);
 /// How long after its deadline a client keeps asking what became of a transfer.
 const ASKING_TIME: Duration = Duration::from_secs(4);
-
-pub enum ClientEvent {
-    /// The next payment of the workload is due.
-    Arrival,
-    /// Unless a later attempt has been made, it is time for one.
-    Retry(Caller),
-    Answer {
-        caller: Caller,
-        from: ValidatorIndex,
-        answer: Answer,
-    },
-    /// A transfer that has ended is sent once more, by a client that lost its notes.
-    Repeat(usize),
-}
 
 /// One transfer, from its first sending to its last answer.
 pub struct Flight {
@@ -274,27 +261,6 @@ impl Clients {
         if world.scenario.has_odd_clients && world.random.random_ratio(1, 10) {
             let at = world.soon(0..=20_000_000);
             world.agenda.schedule(at, Event::Client(ClientEvent::Repeat(index)));
-        }
-    }
-}
-
-/// What a client takes from a receipt, if it verifies. An honest validator's must.
-pub fn believe(
-    receipt: Receipt,
-    id: TransferId,
-    from: ValidatorIndex,
-    world: &mut Surroundings<'_>,
-) -> Option<Ending> {
-    match receipt.verify(id, &world.keys.committee) {
-        Ok(receipt) => {
-            let entry = receipt.entry();
-            Some(Ending::Settled { position: entry.position, outcome: entry.outcome })
-        }
-        Err(error) => {
-            let detail = format!("gave a receipt that does not verify: {error}");
-            world.watch.accuse(from, tidewater_checker::Promise::AckedIsSaved, &detail);
-            world.meter.effect(FaultKind::LieToClients, "false receipts seen through", 1);
-            None
         }
     }
 }

@@ -2,13 +2,38 @@
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use tidewater_checker::{self as checker, Ending};
-use tidewater_protocol::{Currency, Expired, SignerSet, Tally, TransferId, ValidatorIndex};
+use tidewater_checker::{self as checker, Ending, Promise};
+use tidewater_protocol::{
+    Currency, Expired, Receipt, SignerSet, Tally, TransferId, ValidatorIndex,
+};
 use tidewater_replica::Lookup;
+use tidewater_scenario::FaultKind;
 
-use super::{Clients, believe};
-use crate::host::{Host, HostId, Process};
+use super::Clients;
+use crate::event::HostId;
+use crate::host::{Host, Process};
 use crate::surroundings::Surroundings;
+
+/// What a client takes from a receipt, if it verifies. An honest validator's must.
+pub fn believe(
+    receipt: Receipt,
+    id: TransferId,
+    from: ValidatorIndex,
+    world: &mut Surroundings<'_>,
+) -> Option<Ending> {
+    match receipt.verify(id, &world.keys.committee) {
+        Ok(receipt) => {
+            let entry = receipt.entry();
+            Some(Ending::Settled { position: entry.position, outcome: entry.outcome })
+        }
+        Err(error) => {
+            let detail = format!("gave a receipt that does not verify: {error}");
+            world.watch.accuse(from, Promise::AckedIsSaved, &detail);
+            world.meter.effect(FaultKind::LieToClients, "false receipts seen through", 1);
+            None
+        }
+    }
+}
 
 /// What one validator says about a transfer, if it has a final answer.
 pub fn lookup(

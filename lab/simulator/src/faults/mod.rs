@@ -12,20 +12,10 @@ use tidewater_scenario::{Fault, FaultKind};
 use tidewater_storage::Options;
 
 pub use self::stability::Stability;
-use crate::host::{Condition, Host, HostId};
+use crate::event::{Event, FaultEvent, HostId};
+use crate::host::{Condition, Host};
 use crate::network::Cut;
-use crate::surroundings::{Event, Surroundings};
-
-pub enum FaultEvent {
-    Begin(usize),
-    End(usize),
-    /// Copies every disk for the rollback with this number, whose victims are not known yet.
-    Backup(usize),
-    /// Ends the last split of a Twins scenario, and begins this one if there is one.
-    Split(usize),
-    /// An operator starts a validator that stopped by itself.
-    Restart(HostId),
-}
+use crate::surroundings::Surroundings;
 
 #[derive(Default)]
 struct Progress {

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use tidewater_checker::Outage;
 use tidewater_protocol::Timestamp;
 
-use crate::host::{Host, HostId};
+use crate::event::HostId;
+use crate::host::Host;
 use crate::surroundings::Surroundings;
 
 const MOST_LOSS: f64 = 0.02;

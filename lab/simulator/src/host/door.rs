@@ -4,41 +4,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_adversary::ClientLies;
-use tidewater_protocol::{
-    CertifiedResults, Receipt, Timestamp, Transfer, TransferId, ValidatorIndex, Verified,
-};
+use tidewater_protocol::{CertifiedResults, Receipt, Timestamp, TransferId, Verified};
 use tidewater_replica::{Lookup, ReadError, Reader, Screening};
-use tidewater_validator::{ClientId, Input, Refusal};
+use tidewater_validator::{Input, Refusal};
 
-use super::HostId;
-use crate::clients::ClientEvent;
-use crate::surroundings::{Event, Surroundings};
+use crate::event::{Answer, Caller, ClientEvent, Event, HostId, Request};
+use crate::surroundings::Surroundings;
 
 /// How long after its deadline a transfer is still waited for.
 const GRACE: Duration = Duration::from_secs(3);
-
-/// One attempt of one client.
-#[derive(Clone, Copy, Debug)]
-pub struct Caller {
-    pub flight: usize,
-    pub attempt: u32,
-    pub home: ValidatorIndex,
-}
-
-pub struct Request {
-    pub caller: Caller,
-    pub client: ClientId,
-    pub transfer: Transfer,
-}
-
-#[derive(Debug)]
-pub enum Answer {
-    /// Unchecked, and perhaps a lie.
-    Receipt(Box<Receipt>),
-    Busy(Duration),
-    /// This validator cannot help now.
-    Elsewhere,
-}
 
 pub struct Door {
     host: HostId,

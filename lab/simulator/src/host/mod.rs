@@ -5,67 +5,22 @@ mod door;
 mod process;
 mod workers;
 
-use std::fmt;
-use std::rc::Rc;
 use std::time::Duration;
 
 use rand::RngExt;
 use tidewater_adversary::{Half, Plot};
 use tidewater_checker::Promise;
 use tidewater_lab_disk::{Image, MemoryDisk};
-use tidewater_protocol::ValidatorIndex;
+use tidewater_protocol::Timestamp;
 use tidewater_scenario::FaultKind;
-use tidewater_validator::{Job, Message, Read};
 
-pub use self::door::{Answer, Caller, Request};
 pub use self::process::Process;
+use crate::event::{Event, FaultEvent, HostId, Task};
 use crate::surroundings::Surroundings;
 
 /// Roughly what the kernel's buffers hold for a frozen process.
 const MOST_FROZEN_FRAMES: usize = 4096;
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
-
-/// A validator runs on one host, or on two if it equivocates.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct HostId {
-    pub validator: ValidatorIndex,
-    pub is_twin: bool,
-}
-
-impl HostId {
-    pub const fn first(validator: ValidatorIndex) -> Self {
-        Self { validator, is_twin: false }
-    }
-
-    pub fn copies(validator: ValidatorIndex) -> [Self; 2] {
-        [false, true].map(|is_twin| Self { validator, is_twin })
-    }
-
-    /// For indexing a list with two items for each validator.
-    pub fn index(self) -> usize {
-        2 * self.validator.as_usize() + usize::from(self.is_twin)
-    }
-}
-
-impl fmt::Display for HostId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "v{}{}", self.validator, if self.is_twin { "'" } else { "" })
-    }
-}
-
-/// Something for a process to do.
-pub enum Task {
-    Receive { from: ValidatorIndex, message: Rc<Message> },
-    Connected(ValidatorIndex),
-    Request(Box<Request>),
-    Run(Box<Job>),
-    Read(Box<Read>),
-    SyncVotes,
-    SyncLog,
-    Execute,
-    Keep,
-    Wake,
-}
 
 /// What the faults in force do to a host.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -107,7 +62,7 @@ impl Host {
         self.process.as_deref().filter(|_| !self.condition.is_paused)
     }
 
-    pub fn is_clock_settling(&self, now: tidewater_protocol::Timestamp) -> bool {
+    pub fn is_clock_settling(&self, now: Timestamp) -> bool {
         let skew = Duration::from_micros(self.condition.skew_us.unsigned_abs());
         self.awake().is_some_and(|process| process.clock_error(now) > skew)
     }
@@ -198,9 +153,7 @@ impl Host {
                 return world.watch.accuse(self.id.validator, Promise::AckedIsSaved, &detail);
             }
         }
-        let restart = crate::faults::FaultEvent::Restart(self.id);
-        world
-            .agenda
-            .schedule(world.now() + RESTART_PAUSE, crate::surroundings::Event::Fault(restart));
+        let restart = FaultEvent::Restart(self.id);
+        world.agenda.schedule(world.now() + RESTART_PAUSE, Event::Fault(restart));
     }
 }

@@ -1,7 +1,9 @@
 //! What the node does with threads and sockets, done with events.
 
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::RngExt;
 use tidewater_adversary::{Adversary, ClientLies, Kit};
@@ -18,7 +20,8 @@ use tidewater_validator::{
 use super::clock::Clock;
 use super::door::Door;
 use super::workers::Workers;
-use super::{Condition, Host, HostId, Task};
+use super::{Condition, Host};
+use crate::event::{HostId, Task};
 use crate::surroundings::Surroundings;
 
 /// A machine that wants this many ticks at one instant would keep a real core busy.
@@ -94,8 +97,8 @@ impl Process {
         self.machine.status()
     }
 
-    pub fn clock_error(&self, now: Timestamp) -> std::time::Duration {
-        std::time::Duration::from_micros(self.clock.read(now).0.abs_diff(now.0))
+    pub fn clock_error(&self, now: Timestamp) -> Duration {
+        Duration::from_micros(self.clock.read(now).0.abs_diff(now.0))
     }
 
     pub(super) fn set_condition(&mut self, condition: Condition, world: &mut Surroundings<'_>) {
@@ -272,12 +275,7 @@ impl Process {
         }
     }
 
-    fn schedule(
-        &self,
-        task: Task,
-        in_us: std::ops::RangeInclusive<u64>,
-        world: &mut Surroundings<'_>,
-    ) {
+    fn schedule(&self, task: Task, in_us: RangeInclusive<u64>, world: &mut Surroundings<'_>) {
         let at = world.soon(in_us);
         world.assign(at, self.id, task);
     }

@@ -12,7 +12,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tidewater_protocol::ValidatorIndex;
 
-use crate::host::HostId;
+use crate::event::HostId;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Twins {

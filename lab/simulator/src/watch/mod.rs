@@ -8,6 +8,7 @@ mod pledges;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_checker::{Promise, Violation};
 use tidewater_ordering as ordering;
@@ -173,7 +174,7 @@ impl Watch {
     }
 
     /// Notes how old a block was, by the validator's own clock, when it learnt of its commit.
-    pub fn on_lag(&mut self, validator: ValidatorIndex, lag: std::time::Duration) {
+    pub fn on_lag(&mut self, validator: ValidatorIndex, lag: Duration) {
         self.pledges.on_lag(validator, lag);
     }
 
