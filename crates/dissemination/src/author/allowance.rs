@@ -2,7 +2,7 @@
 //!
 //! Every batch that anyone authors raises the mean that a validator sends, and
 //! earns us a multiple of that. Authoring a byte spends n-1, and handing it to
-//! another author spends one.
+//! another author spends far less.
 
 use std::time::Duration;
 
@@ -12,6 +12,10 @@ use crate::limits::Limits;
 
 /// How many times the mean we allow ourselves to send.
 const TIMES_THE_MEAN: f64 = 2.2;
+
+/// More than the one copy that it takes, so that a validator which has every client stays
+/// well under three times the mean even while it also leads.
+const HAND_OFF_COST: f64 = 1.5;
 
 /// Sending this little is never worth the delay of another hop.
 const FREE_BYTES_PER_S: f64 = 250_000.0;
@@ -75,7 +79,7 @@ impl Allowance {
     }
 
     pub fn handed_off(&mut self, limits: &Limits, bytes: u64) {
-        self.add(limits, -(bytes as f64));
+        self.add(limits, -HAND_OFF_COST * bytes as f64);
     }
 
     fn add(&mut self, limits: &Limits, bytes: f64) {

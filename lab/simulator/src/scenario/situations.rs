@@ -39,7 +39,7 @@ const fn situation(
 
 impl Situation {
     /// Every situation. `docs/simulator.md` describes them.
-    pub const ALL: [Self; 19] = [
+    pub const ALL: [Self; 20] = [
         situation("leaders-crash", |it| next_leaders(it, Crash), all_acked),
         situation("leaders-silent", |it| next_leaders(it, SilentLeader), all_acked),
         situation("leaders-drag", |it| next_leaders(it, SlowLeader), all_acked),
@@ -54,6 +54,7 @@ impl Situation {
         situation("flood", flood, survived_flood),
         situation("overload", overload, degraded_gracefully),
         situation("hot-spot", hot_spot, spread_evenly),
+        situation("hot-quarter", hot_quarter, stayed_quick),
         situation("repeats", repeats, |_, _| Vec::new()),
         situation("all-lose-power", |it| restart(it, PowerLoss, Who::All), all_acked),
         situation("one-more-restarts", one_more_restarts, all_acked),
@@ -189,6 +190,15 @@ fn hot_spot(mut scenario: Scenario) -> Scenario {
     scenario
 }
 
+/// At 100 validators this is 150,000 transfers a second, shrunk.
+fn hot_quarter(scenario: Scenario) -> Scenario {
+    let mut scenario = scenario.shrunk(SHRINKAGE);
+    scenario.workload.hot_spot = Some(HotSpot { validator: 0, share: 0.25 });
+    scenario.workload.rate_per_s = 0.455 * capacity_per_s(&scenario);
+    scenario.workload.seconds = 12.0;
+    scenario
+}
+
 fn acked_share<'a>(submissions: impl Iterator<Item = &'a Submission>) -> f64 {
     let count =
         |(acked, all), it: &Submission| (acked + u32::from(it.position().is_some()), all + 1);
@@ -265,6 +275,12 @@ fn degraded_gracefully(scenario: &Scenario, run: &Run) -> Vec<Figure> {
         Figure("light_clients_acked_share", light_share, 0.95..f64::INFINITY),
         Figure("latency_after_over_before", recovery, 0.0..1.5),
     ]
+}
+
+fn stayed_quick(scenario: &Scenario, run: &Run) -> Vec<Figure> {
+    let mut figures = all_acked(scenario, run);
+    figures.push(Figure("p99_s_after_warm_up", latency_s(run, 5.0..f64::MAX, 0.99), 0.0..1.5));
+    figures
 }
 
 fn spread_evenly(scenario: &Scenario, run: &Run) -> Vec<Figure> {
