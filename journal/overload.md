@@ -1,0 +1,74 @@
+# Overload: how much to admit, from whom, and when to pass it on
+
+## The problem
+
+At three times capacity we want explicit refusals, 90% of capacity as goodput, no starved client, and
+normal latency 10 s after the end. Capacity is not known: it is the rate cap on a large network, and
+CPU, disk or execution on a small one.
+
+A fixed window cannot do that. One that carries the target over a wide-area network holds some 40 s
+of work for 100 validators on a single machine. So an author's window is what it has *executed* of
+its own in the last 2.5 s, plus a little. That was reasoned, not compared with alternatives. The rest
+of this page is what the simulator then showed:
+
+    tidewater-lab sim --validators 16 --seeds 0..2 --situation overload
+
+At the time that situation divided the limits by 1,024, so each validator could author 24 transfers
+a second. Its clients send a transfer elsewhere after 1.5 s without an answer.
+
+| version | goodput | light clients acked | latency p50 / max |
+|---|---|---|---|
+| first (92fff12) | not measured: the log was still growing at the end | | 3.5 / 47 s |
+| a declined transfer keeps its age; queue sized by throughput | 0.51 | 0.85 | 2.5 / 18 s |
+| hand off for lack of room only if busier than the mean | 0.66 | 0.95 | 2.1 / 16 s |
+| that mean over 2 s, not 0.5; one parcel at a time after a decline (3d80edf) | 0.95 | 0.98 | 1.6 / 10 s |
+| a bound on the queue for newcomers too | 0.90 | 0.96 | 1.4 / 5 s |
+| bytes and transfers capped apart; no least batch size (4 seeds) | 0.89 to 0.91 | 0.94 to 0.95 | 1.4 / 5 s |
+| admission by what each client has lately had (031268f, 4 seeds) | 0.94 to 0.95 | 0.98 | 1.1 / 5 s |
+
+## What we learned
+
+**Handing off made an even overload worse.** We had assumed that declining was cheap, so a
+validator could always try. But whoever had not just declined got everybody's excess at once, on the
+lane that batches need, and the bytes handed off were nearly three times the bytes authored.
+
+**Repeats cost goodput.** A transfer that waits past its client's patience is sent again and takes a
+second place in a batch. We expected
+a tighter bound on the queue to help for that reason. By itself it lowered goodput.
+
+**A short queue cannot be fair by itself.** Fair queueing tells clients apart by what they have
+queued. With a dozen places and dozens of clients trying one validator after another, each looked
+like a newcomer. We tried the cap on small transfers as the culprit first, and it was not. The
+validator has to remember who has been served.
+
+**At 100 validators it has to remember refusals too.** There the last row gave 0.88 and 0.90 (limits
+divided by 128, seed 0). A heavy client is accepted so seldom at any one validator that it looks light.
+Counting everything that it offers would let a client that offers less starve it, so refusals raise a
+client only to the mean (1df7a21). That gave 0.94 and 0.985, and normal latency 10 s after the end.
+
+## A cold start
+
+The first window was 250 ms of the rate cap, less than one commit's delay at half the cap. On 100
+real validators, going from idle to 150,000 a second gave 138,000 refusals and a median of 1.7 s over
+the first 5 s. It is now 750 ms, as a floor and not an addition, so the delay under overload is what it
+was (8509611).
+
+## One busy validator
+
+The rule is relative, because "nobody sends over three times the mean" has to hold at any rate. A
+validator earns 2.2 times the mean from the batches that it sees, and hands off what it cannot pay
+for. With every client at one validator and 15,000 transfers a second
+(`--situation hot-spot --seeds 0`):
+
+| validators | busiest over mean | p50 / p99 ms |
+|---|---|---|
+| 4 | 1.21 | 468 / 498 |
+| 16 | 1.54 | 541 / 732 |
+| 100 | 1.66 | 596 / 817 |
+
+Charging a handed byte once gave 2.07 at 100. It is charged one and a half times, to leave room for
+the proposals of a busy validator that also leads. A quarter of the target at one validator, with the
+limits divided by 128 (`--situation hot-quarter`), had a p99 of 0.69 s.
+
+A limit of 1.3 would also even out the load after clients fail over to a neighbour. It would put that
+neighbour's clients through an extra hop, and so into the p99, and we did not try it.
