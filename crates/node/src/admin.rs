@@ -1,7 +1,6 @@
 //! The operator's endpoints, on a port of their own. All are read-only.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::{StatusCode, header};
@@ -13,11 +12,10 @@ use tidewater_api::{Backend, NodeStatus};
 use tidewater_validator::{Evidence, Readiness};
 
 use crate::backend::NodeBackend;
+use crate::console;
 use crate::metrics::Readings;
 use crate::parts::Parts;
 
-/// The core reports at least once a second, so this long without means that it hangs.
-const STUCK_AFTER: Duration = Duration::from_secs(10);
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 struct Admin {
@@ -33,12 +31,13 @@ pub(crate) fn routes(parts: Arc<Parts>) -> Router {
         .route("/ready", get(ready))
         .route("/status", get(status))
         .route("/evidence", get(evidence))
-        .with_state(Arc::new(Admin { parts, registry }))
+        .with_state(Arc::new(Admin { parts: parts.clone(), registry }))
+        .merge(console::routes(parts))
 }
 
 impl Admin {
     fn is_stuck(&self) -> bool {
-        self.parts.queries.progress.borrow().published.elapsed() > STUCK_AFTER
+        self.parts.queries.progress.borrow().is_stuck()
     }
 }
 

@@ -15,7 +15,7 @@ use tidewater_validator::Evidence;
 const FILE_PREFIX: &str = "evidence-";
 
 /// One proof of each kind convicts a validator. Keeping more would let it fill our disk.
-type Charge = (ValidatorIndex, &'static str);
+pub(crate) type Charge = (ValidatorIndex, &'static str);
 
 pub(crate) struct EvidenceLocker {
     disk: Arc<dyn Disk>,
@@ -55,6 +55,10 @@ impl EvidenceLocker {
 
     pub(crate) fn all(&self) -> Vec<Evidence> {
         self.kept.lock().values().cloned().collect()
+    }
+
+    pub(crate) fn charges(&self) -> Vec<Charge> {
+        self.kept.lock().keys().copied().collect()
     }
 
     pub(crate) fn count_by_culprit(&self) -> BTreeMap<ValidatorIndex, usize> {

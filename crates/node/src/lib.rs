@@ -14,6 +14,7 @@
 mod admin;
 mod backend;
 mod clock;
+mod console;
 mod door;
 mod error;
 mod evidence;

@@ -1,7 +1,7 @@
 //! What the client side of the node can ask of the validator side, without ever delaying it.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tidewater_api::Unavailable;
 use tidewater_replica::Reader;
@@ -12,16 +12,22 @@ use tokio::task::JoinHandle;
 
 /// Reads that may run or wait at once. Beyond that, clients hear "busy".
 const MAX_READS: usize = 1024;
+/// The core reports at least once a second, so this long without means that it hangs.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
 
 /// The status that the core last published.
 pub(crate) struct Progress {
     pub(crate) status: Status,
-    pub(crate) published: Instant,
+    published: Instant,
 }
 
 impl Progress {
     pub(crate) fn new(status: Status) -> Self {
         Self { status, published: Instant::now() }
+    }
+
+    pub(crate) fn is_stuck(&self) -> bool {
+        self.published.elapsed() > STUCK_AFTER
     }
 }
 

@@ -95,6 +95,18 @@ impl Message {
         Lane::Control
     }
 
+    /// The newest block that the sender says it has voted for or seen certified. Unverified,
+    /// and so only for showing to operators.
+    pub fn reached(&self) -> Option<&Vote> {
+        match self {
+            Self::Vote(vote) => Some(&vote.statement),
+            Self::Standing(standing) | Self::Pong(Pong { standing, .. }) => {
+                standing.certified.as_ref().map(|qc| &qc.statement)
+            }
+            _ => None,
+        }
+    }
+
     /// A name for metrics and traces.
     pub fn kind(&self) -> &'static str {
         match self {

@@ -1,8 +1,10 @@
 //! The shipped binary, as its users meet it: real processes, sockets and disks.
 
 mod access;
+mod browser;
 mod ceremony;
 mod commands;
+mod console;
 mod harness;
 mod http;
 mod localnet;

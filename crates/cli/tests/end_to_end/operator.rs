@@ -38,7 +38,7 @@ fn a_node_logs_json_keeps_a_second_one_out_and_stops_cleanly_on_sigterm() {
     assert!(lines.iter().any(|line| line["message"] == "stopping"), "{log}");
 }
 
-fn vote(folder: &Folder, genesis: &Genesis, digest: u8) -> Signed<Vote> {
+pub fn vote(folder: &Folder, genesis: &Genesis, digest: u8) -> Signed<Vote> {
     let keys =
         tidewater_node::ValidatorKeys::read(&folder.path("localnet/validator-0/validator.key"));
     let signer = keys.unwrap().signing_key().into_signer(ValidatorIndex(0));

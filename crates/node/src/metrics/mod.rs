@@ -1,6 +1,7 @@
 //! What the node counts and times as it works. `docs/operations.md` explains each metric.
 
 mod readings;
+mod recent;
 mod threads;
 mod trace;
 
@@ -15,6 +16,7 @@ use tidewater_protocol::{Block, ValidatorIndex};
 use tidewater_validator::Message;
 
 pub(crate) use self::readings::Readings;
+pub(crate) use self::recent::{BlockSummary, Recent, SECONDS_KEPT, Second};
 pub(crate) use self::trace::{Stage, Tracer};
 
 type Labels<Value, const COUNT: usize> = [(&'static str, Value); COUNT];
@@ -23,12 +25,13 @@ type Timings = Family<Labels<&'static str, 1>, Histogram, fn() -> Histogram>;
 pub(crate) struct Metrics {
     pub(crate) submitted: Counter,
     pub(crate) receipts: Counter,
-    pub(crate) executed: Counter,
     pub(crate) repairs: Counter,
     pub(crate) archived_segments: Counter,
     pub(crate) archive_failures: Counter,
     pub(crate) sent: Traffic,
     pub(crate) received: Traffic,
+    pub(crate) recent: Recent,
+    executed: Counter,
     refused: Family<Labels<&'static str, 1>, Counter>,
     malformed: Family<Labels<u16, 1>, Counter>,
     committed_bytes: Family<Labels<u16, 1>, Counter>,
@@ -68,12 +71,13 @@ impl Default for Metrics {
         Self {
             submitted: Counter::default(),
             receipts: Counter::default(),
-            executed: Counter::default(),
             repairs: Counter::default(),
             archived_segments: Counter::default(),
             archive_failures: Counter::default(),
             sent: Traffic::default(),
             received: Traffic::default(),
+            recent: Recent::default(),
+            executed: Counter::default(),
             refused: Family::default(),
             malformed: Family::default(),
             committed_bytes: Family::default(),
@@ -120,6 +124,12 @@ impl Metrics {
     pub(crate) fn observe_stage(&self, stage: Stage, duration: Duration) {
         let (_, name) = Stage::ALL[stage as usize];
         self.stages.get_or_create(&[("stage", name)]).observe(duration.as_secs_f64());
+        self.recent.on_stage(stage, duration);
+    }
+
+    pub(crate) fn count_executed(&self, entries: u32) {
+        self.executed.inc_by(entries.into());
+        self.recent.on_executed(entries);
     }
 
     /// Does `work`, which has waited since `queued`.
@@ -154,6 +164,7 @@ impl Metrics {
     }
 
     pub(crate) fn count_committed(&self, block: &Block) {
+        self.recent.on_committed(block);
         self.proposed_blocks.get_or_create(&[("peer", block.header().proposer.0)]).inc();
         for header in block.certificates().iter().map(|certificate| &certificate.statement) {
             let author = [("peer", header.author.0)];

@@ -37,7 +37,7 @@ pub(crate) enum Stage {
 }
 
 impl Stage {
-    pub(super) const ALL: [(Self, &str); 8] = [
+    pub(crate) const ALL: [(Self, &str); 8] = [
         (Self::Door, "door"),
         (Self::Queue, "queue"),
         (Self::Certify, "certify"),
@@ -53,6 +53,7 @@ impl Stage {
 struct Trace {
     batch: BatchHeader,
     height: Option<Height>,
+    arrived: Timestamp,
     /// The last stage that it has finished, and when.
     finished: Stage,
     finished_at: Timestamp,
@@ -61,7 +62,8 @@ struct Trace {
 pub(crate) struct Tracer {
     me: ValidatorIndex,
     next_sample: Timestamp,
-    queued: HashMap<(WalletId, Reference), Timestamp>,
+    /// When each came to the door, and when the core had it.
+    queued: HashMap<(WalletId, Reference), (Timestamp, Timestamp)>,
     batched: Vec<Trace>,
 }
 
@@ -70,12 +72,12 @@ impl Tracer {
         Self { me, next_sample: Timestamp(0), queued: HashMap::new(), batched: Vec::new() }
     }
 
-    pub(crate) fn on_submitted(&mut self, now: Timestamp, transfer: &Transfer) {
+    pub(crate) fn on_submitted(&mut self, now: Timestamp, at_door: Duration, transfer: &Transfer) {
         if now >= self.next_sample {
             self.next_sample = now + SAMPLE_GAP;
-            self.queued.retain(|_, since| now.since(*since) < GIVE_UP_AFTER);
+            self.queued.retain(|_, (_, since)| now.since(*since) < GIVE_UP_AFTER);
             self.batched.retain(|trace| now.since(trace.finished_at) < GIVE_UP_AFTER);
-            self.queued.insert((transfer.sender(), transfer.reference()), now);
+            self.queued.insert((transfer.sender(), transfer.reference()), (now - at_door, now));
         }
     }
 
@@ -117,10 +119,17 @@ impl Tracer {
             if self.queued.is_empty() {
                 return;
             }
-            if let Some(since) = self.queued.remove(&(transfer.sender(), transfer.reference())) {
+            let key = (transfer.sender(), transfer.reference());
+            if let Some((arrived, since)) = self.queued.remove(&key) {
                 metrics.observe_stage(Stage::Queue, now.since(since));
                 let (batch, finished) = (*batch.header(), Stage::Queue);
-                self.batched.push(Trace { batch, height: None, finished, finished_at: now });
+                self.batched.push(Trace {
+                    batch,
+                    height: None,
+                    arrived,
+                    finished,
+                    finished_at: now,
+                });
             }
         }
     }
@@ -139,6 +148,9 @@ impl Trace {
             if self.finished < stage && stage <= last {
                 metrics.observe_stage(stage, now.since(self.finished_at));
                 (self.finished, self.finished_at) = (stage, now);
+                if stage == Stage::Sign {
+                    metrics.recent.on_receipt(now.since(self.arrived));
+                }
             }
         }
     }

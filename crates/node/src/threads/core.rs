@@ -95,8 +95,9 @@ impl<'a> Core<'a> {
                 self.step(Input::Message { from, message }, Some(Arc::new(credit)));
             }
             Arrival::Transfers(Checked { transfers, ticket }) => {
-                self.parts.metrics.observe_stage(Stage::Door, ticket.arrived.elapsed());
-                self.tracer.on_submitted(self.parts.clock.now(), &transfers[0]);
+                let at_door = ticket.arrived.elapsed();
+                self.parts.metrics.observe_stage(Stage::Door, at_door);
+                self.tracer.on_submitted(self.parts.clock.now(), at_door, &transfers[0]);
                 let input =
                     Input::Submit { ticket: ticket.number, client: ticket.client, transfers };
                 self.tickets.insert(ticket.number, ticket);

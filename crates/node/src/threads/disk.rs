@@ -65,7 +65,7 @@ pub(crate) fn execute(
         let (block, queued) = ready.recv().map_err(|_| Stop::Asked)?;
         if let Some(execution) = metrics.time_work("execute", queued, || executor.execute(block))? {
             if let Execution::Done(executed) = &execution {
-                metrics.executed.inc_by(executed.results.entry_count.into());
+                metrics.count_executed(executed.results.entry_count);
             }
             mailboxes.tell_core(Input::Execution(execution), None);
         }

@@ -101,6 +101,11 @@ impl Receiver for Decoder {
         match codec::decode::<Message>(&bytes).ok().filter(|message| message.lane() == lane) {
             Some(message) => {
                 self.metrics.received.count(&message, 1, bytes.len());
+                if let Message::Ordering(message) = &message
+                    && let Some(vote) = message.reached()
+                {
+                    self.metrics.recent.on_reached(from, vote);
+                }
                 let arrival = Arrival::Message { from, lane, message, credit };
                 // Waking the core costs more than a vote does, so small messages share a wake-up.
                 self.mailboxes.core.put_quietly(|inbox| {

@@ -1,0 +1,145 @@
+//! The web console, in a real browser, on real validators.
+
+use serde_json::{Value, json};
+
+use crate::browser::Browser;
+use crate::harness::{ALICE, BOB, Folder, Localnet, curl, eventually, signal};
+use crate::operator::vote;
+
+/// Without spaces, so that it is one argument.
+const MARKUP: &str = "\"><img/src=x/onerror=document.title='owned'><s>&amp;";
+
+fn console(localnet: &Localnet, validator: usize) -> &str {
+    localnet.welcome["validators"][validator]["console"].as_str().unwrap()
+}
+
+fn pay(folder: &Folder, options: &str) -> String {
+    let sent = folder.run(&format!("--json send --from {ALICE} --to {BOB} {options}"));
+    let verdict: Value = serde_json::from_str(&sent.output).expect(&sent.errors);
+    verdict["id"].as_str().unwrap().to_owned()
+}
+
+fn look_up(browser: &Browser, text: &str, expected: &str) {
+    if !browser.texts("#finding").is_empty() {
+        browser.click("#finding button");
+    }
+    // A validator may trail the one that gave the receipt, or be signing it.
+    eventually(&format!("looking up {text} shows {expected}"), || {
+        browser.enter("#search input", text);
+        browser.expect("#finding", "");
+        let is_shown = browser.texts("#finding")[0].contains(expected);
+        if !is_shown {
+            browser.click("#finding button");
+        }
+        is_shown
+    });
+}
+
+#[test]
+fn the_console_follows_payments_a_dead_peer_and_its_own_validator_going_away() {
+    let (folder, browser) = (Folder::new(), Browser::start());
+    let localnet = folder.localnet(4);
+    browser.visit(console(&localnet, 0));
+    browser.expect("#state", "Ready");
+    browser.expect("#healthy output", "4 / 4");
+    browser.expect("#log-length output", "1");
+    assert_eq!(browser.texts("#validators td.health"), ["Healthy"; 4]);
+    browser.expect("#blocks td.name", "validator-");
+
+    let signed = format!("send --from {ALICE} --to {BOB} --amount 7 --sign-only");
+    let body = json!({ "transfers": [folder.run(&signed).output.trim()] }).to_string();
+    let json = ["--header", "content-type: application/json"];
+    let url = format!("{}/v1/transfers", localnet.api());
+    assert_eq!(curl(&url, &json, Some(&body)).0, 200);
+    browser.expect("#log-length output", "2");
+    browser.expect("#throughput p", "peak ");
+    eventually("it has a rate", || browser.texts("#throughput p") != ["peak 0"]);
+    browser.expect("#median output", "s");
+    assert_eq!(browser.evaluate("return document.querySelectorAll('.series').length"), 4);
+    let shares = browser.texts("#validators td.share");
+    let shares = shares.iter().map(|it| it.trim().trim_end_matches('%').parse::<f64>().unwrap());
+    assert!((shares.sum::<f64>() - 100.0).abs() < 0.3);
+
+    let processes = localnet.validator_processes();
+    signal("KILL", processes[2]);
+    browser.expect("#validators tr.unreachable", "validator-2");
+    browser.expect("#attention", "cannot be reached");
+    browser.expect("#healthy", "0 to spare over a quorum of 3");
+    let lag = || browser.texts("tr.unreachable td.lag")[0].parse::<u64>().unwrap();
+    eventually("the dead peer falls behind", || lag() >= 3);
+
+    signal("STOP", processes[0]);
+    browser.expect(".stale #state", "No answer");
+    signal("CONT", processes[0]);
+    browser.expect("body:not(.stale) #state", "Ready");
+
+    let sources =
+        browser.evaluate("return performance.getEntriesByType('resource').map((it) => it.name)");
+    let is_own = |url: &Value| url.as_str().unwrap().starts_with(console(&localnet, 0));
+    assert!(sources.as_array().unwrap().iter().all(is_own), "{sources}");
+}
+
+#[test]
+fn transfers_and_wallets_are_found_and_a_memo_is_only_text() {
+    let (folder, browser) = (Folder::new(), Browser::start());
+    let localnet = folder.localnet(1);
+    let applied = pay(&folder, &format!("--amount 1234 --memo {MARKUP}\u{202e}"));
+    let rejected = pay(&folder, &format!("--amount {}", u64::MAX));
+
+    browser.visit(&format!("{}/#find={rejected}", console(&localnet, 0)));
+    browser.expect("#finding", "Rejected: insufficient funds");
+    browser.expect("#finding output", "18,446,744,073,709,551,615 USD");
+
+    look_up(&browser, &applied, "Applied");
+    assert_eq!(browser.texts(".memo"), [format!("{MARKUP}\u{fffd}")]);
+    browser.click("#finding dd a");
+    browser.expect("#finding h2", "Wallet");
+    browser.expect("#finding", &folder.wallet(ALICE).id().to_string());
+    browser.expect("#finding output", "99,996,266 USD");
+    assert_eq!(browser.texts("#finding td.number"), ["1,234", "", "2,500", ""]);
+    browser.expect("#finding td.name", MARKUP);
+    assert_eq!(browser.evaluate("return document.querySelector('s, dialog img')"), Value::Null);
+
+    look_up(&browser, "1", &applied);
+    look_up(&browser, &u64::MAX.to_string(), "No such transfer");
+    look_up(&browser, &"ff".repeat(32), "No such transfer");
+    look_up(&browser, MARKUP, "64 hexadecimal digits");
+}
+
+#[test]
+fn evidence_is_shown_and_hostile_names_are_only_text() {
+    let (folder, browser) = (Folder::new(), Browser::start());
+    drop(folder.localnet(2));
+    let mut genesis = folder.genesis();
+    genesis.name = MARKUP.into();
+    for (index, member) in genesis.validators.iter_mut().enumerate() {
+        (member.name, member.region) = (MARKUP.repeat(20), MARKUP.into());
+        let data = folder.path(format!("localnet/validator-{index}/data"));
+        std::fs::remove_dir_all(data).unwrap();
+    }
+    folder.write("localnet/genesis.json", genesis.to_json());
+    drop(folder.localnet(2));
+    let [first, second] = [1, 2].map(|digest| vote(&folder, &genesis, digest));
+    let evidence = json!({ "double_vote": { "first": first, "second": second } });
+    folder.write("localnet/validator-1/data/evidence-0-double-vote.json", evidence.to_string());
+
+    let localnet = folder.localnet(2);
+    browser.visit(console(&localnet, 1));
+    browser.expect("#attention", "voted for two blocks at once");
+    browser.expect("#validators tr.lied td.index", "0");
+    for place in ["#identity", "#validators .name", "td.region", "#attention", "#blocks .name"] {
+        browser.expect(place, MARKUP);
+    }
+    assert_eq!(
+        browser.evaluate("return document.querySelectorAll('s, img').length"),
+        1,
+        "the logo"
+    );
+    assert_eq!(browser.evaluate("return document.body.scrollWidth <= innerWidth"), true);
+    let inject = "try { document.body.innerHTML = '<s>' } catch (error) { return error.name }";
+    assert_eq!(browser.evaluate(inject), "TypeError", "the policy refuses markup from strings");
+
+    let proof = "return fetch(document.querySelector('#attention a').href).then((it) => it.text())";
+    folder.write("proof.json", browser.evaluate(proof).as_str().unwrap());
+    assert_eq!(folder.run("--json evidence verify proof.json").json(0)["status"], "proven");
+}

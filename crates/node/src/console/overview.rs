@@ -1,0 +1,59 @@
+//! All that the page shows by itself, as one answer.
+
+use std::collections::VecDeque;
+
+use serde::Serialize;
+use tidewater_protocol::{Height, Position, Round, Timestamp, ValidatorIndex};
+use tidewater_validator::Readiness;
+
+use super::traffic::Traffic;
+use super::validators::{self, Row};
+use crate::metrics::BlockSummary;
+use crate::parts::Parts;
+
+#[derive(Serialize)]
+pub(super) struct Overview<'a> {
+    network: &'a str,
+    me: ValidatorIndex,
+    now: Timestamp,
+    readiness: Readiness,
+    is_stuck: bool,
+    quorum: usize,
+    round: Round,
+    leader: Option<ValidatorIndex>,
+    height: Height,
+    committed_at: Timestamp,
+    log_length: Position,
+    waiting_transfers: usize,
+    traffic: Traffic,
+    validators: Vec<Row<'a>>,
+    blocks: VecDeque<BlockSummary>,
+}
+
+impl<'a> Overview<'a> {
+    pub(super) fn of(parts: &'a Parts) -> Self {
+        let (status, is_stuck) = {
+            let progress = parts.queries.progress.borrow();
+            (progress.status.clone(), progress.is_stuck())
+        };
+        let mut past = parts.metrics.recent.past();
+        let traffic = Traffic::of(past.seconds.make_contiguous());
+        Self {
+            network: &parts.identity.genesis.name,
+            me: parts.identity.signer.index(),
+            now: parts.clock.now(),
+            readiness: status.readiness,
+            is_stuck,
+            quorum: parts.identity.committee.quorum(),
+            round: status.ordering.round,
+            leader: status.ordering.leader,
+            height: status.committed.height,
+            committed_at: status.committed.timestamp,
+            log_length: parts.queries.reader.head().next_position(),
+            waiting_transfers: parts.door.waiting(),
+            validators: validators::rows(parts, &status, &traffic),
+            traffic,
+            blocks: past.blocks,
+        }
+    }
+}

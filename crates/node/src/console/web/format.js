@@ -1,0 +1,34 @@
+// Numbers and times, the same on every screen: English digits, and UTC.
+
+export const NONE = "–";
+
+const round = (value, maximumFractionDigits) =>
+  value.toLocaleString("en-US", { maximumFractionDigits });
+
+export const count = (value) => round(value, 0);
+
+export const plural = (value, noun) => `${count(value)} ${noun}${value === 1 ? "" : "s"}`;
+
+export const compact = (value) => value.toLocaleString("en-US", { notation: "compact" });
+
+export const rate = (value) => round(value, value < 10 ? 1 : 0);
+
+export const percent = (fraction, digits = 0) => `${(fraction * 100).toFixed(digits)}%`;
+
+export function duration(ms) {
+  if (ms == null) return NONE;
+  return ms < 1000 ? `${round(ms, ms < 10 ? 1 : 0)} ms` : `${round(ms / 1000, ms < 1e4 ? 2 : 0)} s`;
+}
+
+export function bytes(size) {
+  if (size < 1e3) return `${size} B`;
+  return size < 1e6 ? `${count(size / 1e3)} kB` : `${round(size / 1e6, 1)} MB`;
+}
+
+const iso = (timestampUs) => new Date(timestampUs / 1000).toISOString();
+
+export const time = (timestampUs) => iso(timestampUs).slice(11, 19);
+
+export const preciseTime = (timestampUs) => iso(timestampUs).slice(11, 22);
+
+export const dateAndTime = (timestampUs) => `${iso(timestampUs).slice(0, 10)} ${time(timestampUs)}`;

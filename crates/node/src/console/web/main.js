@@ -1,0 +1,92 @@
+// Asks for the overview every second, and shows it. Figures that are not live are never shown as if
+// they were.
+
+import { element, fill, foreign, table } from "./dom.js";
+import * as format from "./format.js";
+import { listenForLookUps } from "./look-up.js";
+import { showTraffic } from "./traffic.js";
+import { isSound, showValidators } from "./validators.js";
+
+const REFRESH_MS = 1000;
+const PATIENCE_MS = 4000;
+
+const STATES = {
+  ready: ["good", "Ready"],
+  starting: ["warning", "Starting"],
+  behind: ["warning", "Behind"],
+  disk_full: ["bad", "Disk full"],
+  stuck: ["bad", "Stuck"],
+};
+
+function showState(tone, text) {
+  document.querySelector("#state").className = tone;
+  fill("#state", text);
+}
+
+function showHeader({ network, validators, me, readiness, is_stuck, now }) {
+  const { name, region } = validators[me];
+  document.title = `${name} · Tidewater`;
+  fill("#identity", element("b", {}, foreign(name)), " · ", foreign(region), " · ", foreign(network));
+  fill("#clock", `${format.time(now)} UTC`);
+  showState(...STATES[is_stuck ? "stuck" : readiness]);
+}
+
+function figure(id, label, value, note, tone = "") {
+  const parts = [element("h2", {}, label), element("output", { class: tone }, value)];
+  return element("div", { id, class: "panel" }, ...parts, element("p", {}, note));
+}
+
+function committeeFigure({ validators, quorum }) {
+  const sound = validators.filter(isSound).length;
+  const [tone, note] =
+    sound < quorum ? ["bad", `${quorum - sound} short of a quorum of ${quorum}`]
+    : [sound > quorum ? "" : "warning", `${sound - quorum} to spare over a quorum of ${quorum}`];
+  return figure("healthy", "Healthy validators", `${sound} / ${validators.length}`, note, tone);
+}
+
+function showFigures(overview) {
+  const { traffic, height, round, now, committed_at, log_length, waiting_transfers } = overview;
+  const [p50, p99] = [traffic.latency?.p50_ms, traffic.latency?.p99_ms].map(format.duration);
+  const peak = format.count(Math.max(0, ...traffic.seconds.map(([executed]) => executed)));
+  const age = height ? `${format.duration(Math.max(0, now - committed_at) / 1000)} old` : "genesis";
+  const waiting = `${format.count(waiting_transfers)} waiting here for a receipt`;
+  fill(
+    "#figures",
+    figure("throughput", "Transfers a second", format.rate(traffic.transfers_per_s), `peak ${peak}`),
+    figure("median", "Median latency", p50, `p99 ${p99}, last minute`),
+    committeeFigure(overview),
+    figure("height", "Last final block", format.count(height), `${age}, round ${format.count(round)}`),
+    figure("log-length", "Transfers in the log", format.count(log_length), waiting),
+  );
+}
+
+function showBlocks({ blocks, validators }) {
+  const columns = [
+    ["Height", "height", (block) => format.count(block.height)],
+    ["Time", "time", (block) => format.preciseTime(block.timestamp)],
+    ["Leader", "name", (block) => foreign(validators[block.proposer].name)],
+    ["Batches", "number", (block) => format.count(block.batches)],
+    ["Transfers", "number", (block) => format.count(block.transfers)],
+    ["Size", "number", (block) => format.bytes(block.size_bytes)],
+  ];
+  fill("#blocks div", table(columns, blocks, (block) => (block.batches ? {} : { class: "quiet" })));
+}
+
+async function fetchOverview() {
+  const response = await fetch("console/overview", { signal: AbortSignal.timeout(PATIENCE_MS) });
+  if (!response.ok) throw new Error(response.statusText);
+  return response.json();
+}
+
+async function refresh() {
+  const overview = await fetchOverview().catch(() => null);
+  setTimeout(refresh, REFRESH_MS);
+  document.body.classList.toggle("stale", !overview);
+  if (!overview) return showState("bad", "No answer from the validator");
+  for (const show of [showHeader, showFigures, showValidators, showBlocks, showTraffic]) {
+    show(overview);
+  }
+}
+
+listenForLookUps();
+refresh();

@@ -1,0 +1,86 @@
+// The committee: a line for each member, and a list of those that need attention.
+
+import { bar, element, fill, foreign, table } from "./dom.js";
+import * as format from "./format.js";
+
+/** A committee larger than this is set in several narrow tables. */
+const MOST_IN_ONE_TABLE = 12;
+const MOST_TABLES = 4;
+const HIGH_QUOTA = 0.8;
+
+// Each has a sign of its own, for those who cannot tell the colours apart.
+const CONDITIONS = {
+  lied: { tone: "bad", sign: "◆", word: "Lied" },
+  unreachable: { tone: "bad", sign: "✕", word: "Unreachable" },
+  lagging: { tone: "warning", sign: "▲", word: "Lagging" },
+  healthy: { tone: "good", sign: "●", word: "Healthy" },
+};
+
+const LIES = {
+  "double-vote": "voted for two blocks at once",
+  "wrong-results": "signed false results",
+};
+
+const conditionOf = (validator) => (validator.lies.length ? "lied" : validator.health);
+
+export const isSound = (validator) => conditionOf(validator) === "healthy";
+
+function sign(validator) {
+  const { tone, sign, word } = CONDITIONS[conditionOf(validator)];
+  return element("span", { class: tone, role: "img", "aria-label": word }, sign);
+}
+
+function columns({ validators, me, leader }, isWide) {
+  const tag = (text) => element("span", { class: `tag ${text}` }, text);
+  const tags = ({ index }) => [index === leader && "leader", index === me && "here"].filter(Boolean);
+  // An even share fills half the bar, unless somebody has more than twice that.
+  const fullShare = Math.max(2 / validators.length, ...validators.map((it) => it.share));
+  const wide = (...column) => (isWide ? [column] : []);
+  return [
+    ["", "sign", sign],
+    ["#", "index", (it) => String(it.index)],
+    ["Name", "name", (it) => element("div", {}, foreign(it.name), ...tags(it).map(tag))],
+    ...wide("Region", "region", (it) => foreign(it.region)),
+    ...wide("Health", "health", (it) => CONDITIONS[conditionOf(it)].word),
+    ...wide("Round trip", "number trip", (it) => format.duration(it.round_trip_ms)),
+    ["Lag", "number lag", (it) => (it.lag_blocks == null ? format.NONE : format.compact(it.lag_blocks))],
+    [isWide ? "Share of data" : "Data", "meter share", (it) =>
+      element("div", {}, bar(it.share / fullShare), format.percent(it.share, 1))],
+    [isWide ? "Quota in use" : "Quota", "meter quota", (it) =>
+      element("div", {}, bar(it.quota, it.quota < HIGH_QUOTA ? "" : "warning"), format.percent(it.quota))],
+  ];
+}
+
+function showTables(overview) {
+  const { validators } = overview;
+  const count = Math.min(Math.ceil(validators.length / MOST_IN_ONE_TABLE), MOST_TABLES);
+  const length = Math.ceil(validators.length / count);
+  const shown = columns(overview, count === 1);
+  const attributes = (it) => ({ class: conditionOf(it), title: `${it.name}, ${it.region}` });
+  const part = (_, at) => table(shown, validators.slice(at * length, (at + 1) * length), attributes);
+  document.querySelector("#validators div").className = count === 1 ? "wide" : "narrow";
+  fill("#validators div", ...Array.from({ length: count }, part));
+}
+
+function complaint({ lies, health, lag_blocks }) {
+  if (lies.length) {
+    const proof = element("a", { href: "evidence", download: "evidence.json" }, "proof");
+    return [`${lies.map((lie) => LIES[lie] ?? lie).join(" and ")}: `, proof];
+  }
+  if (health === "unreachable") return ["cannot be reached"];
+  return [lag_blocks ? `is ${format.plural(lag_blocks, "block")} behind` : "is not keeping up"];
+}
+
+function showAttention({ validators }) {
+  const severity = (validator) => Object.keys(CONDITIONS).indexOf(conditionOf(validator));
+  const faulty = validators.filter((it) => !isSound(it)).sort((a, b) => severity(a) - severity(b));
+  const item = (it) =>
+    element("li", {}, sign(it), foreign(it.name), element("span", {}, ...complaint(it)));
+  const calm = element("li", { class: "quiet" }, "All keep up, and none has been caught lying.");
+  fill("#attention ul", ...(faulty.length ? faulty.map(item) : [calm]));
+}
+
+export function showValidators(overview) {
+  showTables(overview);
+  showAttention(overview);
+}

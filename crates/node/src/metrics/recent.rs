@@ -1,0 +1,158 @@
+//! The last few minutes, so that a console shows them at once and needs no Prometheus.
+//!
+//! It is written for each block, vote and sample, never for each transfer, and its size is bounded.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use tidewater_protocol::{Block, Height, Timestamp, ValidatorIndex, Vote};
+use tidewater_validator::Tip;
+
+use super::Stage;
+
+pub(crate) const SECONDS_KEPT: u64 = 180;
+const BLOCKS_KEPT: usize = 24;
+
+pub(crate) struct Recent {
+    started: Instant,
+    past: Mutex<Past>,
+    /// Apart from the rest, so that the links' threads never hold up the core.
+    reached: Mutex<Vec<Option<Tip>>>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Past {
+    /// Oldest first, without gaps.
+    pub(crate) seconds: VecDeque<Second>,
+    /// Newest first.
+    pub(crate) blocks: VecDeque<BlockSummary>,
+    /// How many seconds have begun since the start.
+    seconds_begun: u64,
+}
+
+/// What happened here in one second.
+#[derive(Clone, Default)]
+pub(crate) struct Second {
+    pub(crate) executed: u64,
+    /// The sampled transfers' whole waits.
+    pub(crate) latencies: Vec<Duration>,
+    /// For each stage, the sum of the samples and their number.
+    pub(crate) stages: [(Duration, u32); Stage::ALL.len()],
+    /// By author.
+    pub(crate) committed_bytes: Vec<u64>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+pub(crate) struct BlockSummary {
+    height: Height,
+    timestamp: Timestamp,
+    proposer: ValidatorIndex,
+    batches: usize,
+    transfers: u64,
+    size_bytes: u64,
+}
+
+impl Default for Recent {
+    fn default() -> Self {
+        Self { started: Instant::now(), past: Mutex::default(), reached: Mutex::default() }
+    }
+}
+
+impl Recent {
+    /// A copy, without the second that is still running.
+    pub(crate) fn past(&self) -> Past {
+        let mut past = self.past.lock().clone();
+        past.second_at(self.started.elapsed());
+        past.seconds.pop_back();
+        past
+    }
+
+    /// The newest block that `peer` says it has reached.
+    pub(crate) fn reached(&self, peer: ValidatorIndex) -> Option<Tip> {
+        *self.reached.lock().get(usize::from(peer.0))?
+    }
+
+    /// The last word counts and not the highest, because a wiped validator does go back.
+    pub(crate) fn on_reached(&self, peer: ValidatorIndex, vote: &Vote) {
+        let tip = Tip { height: vote.block.height, timestamp: vote.timestamp };
+        *slot(&mut self.reached.lock(), peer) = Some(tip);
+    }
+
+    pub(super) fn on_executed(&self, entries: u32) {
+        self.note(|second| second.executed += u64::from(entries));
+    }
+
+    pub(super) fn on_receipt(&self, latency: Duration) {
+        self.note(|second| second.latencies.push(latency));
+    }
+
+    pub(super) fn on_stage(&self, stage: Stage, duration: Duration) {
+        self.note(|second| {
+            let (sum, samples) = &mut second.stages[stage as usize];
+            (*sum, *samples) = (*sum + duration, *samples + 1);
+        });
+    }
+
+    pub(super) fn on_committed(&self, block: &Block) {
+        let headers = block.certificates().iter().map(|certificate| &certificate.statement);
+        let summary = BlockSummary {
+            height: block.height(),
+            timestamp: block.timestamp(),
+            proposer: block.header().proposer,
+            batches: headers.len(),
+            transfers: headers.clone().map(|header| u64::from(header.transfer_count)).sum(),
+            size_bytes: headers.clone().map(|header| u64::from(header.size_bytes)).sum(),
+        };
+        let mut past = self.past.lock();
+        past.blocks.truncate(BLOCKS_KEPT - 1);
+        past.blocks.push_front(summary);
+        let bytes = &mut past.second_at(self.started.elapsed()).committed_bytes;
+        headers.for_each(|header| *slot(bytes, header.author) += u64::from(header.size_bytes));
+    }
+
+    fn note(&self, change: impl FnOnce(&mut Second)) {
+        change(self.past.lock().second_at(self.started.elapsed()));
+    }
+}
+
+impl Past {
+    /// Opens each second up to `uptime`, forgets the oldest, and returns the last.
+    fn second_at(&mut self, uptime: Duration) -> &mut Second {
+        let due = (uptime.as_secs() + 1).saturating_sub(self.seconds_begun);
+        self.seconds_begun += due;
+        self.seconds.extend((0..due.min(SECONDS_KEPT + 1)).map(|_| Second::default()));
+        self.seconds.drain(..self.seconds.len().saturating_sub(SECONDS_KEPT as usize + 1));
+        self.seconds.back_mut().expect("at least one second has begun")
+    }
+}
+
+fn slot<T: Clone + Default>(by_validator: &mut Vec<T>, validator: ValidatorIndex) -> &mut T {
+    let index = usize::from(validator.0);
+    by_validator.resize(by_validator.len().max(index + 1), T::default());
+    &mut by_validator[index]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn executed(past: &Past) -> Vec<u64> {
+        past.seconds.iter().map(|second| second.executed).collect()
+    }
+
+    #[test]
+    fn quiet_seconds_count_and_old_ones_are_forgotten() {
+        let mut past = Past::default();
+        for uptime_ms in [100, 900, 3_000] {
+            past.second_at(Duration::from_millis(uptime_ms)).executed += 1;
+        }
+        assert_eq!(executed(&past), [2, 0, 0, 1]);
+
+        past.second_at(Duration::from_secs(3 + SECONDS_KEPT));
+        assert_eq!((executed(&past)[0], past.seconds.len() as u64), (1, SECONDS_KEPT + 1));
+        past.second_at(Duration::from_secs(1 << 40));
+        assert_eq!(executed(&past), [0; SECONDS_KEPT as usize + 1]);
+    }
+}
