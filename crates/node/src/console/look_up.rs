@@ -32,6 +32,7 @@ pub(super) struct Line {
     currency: Currency,
     amount: String,
     reference: Reference,
+    /// In hexadecimal, unless it is UTF-8.
     memo: String,
 }
 
@@ -103,7 +104,8 @@ impl From<LogRecord> for Line {
             currency: transfer.currency(),
             amount: transfer.amount().to_string(),
             reference: transfer.reference(),
-            memo: String::from_utf8_lossy(transfer.memo()).into_owned(),
+            memo: str::from_utf8(transfer.memo())
+                .map_or_else(|_| format!("0x{}", hex::encode(transfer.memo())), str::to_owned),
         }
     }
 }

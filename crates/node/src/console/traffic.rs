@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::Serialize;
 use tidewater_protocol::ValidatorIndex;
 
-use crate::metrics::{SECONDS_KEPT, Second, Stage};
+use crate::metrics::{Second, Stage};
 
 /// Long enough that blocks falling on either side of a second do not show.
 const RATE_SECONDS: usize = 5;
@@ -22,7 +22,6 @@ pub(super) struct Traffic {
     committed_bytes: Vec<u64>,
     /// Each second's executed transfers and latency, oldest first.
     seconds: Vec<(u64, Option<Latency>)>,
-    most_seconds: u64,
 }
 
 #[derive(Debug, PartialEq, Serialize)]
@@ -43,7 +42,6 @@ impl Traffic {
             stages: Stage::ALL.map(|(stage, name)| (name, mean_ms(stage, minute))).into(),
             committed_bytes: bytes_by_author(minute),
             seconds: seconds.iter().map(point).collect(),
-            most_seconds: SECONDS_KEPT,
         }
     }
 

@@ -12,6 +12,8 @@ use crate::parts::Parts;
 
 /// Even an idle network commits every second, so an honest peer that keeps up is never this late.
 const MOST_LAG: Duration = Duration::from_secs(3);
+/// After a stall, two blocks in a row are far apart in time.
+const MOST_LAG_BLOCKS: u64 = 2;
 
 #[derive(Serialize)]
 pub(super) struct Row<'a> {
@@ -80,13 +82,15 @@ fn judge_self(status: &Status) -> (Health, Option<u64>) {
 
 /// Only block times are compared, so nobody's wrong clock and no stall of the whole network counts.
 fn judge_peer(is_connected: bool, reached: Option<Tip>, committed: Tip) -> (Health, Option<u64>) {
-    let lag = committed.timestamp.since(reached.unwrap_or_default().timestamp);
+    let Tip { height, timestamp } = reached.unwrap_or_default();
+    let lag_blocks = committed.height.0.saturating_sub(height.0);
+    let is_late = lag_blocks > MOST_LAG_BLOCKS && committed.timestamp.since(timestamp) > MOST_LAG;
     let health = match is_connected {
         false => Health::Unreachable,
-        true if lag > MOST_LAG => Health::Lagging,
+        true if is_late => Health::Lagging,
         true => Health::Healthy,
     };
-    (health, reached.map(|reached| committed.height.0.saturating_sub(reached.height.0)))
+    (health, reached.map(|_| lag_blocks))
 }
 
 #[cfg(test)]
@@ -104,6 +108,7 @@ mod tests {
             (true, Some(tip(11)), (Healthy, Some(0))),
             (true, Some(tip(7)), (Healthy, Some(3))),
             (true, Some(tip(6)), (Lagging, Some(4))),
+            (true, Some(Tip { height: Height(9), ..tip(1) }), (Healthy, Some(1))),
             (true, None, (Lagging, None)),
             (true, Some(liar), (Healthy, Some(0))),
             (false, Some(tip(10)), (Unreachable, Some(0))),

@@ -16,7 +16,7 @@ use tidewater_protocol::{Block, ValidatorIndex};
 use tidewater_validator::Message;
 
 pub(crate) use self::readings::Readings;
-pub(crate) use self::recent::{BlockSummary, Recent, SECONDS_KEPT, Second};
+pub(crate) use self::recent::{BlockSummary, Recent, Second};
 pub(crate) use self::trace::{Stage, Tracer};
 
 type Labels<Value, const COUNT: usize> = [(&'static str, Value); COUNT];

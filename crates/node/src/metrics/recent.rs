@@ -12,7 +12,7 @@ use tidewater_validator::Tip;
 
 use super::Stage;
 
-pub(crate) const SECONDS_KEPT: u64 = 180;
+const SECONDS_KEPT: u64 = 180;
 const BLOCKS_KEPT: usize = 24;
 
 pub(crate) struct Recent {
@@ -49,7 +49,6 @@ pub(crate) struct BlockSummary {
     height: Height,
     timestamp: Timestamp,
     proposer: ValidatorIndex,
-    batches: usize,
     transfers: u64,
     size_bytes: u64,
 }
@@ -101,7 +100,6 @@ impl Recent {
             height: block.height(),
             timestamp: block.timestamp(),
             proposer: block.header().proposer,
-            batches: headers.len(),
             transfers: headers.clone().map(|header| u64::from(header.transfer_count)).sum(),
             size_bytes: headers.clone().map(|header| u64::from(header.size_bytes)).sum(),
         };

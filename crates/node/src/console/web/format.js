@@ -17,7 +17,8 @@ export const percent = (fraction, digits = 0) => `${(fraction * 100).toFixed(dig
 
 export function duration(ms) {
   if (ms == null) return NONE;
-  return ms < 1000 ? `${round(ms, ms < 10 ? 1 : 0)} ms` : `${round(ms / 1000, ms < 1e4 ? 2 : 0)} s`;
+  if (ms >= 1000) return `${round(ms / 1000, ms < 10_000 ? 2 : 0)} s`;
+  return `${round(ms, ms < 1 ? 2 : ms < 10 ? 1 : 0)} ms`;
 }
 
 export function bytes(size) {

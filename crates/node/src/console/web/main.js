@@ -65,11 +65,10 @@ function showBlocks({ blocks, validators }) {
     ["Height", "height", (block) => format.count(block.height)],
     ["Time", "time", (block) => format.preciseTime(block.timestamp)],
     ["Leader", "name", (block) => foreign(validators[block.proposer].name)],
-    ["Batches", "number", (block) => format.count(block.batches)],
     ["Transfers", "number", (block) => format.count(block.transfers)],
     ["Size", "number", (block) => format.bytes(block.size_bytes)],
   ];
-  fill("#blocks div", table(columns, blocks, (block) => (block.batches ? {} : { class: "quiet" })));
+  fill("#blocks div", table(columns, blocks, (block) => (block.transfers ? {} : { class: "quiet" })));
 }
 
 async function fetchOverview() {

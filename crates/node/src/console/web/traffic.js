@@ -13,12 +13,12 @@ function gridStep(highest) {
   return [1, 2, 5, 10].map((factor) => factor * power).find((step) => step >= least);
 }
 
-/** A second without a value breaks the line. A value between two such seconds is a dot. */
+/** A second without a value breaks the line. A value between two such seconds is a dash. */
 function trace(values, x, y) {
   const step = (value, at) => {
     if (value == null) return "";
     const point = `${x(values.length - 1 - at)},${y(value)}`;
-    return values[at - 1] == null ? `M${point}h0` : `L${point}`;
+    return values[at - 1] == null ? `M${point}h-2h4h-2` : `L${point}`;
   };
   return values.map(step).join("");
 }
@@ -58,12 +58,13 @@ function showStages({ stages, latency }) {
 }
 
 export function showTraffic({ traffic }) {
-  const { seconds, most_seconds } = traffic;
+  const { seconds } = traffic;
+  const span = Math.max(1, Math.ceil(seconds.length / 60)) * 60;
   const rates = seconds.map(([executed]) => executed);
-  chart("#rate .chart", [["area", rates], ["rate", rates]], most_seconds, format.compact);
+  chart("#rate .chart", [["area", rates], ["rate", rates]], span, format.compact);
   if (seconds.some(([, latency]) => latency)) {
     const series = (kind) => [kind, seconds.map(([, latency]) => latency?.[`${kind}_ms`])];
-    chart("#latency .chart", ["p99", "p50"].map(series), most_seconds, format.duration);
+    chart("#latency .chart", ["p99", "p50"].map(series), span, format.duration);
   } else {
     fill("#latency .chart", element("p", {}, "No client has paid through this validator lately."));
   }

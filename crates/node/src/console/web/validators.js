@@ -31,15 +31,18 @@ function sign(validator) {
 }
 
 function columns({ validators, me, leader }, isWide) {
-  const tag = (text) => element("span", { class: `tag ${text}` }, text);
-  const tags = ({ index }) => [index === leader && "leader", index === me && "here"].filter(Boolean);
+  const roles = ({ index }) => [index === leader && "leader", index === me && "here"].filter(Boolean);
+  const tag = (role) => element("span", { class: `tag ${role}` }, role);
+  // A narrow table has no room for words, so there the number itself is the tag.
+  const tags = (it) => (isWide ? roles(it).map(tag) : []);
+  const marks = (it) => (isWide ? "" : roles(it).map((role) => `tag ${role}`).join(" "));
   // An even share fills half the bar, unless somebody has more than twice that.
   const fullShare = Math.max(2 / validators.length, ...validators.map((it) => it.share));
   const wide = (...column) => (isWide ? [column] : []);
   return [
     ["", "sign", sign],
-    ["#", "index", (it) => String(it.index)],
-    ["Name", "name", (it) => element("div", {}, foreign(it.name), ...tags(it).map(tag))],
+    ["#", "index", (it) => element("span", { class: marks(it) }, it.index)],
+    ["Name", "name", (it) => element("div", {}, foreign(it.name), ...tags(it))],
     ...wide("Region", "region", (it) => foreign(it.region)),
     ...wide("Health", "health", (it) => CONDITIONS[conditionOf(it)].word),
     ...wide("Round trip", "number trip", (it) => format.duration(it.round_trip_ms)),
