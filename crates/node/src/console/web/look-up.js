@@ -79,7 +79,10 @@ export function listenForLookUps() {
     location.hash = new URLSearchParams({ find: event.target.elements.text.value });
     event.target.reset();
   });
-  dialog.addEventListener("close", () => history.replaceState(null, "", location.pathname));
+  // Not on "close", which comes a frame later and could wipe out the next search.
+  for (const dismissal of ["submit", "cancel"]) {
+    dialog.addEventListener(dismissal, () => history.replaceState(null, "", location.pathname));
+  }
   addEventListener("hashchange", show);
   show();
 }
