@@ -20,19 +20,9 @@ fn pay(folder: &Folder, options: &str) -> String {
 }
 
 fn look_up(browser: &Browser, text: &str, expected: &str) {
-    if !browser.texts("#finding").is_empty() {
-        browser.click("#finding button");
-    }
-    // A validator may trail the one that gave the receipt, or be signing it.
-    eventually(&format!("looking up {text} shows {expected}"), || {
-        browser.enter("#search input", text);
-        browser.expect("#finding", "");
-        let is_shown = browser.texts("#finding")[0].contains(expected);
-        if !is_shown {
-            browser.click("#finding button");
-        }
-        is_shown
-    });
+    browser.click("#finding button");
+    browser.enter("#search input", text);
+    browser.expect("#finding", expected);
 }
 
 #[test]

@@ -76,8 +76,11 @@ async function show() {
 export function listenForLookUps() {
   document.querySelector("#search").addEventListener("submit", (event) => {
     event.preventDefault();
-    location.hash = new URLSearchParams({ find: event.target.elements.text.value });
-    event.target.reset();
+    const field = event.target.elements.text;
+    location.hash = new URLSearchParams({ find: field.value });
+    field.value = "";
+    // Or Chromium gives it back the focus without a caret, once a link in the result was followed.
+    field.blur();
   });
   // Not on "close", which comes a frame later and could wipe out the next search.
   for (const dismissal of ["submit", "cancel"]) {
