@@ -67,8 +67,8 @@ impl Node {
         let queries = Queries::new(reader, progress, runtime.handle().clone());
         let door = Arc::new(Door::new(&committee, &clock, &queries, &mailboxes, &metrics));
         let decoder = Decoder { mailboxes: mailboxes.clone(), metrics: metrics.clone() };
-        let links = threads::connect(&identity, &config.peers, ports.peers, decoder)?;
         let pacer = Pacer::new(committee.size(), config.resources.planned_cores());
+        let links = threads::connect(&identity, &config.peers, ports.peers, decoder, pacer.pace())?;
         let parts = Parts {
             identity,
             clock,

@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 
 use tidewater_links::{Config, Delivery, Frame, LaneLimits, Links, Peer, Rate, Receiver};
-use tidewater_protocol::{Genesis, Lane, Parameters, Recipients, ValidatorIndex, codec};
+use tidewater_protocol::{Genesis, Lane, Pace, Parameters, Recipients, ValidatorIndex, codec};
 use tidewater_validator::Message;
 
 use super::inbox::Arrival;
@@ -15,12 +15,13 @@ use crate::{NodeError, PeersConfig};
 
 const MIB: usize = 1 << 20;
 
-/// Starts the links, delivering to the core.
+/// Starts the links, delivering to the core. `pace` is the fastest that the validator will keep.
 pub(crate) fn connect(
     identity: &Identity,
     settings: &PeersConfig,
     listener: TcpListener,
     decoder: Decoder,
+    pace: Pace,
 ) -> Result<Links, NodeError> {
     let config = Config {
         network: identity.committee.genesis_hash().0,
@@ -30,7 +31,7 @@ pub(crate) fn connect(
         listener,
         limits: Lane::ALL.map(|lane| limits(lane, &identity.genesis)),
         congestion_control: Some(settings.congestion_control.clone()).filter(|it| !it.is_empty()),
-        poll_gap: gathering::poll_gap(identity.committee.size()),
+        poll_gap: pace.stretch(gathering::poll_gap(identity.committee.size())),
     };
     Ok(Links::start(config, Arc::new(decoder))?)
 }
