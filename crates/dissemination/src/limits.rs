@@ -38,6 +38,9 @@ const CAP_BYTES_PER_TRANSFER: u64 = 400;
 pub(crate) struct Limits {
     pub config: Config,
     pub pace: Pace,
+    /// The round trip to a quorum from here, and from the middle validator.
+    pub own_reach: Duration,
+    pub median_reach: Duration,
     pub me: ValidatorIndex,
     pub size: usize,
     pub rate_bytes_per_s: u64,
@@ -53,6 +56,8 @@ impl Limits {
         Self {
             config,
             pace: Pace::FULL,
+            own_reach: Duration::ZERO,
+            median_reach: Duration::ZERO,
             me,
             size: committee.size(),
             rate_bytes_per_s: parameters.author_rate_bytes_per_s,
@@ -85,6 +90,14 @@ impl Limits {
     /// The time between one author's batches (D3).
     pub fn batch_interval(&self) -> Duration {
         self.pace.stretch(NETWORK_BATCH_INTERVAL * self.size as u32)
+    }
+
+    /// The time between our own batches (D3). The slowest receipts are those of remote authors, so
+    /// they make up for their distance with more batches, and central ones pay with fewer.
+    pub fn own_interval(&self) -> Duration {
+        let usual = self.batch_interval();
+        let levelled = (usual + self.median_reach).saturating_sub(self.own_reach);
+        levelled.clamp(usual * 11 / 20, usual * 3 / 2)
     }
 
     /// The largest batch that we seal after waiting `interval`. Each goes out

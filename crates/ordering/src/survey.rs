@@ -84,6 +84,15 @@ impl Survey {
         self.live(peer, now)?.claimed_reach
     }
 
+    /// The middle one of the reaches that peers claim. Liars cannot move it past an honest one.
+    pub fn median_reach(&self, now: Timestamp) -> Option<Duration> {
+        let everyone = (0..).map(ValidatorIndex).take(self.peers.len());
+        let mut claims: Vec<_> =
+            everyone.filter_map(|peer| self.claimed_reach(peer, now)).collect();
+        claims.sort_unstable();
+        claims.get(claims.len() / 2).copied().filter(|_| claims.len() + 1 >= self.quorum)
+    }
+
     /// Our reach at best, which tells where we are, and as it usually is, queues included.
     pub fn reach(&self, now: Timestamp) -> Option<Reach> {
         let everyone = (0..).map(ValidatorIndex).take(self.peers.len());

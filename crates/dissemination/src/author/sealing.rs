@@ -58,7 +58,7 @@ impl Author {
     /// that slow commits make batches larger before they make clients wait.
     fn interval(&self, limits: &Limits) -> Duration {
         let eighths_used = 16 * self.batches.len() / limits.window_batches;
-        limits.batch_interval() * (1 << eighths_used.saturating_sub(3).min(4))
+        limits.own_interval() * (1 << eighths_used.saturating_sub(3).min(4))
     }
 
     fn seal(&mut self, step: &Step, committee: &Committee) -> Option<Batch> {

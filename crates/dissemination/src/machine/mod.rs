@@ -6,6 +6,7 @@ mod repair;
 mod signing;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_protocol::{
     Batch, BatchDigest, BatchHeader, Committee, Pace, Recipients, Signer, Timestamp, Transfer,
@@ -194,6 +195,11 @@ impl Dissemination {
     /// Stretches the batch interval and the timeouts, from the next input on.
     pub fn set_pace(&mut self, pace: Pace) {
         self.limits.pace = pace;
+    }
+
+    /// Says how long a round trip to a quorum takes from here, and from the middle validator.
+    pub fn set_reach(&mut self, own: Duration, median: Duration) {
+        (self.limits.own_reach, self.limits.median_reach) = (own, median);
     }
 
     /// Names who will propose the next block. It gets every share, and makes

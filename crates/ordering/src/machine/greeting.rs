@@ -21,6 +21,8 @@ pub(super) struct Greeting {
     answers: BTreeMap<ValidatorIndex, (Round, Rank)>,
     /// This validator's round trip to a quorum, at best.
     pub reach: Option<Duration>,
+    /// That of the middle validator.
+    pub median_reach: Option<Duration>,
     /// The least by which its other work trailed the chain between the last two pings.
     strain: Duration,
     /// The same since the last ping.
@@ -34,6 +36,7 @@ impl Greeting {
             ping_at: now,
             answers: BTreeMap::new(),
             reach: None,
+            median_reach: None,
             strain: Duration::ZERO,
             least_strain: None,
         }
@@ -59,6 +62,7 @@ impl Ordering {
     fn measure_reach(&mut self) {
         let reach = self.survey.reach(self.now);
         self.greeting.reach = reach.map(|reach| reach.best);
+        self.greeting.median_reach = self.survey.median_reach(self.now);
         if let Some(reach) = reach {
             self.timing.set_reach(reach.usual);
         }

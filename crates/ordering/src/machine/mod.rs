@@ -173,6 +173,11 @@ impl Ordering {
         self.survey.round_trip(peer, self.now)
     }
 
+    /// The round trip to a quorum from here and from the middle validator, once both are known.
+    pub fn own_and_median_reach(&self) -> Option<(Duration, Duration)> {
+        self.greeting.reach.zip(self.greeting.median_reach)
+    }
+
     /// A view for operators.
     pub fn status(&self) -> Status {
         let standing = self.safety.standing();

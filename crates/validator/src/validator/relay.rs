@@ -95,5 +95,8 @@ impl Validator {
         }
         self.chain.extend(commit);
         self.vitals.on_committed(now);
+        if let Some((own, median)) = self.ordering.own_and_median_reach() {
+            self.dissemination.set_reach(own, median);
+        }
     }
 }
