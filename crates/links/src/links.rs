@@ -73,7 +73,11 @@ impl Links {
 
     /// Queues `frame` for every peer, and returns for how many it was not dropped.
     pub fn broadcast(&self, lane: Lane, frame: &Frame) -> usize {
-        self.others().filter(|peer| peer.lane(lane).send(frame)).count()
+        let mut peers: Vec<_> = self.others().collect();
+        if lane == Lane::Batches {
+            most_urgent_first(&mut peers, |peer| *peer.round_trip.lock());
+        }
+        peers.into_iter().filter(|peer| peer.lane(lane).send(frame)).count()
     }
 
     /// A reading for every peer.
@@ -128,6 +132,14 @@ impl Links {
     }
 }
 
+/// The copies of a batch take tens of milliseconds to leave. Its certificate waits for the farthest
+/// of the nearer peers, so those go first, and the farthest fifth, who sign too late anyway, last.
+fn most_urgent_first<Peer>(peers: &mut [Peer], round_trip: impl Fn(&Peer) -> Option<Duration>) {
+    peers.sort_by_cached_key(|peer| round_trip(peer).unwrap_or(Duration::MAX));
+    let needed = peers.len() - peers.len() / 5;
+    peers[..needed].reverse();
+}
+
 /// A runtime of one thread. Any others that it starts for a while only look up peers' names.
 fn thread(name: &'static str) -> Builder {
     let name = Mutex::new(Some(name));
@@ -146,5 +158,17 @@ fn rest_between_polls(lane: Lane, gap: Duration, receiver: Arc<dyn Receiver>) ->
         let mut next_poll = next_poll.lock();
         std::thread::sleep(next_poll.saturating_duration_since(Instant::now()));
         *next_poll = Instant::now() + gap;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_farthest_that_a_quorum_needs_are_sent_to_first() {
+        let mut round_trips_ms = [2, 300, 80, 0, 160, 120, 40, 200, 20, 100];
+        most_urgent_first(&mut round_trips_ms, |&ms| (ms > 0).then(|| Duration::from_millis(ms)));
+        assert_eq!(round_trips_ms, [200, 160, 120, 100, 80, 40, 20, 2, 300, 0]);
     }
 }

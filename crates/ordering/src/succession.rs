@@ -80,6 +80,14 @@ impl Succession {
         now.since(self.recovered_at) >= SETTLING * SETTLING_FACTOR.pow(strikes as u32)
     }
 
+    /// Whether a leader that was chosen for its place is still not much worse than the best.
+    /// Leading is itself a load, which must not be reason enough to stall the chain with a handover.
+    pub fn is_still_fit(&self, reach: Option<Duration>, well_placed: &[Contender]) -> bool {
+        let best = well_placed.iter().map(|(_, reach)| *reach).min().unwrap_or_default();
+        self.handed_over_at.is_some()
+            && reach.is_some_and(|reach| reach <= best * 3 / 2 + REACH_TOLERANCE)
+    }
+
     /// Orders `contenders` as `leader` would choose among them, and says how many are well
     /// placed. Those take turns by index, so `leader`, if it is one, comes last of them.
     pub fn rank(

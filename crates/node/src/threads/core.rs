@@ -151,7 +151,15 @@ impl<'a> Core<'a> {
     }
 
     fn publish(&mut self, now: Timestamp) {
-        self.progress.send_replace(Progress::new(self.machine.status()));
+        let status = self.machine.status();
+        let (round, leader) = (status.ordering.round, status.ordering.leader);
+        if let Some(new) =
+            leader.filter(|_| leader != self.progress.borrow().status.ordering.leader)
+        {
+            tracing::info!(%round, leader = %new, "a new leader");
+        }
+        self.parts.pacer.set_reach(status.ordering.reach.unwrap_or_default());
+        self.progress.send_replace(Progress::new(status));
         (self.published_at, self.publish_at) = (now, now + LONGEST_SLEEP);
     }
 }

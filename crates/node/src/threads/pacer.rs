@@ -16,6 +16,9 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 const LEAST_JOBS: u32 = 10;
 /// Work may wait this long for each member of the committee: a tenth of a batch interval.
 const TOLERANCE_PER_VALIDATOR: Duration = Duration::from_micros(100);
+/// Or this part of a round trip to a quorum. Over long distances shorter waits hardly show, and
+/// larger batches leave in larger bursts, which votes must then queue behind.
+const TOLERANCE_PER_REACH: f64 = 0.25;
 /// Quick to back off and slow to return, since a pace too fast costs far more than one too slow.
 const SLOWING: f64 = 1.3;
 const QUICKENING: f64 = 0.95;
@@ -31,6 +34,7 @@ pub(crate) struct Pacer {
 
 struct State {
     pace: Pace,
+    reach: Duration,
     review_at: Instant,
     jobs: u32,
     waited: Duration,
@@ -40,13 +44,18 @@ impl Pacer {
     pub(crate) fn new(committee_size: usize, cores: f64) -> Self {
         let fastest = Pace::stretched_by(CORES_FOR_FULL_PACE / cores);
         let review_at = Instant::now() + REVIEW_INTERVAL;
-        let state = State { pace: fastest, review_at, jobs: 0, waited: Duration::ZERO };
+        let (reach, waited) = Default::default();
+        let state = State { pace: fastest, reach, review_at, jobs: 0, waited };
         let tolerance = TOLERANCE_PER_VALIDATOR * committee_size as u32;
         Self { fastest, tolerance, state: state.into() }
     }
 
     pub(crate) fn pace(&self) -> Pace {
         self.state.lock().pace
+    }
+
+    pub(crate) fn set_reach(&self, reach: Duration) {
+        self.state.lock().reach = reach;
     }
 
     /// Does a job, and returns the new pace if the time that it spent off a core changed it.
@@ -64,8 +73,9 @@ impl Pacer {
         if now < state.review_at {
             return None;
         }
-        let State { pace: old, jobs, waited, .. } = *state;
-        let (mean, tolerance) = (waited / jobs, old.stretch(self.tolerance));
+        let State { pace: old, reach, jobs, waited, .. } = *state;
+        let mean = waited / jobs;
+        let tolerance = old.stretch(self.tolerance).max(reach.mul_f64(TOLERANCE_PER_REACH));
         let change = if mean > tolerance && jobs >= LEAST_JOBS {
             SLOWING
         } else if mean < tolerance / 2 {
@@ -74,7 +84,8 @@ impl Pacer {
             1.0
         };
         let pace = Pace::stretched_by(self.fastest.factor().max(old.factor() * change));
-        *state = State { pace, review_at: now + REVIEW_INTERVAL, jobs: 0, waited: Duration::ZERO };
+        let review_at = now + REVIEW_INTERVAL;
+        *state = State { pace, reach, review_at, jobs: 0, waited: Duration::ZERO };
         (pace != old).then_some(pace)
     }
 }
@@ -110,5 +121,7 @@ mod tests {
         assert!((3.0..4.0).contains(&settle(&pacer, &mut now, 30)));
         assert_eq!(settle(&pacer, &mut now, 900), Pace::SLOWEST.factor());
         assert_eq!(settle(&pacer, &mut now, 1), 1.0);
+        pacer.set_reach(Duration::from_millis(200));
+        assert_eq!(settle(&pacer, &mut now, 30), 1.0);
     }
 }

@@ -1,8 +1,8 @@
 //! The two pools that check and make signatures.
 //!
-//! Jobs that every waiting transfer depends on have a pool of their own, so that they never wait
-//! for a long check to end. Bulk work runs at a lower priority and takes turns: one for each peer
-//! that has sent some, and one for our own clients. Neither pool can starve the other.
+//! Votes, blocks and our own clients' transfers have a pool of their own, since no other validator
+//! can check those for us. Peers' batches are checked at a lower priority, in equal turns by peer.
+//! Neither pool can starve the other.
 
 use std::time::Instant;
 
@@ -38,7 +38,7 @@ impl Workers {
     }
 
     pub(crate) fn push_door(&self) {
-        self.bulk.put(|tasks| tasks.push(None, (Task::Door, Instant::now())));
+        self.urgent.put(|tasks| tasks.push(None, (Task::Door, Instant::now())));
     }
 
     pub(super) fn close(&self) {
@@ -47,12 +47,12 @@ impl Workers {
     }
 }
 
-/// The life of a thread that checks proposals, votes and results.
+/// The life of a thread that checks proposals, votes, results and submissions.
 pub(crate) fn work_urgently(parts: &Parts) -> Result<(), Stop> {
     work(parts, &parts.mailboxes.workers.urgent)
 }
 
-/// The life of a thread that checks clients' signatures.
+/// The life of a thread that checks peers' batches.
 pub(crate) fn work_in_bulk(parts: &Parts) -> Result<(), Stop> {
     work(parts, &parts.mailboxes.workers.bulk)
 }

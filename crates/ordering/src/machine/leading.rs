@@ -127,7 +127,9 @@ impl Ordering {
         let mut contenders = self.contenders();
         let count = self.succession.rank(self.me, &mut contenders, self.now);
         let mut well_placed = contenders[..count].iter().map(|&(validator, _)| validator);
-        if served < tenure && well_placed.clone().any(|validator| validator == self.me) {
+        let may_stay = well_placed.clone().any(|validator| validator == self.me)
+            || self.succession.is_still_fit(self.reach_as_leader(), &contenders[..count]);
+        if served < tenure && may_stay {
             return stay;
         }
         well_placed.find(|&validator| validator != self.me).or(stay)
