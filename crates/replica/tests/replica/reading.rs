@@ -54,7 +54,7 @@ fn fresh_receipts_need_no_disk_and_equal_those_made_again_from_it() {
 }
 
 #[test]
-fn a_block_without_signatures_is_pending_and_ends_the_log() {
+fn a_block_without_signatures_is_uncertified_and_ends_the_log() {
     let history = History::new();
     let mut rig = Rig::at(&history, 1);
     rig.store_block(Height(2));

@@ -34,8 +34,16 @@ impl Item {
             Self::Release(batch) => !same(store.batch(batch.digest())?.as_ref(), batch),
             Self::Commit(commit) => {
                 let height = commit.tip().height;
-                same(store.block(height)?.as_ref(), &commit.blocks[0])
-                    & same(store.commit_proof(height)?.as_ref(), &commit.proof)
+                // Where its own proof is gone, it is served with the blocks up to a later one.
+                let served = store.commit_from(height, 0)?;
+                if let Some(served) = served.clone() {
+                    assert_eq!(served.blocks[0], commit.blocks[0]);
+                    served.verify(&NETWORK.committee).expect("what is served is proven");
+                }
+                let is_whole = same(store.block(height)?.as_ref(), &commit.blocks[0])
+                    & same(store.commit_proof(height)?.as_ref(), &commit.proof);
+                assert_eq!(served.as_ref() == Some(commit), is_whole);
+                is_whole
             }
             Self::Execution(height) => same(store.execution(*height)?, bytes_of(height.0)),
             Self::Ids(bucket) => match store.find_id(*bucket, &FINGERPRINT)? {
