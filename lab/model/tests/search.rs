@@ -1,4 +1,4 @@
-//! The searches that fit in seconds. `docs/ordering.md` lists the deeper ones.
+//! The searches that fit in a minute. `docs/ordering.md` lists the deeper ones.
 
 use tidewater_model::{Bounds, Faults, Flaw, Report};
 
@@ -46,5 +46,21 @@ fn every_rule_is_needed() {
 #[test]
 fn a_wiped_validator_stays_among_the_faulty_for_the_rounds_that_it_forgot() {
     let report = search(Faults::WipeThenTraitor, 3, 2, Some(Flaw::ForgiveOldRounds));
-    assert_ne!(report.violations, []);
+    assert_eq!(report.violations[0].0, "no later QC forks a final block");
+}
+
+/// The bounds in which [`Flaw::ShortFence`] is caught, so that the flaw is what breaks it.
+#[test]
+fn a_wiped_validator_alone_cannot_fork_the_log_or_vote_twice() {
+    let report = search(Faults::WipeThenTraitor, 2, 2, None);
+    assert_eq!(report.violations, []);
+    assert!(report.reached.contains(&"recovery abandons a certified block"));
+}
+
+/// The bounds in which [`Flaw::ForgiveOldRounds`] is caught: four million states.
+#[test]
+fn a_traitor_after_a_wipe_cannot_fork_the_rounds_above_the_fence() {
+    let report = search(Faults::WipeThenTraitor, 3, 2, None);
+    assert_eq!(report.violations, []);
+    assert!(report.reached.contains(&"commit after a restart"));
 }
