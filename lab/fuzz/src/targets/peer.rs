@@ -27,14 +27,20 @@ static TRUTHS: LazyLock<Vec<Lie>> = LazyLock::new(|| {
     truths
 });
 
-/// The moment at which each signature is first sent.
-static SIGNED_AT: LazyLock<BTreeMap<Vec<u8>, u16>> = LazyLock::new(|| {
-    let mut signed_at = BTreeMap::new();
-    for (moment, _, message) in TRUTHS.iter().rev() {
+/// The kinds of message that hold no signature but their sender's.
+const SIGNED_ALONE: [&str; 4] = ["vote", "commit-vote", "shares", "result-shares"];
+
+/// The moment at which a signature is first sent, and who could have made it at any time.
+type Origin = (u16, Option<u8>);
+
+static ORIGINS: LazyLock<BTreeMap<Vec<u8>, Origin>> = LazyLock::new(|| {
+    let mut origins = BTreeMap::new();
+    for (moment, sender, message) in TRUTHS.iter().rev() {
+        let origin = (*moment, SIGNED_ALONE.contains(&message.kind()).then_some(*sender));
         let bytes = codec::encode(message);
-        signed_at.extend(signatures_in(&bytes).map(|place| (bytes[place].to_vec(), *moment)));
+        origins.extend(signatures_in(&bytes).map(|place| (bytes[place].to_vec(), origin)));
     }
-    signed_at
+    origins
 });
 
 /// Where there is something like a stand-in signature: eight bytes, and then only zeros.
@@ -46,18 +52,19 @@ fn signatures_in(bytes: &[u8]) -> impl Iterator<Item = Range<usize>> {
 }
 
 /// Every run is the same story, so the fuzzer knows signatures before they are made, and an old
-/// corpus holds those of other stories. A real liar has neither. So a lie waits until its
-/// signatures have been made, and any that never are get spoiled.
-fn without_forgery(input: &[u8]) -> Option<Lie> {
+/// corpus holds those of other stories. A real liar has only its own key. So a lie waits until the
+/// others' signatures in it have been made, and any that never are get spoiled.
+fn without_forgery(input: &[u8], liar: u8) -> Option<(u16, Message)> {
     let (mut bytes, mut earliest) = (input.to_vec(), 0);
     for place in signatures_in(input) {
-        match SIGNED_AT.get(&input[place.clone()]) {
-            Some(moment) => earliest = earliest.max(*moment),
+        match ORIGINS.get(&input[place.clone()]) {
+            Some((_, owner)) if *owner == Some(liar) => {}
+            Some((moment, _)) => earliest = earliest.max(*moment),
             None => bytes[place].reverse(),
         }
     }
-    let (moment, liar, message): Lie = codec::decode(&bytes).ok()?;
-    Some((moment.max(earliest), liar, message))
+    let (moment, _, message): Lie = codec::decode(&bytes).ok()?;
+    Some((moment.max(earliest), message))
 }
 
 /// Some messages of each kind, from all over the story.
@@ -75,8 +82,9 @@ pub fn examples() -> Vec<Vec<u8>> {
 pub fn run(input: &[u8]) -> bool {
     let Ok(lie) = codec::decode::<Lie>(input) else { return false };
     assert_eq!(codec::encode(&lie), input, "a message has one encoding");
-    let Some((moment, liar, message)) = without_forgery(input) else { return false };
-    let liar = ValidatorIndex(u16::from(liar) % NETWORK.committee.size() as u16);
+    let liar = lie.1 % NETWORK.committee.size() as u8;
+    let Some((moment, message)) = without_forgery(input, liar) else { return false };
+    let liar = ValidatorIndex(liar.into());
 
     let mut moments = 0_u32..;
     let is_time = |now| now == u32::from(moment);
