@@ -13,6 +13,8 @@ pub struct Config {
     pub fetch_bytes: u64,
     /// The least that fetching peers may take of our disk and network, all together.
     pub serve_bytes_per_s: u64,
+    /// What a read takes of that at least, however small the batch.
+    pub least_read_bytes: u64,
     /// How long our transfers may take from batch to execution before we admit fewer.
     pub target_delay: Duration,
 }
@@ -23,6 +25,7 @@ impl Default for Config {
             intake_bytes: 128 << 20,
             fetch_bytes: 32 << 20,
             serve_bytes_per_s: 64_000_000,
+            least_read_bytes: 4_096,
             target_delay: Duration::from_millis(2_500),
         }
     }

@@ -10,9 +10,6 @@ use crate::limits::Limits;
 use crate::queue::FairQueue;
 use crate::{Action, Message};
 
-/// A read costs at least this, however small the batch.
-const LEAST_READ_BYTES: u64 = 4_096;
-
 /// The payload that waiting requests may name. They hold only digests.
 const MOST_REQUESTED_BYTES: u64 = 256 << 20;
 
@@ -53,7 +50,8 @@ impl Server {
         }
         // A made-up size must not spend the budget that others are waiting for.
         let cost = |header: &BatchHeader| {
-            u64::from(header.size_bytes).clamp(LEAST_READ_BYTES, step.limits.max_batch_bytes)
+            let size_bytes = u64::from(header.size_bytes).min(step.limits.max_batch_bytes);
+            size_bytes.max(step.limits.config.least_read_bytes)
         };
         let cost_bytes = headers.iter().map(cost).sum();
         let request = Request { peer, digests, cost_bytes, asked_at: step.now };

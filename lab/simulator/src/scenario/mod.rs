@@ -104,9 +104,6 @@ impl Scenario {
 
     /// Divides every limit that is counted in bytes, so that a light load presses on them as a
     /// heavy one does on the real ones. Transfers keep their size: one stands in for `factor`.
-    ///
-    /// The budget for serving fetches stays. It charges a whole page for the smallest read, so
-    /// dividing it would limit the number of batches, which does not shrink.
     pub fn shrunk(mut self, factor: u32) -> Self {
         let parameters = &mut self.parameters;
         parameters.max_batch_bytes = (parameters.max_batch_bytes / factor).max(8 << 10);
@@ -117,6 +114,8 @@ impl Scenario {
             (&mut parameters.author_window_bytes, 4),
             (&mut dissemination.intake_bytes, 8),
             (&mut dissemination.fetch_bytes, 8),
+            (&mut dissemination.serve_bytes_per_s, 16),
+            (&mut dissemination.least_read_bytes, 0),
         ] {
             *limit_bytes = (*limit_bytes / u64::from(factor)).max(least_bytes * least_batches);
         }

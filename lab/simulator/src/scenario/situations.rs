@@ -48,8 +48,8 @@ impl Situation {
         situation("leaders-split-votes", |it| next_leaders(it, SplitVotes), all_acked),
         situation("withhold", |it| authors(it, Withhold), fetched_all),
         situation("swap-data", |it| authors(it, SwapData), fetched_all),
-        situation("heal", heal_most, fetched_fairly),
-        situation("heal-no-quorum", heal_no_quorum, fetched_all),
+        situation("heal", heal_most, fetched_much_fairly),
+        situation("heal-no-quorum", heal_no_quorum, fetched_fairly),
         situation("glut", glut, memory_is_flat),
         situation("flood", flood, survived_flood),
         situation("overload", overload, degraded_gracefully),
@@ -228,17 +228,19 @@ fn fetched_all(scenario: &Scenario, run: &Run) -> Vec<Figure> {
 
 fn fetched_fairly(scenario: &Scenario, run: &Run) -> Vec<Figure> {
     let mut figures = fetched_all(scenario, run);
-    let most_missed = run.traffic.iter().map(|it| it.missing_batches).max().unwrap_or(0);
     let unevenness = run.max_over_mean(|it| it.served_bytes).unwrap_or(f64::NAN);
     figures.extend([
-        Figure(
-            "missing_batches",
-            most_missed as f64,
-            20.0 * scenario.validators as f64..f64::INFINITY,
-        ),
         Figure("fetch_served_max_over_mean", unevenness, 0.0..3.0),
         Figure("fetched_over_missing", run.fetched_over_missing().unwrap_or(f64::NAN), 0.0..1.3),
     ]);
+    figures
+}
+
+fn fetched_much_fairly(scenario: &Scenario, run: &Run) -> Vec<Figure> {
+    let mut figures = fetched_fairly(scenario, run);
+    let most_missed = run.traffic.iter().map(|it| it.missing_batches).max().unwrap_or(0);
+    let least = 20.0 * scenario.validators as f64;
+    figures.push(Figure("missing_batches", most_missed as f64, least..f64::INFINITY));
     figures
 }
 

@@ -118,7 +118,7 @@ impl Watch {
         let (is_honest, remembers) = (self.is_honest(sender), !self.is_forgetful(sender));
         match message {
             Message::Ordering(ordering::Message::Proposal(proposal)) => {
-                self.pledges.on_proposed(&proposal.block);
+                self.pledges.on_proposed(&proposal.block, &self.committee);
                 let standing = &proposal.standing;
                 let lock = standing.timed_out.as_ref().map(|tc| tc.highest());
                 if lock.is_some_and(|lock| lock > standing.certified_rank()) {

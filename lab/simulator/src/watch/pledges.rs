@@ -11,18 +11,51 @@ use tidewater_storage::Store;
 
 /// A validator that lags grants one more window for each such stretch of its lag (D6).
 const LAG_PER_WINDOW_S: u64 = 3;
+const MOST_WINDOWS: u64 = 40;
 
 #[derive(Default)]
 pub struct Pledges {
-    open: BTreeMap<BatchDigest, (BatchHeader, SignerSet)>,
+    open: BTreeMap<BatchDigest, Pledge>,
     /// Those open batches that a block has been proposed with. They wait for no quota (D6).
     proposed: BTreeSet<BatchDigest>,
     /// Those who signed for them only after that.
     uncharged: BTreeSet<(BatchDigest, ValidatorIndex)>,
     committed: BTreeSet<BatchDigest>,
     committed_until: Timestamp,
-    /// The oldest that a block has been when each validator learnt of its commit.
-    greatest_lag: BTreeMap<ValidatorIndex, Duration>,
+    allowances: Allowances,
+}
+
+struct Pledge {
+    header: BatchHeader,
+    signers: SignerSet,
+    /// The [`Allowances::moment`] of its first push.
+    pushed_at: usize,
+}
+
+/// How many windows each validator has been entitled to grant, and when.
+#[derive(Default)]
+struct Allowances {
+    /// How many changes there have been, which orders them among the pushes.
+    moment: usize,
+    changes: BTreeMap<ValidatorIndex, Vec<(usize, u64)>>,
+}
+
+impl Allowances {
+    fn on_lag(&mut self, validator: ValidatorIndex, lag: Duration) {
+        let windows = (1 + lag.as_secs() / LAG_PER_WINDOW_S).min(MOST_WINDOWS);
+        let changes = self.changes.entry(validator).or_default();
+        if changes.last().map_or(1, |&(_, last)| last) != windows {
+            self.moment += 1;
+            changes.push((self.moment, windows));
+        }
+    }
+
+    /// A lag that had ended by `moment` excuses nothing that was pushed after it.
+    fn most_since(&self, validator: ValidatorIndex, moment: usize) -> u64 {
+        let changes = self.changes.get(&validator).map_or(&[][..], Vec::as_slice);
+        let in_force = changes.partition_point(|&(at, _)| at <= moment).saturating_sub(1);
+        changes[in_force..].iter().map(|&(_, windows)| windows).max().unwrap_or(1)
+    }
 }
 
 impl Pledges {
@@ -34,13 +67,16 @@ impl Pledges {
     ) -> Result<(), String> {
         match message {
             Message::Push(batch) if !self.committed.contains(&batch.digest()) => {
-                self.open.entry(batch.digest()).or_insert((*batch.header(), SignerSet::default()));
+                let (header, pushed_at) = (*batch.header(), self.allowances.moment);
+                let pledge = Pledge { header, signers: SignerSet::default(), pushed_at };
+                self.open.entry(batch.digest()).or_insert(pledge);
                 Ok(())
             }
             Message::Shares(shares) => shares.iter().try_for_each(|share| {
                 let until = self.committed_until;
-                let open = self.open.get_mut(&share.digest).filter(|open| open.0.expiry >= until);
-                let is_new = open.is_some_and(|(_, signers)| signers.insert(sender));
+                let open =
+                    self.open.get_mut(&share.digest).filter(|open| open.header.expiry >= until);
+                let is_new = open.is_some_and(|open| open.signers.insert(sender));
                 if is_new && self.proposed.contains(&share.digest) {
                     self.uncharged.insert((share.digest, sender));
                 }
@@ -50,8 +86,10 @@ impl Pledges {
         }
     }
 
-    pub fn on_proposed(&mut self, block: &Block) {
-        self.proposed.extend(block.certificates().iter().map(|it| it.statement.digest()));
+    /// A liar's proposal excuses no batch whose certificate it has forged.
+    pub fn on_proposed(&mut self, block: &Block, committee: &Committee) {
+        let genuine = block.certificates().iter().filter(|it| it.check(committee).is_ok());
+        self.proposed.extend(genuine.map(|it| it.statement.digest()));
     }
 
     /// Closes the pledges that a block settles, and checks that it was entitled to name them.
@@ -70,32 +108,32 @@ impl Pledges {
     }
 
     pub fn on_lag(&mut self, validator: ValidatorIndex, lag: Duration) {
-        let greatest = self.greatest_lag.entry(validator).or_default();
-        *greatest = lag.max(*greatest);
+        self.allowances.on_lag(validator, lag);
     }
 
     pub fn are_kept(&self, validator: ValidatorIndex, store: &Store) -> Result<(), String> {
-        let is_owed = |header: &BatchHeader, signers: &SignerSet| {
+        let is_owed = |Pledge { header, signers, .. }: &Pledge| {
             signers.contains(validator) && header.expiry >= self.committed_until
         };
-        let mut owed = self.open.iter().filter(|(_, (header, signers))| is_owed(header, signers));
+        let mut owed = self.open.iter().filter(|(_, pledge)| is_owed(pledge));
         owed.try_for_each(|(digest, _)| holds(store, *digest))
     }
 
     pub fn over_quota(&mut self, parameters: &Parameters) -> Vec<(ValidatorIndex, String)> {
-        self.open.retain(|_, (header, _)| header.expiry >= self.committed_until);
-        let mut usage = BTreeMap::<(ValidatorIndex, ValidatorIndex), (u64, u64)>::new();
+        self.open.retain(|_, pledge| pledge.header.expiry >= self.committed_until);
         self.proposed.retain(|digest| self.open.contains_key(digest));
         self.uncharged.retain(|(digest, _)| self.open.contains_key(digest));
-        for (&digest, (header, signers)) in &self.open {
+        let mut usage = BTreeMap::<(ValidatorIndex, ValidatorIndex), (u64, u64, usize)>::new();
+        for (&digest, Pledge { header, signers, pushed_at }) in &self.open {
             for signer in signers.iter().filter(|&it| !self.uncharged.contains(&(digest, it))) {
-                let (batches, bytes) = usage.entry((signer, header.author)).or_default();
+                let (batches, bytes, since) =
+                    usage.entry((signer, header.author)).or_insert((0, 0, *pushed_at));
+                *since = *pushed_at.min(since);
                 (*batches, *bytes) = (*batches + 1, *bytes + u64::from(header.size_bytes));
             }
         }
-        let excess = |((signer, author), (batches, bytes))| {
-            let lag = self.greatest_lag.get(&signer).copied().unwrap_or_default();
-            let windows = 1 + lag.as_secs() / LAG_PER_WINDOW_S;
+        let excess = |((signer, author), (batches, bytes, since))| {
+            let windows = self.allowances.most_since(signer, since);
             let is_over = batches > windows * u64::from(parameters.author_window_batches)
                 || bytes > windows * parameters.author_window_bytes;
             is_over.then(|| (signer, format!("signed more than the window of author {author}")))
@@ -108,5 +146,21 @@ fn holds(store: &Store, digest: BatchDigest) -> Result<(), String> {
     match store.has_batch(digest) {
         Ok(false) => Err(format!("signed for batch {digest:?} and does not have it on disk")),
         Ok(true) | Err(_) => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lag_excuses_only_what_was_pushed_before_it_ended() {
+        let (mut allowances, laggard) = (Allowances::default(), ValidatorIndex(1));
+        let moments = [0, 7, 1, 3_600, 4, 0].map(|lag_s| {
+            allowances.on_lag(laggard, Duration::from_secs(lag_s));
+            allowances.moment
+        });
+        assert_eq!(moments.map(|it| allowances.most_since(laggard, it)), [40, 40, 40, 40, 2, 1]);
+        assert_eq!(allowances.most_since(ValidatorIndex(0), 0), 1);
     }
 }
