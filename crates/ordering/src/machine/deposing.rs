@@ -178,10 +178,14 @@ impl Ordering {
     /// A timeout counts only once we hold a QC as high as it reports, or a liar could
     /// make a TC that no proposal can satisfy.
     pub(super) fn count_timeouts(&mut self) {
+        // This runs after every message, and copying n timeouts each time would cost n squared.
+        if self.timeouts.is_checking || self.timeouts.latest.len() < self.committee.quorum() {
+            return;
+        }
         let (round, certified) = (self.turn.round, self.safety.standing().certified_rank());
         let backed = self.timeouts.of_round(round).filter(|it| it.statement.highest <= certified);
         let timeouts: Vec<_> = backed.copied().collect();
-        if !self.timeouts.is_checking && timeouts.len() >= self.committee.quorum() {
+        if timeouts.len() >= self.committee.quorum() {
             self.timeouts.is_checking = true;
             self.run(Task::Timeouts { round, timeouts });
         }
