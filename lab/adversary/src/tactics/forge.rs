@@ -19,8 +19,12 @@ use crate::agent::Agent;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 
+/// A validator caught with a false signature is not listened to, so the thefts come first.
+const DISCREET_STRIKES: u32 = 4;
+
 #[derive(Default)]
 pub struct Forge {
+    strikes: u32,
     transfer: Option<Transfer>,
     block: Option<Arc<Block>>,
 }
@@ -40,6 +44,9 @@ impl Tactic for Forge {
     }
 
     fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
+        if self.strikes <= DISCREET_STRIKES {
+            return;
+        }
         if agent.random.random_ratio(1, 6)
             && let Some(garbage) = garble(agent, &outgoing.message)
         {
@@ -63,14 +70,18 @@ impl Tactic for Forge {
     }
 
     fn strike(&mut self, agent: &mut Agent, _: &dyn Machine) -> Option<Duration> {
+        self.strikes += 1;
+        let is_brazen = self.strikes > DISCREET_STRIKES;
         if let Some(seen) = &self.transfer {
-            let batch = agent.seal([&theft(agent, seen)]).excusing(victims(agent));
+            let batch = agent.seal([&theft(agent, seen)]).excusing(dupes(agent));
             let certificate = counterfeit(agent, *batch.header());
             agent.publish(batch);
-            agent.send(agent.everyone(), Message::Ordering(Certificates(vec![certificate])));
+            if is_brazen {
+                agent.send(agent.everyone(), Message::Ordering(Certificates(vec![certificate])));
+            }
             agent.count(KIND, "badly signed batches");
         }
-        if let Some(parent) = &self.block {
+        if is_brazen && let Some(parent) = &self.block {
             let lie = false_proof(agent, parent);
             agent.send(agent.everyone(), lie);
             agent.count(KIND, "false proofs");
@@ -80,7 +91,7 @@ impl Tactic for Forge {
 }
 
 /// Mostly all the honest, who then sign the theft unseen. Now and then one has to look.
-fn victims(agent: &mut Agent) -> Excused {
+fn dupes(agent: &mut Agent) -> Excused {
     let members = agent.committee().members();
     let witness = ValidatorIndex(agent.random.random_range(0..4 * members.len() as u16));
     let me = agent.me();
