@@ -105,7 +105,11 @@ impl Dissemination {
                 credit.push(digest);
             }
         }
-        self.send_shares(step, &held);
+        // To the author alone, or its offers could fill every link that leads to the leader.
+        let shares: Vec<_> = held.iter().filter_map(|it| Some(self.share_for(it)?.1)).collect();
+        if !shares.is_empty() {
+            step.send(from, Message::Shares(shares));
+        }
         if !credit.is_empty() {
             self.fetcher.pushed(step.now, from, Timestamp(0));
             step.send(from, Message::Credit(credit));
@@ -193,20 +197,23 @@ impl Dissemination {
         }
     }
 
-    /// The only place where a share leaves: for those batches that are both signed and synced.
+    /// A batch's author and our share, if that may leave: it must be both signed and synced.
+    fn share_for(&self, &digest: &BatchDigest) -> Option<(ValidatorIndex, BatchShare)> {
+        if let Some(holding) = self.holdings.get(&digest)
+            && holding.is_stored()
+            && holding.stage() < Stage::Committed
+            && let OwnShare::Signed(signature) = holding.share
+        {
+            return Some((holding.header.author, BatchShare { digest, signature }));
+        }
+        None
+    }
+
+    /// Sends the shares that have just become ready to their authors, and to the leader.
     fn send_shares(&mut self, step: &mut Step, digests: &[BatchDigest]) {
         let mut by_author: BTreeMap<ValidatorIndex, Vec<BatchShare>> = BTreeMap::new();
-        for &digest in digests {
-            if let Some(holding) = self.holdings.get(&digest)
-                && holding.is_stored()
-                && holding.stage() < Stage::Committed
-                && let OwnShare::Signed(signature) = holding.share
-            {
-                by_author
-                    .entry(holding.header.author)
-                    .or_default()
-                    .push(BatchShare { digest, signature });
-            }
+        for (author, share) in digests.iter().filter_map(|digest| self.share_for(digest)) {
+            by_author.entry(author).or_default().push(share);
         }
         for (author, shares) in by_author {
             self.short_cut.share(&shares);

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tidewater_dissemination::Message;
 use tidewater_protocol::ValidatorIndex;
 
-use crate::cluster::{Cluster, ms};
+use crate::cluster::{Cluster, Sent, ms};
 
 fn flood(cluster: &mut Cluster, author: u16, batches: usize, transfers: usize) {
     for _ in 0..batches {
@@ -113,4 +113,27 @@ fn d6_an_honest_author_under_overload_stays_within_every_quota() {
     assert_eq!(cluster.sent_of("offer").count() + cluster.sent_of("fetch").count(), 0);
     let at_the_cap = 4 * 10 * 1_000;
     assert!(cluster.nodes[0].log.len() > at_the_cap * 9 / 10, "{}", cluster.nodes[0].log.len());
+}
+
+/// Were each answer copied to the leader, one liar could fill every honest link that leads there.
+#[test]
+fn d9_offers_cannot_turn_a_signer_against_the_leader() {
+    let mut cluster = Cluster::new(4);
+    cluster.input(0, |machine, _, _| machine.set_leader(Some(ValidatorIndex(2))));
+    let batch = cluster.batch(1, 1);
+    let offer = Message::Offer(vec![*batch.header(); 1_000]);
+    cluster.deliver(1, 0, Message::Push(batch));
+    for _ in 0..20 {
+        cluster.deliver(1, 0, offer.clone());
+        cluster.wait(ms(10));
+    }
+    let shares_to = |peer| {
+        let count = |sent: &Sent| match &sent.message {
+            Message::Shares(shares) if sent.to == peer => shares.len(),
+            _ => 0,
+        };
+        cluster.sent.iter().map(count).sum::<usize>()
+    };
+    assert_eq!(shares_to(2), 1);
+    assert!(shares_to(1) > 20, "the author is still answered");
 }
