@@ -5,6 +5,7 @@ use tidewater_protocol::{
     SignerSet, Tally, Timestamp, ValidatorIndex, Verified, Vote,
 };
 
+use crate::chain::BatchKey;
 use crate::{DoubleVote, Proposal, Standing, Ticket, Timeout, TimeoutCertificate};
 
 /// Work for any thread, in any order. Its [`Outcome`] must come back.
@@ -29,7 +30,7 @@ pub(crate) enum Task {
     CommitVotes { tally: Tally<CommitVote>, ignoring: SignerSet },
     Timeouts { round: Round, timeouts: Vec<Signed<Timeout>> },
     Standing { from: ValidatorIndex, standing: Standing },
-    Candidate(Proposal),
+    Candidates { round: Round, best_first: Vec<Proposal> },
     BlockPart { from: ValidatorIndex, slot: u64, certificates: Vec<Certificate> },
     Certificates(Vec<(ValidatorIndex, Certificate)>),
     DoubleVote(DoubleVote),
@@ -43,7 +44,7 @@ pub(crate) enum Finding {
     Standing(Option<Verified<Standing>>),
     Candidate(Round, Option<Verified<Proposal>>),
     BlockPart { slot: u64, is_sound: bool },
-    Certificates(Vec<Verified<Certificate>>),
+    Certificates { sound: Vec<Verified<Certificate>>, forged: Vec<BatchKey> },
     DoubleVote(ValidatorIndex, Option<Verified<DoubleVote>>),
 }
 
@@ -60,7 +61,7 @@ impl Job {
         match &*self.task {
             Task::Votes { .. } | Task::CommitVotes { .. } | Task::Standing { .. } => 1,
             Task::Timeouts { .. } | Task::DoubleVote(_) => 2,
-            Task::Candidate(_) => 4,
+            Task::Candidates { .. } => 4,
             Task::BlockPart { certificates, .. } => certificates.len(),
             Task::Certificates(certificates) => certificates.len(),
         }
@@ -90,16 +91,17 @@ impl Inquiry<'_> {
             Task::Standing { from, standing } => {
                 Finding::Standing(self.or_blame(from, standing.verify(committee).ok()))
             }
-            Task::Candidate(proposal) => {
-                let header = *proposal.block.header();
-                let candidate = self.candidate(proposal);
-                Finding::Candidate(header.round, self.or_blame(header.proposer, candidate))
+            Task::Candidates { round, best_first } => {
+                let winner = best_first.into_iter().find_map(|proposal| {
+                    self.or_blame(proposal.block.header().proposer, self.candidate(proposal))
+                });
+                Finding::Candidate(round, winner)
             }
             Task::BlockPart { from, slot, certificates } => {
                 let checked = Certificate::check_all(&certificates, committee).ok();
                 Finding::BlockPart { slot, is_sound: self.or_blame(from, checked).is_some() }
             }
-            Task::Certificates(offers) => Finding::Certificates(self.certificates(offers)),
+            Task::Certificates(offers) => self.certificates(offers),
             Task::DoubleVote(votes) => {
                 let culprit = votes.culprit();
                 Finding::DoubleVote(culprit, self.or_blame(culprit, votes.verify(committee).ok()))
@@ -145,19 +147,18 @@ impl Inquiry<'_> {
         Some(Verified::assume(proposal))
     }
 
-    fn certificates(
-        &mut self,
-        offers: Vec<(ValidatorIndex, Certificate)>,
-    ) -> Vec<Verified<Certificate>> {
-        let committee = self.committee;
+    fn certificates(&mut self, offers: Vec<(ValidatorIndex, Certificate)>) -> Finding {
         let all = offers.iter().map(|(_, certificate)| certificate);
-        let are_all_sound = Certificate::check_all(all, committee).is_ok();
-        let check = |(sender, certificate): (_, Certificate)| {
-            if are_all_sound {
-                return Some(Verified::assume(certificate));
+        let are_all_sound = Certificate::check_all(all, self.committee).is_ok();
+        let (mut sound, mut forged) = (Vec::new(), Vec::new());
+        for (sender, certificate) in offers {
+            if are_all_sound || certificate.check(self.committee).is_ok() {
+                sound.push(Verified::assume(certificate));
+            } else {
+                self.liars.insert(sender);
+                forged.push(BatchKey::of(&certificate.statement));
             }
-            self.or_blame(sender, certificate.verify(committee).ok())
-        };
-        offers.into_iter().filter_map(check).collect()
+        }
+        Finding::Certificates { sound, forged }
     }
 }

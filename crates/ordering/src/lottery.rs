@@ -56,8 +56,13 @@ impl Lottery {
         blocks.find(|block| block.digest() == wanted.digest)
     }
 
-    /// Takes out the best candidate that is left.
-    pub fn draw(&mut self) -> Option<Proposal> {
-        self.candidates.pop_first().map(|(_, proposal)| proposal)
+    /// The candidates that are left, best first.
+    pub fn ranked(&self) -> impl Iterator<Item = &Proposal> {
+        self.candidates.values()
+    }
+
+    /// Takes out a candidate that has had its chance.
+    pub fn withdraw(&mut self, proposer: ValidatorIndex) {
+        self.candidates.retain(|&(_, candidate), _| candidate != proposer);
     }
 }

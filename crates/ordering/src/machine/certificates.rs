@@ -19,19 +19,23 @@ impl Ordering {
     }
 
     pub(super) fn check_certificates(&mut self) {
+        let is_proposer = self.collector == Some(self.me);
         loop {
-            let is_new = |certificate: &Certificate| {
-                let batch = BatchKey::of(&certificate.statement);
-                !self.chain.is_settled(&batch) && self.pool.get(certificate).is_none()
+            let is_new = |batch: &BatchKey, certificate: &Certificate| {
+                !self.chain.is_settled(batch) && self.pool.get(certificate).is_none()
             };
-            let Some(offers) = self.intake.start_job(is_new) else { return };
+            let Some(offers) = self.intake.start_job(is_proposer, is_new) else { return };
             self.run(Task::Certificates(offers));
         }
     }
 
-    pub(super) fn on_certificates_checked(&mut self, certificates: Vec<Verified<Certificate>>) {
-        self.intake.finish_job();
-        certificates.into_iter().for_each(|certificate| self.add_to_pool(certificate));
+    pub(super) fn on_certificates_checked(
+        &mut self,
+        sound: Vec<Verified<Certificate>>,
+        forged: &[BatchKey],
+    ) {
+        self.intake.finish_job(sound.iter().map(|it| BatchKey::of(&it.statement)), forged);
+        sound.into_iter().for_each(|certificate| self.add_to_pool(certificate));
     }
 
     pub(super) fn pass_certificates(&mut self) {

@@ -55,7 +55,15 @@ impl Ordering {
         if round == self.turn.round {
             self.turn.complaints.insert(from, self.now);
         }
-        self.intake.push(from, overdue.into_iter().collect());
+        // An honest peer complains more often than this, so one that is passed over comes again.
+        let pause = self.timing.config().patience * 3 / 4;
+        let taken_at = self.overdue_taken_at.get(&from);
+        if let Some(certificate) = overdue
+            && taken_at.is_none_or(|&then| self.now.since(then) >= pause)
+        {
+            self.overdue_taken_at.insert(from, self.now);
+            self.intake.push_overdue(from, certificate);
+        }
     }
 
     pub(super) fn on_timeout(&mut self, from: ValidatorIndex, timeout: Signed<Timeout>) {

@@ -124,7 +124,7 @@ impl Ordering {
             Finding::Standing(standing) => self.on_standing_checked(standing),
             Finding::Candidate(round, candidate) => self.on_candidate_checked(round, candidate),
             Finding::BlockPart { slot, is_sound } => self.on_part_checked(slot, is_sound),
-            Finding::Certificates(certificates) => self.on_certificates_checked(certificates),
+            Finding::Certificates { sound, forged } => self.on_certificates_checked(sound, &forged),
             Finding::DoubleVote(culprit, evidence) => {
                 self.on_double_vote_checked(culprit, evidence)
             }

@@ -66,6 +66,8 @@ pub struct Ordering {
     /// Who the waiting certificates were last passed to.
     collector: Option<ValidatorIndex>,
     intake: Intake,
+    /// When a certificate was last taken from each peer's complaints.
+    overdue_taken_at: BTreeMap<ValidatorIndex, Timestamp>,
     /// Proposals that cannot be placed until the proofs beside them are verified.
     early: BTreeMap<ValidatorIndex, VecDeque<Proposal>>,
     /// How many jobs are verifying certificates of the leader's blocks.
@@ -123,6 +125,7 @@ impl Ordering {
             pool: Pool::new(max_backlog),
             collector: None,
             intake: Intake::new(max_backlog),
+            overdue_taken_at: BTreeMap::new(),
             early: BTreeMap::new(),
             running_parts: 0,
             claims: Claims::default(),
@@ -207,8 +210,8 @@ impl Ordering {
         self.check_blocks();
         self.vote();
         self.lead();
-        self.check_certificates();
         self.pass_certificates();
+        self.check_certificates();
         self.watch_leader();
         self.count_timeouts();
         self.fetch();

@@ -76,15 +76,17 @@ impl Ordering {
         self.enter_candidate(proposal);
     }
 
-    /// Candidates are ranked before they are verified, so mostly only one ever is.
+    /// Candidates are ranked before they are verified, so mostly only one ever is. Every liar
+    /// can forge a ticket that ranks first, and one job goes through all of those.
     fn check_best_candidate(&mut self) {
-        while let Some(recovery) = self.turn.recovery.as_mut().filter(|it| !it.is_checking)
-            && let Some(candidate) = recovery.lottery.draw()
-        {
-            if self.is_valid_candidate(&candidate) {
-                self.turn.recovery.iter_mut().for_each(|recovery| recovery.is_checking = true);
-                self.run(Task::Candidate(candidate));
-            }
+        let Some(recovery) = self.turn.recovery.as_ref().filter(|it| !it.is_checking) else {
+            return;
+        };
+        let valid = recovery.lottery.ranked().filter(|it| self.is_valid_candidate(it));
+        let best_first: Vec<_> = valid.take(self.committee.one_honest()).cloned().collect();
+        if !best_first.is_empty() {
+            self.turn.recovery.iter_mut().for_each(|recovery| recovery.is_checking = true);
+            self.run(Task::Candidates { round: self.turn.round, best_first });
         }
     }
 
@@ -104,11 +106,11 @@ impl Ordering {
         round: Round,
         candidate: Option<Verified<Proposal>>,
     ) {
-        if round != self.turn.round {
-            return;
-        }
-        self.turn.recovery.iter_mut().for_each(|recovery| recovery.is_checking = false);
+        let is_current = round == self.turn.round;
+        let Some(recovery) = self.turn.recovery.as_mut().filter(|_| is_current) else { return };
+        recovery.is_checking = false;
         let Some(candidate) = candidate else { return };
+        recovery.lottery.withdraw(candidate.block.header().proposer);
         self.absorb(Verified::assume(Standing::clone(&candidate.standing)));
         self.chain.insert(&candidate.block);
         if self.is_undecided()

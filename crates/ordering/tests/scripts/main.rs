@@ -8,3 +8,4 @@ mod leaders;
 mod network;
 mod normal;
 mod restarts;
+mod sabotage;

@@ -1,0 +1,113 @@
+//! Liars that never lead, and try to have an honest leader or candidate thrown out.
+
+use tidewater_ordering::{Message, Ticket};
+use tidewater_protocol::{Certificate, Round, Signature, ValidatorIndex};
+
+use crate::network::{Network, ms};
+
+/// Every follower passes the same batches on, in the same order, and starts the leader's time.
+/// The liars hold all the shares, so they can give each follower another sum of them.
+#[test]
+fn l4_certificates_that_only_the_followers_were_given_do_not_depose_the_leader() {
+    let mut network = Network::worldwide(100);
+    let (failed_rounds, followers) = (network.failed_rounds(), network.followers());
+    let (liars, honest) = followers.split_at(33);
+    let (everyone, quorum) = (network.everyone(), network.keys.committee.quorum());
+    let mut batches = Vec::new();
+    for &liar in liars {
+        let headers: Vec<_> = (0..30).map(|_| network.certificate(liar).statement).collect();
+        for &follower in honest {
+            let signers = everyone.iter().cycle().skip(follower.into()).take(quorum);
+            let signers = signers.copied().map(ValidatorIndex);
+            let sum = |&header| network.keys.signed_by(header, signers.clone());
+            let certificates = headers.iter().map(sum).collect();
+            network.inject(liar, follower, Message::Certificates(certificates));
+        }
+        batches.extend(headers.iter().map(|header| header.digest()));
+    }
+    network.within(ms(10_000), |network| batches.iter().all(|batch| network.is_ordered(batch)));
+    assert_eq!(network.failed_rounds(), failed_rounds);
+}
+
+/// The followers verify side by side what the leader would have to verify alone, and with the
+/// liars' own complaints a single honest one is enough.
+#[test]
+fn l4_a_hoard_of_certificates_dealt_out_among_the_followers_does_not_depose_the_leader() {
+    let ways: [fn(Round, Certificate) -> Message; 2] = [
+        |_, certificate| Message::Certificates(vec![certificate]),
+        |round, certificate| Message::Complaint { round, overdue: Some(certificate) },
+    ];
+    for wrap in ways {
+        let mut network = Network::worldwide(100);
+        let (failed_rounds, followers) = (network.failed_rounds(), network.followers());
+        let (liars, honest) = followers.split_at(33);
+        let round = network.machine(0).status().round;
+        for &liar in liars {
+            for &follower in honest.iter().cycle().take(200) {
+                let message = wrap(round, network.certificate(liar).into_inner());
+                network.inject(liar, follower, message);
+            }
+        }
+        for _ in 0..6 {
+            for &liar in liars {
+                network.inject_everywhere(liar, Message::Complaint { round, overdue: None });
+            }
+            network.run(ms(400));
+        }
+        assert_eq!(network.failed_rounds(), failed_rounds);
+    }
+}
+
+#[test]
+fn l4_a_batch_that_everyone_passes_is_verified_once() {
+    let mut network = Network::local(16);
+    let (leader, followers) = (network.leader(), network.followers());
+    let certificates: Vec<_> = (0..10).map(|_| network.certificate(1).into_inner()).collect();
+    let checks = network.node(leader).signature_checks;
+    for follower in followers {
+        network.inject(follower, leader, Message::Certificates(certificates.clone()));
+    }
+    network.run(ms(1));
+    assert_eq!(network.node(leader).signature_checks, checks + certificates.len());
+}
+
+#[test]
+fn l4_a_forged_copy_that_comes_first_does_not_keep_the_true_certificate_out() {
+    let mut network = Network::local(4);
+    let (leader, followers) = (network.leader(), network.followers());
+    let certificate = network.certificate(followers[1]).into_inner();
+    let batch = certificate.statement.digest();
+    let forged = Certificate { signature: Signature([0; 96]), ..certificate.clone() };
+    network.inject(followers[0], leader, Message::Certificates(vec![forged]));
+    network.inject(followers[1], leader, Message::Certificates(vec![certificate]));
+    network.within(ms(100), |network| network.is_ordered(&batch));
+}
+
+/// Bytes that draw a lower lot than any real ticket is likely to.
+fn forged_ticket() -> Signature {
+    let junk = (0..100_000_u32).map(|number| {
+        let mut bytes = [0; 96];
+        bytes[92..].copy_from_slice(&number.to_le_bytes());
+        Signature(bytes)
+    });
+    junk.min_by_key(Ticket::lot).unwrap()
+}
+
+/// Lots are ranked before they are verified, so every forgery goes ahead of the true winner.
+#[test]
+fn l5_forged_tickets_waste_no_round_on_busy_machines() {
+    let mut network = Network::local(31);
+    network.nodes.iter_mut().for_each(|node| node.slowness = ms(60));
+    network.load(&network.everyone(), ms(2_000));
+    let (failed_rounds, leaders) = (network.failed_rounds(), network.leaders());
+    let (liars, ticket) = (leaders[1..10].to_vec(), forged_ticket());
+    network.meddle(move |letter| match &mut letter.message {
+        Message::Proposal(proposal) if liars.contains(&letter.from) => {
+            proposal.ticket = proposal.ticket.and(Some(ticket));
+        }
+        _ => {}
+    });
+    network.crash(leaders[0]);
+    network.order_within(ms(10_000), leaders[10]);
+    assert_eq!(network.failed_rounds(), failed_rounds + 1);
+}
