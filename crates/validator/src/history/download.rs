@@ -15,6 +15,8 @@ use crate::{Action, Write};
 const WINDOW: u32 = 16;
 /// After this a piece is asked of another peer too.
 const PATIENCE: Duration = Duration::from_millis(1_500);
+/// So many times as many peers are asked after each wait in vain (C4).
+const WIDENING: usize = 3;
 /// After this long without a piece, the peers have probably moved on to newer snapshots.
 const GIVE_UP: Duration = Duration::from_secs(6);
 
@@ -31,6 +33,8 @@ pub(super) struct Download {
     /// How many steps the disk has been given, and how many it has finished.
     given: u32,
     written: u32,
+    /// How many peers are asked at once for the piece that the disk needs next.
+    width: usize,
     give_up_at: Timestamp,
 }
 
@@ -45,6 +49,7 @@ impl Download {
             held: BTreeMap::new(),
             given: 0,
             written: 0,
+            width: 1,
             give_up_at: now + GIVE_UP,
         }
     }
@@ -75,13 +80,17 @@ impl Download {
         for index in self.given..self.piece_count().min(self.written + WINDOW) {
             let is_coming =
                 |&(owed, due): &(u32, Timestamp)| owed == index && due < Timestamp::NEVER;
-            if self.held.contains_key(&index) || self.asked.values().any(is_coming) {
+            if self.held.contains_key(&index) {
                 continue;
             }
-            let Some(peer) = self.idle.pop_front() else { return };
-            self.asked.insert(peer, (index, now + PATIENCE));
-            let request = HistoryRequest::Piece(self.height(), index);
-            actions.push(Action::send_to(peer, HistoryMessage::Request(request)));
+            // Nothing moves without the first, so no run of silent peers may hold that one up.
+            let width = if index == self.given { self.width } else { 1 };
+            for _ in self.asked.values().filter(|owed| is_coming(owed)).count()..width {
+                let Some(peer) = self.idle.pop_front() else { return };
+                self.asked.insert(peer, (index, now + PATIENCE));
+                let request = HistoryRequest::Piece(self.height(), index);
+                actions.push(Action::send_to(peer, HistoryMessage::Request(request)));
+            }
         }
     }
 
@@ -114,7 +123,7 @@ impl Download {
         let mut write = |step| actions.push(Action::Write(Write::Snapshot(step)));
         while let Some(bytes) = self.held.remove(&self.given) {
             write(SnapshotWrite::Piece(self.height(), self.given, bytes));
-            self.given += 1;
+            (self.given, self.width) = (self.given + 1, 1);
         }
         if self.given == self.piece_count() {
             write(SnapshotWrite::End(self.description.clone()));
@@ -135,8 +144,13 @@ impl Download {
 
     /// Asks again for what is overdue, and says whether there is still hope.
     pub fn tick(&mut self, now: Timestamp, actions: &mut Vec<Action>) -> bool {
-        for (_, due) in self.asked.values_mut().filter(|(_, due)| *due <= now) {
+        let mut is_first_overdue = false;
+        for (owed, due) in self.asked.values_mut().filter(|(_, due)| *due <= now) {
             *due = Timestamp::NEVER;
+            is_first_overdue |= *owed == self.given;
+        }
+        if is_first_overdue {
+            self.width = (self.width * WIDENING).min(self.sources.len());
         }
         self.ask(now, actions);
         now < self.give_up_at

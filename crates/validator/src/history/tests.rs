@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{BlockResults, Digest, Height, Position, Timestamp, ValidatorIndex};
+use tidewater_protocol::{
+    BlockResults, Digest, Height, Position, Recipients, Timestamp, ValidatorIndex,
+};
 use tidewater_testkit::{START, TestNetwork};
 
+use super::download::Download;
 use super::*;
 use crate::{Action, Message, Tip, Write, Written};
 
@@ -156,6 +159,18 @@ fn no_kind_of_liar_in_any_seat_spoils_a_join() {
             peers[seat] = liar(&network);
             Script::new(&network, peers).run_for(4).assert_joined(&network);
         }
+    }
+}
+
+#[test]
+fn f_silent_sources_in_a_row_do_not_end_a_download() {
+    let mut description = description(&TestNetwork::new(4));
+    description.manifest.pieces.truncate(1);
+    let (mut download, mut actions) = (Download::new(START, description.into()), Vec::new());
+    download.add_sources(START, (1..100).map(ValidatorIndex), &mut actions);
+    let asks_an_honest_one = |action: &Action| matches!(action, Action::Send { to: Recipients::One(peer), .. } if peer.0 > 33);
+    while !actions.iter().any(asks_an_honest_one) {
+        assert!(download.tick(download.next_wake(), &mut actions), "it gave up");
     }
 }
 
