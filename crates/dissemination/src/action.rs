@@ -36,6 +36,13 @@ pub enum Action {
         /// For what.
         digests: Vec<BatchDigest>,
     },
+    /// Stop reading a peer's batch lane, since dropping its batches here is too late.
+    Mute {
+        /// Who sends too much.
+        peer: ValidatorIndex,
+        /// For how long.
+        time: Duration,
+    },
     /// A batch is ready to be ordered.
     Certified(Verified<Certificate>),
 }

@@ -17,8 +17,8 @@ const BURST: Duration = Duration::from_secs(4);
 /// come does not wait again behind a flood.
 const MOST_CHECKING_BYTES: u64 = 8 << 20;
 
-/// A validator that has sent a forgery is not listened to for this long.
-const SHUNNED_FOR: Duration = Duration::from_secs(60);
+/// A validator that has sent a forgery or a flood is not listened to for this long.
+pub(crate) const SHUNNED_FOR: Duration = Duration::from_secs(60);
 
 /// An author's window has room for about this much of its time.
 const WINDOW_TIME: Duration = Duration::from_secs(3);
@@ -37,14 +37,19 @@ pub(crate) struct Intake {
 #[derive(Clone)]
 struct Account {
     rate: RateCap,
+    /// The same cap, kept by the dates on the batches instead of by their arrival.
+    rate_by_date: RateCap,
+    last_date: Timestamp,
     shunned_until: Timestamp,
 }
 
 impl Intake {
     pub fn new(limits: &Limits) -> Self {
         let rate = RateCap::new(limits, BURST);
+        let (rate_by_date, never) = (rate.clone(), Timestamp(0));
+        let account = Account { rate, rate_by_date, last_date: never, shunned_until: never };
         Self {
-            authors: vec![Account { rate, shunned_until: Timestamp(0) }; limits.size],
+            authors: vec![account; limits.size],
             waiting: FairQueue::new(limits.config.intake_bytes),
             checking_bytes: 0,
             windows: 1,
@@ -60,12 +65,27 @@ impl Intake {
         self.windows = (1 + lag.as_secs() / WINDOW_TIME.as_secs()).min(MOST_WINDOWS);
     }
 
-    pub fn shun(&mut self, now: Timestamp, forger: ValidatorIndex) {
-        self.authors[forger.as_usize()].shunned_until = now + SHUNNED_FOR;
+    pub fn shun(&mut self, now: Timestamp, liar: ValidatorIndex) {
+        self.authors[liar.as_usize()].shunned_until = now + SHUNNED_FOR;
     }
 
     pub fn is_shunned(&self, now: Timestamp, peer: ValidatorIndex) -> bool {
         now < self.authors[peer.as_usize()].shunned_until
+    }
+
+    /// Notes a push, and says whether its author sealed it against the rate cap (D19). The
+    /// network can bunch an honest author's batches up, but it cannot change their dates.
+    pub fn is_flood(&mut self, header: &BatchHeader) -> bool {
+        let (account, date) = (&mut self.authors[header.author.as_usize()], header.not_before);
+        if date <= account.last_date {
+            return false;
+        }
+        account.last_date = date;
+        let is_early = date < account.rate_by_date.opens_at();
+        if !is_early {
+            account.rate_by_date.spend(date, header);
+        }
+        is_early
     }
 
     /// Whether an author that has `used` so much of its window may send this batch now.

@@ -27,6 +27,7 @@ mod author;
 mod bucket;
 mod collector;
 mod fetch;
+mod hogs;
 mod holdings;
 mod intake;
 mod job;

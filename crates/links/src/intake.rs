@@ -86,6 +86,13 @@ impl Allowance {
         self.grant(permit.expect("the semaphore is never closed"), size_bytes, Instant::now())
     }
 
+    /// Runs up a debt that takes `time` to pay off.
+    pub(crate) fn suspend(&self, time: Duration) {
+        let mut paid_until = self.paid_until.lock();
+        let until = Instant::now() + time + self.rate.time_for(self.rate.burst_bytes);
+        *paid_until = until.max(*paid_until);
+    }
+
     pub(crate) fn taken_bytes(&self) -> usize {
         self.total_bytes - self.available.available_permits()
     }

@@ -80,6 +80,13 @@ impl Links {
         peers.into_iter().filter(|peer| peer.lane(lane).send(frame)).count()
     }
 
+    /// Stops reading one lane of `peer` for a time, after the frame that is under way.
+    pub fn mute(&self, peer: ValidatorIndex, lane: Lane, time: Duration) {
+        if let Some(peer) = self.peers.get(peer.as_usize()) {
+            peer.lane(lane).allowance.suspend(time);
+        }
+    }
+
     /// A reading for every peer.
     pub fn statistics(&self) -> impl Iterator<Item = (ValidatorIndex, PeerStatistics)> {
         self.others().map(|peer| (peer.id, peer.statistics()))

@@ -67,6 +67,8 @@ pub enum Event {
     ResultsCertified(Verified<CertifiedResults>),
     /// The validator's readiness changed.
     Readiness(Readiness),
+    /// A peer sends too much, and its batch lane is not to be read for this long.
+    Flood(ValidatorIndex, Duration),
     /// A validator was caught in a lie that anyone can check.
     Evidence(Box<Evidence>),
 }

@@ -120,6 +120,12 @@ impl Network {
         self.ports[host.index()].loss = loss;
     }
 
+    /// The receiver reads no more batches from the sender before `until`.
+    pub fn mute(&mut self, (from, to): (ValidatorIndex, ValidatorIndex), until: Timestamp) {
+        let link = &mut self.links[from.as_usize() * self.size + to.as_usize()];
+        link.refilled_at_us = link.refilled_at_us.max(until.0 + self.batch_burst_us);
+    }
+
     pub fn one_way_us(&self, from: ValidatorIndex, to: ValidatorIndex) -> u64 {
         self.links[from.as_usize() * self.size + to.as_usize()].one_way_us
     }

@@ -135,6 +135,7 @@ impl Fetcher {
     }
 
     pub fn delivered(&mut self, now: Timestamp, peer: ValidatorIndex, digest: &BatchDigest) {
+        self.sources[peer.as_usize()].is_silent = false;
         if self.is_asked_of(peer, digest) {
             let source = &mut self.sources[peer.as_usize()];
             source.delivered_at = now;
@@ -201,6 +202,7 @@ impl Fetcher {
                 self.sources[peer.as_usize()].delivered_at.clamp(asked_at, asked_at + patience);
             if waiting_since + patience <= step.now && stalled.insert(peer) {
                 self.sources[peer.as_usize()].standing.stalled(step.now);
+                self.sources[peer.as_usize()].is_silent = true;
             }
         }
         let is_stalled = |(&digest, &(peer, _))| stalled.contains(peer).then_some(digest);

@@ -17,6 +17,8 @@ pub(super) struct Source {
     pub standing: Standing,
     pub asked_bytes: u64,
     pub delivered_at: Timestamp,
+    /// Whether it let a request time out, and has served nothing since, even late.
+    pub is_silent: bool,
 }
 
 pub(super) enum Choice {
@@ -46,6 +48,8 @@ pub(super) fn choose(
             !tried.is_empty() && source.delivered_at == Timestamp(0),
             !presence.is_live(step.now, peer),
             source.asked_bytes >= most_bytes,
+            // Execution waits for the slowest fetch, so one trial of one liar delays everyone.
+            source.is_silent,
             lot(digest, step.limits.me, peer),
         )
     };

@@ -17,6 +17,7 @@ use crate::action::Step;
 use crate::author::Author;
 use crate::collector::Collector;
 use crate::fetch::{Fetcher, Server};
+use crate::hogs::Hogs;
 use crate::holdings::{Holding, Holdings, Payload, Stage, Usage};
 use crate::intake::Intake;
 use crate::job::{Finding, Work};
@@ -65,6 +66,7 @@ pub struct Dissemination {
     author: Author,
     holdings: Holdings,
     intake: Intake,
+    hogs: Hogs,
     writes: Writes,
     collector: Collector,
     short_cut: ShortCut,
@@ -100,6 +102,7 @@ impl Dissemination {
             author: Author::new(now, &limits),
             holdings,
             intake: Intake::new(&limits),
+            hogs: Hogs::new(limits.size, committee.max_faulty()),
             writes: Writes::default(),
             collector: Collector::default(),
             short_cut: ShortCut::default(),
@@ -137,7 +140,10 @@ impl Dissemination {
         message: Message,
         out: &mut Vec<Action>,
     ) {
-        self.presence.heard(now, from);
+        // A known liar is no use as a helper, and little as a source.
+        if !self.intake.is_shunned(now, from) {
+            self.presence.heard(now, from);
+        }
         self.step(now, out, |this, step| match message {
             Message::Push(batch) => this.on_push(step, from, batch),
             Message::Shares(shares) => this.on_shares(step, from, &shares),

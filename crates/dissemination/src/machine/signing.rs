@@ -10,6 +10,7 @@ use tidewater_protocol::{
 use super::Dissemination;
 use crate::action::Step;
 use crate::holdings::{OwnShare, Payload, Stage};
+use crate::intake::SHUNNED_FOR;
 use crate::job::Work;
 use crate::{Action, BatchShare, Message};
 
@@ -67,6 +68,7 @@ impl Dissemination {
             return;
         }
         self.fetcher.pushed(step.now, from, header.not_before);
+        self.restrain(step, &header);
         if self.holdings.get(&digest).is_some() {
             self.take_if_wanted(step, batch);
         } else if self.is_acceptable(step.now, &header)
@@ -80,6 +82,17 @@ impl Dissemination {
             for share in self.early_shares.take(&digest) {
                 self.collector.add(&self.committee, digest, &header, share);
             }
+        }
+    }
+
+    /// Has the links stop reading a flooder (D19), and slow a hog down (D20).
+    fn restrain(&mut self, step: &mut Step, header: &BatchHeader) {
+        let peer = header.author;
+        if self.intake.is_flood(header) && !self.intake.is_shunned(step.now, peer) {
+            self.intake.shun(step.now, peer);
+            step.out.push(Action::Mute { peer, time: SHUNNED_FOR });
+        } else if let Some(time) = self.hogs.pause_after(step, header) {
+            step.out.push(Action::Mute { peer, time });
         }
     }
 

@@ -193,3 +193,18 @@ fn d12_a_proposed_batch_goes_to_the_disk_at_once_and_its_queued_check_is_dropped
     assert!(findings.next().unwrap().contains("verdict: None"));
     assert!(findings.next().unwrap().contains("BadSignature"));
 }
+
+#[test]
+fn d13_a_silent_peer_is_not_tried_again_while_others_serve() {
+    let mut cluster = Cluster::new(4);
+    let asked_of_0 = |cluster: &Cluster| cluster.sent_of("fetch").filter(|it| it.to == 0).count();
+    let mut counts = Vec::new();
+    for round in 1..=2 {
+        certify_among(&mut cluster, 0..3, 20);
+        cluster.lose(|sent| sent.from == 0 && sent.message.kind() == "served");
+        cluster.run(ms(9_000));
+        assert_eq!(cluster.nodes[3].log.len(), 80 * round);
+        counts.push(asked_of_0(&cluster));
+    }
+    assert!(counts[0] > 0 && counts[1] == counts[0], "{counts:?}");
+}

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tidewater_dissemination::Message;
-use tidewater_protocol::ValidatorIndex;
+use tidewater_protocol::{Pace, ValidatorIndex};
 
 use crate::cluster::{Cluster, Sent, ms};
 
@@ -111,6 +111,7 @@ fn d6_an_honest_author_under_overload_stays_within_every_quota() {
         cluster.run(ms(100));
     }
     assert_eq!(cluster.sent_of("offer").count() + cluster.sent_of("fetch").count(), 0);
+    assert!(cluster.nodes.iter().all(|node| node.muted.is_empty()));
     let at_the_cap = 4 * 10 * 1_000;
     assert!(cluster.nodes[0].log.len() > at_the_cap * 9 / 10, "{}", cluster.nodes[0].log.len());
 }
@@ -136,4 +137,41 @@ fn d9_offers_cannot_turn_a_signer_against_the_leader() {
     };
     assert_eq!(shares_to(2), 1);
     assert!(shares_to(1) > 20, "the author is still answered");
+}
+
+#[test]
+fn d19_a_flooder_is_muted_and_an_honest_backlog_is_not() {
+    // Each batch is half a second of the cap, and all twenty of an author's arrive at once.
+    let mut cluster = Cluster::with(4, |limits| limits.author_rate_bytes_per_s = 100_000);
+    let transfers = cluster.transfers(100, 500);
+    cluster.wait(ms(10_000));
+    for (author, apart_ms) in [(1, 500), (2, 50)] {
+        for age in (0..20).rev() {
+            let batch = cluster.network.batch(author, cluster.now - ms(age * apart_ms), &transfers);
+            cluster.deliver(author, 0, Message::Push(batch));
+        }
+    }
+    assert_eq!(cluster.nodes[0].muted, [2]);
+
+    cluster.wait(ms(10_000));
+    let before = cluster.status(0).windows;
+    (1..=2).for_each(|author| flood(&mut cluster, author, 1, 1));
+    let after = cluster.status(0).windows;
+    assert_eq!([1, 2].map(|author| after[author].batches - before[author].batches), [1, 0]);
+}
+
+#[test]
+fn d20_a_hog_within_its_cap_is_slowed_only_when_cpu_is_short() {
+    for (pace, slowed) in [(1.0, vec![]), (2.0, vec![1])] {
+        let mut cluster = Cluster::with(4, |limits| limits.author_rate_bytes_per_s = 100_000);
+        cluster.input(0, |machine, _, _| machine.set_pace(Pace::stretched_by(pace)));
+        for _ in 0..30 {
+            for (author, transfers) in [(1, 190), (2, 40), (3, 15)] {
+                flood(&mut cluster, author, 1, transfers);
+            }
+            cluster.wait(ms(1_000));
+        }
+        cluster.nodes[0].muted.dedup();
+        assert_eq!(cluster.nodes[0].muted, slowed);
+    }
 }

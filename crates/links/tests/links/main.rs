@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use harness::{LIMITS, Mailbox, Member, Relay, configs, connect, frame, public_key, wait_until};
 use tidewater_links::{Config, Links, Rate, StartError};
-use tidewater_protocol::Lane;
+use tidewater_protocol::{Lane, ValidatorIndex};
 
 #[test]
 fn frames_of_every_size_arrive_whole_and_in_order() {
@@ -64,6 +64,16 @@ fn a_peer_is_read_no_faster_than_its_rate() {
     let started = Instant::now();
     assert!((0..7).all(|_| sender.send(1, Lane::Batches, &[0; 100_000])));
     receiver.receive(7);
+    assert!(started.elapsed() >= Duration::from_millis(500));
+}
+
+#[test]
+fn a_muted_lane_is_not_read_until_its_time_is_up() {
+    let [sender, receiver] = connect(configs());
+    let started = Instant::now();
+    receiver.links.mute(ValidatorIndex(0), Lane::Batches, Duration::from_millis(500));
+    assert!(sender.send(1, Lane::Batches, b"flood"));
+    receiver.receive(1);
     assert!(started.elapsed() >= Duration::from_millis(500));
 }
 

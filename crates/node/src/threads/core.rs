@@ -146,6 +146,10 @@ impl<'a> Core<'a> {
                 self.publish_at = Timestamp(0);
             }
             Event::Evidence(evidence) => self.parts.evidence.add(*evidence),
+            Event::Flood(peer, time) => {
+                tracing::debug!(%peer, ?time, "not reading a peer that sends too many batches");
+                self.parts.links.mute(peer, Lane::Batches, time);
+            }
             Event::BatchCertified(_) | Event::Proposed(_) => {}
         }
     }

@@ -44,6 +44,7 @@ impl Validator {
             Asked::Run(job) => actions.push(Action::Run(Job::Dissemination(job))),
             Asked::Store(batch) => actions.push(Action::Write(Write::Batch(batch))),
             Asked::Release(digests) => actions.push(Action::Write(Write::Release(digests))),
+            Asked::Mute { peer, time } => actions.push(Action::Report(Event::Flood(peer, time))),
             Asked::Load(digest) => actions.push(Action::Read(Read::OwnBatch(digest))),
             Asked::Serve { peer, digests } => {
                 let budget_bytes = Lane::Repair.max_message_bytes() / 2;

@@ -257,6 +257,10 @@ impl Process {
                 world.watch.on_committed(self.id.validator, &block);
             }
             Event::Evidence(evidence) => world.watch.on_evidence(self.id.validator, &evidence),
+            Event::Flood(peer, time) => {
+                world.note(format_args!("{} mutes {peer}", self.id));
+                world.network.mute((peer, self.id.validator), world.now() + time);
+            }
             Event::BatchCertified(_) | Event::Proposed(_) => {}
         }
     }

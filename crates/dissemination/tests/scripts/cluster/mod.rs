@@ -42,6 +42,7 @@ pub struct Node {
     pub stored: BTreeMap<BatchDigest, Batch>,
     /// The transfers of the executed blocks, repeats included.
     pub log: Vec<TransferId>,
+    pub muted: Vec<u16>,
     executed: usize,
 }
 
@@ -78,6 +79,7 @@ impl Cluster {
             unsynced: Vec::new(),
             stored: BTreeMap::new(),
             log: Vec::new(),
+            muted: Vec::new(),
             executed: 0,
         };
         Self {

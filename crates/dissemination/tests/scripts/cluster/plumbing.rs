@@ -67,6 +67,7 @@ impl Cluster {
                     self.call(at, |machine, now, out| machine.on_outcome(now, outcome, out));
                 }
             },
+            Action::Mute { peer, .. } => node.muted.push(peer.0),
             Action::Store(batch) => self.store(at, batch),
             Action::Load(digest) => {
                 let batch = node.stored[&digest].clone();
