@@ -14,14 +14,14 @@ variants were run side by side and only their differences mean much. They come f
 | step | ns |
 |---|---|
 | its id: SHA-256 of 436 bytes | 400 to 450 |
-| applying it: two accounts and the seen ids | 750 to 870 |
+| applying it: two accounts and the seen ids | 430 to 490 |
 | its leaf and its share of the tree | 260 to 300 |
 | sorting its bucket, once that is sealed | 50 to 60 |
 
-We had aimed at 1 µs in all, and got 1.5. Inside a node, at 60,000 a second with Zipf traffic, the
-executor thread used 1.5 µs too, which would carry about 650,000 a second. The id has since moved
-to a thread of its own (see [snapshots](snapshots-and-joining.md)). The slowest of 800 blocks of
-7,500 transfers took 19 to 33 ms against a mean of about 12, so no resize shows.
+We had aimed at 1 µs in all, and got 1.2. The id is hashed on a thread of its own (see
+[snapshots](snapshots-and-joining.md)). Inside a node, at 20,000 a second, that thread used 0.6 µs a
+transfer and the executor 1.3. The slowest of 800 blocks of 7,500 transfers took 14 to 33 ms against
+a mean of 9 to 12, so no resize shows.
 
 ## Finding accounts
 
@@ -38,8 +38,18 @@ Applying is nearly all cache misses. Three ways, each against the next in the sa
 
 The last won four pairs out of five, and is the simplest: warming has no result to keep right.
 
+On real machines at the target, look-ups in that index were still 5% of a validator's CPU. The
+guess was missing huge pages, but mimalloc had already put 96% of the memory in them. The index was
+`hashbrown`, whose control bytes and values are two misses, the second behind a branch on the first.
+Our own index (c440286) has the hash and the row number in one slot, in 70 lines:
+
+| index, with mimalloc | apply, ns |
+|---|---|
+| `hashbrown` | 630 to 700 |
+| one slot, and the seen ids warmed too | 430 to 490 |
+
 Loading 4,000,000 wallets took 1.85 to 2.1 s, mostly because the index was
-filled in random order. Filling it shard by shard (7318131) takes 0.5 to 0.7 s.
+filled in random order. Filling it shard by shard (7318131) takes 0.4 to 0.7 s.
 
 ## The id index
 

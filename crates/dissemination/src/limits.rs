@@ -19,6 +19,14 @@ pub struct Config {
     pub target_delay: Duration,
 }
 
+impl Config {
+    /// The most that is asked of one peer at a time. A third of the peers is enough to carry all
+    /// that we fetch. A link must be able to queue this much in answer.
+    pub fn most_asked_bytes(&self, peer_count: u64) -> u64 {
+        (3 * self.fetch_bytes / peer_count.max(1)).max(1)
+    }
+}
+
 impl Default for Config {
     fn default() -> Self {
         Self {

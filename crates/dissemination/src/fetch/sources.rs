@@ -5,7 +5,6 @@ use std::time::Duration;
 use tidewater_protocol::{BatchDigest, Certificate, SignerSet, Timestamp, ValidatorIndex};
 
 use crate::action::Step;
-use crate::limits::Limits;
 use crate::presence::Presence;
 use crate::standing::Standing;
 
@@ -38,7 +37,7 @@ pub(super) fn choose(
     tried: &SignerSet,
 ) -> Choice {
     let is_widespread = certificate.statement.not_before + WIDESPREAD_AFTER < step.now;
-    let most_bytes = most_asked_bytes(&step.limits);
+    let most_bytes = step.limits.config.most_asked_bytes(step.limits.peer_count());
     let drawbacks = |peer: ValidatorIndex| {
         let source = &sources[peer.as_usize()];
         (
@@ -59,11 +58,6 @@ pub(super) fn choose(
         Some(peer) if sources[peer.as_usize()].asked_bytes >= most_bytes => Choice::AllBusy,
         Some(peer) => Choice::Ask(peer),
     }
-}
-
-/// A third of the peers is enough to carry all that we fetch.
-fn most_asked_bytes(limits: &Limits) -> u64 {
-    (3 * limits.config.fetch_bytes / limits.peer_count().max(1)).max(1)
 }
 
 /// Mixes as SplitMix64 does. It spreads load, and need not resist an attacker.

@@ -59,9 +59,17 @@ fn limits(lane: Lane, genesis: &Genesis) -> LaneLimits {
             batch_rate(parameters),
         ),
         // We asked for what comes, so there is no reason to slow it down.
-        Lane::Repair => (8 * MIB, 8 * MIB, Rate::UNLIMITED),
+        Lane::Repair => (repair_outbox_bytes(genesis.validators.len()), 8 * MIB, Rate::UNLIMITED),
     };
     LaneLimits { frame_bytes, outbox_bytes, intake_bytes, intake_rate }
+}
+
+/// Room for all the batches that one peer may ask for at once, and for its other questions'
+/// answers. An answer that is dropped holds that peer's execution up until it gives up waiting.
+fn repair_outbox_bytes(committee_size: usize) -> usize {
+    let fetching = tidewater_validator::Config::default().dissemination;
+    let asked_bytes = fetching.most_asked_bytes(committee_size as u64 - 1);
+    asked_bytes.min(fetching.fetch_bytes) as usize + 8 * MIB
 }
 
 /// Several times what a leader sends to one peer, yet f flooders cannot bury the core.
