@@ -28,9 +28,13 @@ Reading and hashing the next block on a second thread (2bcf73b) made that 2.2 s.
 
 That looked safe, and was a wrong guess. With four validators killed at once on an overloaded
 machine, the first receipt took 14.4 s. A fixed amount of work is only short on a fast machine.
-What holds everywhere is that replaying is a small part of what a validator does live, so a
+Replaying is usually a small part of what a validator does live, so a
 snapshot is now also due every 10 s, if an eighth of that work has been done (b851db5). Without that
 floor a quiet ledger would rewrite every account that ever moved, every 10 s.
+
+It did not rescue that run. Repeated once, with the machine eight times oversubscribed, the gap was
+13.8 s: each thread got so small a share that the executor was the limit of live traffic too, and
+then a replay is no faster than what it replays.
 
 ## Joining by starting again
 

@@ -1,7 +1,7 @@
 //! When a snapshot is due (E13). It depends only on the log, so all validators agree.
 //!
 //! What matters is how long a restart has to replay. Executing is a small part of a validator's
-//! work, so one that kept up with ten seconds of traffic replays them in far less, however little
+//! work, so one that kept up with ten seconds of traffic usually replays them in far less, whatever
 //! CPU it has. A bound on the work alone would suit only one size of machine.
 
 use std::time::Duration;
