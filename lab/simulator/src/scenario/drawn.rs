@@ -23,8 +23,9 @@ const ACCIDENTS: [FaultKind; 11] = [
     ClockSkew,
 ];
 const LOST_MEMORY: [FaultKind; 3] = [Wipe, Rollback, CorruptDisk];
-const LIES: [FaultKind; 13] = [
+const LIES: [FaultKind; 14] = [
     Withhold,
+    SwapData,
     SwapData,
     Flood,
     Replay,
@@ -143,6 +144,13 @@ impl Draw {
         }
         if self.random.random_ratio(1, 5) {
             faults.extend(self.storm());
+        }
+        // Lies about the past are heard only by a validator that has to catch up.
+        let lie = faults.iter().find(|fault| matches!(fault.kind, Withhold | SwapData | Forge));
+        if let Some(at_s) = lie.map(|lie| lie.at_s) {
+            let straggler = Who::Listed(vec![self.random.random_range(0..self.validators as u16)]);
+            let for_s = self.random.random_range(1.0..self.horizon_s / 2.0);
+            faults.push(Fault::new(Crash, straggler, at_s, Some(for_s)));
         }
         FaultPlan { faults }
     }
