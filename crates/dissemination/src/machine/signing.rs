@@ -88,11 +88,16 @@ impl Dissemination {
     /// Has the links stop reading a flooder (D19), and slow a hog down (D20).
     fn restrain(&mut self, step: &mut Step, header: &BatchHeader) {
         let peer = header.author;
-        if self.intake.is_flood(header) && !self.intake.is_shunned(step.now, peer) {
+        let time = if self.intake.is_flood(header) && !self.intake.is_shunned(step.now, peer) {
             self.intake.shun(step.now, peer);
-            step.out.push(Action::Mute { peer, time: SHUNNED_FOR });
-        } else if let Some(time) = self.hogs.pause_after(step, header) {
+            Some(SHUNNED_FOR)
+        } else {
+            self.hogs.pause_after(step, header)
+        };
+        if let Some(time) = time {
             step.out.push(Action::Mute { peer, time });
+            // Its backlog will not be arriving, so what is certified of it is fetched at once.
+            self.fetcher.pushed(Timestamp(0), peer, Timestamp(0));
         }
     }
 

@@ -1,0 +1,37 @@
+# Floods that a rate cap does not stop
+
+## The problem
+
+On real machines, 100 validators at 120,000 a second fell to 63,000 when 33 of them flooded, withheld,
+dragged and lied (9753159). The quotas worked as designed, and that was the trouble. The links let each
+peer send 1.25 times the rate cap, and for 33 flooders that is 68 MB/s on top of the honest 60, into
+machines that carry about 110. A validator received 4.0 GB of batches, of which 1.9 GB were committed.
+
+In a small committee it is worse, since the cap is generous: at 10 validators the lab's 20 MB/s flood
+is within it.
+
+## What we did
+
+- **Prove the flood, then stop reading (D19).** Arrival times prove nothing, because a healed link
+  delivers an honest backlog all at once. The dates on the batches do: an honest author seals within
+  the cap. This costs an honest validator nothing, so the penalty can be a whole minute.
+- **Slow down whoever sends far more than the others (D20).** The yardstick is the author in place f+1,
+  which f flooders cannot raise. It applies only when CPU is short, so a burst in a quiet network is free.
+- **Do not try a silent source again** after its 8 s rest. In that run receipts nearly stopped twice,
+  ten seconds apart. We suspect the rests' ending, but did not prove it.
+
+We did not lower the cap. It is what lets the committee carry twice its target.
+
+## What we saw
+
+Only on one overloaded machine (a load average of 100 to 300 on 32 cores), with `faults/liars.toml`
+moved to second 6 and to random validators. With 25 validators at 3,000 a second the network collapsed
+before and after, and in the last run even before the fault. The batches received by a validator fell
+from 3.6 GB to 2.3 GB with D19, and to 0.8 GB with D20 too. With 10 validators at 1,500 a second, the
+new code acked all 44,885 transfers at a p99 of 10 s, while the old code, run beside it, had not
+finished after 150 s. None of that says whether the target of 3 s is met.
+
+## What is left
+
+At the target an honest author already uses half of its cap, so a flooder that keeps to the cap is
+below D20's yardstick too. Thirty-three of those add 55 MB/s, and the machines must be sized for it.
