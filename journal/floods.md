@@ -35,3 +35,6 @@ finished after 150 s. None of that says whether the target of 3 s is met.
 
 At the target an honest author already uses half of its cap, so a flooder that keeps to the cap is
 below D20's yardstick too. Thirty-three of those add 55 MB/s, and the machines must be sized for it.
+
+A liar can also hand valid junk to every honest author, who then send it under their own names. That
+looks just like a busy bank (D16), so neither rule sees it. Only D18's spare capacity bounds it.
