@@ -101,7 +101,7 @@ impl<'a> World<'a> {
         let Load { origin, stability, held_bytes, .. } = load;
         record.submissions.extend(flights.iter().map(|flight| flight.submission));
 
-        let firsts = flights.iter().filter(|flight| !flight.is_repeat);
+        let mut firsts = flights.iter().filter(|flight| !flight.is_repeat);
         let submissions: Vec<_> = firsts.clone().map(|flight| flight.submission).collect();
         let progress = Progress::new(origin, &submissions, &stability.outages);
         let mut violations = std::mem::take(&mut self.around.watch.violations);
@@ -109,8 +109,7 @@ impl<'a> World<'a> {
             let keys = &self.around.keys;
             violations = judge(&keys.committee, &keys.opening_balances, &record, &logs);
             violations.extend(check_recovery(&progress));
-            violations
-                .extend(firsts.clone().find_map(|flight| starvation(flight, origin, &stability)));
+            violations.extend(firsts.find_map(|flight| starvation(flight, origin, &stability)));
         }
         self.collect_effects();
         let Surroundings { meter, watch, scenario, .. } = &self.around;
@@ -121,7 +120,6 @@ impl<'a> World<'a> {
             longest_gap: progress.longest_gap().0,
             origin,
             duration: self.around.now().since(origin),
-            told_busy: firsts.filter(|flight| flight.was_told_busy).count(),
             submissions,
             traffic: honest.map(|validator| meter.traffic[validator.as_usize()]).collect(),
             bytes_by_kind: meter.bytes_by_kind.clone(),

@@ -25,6 +25,9 @@ fn four_validators_keep_every_promise_under_every_kind_of_fault() {
     let summary = drawn(4, 0..200);
     assert_eq!(summary.faults.len(), FaultKind::LieToClients as usize + 1);
     assert_eq!(summary.idle_faults(), []);
+    for lie in ["badly signed batches", "false proofs", "bad shares", "garbled messages"] {
+        assert!(summary.faults[&FaultKind::Forge].contains_key(lie), "no forger got to {lie}");
+    }
     assert!(summary.reached.values().all(|&count| count > 0), "{:?}", summary.reached);
     assert!(summary.transfers["expired"] > 0 && summary.transfers["acked"] > 10_000);
 }

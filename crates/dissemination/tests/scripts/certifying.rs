@@ -55,7 +55,8 @@ pub fn forged(transfer: &Transfer) -> Transfer {
 
 #[test]
 fn d5_a_forged_transfer_gets_no_certificate_even_with_f_liars_signing() {
-    for size in [4, 5, 6, 7, 10] {
+    for size in 4..=10 {
+        let mut most_signers = 0;
         for excused_bits in 0..1 << size {
             let mut cluster = Cluster::new(size);
             let committee = cluster.network.committee.clone();
@@ -70,7 +71,9 @@ fn d5_a_forged_transfer_gets_no_certificate_even_with_f_liars_signing() {
             let signers = committee.members().take(committee.max_faulty()).chain(fooled);
             let best_attempt = cluster.network.signed_by(*batch.header(), signers);
             assert!(best_attempt.check(&committee).is_err(), "{excused:?} of {size}");
+            most_signers = most_signers.max(best_attempt.signers.iter().count());
         }
+        assert_eq!(most_signers, size, "with all excused, only the lack of checkers stops it");
     }
 }
 
@@ -183,6 +186,9 @@ fn d8_a_first_batch_names_enough_checkers_for_any_quorum_and_later_ones_few() {
         let mut counts: Vec<_> = stored.map(|batch| checkers_of(&cluster, batch).len()).collect();
         counts.sort_unstable();
         assert!(counts[0] <= later && counts[1] <= at_first, "{counts:?} of {size}");
+        let committee = &cluster.network.committee;
+        let in_worst_quorum = counts[1] - (size - committee.quorum());
+        assert!(in_worst_quorum >= committee.one_honest(), "{counts:?} of {size}");
         assert_eq!(cluster.certified.len(), 2);
     }
 }

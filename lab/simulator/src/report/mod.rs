@@ -28,8 +28,6 @@ pub struct Run {
     pub duration: Duration,
     /// How each distinct transfer ended.
     pub submissions: Vec<Submission>,
-    /// How many of them were refused as busy at least once.
-    pub told_busy: usize,
     /// For each honest validator.
     pub traffic: Vec<Traffic>,
     /// What all validators sent, by kind of message.
