@@ -117,7 +117,7 @@ fn s3_config(port: u16) -> ArchiveConfig {
 }
 
 fn free_port() -> u16 {
-    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port()
+    tidewater_testkit::claim_ports(1).unwrap().start
 }
 
 fn first_object(root: &Path) -> PathBuf {

@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use tidewater_client::{Client, ClientConfig, Resolution};
 use tidewater_node::{Hooks, Network, NetworkPlan, Node, NodeConfig, Site};
 use tidewater_protocol::{Currency, Transfer, TransferOrder, ValidatorIndex};
-use tidewater_testkit::TestNetwork;
+use tidewater_testkit::{TestNetwork, claim_ports};
 use tokio::runtime::Runtime;
 
 const TRANSFERS: u64 = 30;
@@ -25,21 +25,17 @@ struct Bank {
     folder: TempDir,
 }
 
-fn free_ports<const COUNT: usize>() -> [u16; COUNT] {
-    let listeners = [(); COUNT].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    listeners.map(|listener| listener.local_addr().unwrap().port())
-}
-
 impl Bank {
     fn start(adjust: impl FnOnce(&mut NodeConfig)) -> Self {
         let (wallets, folder) = (TestNetwork::with_real_keys(1), tempfile::tempdir().unwrap());
+        let port = claim_ports(3).unwrap().start;
         let mut network = Network::new(NetworkPlan {
             name: "history".into(),
             seed: [0; 32],
             parameters: wallets.genesis.parameters.clone(),
             currencies: wallets.genesis.currencies.clone(),
             opening_balances: wallets.opening_balances.clone(),
-            sites: vec![Site::local(free_ports())],
+            sites: vec![Site::local([port, port + 1, port + 2])],
         });
         let config = &mut network.configs[0];
         (config.archive.segment_kib, config.archive.local_segments) = (16, 1);

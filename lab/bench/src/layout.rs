@@ -1,15 +1,15 @@
 //! Where everything of one run is: the validators' addresses, and the files under its folder.
 
 use std::collections::BTreeSet;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
-use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use tidewater_scenario::Placement;
+use tidewater_testkit::claim_ports;
 
 use crate::files;
 
@@ -88,18 +88,11 @@ impl Site {
         Ok(sites)
     }
 
-    /// Finds free ports on this machine. They lie below those that the system gives to outgoing
-    /// connections, one of which could otherwise take a crashed validator's port.
+    /// Claims free ports on this machine.
     pub fn on_loopback(validators: usize) -> Result<Vec<Self>> {
-        const USABLE: Range<u16> = 10_000..32_000;
-        let needed = validators * usize::from(Self::PORTS);
-        ensure!(needed < USABLE.len(), "one machine has no ports for {validators} validators");
-        let is_free = |port| TcpListener::bind((Ipv4Addr::UNSPECIFIED, port)).is_ok();
-        let first_port = (0..100)
-            .map(|_| rand::rng().random_range(USABLE.start..USABLE.end - needed as u16))
-            .find(|&first| (first..first + needed as u16).all(is_free))
-            .context("found no block of free ports")?;
-        Self::spread(&[Ipv4Addr::LOCALHOST.to_string()], validators, first_port)
+        let ports = claim_ports(validators * usize::from(Self::PORTS))
+            .with_context(|| format!("this machine has no ports for {validators} validators"))?;
+        Self::spread(&[Ipv4Addr::LOCALHOST.to_string()], validators, ports.start)
     }
 }
 

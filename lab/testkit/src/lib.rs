@@ -1,9 +1,11 @@
-//! Ready-made networks, wallets and proofs for tests and for the simulator.
+//! Ready-made networks, wallets, proofs and ports for tests and for the simulator.
 //!
 //! A [`TestNetwork`] signs either with real keys or with [`stand_in`]s that
 //! cost next to nothing. The shipped binary does not depend on this crate.
 
 mod network;
+mod ports;
 pub mod stand_in;
 
 pub use network::{OPENING_BALANCE, START, TestNetwork};
+pub use ports::claim_ports;

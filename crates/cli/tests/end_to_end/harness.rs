@@ -1,7 +1,6 @@
 //! Runs `tidewater` and `curl` in a temporary folder.
 
 use std::io::{BufRead, BufReader, Write};
-use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -13,25 +12,13 @@ use tidewater_protocol::{Genesis, WalletKey};
 
 /// Generous: these tests assert that things happen, never how fast.
 const PATIENCE: Duration = Duration::from_secs(60);
-const PORTS_PER_NETWORK: u16 = 16;
 
 pub const ALICE: &str = "localnet/wallets/alice.key";
 pub const BOB: &str = "localnet/wallets/bob.key";
 
-/// The first of some free ports, below those that the system hands out by itself.
+/// The first of enough free ports for any network of these tests.
 pub fn free_ports() -> u16 {
-    loop {
-        let first = rand::random_range(600..1900) * PORTS_PER_NETWORK;
-        // The last stays taken, so that no other test, in any process, picks the same ones.
-        let Ok(claim) = TcpListener::bind(("127.0.0.1", first + PORTS_PER_NETWORK - 1)) else {
-            continue;
-        };
-        let is_free = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
-        if (first..first + PORTS_PER_NETWORK - 1).all(is_free) {
-            std::mem::forget(claim);
-            return first;
-        }
-    }
+    tidewater_testkit::claim_ports(16).unwrap().start
 }
 
 #[track_caller]

@@ -1,7 +1,7 @@
 //! A network of real nodes in this process, on loopback.
 
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -12,6 +12,7 @@ use tidewater_protocol::{
     Currency, CurrencyRules, Genesis, OpeningBalance, OpeningBalances, Parameters, Receipt,
     Reference, Timestamp, Transfer, TransferOrder, ValidatorIndex, WalletKey,
 };
+use tidewater_testkit::claim_ports;
 use tokio::runtime::Runtime;
 
 pub const FUNDS: u64 = 1_000_000;
@@ -34,7 +35,7 @@ impl Testnet {
     pub fn write(size: usize) -> Self {
         let funds = OpeningBalance { wallet: payer().id(), currency: Currency::USD, amount: FUNDS };
         let issuer = WalletKey::from_seed(&[0; 32]).id();
-        let ports = free_ports(3 * size);
+        let ports = Vec::from_iter(claim_ports(3 * size).unwrap());
         let network = Network::new(NetworkPlan {
             name: "test".into(),
             seed: rand::random(),
@@ -150,14 +151,6 @@ impl Testnet {
 
 pub fn now() -> Timestamp {
     SystemTime::now().into()
-}
-
-/// From below the range that the kernel hands out, so that no connection takes one meanwhile.
-pub fn free_ports(count: usize) -> Vec<u16> {
-    let candidates = std::iter::repeat_with(|| rand::random_range(10_000..32_000));
-    let taken = candidates.filter_map(|port| TcpListener::bind(("127.0.0.1", port)).ok());
-    let listeners: Vec<_> = taken.take(count).collect();
-    listeners.iter().map(|listener| listener.local_addr().unwrap().port()).collect()
 }
 
 pub fn get(address: SocketAddr, path: &str) -> (u16, String) {

@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use serde_json::Value;
+use tidewater_testkit::claim_ports;
 
-use crate::harness::{Testnet, free_ports, wait_until};
+use crate::harness::{Testnet, wait_until};
 
 const MISSING_TOOL: &str = "Prometheus is needed: run scripts/install-test-tools";
 /// These have no series until a peer has misbehaved.
@@ -59,7 +60,7 @@ impl Prometheus {
             .replace("alerts.yml", repository("deploy/alerts.yml").to_str().unwrap())
             .replace("127.0.0.1:7402", &testnet.configs[0].admin.listen.to_string());
         fs::write(testnet.folder().join("prometheus.yml"), settings).unwrap();
-        let address = format!("127.0.0.1:{}", free_ports(1)[0]);
+        let address = format!("127.0.0.1:{}", claim_ports(1).unwrap().start);
         let process = Command::new("prometheus")
             .args(["--config.file=prometheus.yml", "--storage.tsdb.path=series"])
             .arg(format!("--web.listen-address={address}"))
