@@ -54,3 +54,16 @@ Only the control lane has one, and the other two share its fate. At first each c
 its own timer and pinged every 2 s. An idle validator of 100 then used 2.9% of a core, 2.1 of that
 on the control lane (0.6% in all with 4). Now all connections beat in step, and only a quiet peer is
 pinged.
+
+## What the first design missed
+
+The repair lane had no rate, on the grounds that we ask for all that comes there. A liar does not
+wait to be asked, and his 16 MB frames would have been decoded on the one thread that carries the
+real answers. A fixed rate does not help: enough for one peer to serve a catch-up is too much from
+33. Now each question *invites* its answer past a rate of 1 MB/s.
+
+At a slow pace messages come too seldom to share a half-millisecond gap, so the gap stretches with
+the pace. With 100 validators on one EPYC at 3,000/s, that and link-time optimisation (e33893b,
+against its parent, three runs each) took the control lane from 17–19 to 14–16 µs a transfer, and
+p99 from 2.6–3.1 s to 1.9–2.5 s. The machine was saturated, and an earlier trial of one commit
+against an equal one ranged from 1.9 to 2.9 s, so trust the first figure more than the second.

@@ -14,6 +14,8 @@ use crate::{LaneLimits, Rate};
 const LEAST_CHARGE_BYTES: usize = 4096;
 /// What it counts as toward the rate, for the same reason.
 const LEAST_RATED_BYTES: usize = 256;
+/// Invitations that went unused do not add up for ever.
+const MOST_INVITED_BYTES: usize = 256 << 20;
 
 /// Takes what the links receive. It is called on the lanes' threads and must not block.
 pub trait Receiver: Send + Sync + 'static {
@@ -54,6 +56,8 @@ pub(crate) struct Allowance {
     rate: Rate,
     /// When the bytes read so far would have been through, had they come at exactly the rate.
     paid_until: Mutex<Instant>,
+    /// What we have asked for, and so is read without regard to the rate.
+    invited_bytes: Mutex<usize>,
 }
 
 impl Allowance {
@@ -64,6 +68,7 @@ impl Allowance {
             total_bytes,
             rate: limits.intake_rate,
             paid_until: Mutex::new(Instant::now()),
+            invited_bytes: Mutex::new(0),
         }
     }
 
@@ -93,6 +98,11 @@ impl Allowance {
         *paid_until = until.max(*paid_until);
     }
 
+    pub(crate) fn invite(&self, size_bytes: usize) {
+        let mut invited_bytes = self.invited_bytes.lock();
+        *invited_bytes = invited_bytes.saturating_add(size_bytes).min(MOST_INVITED_BYTES);
+    }
+
     pub(crate) fn taken_bytes(&self) -> usize {
         self.total_bytes - self.available.available_permits()
     }
@@ -103,9 +113,12 @@ impl Allowance {
     }
 
     fn grant(&self, permit: OwnedSemaphorePermit, size_bytes: usize, now: Instant) -> Credit {
-        let mut paid_until = self.paid_until.lock();
-        *paid_until =
-            now.max(*paid_until) + self.rate.time_for(size_bytes.max(LEAST_RATED_BYTES) as u64);
+        let (mut paid_until, mut invited_bytes) =
+            (self.paid_until.lock(), self.invited_bytes.lock());
+        let rated_bytes = size_bytes.max(LEAST_RATED_BYTES);
+        let free_bytes = rated_bytes.min(*invited_bytes);
+        *invited_bytes -= free_bytes;
+        *paid_until = now.max(*paid_until) + self.rate.time_for((rated_bytes - free_bytes) as u64);
         Credit { _permit: permit }
     }
 

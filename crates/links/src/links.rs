@@ -87,6 +87,13 @@ impl Links {
         }
     }
 
+    /// Lets `peer` send this much more on `lane` than its rate allows, because we asked for it.
+    pub fn invite(&self, peer: ValidatorIndex, lane: Lane, size_bytes: usize) {
+        if let Some(peer) = self.peers.get(peer.as_usize()) {
+            peer.lane(lane).allowance.invite(size_bytes);
+        }
+    }
+
     /// A reading for every peer.
     pub fn statistics(&self) -> impl Iterator<Item = (ValidatorIndex, PeerStatistics)> {
         self.others().map(|peer| (peer.id, peer.statistics()))

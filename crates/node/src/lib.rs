@@ -20,6 +20,7 @@ mod error;
 mod evidence;
 mod history;
 mod hooks;
+mod mailboxes;
 mod metrics;
 mod node;
 mod parts;

@@ -15,12 +15,13 @@ use crate::backend::NodeBackend;
 use crate::clock::Clock;
 use crate::door::{Door, hand_out_receipts};
 use crate::evidence::EvidenceLocker;
+use crate::mailboxes::Mailboxes;
 use crate::metrics::Metrics;
 use crate::parts::Parts;
 use crate::ports::Ports;
 use crate::queries::{Progress, Queries};
 use crate::setup::Identity;
-use crate::threads::{self, Core, Crew, Decoder, Mailboxes, Pacer, Priority};
+use crate::threads::{self, Core, Crew, Decoder, Pacer, Priority};
 use crate::{Hooks, NodeConfig, NodeError, admin};
 
 /// Two, so that one peer's cold read does not hold up all the others.

@@ -8,10 +8,11 @@ use tidewater_storage::Store;
 use crate::clock::Clock;
 use crate::door::Door;
 use crate::evidence::EvidenceLocker;
+use crate::mailboxes::Mailboxes;
 use crate::metrics::Metrics;
 use crate::queries::Queries;
 use crate::setup::Identity;
-use crate::threads::{Mailboxes, Pacer};
+use crate::threads::Pacer;
 
 /// None of the protocol's state is here: the core thread alone owns that.
 pub(crate) struct Parts {

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_dissemination as dissemination;
 use tidewater_ordering as ordering;
-use tidewater_protocol::Lane;
+use tidewater_protocol::{Lane, codec};
 
 use crate::{CatchUpMessage, HistoryMessage, HistoryReply, ResultsMessage};
 
@@ -34,6 +34,19 @@ impl Message {
             Self::CatchUp(CatchUpMessage::Request(_))
             | Self::Results(_)
             | Self::History(HistoryMessage::Request(_)) => Lane::Control,
+        }
+    }
+
+    /// The most that an honest answer to it takes on the repair lane, if it is answered there.
+    pub fn repair_answer_bytes(&self) -> Option<usize> {
+        match self {
+            Self::Dissemination(dissemination::Message::Fetch(headers)) => {
+                let payload_bytes: usize = headers.iter().map(|it| it.size_bytes as usize).sum();
+                Some(payload_bytes + 2 * codec::encoded_size(self))
+            }
+            Self::CatchUp(CatchUpMessage::Request(_))
+            | Self::History(HistoryMessage::Request(_)) => Some(Lane::Repair.max_message_bytes()),
+            _ => None,
         }
     }
 

@@ -78,6 +78,20 @@ fn a_muted_lane_is_not_read_until_its_time_is_up() {
 }
 
 #[test]
+fn what_was_invited_is_read_at_once_and_the_rest_is_not() {
+    let mut configs = configs();
+    configs[1].limits[Lane::Repair as usize].intake_rate =
+        Rate { bytes_per_second: 1, burst_bytes: 1 };
+    let [sender, receiver] = connect(configs);
+    receiver.links.invite(tidewater_protocol::ValidatorIndex(0), Lane::Repair, 500_000);
+    assert!((0..9).all(|_| sender.send(1, Lane::Repair, &[0; 100_000])));
+    // The sixth runs up the debt that holds back the seventh.
+    assert_eq!(receiver.receive(6).len(), 6);
+    std::thread::sleep(Duration::from_millis(300));
+    assert!(receiver.mailbox.deliveries.lock().is_empty());
+}
+
+#[test]
 fn an_oversized_frame_ends_the_connection_unread() {
     let mut configs = configs();
     configs[1].limits[Lane::Repair as usize].frame_bytes = 100;

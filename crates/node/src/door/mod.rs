@@ -14,7 +14,7 @@ mod receipts;
 mod waiters;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidewater_api::{Answer, Answers, Reason, Refusal};
 use tidewater_protocol::{
@@ -22,15 +22,14 @@ use tidewater_protocol::{
 };
 use tidewater_replica::{Lookup, ReadError, Screening};
 use tidewater_validator::{self as validator, ClientId};
-use tokio::sync::OwnedSemaphorePermit;
 
 use self::line::{Line, Submission};
 pub(crate) use self::receipts::hand_out_receipts;
 use self::waiters::Waiters;
 use crate::clock::Clock;
+use crate::mailboxes::{Arrival, Checked, Mailboxes, Ticket};
 use crate::metrics::Metrics;
 use crate::queries::Queries;
-use crate::threads::{Arrival, Mailboxes};
 
 const RETRY_WHEN_BUSY: Duration = Duration::from_millis(250);
 const RETRY_WHEN_BEHIND: Duration = Duration::from_secs(1);
@@ -44,22 +43,6 @@ pub(crate) struct Door {
     metrics: Arc<Metrics>,
     line: Line,
     waiters: Waiters,
-}
-
-/// Transfers that have passed the door, on their way to the core.
-pub(crate) struct Checked {
-    pub(crate) transfers: Vec<Verified<Transfer>>,
-    pub(crate) ticket: Ticket,
-}
-
-/// What is needed to pass on the core's verdicts about one submission.
-pub(crate) struct Ticket {
-    pub(crate) number: u64,
-    pub(crate) client: ClientId,
-    pub(crate) arrived: Instant,
-    ids: Vec<TransferId>,
-    answers: Answers,
-    _room: OwnedSemaphorePermit,
 }
 
 type Sound = (TransferId, Verified<Transfer>);

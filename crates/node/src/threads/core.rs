@@ -8,10 +8,9 @@ use tidewater_protocol::{Lane, Timestamp};
 use tidewater_validator::{Action, Event, Execution, Input, Machine, Write};
 use tokio::sync::watch;
 
-use super::inbox::{Arrival, Hold};
 use super::{Stop, peers};
 use crate::NodeError;
-use crate::door::{Checked, Ticket};
+use crate::mailboxes::{Arrival, Checked, Hold, Ticket};
 use crate::metrics::{Stage, Tracer};
 use crate::parts::Parts;
 use crate::queries::Progress;
@@ -119,9 +118,9 @@ impl<'a> Core<'a> {
     }
 
     fn carry_out(&mut self, action: Action, hold: &Hold) {
-        let Parts { mailboxes, links, metrics, .. } = self.parts;
+        let mailboxes = &self.parts.mailboxes;
         match action {
-            Action::Send { to, message } => peers::send(links, metrics, &to, &message),
+            Action::Send { to, message } => peers::send(self.parts, &to, &message),
             Action::Run(job) => mailboxes.workers.push_job(job, hold),
             Action::Persist(record) => mailboxes.votes.push(record),
             Action::Write(write @ Write::Batch(_)) => mailboxes.writes.push((write, hold.clone())),

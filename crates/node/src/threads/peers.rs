@@ -7,13 +7,17 @@ use tidewater_links::{Config, Delivery, Frame, LaneLimits, Links, Peer, Rate, Re
 use tidewater_protocol::{Genesis, Lane, Pace, Parameters, Recipients, ValidatorIndex, codec};
 use tidewater_validator::Message;
 
-use super::inbox::Arrival;
-use super::{Mailboxes, gathering};
+use super::gathering;
+use crate::mailboxes::{Arrival, Mailboxes};
 use crate::metrics::Metrics;
+use crate::parts::Parts;
 use crate::setup::Identity;
 use crate::{NodeError, PeersConfig};
 
 const MIB: usize = 1 << 20;
+/// Each question invites its answer past this limit of the repair lane. What is left is for answers
+/// to a previous run's questions, and is too little for liars to crowd the real answers out.
+const UNINVITED_RATE: Rate = Rate { bytes_per_second: 1 << 20, burst_bytes: 32 << 20 };
 
 /// Starts the links, delivering to the core. `pace` is the fastest that the validator will keep.
 pub(crate) fn connect(
@@ -58,8 +62,7 @@ fn limits(lane: Lane, genesis: &Genesis) -> LaneLimits {
             (one_second_bytes / 2).clamp(2 * MIB, 32 * MIB),
             batch_rate(parameters),
         ),
-        // We asked for what comes, so there is no reason to slow it down.
-        Lane::Repair => (repair_outbox_bytes(genesis.validators.len()), 8 * MIB, Rate::UNLIMITED),
+        Lane::Repair => (repair_outbox_bytes(genesis.validators.len()), 8 * MIB, UNINVITED_RATE),
     };
     LaneLimits { frame_bytes, outbox_bytes, intake_bytes, intake_rate }
 }
@@ -87,7 +90,13 @@ fn batch_rate(parameters: &Parameters) -> Rate {
 }
 
 /// Encodes `message` once, and queues it for each recipient.
-pub(super) fn send(links: &Links, metrics: &Metrics, to: &Recipients, message: &Message) {
+pub(super) fn send(parts: &Parts, to: &Recipients, message: &Message) {
+    let Parts { identity, links, metrics, .. } = parts;
+    if let Some(answer_bytes) = message.repair_answer_bytes() {
+        for peer in to.resolve(identity.signer.index(), identity.committee.size()) {
+            links.invite(peer, Lane::Repair, answer_bytes);
+        }
+    }
     let frame = Frame::encode(codec::encoded_size(message), |it| codec::encode_into(message, it));
     let lane = message.lane();
     let copies = match to {

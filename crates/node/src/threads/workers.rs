@@ -6,46 +6,12 @@
 
 use std::time::Instant;
 
-use tidewater_protocol::ValidatorIndex;
-use tidewater_validator::{Input, Job};
+use tidewater_validator::Input;
 
 use super::Stop;
-use super::inbox::Hold;
+use crate::mailboxes::{Pool, Task};
 use crate::parts::Parts;
-use crate::queues::{Mailbox, Turns};
-
-enum Task {
-    Job(Job, Hold),
-    /// Check whatever waits at the door.
-    Door,
-}
-
-/// Tasks by the peer that caused them, and since when they wait.
-type Pool = Mailbox<Turns<Option<ValidatorIndex>, (Task, Instant)>>;
-
-#[derive(Default)]
-pub(crate) struct Workers {
-    urgent: Pool,
-    bulk: Pool,
-}
-
-impl Workers {
-    pub(super) fn push_job(&self, job: Job, hold: &Hold) {
-        let origin = job.origin();
-        let (pool, hold) =
-            if origin.is_some() { (&self.bulk, hold.clone()) } else { (&self.urgent, None) };
-        pool.put(|tasks| tasks.push(origin, (Task::Job(job, hold), Instant::now())));
-    }
-
-    pub(crate) fn push_door(&self) {
-        self.urgent.put(|tasks| tasks.push(None, (Task::Door, Instant::now())));
-    }
-
-    pub(super) fn close(&self) {
-        self.urgent.close();
-        self.bulk.close();
-    }
-}
+use crate::queues::Turns;
 
 /// The life of a thread that checks proposals, votes, results and submissions.
 pub(crate) fn work_urgently(parts: &Parts) -> Result<(), Stop> {

@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Instant;
 
+use tidewater_api::Answers;
 use tidewater_links::Credit;
-use tidewater_protocol::{Lane, ValidatorIndex};
-use tidewater_validator::{Input, Message};
+use tidewater_protocol::{Lane, Transfer, TransferId, ValidatorIndex, Verified};
+use tidewater_validator::{ClientId, Input, Message};
+use tokio::sync::OwnedSemaphorePermit;
 
-use crate::door::Checked;
 use crate::queues::Turns;
 
 /// The most that the core takes from each source before it looks at the others again.
@@ -24,6 +26,23 @@ pub(crate) enum Arrival {
     Message { from: ValidatorIndex, lane: Lane, message: Message, credit: Credit },
     /// From the door.
     Transfers(Checked),
+}
+
+/// Transfers that have passed the door, on their way to the core.
+pub(crate) struct Checked {
+    pub(crate) transfers: Vec<Verified<Transfer>>,
+    pub(crate) ticket: Ticket,
+}
+
+/// What is needed to pass on the core's verdicts about one submission.
+pub(crate) struct Ticket {
+    pub(crate) number: u64,
+    pub(crate) client: ClientId,
+    pub(crate) arrived: Instant,
+    pub(crate) ids: Vec<TransferId>,
+    pub(crate) answers: Answers,
+    /// Their share of the door's capacity, which is given back with the ticket.
+    pub(crate) _room: OwnedSemaphorePermit,
 }
 
 #[derive(Default)]

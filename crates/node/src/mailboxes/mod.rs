@@ -1,0 +1,53 @@
+//! One mailbox for each kind of thread.
+
+mod inbox;
+mod pools;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_protocol::{Block, CertifiedResults, Verified};
+use tidewater_validator::{Input, Read, VotingRecord, Write};
+
+use self::inbox::Inbox;
+pub(crate) use self::inbox::{Arrival, Checked, Hold, Ticket};
+use self::pools::Workers;
+pub(crate) use self::pools::{Pool, Task};
+use crate::queues::{Closed, Fifo, Mailbox};
+
+/// What waits for each thread. See [`crate::queues`] for why none of it can grow without bound.
+#[derive(Default)]
+pub(crate) struct Mailboxes {
+    pub(crate) core: Mailbox<Inbox>,
+    pub(crate) workers: Workers,
+    pub(crate) receipts: Fifo<Verified<CertifiedResults>>,
+    pub(crate) votes: Fifo<VotingRecord>,
+    pub(crate) writes: Fifo<(Write, Hold)>,
+    pub(crate) executions: Fifo<Arc<Block>>,
+    pub(crate) reads: Fifo<Read>,
+    /// Never filled: threads that work by the clock sleep on it, to be woken by a stop.
+    rest: Fifo<()>,
+}
+
+impl Mailboxes {
+    pub(crate) fn tell_core(&self, input: Input, hold: Hold) {
+        self.core.put(|inbox| inbox.push(Arrival::Local(input, hold)));
+    }
+
+    /// Sleeps, unless the node stops meanwhile.
+    pub(crate) fn rest(&self, duration: Duration) -> Result<(), Closed> {
+        self.rest.pop_before(Instant::now() + duration).map(drop)
+    }
+
+    /// Ends every thread, once it has finished what it is doing.
+    pub(crate) fn close(&self) {
+        self.core.close();
+        self.workers.close();
+        self.receipts.close();
+        self.votes.close();
+        self.writes.close();
+        self.executions.close();
+        self.reads.close();
+        self.rest.close();
+    }
+}

@@ -1,0 +1,42 @@
+//! What waits for the two pools of threads that check signatures.
+
+use std::time::Instant;
+
+use tidewater_protocol::ValidatorIndex;
+use tidewater_validator::Job;
+
+use super::inbox::Hold;
+use crate::queues::{Mailbox, Turns};
+
+pub(crate) enum Task {
+    Job(Job, Hold),
+    /// Check whatever waits at the door.
+    Door,
+}
+
+/// Tasks by the peer that caused them, and since when they wait.
+pub(crate) type Pool = Mailbox<Turns<Option<ValidatorIndex>, (Task, Instant)>>;
+
+#[derive(Default)]
+pub(crate) struct Workers {
+    pub(crate) urgent: Pool,
+    pub(crate) bulk: Pool,
+}
+
+impl Workers {
+    pub(crate) fn push_job(&self, job: Job, hold: &Hold) {
+        let origin = job.origin();
+        let (pool, hold) =
+            if origin.is_some() { (&self.bulk, hold.clone()) } else { (&self.urgent, None) };
+        pool.put(|tasks| tasks.push(origin, (Task::Job(job, hold), Instant::now())));
+    }
+
+    pub(crate) fn push_door(&self) {
+        self.urgent.put(|tasks| tasks.push(None, (Task::Door, Instant::now())));
+    }
+
+    pub(super) fn close(&self) {
+        self.urgent.close();
+        self.bulk.close();
+    }
+}
