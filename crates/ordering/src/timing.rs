@@ -18,6 +18,10 @@ const MAX_BACKOFF: u32 = 8;
 /// Liars can spoil some rounds in a row, so only a longer run suggests that waits are too short.
 const ROUNDS_BEFORE_BACKOFF: u32 = 7;
 const MAX_LAG_OVER_LAST_SYNC: u32 = 8;
+/// A stall is over when the round trip to a quorum has fallen to this part of its worst, and by
+/// more than the noise of a local network.
+const RELIEF_FACTOR: u32 = 2;
+const LEAST_RELIEF: Duration = Duration::from_millis(200);
 const MIN_BLOCK_INTERVAL: Duration = Duration::from_millis(5);
 /// Every block costs every validator two messages from each of the others.
 const BLOCK_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(500);
@@ -30,6 +34,8 @@ pub(crate) struct Timing {
     committee_size: u32,
     pace: Pace,
     reach: Duration,
+    /// The longest reach since rounds began to fail.
+    worst_reach: Duration,
     job_lag: Duration,
     sync_lag: Duration,
     rounds_without_commit: u32,
@@ -42,6 +48,7 @@ impl Timing {
             committee_size: committee.size() as u32,
             pace: Pace::FULL,
             reach: Duration::ZERO,
+            worst_reach: Duration::ZERO,
             job_lag: Duration::ZERO,
             sync_lag: Duration::ZERO,
             rounds_without_commit: 0,
@@ -56,8 +63,19 @@ impl Timing {
         self.pace = pace;
     }
 
-    pub fn set_reach(&mut self, reach: Duration) {
+    /// Takes the round trip to a quorum, or `None` if no quorum answers.
+    ///
+    /// A validator that waits out a round runs no jobs, so only its pings can tell it that a
+    /// stall has ended, and that the lags which it measured during the stall are void.
+    pub fn set_reach(&mut self, measured: Option<Duration>) {
+        if self.rounds_without_commit > 0 {
+            self.worst_reach = self.worst_reach.max(measured.unwrap_or(Duration::MAX));
+        }
+        let Some(reach) = measured else { return };
         self.reach = reach;
+        if reach * RELIEF_FACTOR + LEAST_RELIEF < self.worst_reach {
+            (self.job_lag, self.sync_lag, self.worst_reach) = Default::default();
+        }
     }
 
     pub fn on_job_done(&mut self, took: Duration) {
@@ -75,7 +93,7 @@ impl Timing {
     }
 
     pub fn on_commit(&mut self) {
-        self.rounds_without_commit = 0;
+        (self.rounds_without_commit, self.worst_reach) = Default::default();
     }
 
     /// A moving average that one long pause cannot throw far.

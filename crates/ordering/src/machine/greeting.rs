@@ -63,9 +63,7 @@ impl Ordering {
         let reach = self.survey.reach(self.now);
         self.greeting.reach = reach.map(|reach| reach.best);
         self.greeting.median_reach = self.survey.median_reach(self.now);
-        if let Some(reach) = reach {
-            self.timing.set_reach(reach.usual);
-        }
+        self.timing.set_reach(reach.map(|reach| reach.usual));
     }
 
     /// This validator's round trip to a quorum and its strain, if it could lead right now.

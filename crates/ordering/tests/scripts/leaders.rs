@@ -162,6 +162,25 @@ fn l4_starved_machines_are_slow_but_do_not_stop() {
 }
 
 #[test]
+fn p6_waits_that_grew_on_a_stalled_machine_shrink_once_it_is_well() {
+    for stall_s in 120..135 {
+        let mut network = Network::local(10);
+        network.crash(network.followers()[0]);
+        network.nodes.iter_mut().for_each(|node| node.slowness = ms(1_500));
+        // No round can succeed, and everything else is slow.
+        network.meddle(|letter| {
+            letter.delay = ms(600);
+            letter.is_lost = matches!(letter.message, Message::Vote(..) | Message::Proposal(_));
+        });
+        network.run(ms(stall_s * 1_000));
+
+        network.nodes.iter_mut().for_each(|node| node.slowness = ms(0));
+        network.heal();
+        network.order_within(ms(10_000), network.running()[0]);
+    }
+}
+
+#[test]
 fn l3_after_a_leader_has_failed_alive_the_next_one_does_not_try_its_friends() {
     let mut network = Network::worldwide(16);
     network.run(ms(5_000));
