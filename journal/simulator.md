@@ -13,7 +13,7 @@ speed, and it was the wrong one.
 - **Values and not bytes** on the links, and signatures that are a multiplication.
 - **The real store on a disk in memory**, since torn writes are where restarts go wrong. The price
   is that every simulated disk holds every transfer. 59,000 transfers at 100 validators took 11 GB.
-- **Checks from the inside, beside the checker.** Most planted bugs are found by them in the first
+- **Checks from the inside, beside the checker.** Seven planted bugs are found by them in the first
   ten seeds, because a vote that leaves before its sync is wrong whether or not a crash follows.
 
 None of the alternatives was built. The first version ran a seed of 4 validators in 67 ms and one
