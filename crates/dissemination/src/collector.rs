@@ -8,7 +8,7 @@ use crate::action::Step;
 use crate::job::{Assembled, Work};
 
 /// While this many jobs run, full tallies wait and are then checked together, for less.
-const MOST_JOBS: usize = 2;
+const MOST_JOBS: usize = 3;
 const MOST_TALLIES_IN_A_JOB: usize = 16;
 
 #[derive(Default)]

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
-    Block, BlockDigest, Certificate, CommitVote, Height, Lane, Round, Signature, Signed, Timestamp,
-    Vote,
+    Block, BlockDigest, Certificate, CommitVote, Height, Lane, Pace, Round, Signature, Signed,
+    Timestamp, Vote,
 };
 
 use crate::{Standing, Timeout};
@@ -70,6 +70,8 @@ pub struct Pong {
     pub standing: Arc<Standing>,
     /// The sender's round trip to a quorum, if it is fit to lead.
     pub reach_us: Option<u32>,
+    /// By how much the sender's machine asks to stretch intervals, in hundredths.
+    pub pace_percent: u16,
 }
 
 /// A request for a stretch of chain.
@@ -84,6 +86,10 @@ pub struct Fetch {
 }
 
 impl Pong {
+    pub(crate) fn pace(&self) -> Pace {
+        Pace::stretched_by(f64::from(self.pace_percent) / 100.0)
+    }
+
     pub(crate) fn reach(&self) -> Option<Duration> {
         self.reach_us.map(|reach_us| Duration::from_micros(reach_us.into()))
     }

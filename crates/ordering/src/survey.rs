@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Committee, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Committee, Pace, Timestamp, ValidatorIndex};
+
+use crate::Pong;
 
 #[derive(Clone, Copy, Debug)]
 struct Peer {
@@ -13,6 +15,7 @@ struct Peer {
     round_trips: [Duration; 3],
     pinged_at: Timestamp,
     claimed_reach: Option<Duration>,
+    pace: Pace,
 }
 
 impl Peer {
@@ -41,14 +44,9 @@ impl Survey {
         self.interval
     }
 
-    /// Notes the answer to the ping of `pinged_at`.
-    pub fn record(
-        &mut self,
-        peer: ValidatorIndex,
-        pinged_at: Timestamp,
-        claimed_reach: Option<Duration>,
-        now: Timestamp,
-    ) {
+    /// Notes the answer to a ping.
+    pub fn record(&mut self, peer: ValidatorIndex, pong: &Pong, now: Timestamp) {
+        let (pinged_at, claimed_reach, pace) = (pong.pinged_at, pong.reach(), pong.pace());
         let newest = now.since(pinged_at);
         // An answer that sat out a partition says nothing of the network as it is now.
         if newest > self.memory() {
@@ -57,7 +55,7 @@ impl Survey {
         let known = self.peers[peer.as_usize()];
         let [last, older, _] = known.map_or([newest; 3], |known| known.round_trips);
         let round_trips = [newest, last, older];
-        self.peers[peer.as_usize()] = Some(Peer { round_trips, pinged_at, claimed_reach });
+        self.peers[peer.as_usize()] = Some(Peer { round_trips, pinged_at, claimed_reach, pace });
     }
 
     fn memory(&self) -> Duration {
@@ -84,19 +82,35 @@ impl Survey {
         self.live(peer, now)?.claimed_reach
     }
 
+    fn all_live(&self, now: Timestamp) -> impl Iterator<Item = &Peer> {
+        let everyone = (0..).map(ValidatorIndex).take(self.peers.len());
+        everyone.filter_map(move |peer| self.live(peer, now))
+    }
+
+    /// Whether a quorum is left if the slowest twentieth of those who answer is not waited for.
+    /// Small committees are taken to have spares, since their slowest member is seldom slow.
+    pub fn has_spare_voters(&self, now: Timestamp) -> bool {
+        let live = 1 + self.all_live(now).count();
+        live < self.quorum || live - live / 20 >= self.quorum
+    }
+
+    /// The middle one of the paces that peers ask for.
+    pub fn median_pace(&self, now: Timestamp) -> Option<Pace> {
+        let mut paces: Vec<_> = self.all_live(now).map(|known| known.pace).collect();
+        paces.sort_by(|one, other| one.factor().total_cmp(&other.factor()));
+        paces.get(paces.len() / 2).copied()
+    }
+
     /// The middle one of the reaches that peers claim. Liars cannot move it past an honest one.
     pub fn median_reach(&self, now: Timestamp) -> Option<Duration> {
-        let everyone = (0..).map(ValidatorIndex).take(self.peers.len());
-        let mut claims: Vec<_> =
-            everyone.filter_map(|peer| self.claimed_reach(peer, now)).collect();
+        let mut claims: Vec<_> = self.all_live(now).filter_map(|it| it.claimed_reach).collect();
         claims.sort_unstable();
         claims.get(claims.len() / 2).copied().filter(|_| claims.len() + 1 >= self.quorum)
     }
 
     /// Our reach at best, which tells where we are, and as it usually is, queues included.
     pub fn reach(&self, now: Timestamp) -> Option<Reach> {
-        let everyone = (0..).map(ValidatorIndex).take(self.peers.len());
-        let live: Vec<_> = everyone.filter_map(|peer| self.live(peer, now)).collect();
+        let live: Vec<_> = self.all_live(now).collect();
         let of_quorum = |sample: usize| {
             let peers = live.iter().map(|known| known.sorted()[sample]);
             let mut round_trips: Vec<_> = peers.chain([Duration::ZERO]).collect();

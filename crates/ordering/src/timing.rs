@@ -27,12 +27,18 @@ const MIN_BLOCK_INTERVAL: Duration = Duration::from_millis(5);
 const BLOCK_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(500);
 /// More blocks than this in the time that one takes to be certified would gain next to nothing.
 const BLOCKS_PER_STEP: u32 = 6;
+/// With no voters to spare, a block is as slow as the slowest of them, whoever leads. Deposing the
+/// leader cures nothing then, and the backlog that it leaves makes the next one late too.
+const PATIENCE_WITHOUT_SPARES: u32 = 3;
 
 #[derive(Debug)]
 pub(crate) struct Timing {
     config: Config,
     committee_size: u32,
-    pace: Pace,
+    /// What this machine asks for, and what the middle validator does.
+    own_pace: Pace,
+    median_pace: Pace,
+    has_spare_voters: bool,
     reach: Duration,
     /// The longest reach since rounds began to fail.
     worst_reach: Duration,
@@ -46,7 +52,9 @@ impl Timing {
         Self {
             config,
             committee_size: committee.size() as u32,
-            pace: Pace::FULL,
+            own_pace: Pace::FULL,
+            median_pace: Pace::SLOWEST,
+            has_spare_voters: true,
             reach: Duration::ZERO,
             worst_reach: Duration::ZERO,
             job_lag: Duration::ZERO,
@@ -60,7 +68,23 @@ impl Timing {
     }
 
     pub fn set_pace(&mut self, pace: Pace) {
-        self.pace = pace;
+        self.own_pace = pace;
+    }
+
+    pub fn own_pace(&self) -> Pace {
+        self.own_pace
+    }
+
+    /// Takes what the last pings have shown of the others.
+    pub fn set_company(&mut self, median_pace: Option<Pace>, has_spare_voters: bool) {
+        self.median_pace = median_pace.unwrap_or(Pace::SLOWEST);
+        self.has_spare_voters = has_spare_voters;
+    }
+
+    /// Batches and blocks cost the whole committee, so one slow machine gains nothing by making
+    /// fewer. The pace slows only as far as most validators ask.
+    pub fn pace(&self) -> Pace {
+        Pace::stretched_by(self.own_pace.factor().min(self.median_pace.factor()))
     }
 
     /// Takes the round trip to a quorum, or `None` if no quorum answers.
@@ -109,12 +133,18 @@ impl Timing {
     /// The least time between a leader's blocks.
     pub fn block_interval(&self) -> Duration {
         let by_size = (BLOCK_INTERVAL_PER_VALIDATOR * self.committee_size).max(MIN_BLOCK_INTERVAL);
-        self.pace.stretch(by_size).max(self.step() / BLOCKS_PER_STEP)
+        self.pace().stretch(by_size).max(self.step() / BLOCKS_PER_STEP)
     }
 
     /// How long a leader has to propose a certificate, and then again to get it committed.
     pub fn patience(&self) -> Duration {
         self.stretch(self.config.patience, (self.step() + self.block_interval()) * 2)
+    }
+
+    /// The same, for a leader that is at work but may be held up by its voters.
+    pub fn patience_with_voters(&self) -> Duration {
+        let slow = if self.has_spare_voters { 1 } else { PATIENCE_WITHOUT_SPARES };
+        self.patience().max(self.config.patience * slow)
     }
 
     /// How long a winning candidate has to be certified, and then again to become final.

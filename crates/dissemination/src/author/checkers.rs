@@ -14,6 +14,8 @@ const NEEDED_FOR_EACH_SPARE: usize = 5;
 
 #[derive(Default)]
 pub(crate) struct Checkers {
+    /// It has everyone's certificates to make, and is spared the checking if others can do it.
+    pub leader: Option<ValidatorIndex>,
     /// The first quorum to sign our last batch, which is likely to be up and near.
     prompt: Vec<ValidatorIndex>,
     prompt_until: Timestamp,
@@ -49,7 +51,9 @@ impl Checkers {
 
     fn all_but_a_few(&self, step: &Step, committee: &Committee) -> Excused {
         let others = committee.max_faulty() + committee.one_honest() / NEEDED_FOR_EACH_SPARE;
-        let named = self.in_turn(&self.prompt, step).take(others).chain([step.limits.me]);
+        let is_spared = |peer| Some(peer) == self.leader && self.prompt.len() > others;
+        let free = self.in_turn(&self.prompt, step).filter(|&peer| !is_spared(peer));
+        let named = free.take(others).chain([step.limits.me]);
         Excused::all_but(named)
     }
 

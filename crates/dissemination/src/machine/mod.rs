@@ -212,6 +212,7 @@ impl Dissemination {
     /// certificates itself instead of waiting for the authors' (D9).
     pub fn set_leader(&mut self, leader: Option<ValidatorIndex>) {
         self.short_cut.leader = leader;
+        self.author.checkers.leader = leader;
     }
 
     /// Whether a batch that has not been executed yet is on the disk.

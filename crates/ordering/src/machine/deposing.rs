@@ -123,7 +123,10 @@ impl Ordering {
         }
         let is_unopened = self.tip().block.round < self.turn.round;
         let pause = if is_unopened { Duration::ZERO } else { self.timing.config().idle_interval };
-        awaited_since.unwrap_or(progressed_at + pause) + self.timing.patience()
+        match awaited_since {
+            Some(voted_at) => voted_at + self.timing.patience_with_voters(),
+            None => progressed_at + pause + self.timing.patience(),
+        }
     }
 
     /// Whether this is a recovery round, and none of its blocks is proven final yet.
@@ -137,7 +140,10 @@ impl Ordering {
         if self.collector? == self.me || self.is_lagging() {
             return None;
         }
-        let patience = self.timing.patience();
+        // A leader whose blocks are slow to commit may have had to stop proposing.
+        let is_held_up = !self.turn.awaiting_commit.is_empty();
+        let patience =
+            if is_held_up { self.timing.patience_with_voters() } else { self.timing.patience() };
         let margin = patience + self.committee.parameters().max_clock_skew();
         let (since, _) = self.pool.longest_waiting(margin)?;
         self.is_due(since + patience).then_some(())?;

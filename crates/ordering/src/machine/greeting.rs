@@ -63,19 +63,25 @@ impl Ordering {
         let reach = self.survey.reach(self.now);
         self.greeting.reach = reach.map(|reach| reach.best);
         self.greeting.median_reach = self.survey.median_reach(self.now);
+        let median_pace = self.survey.median_pace(self.now);
+        self.timing.set_company(median_pace, self.survey.has_spare_voters(self.now));
         self.timing.set_reach(reach.map(|reach| reach.usual));
     }
 
     /// This validator's round trip to a quorum and its strain, if it could lead right now.
     pub(super) fn reach_as_leader(&self) -> Option<Duration> {
         let is_in_step = self.rejoined_at().is_some() && !self.is_lagging();
-        let reach = self.greeting.reach? + self.greeting.strain;
+        // A machine that is shorter of CPU than most would be slow to make certificates.
+        let shortage = self.timing.own_pace().factor() / self.timing.pace().factor();
+        let reach = self.greeting.reach?.mul_f64(shortage) + self.greeting.strain;
         (is_in_step && self.safety.takes_part_in(self.turn.round)).then_some(reach)
     }
 
     pub(super) fn on_ping(&mut self, from: ValidatorIndex, pinged_at: Timestamp) {
         let reach_us = self.reach_as_leader().and_then(|reach| reach.as_micros().try_into().ok());
-        let pong = Pong { pinged_at, standing: self.safety.standing().clone(), reach_us };
+        let pace_percent = (self.timing.own_pace().factor() * 100.0) as u16;
+        let standing = self.safety.standing().clone();
+        let pong = Pong { pinged_at, standing, reach_us, pace_percent };
         self.send(Recipients::One(from), Message::Pong(pong));
     }
 
@@ -84,7 +90,7 @@ impl Ordering {
         if !(self.greeting.started_at..=self.now).contains(&pong.pinged_at) {
             return;
         }
-        self.survey.record(from, pong.pinged_at, pong.reach(), self.now);
+        self.survey.record(from, &pong, self.now);
         if self.safety.fence().is_none() {
             let claim = (pong.standing.round(), pong.standing.certified_rank());
             self.greeting.answers.entry(from).or_insert(claim);

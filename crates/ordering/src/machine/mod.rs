@@ -154,6 +154,11 @@ impl Ordering {
         self.timing.set_pace(pace);
     }
 
+    /// The pace to keep: the one that was set, but no slower than most validators ask for.
+    pub fn pace(&self) -> Pace {
+        self.timing.pace()
+    }
+
     /// Who will propose the next block, as far as this validator can tell.
     pub fn next_proposer(&self) -> Option<ValidatorIndex> {
         self.collector
