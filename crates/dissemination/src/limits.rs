@@ -111,6 +111,13 @@ impl Limits {
         levelled.clamp(usual * 11 / 20, usual * 3 / 2)
     }
 
+    /// The most that we have on its way to a quorum (D4): what the rate cap sends in a round trip
+    /// and a little more. Beyond that, batches only queue in the network, and votes behind them.
+    pub fn travelling_bytes(&self) -> u64 {
+        let usual = self.pace.stretch(Duration::from_millis(300));
+        self.bytes_in(usual.max(self.own_reach + self.batch_interval()))
+    }
+
     /// The largest batch that we seal after waiting `interval`. Each goes out
     /// n-1 times at once, so a backlog leaves in several and not in one burst.
     pub fn batch_bytes(&self, interval: Duration) -> u64 {

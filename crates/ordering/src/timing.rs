@@ -30,6 +30,8 @@ const BLOCKS_PER_STEP: u32 = 6;
 /// With no voters to spare, a block is as slow as the slowest of them, whoever leads. Deposing the
 /// leader cures nothing then, and the backlog that it leaves makes the next one late too.
 const PATIENCE_WITHOUT_SPARES: u32 = 3;
+/// The same goes when two leaders fail within this many pings, as they do in a congested network.
+const UNREST_PINGS: u32 = 10;
 
 #[derive(Debug)]
 pub(crate) struct Timing {
@@ -39,6 +41,8 @@ pub(crate) struct Timing {
     own_pace: Pace,
     median_pace: Pace,
     has_spare_voters: bool,
+    /// Rises with each leader that fails, and falls with each ping.
+    unrest: u32,
     reach: Duration,
     /// The longest reach since rounds began to fail.
     worst_reach: Duration,
@@ -55,6 +59,7 @@ impl Timing {
             own_pace: Pace::FULL,
             median_pace: Pace::SLOWEST,
             has_spare_voters: true,
+            unrest: 0,
             reach: Duration::ZERO,
             worst_reach: Duration::ZERO,
             job_lag: Duration::ZERO,
@@ -79,6 +84,7 @@ impl Timing {
     pub fn set_company(&mut self, median_pace: Option<Pace>, has_spare_voters: bool) {
         self.median_pace = median_pace.unwrap_or(Pace::SLOWEST);
         self.has_spare_voters = has_spare_voters;
+        self.unrest = self.unrest.saturating_sub(1);
     }
 
     /// Batches and blocks cost the whole committee, so one slow machine gains nothing by making
@@ -116,6 +122,11 @@ impl Timing {
         self.rounds_without_commit = self.rounds_without_commit.saturating_add(1);
     }
 
+    /// A leader was deposed although it had got blocks committed.
+    pub fn on_leader_deposed(&mut self) {
+        self.unrest = (self.unrest + UNREST_PINGS).min(3 * UNREST_PINGS);
+    }
+
     pub fn on_commit(&mut self) {
         (self.rounds_without_commit, self.worst_reach) = Default::default();
     }
@@ -143,7 +154,11 @@ impl Timing {
 
     /// The same, for a leader that is at work but may be held up by its voters.
     pub fn patience_with_voters(&self) -> Duration {
-        let slow = if self.has_spare_voters { 1 } else { PATIENCE_WITHOUT_SPARES };
+        let slow = if self.has_spare_voters && self.unrest <= UNREST_PINGS {
+            1
+        } else {
+            PATIENCE_WITHOUT_SPARES
+        };
         self.patience().max(self.config.patience * slow)
     }
 

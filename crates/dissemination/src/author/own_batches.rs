@@ -19,6 +19,8 @@ pub(crate) struct OwnBatches {
     /// Those without a certificate, oldest first.
     uncertified: BTreeMap<Timestamp, BatchDigest>,
     offered_at: Timestamp,
+    /// Those sealed by this time have been found overdue.
+    overdue_until: Timestamp,
 }
 
 pub(crate) struct OwnBatch {
@@ -62,8 +64,15 @@ impl OwnBatches {
             return None;
         }
         self.offered_at = step.now;
-        let sealed_by = step.now - step.limits.pace.stretch(OFFER_INTERVAL);
-        Some(self.uncertified.range(..=sealed_by).map(|(_, &digest)| digest).collect())
+        self.overdue_until = step.now - step.limits.pace.stretch(OFFER_INTERVAL);
+        Some(self.uncertified.range(..=self.overdue_until).map(|(_, &digest)| digest).collect())
+    }
+
+    /// What may still be on its way to a quorum. An overdue batch may never get its certificate,
+    /// and must not hold up the others for good.
+    pub fn travelling_bytes(&self) -> u64 {
+        let travelling = self.uncertified.range(self.overdue_until + Duration::from_micros(1)..);
+        travelling.map(|(_, it)| u64::from(self.batches[it].batch.header().size_bytes)).sum()
     }
 
     pub fn uncertified(&self) -> Vec<BatchDigest> {

@@ -13,7 +13,8 @@ impl Author {
     /// When the next batch is due.
     pub fn seal_at(&self, limits: &Limits) -> Timestamp {
         let is_empty = self.local.is_empty() && self.handed_in.is_empty();
-        if is_empty || self.room_bytes(limits) == 0 {
+        let is_congested = || self.batches.travelling_bytes() >= limits.travelling_bytes();
+        if is_empty || self.room_bytes(limits) == 0 || is_congested() {
             return Timestamp::NEVER;
         }
         let is_overflowing = self.queued_bytes() >= limits.max_batch_bytes

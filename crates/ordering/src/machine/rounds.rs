@@ -71,6 +71,9 @@ impl Ordering {
             let was_watching = self.safety.fence().is_some_and(|fence| old_round > fence);
             let is_to_blame = was_watching && round == old_round.next();
             self.succession.on_failure(old_leader.filter(|_| is_to_blame), self.now);
+            if is_to_blame && self.safety.standing().committed_rank().round == old_round {
+                self.timing.on_leader_deposed();
+            }
             self.timing.on_round_failed();
             self.failed_rounds += u64::from(was_watching);
             self.pool.start_over();
