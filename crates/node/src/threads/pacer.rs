@@ -23,7 +23,8 @@ const TOLERANCE_PER_REACH: f64 = 0.25;
 const SLOWING: f64 = 1.3;
 const QUICKENING: f64 = 0.95;
 /// At full pace, batches and blocks alone cost about a core, which should be well under half of
-/// what there is. A validator known to have less need not find that out by falling behind.
+/// what there is. A validator known to have less need not find that out by falling behind. Cores
+/// beyond the first count for less, since the transfers themselves will want them.
 const CORES_FOR_FULL_PACE: f64 = 2.5;
 
 pub(crate) struct Pacer {
@@ -42,7 +43,7 @@ struct State {
 
 impl Pacer {
     pub(crate) fn new(committee_size: usize, cores: f64) -> Self {
-        let fastest = Pace::stretched_by(CORES_FOR_FULL_PACE / cores);
+        let fastest = Pace::stretched_by(CORES_FOR_FULL_PACE / cores.min(cores.sqrt()));
         let review_at = Instant::now() + REVIEW_INTERVAL;
         let (reach, waited) = Default::default();
         let state = State { pace: fastest, reach, review_at, jobs: 0, waited };
@@ -116,7 +117,7 @@ mod tests {
 
     #[test]
     fn the_pace_follows_the_wait_for_a_core_and_comes_back() {
-        let (pacer, mut now) = (Pacer::new(100, 4.0), Instant::now());
+        let (pacer, mut now) = (Pacer::new(100, 8.0), Instant::now());
         assert_eq!(settle(&pacer, &mut now, 5), 1.0);
         assert!((3.0..4.0).contains(&settle(&pacer, &mut now, 30)));
         assert_eq!(settle(&pacer, &mut now, 900), Pace::SLOWEST.factor());

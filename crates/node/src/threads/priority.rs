@@ -4,7 +4,7 @@
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Priority {
     /// A transfer waits for this work, but only at the quickest two thirds of the validators.
-    Bulk = 3,
+    Bulk = 5,
     /// No transfer waits for this work.
     Background = 10,
 }
