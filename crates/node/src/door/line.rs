@@ -17,6 +17,10 @@ const CAPACITY_BYTES: usize = 32 << 20;
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// Checking more signatures at once than this gains little, and keeps a worker from urgent jobs.
 const GROUP_TRANSFERS: usize = 512;
+/// Refusing this many takes about as long as checking a group.
+const MOST_SIFTED_TRANSFERS: usize = 16 * GROUP_TRANSFERS;
+/// About a group's worth.
+const NEVER_STALE_BYTES: usize = 256 << 10;
 /// Short enough that the core's queue, which is full when a pause begins, cannot run dry.
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 
@@ -87,22 +91,44 @@ impl Line {
     }
 
     /// Takes turns from the clients until there is a group's worth, or nothing more waits.
-    pub(super) fn next_group(&self) -> Vec<Submission> {
-        let mut state = self.state.lock();
-        state.is_worker_called = false;
-        let (mut group, mut count) = (Vec::new(), 0);
-        while count < GROUP_TRANSFERS
-            && let Some(submission) = state.waiting.pop()
+    /// Only what `sift` lets through counts, but it sees no more than a few groups' worth.
+    pub(super) fn next_group(
+        &self,
+        sift: impl Fn(Submission) -> Option<Submission>,
+    ) -> Vec<Submission> {
+        self.state.lock().is_worker_called = false;
+        let (mut group, mut kept, mut seen) = (Vec::new(), 0, 0);
+        while kept < GROUP_TRANSFERS
+            && seen < MOST_SIFTED_TRANSFERS
+            && let Some(submission) = self.pop()
         {
-            let held_bytes = state.waiting_bytes.entry(submission.client).or_default();
-            *held_bytes -= submission.room.num_permits();
-            if *held_bytes == 0 {
-                state.waiting_bytes.remove(&submission.client);
+            seen += submission.transfers.len();
+            if let Some(submission) = sift(submission) {
+                kept += submission.transfers.len();
+                group.push(submission);
             }
-            count += submission.transfers.len();
-            group.push(submission);
         }
         group
+    }
+
+    fn pop(&self) -> Option<Submission> {
+        let mut state = self.state.lock();
+        let submission = state.waiting.pop()?;
+        let held_bytes = state.waiting_bytes.entry(submission.client).or_default();
+        *held_bytes -= submission.room.num_permits();
+        if *held_bytes == 0 {
+            state.waiting_bytes.remove(&submission.client);
+        }
+        Some(submission)
+    }
+
+    /// Whether a submission has waited too long, and its client has plenty more behind it.
+    ///
+    /// Turning away newcomers is not enough, since half a second's arrivals may be several
+    /// seconds' work. The last in line are checked however slow the machine is.
+    pub(super) fn is_stale(&self, submission: &Submission) -> bool {
+        let behind_bytes = || self.state.lock().waiting_bytes.get(&submission.client).copied();
+        submission.arrived.elapsed() > LONGEST_WAIT && behind_bytes() > Some(NEVER_STALE_BYTES)
     }
 
     /// The core has no room for this client. Until it may have, checking the client's signatures
@@ -137,6 +163,25 @@ mod tests {
     }
 
     #[test]
+    fn of_a_line_that_stood_too_long_only_the_end_is_checked() {
+        let (line, (answers, _client)) = (Line::default(), Answers::channel(1));
+        let transfer = TestNetwork::new(1).transfer(0, 1, 5);
+        let end = NEVER_STALE_BYTES / transfer.bytes().len() + 1;
+        for client in std::iter::repeat_n(1, 3 * end).chain([2]) {
+            assert!(line.join(ClientId(client), vec![transfer.clone()], &answers).is_empty());
+        }
+        std::thread::sleep(LONGEST_WAIT);
+
+        let mut checked = [0, 0];
+        while line.needs_worker() {
+            for submission in line.next_group(|it| (!line.is_stale(&it)).then_some(it)) {
+                checked[submission.client.0 as usize - 1] += 1;
+            }
+        }
+        assert_eq!(checked, [end, 1]);
+    }
+
+    #[test]
     fn a_greedy_client_gets_half_of_the_room_and_every_other_turn() {
         let (line, (answers, _client)) = (Line::default(), Answers::channel(1));
         let transfer = TestNetwork::new(1).transfer(0, 1, 5);
@@ -145,7 +190,7 @@ mod tests {
         assert!(turned_away.len().abs_diff(capacity / 2) <= GROUP_TRANSFERS);
         assert!(line.join(ClientId(2), vec![transfer; GROUP_TRANSFERS], &answers).is_empty());
 
-        let groups = std::iter::from_fn(|| line.next_group().pop());
+        let groups = std::iter::from_fn(|| line.next_group(Some).pop());
         let clients: Vec<_> = groups.map(|submission| submission.client.0).collect();
         assert_eq!(clients[..3], [1, 2, 1]);
         assert_eq!(line.room.available_permits(), CAPACITY_BYTES);

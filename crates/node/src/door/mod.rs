@@ -11,6 +11,7 @@
 
 mod line;
 mod receipts;
+mod triage;
 mod waiters;
 
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use tidewater_validator::{self as validator, ClientId};
 
 use self::line::{Line, Submission};
 pub(crate) use self::receipts::hand_out_receipts;
+use self::triage::Triage;
 use self::waiters::Waiters;
 use crate::clock::Clock;
 use crate::mailboxes::{Arrival, Checked, Mailboxes, Ticket};
@@ -42,6 +44,7 @@ pub(crate) struct Door {
     mailboxes: Arc<Mailboxes>,
     metrics: Arc<Metrics>,
     line: Line,
+    triage: Triage,
     waiters: Waiters,
 }
 
@@ -62,6 +65,7 @@ impl Door {
             mailboxes: mailboxes.clone(),
             metrics: metrics.clone(),
             line: Line::default(),
+            triage: Triage::default(),
             waiters: Waiters::default(),
         }
     }
@@ -75,18 +79,16 @@ impl Door {
     pub(crate) fn submit(&self, client: ClientId, transfers: Vec<Transfer>, answers: &Answers) {
         self.metrics.submitted.inc_by(transfers.len() as u64);
         let turned_away = self.line.join(client, transfers, answers);
-        self.refuse_all(&turned_away, answers, Refusal::busy(RETRY_WHEN_BUSY));
+        if !turned_away.is_empty() {
+            self.turn_away(&turned_away, answers, RETRY_WHEN_BUSY);
+        }
         self.call_worker();
     }
 
     /// Checks the next group in line. It takes milliseconds, and belongs on a worker.
     pub(crate) fn check(self: &Arc<Self>) {
-        let mut group = self.line.next_group();
+        let mut group = self.line.next_group(|submission| self.shed(submission));
         self.call_worker();
-        group.retain(|Submission { client, transfers, answers, .. }| {
-            let pause = self.line.pause_of(*client);
-            pause.map(|left| self.refuse_all(transfers, answers, Refusal::busy(left))).is_none()
-        });
         // One bad signature slows the check of all that are with it, so clients are kept apart.
         group.sort_by_key(|submission| submission.client);
         let verify = |own: &[Submission]| {
@@ -111,7 +113,32 @@ impl Door {
         }
         if let Some(Err(validator::Refusal::Busy { retry_after })) = verdicts.last() {
             self.line.pause(ticket.client, *retry_after);
+            self.triage.on_no_room(self.clock.now());
         }
+    }
+
+    /// Notes how long a batch of ours took from its sealing into a block.
+    pub(crate) fn on_batch_committed(&self, delay: Duration) {
+        self.triage.on_batch_committed(self.clock.now(), delay);
+    }
+
+    /// Refuses what is not worth its check, and returns the rest.
+    fn shed(&self, mut submission: Submission) -> Option<Submission> {
+        let Submission { client, transfers, answers, .. } = &mut submission;
+        if let Some(earliest) = self.triage.earliest_deadline(self.clock.now()) {
+            // The validator has no need of rest: it is only this transfer that comes too late.
+            for late in transfers.extract_if(.., |transfer| transfer.deadline() < earliest) {
+                self.refuse(late.id(), answers, Refusal::busy(Duration::ZERO));
+            }
+        }
+        let pause = self.line.pause_of(*client);
+        let wait = pause.or_else(|| self.line.is_stale(&submission).then_some(RETRY_WHEN_BUSY));
+        match wait {
+            Some(wait) => self.turn_away(&submission.transfers, &submission.answers, wait),
+            None if !submission.transfers.is_empty() => return Some(submission),
+            None => {}
+        }
+        None
     }
 
     fn call_worker(&self) {
@@ -226,7 +253,9 @@ impl Door {
         }
     }
 
-    fn refuse_all(&self, transfers: &[Transfer], answers: &Answers, refusal: Refusal) {
+    fn turn_away(&self, transfers: &[Transfer], answers: &Answers, retry_after: Duration) {
+        self.triage.on_no_room(self.clock.now());
+        let refusal = Refusal::busy(retry_after);
         transfers.iter().for_each(|transfer| self.refuse(transfer.id(), answers, refusal));
     }
 

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_protocol::{Lane, Timestamp};
+use tidewater_protocol::{Block, Lane, Timestamp};
 use tidewater_validator::{Action, Event, Execution, Input, Machine, Write};
 use tokio::sync::watch;
 
@@ -139,7 +139,7 @@ impl<'a> Core<'a> {
                 self.parts.door.on_verdicts(&ticket, &verdicts);
             }
             Event::ResultsCertified(results) => self.parts.mailboxes.receipts.push(results),
-            Event::Committed(block) => self.parts.metrics.count_committed(&block),
+            Event::Committed(block) => self.on_committed(&block),
             Event::Readiness(readiness) => {
                 tracing::info!(?readiness, "readiness changed");
                 self.publish_at = Timestamp(0);
@@ -150,6 +150,16 @@ impl<'a> Core<'a> {
                 self.parts.links.mute(peer, Lane::Batches, time);
             }
             Event::BatchCertified(_) | Event::Proposed(_) => {}
+        }
+    }
+
+    fn on_committed(&self, block: &Block) {
+        let Parts { identity, metrics, door, .. } = self.parts;
+        metrics.count_committed(block);
+        let headers = block.certificates().iter().map(|certificate| &certificate.statement);
+        let own = headers.filter(|header| header.author == identity.signer.index());
+        if let Some(sealed_at) = own.map(|header| header.not_before).max() {
+            door.on_batch_committed(block.timestamp().since(sealed_at));
         }
     }
 
