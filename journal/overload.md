@@ -46,6 +46,29 @@ divided by 128, seed 0). A heavy client is accepted so seldom at any one validat
 Counting everything that it offers would let a client that offers less starve it, so refusals raise a
 client only to the mean (1df7a21). That gave 0.94 and 0.985, and normal latency 10 s after the end.
 
+## On real processes
+
+The simulator has no door, and there a signature costs nothing. On real processes the door was where
+overload did its harm. Four validators shared one core, which carries about 12,000 a second, and were
+offered 36,000 for 10 s, with deadlines of 8 s. The first two rows ran at the same time on two cores of a
+busy machine; the second also has some unrelated later changes. The last had 40,000 for 10 s.
+
+| version | receipts a second in the burst | worst second after it | wait at the door | refused as late, after their check | refusals for each transfer |
+|---|--:|--:|--:|--:|--:|
+| before (2a863ea) | 8,200 | 762 | 1,508 ms | 162,000 | 1.8 |
+| the door sheds from the front, and by deadline | 10,600 | no dip | 257 ms | 1,200 | 2.7 |
+| and the SDK has a budget for retries | 13,200 | no dip | 186 ms | 1,900 | 1.2 |
+
+Quick refusals made clients come back sooner, and we reckoned that refusing then took a seventh of the core.
+Hence the budget. The machine's speed varied from run to run, so the refusals show its effect better than
+the receipts do.
+
+A fixed least time to the deadline would have been simpler than a measured one, but would shut out every
+client with short deadlines whenever another was greedy.
+
+Our first search for capacity stopped at the first rate that fell short. One noisy step then gave
+5,700 a second, and a "goodput" of 187%. It now takes two in a row, and over 125% counts as a miss.
+
 ## A cold start
 
 The first window was 250 ms of the rate cap, less than one commit's delay at half the cap. On 100

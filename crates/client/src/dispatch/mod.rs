@@ -8,6 +8,7 @@
 //!   no f validators can stop a good transfer;
 //! - while the whole network stalls, only a few probes are repeated.
 
+mod budget;
 mod flight;
 mod roster;
 mod schedule;
@@ -24,6 +25,7 @@ use hashbrown::hash_map::Entry;
 use tidewater_protocol::TransferId;
 use tidewater_rpc::{Reason, Refusal};
 
+use self::budget::RetryBudget;
 use self::flight::{Flight, Sending};
 use self::roster::Roster;
 pub(crate) use self::roster::Slot;
@@ -59,6 +61,7 @@ pub(crate) struct Dispatcher<W> {
     roster: Roster,
     tempo: Tempo,
     schedule: Schedule,
+    budget: RetryBudget,
     /// This many objections include an honest one, or are all there can be.
     enough_objections: usize,
     probed_at: Instant,
@@ -79,6 +82,7 @@ impl<W> Dispatcher<W> {
             roster: Roster::new(endpoints, seed, now),
             tempo: Tempo::INITIAL,
             schedule: Schedule::new(seed, now),
+            budget: RetryBudget::new(now),
             enough_objections: endpoints.min(max_faulty + 1),
             probed_at: now,
             swept_at: now,
@@ -114,6 +118,7 @@ impl<W> Dispatcher<W> {
     /// A verified receipt came from `slot`. Returns those who waited for it.
     pub fn settled(&mut self, slot: Slot, id: TransferId, now: Instant) -> Option<(W, Vec<W>)> {
         let flight = self.flights.remove(&id)?;
+        self.budget.on_receipt();
         self.tempo.settled(flight.first_sent_at, now);
         if let Some(Sending { slot: current, sent_at, .. }) = flight.current {
             // Whoever got the last copy earned the receipt, whoever brought it.
@@ -201,6 +206,8 @@ impl<W> Dispatcher<W> {
         let objectors = || flight.objectors().collect::<Vec<_>>();
         let untried = self.roster.best(&flight.avoided(), now);
         let target = untried.or_else(|| self.roster.best(&objectors(), now));
+        let was_busy = flight.refusal.is_some_and(|refusal| refusal.reason == Reason::Busy);
+        let target = target.filter(|_| !was_busy || self.budget.spend(now));
         self.send(id, target, now);
     }
 

@@ -141,6 +141,18 @@ fn a_refused_transfer_waits_as_long_as_it_was_asked_and_ends_at_its_deadline() {
 }
 
 #[test]
+fn a_large_backlog_spares_a_busy_network_and_drains_once_it_has_room() {
+    let mut world = World::new(4, 0);
+    world.conduct.fill(Conduct::Refuses(Refusal::busy(Duration::ZERO)));
+    (0..50_000).for_each(|number| world.submit(number));
+    world.offer(100, 5_000);
+    assert!(world.repeats() < 0.5, "{}", world.repeats());
+    world.conduct.fill(Conduct::Honest);
+    world.drain();
+    assert!(world.latency_ms(1.0, 0) < 20_000);
+}
+
+#[test]
 fn a_transfer_is_invalid_once_one_honest_validator_must_have_said_so() {
     let invalid = Refusal::from(Reason::UnknownSender);
     let mut world = World::new(100, 0);
