@@ -25,6 +25,8 @@ pub struct Bench {
     pub keep: bool,
     /// The `tidewater-lab` program.
     pub program: PathBuf,
+    /// See [`Launcher::validator_cpus`].
+    pub validator_cpus: Option<String>,
 }
 
 /// Prepares, starts, loads and checks a network. However it ends, it leaves no process behind.
@@ -59,7 +61,8 @@ pub async fn bench(bench: &Bench) -> Result<Report> {
 }
 
 async fn run(bench: &Bench, layout: &Layout) -> Result<Report> {
-    let launcher = Launcher { program: bench.program.clone(), tethered: true };
+    let Bench { program, validator_cpus, .. } = bench.clone();
+    let launcher = Launcher { program, tethered: true, validator_cpus };
     network::prepare(layout, Shard::WHOLE)?;
     for first in layout.everyone().step_by(relay::VALIDATORS_PER_PROCESS).filter(|_| layout.relayed)
     {

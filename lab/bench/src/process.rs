@@ -25,6 +25,8 @@ pub struct Launcher {
     pub program: PathBuf,
     /// Whether they die with the thread that starts them, even if that is killed.
     pub tethered: bool,
+    /// The only CPUs on which validators may run, as `taskset` lists them.
+    pub validator_cpus: Option<String>,
 }
 
 impl Launcher {
@@ -33,23 +35,33 @@ impl Launcher {
         let index = instance.validator.to_string();
         let mut arguments = vec!["validator", "--index", &index];
         arguments.extend(instance.twin.then_some("--twin"));
-        self.start(layout, &layout.home(instance), &arguments)
+        self.start(layout, &layout.home(instance), self.validator_cpus.as_deref(), &arguments)
     }
 
     /// Starts the relay process that serves validators from `first` on.
     pub(crate) fn relay(&self, layout: &Layout, first: u16) -> Result<()> {
         let home = layout.folder.join(format!("relay-{first}"));
         fs::create_dir_all(&home)?;
-        self.start(layout, &home, &["relay", "--first", &first.to_string()])
+        self.start(layout, &home, None, &["relay", "--first", &first.to_string()])
     }
 
-    fn start(&self, layout: &Layout, home: &Path, arguments: &[&str]) -> Result<()> {
+    fn start(
+        &self,
+        layout: &Layout,
+        home: &Path,
+        cpus: Option<&str>,
+        arguments: &[&str],
+    ) -> Result<()> {
         if find(home).is_some() {
             return Ok(());
         }
         let log = File::options().create(true).append(true).open(home.join(LOG_FILE));
         let log = log.with_context(|| format!("{} was not prepared here", home.display()))?;
         let mut command = tokio::process::Command::new(&self.program);
+        if let Some(cpus) = cpus {
+            command = tokio::process::Command::new("taskset");
+            command.args(["--cpu-list", cpus]).arg(&self.program);
+        }
         command.args(arguments).arg("--dir").arg(&layout.folder);
         command.args(self.tethered.then_some("--tethered")).current_dir(home);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);

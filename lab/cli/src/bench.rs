@@ -22,6 +22,9 @@ pub struct Bench {
     /// Leave that folder behind, with the validators' logs
     #[arg(long)]
     keep: bool,
+    /// Run the validators only on these CPUs, such as 0-3, so that the clients can have others
+    #[arg(long, value_name = "LIST")]
+    validator_cpus: Option<String>,
     #[command(flatten)]
     report: ReportOptions,
 }
@@ -38,6 +41,7 @@ impl Bench {
             )?,
             parent_folder: self.dir.unwrap_or_else(std::env::temp_dir),
             keep: self.keep,
+            validator_cpus: self.validator_cpus,
             program: std::env::current_exe()?,
         };
         self.report.deliver(&tidewater_bench::bench(&bench).await?)

@@ -173,5 +173,5 @@ impl Leaders {
 }
 
 fn launcher() -> Result<Launcher> {
-    Ok(Launcher { program: std::env::current_exe()?, tethered: false })
+    Ok(Launcher { program: std::env::current_exe()?, tethered: false, validator_cpus: None })
 }
