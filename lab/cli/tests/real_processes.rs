@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tempfile::TempDir;
 use tidewater_bench::{Report, Site, files};
+use tidewater_scenario::FaultKind;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater-lab");
 
@@ -59,7 +60,7 @@ impl Lab {
 
 /// Runs four validators under faults, each written `KIND WHO AT_S [FOR_S [AMOUNT]]`.
 #[track_caller]
-fn assert_survives(seconds: u32, faults: &[&str]) -> Report {
+fn assert_all_acked(seconds: u32, faults: &[&str]) -> Report {
     let lab = Lab::new();
     let table = |fault: &&str| {
         let words = ["kind", "who", "at_s", "for_s", "amount"].iter().zip(fault.split(' '));
@@ -74,6 +75,13 @@ fn assert_survives(seconds: u32, faults: &[&str]) -> Report {
         lab.bench(&format!("--validators 4 --rate 400 --seconds {seconds} --faults faults.toml"));
     assert_eq!(report.acked, report.offered, "{report}");
     assert_eq!(report.faults.len(), faults.len());
+    report
+}
+
+/// The same, and each fault must have taken effect.
+#[track_caller]
+fn assert_survives(seconds: u32, faults: &[&str]) -> Report {
+    let report = assert_all_acked(seconds, faults);
     assert!(report.faults.iter().all(|fault| fault.took_effect == Some(true)), "{report}");
     report
 }
@@ -145,7 +153,17 @@ fn one_lie_after_another_costs_no_answer() {
         "flood [3] 10 1",
         "lie-to-clients [3] 11 3",
     ];
-    assert_survives(14, &faults);
+    let report = assert_all_acked(14, &faults);
+    // Once it has withheld, clients may have left it and peers stopped asking it: nothing to swap.
+    let mut others = report.faults.iter().filter(|it| it.fault.kind != FaultKind::SwapData);
+    assert!(others.all(|fault| fault.took_effect == Some(true)), "{report}");
+}
+
+/// Long, because on a busy machine the pace stretches the wait before a fetch to some seconds.
+#[test]
+fn peers_refuse_swapped_batches_from_a_validator_that_they_trusted() {
+    let report = assert_survives(14, &["swap-data [3] 1 13"]);
+    assert!(report.faults[0].effects.get("batches_swapped") > Some(&0), "{report}");
 }
 
 /// Apart from the other lies, after which no client would still be talking to the liar.
