@@ -39,7 +39,7 @@ Three of eighteen survived 1,500 seeds at first.
 |---|---|---|
 | the lock is ignored | a fork needs a liar to win the lottery just after a commit that few have seen | the vote itself is now the violation |
 | one checker too few | the forger did not pick its checkers, and is ignored after its first try | it now excuses whom it likes |
-| catch-up believes a peer | 2 seeds in 100 had a liar that swaps blocks, and in neither did anyone catch up | such a lie now comes with a validator that has been down |
+| catch-up believes a peer | 2 seeds in 100 had a liar that swaps blocks, and in neither did anyone catch up | such a lie now comes with a validator that has been down. That caught it once and then missed it in 2,000 seeds, so the validator now stays down longer and forgers tell the same lie |
 
 ## Shrinking has to shrink everything
 

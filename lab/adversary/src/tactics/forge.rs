@@ -14,6 +14,7 @@ use tidewater_protocol::{
 use tidewater_scenario::FaultKind::Forge as KIND;
 use tidewater_validator::{CatchUpMessage, Machine, Message, ResultsMessage};
 
+use super::swap_data::rewrite_chain;
 use super::{Heed, Outgoing, Tactic};
 use crate::agent::Agent;
 
@@ -54,6 +55,9 @@ impl Tactic for Forge {
             agent.count(KIND, "garbled messages");
         }
         let signature = match &mut outgoing.message {
+            Message::CatchUp(CatchUpMessage::Reply(commits)) => {
+                return rewrite_chain(agent, commits, KIND);
+            }
             Message::Dissemination(Shares(shares)) => shares.first_mut().map(|s| &mut s.signature),
             Message::Ordering(Vote(vote)) => Some(&mut vote.share.signature),
             Message::Ordering(CommitVote(vote)) => Some(&mut vote.share.signature),

@@ -7,7 +7,7 @@ use rand::seq::IndexedMutRandom;
 use tidewater_dissemination::Message::Served;
 use tidewater_ordering::Message::Blocks;
 use tidewater_protocol::{Batch, BatchHeader, Block, Commit};
-use tidewater_scenario::FaultKind::SwapData as KIND;
+use tidewater_scenario::FaultKind::{self, SwapData as KIND};
 use tidewater_validator::{CatchUpMessage, HistoryMessage, HistoryReply, Message, ResultsMessage};
 
 use super::withhold::hoard;
@@ -29,16 +29,8 @@ impl Tactic for SwapData {
                     agent.count(KIND, "batches swapped");
                 }
             }
-            Message::Ordering(Blocks(blocks)) => swap_one(agent, blocks),
-            Message::CatchUp(CatchUpMessage::Reply(commits)) if !commits.is_empty() => {
-                let chosen = agent.random.random_range(0..commits.len());
-                let Commit { blocks, proof } = &mut commits[chosen];
-                let tip_only =
-                    blocks.len().saturating_sub(1) * usize::from(agent.random.random::<bool>());
-                swap_one(agent, &mut blocks[tip_only..]);
-                // If the tip was swapped, all now fits together but the signature.
-                proof.statement.0 = blocks.last().map_or(proof.statement.0, |tip| tip.reference());
-            }
+            Message::Ordering(Blocks(blocks)) => swap_one(agent, blocks, KIND),
+            Message::CatchUp(CatchUpMessage::Reply(commits)) => rewrite_chain(agent, commits, KIND),
             Message::Results(ResultsMessage::Certificates(certificates)) => {
                 for certificate in certificates {
                     certificate.statement.root.0[0] ^= 1;
@@ -62,14 +54,24 @@ fn look_alike(batch: &Batch) -> Batch {
     Batch::seal(author, not_before, expiry, &transfers)
 }
 
+/// Mostly swaps a commit's tip, and then all fits together but the signature on its proof.
+pub(super) fn rewrite_chain(agent: &mut Agent, commits: &mut [Commit], kind: FaultKind) {
+    if let Some(Commit { blocks, proof }) = commits.choose_mut(&mut agent.random) {
+        let first =
+            if agent.random.random_ratio(3, 4) { blocks.len().saturating_sub(1) } else { 0 };
+        swap_one(agent, &mut blocks[first..], kind);
+        proof.statement.0 = blocks.last().map_or(proof.statement.0, |tip| tip.reference());
+    }
+}
+
 /// Makes one block skip its batches.
-fn swap_one(agent: &mut Agent, blocks: &mut [Arc<Block>]) {
+fn swap_one(agent: &mut Agent, blocks: &mut [Arc<Block>], kind: FaultKind) {
     if !blocks.is_empty() {
         let block = &mut blocks[agent.random.random_range(0..blocks.len())];
         let mut header = *block.header();
         header.timestamp.0 += u64::from(block.certificates().is_empty());
         *block = Arc::new(Block::new(header, Vec::new()));
-        agent.count(KIND, "blocks swapped");
+        agent.count(kind, "blocks swapped");
     }
 }
 

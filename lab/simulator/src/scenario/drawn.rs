@@ -149,7 +149,7 @@ impl Draw {
         let lie = faults.iter().find(|fault| matches!(fault.kind, Withhold | SwapData | Forge));
         if let Some(at_s) = lie.map(|lie| lie.at_s) {
             let straggler = Who::Listed(vec![self.random.random_range(0..self.validators as u16)]);
-            let for_s = self.random.random_range(1.0..self.horizon_s / 2.0);
+            let for_s = self.random.random_range(0.4..0.8) * self.horizon_s;
             faults.push(Fault::new(Crash, straggler, at_s, Some(for_s)));
         }
         FaultPlan { faults }
