@@ -8,7 +8,7 @@ use tidewater_api::Backend;
 use tidewater_replica::Replica;
 use tidewater_storage::{Disk, Folder, Options, Store};
 use tidewater_validator::{Status, Validator};
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
 use crate::backend::NodeBackend;
@@ -42,6 +42,15 @@ pub struct Node {
 impl Node {
     /// Checks every file and port, recovers from the data folder, and joins the network.
     pub fn start(config: &NodeConfig, hooks: Hooks) -> Result<Self, NodeError> {
+        Self::start_with(config, hooks, || Ok(())).map(|(node, ())| node)
+    }
+
+    /// Also runs `before_joining` inside the runtime, once recovery is over.
+    pub(crate) fn start_with<T>(
+        config: &NodeConfig,
+        hooks: Hooks,
+        before_joining: impl FnOnce() -> std::io::Result<T>,
+    ) -> Result<(Self, T), NodeError> {
         let (identity, opening_balances) = Identity::read(config)?;
         let (committee, signer) = (identity.committee.clone(), identity.signer.clone());
         // The folder's lock comes before the ports, because it tells a second process more.
@@ -63,6 +72,7 @@ impl Node {
             Validator::new(committee.clone(), signer.clone(), settings, restored, clock.now());
         let machine = (hooks.machine)(Box::new(validator), &committee, &signer);
 
+        let made = runtime.block_on(async { before_joining() }).map_err(NodeError::System)?;
         let (mailboxes, metrics) = <(Arc<Mailboxes>, Arc<Metrics>)>::default();
         let (publisher, progress) = watch::channel(Progress::new(Status::default()));
         let queries = Queries::new(reader, progress, runtime.handle().clone());
@@ -112,12 +122,7 @@ impl Node {
             admin = %config.admin.listen,
             "started",
         );
-        Ok(Self { crew, runtime, parts })
-    }
-
-    /// The runtime that serves clients, which an embedding program may use too.
-    pub fn runtime(&self) -> &Handle {
-        self.runtime.handle()
+        Ok((Self { crew, runtime, parts }, made))
     }
 
     /// Runs until `stop` resolves or the validator fails, and then stops it.

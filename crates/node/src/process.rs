@@ -16,12 +16,9 @@ use crate::{Hooks, LogConfig, LogFormat, Node, NodeConfig, NodeError};
 pub fn run(config: &NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
     start_logging(&config.log)?;
     allow_many_files();
-    let node = Node::start(config, hooks)?;
-    let (mut terminate, mut interrupt) = {
-        let _inside = node.runtime().enter();
-        let listen = |kind| signal(kind).map_err(NodeError::System);
-        (listen(SignalKind::terminate())?, listen(SignalKind::interrupt())?)
-    };
+    // During recovery a signal simply kills, so that it never has to wait.
+    let listen = || Ok((signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?));
+    let (node, (mut terminate, mut interrupt)) = Node::start_with(config, hooks, listen)?;
     let ending = node.run_until(async {
         tokio::select! {
             _ = terminate.recv() => {}

@@ -30,7 +30,8 @@ fn a_node_logs_json_keeps_a_second_one_out_and_stops_cleanly_on_sigterm() {
     assert_eq!(second.errors.lines().count(), 1);
 
     signal("TERM", node.0.id().into());
-    assert!(node.0.wait().unwrap().success());
+    let status = node.0.wait().unwrap();
+    assert!(status.success(), "{status}\n{}", folder.read("log"));
     let parse = |line| serde_json::from_str::<Value>(line).unwrap();
     let log = folder.read("log");
     let lines: Vec<_> = log.lines().map(parse).collect();

@@ -2,7 +2,6 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
 use tempfile::TempDir;
@@ -27,7 +26,7 @@ pub struct Testnet {
     pub configs: Vec<NodeConfig>,
     pub nodes: Vec<Option<Node>>,
     pub runtime: Runtime,
-    folder: TempDir,
+    _folder: TempDir,
 }
 
 impl Testnet {
@@ -57,7 +56,7 @@ impl Testnet {
             configs: paths.map(|path| NodeConfig::read(&path).unwrap()).collect(),
             nodes: (0..size).map(|_| None).collect(),
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap(),
-            folder,
+            _folder: folder,
         }
     }
 
@@ -65,10 +64,6 @@ impl Testnet {
         let mut testnet = Self::write(size);
         testnet.start_the_rest();
         testnet
-    }
-
-    pub fn folder(&self) -> &Path {
-        self.folder.path()
     }
 
     pub fn start(&mut self, index: usize, hooks: Hooks) {

@@ -1,7 +1,6 @@
-//! Real nodes, judged from outside: by clients, by an operator, and by Prometheus.
+//! Real nodes, judged from outside: by clients and by an operator.
 
 mod door;
 mod faults;
 mod harness;
-mod monitoring;
 mod starting;

@@ -42,6 +42,13 @@ impl Folder {
     }
 }
 
+impl Drop for Folder {
+    /// Closing is not enough: a child process shares the lock from its fork until its exec.
+    fn drop(&mut self) {
+        let _ = self.handle.unlock();
+    }
+}
+
 /// Makes a folder and its missing ancestors such that a power loss cannot undo it.
 fn create_durably(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;

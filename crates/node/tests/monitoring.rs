@@ -1,4 +1,11 @@
 //! The metrics, and the alerts and dashboard in `deploy/`, against a real Prometheus.
+//!
+//! These tests are a program of their own because they start processes. Until its exec, a child
+//! holds every port of its parent, even one that another test has just closed to restart a node.
+
+#[allow(dead_code, reason = "the other tests use the rest")]
+#[path = "node/harness.rs"]
+mod harness;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -59,12 +66,13 @@ impl Prometheus {
             .replace("10s", "250ms")
             .replace("alerts.yml", repository("deploy/alerts.yml").to_str().unwrap())
             .replace("127.0.0.1:7402", &testnet.configs[0].admin.listen.to_string());
-        fs::write(testnet.folder().join("prometheus.yml"), settings).unwrap();
+        let home = testnet.configs[0].data.parent().unwrap();
+        fs::write(home.join("prometheus.yml"), settings).unwrap();
         let address = format!("127.0.0.1:{}", claim_ports(1).unwrap().start);
         let process = Command::new("prometheus")
             .args(["--config.file=prometheus.yml", "--storage.tsdb.path=series"])
             .arg(format!("--web.listen-address={address}"))
-            .current_dir(testnet.folder())
+            .current_dir(home)
             .stderr(Stdio::null())
             .spawn();
         Self { process: process.expect(MISSING_TOOL), url: format!("http://{address}") }
