@@ -18,8 +18,8 @@ use crate::parts::Parts;
 use crate::setup::Identity;
 
 /// Two seconds in all: several of the validator's requests for signatures.
-const SIGNATURE_POLLS: usize = 40;
-const SIGNATURE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const SIGNATURE_POLLS: usize = 100;
+const SIGNATURE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) struct NodeBackend(pub(crate) Arc<Parts>);
 
@@ -34,14 +34,7 @@ impl Backend for NodeBackend {
     }
 
     async fn transfer(&self, id: TransferId) -> Result<Lookup, Unavailable> {
-        // Right after a restart, a transfer that was acked may lack its signatures for a moment.
-        for _ in 0..SIGNATURE_POLLS {
-            if let Some(lookup) = self.look_up(id).await? {
-                return Ok(lookup);
-            }
-            tokio::time::sleep(SIGNATURE_POLL_INTERVAL).await;
-        }
-        Ok(Lookup::Behind)
+        Ok(once_signed(|| self.look_up(id)).await?.unwrap_or(Lookup::Behind))
     }
 
     async fn balance(&self, query: BalanceQuery) -> Result<BalanceAnswer, Unavailable> {
@@ -55,10 +48,11 @@ impl Backend for NodeBackend {
     }
 
     async fn log(&self, query: LogQuery) -> Result<Vec<LogRecord>, Unavailable> {
-        let read = move |reader: &Reader, _: &_| {
-            Ok(records(reader.log(query.from, query.limit)?, query.proofs))
+        let read = move |reader: &Reader, _: &_| match reader.log(query.from, query.limit) {
+            Err(ReadError::Uncertified) => Ok(None),
+            entries => Ok(Some(records(entries?, query.proofs))),
         };
-        let page = self.read(read).await?;
+        let page = once_signed(|| self.read(read)).await?.ok_or(Unavailable::Behind)?;
         self.require_caught_up(page.is_empty()).map(|()| page)
     }
 
@@ -149,6 +143,20 @@ impl NodeBackend {
         let is_stale = is_about_the_present && !self.0.queries.is_caught_up();
         if is_stale { Err(Unavailable::Behind) } else { Ok(()) }
     }
+}
+
+/// Repeats a read for a while, as long as what it wants lacks its signatures. That is so for the
+/// newest entries, and after a restart or a catch-up for some that were acked long ago.
+async fn once_signed<T, Read: Future<Output = Result<Option<T>, Unavailable>>>(
+    read: impl Fn() -> Read,
+) -> Result<Option<T>, Unavailable> {
+    for _ in 0..SIGNATURE_POLLS {
+        if let Some(found) = read().await? {
+            return Ok(Some(found));
+        }
+        tokio::time::sleep(SIGNATURE_POLL_INTERVAL).await;
+    }
+    Ok(None)
 }
 
 fn records(entries: Vec<Entry>, with_proofs: bool) -> Vec<LogRecord> {

@@ -60,13 +60,13 @@ impl Reader {
     }
 
     /// Up to `limit` consecutive entries. The page ends early where the log or its signatures
-    /// end, so an empty one means "nothing more yet".
+    /// end, but it is empty only at the end of the log: others may have acked what we cannot prove.
     pub fn log(&self, from: Position, limit: usize) -> Result<Vec<Entry>, ReadError> {
         let (end, mut page) = (self.head().next_position(), Vec::new());
         while page.len() < limit && from + (page.len() as u64) < end {
             match self.entries_of_one_batch(from + page.len() as u64, limit - page.len()) {
                 Ok(entries) => page.extend(entries),
-                Err(ReadError::Behind) if page.is_empty() => return Err(ReadError::Behind),
+                Err(error) if page.is_empty() => return Err(error),
                 Err(_) => break,
             }
         }
