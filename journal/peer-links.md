@@ -53,7 +53,8 @@ of a core. They are now at least 5 ms apart at 100 validators. That saving is co
 Only the control lane has one, and the other two share its fate. At first each connection beat on
 its own timer and pinged every 2 s. An idle validator of 100 then used 2.9% of a core, 2.1 of that
 on the control lane (0.6% in all with 4). Now all connections beat in step, and only a quiet peer is
-pinged.
+pinged. That gave 2.6% and 1.6, though on a quieter machine: still over the 2% that we wanted. Half of
+the messages that remain are ordering's own pings, on which the choice of leaders depends.
 
 ## What the first design missed
 
