@@ -23,6 +23,8 @@ struct Table {
     by_id: HashMap<TransferId, SmallVec<[Waiter; 1]>>,
     count: usize,
     last_ticket: u64,
+    /// The last ticket at the time of the previous sweep.
+    swept_ticket: u64,
 }
 
 impl Waiters {
@@ -72,19 +74,24 @@ impl Waiters {
     }
 
     /// Forgets clients that have left, and tells those whose deadline lies before `cutoff` that
-    /// we no longer wait.
+    /// we no longer wait. Nobody is told so at their first sweep: a late retry is overdue from the
+    /// start, and its receipt may be on its way from the disk.
     pub(super) fn sweep(&self, cutoff: Timestamp) {
-        let Table { by_id, count, .. } = &mut *self.0.lock();
+        let Table { by_id, count, last_ticket, swept_ticket } = &mut *self.0.lock();
         by_id.retain(|id, waiters| {
             *count -= waiters.len();
             if id.deadline() < cutoff {
-                waiters.drain(..).for_each(|waiter| waiter.answers.send(Answer::Pending(*id)));
+                let has_waited = |waiter: &Waiter| waiter.ticket <= *swept_ticket;
+                let overdue = waiters.iter().filter(|waiter| has_waited(waiter));
+                overdue.for_each(|waiter| waiter.answers.send(Answer::Pending(*id)));
+                waiters.retain(|waiter| !has_waited(waiter));
             }
             waiters.retain(|waiter| !waiter.answers.is_closed());
             *count += waiters.len();
             !waiters.is_empty()
         });
         by_id.shrink_to(4 * *count);
+        *swept_ticket = *last_ticket;
     }
 }
 
@@ -115,6 +122,8 @@ mod tests {
         let (staying, mut client) = Answers::channel(8);
         waiters.add([id(1), id(9)].into_iter(), &staying);
         waiters.add([id(8), id(9)].into_iter(), &Answers::channel(8).0);
+        waiters.sweep(Timestamp(5));
+        assert!(client.is_empty(), "a late retry gets the time to have its receipt read");
         waiters.sweep(Timestamp(5));
         assert_eq!(client.try_recv(), Ok(Answer::Pending(id(1))));
         assert!(client.is_empty());
