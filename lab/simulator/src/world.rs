@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use tidewater_checker::{
-    Log, Progress, Promise, RECOVERY_LIMIT, Record, Violation, check_recovery, judge,
+    Log, Lookup, Progress, Promise, RECOVERY_LIMIT, Violation, check_recovery, judge,
 };
-use tidewater_protocol::{Timestamp, TransferId};
+use tidewater_protocol::Timestamp;
 use tidewater_scenario::FaultKind;
 use tidewater_testkit::START;
 
@@ -95,10 +95,10 @@ impl<'a> World<'a> {
             self.advance(STEP, Some(&mut load));
         }
         load.stability.review(&self.hosts, false, &self.around);
-        // The record is closed before the logs are read, so that they must hold all of it.
-        let (flights, mut record) = load.clients.close();
-        let logs = self.read_back(&flights, &mut record, &mut load);
-        let Load { origin, stability, held_bytes, .. } = load;
+        let (logs, lookups) = self.read_back_all_that_was_acked(&mut load);
+        let Load { origin, clients, stability, held_bytes, .. } = load;
+        let (flights, mut record) = clients.close();
+        record.lookups.extend(lookups);
         record.submissions.extend(flights.iter().map(|flight| flight.submission));
 
         let mut firsts = flights.iter().filter(|flight| !flight.is_repeat);
@@ -190,11 +190,22 @@ impl<'a> World<'a> {
         around.agenda.schedule(around.now() + PATROL_INTERVAL, Event::Patrol);
     }
 
+    /// A receipt that arrives during the reading may be for a later block than was read. It must
+    /// be in every log like any other, so then the reading starts again.
+    fn read_back_all_that_was_acked(&mut self, load: &mut Load) -> (Vec<Log>, Vec<Lookup>) {
+        let mut lookups = Vec::new();
+        loop {
+            let late_receipt_count = load.clients.late_receipt_count();
+            let logs = self.read_back(&mut lookups, load);
+            if load.clients.late_receipt_count() == late_receipt_count {
+                return (logs, lookups);
+            }
+        }
+    }
+
     /// Waits until every sound validator serves all that was committed, and reads it.
-    fn read_back(&mut self, flights: &[Flight], record: &mut Record, load: &mut Load) -> Vec<Log> {
-        let flights = flights.iter().map(|flight| flight.submission);
-        let acked: Vec<TransferId> =
-            flights.filter_map(|it| it.position().map(|_| it.id)).collect();
+    fn read_back(&mut self, lookups: &mut Vec<Lookup>, load: &mut Load) -> Vec<Log> {
+        let acked = load.clients.acked();
         let height = self.around.watch.chain.len();
         let running = self.honest_hosts().filter(|host| host.process.is_some());
         let mut unfinished: Vec<_> = running
@@ -211,7 +222,7 @@ impl<'a> World<'a> {
                 }
                 match lack.as_ref().filter(|_| load.stability.majority.contains(&host)) {
                     None => {
-                        record.lookups.append(&mut reading.lookups);
+                        lookups.append(&mut reading.lookups);
                         logs.push(reading.into_log(lack.is_none()));
                     }
                     Some(lack) if self.around.now().since(advanced_at) > REPAIR_LIMIT => {

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tidewater_checker::{Ending, Record, Submission};
-use tidewater_protocol::{SignerSet, Timestamp, Transfer, ValidatorIndex};
+use tidewater_protocol::{SignerSet, Timestamp, Transfer, TransferId, ValidatorIndex};
 use tidewater_scenario::Payments;
 use tidewater_validator::ClientId;
 
@@ -51,7 +51,6 @@ pub struct Clients {
     payments: Peekable<Payments>,
     flights: Vec<Flight>,
     open_count: usize,
-    is_closed: bool,
     /// By a client's home, and whom it avoids.
     shunned_until: BTreeMap<(ValidatorIndex, ValidatorIndex), Timestamp>,
     /// The lookups and balances. The submissions are in the flights.
@@ -66,7 +65,6 @@ impl Clients {
             payments: world.scenario.workload.payments(world.scenario.validators).peekable(),
             flights: Vec::new(),
             open_count: 0,
-            is_closed: false,
             shunned_until: BTreeMap::new(),
             record: Record::default(),
         };
@@ -78,15 +76,24 @@ impl Clients {
         self.open_count == 0 && self.payments.peek().is_none()
     }
 
-    /// Hands over all that was seen. Answers that are still on their way go unheard.
-    pub fn close(&mut self) -> (Vec<Flight>, Record) {
-        self.is_closed = true;
-        (std::mem::take(&mut self.flights), std::mem::take(&mut self.record))
+    /// The transfers that ended with a receipt.
+    pub fn acked(&self) -> Vec<TransferId> {
+        let submissions = self.flights.iter().map(|flight| flight.submission);
+        submissions.filter_map(|it| it.position().map(|_| it.id)).collect()
+    }
+
+    /// How many receipts came for transfers that had already ended.
+    pub fn late_receipt_count(&self) -> usize {
+        self.record.submissions.len()
+    }
+
+    /// Hands over all that was seen.
+    pub fn close(self) -> (Vec<Flight>, Record) {
+        (self.flights, self.record)
     }
 
     pub fn handle(&mut self, event: ClientEvent, hosts: &[Host], world: &mut Surroundings<'_>) {
         match event {
-            _ if self.is_closed => {}
             ClientEvent::Arrival => {
                 let payment = self.payments.next().expect("its arrival was scheduled");
                 self.launch(Order::new(&payment, self.flights.len(), world), false, world);
