@@ -47,5 +47,6 @@ had larger TCP buffers and kept freed memory, so the gain is not all the pace's.
 now at least a quarter of the round trip to a quorum: over long distances the pace changes only
 when a machine is really saturated.
 
-The better design is probably one pace for the committee, the median of what its members ask for,
-since the cost is the committee's. We did not build it.
+That was not enough: a saturated leader still stretched everyone's blocks. The cost is the committee's,
+so validators now tell each other their pace, and none slows down further than the middle one asks
+(a656cd2). [What came after](real-hosts.md) raised the floor for four cores to 1.25.

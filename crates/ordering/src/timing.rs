@@ -186,6 +186,30 @@ mod tests {
     use super::*;
 
     #[test]
+    fn one_slow_machine_does_not_slow_the_pace() {
+        let mut timing = Timing::new(Config::default(), &TestNetwork::new(100).committee);
+        timing.set_pace(Pace::stretched_by(6.0));
+        assert_eq!(timing.block_interval(), Duration::from_millis(300), "nobody has answered yet");
+        timing.set_company(Some(Pace::stretched_by(2.0)), true);
+        assert_eq!(timing.block_interval(), Duration::from_millis(100));
+    }
+
+    #[test]
+    fn l4_a_leader_gets_more_time_without_spare_voters_and_after_two_failures() {
+        let mut timing = Timing::new(Config::default(), &TestNetwork::new(100).committee);
+        let (usual, longer) = (timing.patience(), timing.patience() * 3);
+        timing.set_company(None, false);
+        assert_eq!(timing.patience_with_voters(), longer);
+        timing.set_company(None, true);
+        timing.on_leader_deposed();
+        assert_eq!(timing.patience_with_voters(), usual);
+        timing.on_leader_deposed();
+        assert_eq!(timing.patience_with_voters(), longer);
+        (0..UNREST_PINGS).for_each(|_| timing.set_company(None, true));
+        assert_eq!(timing.patience_with_voters(), usual);
+    }
+
+    #[test]
     fn the_waits_are_back_to_normal_as_soon_as_the_disk_is() {
         let config = Config::default();
         let mut timing = Timing::new(config, &TestNetwork::new(4).committee);
