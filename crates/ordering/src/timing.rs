@@ -118,8 +118,10 @@ impl Timing {
         self.sync_lag = self.blend(self.sync_lag, took).min(took * MAX_LAG_OVER_LAST_SYNC);
     }
 
-    pub fn on_round_failed(&mut self) {
-        self.rounds_without_commit = self.rounds_without_commit.saturating_add(1);
+    /// The count comes from proofs and not from memory, so that a validator that has just
+    /// restarted waits as long as the others. Alone with shorter waits, it would spoil each round.
+    pub fn on_round_failed(&mut self, rounds_since_commit: u64) {
+        self.rounds_without_commit = rounds_since_commit.try_into().unwrap_or(u32::MAX);
     }
 
     /// A leader was deposed although it had got blocks committed.

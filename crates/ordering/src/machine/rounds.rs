@@ -74,7 +74,8 @@ impl Ordering {
             if is_to_blame && self.safety.standing().committed_rank().round == old_round {
                 self.timing.on_leader_deposed();
             }
-            self.timing.on_round_failed();
+            let last_committed = self.safety.standing().committed_rank().round;
+            self.timing.on_round_failed(round.0.saturating_sub(last_committed.0));
             self.failed_rounds += u64::from(was_watching);
             self.pool.start_over();
             self.turn.progressed_at = self.now;
