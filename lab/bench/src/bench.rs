@@ -64,14 +64,17 @@ async fn run(bench: &Bench, layout: &Layout) -> Result<Report> {
     let Bench { program, validator_cpus, .. } = bench.clone();
     let launcher = Launcher { program, tethered: true, validator_cpus };
     network::prepare(layout, Shard::WHOLE)?;
-    for first in layout.everyone().step_by(relay::VALIDATORS_PER_PROCESS).filter(|_| layout.relayed)
-    {
-        launcher.relay(layout, first)?;
+    relay::processes(layout).try_for_each(|first| launcher.relay(layout, first))?;
+    let steps = async {
+        network::start(layout, Shard::WHOLE, &launcher)?;
+        network::await_ready(layout, Shard::WHOLE).await?;
+        crate::load(layout, Shard::WHOLE, &bench.load, &launcher).await?;
+        Report::new(&crate::check(layout, Shard::WHOLE).await?)
+    };
+    tokio::select! {
+        report = steps => report,
+        loss = relay::first_loss(layout) => Err(loss),
     }
-    network::start(layout, Shard::WHOLE, &launcher)?;
-    network::await_ready(layout, Shard::WHOLE).await?;
-    crate::load(layout, Shard::WHOLE, &bench.load, &launcher).await?;
-    Report::new(&crate::check(layout, Shard::WHOLE).await?)
 }
 
 async fn interruption() -> Result<Report> {

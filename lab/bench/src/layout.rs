@@ -170,6 +170,11 @@ impl Layout {
         self.folder.join(format!("{name}-{}", instance.validator))
     }
 
+    /// The folder with the log of the relay process that serves validators from `first` on.
+    pub(crate) fn relay_home(&self, first: u16) -> PathBuf {
+        self.folder.join(format!("relay-{first}"))
+    }
+
     /// A process's configuration file.
     pub fn config_file(&self, instance: Instance) -> PathBuf {
         self.home(instance).join("node.toml")

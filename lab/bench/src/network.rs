@@ -116,10 +116,7 @@ pub async fn await_ready(layout: &Layout, shard: Shard) -> Result<()> {
 
 /// Fails with the end of its log if a validator of this host is gone.
 pub(crate) fn ensure_running(layout: &Layout, validator: u16) -> Result<()> {
-    let home = layout.home(validator.into());
-    let is_running = process::find(&home).is_some();
-    ensure!(is_running, "validator {validator} has ended:\n{}", process::last_words(&home));
-    Ok(())
+    process::ensure_running(&layout.home(validator.into()))
 }
 
 /// The order in which validators would lead from now on, from one that no fault disturbs.

@@ -40,7 +40,7 @@ impl Launcher {
 
     /// Starts the relay process that serves validators from `first` on.
     pub(crate) fn relay(&self, layout: &Layout, first: u16) -> Result<()> {
-        let home = layout.folder.join(format!("relay-{first}"));
+        let home = layout.relay_home(first);
         fs::create_dir_all(&home)?;
         self.start(layout, &home, None, &["relay", "--first", &first.to_string()])
     }
@@ -125,8 +125,14 @@ pub async fn stop_all(layout: &Layout) -> Result<u64> {
     kill(&entries.filter(|path| path.is_dir()).collect::<Vec<_>>()).await
 }
 
-/// The end of a process's log, to say why it is gone.
-pub(crate) fn last_words(home: &Path) -> String {
+/// Fails with the end of its log if the process of a home folder is gone.
+pub(crate) fn ensure_running(home: &Path) -> Result<()> {
+    let name = home.file_name().unwrap_or_default().display();
+    ensure!(find(home).is_some(), "{name} has ended:\n{}", last_words(home));
+    Ok(())
+}
+
+fn last_words(home: &Path) -> String {
     let log = fs::read(home.join(LOG_FILE)).unwrap_or_default();
     let text = String::from_utf8_lossy(&log[log.len().saturating_sub(2000)..]).into_owned();
     let lines: Vec<&str> = text.lines().collect();

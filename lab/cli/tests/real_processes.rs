@@ -183,6 +183,27 @@ fn a_leader_that_turns_cannot_stop_or_fork_the_log() {
     }
 }
 
+#[test]
+fn a_relay_that_dies_ends_the_run_and_no_validator_is_blamed() {
+    let lab = Lab::new();
+    lab.write("wan.toml", "regions = ['a']\nvalidators = [1]\nround_trip_ms = [[2]]");
+    let run =
+        "bench --validators 4 --wallets 1000 --rate 10 --seconds 60 --wan wan.toml --dir data";
+    let relay_id = || {
+        let folder = std::fs::read_dir(lab.path("data")).ok()?.next()?.ok()?.path();
+        std::fs::read_to_string(folder.join("relay-0/pid")).ok().filter(|id| !id.is_empty())
+    };
+    std::thread::scope(|scope| {
+        let bench = scope.spawn(|| lab.expect(2, run));
+        while relay_id().is_none() && !bench.is_finished() {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        std::thread::sleep(Duration::from_secs(3));
+        assert!(Command::new("kill").arg(relay_id().unwrap()).status().unwrap().success());
+        assert!(bench.join().unwrap().contains("relay-0 has ended"));
+    });
+}
+
 /// Two "hosts" in folders of their own, whose validators are stopped however the test ends.
 struct Hosts(Lab);
 

@@ -12,6 +12,7 @@ mod route;
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tokio::net::{TcpListener, TcpSocket};
@@ -22,11 +23,11 @@ pub(crate) use self::route::Caller;
 use self::route::Route;
 use crate::layout::Door;
 use crate::strike::{Effects, POLL_INTERVAL};
-use crate::{Layout, Strike};
+use crate::{Layout, Strike, process};
 
 /// How many validators one relay process serves. At 100 validators that is about 8,000 sockets,
 /// which stays under common limits on a process's open files.
-pub(crate) const VALIDATORS_PER_PROCESS: usize = 16;
+const VALIDATORS_PER_PROCESS: usize = 16;
 
 /// What all connections of a relay process share.
 struct Shared {
@@ -42,6 +43,23 @@ impl Shared {
 
     fn effects(&self) -> Effects {
         self.effects.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+}
+
+/// The relay processes that a run needs, each by the first validator that it serves.
+pub(crate) fn processes(layout: &Layout) -> impl Iterator<Item = u16> {
+    layout.everyone().step_by(VALIDATORS_PER_PROCESS).filter(|_| layout.relayed)
+}
+
+/// Waits until a relay process ends, and says why. From then on a run would blame the validators
+/// for a partition that nobody planned.
+pub(crate) async fn first_loss(layout: &Layout) -> anyhow::Error {
+    loop {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let mut homes = processes(layout).map(|first| layout.relay_home(first));
+        if let Err(loss) = homes.try_for_each(|home| process::ensure_running(&home)) {
+            return loss;
+        }
     }
 }
 
