@@ -25,9 +25,12 @@ pub struct ReadBack {
 }
 
 impl ReadBack {
-    pub fn new(validator: ValidatorIndex, acked: &[TransferId]) -> Self {
-        let stride = acked.len().div_ceil(LOOKUPS).max(1);
-        let sample = acked.iter().skip(validator.as_usize() % stride).step_by(stride);
+    /// Each list of `acked` transfers is sampled by itself, so that a short one is not passed over.
+    pub fn new(validator: ValidatorIndex, acked: &[Vec<TransferId>]) -> Self {
+        let sample = acked.iter().flat_map(|list| {
+            let stride = list.len().div_ceil(LOOKUPS).max(1);
+            list.iter().skip(validator.as_usize() % stride).step_by(stride)
+        });
         let (entries, lookups) = (Vec::new(), Vec::new());
         Self {
             validator,

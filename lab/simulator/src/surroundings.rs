@@ -9,14 +9,14 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_checker::Promise;
-use tidewater_protocol::{Committee, Recipients, Timestamp, codec};
+use tidewater_protocol::{Committee, Recipients, Timestamp, ValidatorIndex, codec};
 use tidewater_scenario::FaultKind;
 use tidewater_testkit::{START, TestNetwork};
 use tidewater_validator::Message;
 
 use crate::Scenario;
 use crate::agenda::Agenda;
-use crate::event::{Event, HostId, Task};
+use crate::event::{Answer, Caller, ClientEvent, Event, HostId, Task};
 use crate::meter::{Meter, repairs};
 use crate::network::{Dropped, Network};
 use crate::watch::Watch;
@@ -50,6 +50,8 @@ pub struct Surroundings<'a> {
     pub network: Network,
     pub meter: Meter,
     pub watch: Watch,
+    /// No answer that is now on its way to a client arrives after this.
+    pub last_answer_at: Timestamp,
     /// For each host, which process runs there, if any.
     lives: Vec<Option<u32>>,
     started_count: u32,
@@ -73,6 +75,7 @@ impl<'a> Surroundings<'a> {
             random: ChaCha8Rng::seed_from_u64(scenario.seed),
             network: Network::new(scenario, &placement),
             watch: Watch::new(keys.committee.clone()),
+            last_answer_at: START,
             lives: vec![None; 2 * size],
             started_count: 0,
             stalled: Vec::new(),
@@ -105,6 +108,12 @@ impl<'a> Surroundings<'a> {
         if let Some(life) = self.life(host) {
             self.agenda.schedule(at, Event::Host { host, life, task });
         }
+    }
+
+    pub fn answer(&mut self, at: Timestamp, caller: Caller, from: ValidatorIndex, answer: Answer) {
+        // An answer that is due this very instant is still unheard.
+        self.last_answer_at = self.last_answer_at.max(at + Duration::from_micros(1));
+        self.agenda.schedule(at, Event::Client(ClientEvent::Answer { caller, from, answer }));
     }
 
     /// Tells two hosts, after the time that redialling takes, that their link is up.

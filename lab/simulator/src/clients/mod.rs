@@ -53,7 +53,7 @@ pub struct Clients {
     open_count: usize,
     /// By a client's home, and whom it avoids.
     shunned_until: BTreeMap<(ValidatorIndex, ValidatorIndex), Timestamp>,
-    /// The lookups and balances. The submissions are in the flights.
+    /// The lookups, the balances and late receipts. Each transfer's first ending is in its flight.
     record: Record,
 }
 
@@ -87,9 +87,25 @@ impl Clients {
         self.record.submissions.len()
     }
 
-    /// Hands over all that was seen.
-    pub fn close(self) -> (Vec<Flight>, Record) {
-        (self.flights, self.record)
+    /// The transfers that got a receipt after they had ended, with one or without.
+    pub fn acked_late(&self) -> Vec<TransferId> {
+        self.record.submissions.iter().filter_map(|it| it.position().map(|_| it.id)).collect()
+    }
+
+    /// All that clients have been told so far.
+    pub fn record(&self) -> Record {
+        let mut record = self.record.clone();
+        record.submissions.extend(self.flights.iter().map(|flight| flight.submission));
+        record
+    }
+
+    #[cfg(test)]
+    pub fn transfer(&self, flight: usize) -> Transfer {
+        self.flights[flight].transfer.clone()
+    }
+
+    pub fn close(self) -> Vec<Flight> {
+        self.flights
     }
 
     pub fn handle(&mut self, event: ClientEvent, hosts: &[Host], world: &mut Surroundings<'_>) {

@@ -8,7 +8,7 @@ use tidewater_protocol::{CertifiedResults, Receipt, Timestamp, TransferId, Verif
 use tidewater_replica::{Lookup, ReadError, Reader, Screening};
 use tidewater_validator::{Input, Refusal};
 
-use crate::event::{Answer, Caller, ClientEvent, Event, HostId, Request};
+use crate::event::{Answer, Caller, HostId, Request};
 use crate::surroundings::Surroundings;
 
 /// How long after its deadline a transfer is still waited for.
@@ -116,9 +116,7 @@ impl Door {
     fn answer(&self, caller: Caller, answer: Answer, world: &mut Surroundings<'_>) {
         if world.network.is_open(self.host, HostId::first(caller.home)) {
             let way_us = world.network.one_way_us(self.host.validator, caller.home);
-            let from = self.host.validator;
-            let event = Event::Client(ClientEvent::Answer { caller, from, answer });
-            world.agenda.schedule(Timestamp(world.now().0 + way_us), event);
+            world.answer(Timestamp(world.now().0 + way_us), caller, self.host.validator, answer);
         }
     }
 }

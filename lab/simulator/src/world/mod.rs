@@ -1,10 +1,12 @@
 //! One run: start the network, load it while the faults happen, read it back, and judge it.
 
+mod reading;
+#[cfg(test)]
+mod tests;
+
 use std::time::Duration;
 
-use tidewater_checker::{
-    Log, Lookup, Progress, Promise, RECOVERY_LIMIT, Violation, check_recovery, judge,
-};
+use tidewater_checker::{Progress, Promise, RECOVERY_LIMIT, Violation, check_recovery};
 use tidewater_protocol::Timestamp;
 use tidewater_scenario::FaultKind;
 use tidewater_testkit::START;
@@ -13,22 +15,20 @@ use crate::clients::{Clients, Flight};
 use crate::event::{Event, HostId};
 use crate::faults::{Injector, Stability};
 use crate::host::Host;
-use crate::read_back::ReadBack;
 use crate::surroundings::{Surroundings, Trace};
 use crate::{Run, Scenario};
 
 const STEP: Duration = Duration::from_millis(100);
 const PATROL_INTERVAL: Duration = Duration::from_millis(250);
-/// How long an honest validator may go without getting any closer to having everything.
-const REPAIR_LIMIT: Duration = Duration::from_secs(30);
 /// A transfer that waits this long on a stable network was starved, even if others were not.
 const STARVATION_LIMIT: Duration = Duration::from_secs(25);
 
 /// Runs a scenario to its end, or to the first rule that is broken.
 pub fn simulate(scenario: &Scenario, trace: Option<&Trace>) -> Run {
     let mut world = World::new(Surroundings::new(scenario, trace));
-    let load = world.start_up();
-    world.load_and_judge(load)
+    let mut load = world.start_up();
+    world.bear(&mut load);
+    world.judge(load)
 }
 
 struct World<'a> {
@@ -84,30 +84,28 @@ impl<'a> World<'a> {
         }
     }
 
-    fn load_and_judge(mut self, mut load: Load) -> Run {
+    fn bear(&mut self, load: &mut Load) {
         while self.is_sound() && (load.injector.pending_count > 0 || !load.clients.are_done()) {
-            self.advance(STEP, Some(&mut load));
+            self.advance(STEP, Some(load));
         }
         // A clock that was set back takes a while to be right, and until then it may cost the quorum.
         while self.is_sound()
             && self.hosts.iter().any(|host| host.is_clock_settling(self.around.now()))
         {
-            self.advance(STEP, Some(&mut load));
+            self.advance(STEP, Some(load));
         }
         load.stability.review(&self.hosts, false, &self.around);
-        let (logs, lookups) = self.read_back_all_that_was_acked(&mut load);
-        let Load { origin, clients, stability, held_bytes, .. } = load;
-        let (flights, mut record) = clients.close();
-        record.lookups.extend(lookups);
-        record.submissions.extend(flights.iter().map(|flight| flight.submission));
+    }
 
+    fn judge(mut self, mut load: Load) -> Run {
+        self.read_back_and_judge(&mut load);
+        let Load { origin, clients, stability, held_bytes, .. } = load;
+        let flights = clients.close();
         let mut firsts = flights.iter().filter(|flight| !flight.is_repeat);
         let submissions: Vec<_> = firsts.clone().map(|flight| flight.submission).collect();
         let progress = Progress::new(origin, &submissions, &stability.outages);
         let mut violations = std::mem::take(&mut self.around.watch.violations);
         if violations.is_empty() {
-            let keys = &self.around.keys;
-            violations = judge(&keys.committee, &keys.opening_balances, &record, &logs);
             violations.extend(check_recovery(&progress));
             violations.extend(firsts.find_map(|flight| starvation(flight, origin, &stability)));
         }
@@ -188,52 +186,6 @@ impl<'a> World<'a> {
             load.held_bytes.push(std::mem::take(&mut around.watch.peak_held_bytes));
         }
         around.agenda.schedule(around.now() + PATROL_INTERVAL, Event::Patrol);
-    }
-
-    /// A receipt that arrives during the reading may be for a later block than was read. It must
-    /// be in every log like any other, so then the reading starts again.
-    fn read_back_all_that_was_acked(&mut self, load: &mut Load) -> (Vec<Log>, Vec<Lookup>) {
-        let mut lookups = Vec::new();
-        loop {
-            let late_receipt_count = load.clients.late_receipt_count();
-            let logs = self.read_back(&mut lookups, load);
-            if load.clients.late_receipt_count() == late_receipt_count {
-                return (logs, lookups);
-            }
-        }
-    }
-
-    /// Waits until every sound validator serves all that was committed, and reads it.
-    fn read_back(&mut self, lookups: &mut Vec<Lookup>, load: &mut Load) -> Vec<Log> {
-        let acked = load.clients.acked();
-        let height = self.around.watch.chain.len();
-        let running = self.honest_hosts().filter(|host| host.process.is_some());
-        let mut unfinished: Vec<_> = running
-            .map(|host| (host.id, ReadBack::new(host.id.validator, &acked), self.around.now()))
-            .collect();
-        let (mut logs, mut transfers) = (Vec::new(), Vec::new());
-        while self.is_sound() && !unfinished.is_empty() {
-            for (host, mut reading, mut advanced_at) in std::mem::take(&mut unfinished) {
-                let Some(process) = self.hosts[host.index()].process.as_deref() else { continue };
-                let before = reading.progress();
-                let lack = reading.advance(process, height, &mut transfers, &mut self.around);
-                if reading.progress() > before {
-                    advanced_at = self.around.now();
-                }
-                match lack.as_ref().filter(|_| load.stability.majority.contains(&host)) {
-                    None => {
-                        lookups.append(&mut reading.lookups);
-                        logs.push(reading.into_log(lack.is_none()));
-                    }
-                    Some(lack) if self.around.now().since(advanced_at) > REPAIR_LIMIT => {
-                        self.around.watch.accuse(host.validator, Promise::AckedIsSaved, lack);
-                    }
-                    Some(_) => unfinished.push((host, reading, advanced_at)),
-                }
-            }
-            self.advance(STEP * u32::from(!unfinished.is_empty()), Some(load));
-        }
-        logs
     }
 
     fn collect_effects(&mut self) {

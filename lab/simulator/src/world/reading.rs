@@ -1,0 +1,75 @@
+//! The end of a run: every log is read, and held against all that clients were told.
+
+use std::time::Duration;
+
+use tidewater_checker::{Log, Lookup, Promise, judge};
+
+use super::{Load, STEP, World};
+use crate::read_back::ReadBack;
+
+/// How long an honest validator may go without getting any closer to having everything.
+const REPAIR_LIMIT: Duration = Duration::from_secs(30);
+
+impl World<'_> {
+    /// A receipt that comes during a reading may be for a later block than was read. It must be
+    /// in every log like any other, so then the logs are read again. Each reading is judged,
+    /// against the record as it was when that reading began: a wrong entry may heal in between.
+    pub(super) fn read_back_and_judge(&mut self, load: &mut Load) {
+        let (mut lookups, mut judged_receipt_count) = (Vec::new(), None);
+        loop {
+            self.hear_answers_on_their_way(load);
+            let late_receipt_count = Some(load.clients.late_receipt_count());
+            if !self.is_sound() || judged_receipt_count == late_receipt_count {
+                return;
+            }
+            judged_receipt_count = late_receipt_count;
+            let mut record = load.clients.record();
+            let logs = self.read_back(&mut lookups, load);
+            record.lookups.extend(&lookups);
+            if self.is_sound() {
+                let keys = &self.around.keys;
+                self.around.watch.violations =
+                    judge(&keys.committee, &keys.opening_balances, &record, &logs);
+            }
+        }
+    }
+
+    fn hear_answers_on_their_way(&mut self, load: &mut Load) {
+        while self.is_sound() && self.around.now() < self.around.last_answer_at {
+            self.advance(self.around.last_answer_at.since(self.around.now()), Some(load));
+        }
+    }
+
+    /// Waits until every sound validator serves all that was committed, and reads it.
+    fn read_back(&mut self, lookups: &mut Vec<Lookup>, load: &mut Load) -> Vec<Log> {
+        let acked = [load.clients.acked(), load.clients.acked_late()];
+        let height = self.around.watch.chain.len();
+        let running = self.honest_hosts().filter(|host| host.process.is_some());
+        let mut unfinished: Vec<_> = running
+            .map(|host| (host.id, ReadBack::new(host.id.validator, &acked), self.around.now()))
+            .collect();
+        let (mut logs, mut transfers) = (Vec::new(), Vec::new());
+        while self.is_sound() && !unfinished.is_empty() {
+            for (host, mut reading, mut advanced_at) in std::mem::take(&mut unfinished) {
+                let Some(process) = self.hosts[host.index()].process.as_deref() else { continue };
+                let before = reading.progress();
+                let lack = reading.advance(process, height, &mut transfers, &mut self.around);
+                if reading.progress() > before {
+                    advanced_at = self.around.now();
+                }
+                match lack.as_ref().filter(|_| load.stability.majority.contains(&host)) {
+                    None => {
+                        lookups.append(&mut reading.lookups);
+                        logs.push(reading.into_log(lack.is_none()));
+                    }
+                    Some(lack) if self.around.now().since(advanced_at) > REPAIR_LIMIT => {
+                        self.around.watch.accuse(host.validator, Promise::AckedIsSaved, lack);
+                    }
+                    Some(_) => unfinished.push((host, reading, advanced_at)),
+                }
+            }
+            self.advance(STEP * u32::from(!unfinished.is_empty()), Some(load));
+        }
+        logs
+    }
+}

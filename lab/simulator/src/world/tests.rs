@@ -1,0 +1,58 @@
+//! Wrongs that show only at the very end of a run, and only for a moment.
+
+use tidewater_protocol::{Position, ValidatorIndex};
+use tidewater_validator::ClientId;
+
+use super::*;
+use crate::event::{Answer, Caller, Request, Task};
+
+const CALLER: Caller = Caller { flight: 0, attempt: 1, home: ValidatorIndex(0) };
+
+/// Two runs of one network, whose receipts are valid in both but whose logs differ.
+fn forks() -> [Scenario; 2] {
+    [20.0, 5.0].map(|rate_per_s| {
+        let mut scenario = Scenario::calm(4, 0);
+        (scenario.workload.rate_per_s, scenario.workload.seconds) = (rate_per_s, 2.0);
+        scenario
+    })
+}
+
+fn loaded(scenario: &Scenario) -> (World<'_>, Load) {
+    let mut world = World::new(Surroundings::new(scenario, None));
+    let mut load = world.start_up();
+    world.bear(&mut load);
+    (world, load)
+}
+
+fn first_entry(world: &World<'_>) -> tidewater_replica::Entry {
+    world.hosts[0].awake().unwrap().reader.log(Position(0), 1).unwrap().remove(0)
+}
+
+#[test]
+fn a_wrong_log_is_found_out_even_if_it_has_healed_by_the_next_reading() {
+    let [scenario, other] = forks();
+    let ((mut world, mut load), (fork, _)) = (loaded(&scenario), loaded(&other));
+    world.advance(Duration::from_secs(1), Some(&mut load));
+    let transfer = load.clients.transfer(CALLER.flight);
+    let liar = world.hosts[0].process.as_mut().unwrap();
+    (liar.reader, liar.wants_restart) = (fork.hosts[0].awake().unwrap().reader.clone(), true);
+    // Its receipt comes while the first reading waits for the restart, and forces a second.
+    let request = Request { caller: CALLER, client: ClientId(0), transfer };
+    let (now, peer) = (world.around.now(), HostId::first(ValidatorIndex(1)));
+    world.around.assign(now, peer, Task::Request(Box::new(request)));
+
+    let promises: Vec<_> = world.judge(load).violations.iter().map(|it| it.promise).collect();
+    assert!(promises.contains(&Promise::OneLog), "{promises:?}");
+}
+
+#[test]
+fn a_receipt_that_is_still_on_its_way_is_heard() {
+    let [scenario, other] = forks();
+    let ((mut world, load), (fork, _)) = (loaded(&scenario), loaded(&other));
+    let foreign = Answer::Receipt(first_entry(&fork).receipt.into());
+    let at = world.around.now() + Duration::from_secs(5);
+    world.around.answer(at, CALLER, ValidatorIndex(1), foreign);
+
+    let violations = world.judge(load).violations;
+    assert_eq!(violations.first().map(|first| first.promise), Some(Promise::AckedIsSaved));
+}
