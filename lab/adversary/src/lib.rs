@@ -11,6 +11,7 @@
 
 mod adversary;
 mod agent;
+mod ballast;
 mod client_lies;
 mod plot;
 mod tactics;

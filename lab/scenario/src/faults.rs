@@ -71,6 +71,8 @@ pub enum FaultKind {
     SwapData,
     /// Sends a valid 1 MB batch every 50 ms, ignoring backpressure.
     Flood,
+    /// Sends all the valid junk that its rate cap allows, and no more.
+    FloodWithinCap,
     /// Batches old transfers again.
     Replay,
     /// Batches badly signed transfers, and sends bad shares and garbage.

@@ -47,6 +47,7 @@ pub struct Meter {
     pub bytes_by_kind: BTreeMap<&'static str, u64>,
     pub effects: Effects,
     pub snapshot_joins: u64,
+    pub mutes: u64,
     /// Sent to a validator that had missed them, and not stored there since.
     repaired: BTreeSet<(ValidatorIndex, BatchDigest)>,
     work: Arc<SignatureWork>,
@@ -59,6 +60,7 @@ impl Meter {
             bytes_by_kind: BTreeMap::new(),
             effects: Effects::new(),
             snapshot_joins: 0,
+            mutes: 0,
             repaired: BTreeSet::new(),
             work: Arc::default(),
         }

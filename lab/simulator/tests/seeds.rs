@@ -90,3 +90,21 @@ fn a_stall_is_found_out_unless_there_is_no_quorum() {
     let violations = simulate(&sluggish, None).violations;
     assert_eq!(violations.first().map(|first| first.promise), Some(Promise::Recovery));
 }
+
+#[test]
+fn a_flooder_that_keeps_within_its_cap_fills_it_and_is_never_muted() {
+    let flood = |kind| {
+        let faults = format!("[[fault]]\nat_s = 0\nkind = '{kind}'\nwho = [3]");
+        let scenario = with_faults(7, &faults).shrunk(1024);
+        let run = simulate(&scenario, None);
+        assert_eq!(run.violations, []);
+        let cap_bytes = scenario.parameters.author_rate_bytes_per_s as f64;
+        let batches = run.chain.iter().flat_map(|block| block.certificates());
+        let junk = batches.map(|it| it.statement).filter(|header| header.author.0 == 3);
+        let junk_bytes: f64 = junk.map(|header| f64::from(header.size_bytes)).sum();
+        (run.reached["authors muted"], junk_bytes / cap_bytes / run.duration.as_secs_f64())
+    };
+    assert!(flood("flood").0 > 0);
+    let (mutes, share_of_cap) = flood("flood-within-cap");
+    assert!(mutes == 0 && share_of_cap > 0.9, "{mutes} mutes, {share_of_cap} of the cap");
+}

@@ -3,6 +3,7 @@
 mod censor;
 mod equivocate;
 mod flood;
+mod flood_within_cap;
 mod forge;
 mod lie_to_clients;
 mod replay;
@@ -67,6 +68,7 @@ pub(crate) fn for_kind(kind: FaultKind) -> Box<dyn Tactic> {
         FaultKind::Withhold => Box::new(withhold::Withhold),
         FaultKind::SwapData => Box::new(swap_data::SwapData),
         FaultKind::Flood => Box::<flood::Flood>::default(),
+        FaultKind::FloodWithinCap => Box::<flood_within_cap::FloodWithinCap>::default(),
         FaultKind::Replay => Box::<replay::Replay>::default(),
         FaultKind::Forge => Box::<forge::Forge>::default(),
         FaultKind::Censor => Box::<censor::Censor>::default(),

@@ -259,6 +259,7 @@ impl Process {
             Event::Evidence(evidence) => world.watch.on_evidence(self.id.validator, &evidence),
             Event::Flood(peer, time) => {
                 world.note(format_args!("{} mutes {peer}", self.id));
+                world.meter.mutes += 1;
                 world.network.mute((peer, self.id.validator), world.now() + time);
             }
             Event::BatchCertified(_) | Event::Proposed(_) => {}

@@ -23,11 +23,12 @@ const ACCIDENTS: [FaultKind; 11] = [
     ClockSkew,
 ];
 const LOST_MEMORY: [FaultKind; 3] = [Wipe, Rollback, CorruptDisk];
-const LIES: [FaultKind; 14] = [
+const LIES: [FaultKind; 15] = [
     Withhold,
     SwapData,
     SwapData,
     Flood,
+    FloodWithinCap,
     Replay,
     Forge,
     Censor,

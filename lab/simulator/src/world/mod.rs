@@ -128,6 +128,7 @@ impl<'a> World<'a> {
             reached: [
                 ("lies proven", watch.evidence_count),
                 ("joins from a snapshot", meter.snapshot_joins),
+                ("authors muted", meter.mutes),
             ]
             .into(),
             held_bytes,

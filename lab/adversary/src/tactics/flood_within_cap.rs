@@ -1,0 +1,88 @@
+//! Uses up the whole of its rate cap and never breaks it, so that no flood can be proven (D19).
+//!
+//! It presses on all three caps at once: bytes, transfers and batches. Its batches excuse nobody
+//! from checking signatures. What its honest machine sends for real clients is counted too.
+
+use std::time::Duration;
+
+use tidewater_dissemination::Message::Push;
+use tidewater_protocol::{BatchHeader, Timestamp};
+use tidewater_scenario::FaultKind::FloodWithinCap as KIND;
+use tidewater_validator::{Machine, Message};
+
+use super::{Outgoing, Tactic};
+use crate::agent::Agent;
+use crate::ballast::Ballast;
+
+const SHARE_OF_CAP: f64 = 0.98;
+/// The smallest transfers with which the cap on bytes can be reached (D6).
+const TRANSFER_BYTES: usize = 400;
+/// Each author may send two batches in this time for each validator (D6).
+const INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(1);
+/// Together with the honest machine's own burst, this stays within what peers allow.
+const MOST_SAVED: Duration = Duration::from_secs(1);
+/// What one thread can sign beside its other work. At 100 validators that is the whole flood.
+const FRESH_PER_S: f64 = 5_000.0;
+
+pub struct FloodWithinCap {
+    ballast: Ballast,
+    /// When the bytes, and the batches, that were sent so far will have been earned.
+    bytes_paid_at: Timestamp,
+    batches_paid_at: Timestamp,
+    newest_date: Timestamp,
+}
+
+impl Default for FloodWithinCap {
+    fn default() -> Self {
+        Self {
+            ballast: Ballast::of(TRANSFER_BYTES),
+            bytes_paid_at: Timestamp(0),
+            batches_paid_at: Timestamp(0),
+            newest_date: Timestamp(0),
+        }
+    }
+}
+
+impl FloodWithinCap {
+    fn pay_for(&mut self, agent: &Agent, header: &BatchHeader) {
+        let counted_bytes = header.size_bytes.max(header.transfer_count * TRANSFER_BYTES as u32);
+        let cost = Duration::from_secs_f64(f64::from(counted_bytes) / rate_bytes_per_s(agent));
+        let earliest = agent.now - MOST_SAVED;
+        self.bytes_paid_at = self.bytes_paid_at.max(earliest) + cost;
+        self.batches_paid_at = self.batches_paid_at.max(earliest) + batch_interval(agent);
+        self.newest_date = header.not_before;
+    }
+}
+
+impl Tactic for FloodWithinCap {
+    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
+        if let Message::Dissemination(Push(batch)) = &outgoing.message
+            && batch.header().not_before > self.newest_date
+        {
+            self.pay_for(agent, batch.header());
+        }
+    }
+
+    fn strike(&mut self, agent: &mut Agent, _: &dyn Machine) -> Option<Duration> {
+        let saved_s = agent.now.since(self.bytes_paid_at).min(MOST_SAVED).as_secs_f64();
+        let largest_bytes = agent.committee().parameters().max_batch_bytes as usize;
+        let size_bytes = largest_bytes.min((saved_s * rate_bytes_per_s(agent)) as usize);
+        if size_bytes >= TRANSFER_BYTES && self.batches_paid_at <= agent.now {
+            let fresh_count = FRESH_PER_S * size_bytes as f64 / rate_bytes_per_s(agent);
+            let transfers = self.ballast.take(agent, size_bytes, fresh_count.ceil() as usize);
+            let batch = agent.seal(transfers);
+            self.pay_for(agent, batch.header());
+            agent.publish(batch);
+            agent.count(KIND, "batches pushed");
+        }
+        Some(batch_interval(agent))
+    }
+}
+
+fn rate_bytes_per_s(agent: &Agent) -> f64 {
+    agent.committee().parameters().author_rate_bytes_per_s as f64 * SHARE_OF_CAP
+}
+
+fn batch_interval(agent: &Agent) -> Duration {
+    (INTERVAL_PER_VALIDATOR * agent.committee().size() as u32).div_f64(2.0 * SHARE_OF_CAP)
+}
