@@ -26,7 +26,7 @@ use crate::action::Step;
 use crate::limits::Limits;
 use crate::queue::{FairQueue, Pending};
 use crate::rate_cap::RateCap;
-use crate::{Admission, ClientId};
+use crate::{Admission, ClientId, Usage};
 
 /// A client whose oldest transfer has waited this long, beyond the usual wait
 /// for a batch, is refused more (D2).
@@ -46,6 +46,8 @@ pub(crate) struct Author {
     pub hand_off: HandOff,
     pub allowance: Allowance,
     pub checkers: Checkers,
+    /// What we hold uncommitted of our own. That includes batches which we have given up.
+    pub held: Usage,
     /// Our own clients' transfers. Those from an expired batch are no client's any more.
     local: FairQueue<Option<ClientId>, Pending>,
     appetites: Appetites,
@@ -67,6 +69,7 @@ impl Author {
             hand_off: HandOff::new(limits),
             allowance: Allowance::new(now, limits),
             checkers: Checkers::default(),
+            held: Usage::default(),
             local: FairQueue::new(queue_bytes),
             appetites: Appetites::default(),
             handed_in: FairQueue::new(queue_bytes),

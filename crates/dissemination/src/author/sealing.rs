@@ -47,9 +47,13 @@ impl Author {
     }
 
     /// What more we may have in flight. We keep to half of the window that
-    /// genesis gives us, because a peer may commit later than we do.
+    /// genesis gives us, because a peer may commit later than we do. Batches that we have
+    /// given up may use the other half, and no more: they stay on every disk until they expire.
     pub(super) fn room_bytes(&self, limits: &Limits) -> u64 {
-        if self.batches.len() >= limits.window_batches.div_ceil(2) {
+        if self.batches.len() >= limits.window_batches.div_ceil(2)
+            || self.held.batches >= limits.window_batches
+            || self.held.bytes + limits.max_batch_bytes > limits.window_bytes
+        {
             return 0;
         }
         self.window.room_bytes(limits.initial_window_bytes().max(1), limits.window_bytes / 2)

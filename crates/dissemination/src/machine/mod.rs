@@ -269,6 +269,7 @@ impl Dissemination {
         let answer = handle(self, step);
         self.writes.retry(step);
         self.chase_overdue(step);
+        self.author.held = self.holdings.usage(self.limits.me);
         if self.writes.has_room()
             && let Some(batch) = self.author.drain(step, &self.committee, &mut self.presence)
         {

@@ -224,6 +224,25 @@ fn d8_a_batch_whose_checkers_have_gone_is_replaced_once() {
     assert!((1..=15).contains(&abandoned), "only what was sealed before it was noticed");
 }
 
+#[test]
+fn d4_batches_that_were_given_up_still_count_against_their_authors_window() {
+    for gone in 1..4 {
+        let mut cluster = Cluster::with(4, |parameters| {
+            (parameters.author_window_batches, parameters.max_batch_lifetime_ms) = (1, 3_000);
+        });
+        cluster.submit_one(0);
+        cluster.run(ms(200));
+        cluster.lose(move |sent| sent.from == gone);
+        cluster.submit_one(0);
+        for _ in 0..100 {
+            cluster.wait(ms(50));
+            assert!(cluster.status(0).windows[0].batches <= 1);
+            cluster.commit();
+        }
+        assert_eq!(cluster.nodes[0].log.len(), 2);
+    }
+}
+
 fn lead(cluster: &mut Cluster, leader: u16) {
     for at in 0..cluster.nodes.len() as u16 {
         cluster.input(at, |machine, _, _| machine.set_leader(Some(ValidatorIndex(leader))));
