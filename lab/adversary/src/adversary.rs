@@ -61,7 +61,10 @@ impl Adversary {
         (!is_swallowed).then_some(input)
     }
 
-    fn doctor(&mut self, intended: Vec<Action>, actions: &mut Vec<Action>) {
+    /// Gives the honest machine an input, and doctors what it wants to send.
+    fn pass_on(&mut self, input: Input, actions: &mut Vec<Action>) {
+        let mut intended = Vec::new();
+        self.honest.handle(self.agent.now, input, &mut intended);
         for action in intended {
             let Action::Send { to, message } = action else {
                 actions.push(action);
@@ -96,10 +99,11 @@ impl Machine for Adversary {
         } else {
             self.strike();
             if let Some(input) = self.intercept(input, actions) {
-                let mut intended = Vec::new();
-                self.honest.handle(now, input, &mut intended);
-                self.doctor(intended, actions);
+                self.pass_on(input, actions);
             }
+        }
+        while let Some(input) = self.agent.next_to_hear() {
+            self.pass_on(input, actions);
         }
         self.agent.release_due(actions);
     }

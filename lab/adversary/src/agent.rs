@@ -13,7 +13,7 @@ use tidewater_protocol::{
     SignerSet, Statement, Tally, Timestamp, Transfer, TransferOrder, ValidatorIndex, WalletKey,
 };
 use tidewater_scenario::FaultKind;
-use tidewater_validator::{Action, Message};
+use tidewater_validator::{Action, Input, Message};
 
 use crate::Plot;
 
@@ -63,6 +63,8 @@ pub(crate) struct Agent {
     /// In an order that the colluders share.
     honest: Vec<ValidatorIndex>,
     outbox: BTreeMap<(Timestamp, u64), Action>,
+    /// Messages that the honest machine is to hear, and when.
+    inbox: BTreeMap<(Timestamp, u64), Input>,
     sent_count: u64,
     published: VecDeque<(BatchDigest, Tally<BatchHeader>)>,
 }
@@ -79,6 +81,7 @@ impl Agent {
             colluders: SignerSet::default(),
             honest: Vec::new(),
             outbox: BTreeMap::new(),
+            inbox: BTreeMap::new(),
             sent_count: 0,
             published: VecDeque::new(),
         }
@@ -155,12 +158,22 @@ impl Agent {
         }
     }
 
+    /// Has the honest machine hear a message, unseen by any tactic.
+    pub fn hear_after(&mut self, delay: Duration, from: ValidatorIndex, message: Message) {
+        self.sent_count += 1;
+        self.inbox.insert((self.now + delay, self.sent_count), Input::Message { from, message });
+    }
+
     pub fn next_due(&self) -> Timestamp {
-        self.outbox.first_key_value().map_or(Timestamp::NEVER, |(&(due, _), _)| due)
+        first_due(&self.outbox).min(first_due(&self.inbox))
+    }
+
+    pub fn next_to_hear(&mut self) -> Option<Input> {
+        (first_due(&self.inbox) <= self.now).then(|| self.inbox.pop_first())?.map(|(_, it)| it)
     }
 
     pub fn release_due(&mut self, actions: &mut Vec<Action>) {
-        while self.next_due() <= self.now {
+        while first_due(&self.outbox) <= self.now {
             actions.extend(self.outbox.pop_first().map(|(_, send)| send));
         }
     }
@@ -210,7 +223,13 @@ impl Agent {
         if let Some(certificate) = tally.certify(&self.kit.committee, &mut SignerSet::default()) {
             self.published.remove(place);
             let certificates = ordering::Message::Certificates(vec![certificate.into_inner()]);
-            self.send(self.everyone(), Message::Ordering(certificates));
+            self.send(self.everyone(), Message::Ordering(certificates.clone()));
+            // It may be the leader itself.
+            self.hear_after(Duration::ZERO, signer, Message::Ordering(certificates));
         }
     }
+}
+
+fn first_due<T>(queue: &BTreeMap<(Timestamp, u64), T>) -> Timestamp {
+    queue.first_key_value().map_or(Timestamp::NEVER, |(&(due, _), _)| due)
 }

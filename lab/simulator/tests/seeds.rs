@@ -102,7 +102,7 @@ fn a_flooder_that_keeps_within_its_cap_fills_it_and_is_never_muted() {
         let batches = run.chain.iter().flat_map(|block| block.certificates());
         let junk = batches.map(|it| it.statement).filter(|header| header.author.0 == 3);
         let junk_bytes: f64 = junk.map(|header| f64::from(header.size_bytes)).sum();
-        (run.reached["authors muted"], junk_bytes / cap_bytes / run.duration.as_secs_f64())
+        (run.reached["authors muted"], junk_bytes / cap_bytes / scenario.workload.seconds)
     };
     assert!(flood("flood").0 > 0);
     let (mutes, share_of_cap) = flood("flood-within-cap");
