@@ -87,6 +87,7 @@ impl Driver {
         let now = Instant::now();
         match news {
             News::Answers(answers) => self.take_answers(slot, answers, now),
+            News::Checked { is_alive } => self.dispatcher.checked(slot, is_alive, now),
             News::Closed { lied } => {
                 self.links[slot] = None;
                 self.dispatcher.sends.retain(|(to, _)| *to != slot);
@@ -100,6 +101,7 @@ impl Driver {
     }
 
     fn take_answers(&mut self, slot: Slot, answers: Answers, now: Instant) {
+        self.dispatcher.heard(slot, now);
         for receipt in answers.receipts {
             let id = receipt.entry().id;
             let Some((waiter, fellows)) = self.dispatcher.settled(slot, id, now) else {
@@ -129,6 +131,9 @@ impl Driver {
             });
             // A full or closed link loses the attempt, as a silent validator would.
             let _ = link.try_send(bytes);
+        }
+        for slot in self.dispatcher.check_ups.drain(..) {
+            link::check_up(slot, self.validators[slot].clone(), self.news.clone());
         }
         for (id, waiter, failure) in self.dispatcher.failures.drain(..) {
             waiter.complete(id, Err(failure), Instant::now());

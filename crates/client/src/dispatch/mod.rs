@@ -10,6 +10,7 @@
 
 mod budget;
 mod flight;
+mod pulse;
 mod roster;
 mod schedule;
 #[cfg(test)]
@@ -70,6 +71,8 @@ pub(crate) struct Dispatcher<W> {
     pub counters: Counters,
     /// Output: bytes to put on each endpoint's stream.
     pub sends: Vec<(Slot, Bytes)>,
+    /// Output: the endpoints to ask for their status. Each must be answered by `checked`.
+    pub check_ups: Vec<Slot>,
     /// Output: transfers that ended without a receipt.
     pub failures: Vec<(TransferId, W, Failure)>,
 }
@@ -89,6 +92,7 @@ impl<W> Dispatcher<W> {
             next_serial: 0,
             counters: Counters::default(),
             sends: Vec::new(),
+            check_ups: Vec::new(),
             failures: Vec::new(),
         }
     }
@@ -124,6 +128,9 @@ impl<W> Dispatcher<W> {
             // Whoever got the last copy earned the receipt, whoever brought it.
             if now - sent_at <= self.tempo.tolerance {
                 self.roster.served(current, sent_at, now);
+            }
+            if now - sent_at > self.tempo.patience {
+                self.tempo.straggled(now);
             }
             if current == slot && !flight.copied {
                 self.tracks[slot].progressed(sent_at, now);

@@ -1,8 +1,8 @@
 //! What the client has learned about each endpoint, and whom it asks next.
 //!
-//! Traffic goes to the favourite. While that is failing, it goes to a few
-//! substitutes that have lately earned a receipt, and later to the best of
-//! those. If there are none it is scattered, because neighbours tend to fail
+//! Traffic goes to the favourite. While that is failing, it is shared among a few
+//! substitutes that have lately earned a receipt. If there are none it is scattered
+//! among those that are alive, because neighbours tend to fail
 //! together and scattering finds the good ones in a single round. The favourite
 //! wins its place back with rare trial transfers, after a probation that grows
 //! each time it lets us down.
@@ -12,15 +12,19 @@ use std::time::{Duration, Instant};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
+use smallvec::SmallVec;
+
+use super::pulse::Pulses;
 
 /// How long a receipt vouches for the endpoint that earned it.
 const PROOF_LIFETIME: Duration = Duration::from_secs(10);
 /// After a failure, a proof that is this much older than the newest is void.
 const STALE_PROOF_AGE: Duration = Duration::from_millis(500);
-/// One receipt does not show that an endpoint loses nothing, so this many
-/// substitutes share the traffic for this long. The bad ones all show at once.
-const PANEL_SIZE: usize = 4;
-const AUDITION: Duration = Duration::from_secs(6);
+/// This many substitutes share the traffic. The bad ones among them all show at once, and when a
+/// third of all clients move, no validator gets much more than its share.
+const PANEL_SIZE: usize = 12;
+/// The panel is closed after this, or it would keep trying validators that lose a few.
+const PANEL_OPEN_FOR: Duration = Duration::from_millis(750);
 /// At most one transfer in this many is risked on a trial.
 const TRANSFERS_PER_TRIAL: u32 = 200;
 /// A client with few transfers risks one this often.
@@ -57,6 +61,7 @@ struct Standing {
 
 #[derive(Debug)]
 pub(super) struct Roster {
+    pub pulses: Pulses,
     standings: Vec<Standing>,
     /// The substitutes.
     panel: Vec<Slot>,
@@ -77,27 +82,29 @@ impl Roster {
             rests_until: now,
             is_busy: false,
         };
+        let mut rng = SmallRng::seed_from_u64(seed);
         Self {
+            pulses: Pulses::new(endpoints, &mut rng, now),
             standings: vec![unknown; endpoints],
             panel: Vec::new(),
             panel_since: now,
             transfers_since_trial: 0,
             last_trial_at: now,
-            rng: SmallRng::seed_from_u64(seed),
+            rng,
         }
     }
 
     /// Where a new transfer goes first. `None` while nobody can be reached.
     pub fn first_choice(&mut self, wanted: Option<Slot>, now: Instant) -> Option<Slot> {
         let favourite = wanted.unwrap_or(0);
-        let standing = &self.standings[favourite];
-        if standing.rests_until <= now && (standing.owes == 0 || self.try_out(favourite, now)) {
+        let is_trusted = self.standings[favourite].owes == 0;
+        if self.is_free(favourite, now) && (is_trusted || self.try_out(favourite, now)) {
             return Some(favourite);
         }
         // A retry-after binds the refused transfers. New ones still get their
         // one try, or a backlog of retries would starve them.
         let mut line = std::iter::once(favourite).chain(0..self.standings.len());
-        self.best(&[], now).or_else(|| line.find(|slot| self.standings[*slot].is_busy))
+        self.best(&[], now).or_else(|| line.find(|slot| self.is_busy(*slot, now)))
     }
 
     /// The best endpoint that is not among those `tried`, if any can be reached.
@@ -106,22 +113,39 @@ impl Roster {
     }
 
     /// The same, but drawn at random, whatever is proven.
+    ///
+    /// The dead and the deaf never say "busy", so under overload they would be all that is left.
+    /// A transfer rather waits for an endpoint that has lately served and asks for a pause.
     pub fn any(&mut self, tried: &[Slot], now: Instant) -> Option<Slot> {
-        let all = self.standings.iter().enumerate();
-        let awake = all.filter(|(slot, it)| it.rests_until <= now && !tried.contains(slot));
-        let trusted = awake.clone().filter(|(_, it)| it.owes == 0).choose(&mut self.rng);
-        trusted.or_else(|| awake.choose(&mut self.rng)).map(|(slot, _)| slot)
+        self.pulses.want_survey();
+        let (standings, pulses) = (&self.standings, &self.pulses);
+        let drawbacks = |slot: &Slot| {
+            (pulses.is_mute(*slot), standings[*slot].owes > 0, !pulses.is_fresh(*slot, now))
+        };
+        let is_awake = |slot: &Slot| standings[*slot].rests_until <= now && !tried.contains(slot);
+        let awake = (0..standings.len()).filter(is_awake);
+        let fewest = awake.clone().map(|slot| drawbacks(&slot)).min()?;
+        let slot = awake.filter(|slot| drawbacks(slot) == fewest).choose(&mut self.rng)?;
+        let is_risky = pulses.is_mute(slot) || standings[slot].is_on_probation(now);
+        let is_worth_waiting_for = |it: Slot| self.is_busy(it, now) && standings[it].is_proven(now);
+        (!is_risky || !(0..standings.len()).any(is_worth_waiting_for)).then_some(slot)
+    }
+
+    fn is_free(&self, slot: Slot, now: Instant) -> bool {
+        self.standings[slot].rests_until <= now && !self.pulses.is_mute(slot)
+    }
+
+    fn is_busy(&self, slot: Slot, now: Instant) -> bool {
+        let standing = &self.standings[slot];
+        standing.is_busy && now < standing.rests_until && !self.pulses.is_mute(slot)
     }
 
     fn substitute(&mut self, tried: &[Slot], now: Instant) -> Option<Slot> {
         self.renew_panel(now);
-        let is_free = |slot: &Slot| self.standings[*slot].rests_until <= now;
-        let fitting = self.panel.iter().copied().filter(is_free).filter(|it| !tried.contains(it));
-        if now - self.panel_since < AUDITION {
-            fitting.choose(&mut self.rng)
-        } else {
-            fitting.min()
-        }
+        let is_fitting = |slot: &Slot| self.is_free(*slot, now) && !tried.contains(slot);
+        let fitting: SmallVec<[Slot; PANEL_SIZE]> =
+            self.panel.iter().copied().filter(is_fitting).collect();
+        fitting.into_iter().choose(&mut self.rng)
     }
 
     fn renew_panel(&mut self, now: Instant) {
@@ -129,8 +153,7 @@ impl Roster {
         if self.panel.is_empty() {
             self.panel_since = now;
         }
-        // A latecomer would not be watched for long enough.
-        if self.panel.len() < PANEL_SIZE && now - self.panel_since < AUDITION / 8 {
+        if self.panel.len() < PANEL_SIZE && now - self.panel_since < PANEL_OPEN_FOR {
             let proven = (0..self.standings.len()).filter(|it| self.standings[*it].is_proven(now));
             let newcomer = proven.filter(|slot| !self.panel.contains(slot)).choose(&mut self.rng);
             self.panel.extend(newcomer);
@@ -194,6 +217,10 @@ impl Roster {
 impl Standing {
     fn is_proven(&self, now: Instant) -> bool {
         self.owes == 0 && self.proven_until > now
+    }
+
+    fn is_on_probation(&self, now: Instant) -> bool {
+        self.owes > 0 && now < self.next_trial_at
     }
 
     fn strike(&mut self, trials: u32, now: Instant) {

@@ -35,17 +35,32 @@ pub(super) struct Tempo {
     pub tolerance: Duration,
     /// When the youngest transfer that has come back was first sent, and when it came.
     frontier: Option<(Instant, Instant)>,
+    /// When an attempt last came back although it was late.
+    straggled_at: Option<Instant>,
 }
 
 impl Tempo {
-    pub const INITIAL: Self =
-        Self { patience: MOST_PATIENCE, tolerance: MOST_PATIENCE, frontier: None };
+    pub const INITIAL: Self = Self {
+        patience: MOST_PATIENCE,
+        tolerance: MOST_PATIENCE,
+        frontier: None,
+        straggled_at: None,
+    };
 
     pub fn settled(&mut self, first_sent_at: Instant, now: Instant) {
         // A stale frontier gives way even to an older transfer: once nothing new
         // is being sent, those are the only sign that the network moves.
         let current = self.frontier.filter(|(_, seen_at)| now - *seen_at < self.patience);
         self.frontier = current.max(Some((first_sent_at, now)));
+    }
+
+    pub fn straggled(&mut self, now: Instant) {
+        self.straggled_at = Some(now);
+    }
+
+    /// After a stall the youngest transfers may be quick while the rest are still on their way.
+    fn is_draining(&self, now: Instant) -> bool {
+        self.straggled_at.is_some_and(|at| now - at < self.patience / 2)
     }
 
     /// When the transfer was sent that has overtaken one sent at `sent_at`. It
@@ -136,7 +151,8 @@ impl Track {
             return Verdict::Wait;
         }
         let allowance = tempo.allowance();
-        if now - sent_at > allowance && self.has_been_silent_for(allowance.max(grace), now) {
+        let is_silent = self.has_been_silent_for(allowance.max(grace), now);
+        if now - sent_at > allowance && is_silent && !tempo.is_draining(now) {
             self.overtaken_at = None;
             return Verdict::LostUpTo(now);
         }

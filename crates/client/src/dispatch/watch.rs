@@ -11,6 +11,19 @@ use super::{Dispatcher, Slot};
 const PROBES: usize = 4;
 
 impl<W> Dispatcher<W> {
+    /// The endpoint said something, whatever it was.
+    pub fn heard(&mut self, slot: Slot, now: Instant) {
+        self.roster.pulses.heard(slot, now);
+    }
+
+    /// A check-up has ended.
+    pub fn checked(&mut self, slot: Slot, is_alive: bool, now: Instant) {
+        self.roster.pulses.check_up_ended(slot);
+        if is_alive {
+            self.heard(slot, now);
+        }
+    }
+
     pub(super) fn watch(&mut self, now: Instant) {
         self.tempo.update(&self.tracks, now);
         let mut doubtful = Vec::new();
@@ -28,6 +41,21 @@ impl<W> Dispatcher<W> {
         if !doubtful.is_empty() && now - self.probed_at >= self.tempo.patience {
             self.probe(&doubtful, now);
         }
+        self.take_pulses(now);
+    }
+
+    fn take_pulses(&mut self, now: Instant) {
+        for slot in self.roster.pulses.find_mute(self.tempo.tolerance / 2, now) {
+            if !self.tracks[slot].attempts.is_empty() {
+                self.disconnected(slot, now);
+            }
+        }
+        let is_awaited = |slot: &Slot| {
+            let oldest = self.tracks[*slot].attempts.front();
+            oldest.is_some_and(|attempt| now - attempt.sent_at > self.tempo.patience / 2)
+        };
+        let awaited: Vec<Slot> = (0..self.tracks.len()).filter(is_awaited).collect();
+        self.check_ups.extend(self.roster.pulses.start_check_ups(&awaited, now));
     }
 
     fn judge(&mut self, slot: Slot, now: Instant) -> Verdict {

@@ -15,6 +15,7 @@ use crate::dispatch::{Dispatcher, Order, Slot, Start, TICK};
 
 pub const LIFETIME_MS: u64 = 30_000;
 const ROUND_TRIP_MS: u64 = 20;
+const CALL_TIMEOUT_MS: u64 = 10_000;
 
 #[derive(Clone, Copy)]
 pub enum Conduct {
@@ -37,6 +38,7 @@ enum Event {
     Refusal(Slot, TransferId, Refusal),
     Disconnect(Slot),
     Forgery(Slot),
+    Checked(Slot, bool),
 }
 
 #[derive(Default)]
@@ -54,6 +56,7 @@ pub struct World {
     pub now_ms: u64,
     /// Every sending: when, and to whom.
     pub sendings: Vec<(u64, Slot)>,
+    pub check_up_count: usize,
     /// For each transfer, when it was handed in.
     pub submitted_at_ms: Vec<u64>,
     /// For each transfer that has ended, its latency or its failure.
@@ -74,6 +77,7 @@ impl World {
             stalled_until_ms: 0,
             now_ms: 0,
             sendings: Vec::new(),
+            check_up_count: 0,
             submitted_at_ms: Vec::new(),
             endings: BTreeMap::new(),
             dispatcher: Dispatcher::new(size, (size - 1) / 3, seed, start),
@@ -147,6 +151,14 @@ impl World {
             self.sendings.push((self.now_ms, slot));
             self.receive(slot, bytes[..].try_into().unwrap());
         }
+        for slot in std::mem::take(&mut self.dispatcher.check_ups) {
+            self.check_up_count += 1;
+            match self.conduct[slot] {
+                Conduct::Silent => self.after(CALL_TIMEOUT_MS, Event::Checked(slot, false)),
+                Conduct::Dead => self.after(ROUND_TRIP_MS, Event::Checked(slot, false)),
+                _ => self.after(ROUND_TRIP_MS, Event::Checked(slot, true)),
+            }
+        }
         for (_, number, failure) in std::mem::take(&mut self.dispatcher.failures) {
             self.end(number, Err(failure));
         }
@@ -193,6 +205,7 @@ impl World {
             }
             Event::Receipt(slot, _) if matches!(self.conduct[slot], Conduct::Silent) => {}
             Event::Receipt(slot, id) => {
+                self.dispatcher.heard(slot, now);
                 let Some((waiter, fellows)) = self.dispatcher.settled(slot, id, now) else {
                     return;
                 };
@@ -200,7 +213,11 @@ impl World {
                     self.end(number, Ok(self.now_ms - self.submitted_at_ms[number]));
                 }
             }
-            Event::Refusal(slot, id, why) => self.dispatcher.refused(slot, id, why, now),
+            Event::Refusal(slot, id, why) => {
+                self.dispatcher.heard(slot, now);
+                self.dispatcher.refused(slot, id, why, now);
+            }
+            Event::Checked(slot, is_alive) => self.dispatcher.checked(slot, is_alive, now),
             Event::Disconnect(slot) => self.dispatcher.disconnected(slot, now),
             Event::Forgery(slot) => self.dispatcher.lied(slot, now),
         }

@@ -1,0 +1,67 @@
+//! Validators that fall silent just when nobody else answers promptly either.
+
+use std::time::Duration;
+
+use tidewater_rpc::Refusal;
+
+use super::SEEDS;
+use super::world::{Conduct, World};
+
+fn sent_to_first_33_from(world: &World, from_ms: u64) -> usize {
+    world.sendings.iter().filter(|(at_ms, slot)| *at_ms >= from_ms && *slot < 33).count()
+}
+
+#[test]
+fn a_region_that_loses_power_is_left_within_a_second_although_the_network_stalls() {
+    for seed in SEEDS {
+        let mut world = World::new(100, seed);
+        world.offer(1, 5000);
+        world.conduct[..33].fill(Conduct::Silent);
+        world.stalled_until_ms = 7000;
+        world.offer(1, 10_000);
+        world.drain();
+        println!("power loss: {:.3} repeats a transfer", world.repeats());
+        assert_eq!(sent_to_first_33_from(&world, 6000), 0);
+        assert!(world.repeats() < 0.15, "only what was at the dead validator goes again");
+    }
+}
+
+#[test]
+fn those_who_left_a_dead_validator_spread_over_many() {
+    let mut world = World::new(100, 0);
+    world.offer(1, 5000);
+    world.conduct[0] = Conduct::Silent;
+    world.offer(1, 20_000);
+    let last = &world.sendings[world.sendings.len() - 1000..];
+    let most = (0..100).map(|slot| last.iter().filter(|(_, to)| *to == slot).count()).max();
+    assert!(most < Some(200), "{most:?}");
+}
+
+#[test]
+fn refused_transfers_wait_for_busy_validators_and_do_not_flee_to_the_dead() {
+    let mut world = World::new(100, 0);
+    world.offer(1, 3000);
+    world.conduct[..33].fill(Conduct::Silent);
+    world.offer(1, 3000);
+    world.conduct[33..].fill(Conduct::Refuses(Refusal::busy(Duration::from_secs(1))));
+    world.offer(1, 5000);
+    world.conduct[33..].fill(Conduct::Honest);
+    world.drain();
+    assert_eq!(sent_to_first_33_from(&world, 6000), 0);
+}
+
+#[test]
+fn a_busy_client_of_a_healthy_network_needs_hardly_any_check_up() {
+    let mut world = World::new(100, 0);
+    world.offer(1, 20_000);
+    assert!(world.check_up_count <= 1);
+}
+
+#[test]
+fn a_client_that_is_itself_cut_off_blames_nobody() {
+    let mut world = World::new(100, 0);
+    world.offer(1, 3000);
+    world.conduct.fill(Conduct::Silent);
+    world.offer(1, 8000);
+    assert!(world.repeats() < 0.01, "{}", world.repeats());
+}
