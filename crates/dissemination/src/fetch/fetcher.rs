@@ -7,26 +7,15 @@ use tidewater_protocol::{
     BatchDigest, BatchHeader, Certificate, SignerSet, Timestamp, ValidatorIndex,
 };
 
-use super::sources::{self, Choice, Source};
+use super::pushes::Pushes;
+use super::sources::{Choice, Sources};
 use crate::Message;
 use crate::action::Step;
 use crate::presence::Presence;
 
-/// A push that is merely a little slower than its certificate gets this long.
-const GRACE: Duration = Duration::from_millis(100);
-
-/// An author's older batches are taken to be still arriving for this long after the last.
-const BACKLOG_GAP: Duration = Duration::from_millis(300);
-const LONGEST_WAIT_FOR_BACKLOG: Duration = Duration::from_millis(1_500);
-
-/// A peer gets this long to answer, plus the time that all our requests would
-/// take at a poor rate. Nothing that a peer does can lengthen it.
-const PATIENCE: Duration = Duration::from_millis(700);
-const POOR_RATE_BYTES_PER_S: f64 = 16_000_000.0;
-
 /// Wants gather for this long, so that one request names many.
 const ASK_INTERVAL: Duration = Duration::from_millis(5);
-const WATCH_INTERVAL: Duration = Duration::from_millis(50);
+const WATCH_INTERVAL: Duration = Duration::from_millis(25);
 const PAUSE_AFTER_ASKING_EVERYONE: Duration = Duration::from_millis(500);
 const MOST_ASKED: usize = 2_048;
 
@@ -60,10 +49,8 @@ pub(crate) struct Fetcher {
     waiting: BTreeSet<(Timestamp, BatchDigest)>,
     ready: BTreeMap<Rank, BatchDigest>,
     asked: BTreeMap<BatchDigest, (ValidatorIndex, Timestamp)>,
-    asked_bytes: u64,
-    sources: Vec<Source>,
-    /// For each author: when it last pushed, and that batch's date.
-    last_pushes: Vec<(Timestamp, Timestamp)>,
+    sources: Sources,
+    pushes: Pushes,
     wants_made: u64,
     ask_at: Timestamp,
     watch_at: Timestamp,
@@ -76,9 +63,8 @@ impl Fetcher {
             waiting: BTreeSet::new(),
             ready: BTreeMap::new(),
             asked: BTreeMap::new(),
-            asked_bytes: 0,
-            sources: vec![Source::default(); committee_size],
-            last_pushes: vec![Default::default(); committee_size],
+            sources: Sources::new(committee_size),
+            pushes: Pushes::new(committee_size),
             wants_made: 0,
             ask_at: Timestamp(0),
             watch_at: Timestamp(0),
@@ -111,7 +97,7 @@ impl Fetcher {
             }
             Some(_) => {}
             None => {
-                let due_at = step.now + step.limits.pace.stretch(GRACE);
+                let due_at = self.pushes.awaited_until(step, &certificate.statement, step.now);
                 let (certificate, tried) = (certificate.clone(), SignerSet::default());
                 self.wants
                     .insert(digest, Want { certificate, rank, wanted_at: step.now, due_at, tried });
@@ -131,21 +117,20 @@ impl Fetcher {
 
     /// Notes that an author is pushing, and has come as far as its batch of `date`.
     pub fn pushed(&mut self, now: Timestamp, author: ValidatorIndex, date: Timestamp) {
-        self.last_pushes[author.as_usize()] = (now, date);
+        self.pushes.pushed(now, author, date);
+    }
+
+    pub fn set_round_trip(&mut self, peer: ValidatorIndex, round_trip: Option<Duration>) {
+        self.sources.set_round_trip(peer, round_trip);
     }
 
     pub fn delivered(&mut self, now: Timestamp, peer: ValidatorIndex, digest: &BatchDigest) {
-        self.sources[peer.as_usize()].is_silent = false;
-        if self.is_asked_of(peer, digest) {
-            let source = &mut self.sources[peer.as_usize()];
-            source.delivered_at = now;
-            source.standing.delivered();
-        }
+        self.sources.delivered(now, peer, self.when_asked_of(peer, digest));
     }
 
     pub fn lacking(&mut self, now: Timestamp, peer: ValidatorIndex, digest: &BatchDigest) {
-        if self.is_asked_of(peer, digest) {
-            self.sources[peer.as_usize()].standing.declined(now);
+        if self.when_asked_of(peer, digest).is_some() {
+            self.sources.declined(now, peer, self.wants[digest].certificate.signers.contains(peer));
             self.ask_another(digest);
         }
     }
@@ -172,8 +157,6 @@ impl Fetcher {
         }
     }
 
-    /// An author pushes in order. While its older batches keep coming, as after
-    /// a partition, this one is coming too and a fetch would bring a second copy.
     fn end_graces(&mut self, step: &Step) {
         while let Some(&(due_at, digest)) = self.waiting.first()
             && due_at <= step.now
@@ -181,28 +164,22 @@ impl Fetcher {
             self.waiting.pop_first();
             let want = self.wants.get_mut(&digest).expect("what waits is wanted");
             let header = &want.certificate.statement;
-            let (pushed_at, date) = self.last_pushes[header.author.as_usize()];
-            let pace = step.limits.pace;
-            want.due_at = (pushed_at + pace.stretch(BACKLOG_GAP))
-                .min(want.wanted_at + pace.stretch(LONGEST_WAIT_FOR_BACKLOG));
-            if date < header.not_before && step.now < want.due_at {
+            want.due_at = self.pushes.awaited_until(step, header, want.wanted_at);
+            if step.now < want.due_at {
                 self.waiting.insert((want.due_at, digest));
             } else {
+                self.pushes.waited_in_vain(header.author);
                 self.ready.insert(want.rank, digest);
             }
         }
     }
 
     fn give_up_on_stalls(&mut self, step: &Step) {
-        let queueing = Duration::from_secs_f64(self.asked_bytes as f64 / POOR_RATE_BYTES_PER_S);
-        let patience = step.limits.pace.stretch(PATIENCE) + queueing;
+        self.sources.review(step.now);
         let mut stalled = SignerSet::default();
         for &(peer, asked_at) in self.asked.values() {
-            let waiting_since =
-                self.sources[peer.as_usize()].delivered_at.clamp(asked_at, asked_at + patience);
-            if waiting_since + patience <= step.now && stalled.insert(peer) {
-                self.sources[peer.as_usize()].standing.stalled(step.now);
-                self.sources[peer.as_usize()].is_silent = true;
+            if self.sources.is_overdue(step, peer, asked_at) && stalled.insert(peer) {
+                self.sources.stalled(step.now, peer, asked_at);
             }
         }
         let is_stalled = |(&digest, &(peer, _))| stalled.contains(peer).then_some(digest);
@@ -213,25 +190,19 @@ impl Fetcher {
     fn ask(&mut self, step: &mut Step, presence: &Presence) {
         let mut requests: BTreeMap<ValidatorIndex, Vec<BatchHeader>> = BTreeMap::new();
         let mut passed_over = Vec::new();
-        while self.asked_bytes < step.limits.config.fetch_bytes
+        while self.sources.asked_bytes() < step.limits.config.fetch_bytes
             && self.asked.len() < MOST_ASKED
             && passed_over.len() < MOST_PASSED_OVER
             && let Some((rank, digest)) = self.ready.pop_first()
         {
             let want = self.wants.get_mut(&digest).expect("what is ready is wanted");
             let header = want.certificate.statement;
-            match sources::choose(
-                step,
-                &self.sources,
-                presence,
-                (&digest, &want.certificate),
-                &want.tried,
-            ) {
+            let (hints, batch) = ((presence, &self.pushes), (&digest, &want.certificate));
+            match self.sources.choose(step, hints, batch, &want.tried) {
                 Choice::Ask(peer) => {
                     want.tried.insert(peer);
                     self.asked.insert(digest, (peer, step.now));
-                    self.asked_bytes += u64::from(header.size_bytes);
-                    self.sources[peer.as_usize()].asked_bytes += u64::from(header.size_bytes);
+                    self.sources.asked(peer, header.size_bytes.into());
                     requests.entry(peer).or_default().push(header);
                 }
                 Choice::AllBusy => passed_over.push((rank, digest)),
@@ -248,8 +219,8 @@ impl Fetcher {
         }
     }
 
-    fn is_asked_of(&self, peer: ValidatorIndex, digest: &BatchDigest) -> bool {
-        self.asked.get(digest).is_some_and(|&(asked, _)| asked == peer)
+    fn when_asked_of(&self, peer: ValidatorIndex, digest: &BatchDigest) -> Option<Timestamp> {
+        self.asked.get(digest).filter(|(asked, _)| *asked == peer).map(|&(_, asked_at)| asked_at)
     }
 
     fn ask_another(&mut self, digest: &BatchDigest) {
@@ -259,9 +230,8 @@ impl Fetcher {
 
     fn withdraw(&mut self, digest: &BatchDigest) {
         if let Some((peer, _)) = self.asked.remove(digest) {
-            let size_bytes = u64::from(self.wants[digest].certificate.statement.size_bytes);
-            self.asked_bytes -= size_bytes;
-            self.sources[peer.as_usize()].asked_bytes -= size_bytes;
+            self.sources
+                .withdrawn(peer, self.wants[digest].certificate.statement.size_bytes.into());
         }
     }
 }

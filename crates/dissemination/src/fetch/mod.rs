@@ -1,6 +1,7 @@
 //! Getting the certified batches that never reached us, and giving others theirs.
 
 mod fetcher;
+mod pushes;
 mod server;
 mod sources;
 

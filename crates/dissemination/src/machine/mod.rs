@@ -208,6 +208,11 @@ impl Dissemination {
         (self.limits.own_reach, self.limits.median_reach) = (own, median);
     }
 
+    /// Says how long a round trip usually takes to each peer that has answered of late (D13).
+    pub fn set_round_trips(&mut self, round_trip_to: impl Fn(ValidatorIndex) -> Option<Duration>) {
+        self.limits.peers().for_each(|peer| self.fetcher.set_round_trip(peer, round_trip_to(peer)));
+    }
+
     /// Names who will propose the next block. It gets every share, and makes
     /// certificates itself instead of waiting for the authors' (D9).
     pub fn set_leader(&mut self, leader: Option<ValidatorIndex>) {

@@ -94,6 +94,53 @@ fn d13_silent_signers_cost_one_timeout_and_are_then_left_alone() {
 }
 
 #[test]
+fn d12_a_known_withholder_gets_no_grace_until_it_pushes_again() {
+    let mut cluster = Cluster::new(4);
+    let is_fetched_at_once = |cluster: &mut Cluster| {
+        let batch = certify_among(cluster, 0..3, 1).remove(0);
+        cluster.commit();
+        cluster.wait(ms(10));
+        let is_here = cluster.nodes[3].stored.contains_key(&batch.digest());
+        cluster.wait(ms(1_000));
+        (is_here, batch)
+    };
+    assert!(!is_fetched_at_once(&mut cluster).0);
+    let (is_here, batch) = is_fetched_at_once(&mut cluster);
+    assert!(is_here);
+    cluster.deliver(0, 3, Message::Push(batch));
+    cluster.wait(ms(1));
+    assert!(!is_fetched_at_once(&mut cluster).0);
+}
+
+#[test]
+fn d13_a_silent_signer_is_given_up_after_about_two_round_trips() {
+    let mut cluster = Cluster::new(10);
+    certify_among(&mut cluster, 0..7, 50);
+    cluster.input(9, |machine, _, _| machine.set_round_trips(|_| Some(ms(20))));
+    cluster.lose(|sent| sent.from < 3);
+    cluster.run(ms(350));
+    assert_eq!(cluster.nodes[9].log.len(), 200);
+    assert!(cluster.nodes[8].log.len() < 200, "it knows no round trips, and must wait longer");
+}
+
+#[test]
+fn d13_a_signer_that_serves_late_and_seldom_is_asked_ever_less() {
+    let mut cluster = Cluster::new(7);
+    let mut requests = Vec::new();
+    for _ in 0..5 {
+        let batch = certify_among(&mut cluster, 0..5, 100).remove(0);
+        cluster.lose(|sent| sent.from == 1 && sent.message.kind() == "served");
+        cluster.sent.clear();
+        cluster.run(ms(1_000));
+        let asked = cluster.sent_of("fetch").filter(|sent| (sent.from, sent.to) == (6, 1));
+        let size = |message: &Message| if let Message::Fetch(it) = message { it.len() } else { 0 };
+        requests.push(asked.map(|sent| size(&sent.message)).sum::<usize>());
+        cluster.deliver(1, 6, Message::Served { batches: vec![batch], lacking: Vec::new() });
+    }
+    assert!(requests[0] > 10 && requests[4] <= 1, "{requests:?}");
+}
+
+#[test]
 fn d13_other_bytes_are_not_taken_for_the_batch() {
     let mut cluster = Cluster::new(4);
     let batch = certify_among(&mut cluster, 0..3, 1).remove(0);
@@ -197,14 +244,14 @@ fn d12_a_proposed_batch_goes_to_the_disk_at_once_and_its_queued_check_is_dropped
 #[test]
 fn d13_a_silent_peer_is_not_tried_again_while_others_serve() {
     let mut cluster = Cluster::new(4);
-    let asked_of_0 = |cluster: &Cluster| cluster.sent_of("fetch").filter(|it| it.to == 0).count();
+    let asked_of_1 = |cluster: &Cluster| cluster.sent_of("fetch").filter(|it| it.to == 1).count();
     let mut counts = Vec::new();
     for round in 1..=2 {
         certify_among(&mut cluster, 0..3, 20);
-        cluster.lose(|sent| sent.from == 0 && sent.message.kind() == "served");
+        cluster.lose(|sent| sent.from == 1 && sent.message.kind() == "served");
         cluster.run(ms(9_000));
         assert_eq!(cluster.nodes[3].log.len(), 80 * round);
-        counts.push(asked_of_0(&cluster));
+        counts.push(asked_of_1(&cluster));
     }
     assert!(counts[0] > 0 && counts[1] == counts[0], "{counts:?}");
 }

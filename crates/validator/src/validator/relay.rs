@@ -101,5 +101,6 @@ impl Validator {
         if let Some((own, median)) = self.ordering.own_and_median_reach() {
             self.dissemination.set_reach(own, median);
         }
+        self.dissemination.set_round_trips(|peer| self.ordering.round_trip_to(peer));
     }
 }
