@@ -18,6 +18,10 @@ impl Bucket {
         Self { rate_per_s, burst, paid_at: Timestamp(0) }
     }
 
+    pub fn empty(&mut self, now: Timestamp) {
+        self.paid_at = self.paid_at.max(now);
+    }
+
     /// When it is next out of debt.
     pub fn opens_at(&self) -> Timestamp {
         self.paid_at

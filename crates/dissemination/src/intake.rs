@@ -10,9 +10,6 @@ use crate::limits::Limits;
 use crate::queue::FairQueue;
 use crate::rate_cap::RateCap;
 
-/// More than an author's own burst, because the network bunches batches up.
-const BURST: Duration = Duration::from_secs(4);
-
 /// Enough to keep the workers busy, and so little that a batch whose turn has
 /// come does not wait again behind a flood.
 const MOST_CHECKING_BYTES: u64 = 8 << 20;
@@ -45,8 +42,8 @@ struct Account {
 
 impl Intake {
     pub fn new(limits: &Limits) -> Self {
-        let rate = RateCap::new(limits, BURST);
-        let (rate_by_date, never) = (rate.clone(), Timestamp(0));
+        let (rate, rate_by_date) = (RateCap::by_arrival(limits), RateCap::by_date(limits));
+        let never = Timestamp(0);
         let account = Account { rate, rate_by_date, last_date: never, shunned_until: never };
         Self {
             authors: vec![account; limits.size],

@@ -7,6 +7,13 @@ use tidewater_protocol::{BatchHeader, Timestamp};
 use crate::bucket::Bucket;
 use crate::limits::Limits;
 
+/// What an author has saved of its cap may be spent at once. It is little, because a flooder gets
+/// twice as much through before its dates give it away, and a third of the committee may flood.
+const SAVINGS: Duration = Duration::from_millis(250);
+
+/// A network that heals delivers this much of an author's time at once.
+const BUNCHING: Duration = Duration::from_secs(4);
+
 /// A transfer or a batch costs its checks however small it is, so each has a cap of its own.
 #[derive(Clone)]
 pub(crate) struct RateCap {
@@ -16,7 +23,26 @@ pub(crate) struct RateCap {
 }
 
 impl RateCap {
-    pub fn new(limits: &Limits, burst: Duration) -> Self {
+    /// Our own cap. It starts without savings, since we may have spent them before a restart.
+    pub fn for_sealing(now: Timestamp, limits: &Limits) -> Self {
+        let mut cap = Self::new(limits, SAVINGS);
+        for bucket in [&mut cap.bytes, &mut cap.transfers, &mut cap.batches] {
+            bucket.empty(now);
+        }
+        cap
+    }
+
+    /// A peer's cap, kept by the dates on its batches (D19).
+    pub fn by_date(limits: &Limits) -> Self {
+        Self::new(limits, 2 * SAVINGS)
+    }
+
+    /// A peer's cap, kept by when its batches arrive (D6).
+    pub fn by_arrival(limits: &Limits) -> Self {
+        Self::new(limits, BUNCHING)
+    }
+
+    fn new(limits: &Limits, burst: Duration) -> Self {
         let transfers_per_s = limits.transfers_in(Duration::from_secs(1)) as u64;
         Self {
             bytes: Bucket::new(limits.rate_bytes_per_s, burst),

@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use crate::frame::{HEADER_BYTES, Header};
 use crate::heartbeat::Heartbeat;
 use crate::link::{Link, PeerLinks};
-use crate::socket::Stream;
+use crate::socket::{ReceiveWindow, Stream};
 use crate::{Credit, Delivery, Frame};
 
 /// Why a connection ended.
@@ -28,6 +28,8 @@ pub(crate) enum Ended {
     Silent,
     #[error("the control lane ended")]
     Reset,
+    #[error("the lane was shut, and opens again with a new connection")]
+    Reopened,
 }
 
 impl From<io::Error> for Ended {
@@ -47,6 +49,7 @@ struct Connection<'a> {
 pub(crate) async fn carry(peer: &PeerLinks, lane: Lane, stream: Stream) {
     let link = peer.lane(lane);
     let connection = Connection { peer, lane, link, heartbeat: Heartbeat::new() };
+    let window = ReceiveWindow::of(&stream);
     let (reader, writer) = tokio::io::split(stream);
     let reset = peer.reset.notified();
     let _up = peer.mark_up(lane);
@@ -57,6 +60,7 @@ pub(crate) async fn carry(peer: &PeerLinks, lane: Lane, stream: Stream) {
             peer.reset.notify_waiters();
             Ended::Silent
         }
+        Err(reason) = connection.keep_shut(window) => reason,
         () = reset => Ended::Reset,
     };
     if lane == Lane::Control {
@@ -81,6 +85,17 @@ impl Connection<'_> {
             // One read from the socket can hold thousands of frames; other peers get their turns.
             tokio::task::coop::consume_budget().await;
         }
+    }
+
+    /// Not reading would still let a flooder fill the kernel's buffer, megabytes for each
+    /// connection, at the cost of everyone who shares a link with either of us.
+    async fn keep_shut(&self, window: io::Result<ReceiveWindow>) -> Result<Infallible, Ended> {
+        let window = window?;
+        let mut shut_until = self.link.shut_until.subscribe();
+        let until = shut_until.wait_for(|&until| until > Instant::now()).await.map(|until| *until);
+        window.close()?;
+        tokio::time::sleep_until(until.expect("the link outlives its connections").into()).await;
+        Err(Ended::Reopened)
     }
 
     /// Pings and pongs count toward the rate, or they would be a way to flood.

@@ -2,15 +2,18 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_protocol::{Lane, ValidatorIndex};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use crate::intake::Allowance;
 use crate::outbox::Outbox;
 use crate::{Frame, LaneLimits, LaneStatistics, PeerStatistics, Receiver};
+
+/// A mute of this length is worth the connection that shutting the lane costs.
+const LEAST_SHUTTING: Duration = Duration::from_secs(20);
 
 /// The three lanes to one peer.
 pub(crate) struct PeerLinks {
@@ -25,6 +28,8 @@ pub(crate) struct PeerLinks {
 pub(crate) struct Link {
     pub(crate) outbox: Outbox,
     pub(crate) allowance: Allowance,
+    /// Until when not even the kernel is to take the peer's bytes.
+    pub(crate) shut_until: watch::Sender<Instant>,
     pub(crate) frame_limit_bytes: usize,
     pub(crate) counters: Counters,
 }
@@ -79,6 +84,7 @@ impl Link {
         Self {
             outbox: Outbox::new(limits.outbox_bytes),
             allowance: Allowance::new(&limits),
+            shut_until: watch::Sender::new(Instant::now()),
             frame_limit_bytes: limits.frame_bytes,
             counters: Counters::default(),
         }
@@ -90,6 +96,13 @@ impl Link {
             self.counters.dropped_frames.fetch_add(1, Relaxed);
         }
         is_queued
+    }
+
+    pub(crate) fn mute(&self, time: Duration) {
+        self.allowance.suspend(time);
+        if time >= LEAST_SHUTTING {
+            self.shut_until.send_replace(Instant::now() + time);
+        }
     }
 
     fn statistics(&self) -> LaneStatistics {

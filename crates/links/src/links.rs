@@ -80,10 +80,11 @@ impl Links {
         peers.into_iter().filter(|peer| peer.lane(lane).send(frame)).count()
     }
 
-    /// Stops reading one lane of `peer` for a time, after the frame that is under way.
+    /// Stops reading one lane of `peer` for a time, after the frame that is under way. If the time
+    /// is long, the kernel stops taking its bytes too, and what it had taken is lost.
     pub fn mute(&self, peer: ValidatorIndex, lane: Lane, time: Duration) {
         if let Some(peer) = self.peers.get(peer.as_usize()) {
-            peer.lane(lane).allowance.suspend(time);
+            peer.lane(lane).mute(time);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use socket2::SockRef;
+use socket2::{SockRef, Socket};
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
@@ -66,4 +66,18 @@ pub(crate) fn adopt(stream: &mut Stream) -> io::Result<()> {
     let socket = stream.get_mut().0.get_mut();
     *socket = TcpStream::from_std(SockRef::from(&*socket).try_clone()?.into())?;
     Ok(())
+}
+
+/// A hold on a stream's socket, by which to stop the peer's sending while ours goes on.
+pub(crate) struct ReceiveWindow(Socket);
+
+impl ReceiveWindow {
+    pub(crate) fn of(stream: &Stream) -> io::Result<Self> {
+        SockRef::from(stream.get_ref().0.get_ref()).try_clone().map(Self)
+    }
+
+    /// For good, since the kernel never again tunes a buffer whose size was set.
+    pub(crate) fn close(&self) -> io::Result<()> {
+        self.0.set_recv_buffer_size(READ_BUFFER_BYTES)
+    }
 }

@@ -35,9 +35,6 @@ const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// The wait that the queue's length is set for under overload.
 const USUAL_WAIT: Duration = Duration::from_millis(200);
 
-/// What we have saved of the rate cap while idle or stalled may be spent at once.
-const BURST: Duration = Duration::from_millis(1_500);
-
 /// The most that all peers' parcels together may hold of our workers.
 const MOST_CHECKING_BYTES: u64 = 4 << 20;
 
@@ -76,7 +73,7 @@ impl Author {
             checking_bytes: 0,
             in_flight: HashSet::new(),
             window: Window::default(),
-            rate: RateCap::new(limits, BURST),
+            rate: RateCap::for_sealing(now, limits),
             sealed_at: Timestamp(0),
         }
     }

@@ -78,6 +78,27 @@ fn a_muted_lane_is_not_read_until_its_time_is_up() {
 }
 
 #[test]
+fn a_long_mute_stops_the_kernel_taking_bytes_and_leaves_the_other_direction_open() {
+    let [flooder, victim] = connect(configs());
+    let flood = || flooder.send(1, Lane::Batches, &[0; 100_000]);
+    // Fast reading makes the kernel grow its buffer to megabytes.
+    for _ in 0..50 {
+        assert!((0..15).all(|_| flood()));
+        victim.receive(15);
+    }
+    let sent_bytes = || flooder.lane(1, Lane::Batches).sent_bytes;
+    let before = sent_bytes();
+    victim.links.mute(ValidatorIndex(0), Lane::Batches, Duration::from_secs(60));
+    assert!(victim.send(0, Lane::Batches, b"still open"));
+    assert_eq!(flooder.receive(1), [(1, Lane::Batches, b"still open".to_vec())]);
+    while flood() {
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    // Half a megabyte of this is in the flooder's own kernel.
+    assert!(sent_bytes() - before < 1_500_000, "{}", sent_bytes() - before);
+}
+
+#[test]
 fn what_was_invited_is_read_at_once_and_the_rest_is_not() {
     let mut configs = configs();
     configs[1].limits[Lane::Repair as usize].intake_rate =
