@@ -27,6 +27,8 @@ pub(super) struct Flight<W> {
     pub tried: Vec<Slot>,
     /// Whether an earlier attempt may still be alive somewhere.
     pub copied: bool,
+    /// Whether its latest attempt was paid for out of the spare allowance.
+    pub is_spare: bool,
     delays: u32,
     /// Where it went first, if it left there as a probe. That endpoint is to
     /// blame if it settles while the endpoint still shows no sign of life.
@@ -55,6 +57,7 @@ impl<W> Flight<W> {
             current: None,
             tried: Vec::new(),
             copied: false,
+            is_spare: false,
             delays: 0,
             probed_from: None,
             objections: Vec::new(),
@@ -87,6 +90,11 @@ impl<W> Flight<W> {
         let delay = FIRST_RETRY_DELAY * (1 << self.delays);
         self.delays += u32::from(delay < longest);
         delay.min(longest)
+    }
+
+    /// The last word on it, if that was that a validator had no room.
+    pub fn lack_of_room(&self) -> Option<Refusal> {
+        self.refusal.filter(|refusal| matches!(refusal.reason, Reason::Busy | Reason::OverLimit))
     }
 
     /// The endpoints to stay away from.

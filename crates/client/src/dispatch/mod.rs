@@ -6,11 +6,14 @@
 //!   its deadline;
 //! - only a receipt, or f+1 validators calling it invalid, ends it earlier, so
 //!   no f validators can stop a good transfer;
-//! - while the whole network stalls, only a few probes are repeated.
+//! - while the whole network stalls, only a few probes are repeated;
+//! - what busy validators refuse goes again oldest first, and before anything newer.
 
-mod budget;
+mod allowance;
+mod backlog;
 mod flight;
 mod pulse;
+mod release;
 mod roster;
 mod schedule;
 #[cfg(test)]
@@ -26,7 +29,8 @@ use hashbrown::hash_map::Entry;
 use tidewater_protocol::TransferId;
 use tidewater_rpc::{Reason, Refusal};
 
-use self::budget::RetryBudget;
+use self::allowance::Allowances;
+use self::backlog::Backlog;
 use self::flight::{Flight, Sending};
 use self::roster::Roster;
 pub(crate) use self::roster::Slot;
@@ -62,7 +66,8 @@ pub(crate) struct Dispatcher<W> {
     roster: Roster,
     tempo: Tempo,
     schedule: Schedule,
-    budget: RetryBudget,
+    backlog: Backlog,
+    allowances: Allowances,
     /// This many objections include an honest one, or are all there can be.
     enough_objections: usize,
     probed_at: Instant,
@@ -85,7 +90,8 @@ impl<W> Dispatcher<W> {
             roster: Roster::new(endpoints, seed, now),
             tempo: Tempo::INITIAL,
             schedule: Schedule::new(seed, now),
-            budget: RetryBudget::new(now),
+            backlog: Backlog::default(),
+            allowances: Allowances::new(endpoints, now),
             enough_objections: endpoints.min(max_faulty + 1),
             probed_at: now,
             swept_at: now,
@@ -109,6 +115,10 @@ impl<W> Dispatcher<W> {
         };
         self.counters.submitted += 1;
         let slot = match start {
+            Start::Prefer(_) if let Some(refusal) = self.backlog.obstacle(now) => {
+                flight.refusal = Some(refusal);
+                return self.backlog.hold(id, deadline, refusal);
+            }
             Start::Prefer(wanted) => self.roster.first_choice(wanted, now),
             Start::AllOf(slots) => {
                 flight.copied = slots.len() > 1;
@@ -122,10 +132,10 @@ impl<W> Dispatcher<W> {
     /// A verified receipt came from `slot`. Returns those who waited for it.
     pub fn settled(&mut self, slot: Slot, id: TransferId, now: Instant) -> Option<(W, Vec<W>)> {
         let flight = self.flights.remove(&id)?;
-        self.budget.on_receipt();
         self.tempo.settled(flight.first_sent_at, now);
         if let Some(Sending { slot: current, sent_at, .. }) = flight.current {
             // Whoever got the last copy earned the receipt, whoever brought it.
+            self.allowances.on_receipt(current);
             if now - sent_at <= self.tempo.tolerance {
                 self.roster.served(current, sent_at, now);
             }
@@ -156,8 +166,17 @@ impl<W> Dispatcher<W> {
         } else if refusal.reason.is_about_timing() {
             // The refuser is left alone for as long as it asks. The transfer
             // may meanwhile go to somebody else.
-            self.roster.asked_to_wait(slot, refusal.retry_after, now);
-            self.schedule.add(id, flight.back_off(LONGEST_RETRY_DELAY), now);
+            let rests_until = self.roster.asked_to_wait(slot, refusal.retry_after, now);
+            if flight.lack_of_room().is_some() {
+                let was_spare = std::mem::take(&mut flight.is_spare);
+                self.allowances.on_refusal(slot, rests_until, was_spare);
+            }
+            // A validator that asks for no rest objects to this transfer alone, as too late.
+            if flight.lack_of_room().is_some() && rests_until > now && flight.deadline > now {
+                self.backlog.hold(id, flight.deadline, refusal);
+            } else {
+                self.schedule.add(id, flight.back_off(LONGEST_RETRY_DELAY), now);
+            }
         } else {
             flight.objections.push((slot, refusal.reason));
             if flight.objections_for(refusal.reason) >= self.enough_objections {
@@ -199,6 +218,7 @@ impl<W> Dispatcher<W> {
         for id in self.schedule.take_due(now) {
             self.send_again(id, now);
         }
+        self.release(now);
         if now - self.swept_at >= SWEEP_INTERVAL {
             self.swept_at = now;
             self.sweep(now);
@@ -210,12 +230,18 @@ impl<W> Dispatcher<W> {
         if flight.deadline <= now && flight.refusal.is_some() && !flight.copied {
             return self.fail(id);
         }
+        if let Some(refusal) = flight.lack_of_room().filter(|_| flight.deadline > now) {
+            return self.backlog.hold(id, flight.deadline, refusal);
+        }
+        let target = self.another_endpoint(id, now);
+        self.send(id, target, now);
+    }
+
+    fn another_endpoint(&mut self, id: TransferId, now: Instant) -> Option<Slot> {
+        let flight = self.flights.get(&id)?;
         let objectors = || flight.objectors().collect::<Vec<_>>();
         let untried = self.roster.best(&flight.avoided(), now);
-        let target = untried.or_else(|| self.roster.best(&objectors(), now));
-        let was_busy = flight.refusal.is_some_and(|refusal| refusal.reason == Reason::Busy);
-        let target = target.filter(|_| !was_busy || self.budget.spend(now));
-        self.send(id, target, now);
+        untried.or_else(|| self.roster.best(&objectors(), now))
     }
 
     fn send(&mut self, id: TransferId, target: Option<Slot>, now: Instant) {

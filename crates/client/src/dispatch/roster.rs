@@ -101,10 +101,7 @@ impl Roster {
         if self.is_free(favourite, now) && (is_trusted || self.try_out(favourite, now)) {
             return Some(favourite);
         }
-        // A retry-after binds the refused transfers. New ones still get their
-        // one try, or a backlog of retries would starve them.
-        let mut line = std::iter::once(favourite).chain(0..self.standings.len());
-        self.best(&[], now).or_else(|| line.find(|slot| self.is_busy(*slot, now)))
+        self.best(&[], now)
     }
 
     /// The best endpoint that is not among those `tried`, if any can be reached.
@@ -131,7 +128,7 @@ impl Roster {
         (!is_risky || !(0..standings.len()).any(is_worth_waiting_for)).then_some(slot)
     }
 
-    fn is_free(&self, slot: Slot, now: Instant) -> bool {
+    pub fn is_free(&self, slot: Slot, now: Instant) -> bool {
         self.standings[slot].rests_until <= now && !self.pulses.is_mute(slot)
     }
 
@@ -209,8 +206,11 @@ impl Roster {
         self.standings[slot].rest(now + LIAR_REST, false);
     }
 
-    pub fn asked_to_wait(&mut self, slot: Slot, wait: Duration, now: Instant) {
-        self.standings[slot].rest(now + wait.min(LONGEST_REST), true);
+    /// Returns when the wait ends.
+    pub fn asked_to_wait(&mut self, slot: Slot, wait: Duration, now: Instant) -> Instant {
+        let until = now + wait.min(LONGEST_REST);
+        self.standings[slot].rest(until, true);
+        until
     }
 }
 

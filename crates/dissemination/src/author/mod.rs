@@ -96,7 +96,8 @@ impl Author {
         let source = Some(client);
         let wait = self.local.wait_of(source, step.now);
         let is_backed_up = wait > LONGEST_WAIT + step.limits.batch_interval();
-        let retry_after = wait.clamp(LONGEST_WAIT / 2, 2 * LONGEST_WAIT);
+        // The client is to come back before what it has queued runs out.
+        let retry_after = (wait / 3).clamp(LONGEST_WAIT / 10, LONGEST_WAIT / 2);
         let most_bytes =
             self.usual_queue_bytes(&step.limits) as f64 * self.appetites.tolerance(client);
         let mut accepted_bytes = 0;

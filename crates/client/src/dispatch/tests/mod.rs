@@ -1,6 +1,7 @@
 //! Each test is a small story about a hundred validators and one client, whose
 //! transfers take 500 to 800 ms when all is well.
 
+mod backlog;
 mod pulses;
 mod world;
 

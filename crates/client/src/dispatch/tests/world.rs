@@ -16,6 +16,7 @@ use crate::dispatch::{Dispatcher, Order, Slot, Start, TICK};
 pub const LIFETIME_MS: u64 = 30_000;
 const ROUND_TRIP_MS: u64 = 20;
 const CALL_TIMEOUT_MS: u64 = 10_000;
+const QUEUE_MS: u64 = 400;
 
 #[derive(Clone, Copy)]
 pub enum Conduct {
@@ -29,6 +30,8 @@ pub enum Conduct {
     /// Holds everything back for this long.
     DragsMs(u64),
     Refuses(Refusal),
+    /// Works off so many a second, and refuses what does not fit in its queue.
+    Carries(u64),
     Forges,
 }
 
@@ -65,6 +68,8 @@ pub struct World {
     start: Instant,
     events: BTreeMap<u64, Vec<Event>>,
     fates: HashMap<TransferId, Fate>,
+    /// For each validator, when it will have worked off its queue.
+    idle_at_us: Vec<u64>,
     rng: SmallRng,
 }
 
@@ -84,6 +89,7 @@ impl World {
             start,
             events: BTreeMap::new(),
             fates: HashMap::new(),
+            idle_at_us: vec![0; size],
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -173,6 +179,10 @@ impl World {
             Conduct::Refuses(why) => {
                 return self.after(ROUND_TRIP_MS, Event::Refusal(slot, id, why));
             }
+            Conduct::Carries(per_s) => match self.join_queue(slot, per_s) {
+                Ok(held_ms) => Some(held_ms),
+                Err(why) => return self.after(ROUND_TRIP_MS, Event::Refusal(slot, id, why)),
+            },
             Conduct::Censors(percent) if self.rng.random_range(0..100) < percent => None,
             Conduct::Honest | Conduct::Censors(_) => Some(0),
             Conduct::DragsMs(held_ms) => Some(held_ms),
@@ -186,6 +196,17 @@ impl World {
             let latency_ms = self.rng.random_range(self.latency_ms.clone());
             self.after(held_ms + latency_ms, Event::Commit(id));
         }
+    }
+
+    /// How long the transfer waits there. The queue stands still while the network does.
+    fn join_queue(&mut self, slot: Slot, per_s: u64) -> Result<u64, Refusal> {
+        let moves_at_us = self.now_ms.max(self.stalled_until_ms) * 1000;
+        let served_at_us = self.idle_at_us[slot].max(moves_at_us) + 1_000_000 / per_s;
+        if served_at_us - moves_at_us > QUEUE_MS * 1000 {
+            return Err(Refusal::busy(Duration::from_millis(QUEUE_MS / 2)));
+        }
+        self.idle_at_us[slot] = served_at_us;
+        Ok(served_at_us / 1000 - self.now_ms)
     }
 
     fn happen(&mut self, event: Event) {

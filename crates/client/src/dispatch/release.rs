@@ -1,0 +1,55 @@
+//! Lets the backlog go, as fast as the allowances permit.
+
+use std::time::Instant;
+
+use tidewater_protocol::TransferId;
+
+use super::{Dispatcher, Slot};
+
+impl<W> Dispatcher<W> {
+    pub(super) fn release(&mut self, now: Instant) {
+        self.allowances.pass_time(now);
+        while let Some(id) = self.backlog.take_expired(now) {
+            self.send_again(id, now);
+        }
+        if self.backlog.is_empty() {
+            return;
+        }
+        for slot in 0..self.tracks.len() {
+            for _ in 0..self.allowances.due(slot) {
+                let Some(target) = self.heir_of(slot, now) else { break };
+                let Some(id) = self.next_held(now) else { return };
+                let has_objected = self.flights[&id].objectors().any(|it| it == target);
+                let target =
+                    if has_objected { self.another_endpoint(id, now) } else { Some(target) };
+                self.send(id, target, now);
+            }
+        }
+        while self.allowances.has_spare()
+            && self.roster.best(&[], now).is_some()
+            && let Some(id) = self.next_held(now)
+        {
+            self.allowances.spend_spare();
+            self.flights.entry(id).and_modify(|flight| flight.is_spare = true);
+            let target = self.another_endpoint(id, now);
+            self.send(id, target, now);
+        }
+    }
+
+    /// Who is sent what `slot` has earned. When all are busy, one that still brings receipts is
+    /// needed whatever it has done before. What it earned before it failed goes to a substitute.
+    fn heir_of(&mut self, slot: Slot, now: Instant) -> Option<Slot> {
+        let is_working = !self.tracks[slot].has_been_silent_for(self.tempo.patience, now);
+        if is_working && self.roster.is_free(slot, now) {
+            return Some(slot);
+        }
+        self.roster.first_choice(Some(slot), now)
+    }
+
+    /// Passes over those that an earlier copy has settled meanwhile.
+    fn next_held(&mut self, now: Instant) -> Option<TransferId> {
+        let needed = self.tempo.tolerance / 2;
+        std::iter::from_fn(|| self.backlog.take_next(needed, now))
+            .find(|id| self.flights.get(id).is_some_and(|flight| flight.current.is_none()))
+    }
+}

@@ -1,0 +1,60 @@
+//! Stories in which validators have no room for all that the client has.
+
+use std::time::Duration;
+
+use tidewater_rpc::{Reason, Refusal};
+
+use super::world::{Conduct, LIFETIME_MS, World};
+use crate::Failure;
+
+/// The preferred validator carries this client's share of the network. The others are full.
+fn crowded(size: usize, seed: u64, capacity_per_s: u64) -> World {
+    let mut world = World::new(size, seed);
+    world.conduct.fill(Conduct::Refuses(Refusal::busy(Duration::from_millis(200))));
+    world.conduct[0] = Conduct::Carries(capacity_per_s);
+    world
+}
+
+#[test]
+fn a_backlog_leaves_oldest_first_and_as_fast_as_there_is_room() {
+    for (size, seed) in [(1, 0), (4, 1), (100, 2), (100, 3)] {
+        let mut world = crowded(size, seed, 1400);
+        world.offer(1, 5000);
+        world.stalled_until_ms = 9000;
+        world.offer(1, 30_000);
+        world.drain();
+        let (worst_ms, later_ms) = (world.latency_ms(1.0, 0), world.latency_ms(0.99, 25_000));
+        println!(
+            "{size}: worst {worst_ms} ms, later {later_ms} ms, {:.2} repeats",
+            world.repeats()
+        );
+        // At best the stall and one commit, and a backlog that is gone 10 s after the stall.
+        assert!(worst_ms < 7000 && later_ms < 1000);
+        assert!(world.repeats() < 0.5);
+    }
+}
+
+#[test]
+fn a_lasting_overload_fills_the_capacity_with_transfers_that_are_in_time() {
+    let mut world = crowded(100, 0, 300);
+    world.offer(1, 90_000);
+    world.drain();
+    let acked_ms = || world.endings.values().flatten();
+    println!("overload: {} acked, {:.2} repeats", acked_ms().count(), world.repeats());
+    assert!(acked_ms().count() > 300 * 110);
+    assert!(acked_ms().all(|latency_ms| *latency_ms < LIFETIME_MS + 500));
+    let is_busy = |failure| matches!(failure, Failure::Refused(it) if it.reason == Reason::Busy);
+    assert!(world.endings.values().filter_map(|ending| ending.err()).all(is_busy));
+    assert!(world.sendings.len() < 2 * acked_ms().count());
+}
+
+#[test]
+fn a_backlog_moves_on_when_the_validator_that_was_taking_it_dies() {
+    let mut world = crowded(4, 0, 800);
+    world.offer(1, 10_000);
+    world.conduct = vec![Conduct::Dead, Conduct::Honest, Conduct::Honest, Conduct::Honest];
+    world.offer(1, 10_000);
+    world.drain();
+    println!("after the death: p99 {} ms", world.latency_ms(0.99, 14_000));
+    assert!(world.latency_ms(0.99, 14_000) < 1000);
+}
