@@ -24,7 +24,7 @@ fn main() {
     let (committee, verifier) = (&network.committee, network.committee.verifier());
     let order = |n| TransferOrder { memo: vec![7; 317], ..network.order(0, n + 1) };
     let transfers: Vec<_> = (0..1_024).map(|n| network.sign(n, &order(n))).collect();
-    for count in [1, 8, 32, 75, 150, 1_024] {
+    for count in [1, 4, 8, 16, 32, 75, 150, 1_024] {
         let name = format!("check transfers of 500 bytes, {count} at once");
         report(&name, count, || verifier.verify_transfers(&transfers[..count]));
     }

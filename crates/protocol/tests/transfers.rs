@@ -35,6 +35,7 @@ fn agreed_verdict(network: &TestNetwork, transfer: Transfer) -> bool {
     assert_eq!(verifier.verify_transfers(std::slice::from_ref(&transfer)), reference);
     let company: Vec<_> = (1..20).map(|n| network.transfer(n, 0, n)).chain([transfer]).collect();
     assert_eq!(verifier.verify_transfers(&company), reference);
+    assert_eq!(verifier.verify_transfers(&company[17..]), reference);
     reference
 }
 

@@ -7,6 +7,7 @@ use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing as ed25519;
 use commonware_parallel::Sequential;
+use tidewater_ed25519::SignedMessage;
 
 use crate::codec::byte_string;
 use crate::{
@@ -18,6 +19,9 @@ const POSSESSION_SUITE: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
 /// A forged claim passes a joint check with a chance of 2^-63.
 const WEIGHT_BITS: usize = 64;
+
+/// Fewer than this do not repay the fixed cost of our own batch verifier.
+const LEAST_TRANSFERS_IN_BULK: usize = 8;
 
 byte_string! {
     /// A validator's BLS public key: a compressed point of G2.
@@ -146,22 +150,37 @@ impl Verifier for ProductionVerifier {
     }
 
     fn verify_transfers(&self, transfers: &[Transfer]) -> bool {
-        let parts: Vec<_> = transfers.iter().map(SignedParts::of).collect();
-        match parts.as_slice() {
-            [] => true,
-            [one] => one.key.verify(one.namespace, one.message, &one.signature),
-            all => ed25519::VerifyingKey::verify_batch(
-                &mut rand::rng(),
-                all,
-                |_, SignedParts { key, signature, namespace, message }| BatchEntry {
-                    namespace,
-                    message,
-                    public_key: key,
-                    signature,
-                },
-                &Sequential,
-            ),
+        match tidewater_ed25519::BatchVerifier::available().next() {
+            Some(verifier) if transfers.len() >= LEAST_TRANSFERS_IN_BULK => {
+                verifier.verify(&transfers.iter().map(signed_message).collect::<Vec<_>>())
+            }
+            _ => verify_by_library(transfers),
         }
+    }
+}
+
+fn signed_message(transfer: &Transfer) -> SignedMessage<'_> {
+    let (key, signature) = (transfer.sender().0, transfer.signature());
+    SignedMessage { key, signature, message: transfer.signed_bytes() }
+}
+
+/// The same verdict, on any processor.
+fn verify_by_library(transfers: &[Transfer]) -> bool {
+    let parts: Vec<_> = transfers.iter().map(SignedParts::of).collect();
+    match parts.as_slice() {
+        [] => true,
+        [one] => one.key.verify(one.namespace, one.message, &one.signature),
+        all => ed25519::VerifyingKey::verify_batch(
+            &mut rand::rng(),
+            all,
+            |_, SignedParts { key, signature, namespace, message }| BatchEntry {
+                namespace,
+                message,
+                public_key: key,
+                signature,
+            },
+            &Sequential,
+        ),
     }
 }
 

@@ -1,0 +1,85 @@
+//! Checks many Ed25519 signatures at once, with the vector instructions of x86-64.
+//!
+//! The verdict is that of [ZIP-215](https://zips.z.cash/zip-0215) on every signature, except that a
+//! batch with a bad one passes with a chance of 2^-127. All that goes in is public, and nothing
+//! here runs in constant time: this crate never signs.
+//!
+//! Nearly all of the work is one sum of multiples of points. Other libraries spread the *points*
+//! over a vector's lanes, which pays for thousands of signatures. We have one or two hundred, and
+//! spread the *digits of the scalars* over the lanes instead (see `sum`).
+//!
+//! | module | does |
+//! |---|---|
+//! | `equation` | turns signatures into points and scalars whose sum must vanish |
+//! | `decode` | finds points from their encodings |
+//! | `sum` | adds up their multiples |
+//! | `point`, `field` | the curve's formulas, on one point in each lane |
+//! | `backend` | arithmetic modulo 2^255 − 19, for AVX-512 IFMA and for AVX2 |
+//! | `number` | the same numbers one at a time, to read and compare them |
+
+#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "there is no backend"))]
+
+mod backend;
+mod decode;
+mod equation;
+mod field;
+mod number;
+mod point;
+mod sum;
+
+use backend::Backend;
+use equation::Equation;
+
+/// A message with the signature that is claimed for it.
+#[derive(Clone, Copy, Debug)]
+pub struct SignedMessage<'a> {
+    /// The signer's public key.
+    pub key: [u8; 32],
+    /// The signature: a point R, then a scalar s.
+    pub signature: [u8; 64],
+    /// What was signed.
+    pub message: &'a [u8],
+}
+
+/// One way to check batches, which this processor has the instructions for.
+#[derive(Clone, Copy, Debug)]
+pub struct BatchVerifier(Instructions);
+
+#[derive(Clone, Copy, Debug)]
+enum Instructions {
+    #[cfg(target_arch = "x86_64")]
+    Ifma(backend::Ifma),
+    #[cfg(target_arch = "x86_64")]
+    Avx2(backend::Avx2),
+}
+
+impl BatchVerifier {
+    /// Those that this processor can run, the fastest first. There may be none.
+    pub fn available() -> impl Iterator<Item = Self> {
+        let all: [Option<Instructions>; _] = [
+            #[cfg(target_arch = "x86_64")]
+            backend::Ifma::try_new().map(Instructions::Ifma),
+            #[cfg(target_arch = "x86_64")]
+            backend::Avx2::try_new().map(Instructions::Avx2),
+        ];
+        all.into_iter().flatten().map(Self)
+    }
+
+    /// Whether every signature is valid.
+    pub fn verify(self, batch: &[SignedMessage]) -> bool {
+        let Some(equation) = Equation::of(batch) else { return false };
+        match self.0 {
+            #[cfg(target_arch = "x86_64")]
+            Instructions::Ifma(backend) => holds(backend, &equation),
+            #[cfg(target_arch = "x86_64")]
+            Instructions::Avx2(backend) => holds(backend, &equation),
+        }
+    }
+}
+
+fn holds(backend: impl Backend, equation: &Equation) -> bool {
+    decode::all(backend, &equation.points).is_some_and(|points| {
+        let high = sum::onto(point::Point::identity(backend), &points, &equation.high_halves);
+        sum::onto(high, &points, &equation.low_halves).has_small_order()
+    })
+}

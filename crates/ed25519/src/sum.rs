@@ -1,0 +1,149 @@
+//! The sum of many multiples of points, by the bucket method with one window in each lane.
+//!
+//! Each scalar is cut into windows of a few bits, read as signed digits. For one window we need
+//! the sum of digit × point. Walk the points from the largest digit to the smallest, adding each
+//! to a running sum, and note that sum each time the digit is about to drop by one. A point with
+//! digit 5 is then in five of the notes, so the notes add up to what we need.
+//!
+//! Every window walks all the points, only in another order. So the lanes stay in step, none is
+//! ever idle, and the running sums never leave the registers.
+
+use std::ops::Range;
+
+use crate::backend::{Backend, MAX_LANES};
+use crate::decode::Signs;
+use crate::field::Element;
+use crate::point::Point;
+
+const SCALAR_BITS: u32 = i128::BITS;
+/// The notes of a wider window would not fit in the cache.
+const MAX_WIDTH_BITS: u32 = 11;
+
+/// 2^128 × `start`, and each point times its scalar, in the first lane. Points beyond the last
+/// scalar are left out.
+pub(crate) fn onto<B: Backend>(start: Point<B>, points: &[Signs], scalars: &[i128]) -> Point<B> {
+    let (backend, mut total, mut end_bit) = (start.backend(), start, SCALAR_BITS);
+    for width_bits in widths(B::LANES, scalars.len()) {
+        let first_bit = end_bit - width_bits * B::LANES as u32;
+        let walks = Walks::new(scalars, first_bit..end_bit, width_bits);
+        let notes = backend.run(
+            #[inline(always)]
+            || walks.notes(backend, points),
+        );
+        let windows = notes[1..].iter().fold(notes[0], |sum, note| sum.plus(note));
+        total = shift_in(total, &windows, width_bits);
+        end_bit = first_bit;
+    }
+    total
+}
+
+/// The windows' width in each pass over the points. Wide windows need few passes and many notes.
+fn widths(lanes: usize, points: usize) -> impl Iterator<Item = u32> {
+    let lane_bits = SCALAR_BITS / lanes as u32;
+    let evenly = move |passes: u32| (0..passes).map(move |pass| (lane_bits + pass) / passes);
+    let multiplications = |width_bits: u32| 7 * points + (12 << (width_bits - 1));
+    let choices = lane_bits.div_ceil(MAX_WIDTH_BITS)..=lane_bits;
+    let best = choices.min_by_key(|&passes| evenly(passes).map(multiplications).sum::<usize>());
+    evenly(best.expect("one bit a pass is always a choice"))
+}
+
+/// The window that begins at `first_bit`, in Booth's recoding: its top bit counts as negative,
+/// and the window above makes up for that by adding it.
+fn digit(scalar: i128, first_bit: u32, width_bits: u32) -> i16 {
+    let with_bit_below =
+        if first_bit == 0 { scalar << 1 } else { scalar >> (first_bit - 1) } as i16;
+    let unused_bits = i16::BITS - (width_bits + 1);
+    (((with_bit_below << unused_bits) >> unused_bits) + 1) >> 1
+}
+
+/// One point's turn in a walk.
+#[derive(Clone, Copy, Default)]
+struct Turn {
+    point: u32,
+    is_negative: bool,
+    magnitude: u16,
+}
+
+/// The order in which each lane takes the points.
+struct Walks {
+    steps: Vec<[Turn; MAX_LANES]>,
+    largest_magnitude: usize,
+}
+
+impl Walks {
+    /// A counting sort for each window in `bits`.
+    fn new(scalars: &[i128], bits: Range<u32>, width_bits: u32) -> Self {
+        let largest_magnitude = 1 << (width_bits - 1);
+        let mut steps = vec![[Turn::default(); MAX_LANES]; scalars.len()];
+        let (mut digits, mut places) = (Vec::new(), vec![0_u32; largest_magnitude + 1]);
+        for (lane, first_bit) in bits.step_by(width_bits as usize).enumerate() {
+            digits.clear();
+            digits.extend(scalars.iter().map(|&scalar| digit(scalar, first_bit, width_bits)));
+            places.fill(0);
+            digits.iter().for_each(|digit| places[usize::from(digit.unsigned_abs())] += 1);
+            places.iter_mut().rfold(0, |before, count| before + std::mem::replace(count, before));
+            for (point, &digit) in (0..).zip(&digits) {
+                let magnitude = digit.unsigned_abs();
+                let place = &mut places[usize::from(magnitude)];
+                steps[*place as usize][lane] = Turn { point, is_negative: digit < 0, magnitude };
+                *place += 1;
+            }
+        }
+        Self { steps, largest_magnitude }
+    }
+
+    /// The running sums at each drop of the digit. Points with the digit zero come after the last note.
+    #[inline(always)]
+    fn notes<B: Backend>(&self, backend: B, points: &[Signs]) -> Vec<Point<B>> {
+        let mut running = Point::identity(backend);
+        let mut notes = vec![running; self.largest_magnitude];
+        let mut unnoted = [self.largest_magnitude; MAX_LANES];
+        for step in &self.steps {
+            let mut rows = [&points[0][0]; MAX_LANES];
+            for (lane, turn) in step.iter().enumerate().take(B::LANES) {
+                for note in &mut notes[turn.magnitude.into()..unnoted[lane]] {
+                    note.copy_lane(lane, &running, lane);
+                }
+                unnoted[lane] = turn.magnitude.into();
+                rows[lane] = &points[turn.point as usize][usize::from(turn.is_negative)];
+            }
+            running = running.plus_addend(Element::gather(backend, rows));
+        }
+        for (lane, &count) in unnoted.iter().enumerate().take(B::LANES) {
+            notes[..count].iter_mut().for_each(|note| note.copy_lane(lane, &running, lane));
+        }
+        notes
+    }
+}
+
+/// Horner's rule in the first lane, from the highest window down.
+fn shift_in<B: Backend>(mut total: Point<B>, windows: &Point<B>, width_bits: u32) -> Point<B> {
+    let mut window = *windows;
+    for lane in (0..B::LANES).rev() {
+        window.copy_lane(0, windows, lane);
+        total = total.times_two_to_the(width_bits).plus(&window);
+    }
+    total
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_digits_of_every_plan_spell_the_scalar() {
+        let plans = [4, 8].map(|lanes| (0..18).map(move |power| (lanes, 1 << power)));
+        for (lanes, points) in plans.into_iter().flatten() {
+            for scalar in [0, 1, -1, i128::MIN, i128::MAX, i128::MAX / 3, rand::random()] {
+                let (mut spelled, mut first_bit) = (0_i128, SCALAR_BITS);
+                for width_bits in widths(lanes, points).flat_map(|width| vec![width; lanes]) {
+                    first_bit -= width_bits;
+                    let digit = digit(scalar, first_bit, width_bits);
+                    assert!(digit.abs() <= 1 << (width_bits - 1));
+                    spelled = (spelled << width_bits).wrapping_add(digit.into());
+                }
+                assert_eq!((spelled, first_bit), (scalar, 0));
+            }
+        }
+    }
+}
