@@ -32,10 +32,11 @@ fn agreed_verdict(network: &TestNetwork, transfer: Transfer) -> bool {
         .and_then(|key| key.verify(&transfer.signature().into(), transfer.signed_bytes()))
         .is_ok();
     let verifier = network.committee.verifier();
-    assert_eq!(verifier.verify_transfers(std::slice::from_ref(&transfer)), reference);
     let company: Vec<_> = (1..20).map(|n| network.transfer(n, 0, n)).chain([transfer]).collect();
-    assert_eq!(verifier.verify_transfers(&company), reference);
-    assert_eq!(verifier.verify_transfers(&company[17..]), reference);
+    // Each size goes to another verifier.
+    for size in [1, 3, 8, 20] {
+        assert_eq!(verifier.verify_transfers(&company[20 - size..]), reference);
+    }
     reference
 }
 

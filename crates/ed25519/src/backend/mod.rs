@@ -11,6 +11,8 @@
 //! `unsafe`. The instructions are emitted only in code that is inlined into [`Backend::run`], which
 //! is why functions on vectors are always inlined, and loop where they might have used a closure.
 
+#![allow(clippy::identity_op, reason = "`seq!` unrolls the loops")]
+
 #[cfg(target_arch = "x86_64")]
 mod avx2;
 #[cfg(target_arch = "x86_64")]

@@ -20,8 +20,10 @@ const POSSESSION_SUITE: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 /// A forged claim passes a joint check with a chance of 2^-63.
 const WEIGHT_BITS: usize = 64;
 
-/// Fewer than this do not repay the fixed cost of our own batch verifier.
-const LEAST_TRANSFERS_IN_BULK: usize = 8;
+/// Up to this many transfers are cheaper to check one by one than as a batch.
+const MOST_TRANSFERS_ALONE: usize = 4;
+/// Fewer than this do not repay the higher fixed cost of our own batch verifier.
+const LEAST_TRANSFERS_IN_BULK: usize = 12;
 
 byte_string! {
     /// A validator's BLS public key: a compressed point of G2.
@@ -167,21 +169,20 @@ fn signed_message(transfer: &Transfer) -> SignedMessage<'_> {
 /// The same verdict, on any processor.
 fn verify_by_library(transfers: &[Transfer]) -> bool {
     let parts: Vec<_> = transfers.iter().map(SignedParts::of).collect();
-    match parts.as_slice() {
-        [] => true,
-        [one] => one.key.verify(one.namespace, one.message, &one.signature),
-        all => ed25519::VerifyingKey::verify_batch(
-            &mut rand::rng(),
-            all,
-            |_, SignedParts { key, signature, namespace, message }| BatchEntry {
-                namespace,
-                message,
-                public_key: key,
-                signature,
-            },
-            &Sequential,
-        ),
+    if parts.len() <= MOST_TRANSFERS_ALONE {
+        return parts.iter().all(|it| it.key.verify(it.namespace, it.message, &it.signature));
     }
+    ed25519::VerifyingKey::verify_batch(
+        &mut rand::rng(),
+        &parts,
+        |_, SignedParts { key, signature, namespace, message }| BatchEntry {
+            namespace,
+            message,
+            public_key: key,
+            signature,
+        },
+        &Sequential,
+    )
 }
 
 /// A transfer as the Ed25519 library wants it.
