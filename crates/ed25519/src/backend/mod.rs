@@ -11,7 +11,7 @@
 //! `unsafe`. The instructions are emitted only in code that is inlined into [`Backend::run`], which
 //! is why functions on vectors are always inlined, and loop where they might have used a closure.
 
-#![allow(clippy::identity_op, reason = "`seq!` unrolls the loops")]
+#![allow(clippy::identity_op, clippy::erasing_op, clippy::eq_op, reason = "`seq!` unrolls loops")]
 
 #[cfg(target_arch = "x86_64")]
 mod avx2;
