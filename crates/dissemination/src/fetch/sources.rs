@@ -16,6 +16,9 @@ use crate::standing::Standing;
 /// By this age everyone who is up has the batch, by push or by fetch.
 const WIDESPREAD_AFTER: Duration = Duration::from_secs(10);
 
+/// An older batch is part of a backlog, which arrives soonest if all who can serve do so evenly.
+const URGENT_FOR: Duration = Duration::from_secs(3);
+
 /// Each miss multiplies a peer's lots by two to the power of this.
 const BITS_PER_MISS: u32 = 3;
 const MOST_MISSES: u32 = 7;
@@ -169,6 +172,8 @@ impl Sources {
         tried: &SignerSet,
     ) -> Choice {
         let is_widespread = certificate.statement.not_before + WIDESPREAD_AFTER < step.now;
+        let is_urgent = step.now < certificate.statement.not_before + URGENT_FOR;
+        let bits_per_miss = if is_urgent { BITS_PER_MISS } else { 0 };
         let most_bytes = step.limits.config.most_asked_bytes(step.limits.peer_count());
         let drawbacks = |peer: ValidatorIndex| {
             let source = &self.peers[peer.as_usize()];
@@ -181,7 +186,7 @@ impl Sources {
                 !presence.is_live(step.now, peer),
                 source.asked_bytes >= most_bytes,
                 source.silent_since.is_some(),
-                lot(digest, step.limits.me, peer) << ((source.misses + suspicion) * BITS_PER_MISS),
+                lot(digest, step.limits.me, peer) << ((source.misses + suspicion) * bits_per_miss),
             )
         };
         let untried = step.limits.peers().filter(|&peer| !tried.contains(peer));
