@@ -19,6 +19,9 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(25);
 const PAUSE_AFTER_ASKING_EVERYONE: Duration = Duration::from_millis(500);
 const MOST_ASKED: usize = 2_048;
 
+/// Whoever lacks more batches than this has been away, and cannot blame their authors.
+const MOST_WITHHELD: usize = 256;
+
 /// How many wants may be passed over at once because their sources are busy.
 const MOST_PASSED_OVER: usize = 64;
 
@@ -158,6 +161,7 @@ impl Fetcher {
     }
 
     fn end_graces(&mut self, step: &Step) {
+        let has_been_away = self.wants.len() > MOST_WITHHELD;
         while let Some(&(due_at, digest)) = self.waiting.first()
             && due_at <= step.now
         {
@@ -167,9 +171,11 @@ impl Fetcher {
             want.due_at = self.pushes.awaited_until(step, header, want.wanted_at);
             if step.now < want.due_at {
                 self.waiting.insert((want.due_at, digest));
-            } else {
+                continue;
+            }
+            self.ready.insert(want.rank, digest);
+            if !has_been_away {
                 self.pushes.waited_in_vain(header.author);
-                self.ready.insert(want.rank, digest);
             }
         }
     }
