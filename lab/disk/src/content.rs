@@ -1,10 +1,13 @@
 //! One simulated file's bytes, and what a power loss leaves of them.
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
+
+use crate::packing::{Packed, Packer};
 
 /// Far smaller than a real sector, so that a simulation's small writes tear too.
 const SECTOR_BYTES: usize = 64;
@@ -13,6 +16,8 @@ const SECTOR_BYTES: usize = 64;
 #[derive(Clone, Default)]
 pub struct Content {
     bytes: Arc<Vec<u8>>,
+    /// Stands in for `bytes`, which are then empty, until the file next changes.
+    packed: Option<Arc<Packed>>,
     synced_bytes: usize,
     discarded_bytes: usize,
     /// The file as it was before a truncation that has not been synced.
@@ -20,20 +25,43 @@ pub struct Content {
 }
 
 impl Content {
-    pub fn bytes(&self) -> &[u8] {
-        &self.bytes
+    pub fn len(&self) -> usize {
+        self.packed.as_deref().map_or(self.bytes.len(), Packed::len)
+    }
+
+    pub fn read(&self, offset: usize, buffer: &mut [u8]) -> io::Result<()> {
+        if buffer.len() > self.len().saturating_sub(offset) {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        match &self.packed {
+            _ if buffer.is_empty() => {}
+            Some(packed) => packed.read(offset, buffer),
+            None => buffer.copy_from_slice(&self.bytes[offset..offset + buffer.len()]),
+        }
+        Ok(())
+    }
+
+    pub fn pack(&mut self, packer: &mut Packer) {
+        if self.packed.is_none() {
+            self.packed = Some(Arc::new(packer.pack(&std::mem::take(&mut self.bytes))));
+        }
     }
 
     pub fn bytes_mut(&mut self) -> &mut Vec<u8> {
+        if let Some(packed) = self.packed.take() {
+            let mut bytes = vec![0; packed.len()];
+            packed.read(0, &mut bytes);
+            self.bytes = Arc::new(bytes);
+        }
         Arc::make_mut(&mut self.bytes)
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.bytes.len().saturating_sub(self.discarded_bytes) as u64
+        self.len().saturating_sub(self.discarded_bytes) as u64
     }
 
     pub fn truncate(&mut self, size_bytes: usize) {
-        if size_bytes < self.bytes.len() {
+        if size_bytes < self.len() {
             self.untruncated = self.untruncated.take().or_else(|| Some(Box::new(self.clone())));
             self.bytes_mut().truncate(size_bytes);
             self.synced_bytes = self.synced_bytes.min(size_bytes);
@@ -41,7 +69,7 @@ impl Content {
     }
 
     pub fn discard(&mut self, range: Range<usize>) {
-        let end = range.end.min(self.bytes.len());
+        let end = range.end.min(self.len());
         let part = &mut self.bytes_mut()[range.start.min(end)..end];
         if part.iter().any(|&byte| byte != 0) {
             part.fill(0);
@@ -50,7 +78,7 @@ impl Content {
     }
 
     pub fn sync(&mut self) {
-        self.synced_bytes = self.bytes.len();
+        self.synced_bytes = self.len();
         self.untruncated = None;
     }
 
@@ -58,7 +86,7 @@ impl Content {
     pub fn after_power_loss(&self, random: &mut ChaCha8Rng) -> Self {
         let untruncated = self.untruncated.as_deref().filter(|_| random.random());
         let mut left = untruncated.unwrap_or(self).clone();
-        let unsynced = left.synced_bytes..left.bytes.len();
+        let unsynced = left.synced_bytes..left.len();
         if !unsynced.is_empty() {
             match random.random_range(0..4) {
                 0 => left.bytes_mut().truncate(unsynced.start),

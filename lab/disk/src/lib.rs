@@ -8,7 +8,9 @@ mod content;
 mod corruption;
 mod faulty;
 mod memory;
+mod packing;
 
 pub use corruption::corrupt_folder;
 pub use faulty::{Controls, Effects, FaultyDisk};
 pub use memory::{Image, MemoryDisk};
+pub use packing::Packer;

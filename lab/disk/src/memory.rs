@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewater_storage::disk::{Disk, File, WriteMode};
 
 use crate::content::Content;
-use crate::corruption;
+use crate::{Packer, corruption};
 
 type Inode = Arc<Mutex<Content>>;
 type Names = BTreeMap<String, Inode>;
@@ -106,8 +106,7 @@ impl MemoryDisk {
     /// Changes `count` bytes, each drawn evenly from all that are stored. Returns how many.
     pub fn corrupt(&self, seed: u64, count: u64) -> u64 {
         let inodes: Vec<Inode> = self.device.lock().names.values().cloned().collect();
-        let sizes: Vec<u64> =
-            inodes.iter().map(|inode| inode.lock().bytes().len() as u64).collect();
+        let sizes: Vec<u64> = inodes.iter().map(|inode| inode.lock().len() as u64).collect();
         let hits = corruption::draw(seed, count, &sizes);
         for hit in &hits {
             inodes[hit.file].lock().bytes_mut()[hit.offset as usize] ^= hit.mask;
@@ -122,6 +121,14 @@ impl MemoryDisk {
         change(content.bytes_mut());
         content.sync();
         Ok(())
+    }
+
+    /// Saves memory on the files whose names begin with `prefix`, but for the last, which is taken
+    /// to be growing. Nothing else changes.
+    pub fn pack(&self, prefix: &str, packer: &mut Packer) {
+        let device = self.device.lock();
+        let files = device.names.iter().filter(|(name, _)| name.starts_with(prefix));
+        files.rev().skip(1).for_each(|(_, inode)| inode.lock().pack(packer));
     }
 
     /// What the files hold now, without what was discarded.
@@ -250,16 +257,12 @@ impl MemoryFile {
 
 impl File for MemoryFile {
     fn size_bytes(&self) -> io::Result<u64> {
-        Ok(self.inode.lock().bytes().len() as u64)
+        Ok(self.inode.lock().len() as u64)
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.device.lock().read_bytes += buffer.len() as u64;
-        let content = self.inode.lock();
-        io::Read::read_exact(
-            &mut content.bytes().get(offset as usize..).unwrap_or_default(),
-            buffer,
-        )
+        self.inode.lock().read(offset as usize, buffer)
     }
 
     fn alignment_bytes(&self) -> usize {

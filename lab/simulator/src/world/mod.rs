@@ -7,6 +7,7 @@ mod tests;
 use std::time::Duration;
 
 use tidewater_checker::{Progress, Promise, RECOVERY_LIMIT, Violation, check_recovery};
+use tidewater_lab_disk::Packer;
 use tidewater_protocol::Timestamp;
 use tidewater_scenario::FaultKind;
 use tidewater_testkit::START;
@@ -22,6 +23,8 @@ const STEP: Duration = Duration::from_millis(100);
 const PATROL_INTERVAL: Duration = Duration::from_millis(250);
 /// A transfer that waits this long on a stable network was starved, even if others were not.
 const STARVATION_LIMIT: Duration = Duration::from_secs(25);
+/// Once the disks hold this much, it is worth the time to let them share what they have in common.
+const PACKED_FROM_BYTES: u64 = 256 << 20;
 
 /// Runs a scenario to its end, or to the first rule that is broken.
 pub fn simulate(scenario: &Scenario, trace: Option<&Trace>) -> Run {
@@ -34,6 +37,7 @@ pub fn simulate(scenario: &Scenario, trace: Option<&Trace>) -> Run {
 struct World<'a> {
     around: Surroundings<'a>,
     hosts: Vec<Host>,
+    packer: Packer,
     /// Sums up the whole course of the run, to show that a seed always takes the same.
     fingerprint: u64,
     event_count: u64,
@@ -60,7 +64,7 @@ impl<'a> World<'a> {
             host.condition.is_down = host.id.is_twin && !is_twinned;
             host.start(&mut around);
         }
-        Self { around, hosts, fingerprint: 0, event_count: 0 }
+        Self { around, hosts, packer: Packer::default(), fingerprint: 0, event_count: 0 }
     }
 
     fn start_up(&mut self) -> Load {
@@ -177,6 +181,9 @@ impl<'a> World<'a> {
             load.clients.audit(hosts, around);
         }
         if around.now().since(load.origin).as_secs() >= load.held_bytes.len() as u64 {
+            if hosts.iter().map(|host| host.disk.written_bytes()).sum::<u64>() > PACKED_FROM_BYTES {
+                hosts.iter().for_each(|host| host.disk.pack("segment-", &mut self.packer));
+            }
             around.watch.check_quotas();
             let limit_bytes = around.scenario.validator.dissemination.intake_bytes;
             for host in hosts {
