@@ -90,8 +90,10 @@ impl Survey {
     /// Whether a quorum is left if the slowest twentieth of those who answer is not waited for.
     /// Small committees are taken to have spares, since their slowest member is seldom slow.
     pub fn has_spare_voters(&self, now: Timestamp) -> bool {
-        let live = 1 + self.all_live(now).count();
-        live < self.quorum || live - live / 20 >= self.quorum
+        // One that is unfit to lead is starting or catching up, and does not vote either.
+        let fit = self.all_live(now).filter(|known| known.claimed_reach.is_some()).count();
+        let voters = self.quorum.max(1 + fit);
+        1 + self.all_live(now).count() < self.quorum || voters - voters / 20 >= self.quorum
     }
 
     /// The middle one of the paces that peers ask for.
@@ -126,4 +128,25 @@ impl Survey {
 pub(crate) struct Reach {
     pub best: Duration,
     pub usual: Duration,
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_testkit::{START, TestNetwork};
+
+    use super::*;
+
+    #[test]
+    fn l4_those_who_answer_but_cannot_vote_yet_are_no_spares() {
+        let mut survey = Survey::new(&TestNetwork::new(100).committee);
+        let mut has_spares_when = |fit: u16| {
+            for peer in 1..100 {
+                let (reach_us, standing) = ((peer <= fit).then_some(1), Default::default());
+                let pong = Pong { pinged_at: START, standing, reach_us, pace_percent: 100 };
+                survey.record(ValidatorIndex(peer), &pong, START);
+            }
+            survey.has_spare_voters(START)
+        };
+        assert_eq!([60, 66, 99].map(&mut has_spares_when), [false, false, true]);
+    }
 }

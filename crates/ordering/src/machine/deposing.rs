@@ -165,13 +165,16 @@ impl Ordering {
         }
     }
 
-    /// Whether f+1 validators have given up on this round, or have complained of late.
+    /// Whether f+1 validators have given up on this round, or f+1 have complained of late.
+    ///
+    /// The two are not added up. Whoever has just started gives up without a grievance, so after f
+    /// restarts one complaint would do. If f or fewer have given up and the round is stuck, f+1
+    /// honest validators are left to complain.
     fn is_leader_rejected(&self) -> bool {
-        let (round, patience) = (self.turn.round, self.timing.patience());
-        let complaints = self.turn.complaints.iter().filter(|&(&validator, &then)| {
-            self.now.since(then) < patience && !self.timeouts.has_given_up(validator, round)
-        });
-        complaints.count() + self.timeouts.of_round(round).count() >= self.committee.one_honest()
+        let patience = self.timing.patience();
+        let complaints = self.turn.complaints.values().filter(|&&at| self.now.since(at) < patience);
+        let timeouts = self.timeouts.of_round(self.turn.round);
+        complaints.count().max(timeouts.count()) >= self.committee.one_honest()
     }
 
     fn time_out(&mut self) {

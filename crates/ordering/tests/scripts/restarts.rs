@@ -95,6 +95,22 @@ fn l3_the_leader_closes_rounds_so_that_a_restart_costs_no_timeout() {
 }
 
 #[test]
+fn l4_f_restarts_and_one_complaint_depose_nobody() {
+    let mut network = Network::worldwide(10);
+    let (failed_rounds, followers) = (network.failed_rounds(), network.followers());
+    followers[..3].iter().for_each(|&index| network.crash(index));
+    network.load(&network.running(), ms(2_000));
+    followers[..3].iter().for_each(|&index| network.start(index));
+    for _ in 0..50 {
+        let round = network.machine(followers[3]).status().round;
+        network.inject_everywhere(followers[3], Message::Complaint { round, overdue: None });
+        network.load(&followers[3..], ms(100));
+    }
+    assert!(network.have_all_rejoined());
+    assert_eq!(network.failed_rounds(), failed_rounds);
+}
+
+#[test]
 fn v3_a_restart_forgets_no_committed_batch() {
     let mut network = Network::local(4);
     let certificate = network.certificate(0);
