@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use borsh::BorshDeserialize;
 
@@ -21,6 +21,8 @@ const PAGE_BYTES: usize = 1024;
 /// An entry takes at most 54 bytes, and the count before them four.
 const ENTRIES_PER_PAGE: usize = (PAGE_BYTES - HEADER_BYTES - 4) / 54;
 const PAGES_PER_WRITE: usize = 256;
+/// How many levels of a run's binary search are remembered, in 9 KB at most.
+const SIGNPOSTED_LEVELS: u32 = 8;
 /// The tag of a run's last page.
 const LAST_PAGE: u64 = 1;
 
@@ -37,9 +39,17 @@ pub struct Run {
     file: RecordFile,
     segments: Range<u64>,
     page_count: u64,
+    /// The first keys of the pages that searches come to first, as a binary heap from index 1.
+    signposts: Box<[OnceLock<Key>]>,
 }
 
 impl Run {
+    fn new(file: RecordFile, segments: Range<u64>, page_count: u64) -> Self {
+        let signpost_count = page_count.next_power_of_two().min(1 << SIGNPOSTED_LEVELS);
+        let signposts = (0..signpost_count).map(|_| OnceLock::new()).collect();
+        Self { file, segments, page_count, signposts }
+    }
+
     /// The runs on disk, oldest first. Those that are damaged, or that a finished merge left
     /// behind, are removed.
     pub fn load_all(volume: &Volume) -> Result<Vec<Self>, Error> {
@@ -66,7 +76,7 @@ impl Run {
         if file.read(extent)?.tag != LAST_PAGE {
             return Err(Error::damaged(file.name(), extent.offset));
         }
-        Ok(Self { file, segments, page_count: last_page + 1 })
+        Ok(Self::new(file, segments, last_page + 1))
     }
 
     pub fn name(&self) -> &str {
@@ -79,28 +89,46 @@ impl Run {
 
     /// The last entry whose key is at most `key`.
     pub fn last_up_to(&self, key: &Key) -> Result<Option<Entry>, Error> {
-        let entries = self.page(self.page_for(key)?)?;
-        Ok(entries.into_iter().rfind(|entry| entry.key <= *key))
+        let page = self.page_for(key)?;
+        let body = self.file.read(page_extent(page))?.body;
+        let (unread, mut last) = (&mut &body[..], None);
+        for _ in 0..self.decode::<u32>(page, unread)? {
+            let entry: Entry = self.decode(page, unread)?;
+            if entry.key > *key {
+                break;
+            }
+            last = Some(entry);
+        }
+        Ok(last)
     }
 
     /// The last page that starts at or before `key`, or else the first.
     fn page_for(&self, key: &Key) -> Result<u64, Error> {
-        let mut pages = 0..self.page_count;
+        let (mut pages, mut signpost) = (0..self.page_count, 1);
         while pages.end - pages.start > 1 {
             let middle = pages.start.midpoint(pages.end);
-            let body = self.file.read(page_extent(middle))?.body;
-            let (_count, first) = self.decode::<(u32, Key)>(middle, &body)?;
-            pages = if first <= *key { middle..pages.end } else { pages.start..middle };
+            let is_later = self.first_key(middle, self.signposts.get(signpost))? <= *key;
+            pages = if is_later { middle..pages.end } else { pages.start..middle };
+            signpost = 2 * signpost + usize::from(is_later);
         }
         Ok(pages.start)
     }
 
-    fn page(&self, page: u64) -> Result<Vec<Entry>, Error> {
-        self.decode(page, &self.file.read(page_extent(page))?.body)
+    fn first_key(&self, page: u64, signpost: Option<&OnceLock<Key>>) -> Result<Key, Error> {
+        if let Some(&first) = signpost.and_then(OnceLock::get) {
+            return Ok(first);
+        }
+        let body = self.file.read(page_extent(page))?.body;
+        let (_count, first) = self.decode::<(u32, Key)>(page, &mut &body[..])?;
+        Ok(signpost.map_or(first, |signpost| *signpost.get_or_init(|| first)))
     }
 
-    fn decode<T: BorshDeserialize>(&self, page: u64, mut body: &[u8]) -> Result<T, Error> {
-        T::deserialize(&mut body).map_err(|_| Error::damaged(self.name(), page_extent(page).offset))
+    fn page(&self, page: u64) -> Result<Vec<Entry>, Error> {
+        self.decode(page, &mut &self.file.read(page_extent(page))?.body[..])
+    }
+
+    fn decode<T: BorshDeserialize>(&self, page: u64, unread: &mut &[u8]) -> Result<T, Error> {
+        T::deserialize(unread).map_err(|_| Error::damaged(self.name(), page_extent(page).offset))
     }
 }
 
@@ -172,7 +200,7 @@ impl RunWriter {
         self.close_page(LAST_PAGE);
         self.write_pages()?;
         let page_count = self.draft.writer.size_bytes() / PAGE_BYTES as u64;
-        Ok(Run { file: self.draft.publish()?, segments: self.segments, page_count })
+        Ok(Run::new(self.draft.publish()?, self.segments, page_count))
     }
 
     fn close_page(&mut self, tag: u64) {
