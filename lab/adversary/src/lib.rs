@@ -14,6 +14,7 @@ mod agent;
 mod ballast;
 mod client_lies;
 mod plot;
+mod regent;
 mod tactics;
 
 pub use adversary::Adversary;

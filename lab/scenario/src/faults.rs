@@ -73,6 +73,8 @@ pub enum FaultKind {
     Flood,
     /// Sends all the valid junk that its rate cap allows, and no more.
     FloodWithinCap,
+    /// Hands valid junk to every honest author, who would send it on under its own name.
+    JunkParcels,
     /// Batches old transfers again.
     Replay,
     /// Batches badly signed transfers, and sends bad shares and garbage.
@@ -83,6 +85,10 @@ pub enum FaultKind {
     SilentLeader,
     /// Proposes at the last moment.
     SlowLeader,
+    /// Makes it seem that no voter can be spared, and drags for the longer time which that earns.
+    StretchPatience,
+    /// Uses up every time limit in turn, as leader and in each recovery round that it wins.
+    Stall,
     /// Shows proposals and certificates to a chosen few and withholds its votes, to spoil rounds.
     SplitVotes,
     /// Runs as two copies with one key, each seen by half of the network.

@@ -5,11 +5,14 @@ mod equivocate;
 mod flood;
 mod flood_within_cap;
 mod forge;
+mod junk_parcels;
 mod lie_to_clients;
 mod replay;
 mod silent_leader;
 mod slow_leader;
 mod split_votes;
+mod stall;
+mod stretch_patience;
 mod swap_data;
 mod withhold;
 
@@ -21,6 +24,9 @@ use tidewater_scenario::FaultKind;
 use tidewater_validator::{Machine, Message};
 
 use crate::agent::Agent;
+
+/// A validator that has answered no ping for this long is taken to be gone.
+const FORGOTTEN_AFTER: Duration = Duration::from_millis(4_200);
 
 /// One way to lie. Whatever it does not override is left honest.
 pub(crate) trait Tactic: Send {
@@ -69,11 +75,14 @@ pub(crate) fn for_kind(kind: FaultKind) -> Box<dyn Tactic> {
         FaultKind::SwapData => Box::new(swap_data::SwapData),
         FaultKind::Flood => Box::<flood::Flood>::default(),
         FaultKind::FloodWithinCap => Box::<flood_within_cap::FloodWithinCap>::default(),
+        FaultKind::JunkParcels => Box::<junk_parcels::JunkParcels>::default(),
         FaultKind::Replay => Box::<replay::Replay>::default(),
         FaultKind::Forge => Box::<forge::Forge>::default(),
         FaultKind::Censor => Box::<censor::Censor>::default(),
         FaultKind::SilentLeader => Box::new(silent_leader::SilentLeader),
         FaultKind::SlowLeader => Box::<slow_leader::SlowLeader>::default(),
+        FaultKind::StretchPatience => Box::<stretch_patience::StretchPatience>::default(),
+        FaultKind::Stall => Box::<stall::Stall>::default(),
         FaultKind::SplitVotes => Box::<split_votes::SplitVotes>::default(),
         FaultKind::Equivocate => Box::<equivocate::Equivocate>::default(),
         FaultKind::LieToClients => Box::new(lie_to_clients::LieToClients),
@@ -86,5 +95,15 @@ pub(crate) fn for_kind(kind: FaultKind) -> Box<dyn Tactic> {
 fn canvass(agent: &Agent, speaker: ValidatorIndex, message: &mut Message) {
     if let Message::Ordering(ordering::Message::Pong(pong)) = message {
         pong.reach_us = agent.colludes_with(speaker).then_some(1);
+    }
+}
+
+/// Answers only the colluders' pings, so that the honest think that they have no voter to spare.
+fn play_dead(agent: &Agent, kind: FaultKind, outgoing: &mut Outgoing) {
+    canvass(agent, agent.me(), &mut outgoing.message);
+    if let Message::Ordering(ordering::Message::Pong(_)) = outgoing.message
+        && !outgoing.confine(&agent.circle(0, 0)).is_empty()
+    {
+        agent.count(kind, "pings ignored");
     }
 }

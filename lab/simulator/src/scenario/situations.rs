@@ -15,6 +15,7 @@ const TRANSFER_BYTES: f64 = 503.0;
 const SHRINKAGE: u32 = 128;
 /// The same for ten minutes, of which every simulated disk must hold all.
 const LONG_SHRINKAGE: u32 = 1024;
+const PEAK_OVER_CAPACITY: f64 = 0.455;
 const OVERLOAD_S: Range<f64> = 6.0..26.0;
 
 /// A hard case that Tidewater claims to come through.
@@ -39,19 +40,23 @@ const fn situation(
 
 impl Situation {
     /// Every situation. `docs/simulator.md` describes them.
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 24] = [
         situation("leaders-crash", |it| next_leaders(it, Crash), all_acked),
         situation("leaders-silent", |it| next_leaders(it, SilentLeader), all_acked),
         situation("leaders-drag", |it| next_leaders(it, SlowLeader), all_acked),
         situation("leaders-censor", |it| next_leaders(it, Censor), all_acked),
         situation("leaders-equivocate", |it| next_leaders(it, Equivocate), all_acked),
         situation("leaders-split-votes", |it| next_leaders(it, SplitVotes), all_acked),
+        situation("leaders-stretch-patience", stretch_patience, stayed_bearable),
+        situation("leaders-stall", |it| next_leaders(it, Stall), all_acked),
         situation("withhold", |it| authors(it, Withhold), fetched_all),
         situation("swap-data", |it| authors(it, SwapData), fetched_all),
         situation("heal", heal_most, fetched_much_fairly),
         situation("heal-no-quorum", heal_no_quorum, fetched_fairly),
         situation("glut", glut, memory_is_flat),
         situation("flood", flood, survived_flood),
+        situation("flood-within-cap", |it| at_peak(it, FloodWithinCap), stayed_bearable),
+        situation("junk-parcels", |it| at_peak(it, JunkParcels), stayed_bearable),
         situation("overload", overload, degraded_gracefully),
         situation("hot-spot", hot_spot, spread_evenly),
         situation("hot-quarter", hot_quarter, stayed_quick),
@@ -101,6 +106,13 @@ fn next_leaders(mut scenario: Scenario, kind: FaultKind) -> Scenario {
     let at_s = 1.0 + (scenario.seed % 16) as f64 / 16.0;
     let who = Who::NextLeaders(third(&scenario));
     with(scenario, [Fault::new(kind, who, at_s, None)])
+}
+
+/// Lasts until well after the liars have begun to drag.
+fn stretch_patience(scenario: Scenario) -> Scenario {
+    let mut scenario = next_leaders(scenario, StretchPatience);
+    scenario.workload.seconds += 8.0;
+    scenario
 }
 
 fn authors(scenario: Scenario, kind: FaultKind) -> Scenario {
@@ -174,6 +186,13 @@ fn flood(scenario: Scenario) -> Scenario {
     with(scenario.shrunk(LONG_SHRINKAGE), [Fault::new(Flood, who, 0.0, Some(600.0))])
 }
 
+/// Junk on top of what is 150,000 transfers a second at 100 validators, shrunk.
+fn at_peak(scenario: Scenario, kind: FaultKind) -> Scenario {
+    let mut scenario = authors(scenario.shrunk(SHRINKAGE), kind);
+    scenario.workload.rate_per_s = PEAK_OVER_CAPACITY * capacity_per_s(&scenario);
+    scenario
+}
+
 fn overload(scenario: Scenario) -> Scenario {
     let mut scenario = scenario.shrunk(SHRINKAGE);
     let for_s = OVERLOAD_S.end - OVERLOAD_S.start;
@@ -194,7 +213,7 @@ fn hot_spot(mut scenario: Scenario) -> Scenario {
 fn hot_quarter(scenario: Scenario) -> Scenario {
     let mut scenario = scenario.shrunk(SHRINKAGE);
     scenario.workload.hot_spot = Some(HotSpot { validator: 0, share: 0.25 });
-    scenario.workload.rate_per_s = 0.455 * capacity_per_s(&scenario);
+    scenario.workload.rate_per_s = PEAK_OVER_CAPACITY * capacity_per_s(&scenario);
     scenario.workload.seconds = 12.0;
     scenario
 }
@@ -282,6 +301,13 @@ fn degraded_gracefully(scenario: &Scenario, run: &Run) -> Vec<Figure> {
 fn stayed_quick(scenario: &Scenario, run: &Run) -> Vec<Figure> {
     let mut figures = all_acked(scenario, run);
     figures.push(Figure("p99_s_after_warm_up", latency_s(run, 5.0..f64::MAX, 0.99), 0.0..1.5));
+    figures
+}
+
+/// The limit is the one that is asked for while a third lies.
+fn stayed_bearable(scenario: &Scenario, run: &Run) -> Vec<Figure> {
+    let mut figures = all_acked(scenario, run);
+    figures.push(Figure("p99_s_after_warm_up", latency_s(run, 5.0..f64::MAX, 0.99), 0.0..3.0));
     figures
 }
 

@@ -1,0 +1,85 @@
+//! Proposes in the honest machine's place, for tactics that decide what goes in each block.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_ordering::{self as ordering, Proposal, Standing};
+use tidewater_protocol::{BatchDigest, Block, BlockHeader, Certificate, Round, Timestamp};
+use tidewater_validator::Message;
+
+use crate::agent::Agent;
+
+/// Often enough that the voters always have a block which is not final yet.
+pub(crate) const BLOCK_INTERVAL: Duration = Duration::from_millis(100);
+/// Every committee takes a block of this many, unless its genesis says fewer.
+const MOST_CERTIFICATES: usize = 256;
+
+/// Holds one round's state. The blocks that it makes are valid, and never close the round.
+#[derive(Default)]
+pub(crate) struct Regent {
+    round: Round,
+    /// The header of the next block, and the proofs to send with it.
+    next: Option<(BlockHeader, Arc<Standing>)>,
+    waiting: VecDeque<(Timestamp, Certificate)>,
+    seen: BTreeSet<BatchDigest>,
+}
+
+impl Regent {
+    pub fn enter(&mut self, round: Round) {
+        if round > self.round {
+            *self = Self { round, ..Self::default() };
+        }
+    }
+
+    pub fn hear(&mut self, agent: &Agent, message: &Message) {
+        if let Message::Ordering(ordering::Message::Certificates(certificates)) = message {
+            self.keep(agent.now, certificates);
+        }
+    }
+
+    /// Notes a proposal of the honest machine's that went out as it was.
+    pub fn witness(&mut self, proposal: &Proposal) {
+        self.enter(proposal.block.header().round);
+        let batches = proposal.block.certificates().iter().map(|it| it.statement.digest());
+        let batches: BTreeSet<_> = batches.collect();
+        self.waiting.retain(|(_, held)| !batches.contains(&held.statement.digest()));
+        self.seen.extend(batches);
+    }
+
+    /// Takes the round over at a proposal of the honest machine's, which must not be sent.
+    pub fn usurp(&mut self, agent: &Agent, proposal: &Proposal) {
+        self.enter(proposal.block.header().round);
+        if self.next.is_none() {
+            let header = BlockHeader { successor: None, ..*proposal.block.header() };
+            self.next = Some((header, proposal.standing.clone()));
+            self.keep(agent.now, proposal.block.certificates());
+        }
+    }
+
+    fn keep(&mut self, now: Timestamp, certificates: &[Certificate]) {
+        let new = certificates.iter().filter(|it| self.seen.insert(it.statement.digest()));
+        self.waiting.extend(new.map(|certificate| (now, certificate.clone())));
+    }
+
+    /// For how long the oldest certificate has been kept out.
+    pub fn longest_wait(&self, agent: &Agent) -> Duration {
+        self.waiting.front().map_or(Duration::ZERO, |(since, _)| agent.now.since(*since))
+    }
+
+    /// The next block, with the certificates that have waited for `least_wait`, if it reigns.
+    pub fn propose(&mut self, agent: &Agent, least_wait: Duration) -> Option<Proposal> {
+        let (next, standing) = self.next.as_mut()?;
+        let timestamp = next.timestamp.max(agent.now);
+        let capacity = agent.committee().parameters().max_block_certificates as usize;
+        let is_due = |(since, _): &mut (Timestamp, _)| agent.now.since(*since) >= least_wait;
+        let certificates = std::iter::from_fn(|| self.waiting.pop_front_if(is_due))
+            .map(|(_, certificate)| certificate)
+            .filter(|certificate| certificate.statement.is_in_force_at(timestamp))
+            .take(capacity.min(MOST_CERTIFICATES));
+        let block = Block::new(BlockHeader { timestamp, ..*next }, certificates.collect());
+        (next.height, next.parent) = (block.height().next(), block.digest());
+        next.timestamp = timestamp + Duration::from_micros(1);
+        Some(Proposal { block: Arc::new(block), standing: standing.clone(), ticket: None })
+    }
+}

@@ -1,0 +1,94 @@
+//! Keeps all receipts back for as long as it can: the worst attack on P6 that we know.
+//!
+//! The colluders answer no pings and cast no votes, so that every honest vote is needed and leaders
+//! get the longer patience of L4. Whichever of them leads, or wins a recovery round, makes empty
+//! blocks until the waiting certificates are nearly overdue. Then it proposes those, but gives one
+//! honest voter a rival block, so that the others wait out their patience a second time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_ordering::Message::{CommitVote, Proposal, Timeout, Vote};
+use tidewater_protocol::{Block, BlockHeader, Round, Timestamp, ValidatorIndex};
+use tidewater_scenario::FaultKind::Stall as KIND;
+use tidewater_validator::{Machine, Message};
+
+use super::{FORGOTTEN_AFTER, Heed, Outgoing, Tactic, canvass, play_dead};
+use crate::agent::Agent;
+use crate::regent::{BLOCK_INTERVAL, Regent};
+
+/// How long certificates can be kept out under the usual patience, and under the longer one.
+const HOLDS: [Duration; 2] = [Duration::from_millis(450), Duration::from_millis(1_900)];
+
+#[derive(Default)]
+pub struct Stall {
+    engaged_at: Option<Timestamp>,
+    regent: Regent,
+    /// The last round in which it has split the vote, and has nothing more to do.
+    spoiled: Round,
+    /// The last round that began with a lottery.
+    recovery: Round,
+}
+
+impl Tactic for Stall {
+    fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
+        canvass(agent, from, message);
+        self.regent.hear(agent, message);
+        Heed::Pass
+    }
+
+    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
+        play_dead(agent, KIND, outgoing);
+        let is_ripe = self.engaged_at.is_some_and(|then| agent.now.since(then) > FORGOTTEN_AFTER);
+        match &outgoing.message {
+            Message::Ordering(Proposal(proposal)) if proposal.ticket.is_some() => {
+                self.recovery = proposal.block.header().round;
+            }
+            Message::Ordering(Proposal(proposal)) if is_ripe => {
+                self.regent.usurp(agent, proposal);
+                outgoing.to.clear();
+            }
+            Message::Ordering(Proposal(proposal)) => self.regent.witness(proposal),
+            Message::Ordering(Vote(_) | CommitVote(_) | Timeout { .. }) => {
+                outgoing.to.retain(|&peer| agent.colludes_with(peer));
+            }
+            _ => {}
+        }
+    }
+
+    fn strike(&mut self, agent: &mut Agent, honest: &dyn Machine) -> Option<Duration> {
+        self.engaged_at.get_or_insert(agent.now);
+        let round = honest.status().ordering.round;
+        self.regent.enter(round);
+        // The liars cannot see which patience is in force, so each run bets on one, both for the
+        // leader that springs the trap and for those that follow it.
+        let hold = HOLDS[agent.agreed_choice(u64::from(round == self.recovery), HOLDS.len())];
+        if round <= self.spoiled {
+            return Some(BLOCK_INTERVAL);
+        }
+        if self.regent.longest_wait(agent) >= hold {
+            self.split_vote(agent);
+        } else if let Some(empty) = self.regent.propose(agent, Duration::MAX) {
+            agent.send(agent.everyone(), Message::Ordering(Proposal(empty)));
+        }
+        Some(BLOCK_INTERVAL)
+    }
+}
+
+impl Stall {
+    fn split_vote(&mut self, agent: &mut Agent) {
+        let Some(proposal) = self.regent.propose(agent, Duration::ZERO) else { return };
+        let header = *proposal.block.header();
+        let timestamp = header.timestamp + Duration::from_micros(1);
+        let block = Arc::new(Block::new(BlockHeader { timestamp, ..header }, Vec::new()));
+        let rival = tidewater_ordering::Proposal { block, ..proposal.clone() };
+        let misled_count = (agent.honest_count() + 1).saturating_sub(agent.committee().quorum());
+        let mut outgoing =
+            Outgoing { to: agent.everyone(), message: Message::Ordering(Proposal(rival)) };
+        let others = outgoing.confine(&agent.circle(header.round.0, misled_count));
+        agent.send(outgoing.to, outgoing.message);
+        agent.send(others, Message::Ordering(Proposal(proposal)));
+        agent.count(KIND, "rounds wasted");
+        self.spoiled = header.round;
+    }
+}

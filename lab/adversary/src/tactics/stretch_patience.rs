@@ -1,0 +1,55 @@
+//! Brings about the longer patience of L4, and then keeps every certificate waiting for most of it.
+//!
+//! The colluders answer no honest validator's pings, so that no voter seems to be spare. Their
+//! leader keeps up a stream of blocks, so that it always seems to be waiting for votes.
+
+use std::time::Duration;
+
+use tidewater_ordering::Message::Proposal;
+use tidewater_protocol::{Timestamp, ValidatorIndex};
+use tidewater_scenario::FaultKind::StretchPatience as KIND;
+use tidewater_validator::{Machine, Message};
+
+use super::{FORGOTTEN_AFTER, Heed, Outgoing, Tactic, canvass, play_dead};
+use crate::agent::Agent;
+use crate::regent::{BLOCK_INTERVAL, Regent};
+
+/// With a round trip and a block interval, this is just within 2.25 s.
+const DELAY: Duration = Duration::from_millis(1_750);
+
+#[derive(Default)]
+pub struct StretchPatience {
+    engaged_at: Option<Timestamp>,
+    regent: Regent,
+}
+
+impl Tactic for StretchPatience {
+    fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
+        canvass(agent, from, message);
+        self.regent.hear(agent, message);
+        Heed::Pass
+    }
+
+    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
+        play_dead(agent, KIND, outgoing);
+        let is_ripe = self.engaged_at.is_some_and(|then| agent.now.since(then) > FORGOTTEN_AFTER);
+        match &outgoing.message {
+            Message::Ordering(Proposal(proposal)) if is_ripe && proposal.ticket.is_none() => {
+                self.regent.usurp(agent, proposal);
+                outgoing.to.clear();
+            }
+            Message::Ordering(Proposal(proposal)) => self.regent.witness(proposal),
+            _ => {}
+        }
+    }
+
+    fn strike(&mut self, agent: &mut Agent, honest: &dyn Machine) -> Option<Duration> {
+        self.engaged_at.get_or_insert(agent.now);
+        self.regent.enter(honest.status().ordering.round);
+        if let Some(proposal) = self.regent.propose(agent, DELAY) {
+            agent.send(agent.everyone(), Message::Ordering(Proposal(proposal)));
+            agent.count(KIND, "blocks of old certificates");
+        }
+        Some(BLOCK_INTERVAL)
+    }
+}
