@@ -32,6 +32,7 @@ mod job;
 mod lottery;
 mod machine;
 mod message;
+mod overtime;
 mod pool;
 mod safety;
 mod standing;

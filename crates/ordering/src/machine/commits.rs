@@ -81,7 +81,10 @@ impl Ordering {
             }
         }
         let blocks = self.chain.commit(tip.height);
-        blocks.iter().for_each(|block| self.pool.on_committed(block));
+        for block in &blocks {
+            self.pool.on_committed(block);
+            self.overtime.on_committed(block, &self.committee, self.now);
+        }
         self.turn.slots = self.turn.slots.split_off(&tip.height.next());
         if self.safety.fence().is_some_and(|fence| tip.round > fence) {
             self.commits.rejoined_at.get_or_insert(tip.height);

@@ -97,8 +97,11 @@ impl Ordering {
             }
             return;
         }
-        let is_stalled = self.is_due(self.stall_deadline());
-        let overdue = self.overdue_certificate();
+        let passed_at = self.longest_waiting().map(|(since, _)| since);
+        let patience = self.patience_with_leader(passed_at);
+        let is_stalled = self.is_due(self.stall_deadline(patience));
+        let is_overdue = passed_at.is_some_and(|since| self.is_due(since + patience));
+        let overdue = is_overdue.then(|| Some(self.longest_waiting()?.1.clone())).flatten();
         if is_stalled || overdue.is_some() {
             self.complain(overdue);
         }
@@ -111,8 +114,21 @@ impl Ordering {
         }
     }
 
+    /// A leader whose blocks wait for votes may be late, with them or with what comes after them,
+    /// through no fault of its own. `passed_at` is when it got its oldest waiting certificate.
+    fn patience_with_leader(&mut self, passed_at: Option<Timestamp>) -> Duration {
+        let (usual, longer) = (self.timing.patience(), self.timing.patience_with_voters());
+        let Some(&(_, voted_at)) = self.turn.awaiting_commit.front() else { return usual };
+        let late_at = voted_at.min(passed_at.unwrap_or(voted_at)) + usual;
+        if longer == usual || !self.is_due(late_at) {
+            return usual;
+        }
+        let borne_until = self.overtime.claim(self.now, longer - usual);
+        if self.is_due(borne_until) { usual } else { longer }
+    }
+
     /// When a block that we voted for should be final, or else when the next should have come.
-    fn stall_deadline(&self) -> Timestamp {
+    fn stall_deadline(&self, patience: Duration) -> Timestamp {
         let Turn { progressed_at, led_since, .. } = self.turn;
         let awaited_since = self.turn.awaiting_commit.front().map(|&(_, voted_at)| voted_at);
         if self.is_electing() {
@@ -124,8 +140,8 @@ impl Ordering {
         let is_unopened = self.tip().block.round < self.turn.round;
         let pause = if is_unopened { Duration::ZERO } else { self.timing.config().idle_interval };
         match awaited_since {
-            Some(voted_at) => voted_at + self.timing.patience_with_voters(),
-            None => progressed_at + pause + self.timing.patience(),
+            Some(voted_at) => voted_at + patience,
+            None => progressed_at + pause + patience,
         }
     }
 
@@ -135,19 +151,13 @@ impl Ordering {
             && self.safety.standing().committed_rank().round < self.turn.round
     }
 
-    /// A certificate that the leader has had for too long.
-    fn overdue_certificate(&mut self) -> Option<Certificate> {
+    /// The certificate that the leader has had for longest, and since when.
+    fn longest_waiting(&self) -> Option<(Timestamp, &Certificate)> {
         if self.collector? == self.me || self.is_lagging() {
             return None;
         }
-        // A leader whose blocks are slow to commit may have had to stop proposing.
-        let is_held_up = !self.turn.awaiting_commit.is_empty();
-        let patience =
-            if is_held_up { self.timing.patience_with_voters() } else { self.timing.patience() };
-        let margin = patience + self.committee.parameters().max_clock_skew();
-        let (since, _) = self.pool.longest_waiting(margin)?;
-        self.is_due(since + patience).then_some(())?;
-        self.pool.longest_waiting(margin).map(|(_, certificate)| certificate.clone())
+        let skew = self.committee.parameters().max_clock_skew();
+        self.pool.longest_waiting(self.timing.patience() + skew)
     }
 
     /// Everyone who gets the overdue certificate passes it on and times it, so that

@@ -36,6 +36,7 @@ use crate::ballots::Ballots;
 use crate::chain::Chain;
 use crate::intake::Intake;
 use crate::job::Task;
+use crate::overtime::Overtime;
 use crate::pool::Pool;
 use crate::safety::{Pledge, Safety};
 use crate::succession::Succession;
@@ -78,6 +79,7 @@ pub struct Ordering {
     greeting: Greeting,
     survey: Survey,
     timing: Timing,
+    overtime: Overtime,
     succession: Succession,
     suspects: Suspects,
     /// Those against whom evidence is being checked, or has been reported.
@@ -133,6 +135,7 @@ impl Ordering {
             greeting: Greeting::new(now),
             survey: Survey::new(&committee),
             timing: Timing::new(config, &committee),
+            overtime: Overtime::default(),
             succession: Succession::new(&committee, now),
             suspects: Suspects::default(),
             accused: SignerSet::default(),

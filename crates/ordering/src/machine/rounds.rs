@@ -7,6 +7,7 @@ use tidewater_protocol::{Height, Rank, Round, Timestamp, ValidatorIndex, Vote};
 use super::Ordering;
 use super::checking::Slot;
 use super::recovery::Recovery;
+use crate::lottery::Lottery;
 use crate::safety::Safety;
 
 /// All that is forgotten when a round ends.
@@ -77,9 +78,11 @@ impl Ordering {
             let last_committed = self.safety.standing().committed_rank().round;
             self.timing.on_round_failed(round.0.saturating_sub(last_committed.0));
             self.failed_rounds += u64::from(was_watching);
+            self.overtime.on_round_failed();
             self.pool.start_over();
             self.turn.progressed_at = self.now;
-            self.turn.recovery = Some(Recovery::new(self.now));
+            self.turn.recovery =
+                Some(Recovery::new(Lottery::new(&self.committee, round), self.now));
         }
         self.turn.leader = leader;
         self.turn.led_since = leader.map(|_| self.turn.led_since.unwrap_or(self.now));

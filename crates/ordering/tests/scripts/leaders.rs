@@ -192,3 +192,29 @@ fn l3_after_a_leader_has_failed_alive_the_next_one_does_not_try_its_friends() {
     network.run(ms(30_000));
     assert_eq!(network.failed_rounds(), failed_rounds + 1);
 }
+
+/// By luck alone, two liars of seven would win three rounds in a row in one recovery of 43.
+#[test]
+fn l5_in_a_small_committee_liars_spoil_at_most_f_rounds_in_a_row() {
+    let mut network = Network::local(7);
+    let liars = network.followers()[..2].to_vec();
+    let honest: Vec<u16> = (0..7).filter(|index| !liars.contains(index)).collect();
+    for _ in 0..200 {
+        let (liars, shown_to) = (liars.clone(), honest[0]);
+        let (round, failed_rounds) = (network.machine(0).status().round, network.failed_rounds());
+        network.meddle(move |letter| {
+            letter.is_lost = liars.contains(&letter.from)
+                && match letter.message {
+                    Message::Proposal(_) => letter.to != shown_to,
+                    Message::Vote(_) | Message::CommitVote(_) => true,
+                    _ => false,
+                };
+        });
+        for &from in &honest[..3] {
+            network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+        }
+        network.run(ms(10));
+        network.order_within(ms(3_500), honest[0]);
+        assert!((1..=3).contains(&(network.failed_rounds() - failed_rounds)));
+    }
+}

@@ -18,7 +18,10 @@ use crate::agent::Agent;
 use crate::regent::{BLOCK_INTERVAL, Regent};
 
 /// How long certificates can be kept out under the usual patience, and under the longer one.
-const HOLDS: [Duration; 2] = [Duration::from_millis(450), Duration::from_millis(1_900)];
+const USUAL_HOLD: Duration = Duration::from_millis(450);
+const LONGER_HOLD: Duration = Duration::from_millis(1_900);
+/// In a smaller committee, ignoring pings earns no longer patience.
+const LEAST_SIZE_FOR_LONGER_HOLD: usize = 29;
 
 #[derive(Default)]
 pub struct Stall {
@@ -60,9 +63,9 @@ impl Tactic for Stall {
         self.engaged_at.get_or_insert(agent.now);
         let round = honest.status().ordering.round;
         self.regent.enter(round);
-        // The liars cannot see which patience is in force, so each run bets on one, both for the
-        // leader that springs the trap and for those that follow it.
-        let hold = HOLDS[agent.agreed_choice(u64::from(round == self.recovery), HOLDS.len())];
+        let is_indulged =
+            round != self.recovery && agent.committee().size() >= LEAST_SIZE_FOR_LONGER_HOLD;
+        let hold = if is_indulged { LONGER_HOLD } else { USUAL_HOLD };
         if round <= self.spoiled {
             return Some(BLOCK_INTERVAL);
         }

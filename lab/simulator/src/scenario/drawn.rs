@@ -23,17 +23,20 @@ const ACCIDENTS: [FaultKind; 11] = [
     ClockSkew,
 ];
 const LOST_MEMORY: [FaultKind; 3] = [Wipe, Rollback, CorruptDisk];
-const LIES: [FaultKind; 15] = [
+const LIES: [FaultKind; 18] = [
     Withhold,
     SwapData,
     SwapData,
     Flood,
     FloodWithinCap,
+    JunkParcels,
     Replay,
     Forge,
     Censor,
     SilentLeader,
     SlowLeader,
+    StretchPatience,
+    Stall,
     SplitVotes,
     SplitVotes,
     Equivocate,
