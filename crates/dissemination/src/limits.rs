@@ -43,7 +43,7 @@ impl Default for Config {
 const NETWORK_BATCH_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The rate cap allows one transfer for each so many bytes.
-const CAP_BYTES_PER_TRANSFER: u64 = 400;
+pub(crate) const CAP_BYTES_PER_TRANSFER: u64 = 400;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {

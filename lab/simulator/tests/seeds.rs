@@ -108,3 +108,14 @@ fn a_flooder_that_keeps_within_its_cap_fills_it_and_is_never_muted() {
     let (mutes, share_of_cap) = flood("flood-within-cap");
     assert!(mutes == 0 && share_of_cap > 0.9, "{mutes} mutes, {share_of_cap} of the cap");
 }
+
+#[test]
+fn leaders_that_stretch_the_patience_drag_only_for_a_while() {
+    let situation = Situation::named("leaders-stretch-patience").unwrap();
+    let mut scenario = situation.scenario(31, 0);
+    scenario.workload.seconds = 45.0;
+    let run = situation.simulate(&scenario, None);
+    assert_eq!(run.violations, []);
+    assert!(run.latencies(6.0..8.0).all(|latency| latency.as_millis() > 1_500), "nobody dragged");
+    assert!(run.latencies(8.0..45.0).any(|latency| latency.as_millis() < 1_000));
+}

@@ -7,6 +7,7 @@ mod checkers;
 mod hand_off;
 mod own_batches;
 mod sealing;
+mod spare;
 mod window;
 
 use std::collections::HashSet;
@@ -21,6 +22,7 @@ use self::appetites::Appetites;
 use self::checkers::Checkers;
 use self::hand_off::HandOff;
 pub(crate) use self::own_batches::OwnBatches;
+use self::spare::Spare;
 use self::window::Window;
 use crate::action::Step;
 use crate::limits::Limits;
@@ -55,6 +57,7 @@ pub(crate) struct Author {
     in_flight: HashSet<TransferId>,
     window: Window,
     rate: RateCap,
+    spare: Spare,
     sealed_at: Timestamp,
 }
 
@@ -74,6 +77,7 @@ impl Author {
             in_flight: HashSet::new(),
             window: Window::default(),
             rate: RateCap::for_sealing(now, limits),
+            spare: Spare::new(limits),
             sealed_at: Timestamp(0),
         }
     }
@@ -124,8 +128,10 @@ impl Author {
 
     /// Takes on the checking of a parcel, but only out of spare capacity: its
     /// sender has other authors to turn to, and our own clients do not (D18).
-    pub fn reserve_for_parcel(&mut self, limits: &Limits, size_bytes: u64) -> bool {
-        let has_room = self.queued_bytes() < limits.spare_bytes().min(self.room_bytes(limits))
+    pub fn reserve_for_parcel(&mut self, step: &Step, size_bytes: u64) -> bool {
+        let limits = &step.limits;
+        let has_room = self.spare.is_left(step.now)
+            && self.queued_bytes() < limits.spare_bytes().min(self.room_bytes(limits))
             && self.checking_bytes < MOST_CHECKING_BYTES.min(2 * limits.spare_bytes());
         if has_room {
             self.checking_bytes += size_bytes;

@@ -42,6 +42,7 @@ impl Author {
         self.hand_off_excess(step, presence, is_due);
         let batch = is_due.then(|| self.seal(step, committee))??;
         self.rate.spend(step.now, batch.header());
+        self.spare.spend(step.now, batch.header());
         self.allowance.saw_batch(&limits, batch.header(), presence.live_validators(step.now));
         Some(batch)
     }

@@ -56,7 +56,7 @@ impl Situation {
         situation("glut", glut, memory_is_flat),
         situation("flood", flood, survived_flood),
         situation("flood-within-cap", |it| at_peak(it, FloodWithinCap), stayed_bearable),
-        situation("junk-parcels", |it| at_peak(it, JunkParcels), stayed_bearable),
+        situation("junk-parcels", |it| at_peak(it, JunkParcels), kept_spare_capacity),
         situation("overload", overload, degraded_gracefully),
         situation("hot-spot", hot_spot, spread_evenly),
         situation("hot-quarter", hot_quarter, stayed_quick),
@@ -308,6 +308,15 @@ fn stayed_quick(scenario: &Scenario, run: &Run) -> Vec<Figure> {
 fn stayed_bearable(scenario: &Scenario, run: &Run) -> Vec<Figure> {
     let mut figures = all_acked(scenario, run);
     figures.push(Figure("p99_s_after_warm_up", latency_s(run, 5.0..f64::MAX, 0.99), 0.0..3.0));
+    figures
+}
+
+fn kept_spare_capacity(scenario: &Scenario, run: &Run) -> Vec<Figure> {
+    let batches = run.chain.iter().flat_map(|block| block.certificates());
+    let ordered_bytes: f64 = batches.map(|it| f64::from(it.statement.size_bytes)).sum();
+    let capacity_bytes = capacity_per_s(scenario) * TRANSFER_BYTES * run.duration.as_secs_f64();
+    let mut figures = stayed_bearable(scenario, run);
+    figures.push(Figure("ordered_over_capacity", ordered_bytes / capacity_bytes, 0.0..0.7));
     figures
 }
 

@@ -1,0 +1,34 @@
+//! How much of our rate cap is to be had by peers that hand us parcels (D18).
+//!
+//! A liar's junk looks like a busy bank's transfers, and goes out under our name. If it could fill
+//! every honest author's cap, the committee would carry twice what its machines are sized for.
+
+use std::time::Duration;
+
+use tidewater_protocol::{BatchHeader, Timestamp};
+
+use crate::bucket::Bucket;
+use crate::limits::{CAP_BYTES_PER_TRANSFER, Limits};
+
+/// What we have authored counts for about this long, whether it was little or much.
+const MEMORY: Duration = Duration::from_millis(500);
+
+/// We help while all that we author stays within two thirds of the cap.
+pub(crate) struct Spare(Bucket);
+
+impl Spare {
+    pub fn new(limits: &Limits) -> Self {
+        Self(Bucket::new((limits.rate_bytes_per_s * 2).div_ceil(3), MEMORY))
+    }
+
+    pub fn is_left(&self, now: Timestamp) -> bool {
+        self.0.opens_at() <= now
+    }
+
+    pub fn spend(&mut self, now: Timestamp, header: &BatchHeader) {
+        if self.0.opens_at() <= now + MEMORY {
+            let by_count = u64::from(header.transfer_count) * CAP_BYTES_PER_TRANSFER;
+            self.0.spend(now, by_count.max(header.size_bytes.into()));
+        }
+    }
+}
