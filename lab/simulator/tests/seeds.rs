@@ -113,9 +113,9 @@ fn a_flooder_that_keeps_within_its_cap_fills_it_and_is_never_muted() {
 fn leaders_that_stretch_the_patience_drag_only_for_a_while() {
     let situation = Situation::named("leaders-stretch-patience").unwrap();
     let mut scenario = situation.scenario(31, 0);
-    scenario.workload.seconds = 45.0;
+    (scenario.workload.rate_per_s, scenario.workload.seconds) = (50.0, 45.0);
     let run = situation.simulate(&scenario, None);
     assert_eq!(run.violations, []);
-    assert!(run.latencies(6.0..8.0).all(|latency| latency.as_millis() > 1_500), "nobody dragged");
-    assert!(run.latencies(8.0..45.0).any(|latency| latency.as_millis() < 1_000));
+    assert!(run.latencies(6.0..10.0).all(|latency| latency.as_millis() > 1_500), "nobody dragged");
+    assert!(run.latencies(10.0..45.0).any(|latency| latency.as_millis() < 1_000));
 }

@@ -20,7 +20,7 @@ const TRANSFER_BYTES: usize = 400;
 /// Each author may send two batches in this time for each validator (D6).
 const INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(1);
 /// Together with the honest machine's own burst, this stays within what peers allow.
-const MOST_SAVED: Duration = Duration::from_secs(1);
+const MOST_SAVED: Duration = Duration::from_millis(100);
 /// What one thread can sign beside its other work. At 100 validators that is the whole flood.
 const FRESH_PER_S: f64 = 5_000.0;
 
@@ -66,8 +66,9 @@ impl Tactic for FloodWithinCap {
     fn strike(&mut self, agent: &mut Agent, _: &dyn Machine) -> Option<Duration> {
         let saved_s = agent.now.since(self.bytes_paid_at).min(MOST_SAVED).as_secs_f64();
         let largest_bytes = agent.committee().parameters().max_batch_bytes as usize;
-        let size_bytes = largest_bytes.min((saved_s * rate_bytes_per_s(agent)) as usize);
-        if size_bytes >= TRANSFER_BYTES && self.batches_paid_at <= agent.now {
+        let saved_bytes = (saved_s * rate_bytes_per_s(agent)) as usize;
+        let size_bytes = saved_bytes.clamp(TRANSFER_BYTES, largest_bytes);
+        if self.bytes_paid_at.max(self.batches_paid_at) <= agent.now {
             let fresh_count = FRESH_PER_S * size_bytes as f64 / rate_bytes_per_s(agent);
             let transfers = self.ballast.take(agent, size_bytes, fresh_count.ceil() as usize);
             let batch = agent.seal(transfers);
