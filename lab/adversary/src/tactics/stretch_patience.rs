@@ -16,11 +16,14 @@ use crate::regent::{BLOCK_INTERVAL, Regent};
 
 /// With a round trip and a block interval, this is just within 2.25 s.
 const DELAY: Duration = Duration::from_millis(1_750);
+/// The delay grows by this with each block, so that the flow of receipts never stops.
+const DELAY_STEP: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct StretchPatience {
     engaged_at: Option<Timestamp>,
     regent: Regent,
+    delay: Duration,
 }
 
 impl Tactic for StretchPatience {
@@ -46,7 +49,9 @@ impl Tactic for StretchPatience {
     fn strike(&mut self, agent: &mut Agent, honest: &dyn Machine) -> Option<Duration> {
         self.engaged_at.get_or_insert(agent.now);
         self.regent.enter(honest.status().ordering.round);
-        if let Some(proposal) = self.regent.propose(agent, DELAY) {
+        let delay = std::mem::take(&mut self.delay);
+        if let Some(proposal) = self.regent.propose(agent, delay) {
+            self.delay = DELAY.min(delay + DELAY_STEP);
             agent.send(agent.everyone(), Message::Ordering(Proposal(proposal)));
             agent.count(KIND, "blocks of old certificates");
         }
