@@ -69,10 +69,7 @@ impl Job {
                 size_bytes: parcel.size_bytes(),
                 transfers: check_parcel(parcel.transfers, committee),
             },
-            Work::List(batch) => Finding::Listed {
-                digest: batch.digest(),
-                ids: batch.transfers().map(|transfer| transfer.id()).collect(),
-            },
+            Work::List(batch) => Finding::Listed { digest: batch.digest(), ids: batch.ids() },
         })
     }
 

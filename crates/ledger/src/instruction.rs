@@ -20,14 +20,13 @@ pub struct Instruction {
 impl Instruction {
     /// A batch's instructions, in order. This hashes every transfer.
     pub fn all_of(batch: &Batch) -> Vec<Self> {
-        batch.transfers().map(|transfer| Self::from(&transfer)).collect()
+        let transfers: Vec<_> = batch.transfers().collect();
+        Transfer::ids(&transfers).into_iter().zip(&transfers).map(Self::new).collect()
     }
-}
 
-impl From<&Transfer> for Instruction {
-    fn from(transfer: &Transfer) -> Self {
+    fn new((id, transfer): (TransferId, &Transfer)) -> Self {
         Self {
-            id: transfer.id(),
+            id,
             sender: transfer.sender(),
             payee: transfer.payee(),
             currency: transfer.currency(),

@@ -29,7 +29,7 @@ impl ExecutedBatch {
             let position = first_position + entries.len() as u64;
             entries.extend(line.outcome().map(|outcome| LogEntry { id, position, outcome }));
         }
-        let tree = MerkleTree::new(entries.iter().map(LogEntry::leaf).collect());
+        let tree = MerkleTree::new(LogEntry::leaves(&entries));
         Self { entries, tree }
     }
 

@@ -17,6 +17,11 @@ impl Digest {
         Self(Sha256::digest(bytes).into())
     }
 
+    /// SHA-256 of each, which takes about half as long as asking for each alone.
+    pub fn sha256_of_each(messages: &[impl AsRef<[u8]>]) -> Vec<Self> {
+        tidewater_sha256::of_each(messages).into_iter().map(Self).collect()
+    }
+
     /// BLAKE3, several times faster on large inputs.
     pub fn blake3(bytes: &[u8]) -> Self {
         Self(blake3::hash(bytes).into())

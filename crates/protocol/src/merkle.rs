@@ -13,10 +13,14 @@ pub(crate) const LEAF_PREFIX: u8 = 0;
 const INNER_PREFIX: u8 = 1;
 
 fn join(left: &Digest, right: &Digest) -> Digest {
+    Digest::sha256(&inner_node(left, right))
+}
+
+fn inner_node(left: &Digest, right: &Digest) -> [u8; 65] {
     let mut bytes = [INNER_PREFIX; 65];
     bytes[1..33].copy_from_slice(&left.0);
     bytes[33..].copy_from_slice(&right.0);
-    Digest::sha256(&bytes)
+    bytes
 }
 
 /// A tree with all of its nodes, from which any path can be read.
@@ -32,8 +36,8 @@ impl MerkleTree {
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
             let (pairs, unpaired) = level.as_chunks::<2>();
-            let parents = pairs.iter().map(|[left, right]| join(left, right));
-            levels.push(parents.chain(unpaired.iter().copied()).collect());
+            let nodes: Vec<_> = pairs.iter().map(|[left, right]| inner_node(left, right)).collect();
+            levels.push([&Digest::sha256_of_each(&nodes), unpaired].concat());
         }
         Self { levels }
     }

@@ -82,11 +82,20 @@ pub struct LogEntry {
 impl LogEntry {
     /// The entry's hash in the results tree.
     pub fn leaf(&self) -> Digest {
+        Digest::sha256(&self.leaf_bytes())
+    }
+
+    /// The [`Self::leaf`] of each, hashed side by side.
+    pub fn leaves(entries: &[Self]) -> Vec<Digest> {
+        Digest::sha256_of_each(&entries.iter().map(Self::leaf_bytes).collect::<Vec<_>>())
+    }
+
+    fn leaf_bytes(&self) -> [u8; 42] {
         let mut bytes = [LEAF_PREFIX; 42];
         bytes[1..33].copy_from_slice(&self.id.0);
         bytes[33..41].copy_from_slice(&self.position.0.to_le_bytes());
         bytes[41] = self.outcome.code();
-        Digest::sha256(&bytes)
+        bytes
     }
 }
 

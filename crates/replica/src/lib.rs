@@ -23,6 +23,7 @@ mod recovery;
 mod shared;
 mod snapshot;
 mod sweep;
+mod upcoming;
 mod votes;
 mod writer;
 

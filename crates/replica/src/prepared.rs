@@ -1,6 +1,6 @@
-//! The half of executing a block that needs no ledger: reading its batches and hashing their
-//! transfers. Another thread can do it for the next block while the executor is on this one,
-//! which matters when there is a backlog, as after a restart.
+//! The half of executing a block that needs no ledger: finding its batches' instructions. After a
+//! restart, or behind a long backlog, that means reading and hashing them. Another thread can do it
+//! for the next block while the executor is on this one.
 
 use std::sync::Arc;
 

@@ -15,6 +15,7 @@ use tidewater_validator::Restored;
 
 use crate::shared::{Shared, unless_fatal};
 use crate::snapshot::{Schedule, State};
+use crate::upcoming::Upcoming;
 use crate::{Executor, Keeper, LogWriter, Reader, VoteWriter, snapshot};
 
 /// The most blocks and certificates to load. There are far fewer after a snapshot, unless the
@@ -74,6 +75,7 @@ impl Replica {
         let schedule = Schedule::new(config.snapshot_interval_bytes, head.timestamp);
         let shared = Arc::new(Shared {
             committee,
+            upcoming: Upcoming::new(store.options().cache_bytes / 4),
             store,
             ledger: RwLock::new(ledger),
             fresh: RwLock::default(),

@@ -13,6 +13,7 @@ use tidewater_validator::{Missing, RecordsWanted};
 use crate::fresh::FreshBlocks;
 use crate::record::Record;
 use crate::snapshot::{Installing, Pinned};
+use crate::upcoming::Upcoming;
 
 /// Anything beyond this is reported by the next reader to meet it.
 const MAX_MISSING: usize = 4_096;
@@ -23,6 +24,8 @@ const MAX_DAMAGED_STRETCH: u64 = 1_024;
 pub(crate) struct Shared {
     pub committee: Arc<Committee>,
     pub store: Store,
+    /// Filled by the log writer, and emptied as blocks are prepared.
+    pub upcoming: Upcoming,
     /// Written by the executor, one batch at a time. The keeper only unpins it.
     pub ledger: RwLock<Ledger>,
     /// The executor adds blocks, and their signatures are added as they come.
@@ -92,8 +95,9 @@ impl Shared {
 
     /// A batch, ready to execute. The executor itself reports one that is lost.
     pub fn instructions(&self, certificate: &Certificate) -> Option<Vec<Instruction>> {
-        let batch = self.found(self.store.batch(certificate.statement.digest()))?;
-        Some(Instruction::all_of(&batch))
+        let digest = certificate.statement.digest();
+        let from_store = || self.found(self.store.batch(digest)).as_ref().map(Instruction::all_of);
+        self.upcoming.take(&digest).or_else(from_store)
     }
 
     /// A committed block. One that is only waiting to be written is not reported.

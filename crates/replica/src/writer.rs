@@ -48,6 +48,7 @@ impl LogWriter {
                 Write::Release(digests) => {
                     // A batch that fails to be released only wastes its space.
                     for digest in digests {
+                        self.shared.upcoming.take(&digest);
                         unless_fatal(store.release(digest))?;
                     }
                 }
@@ -63,6 +64,9 @@ impl LogWriter {
             return Ok(None);
         }
         let synced = unless_fatal(self.shared.store.write_batches(batches))?.is_some();
+        if synced {
+            batches.iter().for_each(|batch| self.shared.upcoming.add(batch));
+        }
         let batches = batches.iter().map(Batch::digest).collect();
         Ok(Some(Written { synced, batches, ..Written::default() }))
     }

@@ -47,6 +47,11 @@ impl Store {
         Ok(Self { log: Arc::new(log), cache, recovery })
     }
 
+    /// What it was opened with.
+    pub fn options(&self) -> &Options {
+        self.log.options()
+    }
+
     /// What opening had to do.
     pub fn recovery(&self) -> Recovery {
         self.recovery
