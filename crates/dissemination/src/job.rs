@@ -69,7 +69,10 @@ impl Job {
                 size_bytes: parcel.size_bytes(),
                 transfers: check_parcel(parcel.transfers, committee),
             },
-            Work::List(batch) => Finding::Listed { digest: batch.digest(), ids: batch.ids() },
+            Work::List(batch) => Finding::Listed {
+                digest: batch.digest(),
+                ids: batch.transfers().map(|transfer| transfer.id()).collect(),
+            },
         })
     }
 

@@ -20,13 +20,14 @@ pub struct Instruction {
 impl Instruction {
     /// A batch's instructions, in order. This hashes every transfer.
     pub fn all_of(batch: &Batch) -> Vec<Self> {
-        let transfers: Vec<_> = batch.transfers().collect();
-        Transfer::ids(&transfers).into_iter().zip(&transfers).map(Self::new).collect()
+        batch.transfers().map(|transfer| Self::from(&transfer)).collect()
     }
+}
 
-    fn new((id, transfer): (TransferId, &Transfer)) -> Self {
+impl From<&Transfer> for Instruction {
+    fn from(transfer: &Transfer) -> Self {
         Self {
-            id,
+            id: transfer.id(),
             sender: transfer.sender(),
             payee: transfer.payee(),
             currency: transfer.currency(),

@@ -5,7 +5,7 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use tidewater_protocol::{Certificate, Digest, Transfer, TransferOrder, ValidatorIndex};
+use tidewater_protocol::{Certificate, Digest, TransferOrder, ValidatorIndex};
 use tidewater_testkit::{START, TestNetwork};
 
 /// The quickest of several runs, which is the one least disturbed.
@@ -29,7 +29,6 @@ fn main() {
         report(&name, count, || verifier.verify_transfers(&transfers[..count]));
     }
     report("name a transfer", 1_024, || transfers.iter().map(|it| it.id()).collect::<Vec<_>>());
-    report("name transfers, 150 at once", 150, || Transfer::ids(&transfers[..150]));
     let batch = network.batch(0, START, &transfers[..150]);
     report("hash a payload of 75 KB", 1, || Digest::blake3(batch.payload()));
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::codec::{self, byte_string};
 use crate::{
     Certified, Committee, Digest, Kind, SignerSet, Statement, Threshold, Timestamp, Transfer,
-    TransferError, TransferId, ValidatorIndex,
+    TransferError, ValidatorIndex,
 };
 
 byte_string! {
@@ -202,11 +202,6 @@ impl Batch {
         let mut rest = self.payload.clone();
         (0..self.header.transfer_count)
             .map(move |_| Transfer::split_from(&mut rest).expect("checked when the batch was made"))
-    }
-
-    /// The transfers' names, in order. Each call hashes them all.
-    pub fn ids(&self) -> Vec<TransferId> {
-        Transfer::ids(&self.transfers().collect::<Vec<_>>())
     }
 
     /// Checks everything but the senders' signatures.

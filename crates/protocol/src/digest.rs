@@ -1,6 +1,8 @@
 //! Hashes: SHA-256 for what clients check, BLAKE3 for the bulk that validators check.
 
 use borsh::BorshSerialize;
+use commonware_cryptography::Hasher as _;
+use commonware_parallel::Sequential;
 use sha2::{Digest as _, Sha256};
 
 use crate::codec::{self, byte_string};
@@ -17,9 +19,10 @@ impl Digest {
         Self(Sha256::digest(bytes).into())
     }
 
-    /// SHA-256 of each, which takes about half as long as asking for each alone.
-    pub fn sha256_of_each(messages: &[impl AsRef<[u8]>]) -> Vec<Self> {
-        tidewater_sha256::of_each(messages).into_iter().map(Self).collect()
+    /// SHA-256 of each. With AVX-512, sixteen are hashed side by side.
+    pub(crate) fn sha256_of_each<const SIZE: usize>(messages: &[[u8; SIZE]]) -> Vec<Self> {
+        let digests = commonware_cryptography::Sha256::hash_many(messages, &Sequential);
+        digests.into_iter().map(|digest| Self(digest.0)).collect()
     }
 
     /// BLAKE3, several times faster on large inputs.

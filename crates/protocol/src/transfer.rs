@@ -193,20 +193,9 @@ impl Transfer {
 
     /// The transfer's name. Each call hashes the transfer.
     pub fn id(&self) -> TransferId {
-        self.id_with(Digest::sha256(self.signed_bytes()))
-    }
-
-    /// The [`Self::id`] of each, hashed side by side.
-    pub fn ids(transfers: &[Self]) -> Vec<TransferId> {
-        let signed: Vec<_> = transfers.iter().map(Self::signed_bytes).collect();
-        let hashes = Digest::sha256_of_each(&signed);
-        transfers.iter().zip(hashes).map(|(transfer, hash)| transfer.id_with(hash)).collect()
-    }
-
-    fn id_with(&self, hash: Digest) -> TransferId {
         let mut id = [0; 32];
         id[..8].copy_from_slice(&self.deadline().0.to_be_bytes());
-        id[8..].copy_from_slice(&hash.0[..24]);
+        id[8..].copy_from_slice(&Digest::sha256(self.signed_bytes()).0[..24]);
         TransferId(id)
     }
 

@@ -55,7 +55,7 @@ impl Dissemination {
         self.step(now, out, |this, step| {
             let digest = batch.digest();
             if this.holdings.get(&digest).is_some_and(|held| held.stage() == Stage::Uncertified) {
-                let ids = batch.ids();
+                let ids = batch.transfers().map(|transfer| transfer.id()).collect();
                 this.author.adopt(batch, ids);
                 this.start_signing(step, &digest);
             }

@@ -154,7 +154,7 @@ impl Door {
     ) -> Vec<Sound> {
         let latest_deadline = self.clock.now() + self.committee.parameters().max_deadline_ahead();
         let mut sound = Vec::with_capacity(submission.transfers.len());
-        for (id, verdict) in Transfer::ids(&submission.transfers).into_iter().zip(verdicts) {
+        for (id, verdict) in submission.transfers.iter().map(Transfer::id).zip(verdicts) {
             match verdict {
                 Err(error) => self.refuse(id, &submission.answers, error.into()),
                 Ok(_) if id.deadline() > latest_deadline => {

@@ -133,8 +133,11 @@ impl History {
             let batch = self.shared.batch(certificate).ok_or(ReadError::Behind)?;
             let stored = &block.record.batches[place.index];
             let (transfers, lines): (Vec<_>, Vec<_>) = stored.logged(&batch).unzip();
-            let executed =
-                ExecutedBatch::new(place.first_position, Transfer::ids(&transfers), &lines);
+            let executed = ExecutedBatch::new(
+                place.first_position,
+                transfers.iter().map(Transfer::id),
+                &lines,
+            );
             assert_eq!(executed.root(), stored.root, "a stored batch must give its stored root");
             Ok(Arc::new(StoredBatch { block: block.clone(), place, transfers, lines, executed }))
         })
