@@ -197,6 +197,11 @@ impl Batch {
         &self.payload
     }
 
+    /// The batch's encoding is this, and then its payload.
+    pub fn encoding_before_payload(&self) -> Vec<u8> {
+        codec::encode(&(&self.header, self.header.size_bytes))
+    }
+
     /// The transfers, in order. Each keeps the whole payload in memory.
     pub fn transfers(&self) -> impl ExactSizeIterator<Item = Transfer> + use<> {
         let mut rest = self.payload.clone();

@@ -5,6 +5,7 @@
 //! look-alike records cannot have them believed when a scan searches on past damage.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use tidewater_protocol::codec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -125,15 +126,22 @@ pub struct Record {
     pub key: Key,
     pub tag: u64,
     pub body: Vec<u8>,
+    /// More of the body, shared and not copied. A record that was read has it all in `body`.
+    pub bulk: Bytes,
 }
 
 impl Record {
     pub fn new(key: Key, body: Vec<u8>) -> Self {
-        Self { key, tag: 0, body }
+        Self { key, tag: 0, body, bulk: Bytes::new() }
     }
 
     pub fn encoding(key: Key, value: &impl BorshSerialize) -> Self {
         Self::new(key, codec::encode(value))
+    }
+
+    /// Its size in a file, without padding.
+    pub fn size_bytes(&self) -> usize {
+        HEADER_BYTES + self.body.len() + self.bulk.len()
     }
 
     /// The record that `bytes` holds from its start, if it was written at `offset`.
@@ -142,7 +150,7 @@ impl Record {
         let body_bytes = seal.checked_body(&header, &bytes)?.len();
         bytes.drain(..HEADER_BYTES);
         bytes.truncate(body_bytes);
-        Some(Self { key: header.key, tag: header.tag, body: bytes })
+        Some(Self { tag: header.tag, ..Self::new(header.key, bytes) })
     }
 }
 

@@ -99,11 +99,12 @@ impl RecordWriter {
     /// The write is padded to the disk's alignment, so no later one touches its blocks: a torn
     /// write cannot harm what was synced before it.
     pub fn append(&mut self, records: &[&Record]) -> Result<Vec<Extent>, Error> {
-        let extents = self.encode(records);
+        let (start, extents) = self.encode(records);
+        let bytes = &self.buffer[start..];
         let RecordFile { name, file, .. } = &self.file;
-        match self.volume.write("append to", name, || file.append(&self.buffer)) {
+        match self.volume.write("append to", name, || file.append(bytes)) {
             Ok(()) => {
-                self.size_bytes += self.buffer.len() as u64;
+                self.size_bytes += bytes.len() as u64;
                 Ok(extents)
             }
             Err(Error::Full) => self.file.cut(&self.volume, self.size_bytes).and(Err(Error::Full)),
@@ -117,30 +118,42 @@ impl RecordWriter {
         Ok(())
     }
 
-    /// Lays `records` out in the buffer as they will lie at the end of the file.
-    fn encode(&mut self, records: &[&Record]) -> Vec<Extent> {
-        let seal = self.file.seal;
-        let unpadded: usize = records.iter().map(|record| HEADER_BYTES + record.body.len()).sum();
-        let padded = unpadded.next_multiple_of(self.file.file.alignment_bytes());
-        let mut extents = Vec::with_capacity(records.len());
+    /// Lays `records` out as they will lie at the end of the file, and says where in the buffer
+    /// they start. That is on the disk's alignment, so that it can take them without a copy.
+    fn encode(&mut self, records: &[&Record]) -> (usize, Vec<Extent>) {
+        let alignment_bytes = self.file.file.alignment_bytes();
+        let unpadded: usize = records.iter().map(|record| record.size_bytes()).sum();
+        let padded = unpadded.next_multiple_of(alignment_bytes);
         self.buffer.clear();
-        self.buffer.reserve(padded);
+        self.buffer.reserve(alignment_bytes + padded);
+        let address = self.buffer.as_ptr().addr();
+        let start = address.next_multiple_of(alignment_bytes) - address;
+        self.buffer.resize(start, 0);
+        let mut extents = Vec::with_capacity(records.len());
         for (index, record) in records.iter().enumerate() {
-            let offset = self.size_bytes + self.buffer.len() as u64;
-            let padding = if index + 1 == records.len() { padded - unpadded } else { 0 };
-            let header = Header {
-                key: record.key,
-                follows_sync: offset == self.synced_bytes,
-                padding_bytes: padding.try_into().expect("alignment is at most 64 KiB"),
-                body_bytes: record.body.len().try_into().expect("a record is under 4 GiB"),
-                tag: record.tag,
-                body_checksum: seal.body_checksum(&record.body),
-            };
-            self.buffer.extend_from_slice(&seal.encode_header(&header, offset));
-            self.buffer.extend_from_slice(&record.body);
-            extents.push(Extent::of(&header, offset));
+            let offset = self.size_bytes + (self.buffer.len() - start) as u64;
+            let padding_bytes = if index + 1 == records.len() { padded - unpadded } else { 0 };
+            extents.push(self.encode_one(record, offset, padding_bytes));
         }
-        self.buffer.resize(padded, 0);
-        extents
+        self.buffer.resize(start + padded, 0);
+        (start, extents)
+    }
+
+    fn encode_one(&mut self, record: &Record, offset: u64, padding_bytes: usize) -> Extent {
+        let (seal, start) = (self.file.seal, self.buffer.len());
+        for part in [&[0; HEADER_BYTES], &record.body[..], &record.bulk[..]] {
+            self.buffer.extend_from_slice(part);
+        }
+        let (header_place, body) = self.buffer[start..].split_at_mut(HEADER_BYTES);
+        let header = Header {
+            key: record.key,
+            follows_sync: offset == self.synced_bytes,
+            padding_bytes: padding_bytes.try_into().expect("alignment is at most 64 KiB"),
+            body_bytes: body.len().try_into().expect("a record is under 4 GiB"),
+            tag: record.tag,
+            body_checksum: seal.body_checksum(body),
+        };
+        header_place.copy_from_slice(&seal.encode_header(&header, offset));
+        Extent::of(&header, offset)
     }
 }

@@ -163,6 +163,9 @@ impl DirectWriter {
     }
 
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
+        if bytes.as_ptr().addr().is_multiple_of(BLOCK_BYTES) {
+            return (&self.file).write_all(bytes);
+        }
         let mut scratch = self.scratch.lock();
         for part in bytes.chunks(DIRECT_WRITE_BYTES) {
             // The kernel wants the memory aligned too, so leave room to slide to a boundary.

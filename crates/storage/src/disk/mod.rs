@@ -57,7 +57,8 @@ pub trait File: Send + Sync {
     /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
-    /// What the length of every append must be a multiple of.
+    /// What the length of every append must be a multiple of. Bytes whose address is one too may
+    /// be spared a copy.
     fn alignment_bytes(&self) -> usize;
 
     /// Adds to the end. After an error, some of the bytes may have been added.

@@ -23,7 +23,7 @@ pub(crate) use self::segments::FILE_PREFIX;
 use self::segments::Segments;
 use self::upkeep::Upkeep;
 use crate::index::{Entry, Index};
-use crate::record::{Extent, HEADER_BYTES, Kind, Location, Record};
+use crate::record::{Extent, Kind, Location, Record};
 use crate::record_file::RecordWriter;
 use crate::volume::Volume;
 use crate::{Error, Options};
@@ -109,7 +109,7 @@ impl Log {
     fn require_room(&self, group: &[&Record]) -> Result<(), Error> {
         let frees_space = group.iter().any(|record| record.key.kind == Kind::Release);
         let reserve_bytes = self.options.reserve_bytes / if frees_space { 4 } else { 2 };
-        let group_bytes: usize = group.iter().map(|record| HEADER_BYTES + record.body.len()).sum();
+        let group_bytes: usize = group.iter().map(|record| record.size_bytes()).sum();
         self.volume.require_space(reserve_bytes + group_bytes as u64)
     }
 

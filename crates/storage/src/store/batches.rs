@@ -30,7 +30,8 @@ impl Store {
         self.require_room_for_bulk(batches.iter().map(|batch| batch.payload().len() as u64).sum())?;
         let to_record = |batch: &Batch| Record {
             tag: batch.header().expiry.0,
-            ..Record::encoding(key(batch.digest()), batch)
+            bulk: batch.payload().clone(),
+            ..Record::new(key(batch.digest()), batch.encoding_before_payload())
         };
         self.log.write(&batches.iter().map(to_record).collect::<Vec<_>>())?;
         batches.iter().for_each(|batch| self.cache.add_written(batch));
