@@ -18,6 +18,7 @@ use hashbrown::HashMap;
 use rand::RngExt;
 
 use crate::SignedMessage;
+use crate::weighted_sum::WeightedSum;
 
 /// Points, each with the scalar `low + 2^128 × high`.
 pub(crate) struct Equation {
@@ -41,7 +42,7 @@ impl Equation {
         let mut base_sum = WeightedSum::default();
         let mut key_sums = HashMap::<_, WeightedSum>::with_capacity(batch.len());
         for ((signed, hash), &weight) in batch.iter().zip(hashes(&batch)).zip(&weights) {
-            let s = Option::from(Scalar::from_canonical_bytes(halves(signed)[1]))?;
+            let s = Some(halves(signed)[1]).filter(is_below_group_order)?;
             base_sum.add(weight, &s);
             key_sums.entry(&signed.key).or_default().add(weight, &hash);
         }
@@ -56,25 +57,9 @@ impl Equation {
     }
 }
 
-/// A sum of weights times scalars, as a whole number, so that it is reduced only once. Each
-/// product has 380 bits and there is room for 512.
-#[derive(Default)]
-struct WeightedSum([u64; 8]);
-
-impl WeightedSum {
-    fn add(&mut self, weight: i128, scalar: &Scalar) {
-        let scalar = bytemuck::cast::<_, [[u8; 8]; 4]>(scalar.to_bytes()).map(u64::from_le_bytes);
-        for (shift, factor) in [weight as u64, (weight >> 64) as u64].into_iter().enumerate() {
-            let (words, mut carry) = (scalar.into_iter().chain(std::iter::repeat(0)), 0);
-            for (sum, word) in self.0[shift..].iter_mut().zip(words) {
-                (*sum, carry) = factor.carrying_mul_add(word, *sum, carry);
-            }
-        }
-    }
-
-    fn reduce(&self) -> Scalar {
-        Scalar::from_bytes_mod_order_wide(&bytemuck::cast(self.0.map(u64::to_le_bytes)))
-    }
+/// Nearly every s is below 2^252, which the order is not.
+fn is_below_group_order(s: &[u8; 32]) -> bool {
+    s[31] < 0x10 || Scalar::from_canonical_bytes(*s).is_some().into()
 }
 
 /// R and s.
@@ -83,7 +68,7 @@ fn halves(signed: &SignedMessage) -> [[u8; 32]; 2] {
 }
 
 /// Each signature's h.
-fn hashes(batch: &[&SignedMessage]) -> impl Iterator<Item = Scalar> {
+fn hashes(batch: &[&SignedMessage]) -> impl Iterator<Item = [u8; 64]> {
     /// As many as are hashed side by side. Their copies stay in the nearest cache.
     const GROUP: usize = 8;
     let mut inputs: [Vec<u8>; GROUP] = Default::default();
@@ -96,7 +81,7 @@ fn hashes(batch: &[&SignedMessage]) -> impl Iterator<Item = Scalar> {
         }
         Sha512::hash_many(&inputs[..group.len()], &Sequential)
     });
-    digests.map(|digest| Scalar::from_bytes_mod_order_wide(&digest.0))
+    digests.map(|digest| digest.0)
 }
 
 /// The low half is read as signed, and the high half makes up for that.

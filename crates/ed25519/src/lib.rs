@@ -10,7 +10,7 @@
 //!
 //! | module | does |
 //! |---|---|
-//! | `equation` | turns signatures into points and scalars whose sum must vanish |
+//! | `equation`, `weighted_sum` | turn signatures into points and scalars whose sum must vanish |
 //! | `decode` | finds points from their encodings |
 //! | `sum` | adds up their multiples |
 //! | `point`, `field` | the curve's formulas, on one point in each lane |
@@ -26,6 +26,7 @@ mod field;
 mod number;
 mod point;
 mod sum;
+mod weighted_sum;
 
 use backend::Backend;
 use equation::Equation;

@@ -119,6 +119,18 @@ fn s_must_be_below_the_order_of_the_group() {
     assert!(!agreed_verdict(signed, &honest(10)));
 }
 
+/// With a key of small order any s can be made to fit, even those that no honest signer meets.
+#[test]
+fn the_largest_s_is_taken_and_the_next_is_not() {
+    let (key, largest) = (EIGHT_TORSION[0].compress().0, -Scalar::ONE);
+    let signature = join(EdwardsPoint::mul_base(&largest).compress().0, largest.to_bytes());
+    assert!(agreed_verdict(SignedMessage { key, signature, message: b"" }, &honest(10)));
+    let mut order = largest.to_bytes();
+    order[0] += 1;
+    let signature = join(key, order);
+    assert!(!agreed_verdict(SignedMessage { key, signature, message: b"" }, &honest(10)));
+}
+
 #[test]
 fn small_orders_and_unusual_spellings_get_the_reference_verdict() {
     let (encodings, company) = (odd_encodings(), honest(3));
