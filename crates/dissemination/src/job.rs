@@ -20,7 +20,13 @@ pub struct Outcome(pub(crate) Finding);
 
 pub(crate) enum Work {
     /// Check a pushed batch, if that is still wanted, and sign it if it is sound.
-    Check { header: BatchHeader, batch: Weak<Batch>, signer: Arc<dyn Signer> },
+    Check {
+        header: BatchHeader,
+        batch: Weak<Batch>,
+        signer: Arc<dyn Signer>,
+        /// Whether a joint check has already found its client signatures good.
+        is_well_signed: bool,
+    },
     /// Sign a batch that needs no check.
     Sign { header: BatchHeader, signer: Arc<dyn Signer> },
     /// Turn full tallies into certificates.
@@ -53,10 +59,12 @@ pub(crate) struct Assembled {
 impl Job {
     /// Does the work.
     pub fn run(self, committee: &Committee) -> Outcome {
+        let has_unchecked_signatures = self.unchecked_signatures() > 0;
         Outcome(match self.0 {
-            Work::Check { header, batch, signer } => {
+            Work::Check { header, batch, signer, .. } => {
                 let sign = |()| signer.share(committee, &header).signature;
-                let judge = |batch: Arc<Batch>| check(&batch, committee, signer.index()).map(sign);
+                let judge =
+                    |it: Arc<Batch>| check(&it, committee, has_unchecked_signatures).map(sign);
                 Finding::Checked { header, verdict: batch.upgrade().map(judge) }
             }
             Work::Sign { header, signer } => Finding::Signed {
@@ -105,9 +113,9 @@ impl fmt::Debug for Job {
     }
 }
 
-fn check(batch: &Batch, committee: &Committee, me: ValidatorIndex) -> Result<(), BatchError> {
+fn check(batch: &Batch, committee: &Committee, with_signatures: bool) -> Result<(), BatchError> {
     batch.check_fields(committee)?;
-    if batch.header().excused.contains(me) { Ok(()) } else { batch.check_signatures(committee) }
+    if with_signatures { batch.check_signatures(committee) } else { Ok(()) }
 }
 
 /// An honest forwarder has checked every transfer, so one bad one condemns the parcel.

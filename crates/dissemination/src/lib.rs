@@ -31,6 +31,7 @@ mod hogs;
 mod holdings;
 mod intake;
 mod job;
+mod joint_check;
 mod limits;
 mod machine;
 mod message;

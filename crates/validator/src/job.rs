@@ -43,6 +43,18 @@ impl Job {
         }
     }
 
+    /// How many client signatures [`Self::check_jointly`] could take off this job.
+    pub fn unchecked_signatures(&self) -> usize {
+        if let Self::Dissemination(job) = self { job.unchecked_signatures() } else { 0 }
+    }
+
+    /// Does part of these jobs' work in one go, for less. Each must still be run.
+    pub fn check_jointly<'a>(jobs: impl Iterator<Item = &'a mut Self>, committee: &Committee) {
+        let jobs =
+            jobs.filter_map(|it| if let Self::Dissemination(it) = it { Some(it) } else { None });
+        dissemination::Job::check_jointly(jobs, committee);
+    }
+
     /// The peer that brought this work upon us in bulk. Such jobs take turns by
     /// peer. The others, which every waiting transfer depends on, go first.
     pub fn origin(&self) -> Option<ValidatorIndex> {

@@ -154,7 +154,8 @@ impl Dissemination {
             } else {
                 let (header, batch) = (holding.header, Arc::downgrade(batch));
                 self.intake.check_started(&header);
-                step.run(Work::Check { header, batch, signer: self.signer.clone() });
+                let signer = self.signer.clone();
+                step.run(Work::Check { header, batch, signer, is_well_signed: false });
             }
         }
     }

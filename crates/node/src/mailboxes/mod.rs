@@ -12,7 +12,7 @@ use tidewater_validator::{Input, Read, VotingRecord, Write};
 use self::inbox::Inbox;
 pub(crate) use self::inbox::{Arrival, Checked, Hold, Ticket};
 use self::pools::Workers;
-pub(crate) use self::pools::{Pool, Task};
+pub(crate) use self::pools::{Task, Tasks};
 use crate::queues::{Closed, Fifo, Mailbox};
 
 /// What waits for each thread. See [`crate::queues`] for why none of it can grow without bound.

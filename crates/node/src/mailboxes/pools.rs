@@ -14,13 +14,23 @@ pub(crate) enum Task {
     Door,
 }
 
+impl Task {
+    pub(crate) fn job_mut(&mut self) -> Option<&mut Job> {
+        if let Self::Job(job, _) = self { Some(job) } else { None }
+    }
+
+    pub(crate) fn unchecked_signatures(&self) -> usize {
+        if let Self::Job(job, _) = self { job.unchecked_signatures() } else { 0 }
+    }
+}
+
 /// Tasks by the peer that caused them, and since when they wait.
-pub(crate) type Pool = Mailbox<Turns<Option<ValidatorIndex>, (Task, Instant)>>;
+pub(crate) type Tasks = Turns<Option<ValidatorIndex>, (Task, Instant)>;
 
 #[derive(Default)]
 pub(crate) struct Workers {
-    pub(crate) urgent: Pool,
-    pub(crate) bulk: Pool,
+    pub(crate) urgent: Mailbox<Tasks>,
+    pub(crate) bulk: Mailbox<Tasks>,
 }
 
 impl Workers {

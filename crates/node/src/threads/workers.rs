@@ -6,29 +6,66 @@
 
 use std::time::Instant;
 
-use tidewater_validator::Input;
+use tidewater_validator::{Input, Job};
 
 use super::Stop;
-use crate::mailboxes::{Pool, Task};
+use crate::mailboxes::{Task, Tasks};
 use crate::parts::Parts;
 use crate::queues::Turns;
 
+/// A worker takes further checks from the queue until it has this many client signatures. More
+/// would save little, and keep the first batch waiting and other workers idle.
+const ENOUGH_SIGNATURES: usize = 512;
+const MOST_TASKS_AT_ONCE: usize = 32;
+
 /// The life of a thread that checks proposals, votes, results and submissions.
 pub(crate) fn work_urgently(parts: &Parts) -> Result<(), Stop> {
-    work(parts, &parts.mailboxes.workers.urgent)
+    loop {
+        let (task, queued) = parts.mailboxes.workers.urgent.take(Turns::pop)?;
+        paced(parts, queued, || perform(parts, task, queued));
+    }
 }
 
 /// The life of a thread that checks peers' batches.
 pub(crate) fn work_in_bulk(parts: &Parts) -> Result<(), Stop> {
-    work(parts, &parts.mailboxes.workers.bulk)
+    let Parts { identity, mailboxes, metrics, .. } = parts;
+    let perform_all = |tasks: Vec<(Task, Instant)>| {
+        for (task, queued) in tasks {
+            paced(parts, queued, || perform(parts, task, queued));
+        }
+    };
+    loop {
+        let group = mailboxes.workers.bulk.take(take_group)?;
+        let (mut checks, others): (Vec<_>, _) =
+            group.into_iter().partition(|(task, _)| task.unchecked_signatures() > 0);
+        perform_all(others);
+        if let [(_, queued), _, ..] = checks[..] {
+            let jobs = checks.iter_mut().filter_map(|(task, _)| task.job_mut());
+            metrics.time_work("check-jointly", queued, || {
+                Job::check_jointly(jobs, &identity.committee)
+            });
+        }
+        perform_all(checks);
+    }
 }
 
-fn work(parts: &Parts, pool: &Pool) -> Result<(), Stop> {
-    loop {
-        let (task, queued) = pool.take(Turns::pop)?;
-        if let Some(pace) = parts.pacer.watch(queued, || perform(parts, task, queued)) {
-            parts.mailboxes.tell_core(Input::Pace(pace), None);
-        }
+/// The next task, and if it checks signatures, those whose turns follow. It waits for none.
+fn take_group(tasks: &mut Tasks) -> Option<Vec<(Task, Instant)>> {
+    let mut group = vec![tasks.pop()?];
+    let mut signatures = group[0].0.unchecked_signatures();
+    while (1..ENOUGH_SIGNATURES).contains(&signatures)
+        && group.len() < MOST_TASKS_AT_ONCE
+        && let Some(next) = tasks.pop()
+    {
+        signatures += next.0.unchecked_signatures();
+        group.push(next);
+    }
+    Some(group)
+}
+
+fn paced(parts: &Parts, queued: Instant, work: impl FnOnce()) {
+    if let Some(pace) = parts.pacer.watch(queued, work) {
+        parts.mailboxes.tell_core(Input::Pace(pace), None);
     }
 }
 

@@ -1,0 +1,95 @@
+//! Checking the client signatures of several batches at once (D8).
+//!
+//! A signature costs less in a larger group, so a validator whose checks queue up gets through them
+//! faster. Only success is shared: if a group fails, each of its batches is checked alone, and the
+//! forger is then shunned.
+
+use std::sync::Arc;
+
+use tidewater_protocol::{Batch, Committee};
+
+use crate::Job;
+use crate::job::Work;
+
+impl Job {
+    /// How many client signatures [`Self::check_jointly`] could take off this job.
+    pub fn unchecked_signatures(&self) -> usize {
+        match &self.0 {
+            Work::Check { header, signer, is_well_signed: false, .. }
+                if !header.excused.contains(signer.index()) =>
+            {
+                header.transfer_count as usize
+            }
+            _ => 0,
+        }
+    }
+
+    /// Does part of these jobs' work in one go. Each must still be run, and finds the same.
+    pub fn check_jointly<'a>(jobs: impl Iterator<Item = &'a mut Self>, committee: &Committee) {
+        let (batches, findings): (Vec<_>, Vec<_>) = jobs.filter_map(Self::unchecked_batch).unzip();
+        if batches.len() < 2 {
+            return;
+        }
+        let transfers: Vec<_> = batches.iter().flat_map(|batch| batch.transfers()).collect();
+        if committee.verifier().verify_transfers(&transfers) {
+            findings.into_iter().for_each(|is_well_signed| *is_well_signed = true);
+        }
+    }
+
+    fn unchecked_batch(&mut self) -> Option<(Arc<Batch>, &mut bool)> {
+        let has_signatures = self.unchecked_signatures() > 0;
+        match &mut self.0 {
+            Work::Check { batch, is_well_signed, .. } if has_signatures => {
+                Some((batch.upgrade()?, is_well_signed))
+            }
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::{BatchError, Excused, Transfer, TransferError, ValidatorIndex};
+    use tidewater_testkit::{START, TestNetwork};
+
+    use super::*;
+    use crate::job::Finding;
+
+    const ME: ValidatorIndex = ValidatorIndex(3);
+
+    /// How many signatures each job had left after the joint check, and what it then objected to.
+    fn judge(network: &TestNetwork, batches: [Batch; 3]) -> [(usize, Option<BatchError>); 3] {
+        let batches = batches.map(Arc::new);
+        let mut jobs = batches.each_ref().map(|batch| {
+            let (header, batch) = (*batch.header(), Arc::downgrade(batch));
+            Job(Work::Check { header, batch, signer: network.signer(ME), is_well_signed: false })
+        });
+        Job::check_jointly(jobs.iter_mut(), &network.committee);
+        jobs.map(|job| match (job.unchecked_signatures(), job.run(&network.committee).0) {
+            (left, Finding::Checked { verdict: Some(verdict), .. }) => (left, verdict.err()),
+            other => panic!("{other:?}"),
+        })
+    }
+
+    #[test]
+    fn d8_a_joint_check_spares_work_and_changes_no_verdict() {
+        let network = TestNetwork::with_real_keys(4);
+        let batch = |author, last: Transfer| {
+            let honest = (1..10).map(|amount| network.transfer(0, 1, amount));
+            network.batch(author, START, &honest.chain([last]).collect::<Vec<_>>())
+        };
+        let good = |author| batch(author, network.transfer(1, 0, 1));
+        let bytes = network.transfer(1, 0, 1).signed_bytes().to_vec();
+        let other_signature = network.transfer(1, 0, 2).signature();
+        let forged = batch(1, Transfer::assemble(bytes, &other_signature).unwrap());
+        let [bad_signature, zero_amount] =
+            [TransferError::BadSignature, TransferError::ZeroAmount].map(|it| Some(it.into()));
+
+        let found = judge(&network, [good(0), forged.clone(), good(2)]);
+        assert_eq!(found, [(10, None), (10, bad_signature), (10, None)]);
+        let found = judge(&network, [good(0), batch(1, network.transfer(1, 0, 0)), good(2)]);
+        assert_eq!(found, [(0, None), (0, zero_amount), (0, None)]);
+        let found = judge(&network, [good(0), forged.excusing(Excused::only([ME])), good(2)]);
+        assert_eq!(found, [(0, None); 3], "a batch that we are excused from spoils no others");
+    }
+}
