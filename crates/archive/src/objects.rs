@@ -19,6 +19,9 @@ const RECORD_TIMEOUT: Duration = Duration::from_secs(2);
 /// For this long after a call has timed out, the others fail at once. Readers of old history
 /// can then keep the validator's few reading threads waiting only a small part of the time.
 const REST_AFTER_TIMEOUT: Duration = Duration::from_secs(8);
+/// A wait is counted in steps, so that a freeze of our own process uses up only one, and is not
+/// taken for the store's silence.
+const WAIT_STEP: Duration = Duration::from_millis(100);
 
 pub struct ObjectArchive {
     objects: Arc<dyn ObjectStore>,
@@ -64,15 +67,16 @@ impl ObjectArchive {
         }
         let (sender, receiver) = mpsc::sync_channel(1);
         let task = self.runtime()?.spawn(async move { sender.send(call.await).is_ok() });
-        match receiver.recv_timeout(timeout) {
-            Ok(outcome) => Ok(outcome?),
-            Err(RecvTimeoutError::Disconnected) => Err(closed()),
-            Err(RecvTimeoutError::Timeout) => {
-                task.abort();
-                *self.last_timeout.lock() = Some(Instant::now());
-                Err(timed_out())
+        for _ in 0..timeout.as_millis() / WAIT_STEP.as_millis() {
+            match receiver.recv_timeout(WAIT_STEP) {
+                Ok(outcome) => return Ok(outcome?),
+                Err(RecvTimeoutError::Disconnected) => return Err(closed()),
+                Err(RecvTimeoutError::Timeout) => {}
             }
         }
+        task.abort();
+        *self.last_timeout.lock() = Some(Instant::now());
+        Err(timed_out())
     }
 }
 

@@ -1,51 +1,20 @@
 //! A real store on a real disk, archiving to a folder and to a real S3 server process.
 
 use std::fs;
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::Command;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tempfile::TempDir;
 use tidewater_archive::{ArchiveConfig, ConfigError};
 use tidewater_protocol::{Batch, ValidatorIndex};
 use tidewater_storage::{Error, Folder, Identity, Store};
-use tidewater_testkit::{START, TestNetwork};
+use tidewater_testkit::{S3Server, START, TestNetwork};
 
-/// An `s3s-fs` process, which checks every request's signature.
-struct Server(Child);
-
-impl Server {
-    fn start(root: &Path, port: u16) -> Self {
-        fs::create_dir_all(root.join("bucket")).unwrap();
-        let server = Command::new("s3s-fs")
-            .args(["--host", "127.0.0.1", "--port", &port.to_string()])
-            .args(["--access-key", "tester", "--secret-key", "not-a-secret"])
-            .arg(root)
-            .stdout(Stdio::null())
-            .spawn()
-            .map(Self)
-            .expect("s3s-fs is not installed: run scripts/install-test-tools");
-        let is_listening = |_| {
-            std::thread::sleep(Duration::from_millis(20));
-            TcpStream::connect(("127.0.0.1", port)).is_ok()
-        };
-        assert!((0..1000).any(is_listening), "s3s-fs did not start");
-        server
-    }
-
-    fn signal(&self, signal: &str) {
-        let command = format!("kill -{signal} {}", self.0.id());
-        assert!(Command::new("sh").args(["-c", &command]).status().unwrap().success());
-    }
-}
-
-impl Drop for Server {
-    fn drop(&mut self) {
-        self.0.kill().unwrap();
-        self.0.wait().unwrap();
-    }
+fn signal(server: &S3Server, signal: &str) {
+    let command = format!("kill -{signal} {}", server.id());
+    assert!(Command::new("sh").args(["-c", &command]).status().unwrap().success());
 }
 
 struct Validator {
@@ -146,7 +115,7 @@ fn by_default_segments_move_to_a_folder() {
 fn segments_move_to_s3_and_wait_out_its_absence() {
     let (root, port) = (tempfile::tempdir().unwrap(), free_port());
     let mut validator = Validator::on_s3(port, "not-a-secret");
-    let server = Server::start(root.path(), port);
+    let server = S3Server::start(root.path(), port);
     validator.grow().unwrap();
     assert_eq!(validator.local_segments(), 1);
     validator.read_all().unwrap();
@@ -156,7 +125,7 @@ fn segments_move_to_s3_and_wait_out_its_absence() {
     assert_eq!(validator.local_segments(), 6);
     assert!(matches!(validator.read_all(), Err(Error::Unavailable(_))));
 
-    let _server = Server::start(root.path(), port);
+    let _server = S3Server::start(root.path(), port);
     validator.grow().unwrap();
     assert_eq!(validator.local_segments(), 1);
     validator.read_all().unwrap();
@@ -166,8 +135,8 @@ fn segments_move_to_s3_and_wait_out_its_absence() {
 #[test]
 fn a_range_that_runs_past_an_object_s_end_is_cut_short() {
     let (root, port) = (tempfile::tempdir().unwrap(), free_port());
-    let _server = Server::start(root.path(), port);
-    fs::write(root.path().join("s3.key"), "tester not-a-secret").unwrap();
+    let _server = S3Server::start(root.path(), port);
+    fs::write(root.path().join("s3.key"), S3Server::CREDENTIALS).unwrap();
     for mut config in [ArchiveConfig::default(), s3_config(port)] {
         config.resolve_paths(root.path());
         let archive = config.store_options().unwrap().archive.unwrap();
@@ -179,13 +148,13 @@ fn a_range_that_runs_past_an_object_s_end_is_cut_short() {
 #[test]
 fn a_server_that_hangs_is_given_up_on_and_left_alone() {
     let (root, port) = (tempfile::tempdir().unwrap(), free_port());
-    let server = Server::start(root.path(), port);
+    let server = S3Server::start(root.path(), port);
     let mut validator = Validator::on_s3(port, "not-a-secret");
     validator.grow().unwrap();
 
-    server.signal("STOP");
+    signal(&server, "STOP");
     assert!(matches!(validator.read_all(), Err(Error::Unavailable(_))));
-    server.signal("CONT");
+    signal(&server, "CONT");
     assert!(matches!(validator.read_all(), Err(Error::Unavailable(_))), "it is not asked yet");
 }
 
@@ -203,7 +172,7 @@ fn closing_the_archive_ends_an_upload_that_hangs() {
 #[test]
 fn wrong_credentials_move_nothing() {
     let (root, port) = (tempfile::tempdir().unwrap(), free_port());
-    let _server = Server::start(root.path(), port);
+    let _server = S3Server::start(root.path(), port);
     let mut validator = Validator::on_s3(port, "a-wrong-guess");
     assert!(validator.grow().unwrap_err().to_string().contains("SignatureDoesNotMatch"));
     assert_eq!(validator.local_segments(), 5);

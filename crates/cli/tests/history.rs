@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use serde_json::Value;
 use tempfile::TempDir;
-use tidewater_client::{Client, ClientConfig, Resolution};
+use tidewater_client::{Answer, Client, ClientConfig, Reason, Resolution};
 use tidewater_node::{Hooks, Network, NetworkPlan, Node, NodeConfig, Site};
 use tidewater_protocol::{Currency, Transfer, TransferOrder, ValidatorIndex};
-use tidewater_testkit::{TestNetwork, claim_ports};
+use tidewater_testkit::{S3Server, TestNetwork, claim_ports};
 use tokio::runtime::Runtime;
 
 const TRANSFERS: u64 = 30;
@@ -52,6 +52,17 @@ impl Bank {
         Self { node: Some(node), client: client.unwrap(), runtime, wallets, folder }
     }
 
+    /// With the archive in a bucket at this port of loopback.
+    fn on_s3(port: u16) -> Self {
+        let key = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&key, S3Server::CREDENTIALS).unwrap();
+        Self::start(|config| {
+            config.archive.location = "s3://bucket".into();
+            config.archive.endpoint = format!("http://127.0.0.1:{port}");
+            config.archive.credentials = Some(key.path().into());
+        })
+    }
+
     fn pay(&self, amount: u64) -> Transfer {
         let order = self.client.order(self.wallets.wallet(1), Currency::USD, amount);
         let transfer = self.wallets.sign(0, &TransferOrder { memo: vec![7; 4000], ..order });
@@ -74,6 +85,14 @@ impl Bank {
             .flat_map(|name| name.into_string())
             .filter(|name| name.starts_with("segment-"))
             .collect()
+    }
+
+    fn wait_until_archived(&self) {
+        let is_archived = |_| {
+            std::thread::sleep(Duration::from_millis(100));
+            self.local_segments().len() == 1
+        };
+        assert!((0..600).any(is_archived), "the segments never left");
     }
 
     /// The exit code, and the JSON that it printed.
@@ -101,11 +120,7 @@ impl Bank {
 fn archived_history_stays_readable_and_passes_an_audit_from_the_stream_and_from_the_disk() {
     let mut bank = Bank::start(|_| {});
     let transfers: Vec<_> = (1..=TRANSFERS).map(|amount| bank.pay(amount)).collect();
-    let is_archived = |_| {
-        std::thread::sleep(Duration::from_millis(100));
-        bank.local_segments().len() == 1
-    };
-    assert!((0..600).any(is_archived), "the segments never left");
+    bank.wait_until_archived();
     transfers.iter().for_each(|transfer| bank.assert_readable(transfer));
 
     let (code, streamed) = bank.audit(&[]);
@@ -136,15 +151,32 @@ fn archived_history_stays_readable_and_passes_an_audit_from_the_stream_and_from_
 }
 
 #[test]
+fn history_in_s3_is_read_through_the_api_and_an_outage_makes_no_retry_wait() {
+    let (root, port) = (tempfile::tempdir().unwrap(), claim_ports(1).unwrap().start);
+    let (server, bank) = (S3Server::start(root.path(), port), Bank::on_s3(port));
+    let mut transfers: Vec<_> = (1..=TRANSFERS).map(|amount| bank.pay(amount)).collect();
+    // The receipts of the last 3 s come from memory.
+    std::thread::sleep(Duration::from_secs(4));
+    transfers.push(bank.pay(1));
+    bank.wait_until_archived();
+    transfers.iter().rev().for_each(|transfer| bank.assert_readable(transfer));
+
+    // Its block and batch have just been read, so only its signatures are out of reach.
+    drop(server);
+    let retry = bank.runtime.block_on(bank.client.validators()[0].submit(&transfers[..1]));
+    let Ok([Answer::Refused(_, refusal)]) = retry.as_deref() else { panic!("{retry:?}") };
+    assert_eq!(refusal.reason, Reason::Behind);
+    transfers.extend((1..=TRANSFERS).map(|amount| bank.pay(amount)));
+
+    let _server = S3Server::start(root.path(), port);
+    bank.wait_until_archived();
+    transfers.iter().for_each(|transfer| bank.assert_readable(transfer));
+}
+
+#[test]
 fn an_object_store_that_never_answers_stops_nothing_and_loses_nothing() {
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();
-    let key = tempfile::NamedTempFile::new().unwrap();
-    fs::write(&key, "id\nsecret\n").unwrap();
-    let mut bank = Bank::start(|config| {
-        config.archive.location = "s3://bucket".into();
-        config.archive.endpoint = format!("http://{}", silent.local_addr().unwrap());
-        config.archive.credentials = Some(key.path().into());
-    });
+    let mut bank = Bank::on_s3(silent.local_addr().unwrap().port());
     let mut transfers: Vec<_> = (1..=TRANSFERS).map(|amount| bank.pay(amount)).collect();
     let (upload, _) = silent.accept().unwrap();
 

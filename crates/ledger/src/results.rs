@@ -82,6 +82,11 @@ impl ExecutedBlock {
         self.batches
     }
 
+    /// The batches that added any entry, which are the leaves of its tree.
+    pub fn batches(&self) -> &[ExecutedBatch] {
+        &self.batches
+    }
+
     /// What validators sign.
     pub fn results(&self) -> &BlockResults {
         &self.results

@@ -1,11 +1,13 @@
-//! Ready-made networks, wallets, proofs and ports for tests and for the simulator.
+//! Ready-made networks, wallets, proofs, ports and servers for tests and for the simulator.
 //!
 //! A [`TestNetwork`] signs either with real keys or with [`stand_in`]s that
 //! cost next to nothing. The shipped binary does not depend on this crate.
 
 mod network;
 mod ports;
+mod s3;
 pub mod stand_in;
 
 pub use network::{OPENING_BALANCE, START, TestNetwork};
 pub use ports::claim_ports;
+pub use s3::S3Server;

@@ -12,6 +12,7 @@ use tidewater_ledger::{ExecutedBatch, Line};
 use tidewater_protocol::{
     Block, BlockResults, CertifiedResults, Height, Inclusion, MerkleTree, Position, Transfer,
 };
+use tidewater_storage::Error;
 use tidewater_validator::Missing;
 
 use super::ReadError;
@@ -133,14 +134,18 @@ impl History {
             let batch = self.shared.batch(certificate).ok_or(ReadError::Behind)?;
             let stored = &block.record.batches[place.index];
             let (transfers, lines): (Vec<_>, Vec<_>) = stored.logged(&batch).unzip();
-            let executed = ExecutedBatch::new(
-                place.first_position,
-                transfers.iter().map(Transfer::id),
-                &lines,
-            );
+            // Followers of the log read every batch just after its execution has hashed it.
+            let executed = self.fresh_batch(block, place).unwrap_or_else(|| {
+                ExecutedBatch::new(place.first_position, transfers.iter().map(Transfer::id), &lines)
+            });
             assert_eq!(executed.root(), stored.root, "a stored batch must give its stored root");
             Ok(Arc::new(StoredBatch { block: block.clone(), place, transfers, lines, executed }))
         })
+    }
+
+    fn fresh_batch(&self, block: &StoredBlock, place: BatchPlace) -> Option<ExecutedBatch> {
+        let fresh = self.shared.fresh.read().at_height(block.block.height())?.executed.clone();
+        fresh.batches().get(place.leaf).cloned()
     }
 
     /// The signatures on an executed block's results.
@@ -149,8 +154,12 @@ impl History {
         if let Some(fresh) = self.shared.fresh.read().at_height(results.height) {
             return fresh.certified.as_deref().cloned().ok_or(ReadError::Uncertified);
         }
-        let stored = self.shared.found(self.shared.store.results(results.height));
-        stored.map(|certified| certified.into_inner()).ok_or_else(|| {
+        let read = self.shared.store.results(results.height);
+        // They are not lost, so nobody should wait while they are gathered again.
+        if let Err(Error::Unavailable(_)) = read {
+            return Err(ReadError::Behind);
+        }
+        self.shared.found(read).map(|certified| certified.into_inner()).ok_or_else(|| {
             self.report_unsigned_from(results.height);
             ReadError::Uncertified
         })
