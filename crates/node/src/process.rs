@@ -19,6 +19,7 @@ pub fn run(config: &NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
     // During recovery a signal simply kills, so that it never has to wait.
     let listen = || Ok((signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?));
     let (node, (mut terminate, mut interrupt)) = Node::start_with(config, hooks, listen)?;
+    tell_supervisor();
     let ending = node.run_until(async {
         tokio::select! {
             _ = terminate.recv() => {}
@@ -31,6 +32,14 @@ pub fn run(config: &NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
         return Err(NodeError::System(start_again()));
     }
     ending
+}
+
+/// Lets `systemctl start` return, which would otherwise call a wrong setting a success. It does not
+/// wait for readiness: that takes a quorum, which the first validators of a network lack.
+fn tell_supervisor() {
+    if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
+        tracing::warn!(%error, "cannot tell systemd that the validator has started");
+    }
 }
 
 /// Replaces this process with a new run of the same command, under the same process id, so that
