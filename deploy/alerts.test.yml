@@ -52,6 +52,8 @@ tests:
         values: 1000x20 4000000x20
       - series: tidewater_peer_malformed_messages_total{peer="3"}
         values: _x21 1+1x20
+      - series: tidewater_peer_malformed_messages_total{peer="2"}
+        values: _x35 1x6
     promql_expr_test:
       - eval_time: 20m
         expr: ALERTS
@@ -75,4 +77,4 @@ tests:
           - { labels: '{alertname="TidewaterRoundsFailing"}', value: 1 }
           - { labels: '{alertname="TidewaterPeerDown"}', value: 1 }
           - { labels: '{alertname="TidewaterPeerSlow"}', value: 1 }
-          - { labels: '{alertname="TidewaterPeerMisbehaving"}', value: 1 }
+          - { labels: '{alertname="TidewaterPeerMisbehaving"}', value: 2 }

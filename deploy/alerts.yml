@@ -119,7 +119,10 @@ groups:
           summary: "Batches for validator {{ $labels.peer }} keep waiting to be sent."
 
       - alert: TidewaterPeerMisbehaving
-        expr: increase(tidewater_peer_malformed_messages_total[10m]) > 0
+        # The series begins with the first such message, which `increase` does not see.
+        expr: |
+          increase(tidewater_peer_malformed_messages_total[10m]) > 0
+          or (tidewater_peer_malformed_messages_total unless tidewater_peer_malformed_messages_total offset 10m)
         labels: { severity: ticket }
         annotations:
           summary: "Validator {{ $labels.peer }} sends messages that cannot be decoded."

@@ -9,6 +9,7 @@ mod harness;
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
@@ -56,7 +57,7 @@ fn make_traffic(testnet: &Testnet) {
 
 struct Prometheus {
     process: Child,
-    url: String,
+    address: SocketAddr,
 }
 
 impl Prometheus {
@@ -68,19 +69,38 @@ impl Prometheus {
             .replace("127.0.0.1:7402", &testnet.configs[0].admin.listen.to_string());
         let home = testnet.configs[0].data.parent().unwrap();
         fs::write(home.join("prometheus.yml"), settings).unwrap();
-        let address = format!("127.0.0.1:{}", claim_ports(1).unwrap().start);
+        let address = SocketAddr::from(([127, 0, 0, 1], claim_ports(1).unwrap().start));
         let process = Command::new("prometheus")
             .args(["--config.file=prometheus.yml", "--storage.tsdb.path=series"])
             .arg(format!("--web.listen-address={address}"))
             .current_dir(home)
             .stderr(Stdio::null())
             .spawn();
-        Self { process: process.expect(MISSING_TOOL), url: format!("http://{address}") }
+        Self { process: process.expect(MISSING_TOOL), address }
+    }
+
+    /// The labels of each series in the answer whose value is a number.
+    fn series(&self, query: &str) -> Vec<Value> {
+        let url = format!("http://{}", self.address);
+        let (_, answer) = promtool(&["query", "instant", "--format=json", &url, query]);
+        let samples: Vec<Value> = serde_json::from_str(&answer).unwrap_or_default();
+        let numbers = samples.into_iter().filter(|sample| sample["value"][1] != "NaN");
+        numbers.map(|sample| sample["metric"].clone()).collect()
     }
 
     fn has_data(&self, query: &str) -> bool {
-        let (succeeded, answer) = promtool(&["query", "instant", &self.url, query]);
-        succeeded && answer.contains("=>")
+        !self.series(query).is_empty()
+    }
+
+    /// Makes traffic until the query has an answer.
+    fn wait_for(&self, query: &str, testnet: &Testnet) -> Vec<Value> {
+        let mut series = Vec::new();
+        wait_until(query, || {
+            make_traffic(testnet);
+            series = self.series(query);
+            !series.is_empty()
+        });
+        series
     }
 }
 
@@ -100,20 +120,44 @@ fn promtool_accepts_the_settings_and_each_alert_fires_only_when_it_should() {
 }
 
 #[test]
-fn every_panel_has_data_and_a_lost_peer_raises_an_alert() {
-    let mut testnet = Testnet::running(4);
+fn every_panel_has_data_and_a_name_of_its_own_for_each_line() {
+    let testnet = Testnet::running(4);
     let prometheus = Prometheus::watch(&testnet);
+    let instance = &prometheus.wait_for("tidewater_ready", &testnet)[0]["instance"];
     let dashboard: Value = serde_json::from_str(&read("deploy/dashboard.json")).unwrap();
     let panels = dashboard["panels"].as_array().unwrap().iter();
     for target in panels.filter_map(|panel| panel["targets"].as_array()).flatten() {
         let query = (target["expr"].as_str().unwrap())
-            .replace("$instance", &testnet.configs[0].admin.listen.to_string())
+            .replace("$instance", instance.as_str().unwrap())
             .replace("$__rate_interval", "1m");
-        wait_until(&query, || {
-            make_traffic(&testnet);
-            prometheus.has_data(&query)
-        });
+        let mut names = BTreeSet::new();
+        for labels in prometheus.wait_for(&query, &testnet) {
+            let name = fill_in(target["legendFormat"].as_str().unwrap(), &labels);
+            assert!(!name.contains("{{") && names.insert(name.clone()), "{name} in {query}");
+        }
     }
+}
+
+/// Puts a series' labels into a legend, as Grafana does.
+fn fill_in(legend: &str, labels: &Value) -> String {
+    labels.as_object().unwrap().iter().fold(legend.into(), |legend, (label, value)| {
+        legend.replace(&["{{", label, "}}"].concat(), value.as_str().unwrap())
+    })
+}
+
+/// The rules' own test feeds them made-up series, so it cannot tell a label that no node has.
+#[test]
+fn every_alert_watches_real_series_and_a_lost_peer_raises_one() {
+    let mut testnet = Testnet::running(4);
+    let prometheus = Prometheus::watch(&testnet);
+    let alerts = read("deploy/alerts.yml");
+    let words = alerts.split(|letter: char| letter.is_whitespace() || "()[".contains(letter));
+    let selectors = words.filter(|word| word.starts_with("tidewater_") || word.starts_with("up{"));
+    for selector in selectors.filter(|it| !RARE_METRICS.iter().any(|rare| it.starts_with(rare))) {
+        prometheus.wait_for(selector, &testnet);
+    }
+    let rules = harness::get(prometheus.address, "/api/v1/rules").1;
+    assert!(!rules.contains("lastError") && rules.contains(r#""health":"ok""#), "{rules}");
 
     let alert = r#"ALERTS{alertname="TidewaterQuorumAtRisk"}"#;
     assert!(!prometheus.has_data(alert));

@@ -117,6 +117,8 @@ impl Metrics {
             "archived_segments", self.archived_segments, "Segments moved to the archive";
             "archive_failures", self.archive_failures, "Failed tries at moving a segment there";
         }
+        // A series that began at its first refusals would hide them from `rate`, and so from alerts.
+        self.refused.get_or_create(&[("reason", "busy")]).inc_by(0);
         registry.register_collector(Box::new(readings));
         registry
     }
