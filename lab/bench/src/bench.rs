@@ -8,7 +8,7 @@ use tidewater_scenario::{FaultKind, Wan};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::process::{self, Launcher};
-use crate::{Layout, Load, Report, Shard, Site, needs_hooks, needs_relays, network, relay};
+use crate::{Extra, Layout, Load, Report, Shard, Site, needs_hooks, needs_relays, network, relay};
 
 /// What to run.
 #[derive(Clone, Debug)]
@@ -19,6 +19,8 @@ pub struct Bench {
     pub wan: Option<Wan>,
     /// The traffic and the faults.
     pub load: Load,
+    /// What runs beside the main job.
+    pub extras: Vec<Extra>,
     /// Where the run makes its own folder.
     pub parent_folder: PathBuf,
     /// Whether that folder is left behind, with the validators' logs and data.
@@ -46,6 +48,7 @@ pub async fn bench(bench: &Bench) -> Result<Report> {
         relayed: bench.wan.is_some() || needs_relays(faults),
         hooked: needs_hooks(faults, bench.validators, workload.seed),
         may_lose_power: faults.faults.iter().any(|fault| fault.kind == FaultKind::PowerLoss),
+        extras: bench.extras.clone(),
     };
     if bench.keep {
         eprintln!("{:<12}{}", "folder", layout.folder.display());

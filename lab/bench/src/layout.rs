@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_scenario::Placement;
 use tidewater_testkit::claim_ports;
 
-use crate::files;
+use crate::{Extra, files};
 
 /// One network, as every step of a run sees it. It is kept in `lab.json` in the run's folder.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,6 +33,8 @@ pub struct Layout {
     pub hooked: BTreeSet<u16>,
     /// Whether those keep unsynced writes from the kernel, so that killing them loses these.
     pub may_lose_power: bool,
+    /// What runs beside the main job.
+    pub extras: Vec<Extra>,
 }
 
 /// A validator's host, and the first of its block of ports.

@@ -15,6 +15,7 @@ mod bench;
 mod check;
 pub mod clock;
 mod consequences;
+mod extras;
 pub mod files;
 mod inject;
 mod keys;
@@ -34,6 +35,7 @@ pub mod validator;
 
 pub use bench::{Bench, bench};
 pub use check::check;
+pub use extras::Extra;
 pub use inject::{needs_hooks, needs_relays};
 pub use layout::{Instance, Layout, Shard, Site};
 pub use load::{Load, load};

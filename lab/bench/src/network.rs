@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
-use tidewater_client::{Client, ClientConfig, Endpoint, NodeStatus};
+use tidewater_client::{Client, ClientConfig, NodeStatus};
 use tidewater_node::{Network, NetworkPlan, NodeConfig};
 use tidewater_protocol::{
     Currency, CurrencyRules, Genesis, OpeningBalance, OpeningBalances, Parameters, ValidatorIndex,
@@ -22,7 +22,7 @@ use crate::layout::Door;
 use crate::meter::Meter;
 use crate::process::{self, Launcher};
 use crate::relay::Caller;
-use crate::{Instance, Layout, Shard, Strike, clock};
+use crate::{Instance, Layout, Shard, Strike, clock, extras};
 
 const START_TIMEOUT: Duration = Duration::from_secs(180);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
@@ -52,6 +52,7 @@ pub fn prepare(layout: &Layout, shard: Shard) -> Result<()> {
     });
     let local = shard.validators(layout.validators());
     network.write_some(&layout.folder, local.iter().copied().map(ValidatorIndex))?;
+    extras::configure(layout, &local)?;
     if layout.relayed {
         local.iter().try_for_each(|&validator| configure(layout, validator.into()))?;
     }
@@ -150,7 +151,8 @@ pub(crate) fn inspector(layout: &Layout) -> Result<Client> {
 }
 
 pub(crate) fn directly(layout: &Layout) -> ClientConfig {
-    let endpoint = |one: u16| endpoint(one, &layout.address(one.into(), Door::Clients));
+    let endpoint =
+        |one: u16| extras::endpoint(layout, one, &layout.address(one.into(), Door::Clients));
     ClientConfig::new(layout.everyone().map(endpoint).collect())
 }
 
@@ -165,9 +167,6 @@ pub(crate) fn beside(layout: &Layout, home: u16) -> ClientConfig {
         false => layout.address(one.into(), Door::Clients),
     };
     let nearest_first = layout.placement.nearest_first(home).into_iter();
-    ClientConfig::new(nearest_first.map(|one| endpoint(one, &address(one))).collect())
-}
-
-fn endpoint(validator: u16, address: &str) -> Endpoint {
-    Endpoint::new(ValidatorIndex(validator), format!("http://{address}"))
+    let endpoint = |one| extras::endpoint(layout, one, &address(one));
+    ClientConfig::new(nearest_first.map(endpoint).collect())
 }

@@ -133,7 +133,8 @@ impl Sampler {
             add_growth(&mut self.usage.thread_cpu_ms, &mut self.last.threads, threads(process));
         }
         if in_detail && stat.state != 'T' {
-            let page = metrics_page(&self.layout.address(self.validator.into(), Door::Admin));
+            let page =
+                admin_page(&self.layout.address(self.validator.into(), Door::Admin), "/metrics");
             let counters = counters(&page.unwrap_or_default());
             add_growth(&mut self.usage.counters, &mut self.last.counters, counters);
         }
@@ -168,11 +169,11 @@ fn threads(process: &Process) -> BTreeMap<String, f64> {
 }
 
 /// HTTP/1.0 needs no client: the body is all that comes before the connection closes.
-fn metrics_page(address: &str) -> Option<String> {
+pub(crate) fn admin_page(address: &str, path: &str) -> Option<String> {
     let address = address.to_socket_addrs().ok()?.next()?;
     let mut stream = TcpStream::connect_timeout(&address, METRICS_TIMEOUT).ok()?;
     stream.set_read_timeout(Some(METRICS_TIMEOUT)).ok()?;
-    stream.write_all(b"GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n").ok()?;
+    stream.write_all(format!("GET {path} HTTP/1.0\r\nHost: localhost\r\n\r\n").as_bytes()).ok()?;
     let mut response = String::new();
     stream.read_to_string(&mut response).ok()?;
     Some(response.split_once("\r\n\r\n")?.1.into())

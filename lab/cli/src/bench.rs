@@ -16,6 +16,9 @@ pub struct Bench {
     network: NetworkOptions,
     #[command(flatten)]
     load: LoadOptions,
+    /// Turn these on at every validator, to see what they cost
+    #[arg(long, value_name = "EXTRAS", value_delimiter = ',', conflicts_with = "faults")]
+    with: Vec<tidewater_bench::Extra>,
     /// The validators' data goes in a new folder under this one [default: the temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -39,6 +42,7 @@ impl Bench {
                 self.network.wallets,
                 self.network.seed,
             )?,
+            extras: self.with,
             parent_folder: self.dir.unwrap_or_else(std::env::temp_dir),
             keep: self.keep,
             validator_cpus: self.validator_cpus,

@@ -45,6 +45,7 @@ impl Prepare {
             relayed: false,
             hooked: tidewater_bench::needs_hooks(&faults, validators, seed),
             may_lose_power: false,
+            extras: Vec::new(),
         };
         tidewater_bench::prepare(&layout, self.part.shard)
     }

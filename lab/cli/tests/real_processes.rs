@@ -116,6 +116,14 @@ fn a_trace_over_a_wide_area_network_gets_every_answer_right() {
 }
 
 #[test]
+fn every_extra_works_under_load() {
+    let extras = "monitoring,tls,follower,statements,archive";
+    let report =
+        Lab::new().bench(&format!("--validators 4 --rate 400 --seconds 3 --with {extras}"));
+    assert_eq!((report.acked, report.logs_compared), (report.offered, 4), "{report}");
+}
+
+#[test]
 fn acks_survive_a_power_loss_everywhere_and_disks_that_forget() {
     assert_survives(16, &["power-loss all 2 1", "wipe [1] 7 0.5", "rollback [1] 13 0.5"]);
 }

@@ -33,7 +33,7 @@ use crate::meter::Meter;
 use crate::process::Launcher;
 use crate::summary::Run;
 use crate::usage::Watch;
-use crate::{Layout, Shard, clock, files, network};
+use crate::{Layout, Shard, clock, extras, files, network};
 
 const RUN_FILE: &str = "run.json";
 const RECORD_FILE: &str = "record.bin";
@@ -104,10 +104,12 @@ pub async fn load(layout: &Layout, shard: Shard, load: &Load, launcher: &Launche
         source::feed(payments, Signers::new(terms, rate_per_s), start, queues)
     });
 
+    let readers = extras::read_along(layout, network::inspector(layout)?, &local);
     let work =
         async { tokio::try_join!(endings, injector.run(&load.faults, &load.outside_faults)) };
     let (endings, ()) = tokio::select! {
         outcome = work => outcome?,
+        Err(failure) = readers => return Err(failure),
         never = show_progress(&tally, start_us, workload.seconds) => match never {},
     };
     let offered = source.await??;
