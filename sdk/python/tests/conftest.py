@@ -36,7 +36,8 @@ def localnet() -> Iterator[Localnet]:
     assert BINARY.exists(), "these tests need `cargo build` first"
     # Inside the workspace, so that the guide's `cargo run` finds it.
     folder = Path(tempfile.mkdtemp(prefix="localnet-", dir=ROOT / "target"))
-    port = random.randrange(10_000, 30_000)
+    # Below the ports that any usual system gives to outgoing connections.
+    port = random.randrange(10_000, 16_000)
     command = [str(BINARY), "--json", "localnet", f"--first-port={port}"]
     with subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE) as process:
         try:

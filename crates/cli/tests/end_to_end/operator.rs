@@ -1,7 +1,7 @@
-//! `tidewater node` as a supervisor sees it, and `tidewater evidence`.
+//! `tidewater node` as a supervisor sees it, `tidewater audit` and `tidewater evidence`.
 
 use std::fs::File;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
 use tidewater_protocol::{
@@ -37,6 +37,24 @@ fn a_node_logs_json_keeps_a_second_one_out_and_stops_cleanly_on_sigterm() {
     let lines: Vec<_> = log.lines().map(parse).collect();
     assert!(lines.iter().all(|line| line["level"] == "INFO"), "{log}");
     assert!(lines.iter().any(|line| line["message"] == "stopping"), "{log}");
+}
+
+#[test]
+fn audits_of_a_running_committee_agree_and_show_their_progress_on_a_terminal() {
+    let folder = Folder::new();
+    let network = folder.localnet(4);
+    let height = &network.welcome["first"]["receipt"]["results"]["statement"]["height"];
+    let audit = |index| folder.run(&format!("--json audit --validator {index} --until {height}"));
+    eventually("all have that block", || (0..4).all(|index| audit(index).code == 0));
+    let summaries = [0, 1, 2, 3].map(|index| audit(index).json(0));
+    assert!(summaries.iter().all(|it| it["applied"] == 1 && it["block"] == summaries[0]["block"]));
+
+    let command = format!("{} audit --validator 0", env!("CARGO_BIN_EXE_tidewater"));
+    let mut terminal = Command::new("script");
+    terminal.args(["--return", "--command", &command, "/dev/null"]).env("TERM", "xterm");
+    let shown = terminal.current_dir(folder.path("")).output().unwrap().stdout;
+    let shown = String::from_utf8_lossy(&shown);
+    assert!(shown.contains(" left") && shown.contains("The history is sound"), "{shown}");
 }
 
 pub fn vote(folder: &Folder, genesis: &Genesis, digest: u8) -> Signed<Vote> {
