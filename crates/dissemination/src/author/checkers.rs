@@ -7,6 +7,7 @@
 use tidewater_protocol::{Committee, Excused, SignerSet, Timestamp, ValidatorIndex};
 
 use crate::action::Step;
+use crate::presence::Presence;
 
 /// One more checker is named for each so many that are needed, so that a lost
 /// packet or a slow disk at one of them holds nothing up.
@@ -40,12 +41,12 @@ impl Checkers {
         now < self.cautious_until
     }
 
-    pub fn choose(&mut self, step: &Step, committee: &Committee) -> Excused {
+    pub fn choose(&mut self, step: &Step, committee: &Committee, presence: &Presence) -> Excused {
         self.start = self.start.wrapping_add(1);
         if step.now < self.prompt_until && !self.is_cautious(step.now) {
             self.all_but_a_few(step, committee)
         } else {
-            self.no_more_than_any_quorum_can_spare(step, committee)
+            self.no_more_than_any_quorum_can_spare(step, committee, presence)
         }
     }
 
@@ -57,11 +58,24 @@ impl Checkers {
         Excused::all_but(named)
     }
 
-    fn no_more_than_any_quorum_can_spare(&self, step: &Step, committee: &Committee) -> Excused {
+    /// An excuse is wasted on the dead, and with a third down the rest have most need of it.
+    fn no_more_than_any_quorum_can_spare(
+        &self,
+        step: &Step,
+        committee: &Committee,
+        presence: &Presence,
+    ) -> Excused {
         let spare = committee.quorum() - committee.one_honest();
         let places = committee.size().div_ceil(Excused::PLACES);
-        let peers: Vec<_> = step.limits.peers().collect();
-        Excused::only(self.in_turn(&peers, step).take(spare / places))
+        let is_other = |peer: &ValidatorIndex| Some(*peer) != self.leader;
+        let (live, absent): (Vec<_>, Vec<_>) = step
+            .limits
+            .peers()
+            .filter(is_other)
+            .partition(|&peer| presence.is_live(step.now, peer));
+        let leader = self.leader.filter(|&leader| leader != step.limits.me);
+        let others = self.in_turn(&live, step).chain(self.in_turn(&absent, step));
+        Excused::only(leader.into_iter().chain(others).take(spare / places))
     }
 
     /// Neighbouring authors and consecutive batches begin far apart.

@@ -40,7 +40,7 @@ impl Author {
         self.allowance.pass_time(step.now, &limits);
         let is_due = self.seal_at(&limits) <= step.now;
         self.hand_off_excess(step, presence, is_due);
-        let batch = is_due.then(|| self.seal(step, committee))??;
+        let batch = is_due.then(|| self.seal(step, committee, presence))??;
         self.rate.spend(step.now, batch.header());
         self.spare.spend(step.now, batch.header());
         self.allowance.saw_batch(&limits, batch.header(), presence.live_validators(step.now));
@@ -67,7 +67,7 @@ impl Author {
         limits.own_interval() * (1 << eighths_used.saturating_sub(3).min(4))
     }
 
-    fn seal(&mut self, step: &Step, committee: &Committee) -> Option<Batch> {
+    fn seal(&mut self, step: &Step, committee: &Committee, presence: &Presence) -> Option<Batch> {
         let limits = &step.limits;
         let batch_bytes = limits.batch_bytes(self.interval(limits)).min(self.room_bytes(limits));
         // Each queue is sure of half of the batch, and may have what the other leaves.
@@ -88,7 +88,7 @@ impl Author {
         let expiry = step.now + step.limits.batch_lifetime;
         let transfers = taken.iter().map(|pending| &*pending.transfer);
         let batch = Batch::seal(step.limits.me, step.now, expiry, transfers)
-            .excusing(self.checkers.choose(step, committee));
+            .excusing(self.checkers.choose(step, committee, presence));
         self.adopt(batch.clone(), taken.iter().map(|pending| pending.id).collect());
         Some(batch)
     }

@@ -209,6 +209,23 @@ fn d8_the_checking_goes_round_those_who_answer() {
 }
 
 #[test]
+fn d8_a_cautious_author_wastes_no_excuse_on_the_dead() {
+    let mut cluster = Cluster::new(10);
+    cluster.submit_one(0);
+    cluster.run(ms(50));
+    cluster.lose(|sent| (1..=3).contains(&sent.from));
+    for _ in 0..100 {
+        cluster.submit_one(0);
+        cluster.run(ms(50));
+    }
+    for batch in cluster.batches_by(0).iter().rev().take(20) {
+        let checkers = checkers_of(&cluster, batch);
+        assert_eq!(checkers.len(), 7, "it is cautious");
+        assert_eq!(checkers.iter().filter(|it| !(1..=3).contains(*it)).count(), 4);
+    }
+}
+
+#[test]
 fn d8_a_batch_whose_checkers_have_gone_is_replaced_once() {
     let mut cluster = Cluster::new(4);
     cluster.submit_one(0);
