@@ -112,7 +112,7 @@ impl Roster {
     /// The same, but drawn at random, whatever is proven.
     ///
     /// The dead and the deaf never say "busy", so under overload they would be all that is left.
-    /// A transfer rather waits for an endpoint that has lately served and asks for a pause.
+    /// A transfer rather waits for an endpoint that has lately answered and asks for a pause.
     pub fn any(&mut self, tried: &[Slot], now: Instant) -> Option<Slot> {
         self.pulses.want_survey();
         let (standings, pulses) = (&self.standings, &self.pulses);
@@ -123,9 +123,12 @@ impl Roster {
         let awake = (0..standings.len()).filter(is_awake);
         let fewest = awake.clone().map(|slot| drawbacks(&slot)).min()?;
         let slot = awake.filter(|slot| drawbacks(slot) == fewest).choose(&mut self.rng)?;
-        let is_risky = pulses.is_mute(slot) || standings[slot].is_on_probation(now);
-        let is_worth_waiting_for = |it: Slot| self.is_busy(it, now) && standings[it].is_proven(now);
-        (!is_risky || !(0..standings.len()).any(is_worth_waiting_for)).then_some(slot)
+        let is_better = |it: Slot| {
+            (pulses.is_fresh(it, now) && !pulses.is_fresh(slot, now))
+                || (standings[it].is_proven(now) && standings[slot].is_on_probation(now))
+        };
+        let is_worth_waiting_for = |it: Slot| self.is_busy(it, now) && is_better(it);
+        (!(0..standings.len()).any(is_worth_waiting_for)).then_some(slot)
     }
 
     pub fn is_free(&self, slot: Slot, now: Instant) -> bool {

@@ -1,7 +1,9 @@
 //! A dispatcher among imaginary validators, in virtual time.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -57,6 +59,8 @@ pub struct World {
     /// Nothing commits before this.
     pub stalled_until_ms: u64,
     pub now_ms: u64,
+    /// Where first attempts are to go.
+    pub home: Slot,
     /// Every sending: when, and to whom.
     pub sendings: Vec<(u64, Slot)>,
     pub check_up_count: usize,
@@ -68,8 +72,8 @@ pub struct World {
     start: Instant,
     events: BTreeMap<u64, Vec<Event>>,
     fates: HashMap<TransferId, Fate>,
-    /// For each validator, when it will have worked off its queue.
-    idle_at_us: Vec<u64>,
+    /// For each validator, when it will have worked off its queue. Several clients may share it.
+    pub idle_at_us: Rc<RefCell<Vec<u64>>>,
     rng: SmallRng,
 }
 
@@ -81,6 +85,7 @@ impl World {
             latency_ms: 500..800,
             stalled_until_ms: 0,
             now_ms: 0,
+            home: 0,
             sendings: Vec::new(),
             check_up_count: 0,
             submitted_at_ms: Vec::new(),
@@ -89,7 +94,7 @@ impl World {
             start,
             events: BTreeMap::new(),
             fates: HashMap::new(),
-            idle_at_us: vec![0; size],
+            idle_at_us: Rc::new(RefCell::new(vec![0; size])),
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -112,7 +117,7 @@ impl World {
             id,
             bytes: Bytes::copy_from_slice(&id.0),
             deadline: self.now() + Duration::from_millis(LIFETIME_MS),
-            start: Start::Prefer(None),
+            start: Start::Prefer(Some(self.home)),
             waiter: self.submitted_at_ms.len(),
         };
         self.submitted_at_ms.push(self.now_ms);
@@ -146,7 +151,7 @@ impl World {
         self.start + Duration::from_millis(self.now_ms)
     }
 
-    fn step(&mut self) {
+    pub fn step(&mut self) {
         for event in self.events.remove(&self.now_ms).unwrap_or_default() {
             self.happen(event);
         }
@@ -201,11 +206,12 @@ impl World {
     /// How long the transfer waits there. The queue stands still while the network does.
     fn join_queue(&mut self, slot: Slot, per_s: u64) -> Result<u64, Refusal> {
         let moves_at_us = self.now_ms.max(self.stalled_until_ms) * 1000;
-        let served_at_us = self.idle_at_us[slot].max(moves_at_us) + 1_000_000 / per_s;
+        let idle_at_us = &mut self.idle_at_us.borrow_mut()[slot];
+        let served_at_us = (*idle_at_us).max(moves_at_us) + 1_000_000 / per_s;
         if served_at_us - moves_at_us > QUEUE_MS * 1000 {
             return Err(Refusal::busy(Duration::from_millis(QUEUE_MS / 2)));
         }
-        self.idle_at_us[slot] = served_at_us;
+        *idle_at_us = served_at_us;
         Ok(served_at_us / 1000 - self.now_ms)
     }
 
