@@ -138,7 +138,10 @@ impl Layout {
     }
 
     pub(crate) fn save(&self) -> Result<()> {
-        files::write_json(&self.folder.join("lab.json"), self)
+        let path = self.folder.join("lab.json");
+        files::write_json(&path, self)?;
+        // The host may be about to lose power.
+        Ok(std::fs::File::open(path)?.sync_all()?)
     }
 
     /// The size of the committee.

@@ -76,7 +76,8 @@ impl HandOff {
 
     pub fn has_room(&self, limits: &Limits) -> bool {
         let initial_bytes = limits.initial_window_bytes() * limits.peer_count() / 4;
-        self.window.room_bytes(initial_bytes, MOST_IN_FLIGHT_BYTES) > 0
+        self.window.in_flight_bytes()
+            < self.window.size_bytes(initial_bytes).min(MOST_IN_FLIGHT_BYTES)
     }
 
     /// Whether this author's next batches may hold transfers of ours.

@@ -8,6 +8,7 @@ mod hand_off;
 mod own_batches;
 mod sealing;
 mod spare;
+mod stall;
 mod window;
 
 use std::collections::HashSet;
@@ -23,6 +24,7 @@ use self::checkers::Checkers;
 use self::hand_off::HandOff;
 pub(crate) use self::own_batches::OwnBatches;
 use self::spare::Spare;
+use self::stall::Stall;
 use self::window::Window;
 use crate::action::Step;
 use crate::limits::Limits;
@@ -45,6 +47,7 @@ pub(crate) struct Author {
     pub hand_off: HandOff,
     pub allowance: Allowance,
     pub checkers: Checkers,
+    pub stall: Stall,
     /// What we hold uncommitted of our own. That includes batches which we have given up.
     pub held: Usage,
     /// Our own clients' transfers. Those from an expired batch are no client's any more.
@@ -69,6 +72,7 @@ impl Author {
             hand_off: HandOff::new(limits),
             allowance: Allowance::new(now, limits),
             checkers: Checkers::default(),
+            stall: Stall::default(),
             held: Usage::default(),
             local: FairQueue::new(queue_bytes),
             appetites: Appetites::default(),

@@ -18,6 +18,7 @@ pub(crate) struct OwnBatches {
     batches: BTreeMap<BatchDigest, OwnBatch>,
     /// Those without a certificate, oldest first.
     uncertified: BTreeMap<Timestamp, BatchDigest>,
+    certified_bytes: u64,
     offered_at: Timestamp,
     /// Those sealed by this time have been found overdue.
     overdue_until: Timestamp,
@@ -28,6 +29,7 @@ pub(crate) struct OwnBatch {
     pub ids: Vec<TransferId>,
     /// Each of these peers may claim one more copy.
     offered_to: SignerSet,
+    is_certified: bool,
 }
 
 impl OwnBatches {
@@ -37,19 +39,28 @@ impl OwnBatches {
 
     pub fn insert(&mut self, batch: Batch, ids: Vec<TransferId>) {
         self.uncertified.insert(batch.header().not_before, batch.digest());
-        self.batches
-            .insert(batch.digest(), OwnBatch { batch, ids, offered_to: SignerSet::default() });
+        let own = OwnBatch { batch, ids, offered_to: SignerSet::default(), is_certified: false };
+        self.batches.insert(own.batch.digest(), own);
     }
 
     pub fn certified(&mut self, digest: &BatchDigest) {
-        if let Some(own) = self.batches.get(digest) {
+        if let Some(own) = self.batches.get_mut(digest)
+            && !std::mem::replace(&mut own.is_certified, true)
+        {
             self.uncertified.remove(&own.batch.header().not_before);
+            self.certified_bytes += u64::from(own.batch.header().size_bytes);
         }
+    }
+
+    pub fn certified_bytes(&self) -> u64 {
+        self.certified_bytes
     }
 
     pub fn remove(&mut self, digest: &BatchDigest) -> Option<OwnBatch> {
         self.certified(digest);
-        self.batches.remove(digest)
+        let own = self.batches.remove(digest)?;
+        self.certified_bytes -= u64::from(own.batch.header().size_bytes);
+        Some(own)
     }
 
     pub fn next_wake(&self, limits: &Limits) -> Timestamp {

@@ -35,6 +35,7 @@ impl Author {
         let limits = step.limits;
         self.window.forget_before(step.now - limits.target_delay());
         self.hand_off.window.forget_before(step.now - limits.target_delay());
+        self.stall.review(step.now, &limits);
         let overdue = self.hand_off.take_overdue(step);
         self.retry(step.now, overdue);
         self.allowance.pass_time(step.now, &limits);
@@ -57,7 +58,10 @@ impl Author {
         {
             return 0;
         }
-        self.window.room_bytes(limits.initial_window_bytes().max(1), limits.window_bytes / 2)
+        let excused_bytes = if self.stall.is_on() { self.batches.certified_bytes() } else { 0 };
+        let size_bytes =
+            self.window.size_bytes(limits.initial_window_bytes().max(1)) + excused_bytes;
+        size_bytes.min(limits.window_bytes / 2).saturating_sub(self.window.in_flight_bytes())
     }
 
     /// The batch interval, doubling as the last half of our count is used up, so

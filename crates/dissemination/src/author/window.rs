@@ -27,10 +27,9 @@ impl Window {
         self.completed_bytes
     }
 
-    /// What more may be sent, in a window that is never larger than `most_bytes`.
-    pub fn room_bytes(&self, initial_bytes: u64, most_bytes: u64) -> u64 {
-        let size_bytes = initial_bytes.max(self.completed_bytes + initial_bytes / 3);
-        size_bytes.min(most_bytes).saturating_sub(self.in_flight_bytes)
+    /// What may be in flight, in a window that starts at `initial_bytes`.
+    pub fn size_bytes(&self, initial_bytes: u64) -> u64 {
+        initial_bytes.max(self.completed_bytes + initial_bytes / 3)
     }
 
     pub fn sent(&mut self, bytes: u64) {

@@ -38,6 +38,7 @@ impl Dissemination {
                 this.certified(step, digest, &certificate.statement, Stage::Committed);
                 this.want(step, digest, certificate, Urgency::Committed);
             }
+            this.author.stall.block_committed(now, block);
             this.intake.set_lag(now.since(block.timestamp()));
             this.expire(step, block.timestamp());
         });
@@ -52,6 +53,7 @@ impl Dissemination {
                 this.holdings.retire(&digest);
                 this.author.batch_executed(now, &digest);
             }
+            this.author.stall.block_executed(block);
             this.author.hand_off.block_executed(block.timestamp());
         });
     }

@@ -37,16 +37,18 @@ fn d2_a_greedy_client_is_refused_while_a_modest_one_goes_first() {
 }
 
 #[test]
-fn d2_when_nothing_commits_clients_are_soon_refused_and_nothing_accepted_is_lost() {
+fn d2_when_nothing_executes_clients_are_soon_refused_and_nothing_accepted_is_lost() {
     let mut cluster = Cluster::with(1, |limits| limits.author_rate_bytes_per_s = 1_000_000);
     let mut taken = Vec::new();
+    cluster.is_executing = false;
     for _ in 0..36 {
         let transfers = cluster.transfers(100, 500);
         taken.push(accepted(&cluster.submit(0, 1, &transfers)));
-        cluster.wait(ms(100));
+        cluster.run(ms(100));
     }
     assert_eq!(taken[21..], [0; 15], "750 ms of the cap in flight, and 250 ms queued");
 
+    cluster.is_executing = true;
     cluster.run(ms(1_000));
     assert_eq!(cluster.nodes[0].log.len(), taken.iter().sum::<usize>());
     cluster.submit_one(0);
@@ -84,16 +86,37 @@ fn d3_a_transfer_whose_deadline_passes_in_the_queue_is_left_out() {
 fn d4_the_window_grows_to_carry_a_steady_load_over_a_slow_network() {
     let mut cluster = Cluster::with(1, |limits| limits.author_rate_bytes_per_s = 1_000_000);
     let mut taken = Vec::new();
-    for _commit in 0..8 {
+    for _execution in 0..8 {
+        cluster.is_executing = false;
         for _ in 0..20 {
             let transfers = cluster.transfers(160, 500);
             taken.push(accepted(&cluster.submit(0, 1, &transfers)));
-            cluster.wait(ms(100));
+            cluster.run(ms(100));
         }
+        cluster.is_executing = true;
         cluster.commit();
     }
     assert!(taken[..20].contains(&0), "one delay's load is twice the first window");
     assert_eq!(taken[120..], [160; 40]);
+}
+
+#[test]
+fn d4_while_nothing_commits_an_author_goes_on_to_half_of_its_window_and_then_refuses() {
+    let mut cluster = Cluster::with(1, |limits| {
+        (limits.author_rate_bytes_per_s, limits.author_window_bytes) = (1_000_000, 6_000_000);
+    });
+    let mut taken = Vec::new();
+    for _ in 0..90 {
+        let transfers = cluster.transfers(100, 500);
+        taken.push(accepted(&cluster.submit(0, 1, &transfers)));
+        cluster.wait(ms(100));
+    }
+    assert_eq!(taken[..60], [100; 60], "three megabytes");
+    assert_eq!(taken[66..], [0; 24]);
+    assert!(cluster.status(0).windows[0].bytes <= 3_000_500);
+
+    cluster.run(ms(1_000));
+    assert_eq!(cluster.nodes[0].log.len(), taken.iter().sum::<usize>());
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 /// A file or folder cannot be used.
@@ -39,8 +40,9 @@ pub(crate) fn parse_file<T, E: Display>(
     parse(&fs::read_to_string(path).in_file(path)?).in_file(path)
 }
 
-/// Writes a file, and the folders above it.
+/// Writes a file, and the folders above it. It is synced, since a validator cannot start without it.
 pub(crate) fn write_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<(), FileError> {
     path.parent().map_or(Ok(()), fs::create_dir_all).in_file(path)?;
-    fs::write(path, contents).in_file(path)
+    let mut file = fs::File::create(path).in_file(path)?;
+    file.write_all(contents.as_ref()).and_then(|()| file.sync_all()).in_file(path)
 }

@@ -55,6 +55,7 @@ pub struct Cluster {
     pub certified: Vec<(u16, Certificate)>,
     /// While this is set, jobs wait in it.
     pub waiting_jobs: Option<VecDeque<(u16, Job)>>,
+    pub is_executing: bool,
     blocks: Vec<Arc<Block>>,
     actions: VecDeque<(u16, Action)>,
     is_lost: Box<dyn Fn(&Sent) -> bool>,
@@ -89,6 +90,7 @@ impl Cluster {
             sent: Vec::new(),
             certified: Vec::new(),
             waiting_jobs: None,
+            is_executing: true,
             blocks: Vec::new(),
             actions: VecDeque::new(),
             is_lost: Box::new(|_| false),

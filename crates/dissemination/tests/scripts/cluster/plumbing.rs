@@ -24,7 +24,7 @@ impl Cluster {
     }
 
     pub(super) fn settle(&mut self) {
-        while !self.actions.is_empty() || self.execute() {
+        while !self.actions.is_empty() || (self.is_executing && self.execute()) {
             while let Some((at, action)) = self.actions.pop_front() {
                 self.perform(at, action);
             }
