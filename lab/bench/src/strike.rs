@@ -67,13 +67,6 @@ impl Strike {
         let path = layout.folder.join("strikes.json");
         if path.exists() { files::read_json(&path) } else { Ok(Vec::new()) }
     }
-
-    /// Those that the lab must be causing now.
-    pub(crate) fn in_force(layout: &Layout) -> Result<Vec<Self>> {
-        let now_us = clock::now_us();
-        let ours = Self::published(layout)?.into_iter().filter(|strike| !strike.from_outside);
-        Ok(ours.filter(|strike| strike.is_on(now_us)).collect())
-    }
 }
 
 /// What each strike really did: counts by name, for each [`Strike::index`].

@@ -125,7 +125,10 @@ fn every_extra_works_under_load() {
 
 #[test]
 fn acks_survive_a_power_loss_everywhere_and_disks_that_forget() {
-    assert_survives(16, &["power-loss all 2 1", "wipe [1] 7 0.5", "rollback [1] 13 0.5"]);
+    let report =
+        assert_survives(16, &["power-loss all 2 1", "wipe [1] 7 0.5", "rollback [1] 13 0.5"]);
+    // Three connections for each pair, and each client's own.
+    assert!(report.faults[0].effects["closes_held"] >= 6 * 3 + 4, "{report}");
 }
 
 #[test]

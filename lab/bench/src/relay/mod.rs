@@ -11,10 +11,11 @@ mod pipe;
 mod route;
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -23,7 +24,7 @@ pub(crate) use self::route::Caller;
 use self::route::Route;
 use crate::layout::Door;
 use crate::strike::{Effects, POLL_INTERVAL};
-use crate::{Layout, Strike, process};
+use crate::{Layout, Strike, clock, process};
 
 /// How many validators one relay process serves. At 100 validators that is about 8,000 sockets,
 /// which stays under common limits on a process's open files.
@@ -32,17 +33,37 @@ const VALIDATORS_PER_PROCESS: usize = 16;
 /// What all connections of a relay process share.
 struct Shared {
     layout: Layout,
+    /// Every strike that the relays must cause, from a little before it begins.
+    announced: Mutex<Vec<Strike>>,
+    /// Those of them that are in force.
     strikes: watch::Sender<Vec<Strike>>,
     effects: Mutex<Effects>,
 }
 
 impl Shared {
+    fn read_announcements(&self) -> Result<()> {
+        let mut ours = Strike::published(&self.layout)?;
+        ours.retain(|strike| !strike.from_outside);
+        *self.announced.lock() = ours;
+        self.look_at_clock();
+        Ok(())
+    }
+
+    /// Begins and ends the strikes that are due.
+    fn look_at_clock(&self) {
+        let (announced, now_us) = (self.announced.lock(), clock::now_us());
+        let in_force: Vec<_> = announced.iter().filter(|it| it.is_on(now_us)).cloned().collect();
+        if *self.strikes.borrow() != in_force {
+            self.strikes.send_replace(in_force);
+        }
+    }
+
     fn count(&self, strike: usize, name: &str, count: u64) {
-        self.effects.lock().unwrap_or_else(PoisonError::into_inner).add(strike, name, count);
+        self.effects.lock().add(strike, name, count);
     }
 
     fn effects(&self) -> Effects {
-        self.effects.lock().unwrap_or_else(PoisonError::into_inner).clone()
+        self.effects.lock().clone()
     }
 }
 
@@ -66,8 +87,9 @@ pub(crate) async fn first_loss(layout: &Layout) -> anyhow::Error {
 /// Relays all traffic to one process's share of the validators, from `first` on, for ever.
 pub async fn run(layout: Layout, first: u16) -> Result<()> {
     let validators = layout.everyone().skip(first.into()).take(VALIDATORS_PER_PROCESS);
-    let strikes = watch::Sender::new(Strike::in_force(&layout)?);
-    let shared = Arc::new(Shared { layout, strikes, effects: Mutex::default() });
+    let (announced, strikes, effects) = Default::default();
+    let shared = Arc::new(Shared { layout, announced, strikes, effects });
+    shared.read_announcements()?;
     let mut tasks = JoinSet::new();
     for validator in validators {
         for door in [Door::Peers, Door::Clients] {
@@ -105,10 +127,7 @@ async fn follow_strikes(shared: Arc<Shared>) -> Result<()> {
     let mut published = Effects::default();
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
-        let in_force = Strike::in_force(&shared.layout)?;
-        if *shared.strikes.borrow() != in_force {
-            shared.strikes.send_replace(in_force);
-        }
+        shared.read_announcements()?;
         let effects = shared.effects();
         if effects != published {
             effects.publish(&shared.layout)?;

@@ -95,6 +95,8 @@ impl Pipe {
     }
 
     async fn open_both_ways(&self, effect: &str) {
+        // A power loss kills at once, and its closes come sooner than the next look at the strikes.
+        self.shared.look_at_clock();
         self.open(Direction::ToCallee, effect).await;
         self.open(Direction::ToCaller, effect).await;
     }
