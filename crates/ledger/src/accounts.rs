@@ -4,6 +4,7 @@
 //! and redeeming are then ordinary movements, each currency's accounts always add up to exactly
 //! `u64::MAX`, and so no sum can overflow (E6).
 
+use std::hash::Hash;
 use std::hint::black_box;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,7 +13,7 @@ use tidewater_protocol::{
 };
 
 use crate::Instruction;
-use crate::table::{Row, RowNumber, Table};
+use crate::table::{Key, Row, RowNumber, Table};
 
 /// Accounts are numbered in the order in which they were opened, the issuers' first.
 pub(crate) type AccountNumber = RowNumber;
@@ -35,6 +36,13 @@ pub(crate) struct Account {
 impl Account {
     fn new(wallet: WalletId, currency: Currency, balance: u64) -> Self {
         Self { wallet, currency, standing: Standing { balance, statement_end: Position(0) } }
+    }
+}
+
+impl Key for WalletId {
+    fn numbers(&self) -> impl Hash {
+        let half = |at: usize| u128::from_le_bytes(self.0.as_chunks().0[at]);
+        (half(0), half(1))
     }
 }
 

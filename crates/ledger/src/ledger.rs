@@ -96,7 +96,7 @@ impl Ledger {
         let mut lines = Vec::with_capacity(instructions.len());
         for group in instructions.chunks(LOOK_AHEAD) {
             self.accounts.warm(group);
-            group.iter().for_each(|instruction| self.seen.warm(&instruction.id));
+            self.seen.warm(group.iter().map(|instruction| &instruction.id));
             lines.extend(group.iter().map(|instruction| self.apply_one(instruction)));
         }
         lines

@@ -5,12 +5,14 @@
 //! it: it is *sealed*, handed out once as an [`IdRun`] for the disk, and later dropped whole.
 
 use std::collections::BTreeMap;
+use std::hash::Hash;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{Position, Timestamp, TransferId};
 
-use crate::table::{Row, Table};
+use crate::shard::Slot;
+use crate::table::{Key, Row, Table};
 
 const BUCKET_MICROSECONDS: u64 = 1_000_000;
 
@@ -54,6 +56,12 @@ pub struct IdRun {
 
 pub(crate) type SeenId = (Fingerprint, Position);
 
+impl Key for Fingerprint {
+    fn numbers(&self) -> impl Hash {
+        u128::from_le_bytes(*self)
+    }
+}
+
 impl Row for SeenId {
     type Key = Fingerprint;
 
@@ -76,11 +84,12 @@ impl SeenIds {
         ids.find(&fingerprint(id), |_| true).map(|row| ids[row].1)
     }
 
-    /// Brings the place where `id` would be into the cache.
-    pub fn warm(&self, id: &TransferId) {
-        if let Some(ids) = self.buckets.get(&Bucket::at(id.deadline())) {
-            ids.warm_index(&fingerprint(id));
-        }
+    /// Brings the places where these ids would be into the cache.
+    pub fn warm<'a>(&self, ids: impl Iterator<Item = &'a TransferId>) {
+        let slot = |id: &TransferId| {
+            self.buckets.get(&Bucket::at(id.deadline()))?.first_slot(&fingerprint(id))
+        };
+        Slot::warm(ids.filter_map(slot).collect::<Vec<_>>());
     }
 
     /// Uses `id` up, unless it is used already.

@@ -8,9 +8,16 @@
 pub(crate) type RowNumber = u32;
 
 #[derive(Clone, Copy)]
-struct Slot {
+pub(crate) struct Slot {
     hash: u32,
     row: RowNumber,
+}
+
+impl Slot {
+    /// Brings slots into the cache. With nothing else between the reads, they all wait at once.
+    pub fn warm<'a>(slots: impl IntoIterator<Item = &'a Self>) {
+        slots.into_iter().for_each(|slot| _ = std::hint::black_box(slot.row));
+    }
 }
 
 const VACANT: Slot = Slot { hash: 0, row: RowNumber::MAX };
@@ -34,16 +41,23 @@ impl Shard {
         (0..count).map(move |step| (hash as usize + step) & (count - 1))
     }
 
-    /// The rows that were inserted with this hash.
-    pub fn candidates(&self, hash: u32) -> impl Iterator<Item = RowNumber> {
-        let slots = self.places(hash).map(|place| self.slots[place]);
-        let taken = slots.take_while(|slot| slot.row != VACANT.row);
-        taken.filter(move |slot| slot.hash == hash).map(|slot| slot.row)
+    /// The first row that was inserted with this hash and that `accept` agrees to.
+    pub fn find(&self, hash: u32, accept: impl Fn(RowNumber) -> bool) -> Option<RowNumber> {
+        for place in self.places(hash) {
+            let slot = self.slots[place];
+            if slot.row == VACANT.row {
+                break;
+            }
+            if slot.hash == hash && accept(slot.row) {
+                return Some(slot.row);
+            }
+        }
+        None
     }
 
-    /// Brings the first slot for this hash into the cache, without waiting for it.
-    pub fn warm(&self, hash: u32) {
-        std::hint::black_box(self.places(hash).next().map(|place| self.slots[place].row));
+    /// Where a search for this hash begins. Nothing is read yet.
+    pub fn first_slot(&self, hash: u32) -> Option<&Slot> {
+        self.places(hash).next().map(|place| &self.slots[place])
     }
 
     pub fn insert(&mut self, hash: u32, row: RowNumber) {

@@ -13,13 +13,18 @@ use std::ops::{Index, IndexMut};
 use foldhash::quality::RandomState;
 
 pub(crate) use crate::shard::RowNumber;
-use crate::shard::Shard;
+use crate::shard::{Shard, Slot};
 
 const PAGE_ROWS: usize = 1 << 14;
 
+/// A key is hashed as a few wide numbers, which takes a fraction of the time of a slice of bytes.
+pub(crate) trait Key: Eq {
+    fn numbers(&self) -> impl Hash;
+}
+
 /// A row that can be found by a part of itself. Several rows may share a key.
 pub(crate) trait Row {
-    type Key: Hash + Eq;
+    type Key: Key;
 
     fn key(&self) -> &Self::Key;
 }
@@ -63,8 +68,7 @@ impl<R: Row, const SHARDS: usize> Table<R, SHARDS> {
     /// A row with this key that `accept` agrees to.
     pub fn find(&self, key: &R::Key, accept: impl Fn(&R) -> bool) -> Option<RowNumber> {
         let (shard, hash) = self.hash(key);
-        let matches = |&number: &RowNumber| self[number].key() == key && accept(&self[number]);
-        self.shards[shard].candidates(hash).find(matches)
+        self.shards[shard].find(hash, |number| self[number].key() == key && accept(&self[number]))
     }
 
     /// Brings the rows with these keys into the cache, by way of `touch`, and changes nothing.
@@ -76,16 +80,16 @@ impl<R: Row, const SHARDS: usize> Table<R, SHARDS> {
         R::Key: 'a,
     {
         let hashes: Vec<_> = keys.map(|key| self.hash(key)).collect();
-        hashes.iter().for_each(|&(shard, hash)| self.shards[shard].warm(hash));
-        let first = |(shard, hash): (usize, u32)| self.shards[shard].candidates(hash).next();
+        Slot::warm(hashes.iter().filter_map(|&(shard, hash)| self.shards[shard].first_slot(hash)));
+        let first = |(shard, hash): (usize, u32)| self.shards[shard].find(hash, |_| true);
         let numbers: Vec<_> = hashes.into_iter().filter_map(first).collect();
         numbers.into_iter().for_each(|number| touch(&self[number]));
     }
 
     /// The first link alone, for a key that is not expected to be here.
-    pub fn warm_index(&self, key: &R::Key) {
+    pub fn first_slot(&self, key: &R::Key) -> Option<&Slot> {
         let (shard, hash) = self.hash(key);
-        self.shards[shard].warm(hash);
+        self.shards[shard].first_slot(hash)
     }
 
     pub fn push(&mut self, row: R) -> RowNumber {
@@ -109,7 +113,7 @@ impl<R: Row, const SHARDS: usize> Table<R, SHARDS> {
 
     /// The key's shard, and its hash within that.
     fn hash(&self, key: &R::Key) -> (usize, u32) {
-        let hash = self.hasher.hash_one(key);
+        let hash = self.hasher.hash_one(key.numbers());
         ((hash >> 32) as usize % SHARDS, hash as u32)
     }
 }
@@ -137,6 +141,12 @@ impl<R, const SHARDS: usize> IndexMut<RowNumber> for Table<R, SHARDS> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    impl Key for u64 {
+        fn numbers(&self) -> impl Hash {
+            *self
+        }
+    }
 
     impl Row for (u64, char) {
         type Key = u64;
