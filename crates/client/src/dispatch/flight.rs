@@ -33,6 +33,8 @@ pub(super) struct Flight<W> {
     /// Where it went first, if it left there as a probe. That endpoint is to
     /// blame if it settles while the endpoint still shows no sign of life.
     pub probed_from: Option<Slot>,
+    /// Whether the current attempt is a probe.
+    pub is_probe: bool,
     /// The endpoints that called it invalid, each with its reason.
     pub objections: Vec<(Slot, Reason)>,
     /// The last word on it, if that was a refusal.
@@ -60,6 +62,7 @@ impl<W> Flight<W> {
             is_spare: false,
             delays: 0,
             probed_from: None,
+            is_probe: false,
             objections: Vec::new(),
             refusal: None,
         }
@@ -71,6 +74,7 @@ impl<W> Flight<W> {
 
     /// Stops counting on the current attempt.
     pub fn leave(&mut self) {
+        self.is_probe = false;
         if let Some(sending) = self.current.take() {
             if self.tried.len() == REMEMBERED_ENDPOINTS {
                 self.tried.remove(0);

@@ -71,6 +71,7 @@ pub(crate) struct Dispatcher<W> {
     /// This many objections include an honest one, or are all there can be.
     enough_objections: usize,
     probed_at: Instant,
+    probes_due: usize,
     swept_at: Instant,
     next_serial: u64,
     pub counters: Counters,
@@ -94,6 +95,7 @@ impl<W> Dispatcher<W> {
             allowances: Allowances::new(endpoints, now),
             enough_objections: endpoints.min(max_faulty + 1),
             probed_at: now,
+            probes_due: 0,
             swept_at: now,
             next_serial: 0,
             counters: Counters::default(),
@@ -139,9 +141,7 @@ impl<W> Dispatcher<W> {
             if now - sent_at <= self.tempo.tolerance {
                 self.roster.served(current, sent_at, now);
             }
-            if now - sent_at > self.tempo.patience {
-                self.tempo.straggled(now);
-            }
+            self.tempo.returned(sent_at);
             if current == slot && !flight.copied {
                 self.tracks[slot].progressed(sent_at, now);
             }
@@ -155,6 +155,9 @@ impl<W> Dispatcher<W> {
     }
 
     pub fn refused(&mut self, slot: Slot, id: TransferId, refusal: Refusal, now: Instant) {
+        if self.flights.get(&id).is_some_and(|flight| flight.is_at(slot) && flight.is_probe) {
+            self.replace_probe();
+        }
         let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.is_at(slot)) else {
             return;
         };
@@ -233,8 +236,12 @@ impl<W> Dispatcher<W> {
         if let Some(refusal) = flight.lack_of_room().filter(|_| flight.deadline > now) {
             return self.backlog.hold(id, flight.deadline, refusal);
         }
-        let target = self.another_endpoint(id, now);
-        self.send(id, target, now);
+        let (deadline, target) = (flight.deadline, self.another_endpoint(id, now));
+        // With nowhere to go it keeps its place by age, or younger ones would take all the room.
+        match self.backlog.obstacle(now).filter(|_| target.is_none() && deadline > now) {
+            Some(refusal) => self.backlog.hold(id, deadline, refusal),
+            None => self.send(id, target, now),
+        }
     }
 
     fn another_endpoint(&mut self, id: TransferId, now: Instant) -> Option<Slot> {
@@ -257,6 +264,7 @@ impl<W> Dispatcher<W> {
         flight.current = Some(Sending { slot, serial, sent_at: now });
         flight.refusal = None;
         self.tracks[slot].attempts.push_back(Attempt { id, sent_at: now, serial });
+        self.roster.sent(slot);
         self.sends.push((slot, flight.bytes.clone()));
     }
 

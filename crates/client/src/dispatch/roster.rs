@@ -25,6 +25,8 @@ const STALE_PROOF_AGE: Duration = Duration::from_millis(500);
 const PANEL_SIZE: usize = 12;
 /// The panel is closed after this, or it would keep trying validators that lose a few.
 const PANEL_OPEN_FOR: Duration = Duration::from_millis(750);
+/// While others are busy, an endpoint that has earned nothing is trusted with this many transfers.
+const MOST_ON_TRUST: u32 = 16;
 /// At most one transfer in this many is risked on a trial.
 const TRANSFERS_PER_TRIAL: u32 = 200;
 /// A client with few transfers risks one this often.
@@ -49,6 +51,8 @@ struct Standing {
     /// How many transfers in a row it must serve to make up for its last failure.
     owes: u32,
     proven_until: Instant,
+    /// How many it has been sent since it last served or refused one.
+    unanswered: u32,
     /// How often it has failed while it was trusted.
     strikes: u32,
     struck_at: Instant,
@@ -76,6 +80,7 @@ impl Roster {
         let unknown = Standing {
             owes: 0,
             proven_until: now,
+            unanswered: 0,
             strikes: 0,
             struck_at: now,
             next_trial_at: now,
@@ -116,15 +121,15 @@ impl Roster {
     pub fn any(&mut self, tried: &[Slot], now: Instant) -> Option<Slot> {
         self.pulses.want_survey();
         let (standings, pulses) = (&self.standings, &self.pulses);
-        let drawbacks = |slot: &Slot| {
-            (pulses.is_mute(*slot), standings[*slot].owes > 0, !pulses.is_fresh(*slot, now))
-        };
+        let doubts = |slot: Slot| (!pulses.is_fresh(slot, now), standings[slot].is_overdrawn(now));
+        let drawbacks =
+            |slot: &Slot| (pulses.is_mute(*slot), standings[*slot].owes > 0, doubts(*slot));
         let is_awake = |slot: &Slot| standings[*slot].rests_until <= now && !tried.contains(slot);
         let awake = (0..standings.len()).filter(is_awake);
         let fewest = awake.clone().map(|slot| drawbacks(&slot)).min()?;
         let slot = awake.filter(|slot| drawbacks(slot) == fewest).choose(&mut self.rng)?;
         let is_better = |it: Slot| {
-            (pulses.is_fresh(it, now) && !pulses.is_fresh(slot, now))
+            (pulses.is_fresh(it, now) && doubts(slot) != (false, false))
                 || (standings[it].is_proven(now) && standings[slot].is_on_probation(now))
         };
         let is_worth_waiting_for = |it: Slot| self.is_busy(it, now) && is_better(it);
@@ -171,12 +176,16 @@ impl Roster {
         is_due
     }
 
+    pub fn sent(&mut self, slot: Slot) {
+        self.standings[slot].unanswered = self.standings[slot].unanswered.saturating_add(1);
+    }
+
     /// The endpoint got a transfer at `sent_at`, and it settled in good time.
     pub fn served(&mut self, slot: Slot, sent_at: Instant, now: Instant) {
         let standing = &mut self.standings[slot];
         if sent_at >= standing.struck_at {
             standing.owes = standing.owes.saturating_sub(1);
-            standing.proven_until = now + PROOF_LIFETIME;
+            (standing.proven_until, standing.unanswered) = (now + PROOF_LIFETIME, 0);
         }
     }
 
@@ -222,6 +231,10 @@ impl Standing {
         self.owes == 0 && self.proven_until > now
     }
 
+    fn is_overdrawn(&self, now: Instant) -> bool {
+        self.unanswered >= MOST_ON_TRUST && !self.is_proven(now)
+    }
+
     fn is_on_probation(&self, now: Instant) -> bool {
         self.owes > 0 && now < self.next_trial_at
     }
@@ -238,6 +251,6 @@ impl Standing {
 
     fn rest(&mut self, until: Instant, is_busy: bool) {
         self.rests_until = self.rests_until.max(until);
-        self.is_busy = is_busy;
+        (self.is_busy, self.unanswered) = (is_busy, 0);
     }
 }

@@ -35,8 +35,8 @@ pub(super) struct Tempo {
     pub tolerance: Duration,
     /// When the youngest transfer that has come back was first sent, and when it came.
     frontier: Option<(Instant, Instant)>,
-    /// When an attempt last came back although it was late.
-    straggled_at: Option<Instant>,
+    /// When the oldest attempt was made that has come back since the endpoints were last judged.
+    pub oldest_returned: Option<Instant>,
 }
 
 impl Tempo {
@@ -44,7 +44,7 @@ impl Tempo {
         patience: MOST_PATIENCE,
         tolerance: MOST_PATIENCE,
         frontier: None,
-        straggled_at: None,
+        oldest_returned: None,
     };
 
     pub fn settled(&mut self, first_sent_at: Instant, now: Instant) {
@@ -54,13 +54,8 @@ impl Tempo {
         self.frontier = current.max(Some((first_sent_at, now)));
     }
 
-    pub fn straggled(&mut self, now: Instant) {
-        self.straggled_at = Some(now);
-    }
-
-    /// After a stall the youngest transfers may be quick while the rest are still on their way.
-    fn is_draining(&self, now: Instant) -> bool {
-        self.straggled_at.is_some_and(|at| now - at < self.patience / 2)
+    pub fn returned(&mut self, sent_at: Instant) {
+        self.oldest_returned = Some(self.oldest_returned.map_or(sent_at, |at| at.min(sent_at)));
     }
 
     /// When the transfer was sent that has overtaken one sent at `sent_at`. It
@@ -114,6 +109,8 @@ pub(super) struct Track {
     /// When the youngest such transfer was sent.
     frontier: Option<Instant>,
     overtaken_at: Option<Instant>,
+    /// When an attempt last came back, from anywhere, that was about as old as the oldest here.
+    matched_at: Option<Instant>,
 }
 
 impl Track {
@@ -135,6 +132,9 @@ impl Track {
             self.overtaken_at = None;
             return Verdict::Wait;
         };
+        if tempo.oldest_returned.is_some_and(|at| at <= sent_at + tempo.patience / 4) {
+            self.matched_at = Some(now);
+        }
         let stopped_at = self.progress_at.filter(|at| now - *at > tempo.patience);
         let late_at = sent_at + tempo.patience;
         let trouble_at = stopped_at.map_or(late_at, |at| late_at.max(at + tempo.patience / 2));
@@ -151,8 +151,10 @@ impl Track {
             return Verdict::Wait;
         }
         let allowance = tempo.allowance();
-        let is_silent = self.has_been_silent_for(allowance.max(grace), now);
-        if now - sent_at > allowance && is_silent && !tempo.is_draining(now) {
+        let is_silent = self.has_been_silent_for(tempo.patience.max(grace), now);
+        // After a stall the youngest transfers may be quick while the rest are still on their way.
+        let is_draining = self.matched_at.is_some_and(|at| now - at < tempo.patience / 2);
+        if now - sent_at > allowance && is_silent && !is_draining {
             self.overtaken_at = None;
             return Verdict::LostUpTo(now);
         }

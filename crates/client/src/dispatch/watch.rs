@@ -38,9 +38,11 @@ impl<W> Dispatcher<W> {
                 }
             }
         }
+        self.tempo.oldest_returned = None;
         if !doubtful.is_empty() && now - self.probed_at >= self.tempo.patience {
-            self.probe(&doubtful, now);
+            (self.probed_at, self.probes_due) = (now, PROBES);
         }
+        self.probe(&doubtful, now);
         self.take_pulses(now);
     }
 
@@ -73,26 +75,41 @@ impl<W> Dispatcher<W> {
     /// Copies the *youngest* transfers of these endpoints elsewhere: whichever
     /// copy of one comes back, it has overtaken all the older ones.
     fn probe(&mut self, slots: &[Slot], now: Instant) {
+        if self.probes_due == 0 {
+            return;
+        }
         let mut candidates = Vec::new();
         for slot in slots {
             let youngest_first = self.tracks[*slot].attempts.iter().rev().copied();
             candidates.extend(youngest_first.filter(|attempt| self.is_live(attempt)).take(PROBES));
         }
         candidates.sort_by_key(|attempt| Reverse(self.flights[&attempt.id].first_sent_at));
-        for Attempt { id, .. } in candidates.into_iter().take(PROBES) {
+        for Attempt { id, .. } in candidates.into_iter().take(self.probes_due) {
             let Some(flight) = self.flights.get_mut(&id) else { continue };
+            let current = flight.current.map(|sending| sending.slot);
+            let avoided: Vec<Slot> = flight.avoided().into_iter().chain(current).collect();
+            // A client that knows only one endpoint can but send there again.
+            let doubted = current.filter(|_| self.tracks.len() > 1);
+            // Not to the substitute, which may have failed along with the others.
+            let target =
+                self.roster.any(&avoided, now).or_else(|| self.roster.any(doubted.as_slice(), now));
+            if target.is_none() {
+                return;
+            }
             if !flight.copied {
-                flight.probed_from = flight.current.map(|sending| sending.slot);
+                flight.probed_from = current;
             }
             flight.abandon();
+            flight.is_probe = true;
+            self.probes_due -= 1;
             self.counters.failovers += 1;
-            // Not to the substitute, which may have failed along with the others.
-            match self.roster.any(&flight.avoided(), now) {
-                None => self.send_again(id, now),
-                target => self.send(id, target, now),
-            }
+            self.send(id, target, now);
         }
-        self.probed_at = now;
+    }
+
+    /// A probe that was refused has cost the network nothing, and shown us nothing.
+    pub(super) fn replace_probe(&mut self) {
+        self.probes_due = PROBES.min(self.probes_due + 1);
     }
 
     /// Sends elsewhere whatever went to `slot` up to `limit`.

@@ -54,3 +54,8 @@ fn those_whose_validator_died_get_their_share_of_the_room_that_is_left() {
 fn those_whose_validator_forges_get_their_share_of_the_room_that_is_left() {
     assert!(worst_p99_ms(Conduct::Forges) < 4000);
 }
+
+#[test]
+fn those_whose_validator_swallows_transfers_get_their_share_of_the_room_that_is_left() {
+    assert!(worst_p99_ms(Conduct::Censors(100)) < 6000);
+}
