@@ -75,6 +75,11 @@ impl Pace {
         self.0
     }
 
+    /// Whether CPU is so short that a hop more is worth fewer messages and signatures.
+    pub fn is_thrifty(self) -> bool {
+        self.0 >= 4.0
+    }
+
     /// What `interval` becomes at this pace.
     pub fn stretch(self, interval: Duration) -> Duration {
         interval.mul_f64(self.0)

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, value_parser};
 use indicatif::ProgressBar;
+use tidewater_protocol::Pace;
 use tidewater_scenario::{FaultPlan, Wan};
 use tidewater_simulator::{Run, Scenario, Situation, Trace, run_seeds, simulate};
 
@@ -49,6 +50,9 @@ pub struct Sim {
     /// How many seconds a leader keeps the lead.
     #[arg(long)]
     tenure: Option<u64>,
+    /// Stretches intervals by this factor, as validators do that are short of CPU.
+    #[arg(long)]
+    pace: Option<f64>,
     /// Prints faults, changes of state and answers, and all that these validators hear and do.
     #[arg(long, num_args = 0.., value_delimiter = ',', value_name = "VALIDATORS")]
     trace: Option<Vec<u16>>,
@@ -119,6 +123,7 @@ impl Sim {
             scenario = scenario.shrunk(factor);
         }
         scenario.wan = wan.cloned().unwrap_or(scenario.wan);
+        scenario.pace = self.pace.map_or(scenario.pace, Pace::stretched_by);
         let (workload, ordering) = (&mut scenario.workload, &mut scenario.validator.ordering);
         workload.rate_per_s = self.rate.unwrap_or(workload.rate_per_s);
         workload.seconds = self.seconds.unwrap_or(workload.seconds);

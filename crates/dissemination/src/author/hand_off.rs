@@ -88,17 +88,17 @@ impl HandOff {
     /// Helpers take turns, so that none of them becomes the busiest sender instead.
     pub fn next_helper(&self, step: &Step, presence: &Presence) -> Option<ValidatorIndex> {
         let size = self.helpers.len();
-        let most_unseen = step.limits.transfers_in(SEEN_WITHIN / 2);
         let mut turns =
             (1..=size).map(|turn| ValidatorIndex(((self.last_helper + turn) % size) as u16));
-        turns.find(|&peer| {
-            let Helper { standing, unseen, .. } = self.helpers[peer.as_usize()];
-            // One that has failed us gets a single parcel, as a trial.
-            let most_unseen = if standing.is_clean() { most_unseen } else { 0 };
-            presence.is_live(step.now, peer)
-                && !standing.is_resting(step.now)
-                && unseen <= most_unseen
-        })
+        turns.find(|&peer| self.can_help(step, presence, peer))
+    }
+
+    pub fn can_help(&self, step: &Step, presence: &Presence, peer: ValidatorIndex) -> bool {
+        let Helper { standing, unseen, .. } = self.helpers[peer.as_usize()];
+        // One that has failed us gets a single parcel, as a trial.
+        let most_unseen =
+            if standing.is_clean() { step.limits.transfers_in(SEEN_WITHIN / 2) } else { 0 };
+        presence.is_live(step.now, peer) && !standing.is_resting(step.now) && unseen <= most_unseen
     }
 
     pub fn hand(&mut self, step: &mut Step, helper: ValidatorIndex, mut transfers: Vec<Pending>) {
@@ -187,8 +187,8 @@ impl HandOff {
             return Vec::new();
         }
         self.watched_at = step.now;
-        let unseen_since = step.now - step.limits.pace.stretch(SEEN_WITHIN);
-        let unexecuted_since = self.executed_at - step.limits.pace.stretch(EXECUTED_WITHIN);
+        let unseen_since = step.now - step.limits.allowing_for_pace(SEEN_WITHIN);
+        let unexecuted_since = self.executed_at - step.limits.allowing_for_pace(EXECUTED_WITHIN);
         let mut overdue = Vec::new();
         for (&number, parcel) in &self.parcels {
             let since = if parcel.unseen > 0 { unseen_since } else { unexecuted_since };

@@ -6,6 +6,7 @@ mod appetites;
 mod checkers;
 mod hand_off;
 mod own_batches;
+mod pooling;
 mod sealing;
 mod spare;
 mod stall;
@@ -25,6 +26,7 @@ use self::hand_off::HandOff;
 pub(crate) use self::own_batches::OwnBatches;
 use self::spare::Spare;
 use self::stall::Stall;
+use self::pooling::Pooling;
 use self::window::Window;
 use crate::action::Step;
 use crate::limits::Limits;
@@ -61,7 +63,10 @@ pub(crate) struct Author {
     window: Window,
     rate: RateCap,
     spare: Spare,
+    pooling: Pooling,
     sealed_at: Timestamp,
+    /// The date of the batch before the last.
+    sealed_before_at: Timestamp,
 }
 
 impl Author {
@@ -82,7 +87,9 @@ impl Author {
             window: Window::default(),
             rate: RateCap::for_sealing(now, limits),
             spare: Spare::new(limits),
+            pooling: Pooling::default(),
             sealed_at: Timestamp(0),
+            sealed_before_at: Timestamp(0),
         }
     }
 
@@ -92,6 +99,11 @@ impl Author {
 
     pub fn in_flight_bytes(&self) -> u64 {
         self.window.in_flight_bytes()
+    }
+
+    /// How long a turn lasts, if the committee is better off pooling its transfers (D21).
+    pub fn turn(&self, limits: &Limits) -> Option<Duration> {
+        pooling::turn(limits, self.allowance.committee_bytes_per_s())
     }
 
     /// Queues what there is room for (D1, D2).
@@ -155,6 +167,7 @@ impl Author {
         for pending in transfers.into_iter().filter(|pending| self.in_flight.insert(pending.id)) {
             let size_bytes = pending.size_bytes();
             self.handed_in.push(now, from, pending, size_bytes);
+            self.pooling.gather(now);
         }
     }
 
@@ -171,6 +184,7 @@ impl Author {
     pub fn adopt(&mut self, batch: Batch, ids: Vec<TransferId>) {
         self.in_flight.extend(&ids);
         self.window.sent(batch.payload().len() as u64);
+        self.sealed_before_at = self.sealed_at;
         self.sealed_at = self.sealed_at.max(batch.header().not_before);
         self.batches.insert(batch, ids);
     }

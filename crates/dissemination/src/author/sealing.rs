@@ -1,17 +1,24 @@
-//! When the queues are emptied, and into what: our own batch or a parcel (D3, D4, D16).
+//! When the queues are emptied, and into what: our own batch or a parcel (D3, D4, D16, D21).
 
 use std::time::Duration;
 
-use tidewater_protocol::{Batch, Committee, Timestamp};
+use tidewater_protocol::{Batch, Committee, Timestamp, ValidatorIndex};
 
-use super::Author;
+use super::{Author, pooling};
 use crate::action::Step;
 use crate::limits::Limits;
 use crate::presence::Presence;
 
+/// A forwarder may be a few times as busy as the mean author, whom the initial window suits.
+const POOLED_WINDOWS: u64 = 3;
+
 impl Author {
+    pub fn next_wake(&self, limits: &Limits) -> Timestamp {
+        self.seal_at(limits).min(self.hand_off.next_wake()).min(self.pooling.next_wake())
+    }
+
     /// When the next batch is due.
-    pub fn seal_at(&self, limits: &Limits) -> Timestamp {
+    fn seal_at(&self, limits: &Limits) -> Timestamp {
         let is_empty = self.local.is_empty() && self.handed_in.is_empty();
         let is_congested = || self.batches.travelling_bytes() >= limits.travelling_bytes();
         if is_empty || self.room_bytes(limits) == 0 || is_congested() {
@@ -20,9 +27,26 @@ impl Author {
         let is_overflowing = self.queued_bytes() >= limits.max_batch_bytes
             && limits.batch_bytes(self.interval(limits)) == limits.max_batch_bytes;
         // Two batches of ours never have the same date, and so never the same digest.
-        let interval =
-            if is_overflowing { Duration::from_micros(1) } else { self.interval(limits) };
-        (self.sealed_at + interval).max(self.rate.opens_at())
+        let earliest = self.rate.opens_at().max(self.sealed_at + Duration::from_micros(1));
+        if is_overflowing {
+            return earliest;
+        }
+        let usual = self.sealed_at + self.interval(limits);
+        let Some(turn) = limits.turn else { return usual.max(earliest) };
+        // A second batch takes the late parcels. More, and liars could have us make one for each.
+        let gathered = (self.pooling.gathered_at(turn, self.checking_bytes > 0))
+            .max(self.sealed_before_at + self.interval(limits));
+        let is_keeping = !self.local.is_empty() && !self.is_pooling(limits);
+        gathered.min(if is_keeping { usual } else { Timestamp::NEVER }).max(earliest)
+    }
+
+    /// Whether our clients' transfers wait for the end of a turn, and not for a batch of ours.
+    fn is_pooling(&self, limits: &Limits) -> bool {
+        self.is_queue_slight(limits) && !self.pooling.is_let_down
+    }
+
+    fn is_queue_slight(&self, limits: &Limits) -> bool {
+        limits.turn.is_some() && self.local.bytes() < pooling::worthwhile_bytes(limits)
     }
 
     /// Hands off what is more than our share, and seals a batch if one is due.
@@ -37,10 +61,14 @@ impl Author {
         self.hand_off.window.forget_before(step.now - limits.target_delay());
         self.stall.review(step.now, &limits);
         let overdue = self.hand_off.take_overdue(step);
+        self.pooling.is_let_down |= !overdue.is_empty();
         self.retry(step.now, overdue);
         self.allowance.pass_time(step.now, &limits);
+        self.pool(step, presence);
         let is_due = self.seal_at(&limits) <= step.now;
-        self.hand_off_excess(step, presence, is_due);
+        if !self.is_queue_slight(&limits) {
+            self.hand_off_excess(step, presence, is_due);
+        }
         let batch = is_due.then(|| self.seal(step, committee, presence))??;
         self.rate.spend(step.now, batch.header());
         self.spare.spend(step.now, batch.header());
@@ -58,9 +86,11 @@ impl Author {
         {
             return 0;
         }
+        // One turn may bring us a whole batch, however little we have authored of late.
+        let least_bytes = if limits.turn.is_some() { 2 * limits.max_batch_bytes } else { 1 };
+        let initial_bytes = limits.initial_window_bytes().max(least_bytes);
         let excused_bytes = if self.stall.is_on() { self.batches.certified_bytes() } else { 0 };
-        let size_bytes =
-            self.window.size_bytes(limits.initial_window_bytes().max(1)) + excused_bytes;
+        let size_bytes = self.window.size_bytes(initial_bytes) + excused_bytes;
         size_bytes.min(limits.window_bytes / 2).saturating_sub(self.window.in_flight_bytes())
     }
 
@@ -83,6 +113,10 @@ impl Author {
         if taken.is_empty() {
             taken.extend(self.handed_in.pop().or_else(|| self.local.pop()));
         }
+        self.pooling.is_let_down = false;
+        if self.handed_in.is_empty() {
+            self.pooling.stop_gathering();
+        }
         for late in taken.extract_if(.., |pending| pending.id.deadline() < step.now) {
             self.in_flight.remove(&late.id);
         }
@@ -104,18 +138,45 @@ impl Author {
         let least_bytes = if is_due { 1 } else { parcel_bytes };
         while self.excess_bytes(step) >= least_bytes && self.hand_off.has_room(&limits) {
             let Some(helper) = self.hand_off.next_helper(step, presence) else { return };
-            let (mut room_bytes, mut taken) =
-                (self.excess_bytes(step).min(parcel_bytes), Vec::new());
-            self.local.take(&mut room_bytes, &mut taken);
-            if taken.is_empty() {
-                taken.extend(self.local.pop());
-            }
-            for pending in &taken {
-                self.in_flight.remove(&pending.id);
-                self.allowance.handed_off(&limits, pending.size_bytes());
-            }
-            self.hand_off.hand(step, helper, taken);
+            self.send_parcel(step, helper, self.excess_bytes(step).min(parcel_bytes));
         }
+    }
+
+    /// At the end of a turn, gives what our clients have brought to that turn's author (D21).
+    fn pool(&mut self, step: &mut Step, presence: &Presence) {
+        let limits = step.limits;
+        let has_transfers = !self.local.is_empty() && self.is_pooling(&limits);
+        let Some(ended_at) = self.pooling.ended_turn(step, has_transfers) else { return };
+        let initial_bytes = POOLED_WINDOWS * limits.initial_window_bytes();
+        let room_bytes = self.hand_off.window.room_bytes(initial_bytes, limits.window_bytes);
+        if room_bytes == 0 || self.seal_at(&limits) <= step.now {
+            return;
+        }
+        let is_fit = |&author: &ValidatorIndex| {
+            author == limits.me || self.hand_off.can_help(step, presence, author)
+        };
+        match pooling::authors_at(ended_at, limits.size).find(is_fit) {
+            Some(helper) if helper != limits.me => {
+                self.send_parcel(step, helper, room_bytes);
+                if self.handed_in.is_empty() {
+                    self.pooling.stop_gathering();
+                }
+            }
+            _ => self.pooling.gather(ended_at),
+        }
+    }
+
+    fn send_parcel(&mut self, step: &mut Step, helper: ValidatorIndex, mut room_bytes: u64) {
+        let mut taken = Vec::new();
+        self.local.take(&mut room_bytes, &mut taken);
+        if taken.is_empty() {
+            taken.extend(self.local.pop());
+        }
+        for pending in &taken {
+            self.in_flight.remove(&pending.id);
+            self.allowance.handed_off(&step.limits, pending.size_bytes());
+        }
+        self.hand_off.hand(step, helper, taken);
     }
 
     /// What our clients have queued beyond our allowance, or beyond what we can

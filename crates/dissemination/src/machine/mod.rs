@@ -140,10 +140,7 @@ impl Dissemination {
         message: Message,
         out: &mut Vec<Action>,
     ) {
-        // A known liar is no use as a helper, and little as a source.
-        if !self.intake.is_shunned(now, from) {
-            self.presence.heard(now, from);
-        }
+        self.on_heard(now, from);
         self.step(now, out, |this, step| match message {
             Message::Push(batch) => this.on_push(step, from, batch),
             Message::Shares(shares) => this.on_shares(step, from, &shares),
@@ -157,6 +154,14 @@ impl Dissemination {
                 this.author.retry(now, transfers);
             }
         });
+    }
+
+    /// Notes a sign of life from a peer, which may have no batch to send or sign for a while.
+    pub fn on_heard(&mut self, now: Timestamp, peer: ValidatorIndex) {
+        // A known liar is no use as a helper, and little as a source.
+        if !self.intake.is_shunned(now, peer) {
+            self.presence.heard(now, peer);
+        }
     }
 
     /// Handles what a job found.
@@ -245,7 +250,7 @@ impl Dissemination {
             && !self.intake.is_shunned(step.now, from)
             && self.author.reserve_for_parcel(step, size_bytes);
         if is_welcome {
-            step.run(Work::CheckParcel { from, parcel });
+            step.run(Work::CheckParcel { from, parcel, is_pooled: self.limits.turn.is_some() });
         } else {
             step.send(from, Message::Decline(parcel.number));
         }
@@ -270,6 +275,7 @@ impl Dissemination {
         out: &mut Vec<Action>,
         handle: impl FnOnce(&mut Self, &mut Step) -> T,
     ) -> T {
+        self.limits.turn = self.author.turn(&self.limits);
         let step = &mut Step { now, limits: self.limits, out };
         let answer = handle(self, step);
         self.writes.retry(step);
@@ -296,7 +302,7 @@ impl Dissemination {
             .min(self.fetcher.next_wake())
             .min(self.server.next_wake());
         if self.writes.has_room() {
-            always.min(self.author.seal_at(&self.limits)).min(self.author.hand_off.next_wake())
+            always.min(self.author.next_wake(&self.limits))
         } else {
             always
         }

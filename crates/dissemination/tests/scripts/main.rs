@@ -6,4 +6,5 @@ mod cluster;
 mod expiry;
 mod fetching;
 mod hand_off;
+mod pooling;
 mod quotas;

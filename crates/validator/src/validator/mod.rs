@@ -125,6 +125,7 @@ impl Validator {
             // With no room for more commits we act as if cut off, and catch up later.
             Message::Ordering(_) if !self.chain.has_room() => {}
             Message::Ordering(message) => {
+                self.dissemination.on_heard(now, peer);
                 self.ordering.on_message(now, peer, message, &mut self.from_ordering);
             }
             Message::CatchUp(CatchUpMessage::Request(from)) => {

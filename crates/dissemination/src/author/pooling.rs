@@ -1,0 +1,92 @@
+//! Many validators' transfers in one batch, when a batch of each would cost too much (D21).
+//!
+//! Time is cut into *turns*. At the end of each, everyone hands what it has to the same author,
+//! whom it works out from the time alone. Nothing rests on their agreeing: validators whose clocks
+//! or turns differ only cause more batches, and D17 watches every parcel as usual.
+
+use std::time::Duration;
+
+use tidewater_protocol::{Timestamp, ValidatorIndex};
+
+use crate::action::Step;
+use crate::limits::Limits;
+
+/// A turn lasts for at most this many validators' parts of a batch interval.
+const MOST_AUTHORS_SPARED: usize = 12;
+/// With fewer, checking each transfer once more would cost what the fewer batches save.
+const LEAST_AUTHORS_SPARED: usize = 3;
+/// An author waits for parcels until none has come for a turn, and for at most this many.
+const MOST_TURNS_GATHERING: u32 = 8;
+
+/// How long a turn lasts when the committee authors `bytes_per_s`, or `None` if pooling does not
+/// pay. It is a power of two, so that where a longer turn ends, every shorter one does too.
+pub(super) fn turn(limits: &Limits, bytes_per_s: f64) -> Option<Duration> {
+    if !limits.pace.is_thrifty() {
+        return None;
+    }
+    let part_us = limits.batch_interval().as_micros() as f64 / limits.size as f64;
+    let longest_us = part_us * MOST_AUTHORS_SPARED.min(limits.size / 2) as f64;
+    let turn_us = longest_us.min(1e6 * pooled_bytes(limits) as f64 / bytes_per_s);
+    (turn_us >= part_us * LEAST_AUTHORS_SPARED as f64)
+        .then(|| Duration::from_micros(1 << (turn_us as u64).ilog2()))
+}
+
+/// A queue of this size is worth a batch of its own.
+pub(super) fn worthwhile_bytes(limits: &Limits) -> u64 {
+    pooled_bytes(limits) / LEAST_AUTHORS_SPARED as u64
+}
+
+/// The most that a turn should bring together, which leaves room for a busier one.
+fn pooled_bytes(limits: &Limits) -> u64 {
+    limits.max_batch_bytes / 4 * 3
+}
+
+#[derive(Default)]
+pub(super) struct Pooling {
+    /// The end of the turn in which our oldest queued transfer came.
+    hand_at: Option<Timestamp>,
+    /// When the first and the latest transfers came for our next batch.
+    gathering: Option<(Timestamp, Timestamp)>,
+    /// A helper has failed us. Our next batch is our own, so that no transfer is let down twice.
+    pub is_let_down: bool,
+}
+
+impl Pooling {
+    pub fn next_wake(&self) -> Timestamp {
+        self.hand_at.unwrap_or(Timestamp::NEVER)
+    }
+
+    /// The end of a turn, if one has ended since we came to have something to hand over.
+    pub fn ended_turn(&mut self, step: &Step, has_transfers: bool) -> Option<Timestamp> {
+        let Some(turn) = step.limits.turn.filter(|_| has_transfers) else {
+            self.hand_at = None;
+            return None;
+        };
+        let began_at = Timestamp(step.now.0 - step.now.0 % turn.as_micros() as u64);
+        let is_due = self.next_wake() <= step.now;
+        self.hand_at = Some(began_at + turn);
+        is_due.then_some(began_at)
+    }
+
+    pub fn gather(&mut self, now: Timestamp) {
+        self.gathering.get_or_insert((now, now)).1 = now;
+    }
+
+    /// When everyone's parcels should be in.
+    pub fn gathered_at(&self, turn: Duration, is_checking: bool) -> Timestamp {
+        let Some((first_at, latest_at)) = self.gathering else { return Timestamp::NEVER };
+        let quiet_at = if is_checking { Timestamp::NEVER } else { latest_at + turn };
+        quiet_at.min(first_at + turn * MOST_TURNS_GATHERING)
+    }
+
+    pub fn stop_gathering(&mut self) {
+        self.gathering = None;
+    }
+}
+
+/// Everyone, beginning with the author of the turn that ended at `time`. Counting modulo an odd
+/// number brings each validator's turn round equally often, whichever power of two a turn lasts.
+pub(super) fn authors_at(time: Timestamp, size: usize) -> impl Iterator<Item = ValidatorIndex> {
+    let first = (time.0 % (size as u64 | 1)) as usize;
+    (first..size).chain(0..first).map(|index| ValidatorIndex(index as u16))
+}

@@ -1,0 +1,91 @@
+//! A committee that is short of CPU, with a few clients at every validator.
+
+use std::collections::BTreeSet;
+
+use tidewater_dissemination::{Admission, Message, Parcel};
+use tidewater_protocol::{Pace, TransferId};
+
+use crate::cluster::{Cluster, ms};
+
+const SIZE: u16 = 31;
+
+fn cluster_at(pace: impl Fn(u16) -> f64) -> Cluster {
+    let mut cluster = Cluster::new(SIZE.into());
+    for at in 0..SIZE {
+        cluster.input(at, |machine, _, _| machine.set_pace(Pace::stretched_by(pace(at))));
+    }
+    cluster
+}
+
+/// Gives every validator `count` transfers in each 50 ms, and waits until they could be executed.
+fn offer_load(cluster: &mut Cluster, count: usize, seconds: u64) -> BTreeSet<TransferId> {
+    let mut accepted = BTreeSet::new();
+    for tick in 0..seconds * 20 {
+        if tick % 20 == 0 {
+            cluster.connect_all();
+        }
+        for at in 0..SIZE {
+            let transfers = cluster.transfers(count, 500);
+            assert!(cluster.submit(at, 0, &transfers).iter().all(|&it| it == Admission::Accepted));
+            accepted.extend(transfers.iter().map(|transfer| transfer.id()));
+        }
+        cluster.run(ms(50));
+    }
+    cluster.run(ms(400));
+    accepted
+}
+
+fn batch_counts(cluster: &Cluster) -> Vec<usize> {
+    (0..SIZE).map(|author| cluster.batches_by(author).len()).collect()
+}
+
+#[test]
+fn d21_there_is_one_batch_for_each_turn_and_authors_take_equal_turns() {
+    let mut cluster = cluster_at(|_| 8.0);
+    let accepted = offer_load(&mut cluster, 1, 4);
+    assert_eq!(cluster.nodes[1].log.len(), accepted.len(), "all, and no repeats");
+    // Four seconds are 61 turns of 66 ms. Each on its own, they would have made 500 batches.
+    let counts = batch_counts(&cluster);
+    assert!((55..=63).contains(&counts.iter().sum::<usize>()), "{counts:?}");
+    assert!(counts.iter().all(|count| (1..=3).contains(count)), "{counts:?}");
+}
+
+#[test]
+fn d21_validators_whose_turns_differ_still_share_their_authors() {
+    let mut cluster = cluster_at(|at| [4.0, 8.0, 16.0][usize::from(at % 3)]);
+    let accepted = offer_load(&mut cluster, 1, 2);
+    assert_eq!(cluster.nodes[1].log.len(), accepted.len());
+    assert!(batch_counts(&cluster).iter().sum::<usize>() <= 63, "one for each shortest turn");
+}
+
+#[test]
+fn d21_nobody_pools_with_cpu_to_spare() {
+    let mut cluster = cluster_at(|_| 3.0);
+    offer_load(&mut cluster, 1, 1);
+    assert_eq!(cluster.sent_of("hand-off").count(), 0);
+}
+
+#[test]
+fn d21_what_an_author_swallows_goes_in_a_batch_of_our_own() {
+    let mut cluster = cluster_at(|_| 8.0);
+    cluster.connect_all();
+    cluster.lose(|sent| sent.message.kind() == "hand-off");
+    let id = cluster.submit_one(0);
+    cluster.run(ms(1_900));
+    assert_eq!((cluster.sent_of("hand-off").count(), cluster.nodes[1].log.len()), (1, 0));
+    cluster.run(ms(400));
+    assert_eq!((cluster.batches_by(0).len(), &cluster.nodes[1].log[..]), (1, &[id][..]));
+}
+
+#[test]
+fn d21_parcels_out_of_turn_buy_at_most_two_batches_in_an_interval() {
+    let mut cluster = cluster_at(|_| 16.0);
+    for number in 0..20 {
+        let transfers = cluster.transfers(1, 500);
+        cluster.deliver(1, 0, Message::HandOff(Parcel { number, transfers }));
+        cluster.run(ms(150));
+    }
+    cluster.run(ms(1_000));
+    assert_eq!(cluster.nodes[1].log.len(), 20);
+    assert!(cluster.batches_by(0).len() <= 2 * 3_000 / 496 + 2);
+}
