@@ -18,9 +18,9 @@ use crate::{Standing, Timeout};
 pub enum Message {
     /// A new block.
     Proposal(Proposal),
-    /// A vote for a block. Sent to everyone.
+    /// A vote for a block. Sent to everyone, or to the leader alone (L8).
     Vote(Signed<Vote>),
-    /// A vote to commit a certified block. Sent to everyone.
+    /// A vote to commit a certified block. Sent likewise.
     CommitVote(Signed<CommitVote>),
     /// "The leader is late." Binds the sender to nothing, and lapses unless repeated.
     Complaint {
@@ -36,7 +36,8 @@ pub enum Message {
         /// Proves the round, and the rank that the timeout reports.
         standing: Arc<Standing>,
     },
-    /// Sent in place of a vote that a certificate has made needless.
+    /// Sent in place of a vote that a certificate has made needless, and by a leader that
+    /// has made a certificate of votes which others may not have had.
     Standing(Arc<Standing>),
     /// Certificates that wait for a block.
     Certificates(Vec<Certificate>),

@@ -25,6 +25,12 @@ const LEAST_RELIEF: Duration = Duration::from_millis(200);
 const MIN_BLOCK_INTERVAL: Duration = Duration::from_millis(5);
 /// Every block costs every validator two messages from each of the others.
 const BLOCK_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(500);
+/// Those messages are most of what an idle validator does.
+const IDLE_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(20);
+/// An idle network must still replace a dead leader before its validators feel cut off (C5).
+const MAX_IDLE_STRETCH: u32 = 2;
+/// In a smaller committee, votes to everyone are hardly more messages than votes to the leader.
+const LEAST_SIZE_FOR_ENTRUSTING: u32 = 7;
 /// More blocks than this in the time that one takes to be certified would gain next to nothing.
 const BLOCKS_PER_STEP: u32 = 6;
 /// With no voters to spare, a block is as slow as the slowest of them, whoever leads. Deposing the
@@ -39,7 +45,7 @@ pub(crate) struct Timing {
     committee_size: u32,
     /// What this machine asks for, and what the middle validator does.
     own_pace: Pace,
-    median_pace: Pace,
+    median_pace: Option<Pace>,
     has_spare_voters: bool,
     /// Rises with each leader that fails, and falls with each ping.
     unrest: u32,
@@ -57,7 +63,7 @@ impl Timing {
             config,
             committee_size: committee.size() as u32,
             own_pace: Pace::FULL,
-            median_pace: Pace::SLOWEST,
+            median_pace: None,
             has_spare_voters: true,
             unrest: 0,
             reach: Duration::ZERO,
@@ -82,7 +88,7 @@ impl Timing {
 
     /// Takes what the last pings have shown of the others.
     pub fn set_company(&mut self, median_pace: Option<Pace>, has_spare_voters: bool) {
-        self.median_pace = median_pace.unwrap_or(Pace::SLOWEST);
+        self.median_pace = median_pace;
         self.has_spare_voters = has_spare_voters;
         self.unrest = self.unrest.saturating_sub(1);
     }
@@ -90,7 +96,21 @@ impl Timing {
     /// Batches and blocks cost the whole committee, so one slow machine gains nothing by making
     /// fewer. The pace slows only as far as most validators ask.
     pub fn pace(&self) -> Pace {
-        Pace::stretched_by(self.own_pace.factor().min(self.median_pace.factor()))
+        let median_pace = self.median_pace.unwrap_or(Pace::SLOWEST);
+        Pace::stretched_by(self.own_pace.factor().min(median_pace.factor()))
+    }
+
+    /// Whether CPU is short, and two more hops are little beside the wait for a block (L8).
+    pub fn is_entrusting_worthwhile(&self) -> bool {
+        self.may_others_entrust()
+            && self.own_pace.is_thrifty()
+            && self.reach < self.block_interval()
+    }
+
+    /// Whether anyone's votes may be going to the leader alone, whatever our own pace is.
+    pub fn may_others_entrust(&self) -> bool {
+        self.committee_size >= LEAST_SIZE_FOR_ENTRUSTING
+            && self.median_pace.is_some_and(Pace::is_thrifty)
     }
 
     /// Takes the round trip to a quorum, or `None` if no quorum answers.
@@ -147,6 +167,12 @@ impl Timing {
     pub fn block_interval(&self) -> Duration {
         let by_size = (BLOCK_INTERVAL_PER_VALIDATOR * self.committee_size).max(MIN_BLOCK_INTERVAL);
         self.pace().stretch(by_size).max(self.step() / BLOCKS_PER_STEP)
+    }
+
+    /// The time between blocks when there is nothing to order.
+    pub fn idle_interval(&self) -> Duration {
+        let least = self.config.idle_interval;
+        (IDLE_INTERVAL_PER_VALIDATOR * self.committee_size).clamp(least, least * MAX_IDLE_STRETCH)
     }
 
     /// How long a leader has to propose a certificate, and then again to get it committed.

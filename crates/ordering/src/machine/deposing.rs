@@ -138,7 +138,7 @@ impl Ordering {
             return since + self.timing.election_step();
         }
         let is_unopened = self.tip().block.round < self.turn.round;
-        let pause = if is_unopened { Duration::ZERO } else { self.timing.config().idle_interval };
+        let pause = if is_unopened { Duration::ZERO } else { self.timing.idle_interval() };
         match awaited_since {
             Some(voted_at) => voted_at + patience,
             None => progressed_at + pause + patience,

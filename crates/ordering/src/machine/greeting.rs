@@ -27,6 +27,8 @@ pub(super) struct Greeting {
     strain: Duration,
     /// The same since the last ping.
     least_strain: Option<Duration>,
+    /// Whether it has voted for a block with certificates since the last ping.
+    pub has_ordered: bool,
 }
 
 impl Greeting {
@@ -39,6 +41,7 @@ impl Greeting {
             median_reach: None,
             strain: Duration::ZERO,
             least_strain: None,
+            has_ordered: false,
         }
     }
 
@@ -53,9 +56,20 @@ impl Ordering {
             self.measure_reach();
             self.greeting.strain = self.greeting.least_strain.take().unwrap_or_default();
             self.send(Recipients::All, Message::Ping(self.now));
-            let is_awake = self.safety.fence().is_some();
-            let wait = if is_awake { self.survey.interval() } else { HANDSHAKE_RETRY };
-            self.greeting.ping_at = self.wake_after(wait);
+            self.greeting.ping_at = self.wake_after(self.ping_interval());
+            self.greeting.has_ordered = false;
+        }
+    }
+
+    /// Pings cost as much as a slow trickle of blocks, and are spaced alike while all is well.
+    fn ping_interval(&self) -> Duration {
+        let is_busy = self.greeting.has_ordered && !self.timing.pace().is_thrifty();
+        if self.safety.fence().is_none() {
+            HANDSHAKE_RETRY
+        } else if is_busy || self.is_recovering() {
+            self.survey.interval()
+        } else {
+            self.survey.interval().max(self.timing.idle_interval())
         }
     }
 
@@ -118,8 +132,7 @@ impl Ordering {
         let standing = Message::Standing(self.safety.standing().clone());
         let mut messages = vec![Message::Ping(self.now), standing];
         messages.extend(self.last_proposal().map(Message::Proposal));
-        messages.extend(self.votes.cast_by(self.me).map(Message::Vote));
-        messages.extend(self.commit_votes.cast_by(self.me).map(Message::CommitVote));
+        messages.extend(self.open_ballots());
         for message in messages {
             self.send(Recipients::One(peer), message);
         }

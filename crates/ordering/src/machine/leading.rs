@@ -15,7 +15,8 @@ use crate::{Action, Message, Proposal};
 pub(super) const MAX_UNCERTIFIED: u64 = 16;
 /// How far it may run ahead of its commits.
 const MAX_UNPROVEN: u64 = 2 * MAX_UNCERTIFIED;
-/// Closing a round stalls the pipeline, so it is done at most once in this many block intervals.
+/// Closing a round stalls the pipeline, so it is done at most once in this many block intervals,
+/// or in the shortest tenure: whoever has just started must not wait long at a slow pace.
 const MIN_ROUND_BLOCKS: u32 = 20;
 /// A badly placed leader stays this long, so that noisy measurements cannot keep the lead moving.
 const MIN_TENURE: Duration = Duration::from_secs(2);
@@ -30,7 +31,7 @@ impl Ordering {
         if last.is_some_and(|last| !self.is_due(last + interval)) {
             return;
         }
-        let is_idle_due = last.is_none_or(|last| self.is_due(last + self.idle_interval()));
+        let is_idle_due = last.is_none_or(|last| self.is_due(last + self.timing.idle_interval()));
         let is_closing_due = self.is_closing_due();
         if !(self.pool.has_waiting() || is_idle_due || is_closing_due) {
             return;
@@ -53,10 +54,6 @@ impl Ordering {
             successor: self.successor(is_closing_due),
         };
         self.propose(Arc::new(Block::new(header, certificates)));
-    }
-
-    fn idle_interval(&self) -> Duration {
-        self.timing.config().idle_interval
     }
 
     fn may_propose_on(&self, tip: &Vote) -> bool {
@@ -110,7 +107,7 @@ impl Ordering {
     }
 
     fn earliest_closing(&self) -> Timestamp {
-        self.turn.began_at + self.timing.block_interval() * MIN_ROUND_BLOCKS
+        self.turn.began_at + (self.timing.block_interval() * MIN_ROUND_BLOCKS).min(MIN_TENURE)
     }
 
     /// Who is to lead the next round, if this one is to close.

@@ -8,6 +8,7 @@ mod certificates;
 mod checking;
 mod commits;
 mod deposing;
+mod entrusting;
 mod fetching;
 mod greeting;
 mod inputs;
@@ -220,6 +221,7 @@ impl Ordering {
         self.lead();
         self.pass_certificates();
         self.check_certificates();
+        self.reclaim_votes();
         self.watch_leader();
         self.count_timeouts();
         self.fetch();
@@ -243,11 +245,11 @@ impl Ordering {
     fn publish(&mut self, pledge: Pledge) {
         match pledge {
             Pledge::Vote(vote) => {
-                self.send(Recipients::All, Message::Vote(vote));
+                self.send_ballot(vote.statement.block.round, Message::Vote(vote));
                 self.on_vote(self.me, vote);
             }
             Pledge::CommitVote(vote) => {
-                self.send(Recipients::All, Message::CommitVote(vote));
+                self.send_ballot(vote.statement.0.round, Message::CommitVote(vote));
                 self.on_commit_vote(self.me, vote);
             }
             Pledge::Timeout(timeout) => {

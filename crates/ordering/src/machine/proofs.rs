@@ -88,7 +88,10 @@ impl Ordering {
     pub(super) fn on_votes_checked(&mut self, vote: Vote, qc: Option<Verified<QuorumCertificate>>) {
         self.votes.finish_check(&vote);
         match qc {
-            Some(qc) => self.on_certified(qc),
+            Some(qc) => {
+                self.on_certified(qc);
+                self.announce(vote.block.round);
+            }
             None => self.check_votes(vote),
         }
     }
@@ -100,7 +103,10 @@ impl Ordering {
     ) {
         self.commit_votes.finish_check(&vote);
         match proof {
-            Some(proof) => self.on_proven(proof),
+            Some(proof) => {
+                self.on_proven(proof);
+                self.announce(vote.0.round);
+            }
             None => self.check_commit_votes(vote),
         }
     }

@@ -27,6 +27,8 @@ pub(super) struct Turn {
     pub progressed_at: Timestamp,
     /// The heights voted for and not yet proven final, and when.
     pub awaiting_commit: VecDeque<(Height, Timestamp)>,
+    /// Whether some of this validator's votes have gone to the leader alone.
+    pub has_entrusted: bool,
     /// When each validator last complained.
     pub complaints: BTreeMap<ValidatorIndex, Timestamp>,
     /// When this validator gave up, or last said so again.
@@ -47,6 +49,7 @@ impl Turn {
             slots: BTreeMap::new(),
             progressed_at: now,
             awaiting_commit: VecDeque::new(),
+            has_entrusted: false,
             complaints: BTreeMap::new(),
             timed_out_at: None,
             proposed_at: None,

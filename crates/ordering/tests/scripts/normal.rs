@@ -36,6 +36,17 @@ fn l2_an_idle_network_makes_a_trickle_of_blocks() {
 }
 
 #[test]
+fn l2_a_large_idle_committee_makes_half_as_many_and_still_orders_at_once() {
+    let mut network = Network::local(100);
+    network.run(ms(6_000));
+    let (height, failed_rounds) = (network.log.len(), network.failed_rounds());
+    network.run(ms(10_000));
+    assert!((4..=6).contains(&(network.log.len() - height)), "{}", network.log.len() - height);
+    assert_eq!(network.failed_rounds(), failed_rounds);
+    network.order_within(ms(200), 7);
+}
+
+#[test]
 fn a_hundred_validators_around_the_world_keep_their_leaders() {
     let mut network = Network::worldwide(100);
     network.run(ms(6_000));
