@@ -11,11 +11,18 @@ use tracing_subscriber::EnvFilter;
 
 use crate::{Hooks, LogConfig, LogFormat, Node, NodeConfig, NodeError};
 
+/// Huge pages speed up a large ledger, but each thread's heap then grows by 2 MiB at a time, and
+/// clearing what it never uses takes seconds of a small share of a machine.
+const LEAST_CORES_FOR_HUGE_PAGES: f64 = 1.0;
+
 /// Runs a validator until SIGTERM or SIGINT, or until it fails. It blocks, and takes over the
 /// process's logging.
 pub fn run(config: &NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
     start_logging(&config.log)?;
     allow_many_files();
+    if config.resources.planned_cores() < LEAST_CORES_FOR_HUGE_PAGES {
+        forgo_huge_pages();
+    }
     // During recovery a signal simply kills, so that it never has to wait.
     let listen = || Ok((signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?));
     let (node, (mut terminate, mut interrupt)) = Node::start_with(config, hooks, listen)?;
@@ -66,5 +73,12 @@ fn allow_many_files() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+fn forgo_huge_pages() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::debug!(%error, "cannot turn huge pages off");
     }
 }

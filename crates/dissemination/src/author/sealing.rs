@@ -148,7 +148,9 @@ impl Author {
         let has_transfers = !self.local.is_empty() && self.is_pooling(&limits);
         let Some(ended_at) = self.pooling.ended_turn(step, has_transfers) else { return };
         let initial_bytes = POOLED_WINDOWS * limits.initial_window_bytes();
-        let room_bytes = self.hand_off.window.room_bytes(initial_bytes, limits.window_bytes);
+        let window = &self.hand_off.window;
+        let size_bytes = window.size_bytes(initial_bytes).min(limits.window_bytes);
+        let room_bytes = size_bytes.saturating_sub(window.in_flight_bytes());
         if room_bytes == 0 || self.seal_at(&limits) <= step.now {
             return;
         }

@@ -106,7 +106,7 @@ impl Scenario {
 
         scenario.workload.rate_per_s =
             *pick(&[4.0, 4.0, 10.0, 10.0, 10.0, 25.0, 25.0, 100.0], random);
-        scenario.pace = Pace::stretched_by(*pick(&[1.0, 1.0, 1.0, 2.0], random));
+        scenario.pace = Pace::stretched_by(*pick(&[1.0, 1.0, 1.0, 2.0, 5.0], random));
         scenario.workload.wallets = *pick(&[3, 64], random);
         if random.random_ratio(1, 6) {
             scenario.workload.hot_spot = Some(HotSpot { validator: 0, share: 1.0 });
