@@ -20,8 +20,8 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(lottery: Lottery, now: Timestamp) -> Self {
-        Self { began_at: now, lottery, is_checking: false }
+    pub fn new(now: Timestamp) -> Self {
+        Self { began_at: now, lottery: Lottery::default(), is_checking: false }
     }
 }
 

@@ -7,7 +7,6 @@ use tidewater_protocol::{Height, Rank, Round, Timestamp, ValidatorIndex, Vote};
 use super::Ordering;
 use super::checking::Slot;
 use super::recovery::Recovery;
-use crate::lottery::Lottery;
 use crate::safety::Safety;
 
 /// All that is forgotten when a round ends.
@@ -84,8 +83,7 @@ impl Ordering {
             self.overtime.on_round_failed();
             self.pool.start_over();
             self.turn.progressed_at = self.now;
-            self.turn.recovery =
-                Some(Recovery::new(Lottery::new(&self.committee, round), self.now));
+            self.turn.recovery = Some(Recovery::new(self.now));
         }
         self.turn.leader = leader;
         self.turn.led_since = leader.map(|_| self.turn.led_since.unwrap_or(self.now));

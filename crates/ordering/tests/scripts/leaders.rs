@@ -1,6 +1,9 @@
 //! Leaders that die, drag or censor, and honest ones that only look as if they did.
 
-use tidewater_ordering::Message;
+use std::sync::Arc;
+
+use tidewater_ordering::{Message, Proposal};
+use tidewater_protocol::{Block, BlockHeader, Round, ValidatorIndex};
 
 use crate::network::{Network, ms};
 
@@ -193,28 +196,50 @@ fn l3_after_a_leader_has_failed_alive_the_next_one_does_not_try_its_friends() {
     assert_eq!(network.failed_rounds(), failed_rounds + 1);
 }
 
-/// By luck alone, two liars of seven would win three rounds in a row in one recovery of 43.
-#[test]
-fn l5_in_a_small_committee_liars_spoil_at_most_f_rounds_in_a_row() {
-    let mut network = Network::local(7);
-    let liars = network.followers()[..2].to_vec();
-    let honest: Vec<u16> = (0..7).filter(|index| !liars.contains(index)).collect();
-    for _ in 0..200 {
-        let (liars, shown_to) = (liars.clone(), honest[0]);
-        let (round, failed_rounds) = (network.machine(0).status().round, network.failed_rounds());
-        network.meddle(move |letter| {
-            letter.is_lost = liars.contains(&letter.from)
-                && match letter.message {
-                    Message::Proposal(_) => letter.to != shown_to,
-                    Message::Vote(_) | Message::CommitVote(_) => true,
-                    _ => false,
-                };
-        });
-        for &from in &honest[..3] {
-            network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+/// Has `liar`, if it leads a round before `last`, close that with an empty block and stay on.
+fn close_round_before(network: &mut Network, liar: u16, last: Round) {
+    let standing = network.standing((liar + 1) % 4);
+    let (round, proposer) = (standing.round(), ValidatorIndex(liar));
+    let parent = standing.certified.as_ref().unwrap().statement;
+    if parent.next_proposer == proposer && parent.next_round() == round && round < last {
+        let header = BlockHeader {
+            round,
+            height: parent.block.height.next(),
+            parent: parent.block.digest,
+            timestamp: network.now,
+            proposer,
+            successor: Some(proposer),
+        };
+        let block = Arc::new(Block::new(header, Vec::new()));
+        for to in (0..4).filter(|&to| to != liar) {
+            let (block, standing) = (block.clone(), standing.clone());
+            network.inject(liar, to, Message::Proposal(Proposal { block, standing, ticket: None }));
         }
-        network.run(ms(10));
-        network.order_within(ms(3_500), honest[0]);
-        assert!((1..=3).contains(&(network.failed_rounds() - failed_rounds)));
+    }
+}
+
+/// A leader picks the number of the next recovery round, so that number must not settle who wins.
+#[test]
+fn l5_a_liar_cannot_win_every_recovery_by_closing_rounds_until_its_turn_comes_again() {
+    let mut network = Network::local(4);
+    let round = network.machine(0).status().round;
+    (0..2).for_each(|from| {
+        network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+    });
+    network.run(ms(100));
+    let (liar, won) = (network.leader(), network.machine(0).status().round);
+    network.meddle(move |letter| {
+        letter.is_lost = letter.from == liar
+            && match &letter.message {
+                Message::Proposal(proposal) => proposal.ticket.is_none(),
+                message => matches!(message, Message::Vote(_) | Message::CommitVote(_)),
+            };
+    });
+    let (batch, began) = (network.offer((liar + 1) % 4), network.now);
+    while !network.is_ordered(&batch) {
+        let round = network.machine((liar + 1) % 4).status().round;
+        assert!(network.now.since(began) < ms(10_000), "{} failed", network.failed_rounds());
+        close_round_before(&mut network, liar, round + (3 - (round.0 - won.0) % 4));
+        network.run(ms(50));
     }
 }
