@@ -18,7 +18,7 @@ use crate::agent::Agent;
 use crate::regent::{BLOCK_INTERVAL, Regent};
 
 /// How long certificates can be kept out under the usual patience, and under the longer one.
-const USUAL_HOLD: Duration = Duration::from_millis(450);
+const USUAL_HOLD: Duration = Duration::from_millis(300);
 const LONGER_HOLD: Duration = Duration::from_millis(1_900);
 /// In a smaller committee, ignoring pings earns no longer patience.
 const LEAST_SIZE_FOR_LONGER_HOLD: usize = 29;
