@@ -58,6 +58,14 @@ impl Queries {
         self.progress.borrow().status.readiness.is_caught_up()
     }
 
+    /// Does something brief after `delay`, with no thread waiting meanwhile.
+    pub(crate) fn after(&self, delay: Duration, act: impl FnOnce() + Send + 'static) {
+        self.runtime.spawn(async move {
+            tokio::time::sleep(delay).await;
+            act();
+        });
+    }
+
     pub(crate) fn try_turn(&self) -> Result<Turn<'_>, Unavailable> {
         let permit = self.turns.clone().try_acquire_owned().map_err(|_| Unavailable::Busy)?;
         Ok(Turn { runtime: &self.runtime, permit })

@@ -10,9 +10,10 @@ use std::time::{Duration, Instant};
 use tidewater_protocol::TransferId;
 use tidewater_rpc::Refusal;
 
-/// A transfer with less time left than this loses its turn. Otherwise a lasting overload would
-/// spend all capacity on transfers that expire on the way.
-const COMFORTABLE_TIME: Duration = Duration::from_secs(5);
+/// A transfer loses its turn when it has less than twice the usual latency left, within these
+/// limits. Otherwise a lasting overload would spend all capacity on transfers that expire on the way.
+const LEAST_COMFORTABLE_TIME: Duration = Duration::from_secs(5);
+const MOST_COMFORTABLE_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -30,18 +31,17 @@ impl Backlog {
         self.latest_refusal = Some(refusal);
     }
 
-    /// The refusal that a new transfer must wait for too, if any older one waits for its turn.
-    pub fn obstacle(&self, now: Instant) -> Option<Refusal> {
-        let (latest_deadline, _) = self.waiting.last()?;
-        self.latest_refusal.filter(|_| *latest_deadline >= now + COMFORTABLE_TIME)
+    /// The refusal that a new transfer must wait for too, if any other waits and has hope.
+    pub fn obstacle(&self, latency: Duration, now: Instant) -> Option<Refusal> {
+        self.most_hopeful(latency, now).and(self.latest_refusal)
     }
 
     /// Takes the transfer whose turn it is. Those that have lost their turn come last, the most
-    /// hopeful first, and only if they still have the `needed` time.
-    pub fn take_next(&mut self, needed: Duration, now: Instant) -> Option<TransferId> {
-        let comfortable = (now + COMFORTABLE_TIME, TransferId([0; 32]));
-        let hopeful = || self.waiting.last().filter(|(deadline, _)| *deadline > now + needed);
-        let next = *self.waiting.range(comfortable..).next().or_else(hopeful)?;
+    /// hopeful first.
+    pub fn take_next(&mut self, latency: Duration, now: Instant) -> Option<TransferId> {
+        let comfortable = (2 * latency).clamp(LEAST_COMFORTABLE_TIME, MOST_COMFORTABLE_TIME);
+        let in_turn = self.waiting.range((now + comfortable, TransferId([0; 32]))..).next();
+        let next = *in_turn.or_else(|| self.most_hopeful(latency, now))?;
         self.waiting.take(&next).map(|(_, id)| id)
     }
 
@@ -49,5 +49,11 @@ impl Backlog {
     pub fn take_expired(&mut self, now: Instant) -> Option<TransferId> {
         self.waiting.first().filter(|(deadline, _)| *deadline <= now)?;
         self.waiting.pop_first().map(|(_, id)| id)
+    }
+
+    /// A longer latency than the least comfortable time was a stall, and foretells nothing.
+    fn most_hopeful(&self, latency: Duration, now: Instant) -> Option<&(Instant, TransferId)> {
+        let needed = (latency * 5 / 4).min(LEAST_COMFORTABLE_TIME);
+        self.waiting.last().filter(|(deadline, _)| *deadline > now + needed)
     }
 }

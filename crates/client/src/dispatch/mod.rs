@@ -117,7 +117,9 @@ impl<W> Dispatcher<W> {
         };
         self.counters.submitted += 1;
         let slot = match start {
-            Start::Prefer(_) if let Some(refusal) = self.backlog.obstacle(now) => {
+            Start::Prefer(_)
+                if let Some(refusal) = self.backlog.obstacle(self.tempo.tolerance / 2, now) =>
+            {
                 flight.refusal = Some(refusal);
                 return self.backlog.hold(id, deadline, refusal);
             }
@@ -170,12 +172,10 @@ impl<W> Dispatcher<W> {
             // The refuser is left alone for as long as it asks. The transfer
             // may meanwhile go to somebody else.
             let rests_until = self.roster.asked_to_wait(slot, refusal.retry_after, now);
-            if flight.lack_of_room().is_some() {
-                let was_spare = std::mem::take(&mut flight.is_spare);
-                self.allowances.on_refusal(slot, rests_until, was_spare);
-            }
             // A validator that asks for no rest objects to this transfer alone, as too late.
             if flight.lack_of_room().is_some() && rests_until > now && flight.deadline > now {
+                let was_spare = std::mem::take(&mut flight.is_spare);
+                self.allowances.on_refusal(slot, rests_until, was_spare);
                 self.backlog.hold(id, flight.deadline, refusal);
             } else {
                 self.schedule.add(id, flight.back_off(LONGEST_RETRY_DELAY), now);

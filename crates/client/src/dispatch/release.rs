@@ -48,8 +48,8 @@ impl<W> Dispatcher<W> {
 
     /// Passes over those that an earlier copy has settled meanwhile.
     fn next_held(&mut self, now: Instant) -> Option<TransferId> {
-        let needed = self.tempo.tolerance / 2;
-        std::iter::from_fn(|| self.backlog.take_next(needed, now))
+        let latency = self.tempo.tolerance / 2;
+        std::iter::from_fn(|| self.backlog.take_next(latency, now))
             .find(|id| self.flights.get(id).is_some_and(|flight| flight.current.is_none()))
     }
 }

@@ -21,6 +21,8 @@ const GROUP_TRANSFERS: usize = 512;
 const MOST_SIFTED_TRANSFERS: usize = 16 * GROUP_TRANSFERS;
 /// About a group's worth.
 const NEVER_STALE_BYTES: usize = 256 << 10;
+/// About a quarter of a group.
+const SHORT_BYTES: usize = 64 << 10;
 /// Short enough that the core's queue, which is full when a pause begins, cannot run dry.
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 
@@ -88,6 +90,11 @@ impl Line {
     pub(super) fn needs_worker(&self) -> bool {
         let mut state = self.state.lock();
         !state.waiting_bytes.is_empty() && !std::mem::replace(&mut state.is_worker_called, true)
+    }
+
+    /// Whether so few wait that checking more with them would be much cheaper.
+    pub(super) fn is_short(&self) -> bool {
+        self.state.lock().waiting_bytes.values().sum::<usize>() < SHORT_BYTES
     }
 
     /// Takes turns from the clients until there is a group's worth, or nothing more waits.

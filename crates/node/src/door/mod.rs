@@ -11,6 +11,7 @@
 
 mod line;
 mod receipts;
+mod signatures;
 mod triage;
 mod waiters;
 
@@ -26,6 +27,7 @@ use tidewater_validator::{self as validator, ClientId};
 
 use self::line::{Line, Submission};
 pub(crate) use self::receipts::hand_out_receipts;
+use self::signatures::Signatures;
 use self::triage::Triage;
 use self::waiters::Waiters;
 use crate::clock::Clock;
@@ -36,6 +38,8 @@ use crate::queries::Queries;
 const RETRY_WHEN_BUSY: Duration = Duration::from_millis(250);
 const RETRY_WHEN_BEHIND: Duration = Duration::from_secs(1);
 const RETRY_WHEN_DISK_FULL: Duration = Duration::from_secs(5);
+/// A busy validator has a queue that lasts far longer than this, so the wait delays nobody.
+const GATHERING_WHEN_BUSY: Duration = Duration::from_millis(25);
 
 pub(crate) struct Door {
     committee: Arc<Committee>,
@@ -44,6 +48,7 @@ pub(crate) struct Door {
     mailboxes: Arc<Mailboxes>,
     metrics: Arc<Metrics>,
     line: Line,
+    signatures: Signatures,
     triage: Triage,
     waiters: Waiters,
 }
@@ -65,6 +70,7 @@ impl Door {
             mailboxes: mailboxes.clone(),
             metrics: metrics.clone(),
             line: Line::default(),
+            signatures: Signatures::default(),
             triage: Triage::default(),
             waiters: Waiters::default(),
         }
@@ -89,14 +95,10 @@ impl Door {
     pub(crate) fn check(self: &Arc<Self>) {
         let mut group = self.line.next_group(|submission| self.shed(submission));
         self.call_worker();
-        // One bad signature slows the check of all that are with it, so clients are kept apart.
         group.sort_by_key(|submission| submission.client);
-        let verify = |own: &[Submission]| {
-            let transfers = own.iter().flat_map(|it| it.transfers.iter().cloned());
-            self.committee.verify_transfers(transfers.collect())
-        };
-        let by_client = group.chunk_by(|one, other| one.client == other.client);
-        let mut verdicts = by_client.flat_map(verify).collect::<Vec<_>>().into_iter();
+        let parts: Vec<_> = group.iter().map(|it| (it.client, &it.transfers[..])).collect();
+        let mut verdicts =
+            self.signatures.check(&self.committee, self.clock.now(), &parts).into_iter();
         for submission in group {
             let sound = self.keep_sound(&submission, &mut verdicts);
             self.admit(submission, sound);
@@ -141,8 +143,15 @@ impl Door {
         None
     }
 
+    /// Signatures cost several times more one by one than in bulk, so a busy door lets them gather.
     fn call_worker(&self) {
-        if self.line.needs_worker() {
+        if !self.line.needs_worker() {
+            return;
+        }
+        if self.triage.is_busy(self.clock.now()) && self.line.is_short() {
+            let mailboxes = self.mailboxes.clone();
+            self.queries.after(GATHERING_WHEN_BUSY, move || mailboxes.workers.push_door());
+        } else {
             self.mailboxes.workers.push_door();
         }
     }

@@ -37,6 +37,10 @@ impl Triage {
         self.0.lock().busy_until = now + BUSY_MEMORY;
     }
 
+    pub(super) fn is_busy(&self, now: Timestamp) -> bool {
+        now < self.0.lock().busy_until
+    }
+
     pub(super) fn on_batch_committed(&self, now: Timestamp, delay: Duration) {
         let mut state = self.0.lock();
         (state.delay, state.delay_counts_until) = (delay.min(LONGEST_DELAY), now + DELAY_MEMORY);
