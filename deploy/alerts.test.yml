@@ -46,6 +46,10 @@ tests:
         values: 0+1x20 30+10x20
       - series: tidewater_thread_starved_seconds_total{thread="core"}
         values: 0+1x20 50+30x20
+      - series: tidewater_memory_bound_bytes
+        values: 1000x41
+      - series: tidewater_resident_memory_bytes
+        values: 850x20 950x20
       - series: tidewater_failed_rounds_total
         values: 0+1x20 25+5x20
       - series: tidewater_peer_outbox_bytes{peer="2",lane="batches"}
@@ -74,6 +78,7 @@ tests:
           - { labels: '{alertname="TidewaterSlowReceipts"}', value: 1 }
           - { labels: '{alertname="TidewaterRefusing"}', value: 1 }
           - { labels: '{alertname="TidewaterShortOfCpu"}', value: 1 }
+          - { labels: '{alertname="TidewaterMemoryHigh"}', value: 1 }
           - { labels: '{alertname="TidewaterRoundsFailing"}', value: 1 }
           - { labels: '{alertname="TidewaterPeerDown"}', value: 1 }
           - { labels: '{alertname="TidewaterPeerSlow"}', value: 1 }

@@ -97,6 +97,13 @@ groups:
         annotations:
           summary: "The core thread spends a fifth of its time waiting for a CPU."
 
+      - alert: TidewaterMemoryHigh
+        expr: tidewater_resident_memory_bytes > 0.9 * tidewater_memory_bound_bytes
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Memory is within a tenth of its bound."
+
       - alert: TidewaterRoundsFailing
         expr: increase(tidewater_failed_rounds_total[5m]) > 10
         for: 5m

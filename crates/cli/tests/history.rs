@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde_json::Value;
 use tempfile::TempDir;
 use tidewater_client::{Answer, Client, ClientConfig, Reason, Resolution};
-use tidewater_node::{Hooks, Network, NetworkPlan, Node, NodeConfig, Site};
+use tidewater_node::{Hooks, MemoryPlan, Network, NetworkPlan, Node, NodeConfig, Site};
 use tidewater_protocol::{Currency, Transfer, TransferOrder, ValidatorIndex};
 use tidewater_testkit::{S3Server, TestNetwork, claim_ports};
 use tokio::runtime::Runtime;
@@ -39,7 +39,9 @@ impl Bank {
         });
         let config = &mut network.configs[0];
         (config.archive.segment_kib, config.archive.local_segments) = (16, 1);
-        config.resources.batch_cache_mib = 0;
+        // The least memory leaves no cache, so that every read goes to the disk or the archive.
+        let accounts = wallets.opening_balances.iter().len();
+        config.resources.memory_mib = MemoryPlan::least_mib(config, &network.genesis, accounts);
         adjust(config);
         network.write(folder.path()).unwrap();
         let config = NodeConfig::read(&Network::config_path(folder.path(), ValidatorIndex(0)));

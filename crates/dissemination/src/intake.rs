@@ -10,10 +10,6 @@ use crate::limits::Limits;
 use crate::queue::FairQueue;
 use crate::rate_cap::RateCap;
 
-/// Enough to keep the workers busy, and so little that a batch whose turn has
-/// come does not wait again behind a flood.
-const MOST_CHECKING_BYTES: u64 = 8 << 20;
-
 /// A validator that has sent a forgery or a flood is not listened to for this long.
 pub(crate) const SHUNNED_FOR: Duration = Duration::from_secs(60);
 
@@ -102,8 +98,8 @@ impl Intake {
     }
 
     /// The batch to check next, if the workers can take another.
-    pub fn next(&mut self) -> Option<BatchDigest> {
-        (self.checking_bytes < MOST_CHECKING_BYTES).then(|| self.waiting.pop())?
+    pub fn next(&mut self, limits: &Limits) -> Option<BatchDigest> {
+        (self.checking_bytes < limits.config.checking_bytes).then(|| self.waiting.pop())?
     }
 
     pub fn check_started(&mut self, header: &BatchHeader) {

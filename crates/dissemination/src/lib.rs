@@ -26,6 +26,7 @@ mod action;
 mod author;
 mod bucket;
 mod collector;
+mod config;
 mod fetch;
 mod hogs;
 mod holdings;
@@ -43,9 +44,9 @@ mod standing;
 mod writes;
 
 pub use action::{Action, Admission};
+pub use config::Config;
 pub use holdings::Usage;
 pub use job::{Job, Outcome};
-pub use limits::Config;
 pub use machine::{Dissemination, Restored, Status};
 pub use message::{BatchShare, Message, Parcel};
 

@@ -2,48 +2,12 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Committee, Pace, ValidatorIndex};
+use tidewater_protocol::{CAP_BYTES_PER_TRANSFER, Committee, Pace, ValidatorIndex};
 
-/// What an operator may set. Everything else follows from genesis.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Config {
-    /// The most pushed payload that waits in memory for its turn to be checked.
-    pub intake_bytes: u64,
-    /// The most payload that is being fetched at once.
-    pub fetch_bytes: u64,
-    /// The least that fetching peers may take of our disk and network, all together.
-    pub serve_bytes_per_s: u64,
-    /// What a read takes of that at least, however small the batch.
-    pub least_read_bytes: u64,
-    /// How long our transfers may take from batch to execution before we admit fewer.
-    pub target_delay: Duration,
-}
-
-impl Config {
-    /// The most that is asked of one peer at a time. A third of the peers is enough to carry all
-    /// that we fetch. A link must be able to queue this much in answer.
-    pub fn most_asked_bytes(&self, peer_count: u64) -> u64 {
-        (3 * self.fetch_bytes / peer_count.max(1)).max(1)
-    }
-}
-
-impl Default for Config {
-    fn default() -> Self {
-        Self {
-            intake_bytes: 128 << 20,
-            fetch_bytes: 32 << 20,
-            serve_bytes_per_s: 64_000_000,
-            least_read_bytes: 4_096,
-            target_delay: Duration::from_millis(2_500),
-        }
-    }
-}
+use crate::Config;
 
 /// The committee as a whole seals at most one batch in this time.
 const NETWORK_BATCH_INTERVAL: Duration = Duration::from_millis(1);
-
-/// The rate cap allows one transfer for each so many bytes.
-pub(crate) const CAP_BYTES_PER_TRANSFER: u64 = 400;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {

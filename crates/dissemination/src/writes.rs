@@ -7,14 +7,12 @@ use tidewater_protocol::{Batch, Timestamp};
 use crate::Action;
 use crate::action::Step;
 
-/// With this much unsynced, nothing more is checked, sealed or fetched.
-const MOST_UNSYNCED_BYTES: u64 = 64 << 20;
-
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Writes {
     unsynced_bytes: u64,
+    most_unsynced_bytes: u64,
     /// Set from a failed write until one succeeds.
     is_full: bool,
     failed: Vec<Batch>,
@@ -22,12 +20,16 @@ pub(crate) struct Writes {
 }
 
 impl Writes {
+    pub fn new(most_unsynced_bytes: u64) -> Self {
+        Self { most_unsynced_bytes, ..Self::default() }
+    }
+
     pub fn is_disk_full(&self) -> bool {
         self.is_full
     }
 
     pub fn has_room(&self) -> bool {
-        !self.is_full && self.unsynced_bytes < MOST_UNSYNCED_BYTES
+        !self.is_full && self.unsynced_bytes < self.most_unsynced_bytes
     }
 
     pub fn start(&mut self, step: &mut Step, batch: Batch) {

@@ -11,6 +11,21 @@ pub enum NodeError {
     /// A file that the configuration names is missing or wrong.
     #[error(transparent)]
     File(#[from] FileError),
+    /// The memory setting is too low for this genesis.
+    #[error(
+        "resources.memory_mib is {allowed_mib}, but {validators} validators with the limits in \
+         genesis and {opening_accounts} accounts need at least {least_mib}"
+    )]
+    TooLittleMemory {
+        /// The setting.
+        allowed_mib: u64,
+        /// The lowest that would do.
+        least_mib: u64,
+        /// The size of the committee.
+        validators: usize,
+        /// How many accounts genesis opens.
+        opening_accounts: usize,
+    },
     /// A port cannot be had.
     #[error("cannot listen on {address}: {reason}; stop what uses it, or change {setting}")]
     Listen {

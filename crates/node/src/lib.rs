@@ -6,7 +6,7 @@
 //! What it guarantees:
 //!
 //! - One thread owns the state machine, and never waits for a disk, a peer or a client.
-//! - Every queue is bounded, and peers and clients take equal turns in each.
+//! - Every queue is bounded, by a share of one setting, and peers and clients take equal turns.
 //! - Each submitted transfer gets exactly one answer, and a repeat gets the first receipt.
 //! - A wrong file, folder or port is one clear error, before anything is written.
 //! - If one thread fails, all stop. Stopping at any moment is safe, however it comes about.
@@ -21,6 +21,7 @@ mod evidence;
 mod history;
 mod hooks;
 mod mailboxes;
+mod memory;
 mod metrics;
 mod node;
 mod parts;
@@ -34,6 +35,7 @@ mod threads;
 pub use clock::WallClock;
 pub use error::NodeError;
 pub use hooks::{Hooks, Wrap};
+pub use memory::MemoryPlan;
 pub use node::Node;
 pub use process::run;
 pub use setup::{

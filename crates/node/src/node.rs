@@ -16,13 +16,14 @@ use crate::clock::Clock;
 use crate::door::{Door, hand_out_receipts};
 use crate::evidence::EvidenceLocker;
 use crate::mailboxes::Mailboxes;
+use crate::memory::Sizes;
 use crate::metrics::Metrics;
 use crate::parts::Parts;
 use crate::ports::Ports;
 use crate::queries::{Progress, Queries};
 use crate::setup::Identity;
 use crate::threads::{self, Core, Crew, Decoder, Pacer, Priority};
-use crate::{Hooks, NodeConfig, NodeError, admin};
+use crate::{Hooks, MemoryPlan, NodeConfig, NodeError, admin};
 
 /// Two, so that one peer's cold read does not hold up all the others.
 const SERVING_THREADS: usize = 2;
@@ -52,22 +53,23 @@ impl Node {
         before_joining: impl FnOnce() -> std::io::Result<T>,
     ) -> Result<(Self, T), NodeError> {
         let (identity, opening_balances) = Identity::read(config)?;
+        let memory = MemoryPlan::fit(config, &identity.genesis, opening_balances.iter().len())?;
+        let sizes = &memory.sizes;
         let (committee, signer) = (identity.committee.clone(), identity.signer.clone());
         // The folder's lock comes before the ports, because it tells a second process more.
         let disk = (hooks.disk)(Arc::new(Folder::open(&config.data)?), &committee, &signer);
         let cores = config.resources.planned_cores().ceil() as usize;
         let runtime = client_runtime(cores).map_err(NodeError::System)?;
-        let ports = runtime.block_on(Ports::bind(config))?;
+        let ports = runtime.block_on(Ports::bind(config, sizes))?;
 
-        let store = open_store(disk.clone(), &identity, config)?;
+        let store = open_store(disk.clone(), &identity, config, sizes)?;
         let snapshot_interval_bytes = u64::from(config.snapshots.interval_mb.get()) * 1_000_000;
         let settings = tidewater_replica::Config { snapshot_interval_bytes };
         let Replica { restored, votes, writer, executor, reader, keeper } =
             Replica::open(store.clone(), committee.clone(), &opening_balances, settings)?;
         let evidence = EvidenceLocker::open(disk, &committee).map_err(NodeError::System)?;
         let clock = Arc::new(Clock::new(hooks.wall_clock));
-        let join_lead = Duration::from_secs(config.snapshots.join_lead_s.into());
-        let settings = tidewater_validator::Config { join_lead, ..Default::default() };
+        let settings = validator_settings(config, sizes);
         let validator =
             Validator::new(committee.clone(), signer.clone(), settings, restored, clock.now());
         let machine = (hooks.machine)(Box::new(validator), &committee, &signer);
@@ -76,12 +78,14 @@ impl Node {
         let (mailboxes, metrics) = <(Arc<Mailboxes>, Arc<Metrics>)>::default();
         let (publisher, progress) = watch::channel(Progress::new(Status::default()));
         let queries = Queries::new(reader, progress, runtime.handle().clone());
-        let door = Arc::new(Door::new(&committee, &clock, &queries, &mailboxes, &metrics));
+        let door = Arc::new(Door::new(&committee, &clock, &queries, &mailboxes, &metrics, sizes));
         let decoder = Decoder { mailboxes: mailboxes.clone(), metrics: metrics.clone() };
         let pacer = Pacer::new(committee.size(), config.resources.planned_cores());
-        let links = threads::connect(&identity, &config.peers, ports.peers, decoder, pacer.pace())?;
+        let links =
+            threads::connect(&identity, &config.peers, sizes, ports.peers, decoder, pacer.pace())?;
         let parts = Parts {
             identity,
+            memory,
             clock,
             mailboxes,
             metrics,
@@ -105,10 +109,7 @@ impl Node {
         crew.spawn_at(Priority::Background, "archive", threads::archive)?;
         crew.spawn("receipts", |parts| hand_out_receipts(&parts.door))?;
         (0..SERVING_THREADS).try_for_each(|_| crew.spawn("serve", threads::serve))?;
-        for _ in 0..cores.clamp(1, MOST_WORKERS) {
-            crew.spawn("verifier", threads::work_urgently)?;
-            crew.spawn_at(Priority::Bulk, "checker", threads::work_in_bulk)?;
-        }
+        spawn_workers(&mut crew, cores)?;
 
         let backend: Arc<dyn Backend> = Arc::new(NodeBackend(parts.clone()));
         let backend = (hooks.backend)(backend, &committee, &signer);
@@ -120,6 +121,7 @@ impl Node {
             peers = %config.peers.listen,
             api = %config.api.listen,
             admin = %config.admin.listen,
+            memory_mib = parts.memory.bound_bytes >> 20,
             "started",
         );
         Ok((Self { crew, runtime, parts }, made))
@@ -142,6 +144,20 @@ impl Node {
     }
 }
 
+fn validator_settings(config: &NodeConfig, sizes: &Sizes) -> tidewater_validator::Config {
+    let join_lead = Duration::from_secs(config.snapshots.join_lead_s.into());
+    let dissemination = sizes.dissemination;
+    tidewater_validator::Config { dissemination, join_lead, ..Default::default() }
+}
+
+fn spawn_workers(crew: &mut Crew, cores: usize) -> Result<(), NodeError> {
+    for _ in 0..cores.clamp(1, MOST_WORKERS) {
+        crew.spawn("verifier", threads::work_urgently)?;
+        crew.spawn_at(Priority::Bulk, "checker", threads::work_in_bulk)?;
+    }
+    Ok(())
+}
+
 fn client_runtime(cores: usize) -> std::io::Result<Runtime> {
     let (api_threads, started) = ((cores / 4).clamp(1, 4), AtomicUsize::new(0));
     let name = move || if started.fetch_add(1, Relaxed) < api_threads { "api" } else { "read" };
@@ -160,12 +176,10 @@ fn open_store(
     disk: Arc<dyn Disk>,
     identity: &Identity,
     config: &NodeConfig,
+    sizes: &Sizes,
 ) -> Result<Store, NodeError> {
     let (network, validator) = (identity.committee.network(), identity.signer.index());
-    let options = Options {
-        cache_bytes: config.resources.batch_cache_mib << 20,
-        ..config.archive.store_options()?
-    };
+    let options = Options { cache_bytes: sizes.cache_bytes, ..config.archive.store_options()? };
     let store = Store::open(disk, tidewater_storage::Identity { network, validator }, options)?;
     tracing::info!(recovery = ?store.recovery(), "opened the data folder");
     Ok(store)

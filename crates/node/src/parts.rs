@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tidewater_links::Links;
 use tidewater_storage::Store;
 
+use crate::MemoryPlan;
 use crate::clock::Clock;
 use crate::door::Door;
 use crate::evidence::EvidenceLocker;
@@ -17,6 +18,7 @@ use crate::threads::Pacer;
 /// None of the protocol's state is here: the core thread alone owns that.
 pub(crate) struct Parts {
     pub(crate) identity: Identity,
+    pub(crate) memory: MemoryPlan,
     pub(crate) clock: Arc<Clock>,
     pub(crate) mailboxes: Arc<Mailboxes>,
     pub(crate) metrics: Arc<Metrics>,

@@ -3,8 +3,10 @@
 use std::io;
 use std::net::SocketAddr;
 
+use tidewater_api::ApiConfig;
 use tokio::net::{TcpListener, TcpSocket};
 
+use crate::memory::Sizes;
 use crate::{NodeConfig, NodeError};
 
 /// All lanes of a large committee may dial at once.
@@ -18,11 +20,12 @@ pub(crate) struct Ports {
 }
 
 impl Ports {
-    pub(crate) async fn bind(config: &NodeConfig) -> Result<Self, NodeError> {
+    pub(crate) async fn bind(config: &NodeConfig, sizes: &Sizes) -> Result<Self, NodeError> {
+        let api = ApiConfig { max_connections: sizes.client_connections, ..config.api.clone() };
         let peers = listen("peers.listen", config.peers.listen)?;
         Ok(Self {
             peers: peers.into_std().map_err(NodeError::System)?,
-            api: tidewater_api::Server::bind(config.api.clone()).await?,
+            api: tidewater_api::Server::bind(api).await?,
             admin: listen("admin.listen", config.admin.listen)?,
         })
     }

@@ -40,7 +40,7 @@ pub use genesis::{CurrencyRules, Genesis, GenesisError, LinkKey, Member, Network
 pub use merkle::{MerklePath, MerkleTree};
 pub use numbers::{Epoch, Height, Position, Round, ValidatorIndex};
 pub use opening_balances::{OpeningBalance, OpeningBalances, OpeningBalancesError};
-pub use parameters::Parameters;
+pub use parameters::{CAP_BYTES_PER_TRANSFER, Parameters};
 pub use receipt::{
     BlockResults, CertifiedResults, Inclusion, LogEntry, Outcome, Receipt, ReceiptError, Rejection,
 };

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{GenesisError, Lane, Transfer};
 
+/// An author's rate cap also allows only one transfer for each so many bytes of it.
+pub const CAP_BYTES_PER_TRANSFER: u64 = 400;
+
 /// The limits that genesis sets.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

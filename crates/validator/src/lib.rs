@@ -48,5 +48,5 @@ pub use machine::{Config, Machine, Status};
 pub use message::Message;
 pub use readiness::Readiness;
 pub use results::{CheckedResults, ResultsCheck, ResultsMessage};
-pub use tidewater_dissemination::ClientId;
+pub use tidewater_dissemination::{ClientId, Config as DisseminationConfig};
 pub use validator::Validator;

@@ -17,6 +17,8 @@ pub struct Bench {
     pub validators: usize,
     /// The delays between them. Without it, and without faults of the network, nothing is relayed.
     pub wan: Option<Wan>,
+    /// See [`Layout::has_least_memory`].
+    pub has_least_memory: bool,
     /// The traffic and the faults.
     pub load: Load,
     /// What runs beside the main job.
@@ -43,6 +45,7 @@ pub async fn bench(bench: &Bench) -> Result<Report> {
         folder: folder.path().canonicalize()?,
         seed: workload.seed,
         wallets: workload.wallets,
+        has_least_memory: bench.has_least_memory,
         sites: Site::on_loopback(bench.validators)?,
         placement: bench.wan.clone().unwrap_or_else(Wan::local).place(bench.validators),
         relayed: bench.wan.is_some() || needs_relays(faults),

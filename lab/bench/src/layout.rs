@@ -23,6 +23,9 @@ pub struct Layout {
     pub seed: u64,
     /// How many wallets genesis funds.
     pub wallets: u32,
+    /// Whether validators get the lowest memory setting that they accept, and not the default.
+    #[serde(default)]
+    pub has_least_memory: bool,
     /// Where each validator listens.
     pub sites: Vec<Site>,
     /// Which region each validator is in.

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 use tidewater_client::{Client, ClientConfig, NodeStatus};
-use tidewater_node::{Network, NetworkPlan, NodeConfig};
+use tidewater_node::{MemoryPlan, Network, NetworkPlan, NodeConfig};
 use tidewater_protocol::{
     Currency, CurrencyRules, Genesis, OpeningBalance, OpeningBalances, Parameters, ValidatorIndex,
     WalletId, WalletKey,
@@ -38,7 +38,7 @@ pub fn prepare(layout: &Layout, shard: Shard) -> Result<()> {
         api_port: layout.port(validator.into(), Door::Clients),
         admin_port: layout.port(validator.into(), Door::Admin),
     };
-    let network = Network::new(NetworkPlan {
+    let mut network = Network::new(NetworkPlan {
         name: format!("lab-{}", layout.seed),
         seed: seed("validators"),
         parameters: Parameters::for_committee_of(layout.validators()),
@@ -50,6 +50,10 @@ pub fn prepare(layout: &Layout, shard: Shard) -> Result<()> {
         opening_balances: opening_balances(layout)?,
         sites: layout.everyone().map(site).collect(),
     });
+    for config in network.configs.iter_mut().filter(|_| layout.has_least_memory) {
+        let least_mib = MemoryPlan::least_mib(config, &network.genesis, layout.wallets as usize);
+        config.resources.memory_mib = least_mib;
+    }
     let local = shard.validators(layout.validators());
     network.write_some(&layout.folder, local.iter().copied().map(ValidatorIndex))?;
     extras::configure(layout, &local)?;

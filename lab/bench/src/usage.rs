@@ -30,6 +30,9 @@ pub struct Usage {
     pub rss_mb: Vec<u32>,
     /// The most resident memory that any of its processes ever had.
     pub peak_rss_mb: u32,
+    /// What it says that its memory is bounded by, if it could be asked.
+    #[serde(default)]
+    pub memory_bound_mb: Option<u32>,
     /// How much its data folder grew.
     pub disk_bytes: u64,
     /// CPU time by the name of the thread, without its number.
@@ -99,7 +102,7 @@ impl Sampler {
         self.sample(true);
         thread::sleep(clock::until(start_us));
         self.sample(false);
-        self.usage = Usage::default();
+        self.usage = Usage { memory_bound_mb: self.usage.memory_bound_mb, ..Usage::default() };
         for second in 1.. {
             thread::sleep(clock::until(start_us + second as u64 * 1_000_000));
             let is_last = stop.load(Ordering::Relaxed);
@@ -135,7 +138,9 @@ impl Sampler {
         if in_detail && stat.state != 'T' {
             let page =
                 admin_page(&self.layout.address(self.validator.into(), Door::Admin), "/metrics");
-            let counters = counters(&page.unwrap_or_default());
+            let page = page.unwrap_or_default();
+            self.usage.memory_bound_mb = memory_bound_mb(&page).or(self.usage.memory_bound_mb);
+            let counters = counters(&page);
             add_growth(&mut self.usage.counters, &mut self.last.counters, counters);
         }
         Some((used_ms as u32, megabytes(status.vmrss)))
@@ -177,6 +182,11 @@ pub(crate) fn admin_page(address: &str, path: &str) -> Option<String> {
     let mut response = String::new();
     stream.read_to_string(&mut response).ok()?;
     Some(response.split_once("\r\n\r\n")?.1.into())
+}
+
+fn memory_bound_mb(page: &str) -> Option<u32> {
+    let bytes = page.lines().find_map(|line| line.strip_prefix("tidewater_memory_bound_bytes "))?;
+    Some((bytes.parse::<f64>().ok()? / f64::from(1 << 20)) as u32)
 }
 
 /// The counters of a Prometheus page, as `name` or `name/label value/…`, summed over peers.

@@ -37,6 +37,7 @@ impl Bench {
         let bench = tidewater_bench::Bench {
             validators: self.network.validators.into(),
             wan: self.network.wan()?,
+            has_least_memory: self.network.least_memory,
             load: self.load.load(
                 self.network.validators.into(),
                 self.network.wallets,

@@ -23,6 +23,9 @@ pub struct NetworkOptions {
     /// Decides keys, traffic and "random" victims
     #[arg(long, value_name = "K", default_value_t = 1)]
     pub seed: u64,
+    /// Give each validator the lowest `resources.memory_mib` that it accepts
+    #[arg(long)]
+    pub least_memory: bool,
     /// Regions and the round trips between them, as in networks/kelpline-wan.toml
     #[arg(long, value_name = "FILE")]
     wan: Option<PathBuf>,

@@ -40,6 +40,7 @@ impl Prepare {
             folder: self.part.dir.canonicalize()?,
             seed,
             wallets,
+            has_least_memory: self.network.least_memory,
             sites: Site::spread(&self.hosts, validators, self.first_port)?,
             placement: self.network.wan()?.unwrap_or_else(Wan::local).place(validators),
             relayed: false,

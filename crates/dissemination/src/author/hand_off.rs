@@ -23,7 +23,6 @@ const SEEN_WITHIN: Duration = Duration::from_secs(1);
 const EXECUTED_WITHIN: Duration = Duration::from_secs(4);
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
-const MOST_IN_FLIGHT_BYTES: u64 = 128 << 20;
 
 pub(crate) struct HandOff {
     pub window: Window,
@@ -77,7 +76,7 @@ impl HandOff {
     pub fn has_room(&self, limits: &Limits) -> bool {
         let initial_bytes = limits.initial_window_bytes() * limits.peer_count() / 4;
         self.window.in_flight_bytes()
-            < self.window.size_bytes(initial_bytes).min(MOST_IN_FLIGHT_BYTES)
+            < self.window.size_bytes(initial_bytes).min(limits.config.handed_off_bytes)
     }
 
     /// Whether this author's next batches may hold transfers of ours.

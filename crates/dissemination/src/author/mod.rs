@@ -71,7 +71,7 @@ pub(crate) struct Author {
 
 impl Author {
     pub fn new(now: Timestamp, limits: &Limits) -> Self {
-        let queue_bytes = limits.rate_bytes_per_s.clamp(8 << 20, 32 << 20);
+        let queue_bytes = limits.config.queue_bytes_at(limits.rate_bytes_per_s);
         Self {
             batches: OwnBatches::default(),
             hand_off: HandOff::new(limits),

@@ -91,7 +91,8 @@ impl Author {
         let initial_bytes = limits.initial_window_bytes().max(least_bytes);
         let excused_bytes = if self.stall.is_on() { self.batches.certified_bytes() } else { 0 };
         let size_bytes = self.window.size_bytes(initial_bytes) + excused_bytes;
-        size_bytes.min(limits.window_bytes / 2).saturating_sub(self.window.in_flight_bytes())
+        let most_bytes = limits.config.in_flight_bytes.min(limits.window_bytes / 2);
+        size_bytes.min(most_bytes).saturating_sub(self.window.in_flight_bytes())
     }
 
     /// The batch interval, doubling as the last half of our count is used up, so

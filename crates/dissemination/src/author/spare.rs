@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{BatchHeader, Timestamp};
+use tidewater_protocol::{BatchHeader, CAP_BYTES_PER_TRANSFER, Timestamp};
 
 use crate::bucket::Bucket;
-use crate::limits::{CAP_BYTES_PER_TRANSFER, Limits};
+use crate::limits::Limits;
 
 /// What we have authored counts for about this long, whether it was little or much.
 const MEMORY: Duration = Duration::from_millis(500);

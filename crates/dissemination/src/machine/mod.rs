@@ -103,7 +103,7 @@ impl Dissemination {
             holdings,
             intake: Intake::new(&limits),
             hogs: Hogs::new(limits.size, committee.max_faulty()),
-            writes: Writes::default(),
+            writes: Writes::new(limits.config.unsynced_bytes),
             collector: Collector::default(),
             short_cut: ShortCut::default(),
             early_shares: EarlyShares::new(limits.size),

@@ -145,7 +145,7 @@ impl Dissemination {
 
     pub(super) fn start_checks(&mut self, step: &mut Step) {
         while self.writes.has_room()
-            && let Some(digest) = self.intake.next()
+            && let Some(digest) = self.intake.next(&step.limits)
         {
             let Some(holding) = self.holdings.get(&digest) else { continue };
             let Payload::Unchecked(batch) = &holding.payload else { continue };

@@ -12,7 +12,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::queues::Turns;
 
-const CAPACITY_BYTES: usize = 32 << 20;
 /// A client that has already waited this long here is better off hearing "busy".
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// Checking more signatures at once than this gains little, and keeps a worker from urgent jobs.
@@ -50,13 +49,11 @@ struct State {
     is_worker_called: bool,
 }
 
-impl Default for Line {
-    fn default() -> Self {
-        Self { room: Arc::new(Semaphore::new(CAPACITY_BYTES)), state: Mutex::default() }
-    }
-}
-
 impl Line {
+    pub(super) fn new(capacity_bytes: usize) -> Self {
+        Self { room: Arc::new(Semaphore::new(capacity_bytes)), state: Mutex::default() }
+    }
+
     /// Queues as many as there is room for, and returns the rest.
     ///
     /// No client may hold more than is still free, so a newcomer always finds room.
@@ -159,9 +156,11 @@ mod tests {
 
     use super::*;
 
+    const CAPACITY_BYTES: usize = 32 << 20;
+
     #[test]
     fn a_client_whose_transfers_stand_still_is_turned_away_and_no_other() {
-        let (line, (answers, _client)) = (Line::default(), Answers::channel(1));
+        let (line, (answers, _client)) = (Line::new(CAPACITY_BYTES), Answers::channel(1));
         let transfers = vec![TestNetwork::new(1).transfer(0, 1, 5)];
         assert!(line.join(ClientId(1), transfers.clone(), &answers).is_empty());
         std::thread::sleep(LONGEST_WAIT);
@@ -171,7 +170,7 @@ mod tests {
 
     #[test]
     fn of_a_line_that_stood_too_long_only_the_end_is_checked() {
-        let (line, (answers, _client)) = (Line::default(), Answers::channel(1));
+        let (line, (answers, _client)) = (Line::new(CAPACITY_BYTES), Answers::channel(1));
         let transfer = TestNetwork::new(1).transfer(0, 1, 5);
         let end = NEVER_STALE_BYTES / transfer.bytes().len() + 1;
         for client in std::iter::repeat_n(1, 3 * end).chain([2]) {
@@ -190,7 +189,7 @@ mod tests {
 
     #[test]
     fn a_greedy_client_gets_half_of_the_room_and_every_other_turn() {
-        let (line, (answers, _client)) = (Line::default(), Answers::channel(1));
+        let (line, (answers, _client)) = (Line::new(CAPACITY_BYTES), Answers::channel(1));
         let transfer = TestNetwork::new(1).transfer(0, 1, 5);
         let capacity = CAPACITY_BYTES / transfer.bytes().len();
         let turned_away = line.join(ClientId(1), vec![transfer.clone(); capacity], &answers);

@@ -32,6 +32,7 @@ use self::triage::Triage;
 use self::waiters::Waiters;
 use crate::clock::Clock;
 use crate::mailboxes::{Arrival, Checked, Mailboxes, Ticket};
+use crate::memory::Sizes;
 use crate::metrics::Metrics;
 use crate::queries::Queries;
 
@@ -62,6 +63,7 @@ impl Door {
         queries: &Queries,
         mailboxes: &Arc<Mailboxes>,
         metrics: &Arc<Metrics>,
+        sizes: &Sizes,
     ) -> Self {
         Self {
             committee: committee.clone(),
@@ -69,10 +71,10 @@ impl Door {
             queries: queries.clone(),
             mailboxes: mailboxes.clone(),
             metrics: metrics.clone(),
-            line: Line::default(),
+            line: Line::new(sizes.door_line_bytes),
             signatures: Signatures::default(),
             triage: Triage::default(),
-            waiters: Waiters::default(),
+            waiters: Waiters::new(sizes.waiting_transfers),
         }
     }
 

@@ -7,27 +7,29 @@ use smallvec::SmallVec;
 use tidewater_api::{Answer, Answers};
 use tidewater_protocol::{Timestamp, TransferId};
 
-/// About 50 MB of them. Clients' own limits bind long before this, unless they keep reconnecting.
-const CAPACITY: usize = 600_000;
-
 struct Waiter {
     ticket: u64,
     answers: Answers,
 }
 
-#[derive(Default)]
 pub(super) struct Waiters(Mutex<Table>);
 
 #[derive(Default)]
 struct Table {
     by_id: HashMap<TransferId, SmallVec<[Waiter; 1]>>,
     count: usize,
+    /// Clients' own limits bind long before this, unless they keep reconnecting.
+    capacity: usize,
     last_ticket: u64,
     /// The last ticket at the time of the previous sweep.
     swept_ticket: u64,
 }
 
 impl Waiters {
+    pub(super) fn new(capacity: usize) -> Self {
+        Self(Mutex::new(Table { capacity, ..Table::default() }))
+    }
+
     pub(super) fn len(&self) -> usize {
         self.0.lock().count
     }
@@ -39,7 +41,7 @@ impl Waiters {
         answers: &Answers,
     ) -> Option<u64> {
         let mut table = self.0.lock();
-        table.count = Some(table.count + ids.len()).filter(|&count| count <= CAPACITY)?;
+        table.count = Some(table.count + ids.len()).filter(|&count| count <= table.capacity)?;
         table.last_ticket += 1;
         let ticket = table.last_ticket;
         for id in ids {
@@ -77,7 +79,7 @@ impl Waiters {
     /// we no longer wait. Nobody is told so at their first sweep: a late retry is overdue from the
     /// start, and its receipt may be on its way from the disk.
     pub(super) fn sweep(&self, cutoff: Timestamp) {
-        let Table { by_id, count, last_ticket, swept_ticket } = &mut *self.0.lock();
+        let Table { by_id, count, last_ticket, swept_ticket, .. } = &mut *self.0.lock();
         by_id.retain(|id, waiters| {
             *count -= waiters.len();
             if id.deadline() < cutoff {
@@ -107,7 +109,7 @@ mod tests {
 
     #[test]
     fn refusing_one_copy_leaves_the_other_waiting() {
-        let (waiters, (answers, _client)) = (Waiters::default(), Answers::channel(8));
+        let (waiters, (answers, _client)) = (Waiters::new(8), Answers::channel(8));
         let [first, second] = [(); 2].map(|()| waiters.add([id(1)].into_iter(), &answers).unwrap());
         assert!(waiters.withdraw(id(1), second).is_some());
         assert!(waiters.withdraw(id(1), second).is_none());
@@ -118,7 +120,7 @@ mod tests {
 
     #[test]
     fn a_sweep_ends_overdue_waits_and_forgets_clients_that_left() {
-        let waiters = Waiters::default();
+        let waiters = Waiters::new(8);
         let (staying, mut client) = Answers::channel(8);
         waiters.add([id(1), id(9)].into_iter(), &staying);
         waiters.add([id(8), id(9)].into_iter(), &Answers::channel(8).0);

@@ -68,8 +68,8 @@ pub struct Resources {
     pub cores: usize,
     /// How many validators share the machine.
     pub validators_on_machine: usize,
-    /// How much memory keeps recent batches, to spare the disk.
-    pub batch_cache_mib: usize,
+    /// The bound on the process's memory. Zero means what every queue takes at its full size.
+    pub memory_mib: u64,
 }
 
 /// The `[snapshots]` table.
@@ -138,7 +138,7 @@ impl Default for AdminConfig {
 
 impl Default for Resources {
     fn default() -> Self {
-        Self { cores: 0, validators_on_machine: 1, batch_cache_mib: 256 }
+        Self { cores: 0, validators_on_machine: 1, memory_mib: 0 }
     }
 }
 

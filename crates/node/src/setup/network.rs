@@ -18,10 +18,6 @@ use tidewater_protocol::{
 use super::files::{FileError, write_file};
 use super::{NodeConfig, ValidatorKeys};
 
-/// What the batch caches of one host's validators may take together. The more validators share a
-/// host, the less traffic it carries, and the less each needs.
-const HOST_CACHE_MIB: usize = 2048;
-
 /// What a network is made from. The same plan always gives the same files.
 #[derive(Clone, Debug)]
 pub struct NetworkPlan {
@@ -146,9 +142,7 @@ impl Site {
         config.api = ApiConfig::trusting(self.listen(self.api_port));
         config.admin.listen = self.listen(self.admin_port);
         let same_host = |other: &&Self| other.host == self.host;
-        let (sharers, resources) = (all.iter().filter(same_host).count(), &mut config.resources);
-        resources.validators_on_machine = sharers;
-        resources.batch_cache_mib = (HOST_CACHE_MIB / sharers).clamp(32, resources.batch_cache_mib);
+        config.resources.validators_on_machine = all.iter().filter(same_host).count();
         config
     }
 

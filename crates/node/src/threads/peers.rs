@@ -9,6 +9,7 @@ use tidewater_validator::Message;
 
 use super::gathering;
 use crate::mailboxes::{Arrival, Mailboxes};
+use crate::memory::{LaneSizes, Sizes};
 use crate::metrics::Metrics;
 use crate::parts::Parts;
 use crate::setup::Identity;
@@ -23,6 +24,7 @@ const UNINVITED_RATE: Rate = Rate { bytes_per_second: 1 << 20, burst_bytes: 32 <
 pub(crate) fn connect(
     identity: &Identity,
     settings: &PeersConfig,
+    sizes: &Sizes,
     listener: TcpListener,
     decoder: Decoder,
     pace: Pace,
@@ -33,7 +35,7 @@ pub(crate) fn connect(
         secret_key: identity.keys.link_secret().to_bytes(),
         peers: peers(&identity.genesis, settings),
         listener,
-        limits: Lane::ALL.map(|lane| limits(lane, &identity.genesis)),
+        limits: Lane::ALL.map(|lane| limits(lane, &identity.genesis, sizes)),
         congestion_control: Some(settings.congestion_control.clone()).filter(|it| !it.is_empty()),
         poll_gap: pace.stretch(gathering::poll_gap(identity.committee.size())),
     };
@@ -49,30 +51,14 @@ fn peers(genesis: &Genesis, settings: &PeersConfig) -> Vec<Peer> {
     members.map(peer).collect()
 }
 
-fn limits(lane: Lane, genesis: &Genesis) -> LaneLimits {
-    let parameters = &genesis.parameters;
-    let frame_bytes = lane.max_message_bytes();
-    let one_second_bytes = parameters.author_rate_bytes_per_s as usize;
-    let (outbox_bytes, intake_bytes, intake_rate) = match lane {
-        Lane::Control => (4 * MIB, MIB, control_rate(genesis.validators.len())),
-        // An author that is further ahead of a peer than this offers its batches again later.
-        // On the way in, a batch holds its credit only for its check and its sync.
-        Lane::Batches => (
-            one_second_bytes.clamp(4 * MIB, 64 * MIB),
-            (one_second_bytes / 2).clamp(2 * MIB, 32 * MIB),
-            batch_rate(parameters),
-        ),
-        Lane::Repair => (repair_outbox_bytes(genesis.validators.len()), 8 * MIB, UNINVITED_RATE),
+fn limits(lane: Lane, genesis: &Genesis, sizes: &Sizes) -> LaneLimits {
+    let LaneSizes { outbox_bytes, intake_bytes } = sizes.lanes[lane as usize];
+    let intake_rate = match lane {
+        Lane::Control => control_rate(genesis.validators.len()),
+        Lane::Batches => batch_rate(&genesis.parameters),
+        Lane::Repair => UNINVITED_RATE,
     };
-    LaneLimits { frame_bytes, outbox_bytes, intake_bytes, intake_rate }
-}
-
-/// Room for all the batches that one peer may ask for at once, and for its other questions'
-/// answers. An answer that is dropped holds that peer's execution up until it gives up waiting.
-fn repair_outbox_bytes(committee_size: usize) -> usize {
-    let fetching = tidewater_validator::Config::default().dissemination;
-    let asked_bytes = fetching.most_asked_bytes(committee_size as u64 - 1);
-    asked_bytes.min(fetching.fetch_bytes) as usize + 8 * MIB
+    LaneLimits { frame_bytes: lane.max_message_bytes(), outbox_bytes, intake_bytes, intake_rate }
 }
 
 /// Several times what a leader sends to one peer, yet f flooders cannot bury the core.

@@ -39,6 +39,11 @@ fn a_key_that_genesis_does_not_name() {
 }
 
 #[test]
+fn too_little_memory_for_genesis() {
+    assert_harmless("accounts need at least", |it, _| it.resources.memory_mib = 100);
+}
+
+#[test]
 fn another_validators_key() {
     let expected = "belongs to validator 0, but the key given is of 1";
     assert_harmless(expected, |it, testnet| it.keys = testnet.configs[1].keys.clone());

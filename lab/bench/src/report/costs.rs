@@ -18,6 +18,9 @@ pub struct Costs {
     pub cores_per_validator: Option<f64>,
     /// The worst validator's peak resident memory.
     pub peak_rss_mb: u32,
+    /// The lowest bound that any validator has for that. Early reports lack it.
+    #[serde(default)]
+    pub memory_bound_mb: Option<u32>,
     /// The growth of the mean data folder over the size of the transfers in the log.
     pub disk_bytes_per_payload_byte: Option<f64>,
     /// Bytes sent to peers: the busiest validator over the mean.
@@ -58,6 +61,7 @@ impl Costs {
                 steady_s * 1e3,
             ),
             peak_rss_mb: honest.iter().map(|usage| usage.peak_rss_mb).max().unwrap_or(0),
+            memory_bound_mb: honest.iter().filter_map(|usage| usage.memory_bound_mb).min(),
             disk_bytes_per_payload_byte: ratio(
                 mean(&|u| u.disk_bytes as f64),
                 payload_bytes as f64,

@@ -236,6 +236,26 @@ fn violations(summary: &Summary, honest: &[&Usage]) -> Vec<Violation> {
             violations.push(Violation::new(Promise::OneLog, detail));
         }
     }
+    violations.extend(honest.iter().find_map(|usage| excess_memory(usage)));
     violations.extend(check_recovery(&summary.progress));
     violations
+}
+
+/// Refusing instead of growing is part of P5.
+fn excess_memory(usage: &Usage) -> Option<Violation> {
+    let (peak_mb, bound_mb) = (usage.peak_rss_mb, usage.memory_bound_mb?);
+    let detail = format!("an honest validator took {peak_mb} MiB, over its bound of {bound_mb}");
+    (peak_mb > bound_mb).then(|| Violation::new(Promise::NoSilentLoss, detail))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_validator_may_reach_its_memory_bound_but_not_pass_it() {
+        let usage =
+            |peak_rss_mb| Usage { peak_rss_mb, memory_bound_mb: Some(900), ..Usage::default() };
+        assert!(excess_memory(&usage(900)).is_none() && excess_memory(&usage(901)).is_some());
+    }
 }

@@ -48,7 +48,9 @@ impl Costs {
         let cores = figure(self.cores_per_validator, 2);
         let cpu = figure(self.cpu_us_per_transfer, 1);
         let (rss, disk) = (self.peak_rss_mb, figure(self.disk_bytes_per_payload_byte, 2));
-        format!("{cores} cores, {cpu} µs a transfer, {rss} MB at peak, {disk} disk bytes a byte")
+        let bound = figure(self.memory_bound_mb.map(f64::from), 0);
+        let memory = format!("{rss} MB at peak of {bound} allowed");
+        format!("{cores} cores, {cpu} µs a transfer, {memory}, {disk} disk bytes a byte")
     }
 
     fn network(&self) -> String {

@@ -109,11 +109,12 @@ impl Scenario {
         parameters.max_batch_bytes = (parameters.max_batch_bytes / factor).max(8 << 10);
         let least_bytes = u64::from(parameters.max_batch_bytes);
         let dissemination = &mut self.validator.dissemination;
+        for limit_bytes in dissemination.memory_limits() {
+            *limit_bytes = (*limit_bytes / u64::from(factor)).max(least_bytes * 8);
+        }
         for (limit_bytes, least_batches) in [
             (&mut parameters.author_rate_bytes_per_s, 0),
             (&mut parameters.author_window_bytes, 4),
-            (&mut dissemination.intake_bytes, 8),
-            (&mut dissemination.fetch_bytes, 8),
             (&mut dissemination.serve_bytes_per_s, 16),
             (&mut dissemination.least_read_bytes, 0),
         ] {

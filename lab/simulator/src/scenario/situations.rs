@@ -267,7 +267,13 @@ fn memory_is_flat(scenario: &Scenario, run: &Run) -> Vec<Figure> {
     let loaded = &run.held_bytes[..run.held_bytes.len().min(scenario.workload.seconds as usize)];
     let peak = |part: &[u64]| part.iter().max().map_or(f64::NAN, |&most| most as f64);
     let (early, late) = loaded.split_at(loaded.len() / 2);
-    vec![Figure("late_over_early_held_bytes", peak(late) / peak(early), 0.0..1.5)]
+    let (config, parameters) = (&scenario.validator.dissemination, &scenario.parameters);
+    let bound_bytes =
+        config.most_authored_bytes(parameters) + config.most_received_bytes(parameters);
+    vec![
+        Figure("late_over_early_held_bytes", peak(late) / peak(early), 0.0..1.5),
+        Figure("held_bytes_over_bound", peak(&run.held_bytes) / bound_bytes as f64, 0.0..1.0),
+    ]
 }
 
 fn survived_flood(scenario: &Scenario, run: &Run) -> Vec<Figure> {

@@ -1,0 +1,93 @@
+//! The most that each part of a validator takes, when all its limits are reached at once.
+//!
+//! The limits are enforced where the memory is used. What an entry costs beside its payload is an
+//! estimate, rounded up, and `tidewater-lab bench` holds the sum against the real process.
+
+use tidewater_protocol::{CAP_BYTES_PER_TRANSFER, Genesis, Lane};
+
+use super::{MIB, Sizes};
+
+/// Code, stacks, the allocator's slack, blocks, votes, and the store's buffers and open index.
+const PROGRAM_BYTES: u64 = 160 * MIB;
+
+const ACCOUNT_BYTES: u64 = 80;
+/// Accounts are never closed. This many may be opened, or a quarter more than at genesis.
+const LEAST_NEW_ACCOUNTS: u64 = 1_000_000;
+const ID_BYTES: u64 = 45;
+/// A movement, kept for so long.
+const RECENT_BYTES: u64 = 40;
+const RECENT_S: u64 = 5;
+/// An entry, its part of the results tree and its movement, in the block that is being executed.
+const ENTRY_BYTES: u64 = 160;
+/// The latest blocks' trees, and what is prepared of the next blocks.
+const FRESH_BYTES: u64 = 128 * MIB;
+
+/// TLS, and the write in progress.
+const LINK_BYTES: u64 = MIB / 4;
+/// The frame that crosses an outbox's limit, for each lane. Honest frames are no larger.
+const HONEST_FRAME_BYTES: [u64; 3] = [MIB / 2, MIB, 2 * MIB];
+
+/// A small transfer's bookkeeping is about as large as the transfer.
+const PER_TRANSFER_FACTOR: u64 = 2;
+const WAITER_BYTES: u64 = 100;
+const CONNECTION_BYTES: u64 = 128 << 10;
+/// All strangers together have 128 calls. One that stops reading holds its window, one request
+/// and one answer.
+const STRANGERS_BYTES: u64 = 128 * 4 * MIB;
+
+pub(super) fn by_part(
+    sizes: &Sizes,
+    genesis: &Genesis,
+    opening_accounts: u64,
+) -> [(&'static str, u64); 6] {
+    let new_accounts = LEAST_NEW_ACCOUNTS.max(opening_accounts / 4);
+    [
+        ("program", PROGRAM_BYTES),
+        ("accounts", ACCOUNT_BYTES * (opening_accounts + new_accounts)),
+        ("recent_transfers", recent_transfers_bytes(genesis)),
+        ("batches", batches_bytes(sizes, genesis)),
+        ("peers", peers_bytes(sizes, genesis)),
+        ("clients", clients_bytes(sizes)),
+    ]
+}
+
+/// With every author at its rate cap, and every deadline as far ahead as it may be.
+fn recent_transfers_bytes(genesis: &Genesis) -> u64 {
+    let (parameters, validators) = (&genesis.parameters, genesis.validators.len() as u64);
+    let per_s = validators * parameters.author_rate_bytes_per_s / CAP_BYTES_PER_TRANSFER;
+    let remembered_s = parameters.max_deadline_ahead().as_secs() + RECENT_S;
+    // Honest authors keep to half of their windows.
+    let block_bytes = (validators * parameters.author_window_bytes * 2 / 3)
+        .min(u64::from(parameters.max_block_certificates) * u64::from(parameters.max_batch_bytes));
+    per_s * (ID_BYTES * remembered_s + RECENT_BYTES * RECENT_S)
+        + ENTRY_BYTES * block_bytes / CAP_BYTES_PER_TRANSFER
+        + FRESH_BYTES
+}
+
+fn batches_bytes(sizes: &Sizes, genesis: &Genesis) -> u64 {
+    let (config, parameters) = (&sizes.dissemination, &genesis.parameters);
+    // On top of the cache, a sixteenth is read ahead in the archive, and a quarter prepared ahead.
+    sizes.cache_bytes as u64 * 21 / 16
+        + PER_TRANSFER_FACTOR * config.most_authored_bytes(parameters)
+        + config.most_received_bytes(parameters)
+}
+
+/// A frame that is larger than a lane's intake is read all the same, and f peers may send such.
+fn peers_bytes(sizes: &Sizes, genesis: &Genesis) -> u64 {
+    let peers = genesis.validators.len() as u64 - 1;
+    let liars = peers / 3;
+    let lane_bytes = |lane: Lane| {
+        let (limits, frame_bytes) = (sizes.lanes[lane as usize], HONEST_FRAME_BYTES[lane as usize]);
+        peers * (LINK_BYTES + limits.outbox_bytes as u64 + frame_bytes)
+            + (peers - liars) * frame_bytes.max(limits.intake_bytes as u64)
+            + liars * lane.max_message_bytes().max(limits.intake_bytes) as u64
+    };
+    Lane::ALL.into_iter().map(lane_bytes).sum()
+}
+
+fn clients_bytes(sizes: &Sizes) -> u64 {
+    PER_TRANSFER_FACTOR * sizes.door_line_bytes as u64
+        + WAITER_BYTES * sizes.waiting_transfers as u64
+        + CONNECTION_BYTES * sizes.client_connections as u64
+        + STRANGERS_BYTES
+}

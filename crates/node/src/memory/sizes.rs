@@ -1,0 +1,83 @@
+//! The limits that depend on how much memory there is.
+
+use tidewater_protocol::{Genesis, Lane};
+use tidewater_validator::DisseminationConfig;
+
+use crate::NodeConfig;
+
+const MIB: usize = 1 << 20;
+/// No queue shrinks below this part of its full size.
+const LEAST_PART: f64 = 0.25;
+/// A few seconds of traffic.
+const CACHE_BYTES: usize = 256 * MIB;
+/// What the caches of one host's validators may take together. The more validators share a host,
+/// the less traffic it carries, and the less each needs.
+const HOST_CACHE_BYTES: usize = 2048 * MIB;
+const DOOR_LINE_BYTES: usize = 32 * MIB;
+const WAITING_TRANSFERS: usize = 600_000;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Sizes {
+    /// Recent batches, kept to spare the disk.
+    pub(crate) cache_bytes: usize,
+    pub(crate) dissemination: DisseminationConfig,
+    /// For each peer, in the order of `Lane::ALL`.
+    pub(crate) lanes: [LaneSizes; 3],
+    /// Transfers that wait for their signatures to be checked.
+    pub(crate) door_line_bytes: usize,
+    /// Transfers that wait for their receipts.
+    pub(crate) waiting_transfers: usize,
+    pub(crate) client_connections: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LaneSizes {
+    pub(crate) outbox_bytes: usize,
+    pub(crate) intake_bytes: usize,
+}
+
+impl Sizes {
+    /// From the smallest sizes at a `generosity` of 0, with no cache at all, to the full ones at 1.
+    pub(super) fn new(generosity: f64, config: &NodeConfig, genesis: &Genesis) -> Self {
+        let part = LEAST_PART + (1.0 - LEAST_PART) * generosity;
+        let cut = |full: usize| (full as f64 * part).ceil() as usize;
+        let sharers = config.resources.validators_on_machine.max(1);
+        let cache_bytes = (HOST_CACHE_BYTES / sharers).clamp(CACHE_BYTES / 8, CACHE_BYTES);
+        let mut dissemination = DisseminationConfig::default();
+        for limit_bytes in dissemination.memory_limits() {
+            *limit_bytes = cut(*limit_bytes as usize) as u64;
+        }
+        Self {
+            cache_bytes: (cache_bytes as f64 * generosity) as usize,
+            dissemination,
+            lanes: Lane::ALL.map(|lane| LaneSizes::new(lane, genesis, cut)),
+            door_line_bytes: cut(DOOR_LINE_BYTES),
+            waiting_transfers: cut(WAITING_TRANSFERS),
+            client_connections: cut(config.api.max_connections),
+        }
+    }
+}
+
+impl LaneSizes {
+    fn new(lane: Lane, genesis: &Genesis, cut: impl Fn(usize) -> usize) -> Self {
+        let one_second_bytes = genesis.parameters.author_rate_bytes_per_s as usize;
+        let (outbox_bytes, intake_bytes) = match lane {
+            Lane::Control => (cut(4 * MIB), MIB),
+            // An author that is further ahead of a peer than this offers its batches again later.
+            // On the way in, a batch holds its credit only for its check and its sync.
+            Lane::Batches => (
+                cut(one_second_bytes.clamp(4 * MIB, 64 * MIB)),
+                (one_second_bytes / 2).clamp(2 * MIB, 32 * MIB),
+            ),
+            Lane::Repair => (most_asked_bytes(genesis) + cut(8 * MIB), 8 * MIB),
+        };
+        Self { outbox_bytes, intake_bytes: cut(intake_bytes) }
+    }
+}
+
+/// All the batches that a peer with ample memory may ask for at once. An answer that is dropped
+/// holds that peer's execution up until it gives up waiting.
+fn most_asked_bytes(genesis: &Genesis) -> usize {
+    let theirs = DisseminationConfig::default();
+    theirs.most_asked_bytes(genesis.validators.len() as u64 - 1).min(theirs.fetch_bytes) as usize
+}
