@@ -120,3 +120,30 @@ fn powers_for_roots<B: Backend>(bases: [Element<B>; CHAINS]) -> [Element<B>; CHA
 fn times<B: Backend>(left: Element<B>, right: Element<B>) -> Element<B> {
     (left * right).carry()
 }
+
+#[cfg(all(test, target_arch = "x86_64"))]
+mod tests {
+    use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
+    use curve25519_dalek::edwards::CompressedEdwardsY;
+
+    use super::*;
+    use crate::backend::{Avx2, Ifma};
+
+    /// A verdict cannot show this: a point off the curve would spoil the sum anyway, unless it had
+    /// been chosen with care.
+    fn check(backend: impl Backend) {
+        for place in (0..37).cycle().take(2_000) {
+            let mut encodings = [ED25519_BASEPOINT_COMPRESSED.0; 37];
+            encodings[place] = rand::random();
+            let expected =
+                CompressedEdwardsY(encodings[place]).decompress().map(|_| encodings.len());
+            assert_eq!(all(backend, &encodings).map(|points| points.len()), expected);
+        }
+    }
+
+    #[test]
+    fn an_encoding_that_is_off_the_curve_is_refused_in_any_lane() {
+        Ifma::try_new().into_iter().for_each(check);
+        Avx2::try_new().into_iter().for_each(check);
+    }
+}
