@@ -21,6 +21,8 @@ Two things followed. Client signatures alone would take half the budget, so thei
 shared. And certificates must be checked in groups, which they are if a validator checks them when a
 block names them and not as they trickle in.
 
+Batches of client signatures have since moved to [a verifier of our own](batch-verifier.md).
+
 ## Compressed or not
 
 A BLS signature is 48 bytes compressed and 96 plain. Reading one took 17.0 µs compressed and 0.33 µs
