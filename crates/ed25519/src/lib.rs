@@ -17,7 +17,7 @@
 //! | `backend` | arithmetic modulo 2^255 − 19, for AVX-512 IFMA and for AVX2 |
 //! | `number` | the same numbers one at a time, to read and compare them |
 
-#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "there is no backend"))]
+#![cfg_attr(not(target_arch = "x86_64"), allow(unused, reason = "there is no backend"))]
 
 mod backend;
 mod decode;
