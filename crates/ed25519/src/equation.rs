@@ -90,3 +90,23 @@ fn split(scalar: &Scalar) -> (i128, i128) {
         bytemuck::cast::<_, [[u8; 16]; 2]>(scalar.to_bytes()).map(i128::from_le_bytes);
     (low, high + i128::from(low < 0))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// Weights that were short or came again would still refuse every fault that a test can make.
+    #[test]
+    fn every_signature_gets_a_fresh_weight_of_127_bits() {
+        let batch = [SignedMessage { key: [1; 32], signature: [2; 64], message: b"" }; 100];
+        let draw = |_| Equation::of(&batch).unwrap().low_halves.split_off(2);
+        let weights: BTreeSet<_> = (0..2).flat_map(draw).collect();
+        assert_eq!(weights.len(), 200);
+        for bit in 0..127 {
+            let ones = weights.iter().filter(|&weight| weight >> bit & 1 == 1).count();
+            assert!((40..=160).contains(&ones), "bit {bit}");
+        }
+    }
+}

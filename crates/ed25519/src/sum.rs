@@ -128,6 +128,8 @@ fn shift_in<B: Backend>(mut total: Point<B>, windows: &Point<B>, width_bits: u32
 
 #[cfg(test)]
 mod tests {
+    use curve25519_dalek::{EdwardsPoint, Scalar};
+
     use super::*;
 
     #[test]
@@ -145,5 +147,34 @@ mod tests {
                 assert_eq!((spelled, first_bit), (scalar, 0));
             }
         }
+    }
+
+    /// The weights are random, so no signature could steer the digits to these edges.
+    #[cfg(target_arch = "x86_64")]
+    #[test]
+    fn scalars_at_the_edges_give_the_sum_that_another_library_does() {
+        use crate::backend::{Avx2, Ifma};
+        const EDGES: [i128; 7] = [0, 1, -1, i128::MIN, i128::MAX, i128::MAX / 3, i128::MIN / 255];
+        for count in [0, 1, 7, 16, 17, 200, 1_500] {
+            let mixed = EDGES.into_iter().cycle().take(count).collect();
+            for scalars in EDGES.map(|edge| vec![edge; count]).into_iter().chain([mixed]) {
+                Ifma::try_new().into_iter().for_each(|backend| check_sum(backend, &scalars));
+                Avx2::try_new().into_iter().for_each(|backend| check_sum(backend, &scalars));
+            }
+        }
+    }
+
+    /// Takes the expected sum off again. Few points are distinct, so that some meet themselves.
+    fn check_sum(backend: impl Backend, scalars: &[i128]) {
+        let encode = |factor: Scalar| EdwardsPoint::mul_base(&factor).compress().0;
+        let factors = || (1_u8..4).map(Scalar::from).cycle().take(scalars.len());
+        let wide = |it: i128| Scalar::from(it as u128 ^ (1 << 127)) - Scalar::from(1_u128 << 127);
+        let expected: Scalar = factors().zip(scalars).map(|(factor, &it)| factor * wide(it)).sum();
+        let encodings: Vec<_> = factors().chain([expected]).map(encode).collect();
+        let points = crate::decode::all(backend, &encodings).unwrap();
+        let vanishes_with = |last| {
+            onto(Point::identity(backend), &points, &[scalars, &[last]].concat()).has_small_order()
+        };
+        assert_eq!([-1, 0].map(vanishes_with), [true, expected == Scalar::ZERO]);
     }
 }

@@ -1,6 +1,7 @@
 //! Every verdict is held against ed25519-consensus, which defines ZIP-215 and shares no code with us.
 
 use curve25519_dalek::constants::EIGHT_TORSION;
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use ed25519_consensus::{SigningKey, VerificationKey};
 use rand::RngExt;
@@ -156,5 +157,43 @@ fn a_part_of_small_order_in_the_key_or_in_r_is_ignored() {
         let signed = SignedMessage { key, signature, message: b"" };
         assert!(agreed_verdict(signed, &company));
         assert!(!agreed_verdict(with_s_plus(signed, Scalar::ONE), &company));
+    }
+}
+
+/// The vectors of ZIP-215 have s = 0 and pass whatever the hash is. These are the kinds in
+/// "Taming the many EdDSAs" that do not: one point is ordinary, so the hash counts.
+#[test]
+fn an_unusual_spelling_of_r_is_hashed_as_it_was_sent() {
+    let (secret, company) = (Scalar::from_bytes_mod_order(rand::random()), honest(10));
+    let key = (EdwardsPoint::mul_base(&secret) + EIGHT_TORSION[1]).compress().0;
+    let mut respelled = std::collections::BTreeSet::new();
+    for r in odd_encodings() {
+        let point = CompressedEdwardsY(r).decompress().filter(EdwardsPoint::is_small_order);
+        let Some(usual) = point.map(|it| it.compress().0).filter(|&it| it != r) else { continue };
+        let verdict_when_hashing = |hashed| {
+            let hash = Scalar::from_bytes_mod_order_wide(&Sha512::digest(join(hashed, key)).into());
+            let signature = join(r, (hash * secret).to_bytes());
+            agreed_verdict(SignedMessage { key, signature, message: b"" }, &company)
+        };
+        assert_eq!([r, usual].map(verdict_when_hashing), [true, false]);
+        respelled.insert(r);
+    }
+    assert_eq!(respelled.len(), 6);
+}
+
+/// Hashes are made side by side, and SHA-512 pads to blocks of 128 bytes.
+#[test]
+fn messages_of_every_length_are_hashed_to_their_last_byte() {
+    let key = SigningKey::from([3; 32]);
+    let sign = |message| SignedMessage {
+        key: key.verification_key().to_bytes(),
+        signature: key.sign(message).to_bytes(),
+        message,
+    };
+    let all: Vec<_> = (0..400).map(|length| sign(&TEXT[..length])).collect();
+    for batch in all.windows(9) {
+        assert_verdict(batch, true);
+        let longer = SignedMessage { message: batch[1].message, ..batch[0] };
+        assert_verdict(&[&[longer], &batch[1..]].concat(), false);
     }
 }

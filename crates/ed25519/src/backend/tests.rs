@@ -66,6 +66,65 @@ fn every_backend_that_this_processor_has_agrees_with_proven_arithmetic() {
     Avx2::try_new().into_iter().for_each(check);
 }
 
+/// The same limbs in every lane.
+fn spread<B: Backend>(limbs: &[u64]) -> B::Limbs {
+    let words: Vec<u64> = limbs.iter().flat_map(|&limb| vec![limb; B::LANES]).collect();
+    bytemuck::pod_read_unaligned(bytemuck::cast_slice(&words))
+}
+
+fn first_lane<B: Backend>(limbs: &B::Limbs) -> Vec<u64> {
+    let words: &[u64] = bytemuck::cast_slice(std::slice::from_ref(limbs));
+    words.iter().step_by(B::LANES).copied().collect()
+}
+
+/// What limbs of these widths spell, however far they run over.
+fn value(limbs: &[u64], widths_bits: &[u32]) -> Number {
+    limbs.iter().zip(widths_bits).rfold(Number::ZERO, |above, (&limb, &width_bits)| {
+        let shifted = product(above, Number([1 << width_bits, 0, 0, 0, 0]));
+        sum(shifted, Number([limb % (1 << 51), limb >> 51, 0, 0, 0]))
+    })
+}
+
+/// Holds a backend to the three rules of [`super`], with each limb either zero or as large as its
+/// documentation allows, in every combination. No chain of real results comes that close.
+fn check_bounds<B: Backend>(backend: B, widths_bits: &[u32], excess: u64) {
+    let largest_carried: Vec<u64> = widths_bits.iter().map(|it| (1 << it) + excess - 1).collect();
+    let corners = |largest: &[u64]| -> Vec<Vec<u64>> {
+        let corner = |bits: u64| largest.iter().zip(0..).map(move |(it, at)| it * (bits >> at & 1));
+        (0..1 << largest.len()).map(|bits| corner(bits).collect()).collect()
+    };
+    let assert_carries_to = |wide: B::Limbs, expected: Number| {
+        let carried = backend.carry(wide);
+        assert!(first_lane::<B>(&carried).iter().zip(&largest_carried).all(|(it, top)| it <= top));
+        assert_same(B::lane(&carried, 0), expected);
+    };
+    let (largest, zero) = (spread::<B>(&largest_carried), spread::<B>(&vec![0; widths_bits.len()]));
+    for limbs in corners(&largest_carried) {
+        let (vector, number) = (spread::<B>(&limbs), value(&limbs, widths_bits));
+        let largest_number = value(&largest_carried, widths_bits);
+        for (wide, factor) in
+            [(backend.multiply(vector, largest), largest_number), (backend.square(vector), number)]
+        {
+            assert!(first_lane::<B>(&wide).iter().all(|&limb| limb < 3 << 58));
+            assert_carries_to(wide, product(number, factor));
+        }
+    }
+    for limbs in corners(&vec![(3 << 58) - 1; widths_bits.len()]) {
+        let difference = backend.subtract(zero, spread::<B>(&limbs));
+        assert!(first_lane::<B>(&difference).iter().all(|&limb| limb < 1 << 61));
+        assert_carries_to(difference, negative(value(&limbs, widths_bits)));
+    }
+    for limbs in corners(&vec![(1 << 63) - 1; widths_bits.len()]) {
+        assert_carries_to(spread::<B>(&limbs), value(&limbs, widths_bits));
+    }
+}
+
+#[test]
+fn no_limb_overflows_at_any_corner_of_the_documented_bounds() {
+    Ifma::try_new().into_iter().for_each(|it| check_bounds(it, &[51; 5], 1 << 44));
+    Avx2::try_new().into_iter().for_each(|it| check_bounds(it, &[26, 25].repeat(5), 1 << 19));
+}
+
 #[test]
 fn the_constants_are_what_they_are_called() {
     let small = |number| Number([number, 0, 0, 0, 0]);
