@@ -31,8 +31,8 @@ pub(crate) enum Work {
     Sign { header: BatchHeader, signer: Arc<dyn Signer> },
     /// Turn full tallies into certificates.
     Assemble(Vec<Tally<BatchHeader>>),
-    /// Check transfers that a peer handed to us. A pooled one holds up everyone's batch (D21).
-    CheckParcel { from: ValidatorIndex, parcel: Parcel, is_pooled: bool },
+    /// Check transfers that a peer handed to us. An urgent one holds up everyone's batch (D21).
+    CheckParcel { from: ValidatorIndex, parcel: Parcel, is_urgent: bool },
     /// Name the transfers in a batch that may hold some that we handed off.
     List(Batch),
 }
@@ -90,7 +90,7 @@ impl Job {
         match &self.0 {
             Work::Check { header, .. } => Some(header.author),
             Work::List(batch) => Some(batch.header().author),
-            Work::CheckParcel { from, is_pooled, .. } => (!is_pooled).then_some(*from),
+            Work::CheckParcel { from, is_urgent, .. } => (!is_urgent).then_some(*from),
             Work::Sign { .. } | Work::Assemble(_) => None,
         }
     }

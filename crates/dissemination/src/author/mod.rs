@@ -50,6 +50,7 @@ pub(crate) struct Author {
     pub allowance: Allowance,
     pub checkers: Checkers,
     pub stall: Stall,
+    pub pooling: Pooling,
     /// What we hold uncommitted of our own. That includes batches which we have given up.
     pub held: Usage,
     /// Our own clients' transfers. Those from an expired batch are no client's any more.
@@ -63,7 +64,6 @@ pub(crate) struct Author {
     window: Window,
     rate: RateCap,
     spare: Spare,
-    pooling: Pooling,
     sealed_at: Timestamp,
     /// The date of the batch before the last.
     sealed_before_at: Timestamp,

@@ -4,6 +4,7 @@
 //! whom it works out from the time alone. Nothing rests on their agreeing: validators whose clocks
 //! or turns differ only cause more batches, and D17 watches every parcel as usual.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_protocol::{Timestamp, ValidatorIndex};
@@ -17,6 +18,8 @@ const MOST_AUTHORS_SPARED: usize = 12;
 const LEAST_AUTHORS_SPARED: usize = 3;
 /// An author waits for parcels until none has come for a turn, and for at most this many.
 const MOST_TURNS_GATHERING: u32 = 8;
+/// A parcel is checked ahead of the bulk only up to this many equal shares of a turn.
+const MOST_URGENT_SHARES: u64 = 4;
 
 /// How long a turn lasts when the committee authors `bytes_per_s`, or `None` if pooling does not
 /// pay. It is a power of two, so that where a longer turn ends, every shorter one does too.
@@ -42,13 +45,15 @@ fn pooled_bytes(limits: &Limits) -> u64 {
 }
 
 #[derive(Default)]
-pub(super) struct Pooling {
+pub(crate) struct Pooling {
     /// The end of the turn in which our oldest queued transfer came.
     hand_at: Option<Timestamp>,
     /// When the first and the latest transfers came for our next batch.
     gathering: Option<(Timestamp, Timestamp)>,
     /// A helper has failed us. Our next batch is our own, so that no transfer is let down twice.
     pub is_let_down: bool,
+    /// When each peer last had a parcel checked ahead of the bulk.
+    hurried_at: BTreeMap<ValidatorIndex, Timestamp>,
 }
 
 impl Pooling {
@@ -66,6 +71,19 @@ impl Pooling {
         let is_due = self.next_wake() <= step.now;
         self.hand_at = Some(began_at + turn);
         is_due.then_some(began_at)
+    }
+
+    /// Whether to check a parcel ahead of the bulk, as everyone's batch waits for it. Votes then
+    /// queue behind it, so each peer gets that for one small parcel in a batch interval.
+    pub fn may_hurry(&mut self, step: &Step, from: ValidatorIndex, size_bytes: u64) -> bool {
+        let (limits, hurried_at) = (&step.limits, self.hurried_at.entry(from).or_default());
+        let may_hurry = limits.turn.is_some()
+            && size_bytes <= MOST_URGENT_SHARES * pooled_bytes(limits) / limits.size as u64
+            && *hurried_at + limits.batch_interval() <= step.now;
+        if may_hurry {
+            *hurried_at = step.now;
+        }
+        may_hurry
     }
 
     pub fn gather(&mut self, now: Timestamp) {

@@ -250,7 +250,8 @@ impl Dissemination {
             && !self.intake.is_shunned(step.now, from)
             && self.author.reserve_for_parcel(step, size_bytes);
         if is_welcome {
-            step.run(Work::CheckParcel { from, parcel, is_pooled: self.limits.turn.is_some() });
+            let is_urgent = self.author.pooling.may_hurry(step, from, size_bytes);
+            step.run(Work::CheckParcel { from, parcel, is_urgent });
         } else {
             step.send(from, Message::Decline(parcel.number));
         }

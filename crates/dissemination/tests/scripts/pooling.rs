@@ -1,6 +1,6 @@
 //! A committee that is short of CPU, with a few clients at every validator.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use tidewater_dissemination::{Admission, Message, Parcel};
 use tidewater_protocol::{Pace, TransferId};
@@ -88,4 +88,22 @@ fn d21_parcels_out_of_turn_buy_at_most_two_batches_in_an_interval() {
     cluster.run(ms(1_000));
     assert_eq!(cluster.nodes[1].log.len(), 20);
     assert!(cluster.batches_by(0).len() <= 2 * 3_000 / 496 + 2);
+}
+
+/// Repeats are dropped after their check, so no quota on what we author holds them back.
+#[test]
+fn d21_a_liars_parcels_do_not_queue_ahead_of_votes() {
+    let mut cluster = cluster_at(|_| 8.0);
+    cluster.waiting_jobs = Some(VecDeque::new());
+    let (small, large) = (cluster.transfers(1, 200), cluster.transfers(1_000, 200));
+    let mut hand = |from, number, transfers: &Vec<_>| {
+        cluster.deliver(from, 0, Message::HandOff(Parcel { number, transfers: transfers.clone() }));
+    };
+    (0..1_000).for_each(|number| hand(1, number, &small));
+    hand(2, 0, &large);
+    hand(3, 0, &small);
+    cluster.wait(ms(1));
+    let jobs = cluster.waiting_jobs.as_ref().unwrap();
+    assert_eq!(jobs.len(), 1_002);
+    assert_eq!(jobs.iter().filter(|(_, job)| job.origin().is_none()).count(), 2);
 }
