@@ -60,7 +60,46 @@ p99 of 5.9 s, and pulling on it brought out four more faults:
 That story now has a p99 of 3.3 s. Over 110 seeds, the p99 after the fault is 2,458 ms with 33 censors
 and 1,651 ms with 33 silent, in the median, and 2,701 ms at worst.
 
+## Telling dead from stalled
+
+On 50 hosts, a third of which lost power, overtaking was not enough. The leader died too, so nothing
+could overtake anything until the network moved again. And in the backlog that followed, every live
+validator said "busy" and the dead ones did not, so retries went to the dead.
+
+The SDK now asks for a validator's status when its receipts stop, and for the others' while transfers
+look for a home. One that does not answer while others do is left at once. We considered asking
+others how far the log has come instead, but blocks keep coming in a network that is merely congested.
+
+Sixteen processes on the reference network at 3,000 a second, with validators 5 to 9 paused from second
+7 for 10 s. One run each, side by side, and other changes lie between the two commits:
+
+| | p99 | sent again |
+|---|---|---|
+| before (782d5b3) | 3,430 ms | 3,958 |
+| with check-ups (84fe299) | 2,619 ms | 1,265 |
+
+With those five censoring instead, which check-ups cannot show, p99 was 2,898 ms before and 3,252 after.
+The second run had one more failed round, and a few refusals. We did not find out why.
+
+**Our first version (e201a4a) still fed the dead.** It held a transfer back only for a busy validator that
+had earned this client a receipt, and a client that has just lost its own has none such. The hosts showed
+it, and a model with one client could not. With 31 clients sharing the validators' queues, those of the
+dead had a p99 of 9.0 s against the others' 3.6 s, and sent 10,000 transfers again. With the fix
+(87e57a3) it was 3.6 s against 2.5 s, and 1,400. `cargo test -p tidewater-client --lib fleet -- --nocapture`
+runs that story with 16.
+
+Liars that answer check-ups and swallow transfers attract a backlog in the same way. In that story the
+worst p99 was 8.7 s. It is now 6.0 s, which only just meets the test's limit. While others are busy, a validator that has earned
+nothing gets 16 transfers: with 64 too many met a second liar, and with 8 the clients of dead
+validators got too little room. A probe that is refused is replaced at once.
+
+Two things failed. Giving up a validator that is far behind after half the silence made that story
+worse (8.5 s). And sending one transfer in twenty to find more substitutes gained nothing in it.
+
 ## What is left
+
+A client that leaves a censor has only the few substitutes that its probes found, where one that leaves
+a dead or forging validator has twelve. The Python SDK has no check-ups.
 
 The unluckiest single transfer in those 110 seeds takes 8.8 s, since a random attempt meets another
 bad validator one time in three. In 4 of them, validators that drop a tenth were still spoiling the

@@ -238,11 +238,8 @@ impl<W> Dispatcher<W> {
         }
         let (deadline, target) = (flight.deadline, self.another_endpoint(id, now));
         // With nowhere to go it keeps its place by age, or younger ones would take all the room.
-        match self
-            .backlog
-            .obstacle(self.tempo.tolerance / 2, now)
-            .filter(|_| target.is_none() && deadline > now)
-        {
+        let obstacle = self.backlog.obstacle(self.tempo.tolerance / 2, now);
+        match obstacle.filter(|_| target.is_none() && deadline > now) {
             Some(refusal) => self.backlog.hold(id, deadline, refusal),
             None => self.send(id, target, now),
         }
