@@ -51,6 +51,11 @@ fn proofs() {
 }
 
 #[test]
+fn signatures() {
+    fuzz("signatures", 2_000);
+}
+
+#[test]
 fn grpc() {
     fuzz("grpc", 100_000);
 }

@@ -6,6 +6,7 @@ mod documents;
 mod grpc;
 mod peer;
 mod proofs;
+mod signatures;
 
 /// One way into the system.
 #[derive(Clone, Copy)]
@@ -19,9 +20,10 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 6] = [
+pub const TARGETS: [Target; 7] = [
     Target { name: "peer", examples: peer::examples, run: peer::run },
     Target { name: "proofs", examples: proofs::examples, run: proofs::run },
+    Target { name: "signatures", examples: signatures::examples, run: signatures::run },
     Target { name: "grpc", examples: grpc::examples, run: grpc::run },
     Target { name: "client-port", examples: client_port::examples, run: client_port::run },
     Target { name: "documents", examples: documents::examples, run: documents::run },
