@@ -147,7 +147,7 @@ impl Author {
     pub fn reserve_for_parcel(&mut self, step: &Step, size_bytes: u64) -> bool {
         let limits = &step.limits;
         let has_room = self.spare.is_left(step.now)
-            && self.queued_bytes() < limits.spare_bytes().min(self.room_bytes(limits))
+            && self.queued_bytes() < limits.spare_bytes().min(self.room_bytes_for(limits, true))
             && self.checking_bytes < MOST_CHECKING_BYTES.min(2 * limits.spare_bytes());
         if has_room {
             self.checking_bytes += size_bytes;
@@ -221,7 +221,9 @@ impl Author {
     fn usual_queue_bytes(&self, limits: &Limits) -> u64 {
         let completed_bytes =
             self.window.completed_bytes() + self.hand_off.window.completed_bytes();
-        let wait = USUAL_WAIT + limits.batch_interval() * 3 / 2;
+        // A pooled queue waits for no batch of ours, only for the next block to make room.
+        let half_intervals = if limits.turn.is_some() { 1 } else { 3 };
+        let wait = USUAL_WAIT + limits.batch_interval() * half_intervals / 2;
         let part = wait.div_duration_f64(limits.target_delay());
         ((completed_bytes as f64 * part) as u64).max(limits.initial_window_bytes() / 3)
     }

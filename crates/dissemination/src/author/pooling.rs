@@ -9,9 +9,13 @@ use std::time::Duration;
 
 use tidewater_protocol::{Timestamp, ValidatorIndex};
 
+use super::Author;
 use crate::action::Step;
 use crate::limits::Limits;
+use crate::presence::Presence;
 
+/// A forwarder may be this many times as busy as the mean one.
+const MOST_TIMES_THE_MEAN: u64 = 3;
 /// A turn lasts for at most this many validators' parts of a batch interval.
 const MOST_AUTHORS_SPARED: usize = 12;
 /// With fewer, checking each transfer once more would cost what the fewer batches save.
@@ -35,7 +39,7 @@ pub(super) fn turn(limits: &Limits, bytes_per_s: f64) -> Option<Duration> {
 }
 
 /// A queue of this size is worth a batch of its own.
-pub(super) fn worthwhile_bytes(limits: &Limits) -> u64 {
+fn worthwhile_bytes(limits: &Limits) -> u64 {
     pooled_bytes(limits) / LEAST_AUTHORS_SPARED as u64
 }
 
@@ -62,7 +66,7 @@ impl Pooling {
     }
 
     /// The end of a turn, if one has ended since we came to have something to hand over.
-    pub fn ended_turn(&mut self, step: &Step, has_transfers: bool) -> Option<Timestamp> {
+    fn ended_turn(&mut self, step: &Step, has_transfers: bool) -> Option<Timestamp> {
         let Some(turn) = step.limits.turn.filter(|_| has_transfers) else {
             self.hand_at = None;
             return None;
@@ -90,6 +94,10 @@ impl Pooling {
         self.gathering.get_or_insert((now, now)).1 = now;
     }
 
+    pub fn is_gathering(&self) -> bool {
+        self.gathering.is_some()
+    }
+
     /// When everyone's parcels should be in.
     pub fn gathered_at(&self, turn: Duration, is_checking: bool) -> Timestamp {
         let Some((first_at, latest_at)) = self.gathering else { return Timestamp::NEVER };
@@ -102,9 +110,53 @@ impl Pooling {
     }
 }
 
+impl Author {
+    /// Whether our clients' transfers wait for the end of a turn, and not for a batch of ours.
+    pub(super) fn is_pooling(&self, limits: &Limits) -> bool {
+        self.is_queue_slight(limits) && !self.pooling.is_let_down
+    }
+
+    pub(super) fn is_queue_slight(&self, limits: &Limits) -> bool {
+        limits.turn.is_some() && self.local.bytes() < worthwhile_bytes(limits)
+    }
+
+    /// At the end of a turn, gives what our clients have brought to that turn's author.
+    pub(super) fn pool(&mut self, step: &mut Step, presence: &Presence) {
+        let limits = step.limits;
+        let has_transfers = !self.local.is_empty() && self.is_pooling(&limits);
+        let Some(ended_at) = self.pooling.ended_turn(step, has_transfers) else { return };
+        let room_bytes = self.pooled_parcel_bytes(&limits);
+        if room_bytes == 0 || self.seal_at(&limits) <= step.now {
+            return;
+        }
+        let is_fit = |&author: &ValidatorIndex| {
+            author == limits.me || self.hand_off.can_help(step, presence, author)
+        };
+        match authors_at(ended_at, limits.size).find(is_fit) {
+            Some(helper) if helper != limits.me => {
+                self.send_parcel(step, helper, room_bytes);
+                if self.handed_in.is_empty() {
+                    self.pooling.stop_gathering();
+                }
+            }
+            _ => self.pooling.gather(ended_at),
+        }
+    }
+
+    /// What a window like D4's has room for. A backlog leaves over several turns, since everyone
+    /// else's would reach the same author with it.
+    fn pooled_parcel_bytes(&self, limits: &Limits) -> u64 {
+        let window = &self.hand_off.window;
+        let size_bytes = window.size_bytes(MOST_TIMES_THE_MEAN * limits.initial_window_bytes());
+        let size_bytes = size_bytes.min(limits.window_bytes);
+        let most_bytes = (MOST_TIMES_THE_MEAN * pooled_bytes(limits)).div_ceil(limits.size as u64);
+        size_bytes.saturating_sub(window.in_flight_bytes()).min(most_bytes)
+    }
+}
+
 /// Everyone, beginning with the author of the turn that ended at `time`. Counting modulo an odd
 /// number brings each validator's turn round equally often, whichever power of two a turn lasts.
-pub(super) fn authors_at(time: Timestamp, size: usize) -> impl Iterator<Item = ValidatorIndex> {
+fn authors_at(time: Timestamp, size: usize) -> impl Iterator<Item = ValidatorIndex> {
     let first = (time.0 % (size as u64 | 1)) as usize;
     (first..size).chain(0..first).map(|index| ValidatorIndex(index as u16))
 }

@@ -4,13 +4,10 @@ use std::time::Duration;
 
 use tidewater_protocol::{Batch, Committee, Timestamp, ValidatorIndex};
 
-use super::{Author, pooling};
+use super::Author;
 use crate::action::Step;
 use crate::limits::Limits;
 use crate::presence::Presence;
-
-/// A forwarder may be a few times as busy as the mean author, whom the initial window suits.
-const POOLED_WINDOWS: u64 = 3;
 
 impl Author {
     pub fn next_wake(&self, limits: &Limits) -> Timestamp {
@@ -18,7 +15,7 @@ impl Author {
     }
 
     /// When the next batch is due.
-    fn seal_at(&self, limits: &Limits) -> Timestamp {
+    pub(super) fn seal_at(&self, limits: &Limits) -> Timestamp {
         let is_empty = self.local.is_empty() && self.handed_in.is_empty();
         let is_congested = || self.batches.travelling_bytes() >= limits.travelling_bytes();
         if is_empty || self.room_bytes(limits) == 0 || is_congested() {
@@ -38,15 +35,6 @@ impl Author {
             .max(self.sealed_before_at + self.interval(limits));
         let is_keeping = !self.local.is_empty() && !self.is_pooling(limits);
         gathered.min(if is_keeping { usual } else { Timestamp::NEVER }).max(earliest)
-    }
-
-    /// Whether our clients' transfers wait for the end of a turn, and not for a batch of ours.
-    fn is_pooling(&self, limits: &Limits) -> bool {
-        self.is_queue_slight(limits) && !self.pooling.is_let_down
-    }
-
-    fn is_queue_slight(&self, limits: &Limits) -> bool {
-        limits.turn.is_some() && self.local.bytes() < pooling::worthwhile_bytes(limits)
     }
 
     /// Hands off what is more than our share, and seals a batch if one is due.
@@ -79,7 +67,11 @@ impl Author {
     /// What more we may have in flight. We keep to half of the window that
     /// genesis gives us, because a peer may commit later than we do. Batches that we have
     /// given up may use the other half, and no more: they stay on every disk until they expire.
-    pub(super) fn room_bytes(&self, limits: &Limits) -> u64 {
+    fn room_bytes(&self, limits: &Limits) -> u64 {
+        self.room_bytes_for(limits, self.pooling.is_gathering())
+    }
+
+    pub(super) fn room_bytes_for(&self, limits: &Limits, are_parcels: bool) -> u64 {
         if self.batches.len() >= limits.window_batches.div_ceil(2)
             || self.held.batches >= limits.window_batches
             || self.held.bytes + limits.max_batch_bytes > limits.window_bytes
@@ -87,7 +79,8 @@ impl Author {
             return 0;
         }
         // One turn may bring us a whole batch, however little we have authored of late.
-        let least_bytes = if limits.turn.is_some() { 2 * limits.max_batch_bytes } else { 1 };
+        let is_pooled = are_parcels && limits.turn.is_some();
+        let least_bytes = if is_pooled { 2 * limits.max_batch_bytes } else { 1 };
         let initial_bytes = limits.initial_window_bytes().max(least_bytes);
         let excused_bytes = if self.stall.is_on() { self.batches.certified_bytes() } else { 0 };
         let size_bytes = self.window.size_bytes(initial_bytes) + excused_bytes;
@@ -143,33 +136,12 @@ impl Author {
         }
     }
 
-    /// At the end of a turn, gives what our clients have brought to that turn's author (D21).
-    fn pool(&mut self, step: &mut Step, presence: &Presence) {
-        let limits = step.limits;
-        let has_transfers = !self.local.is_empty() && self.is_pooling(&limits);
-        let Some(ended_at) = self.pooling.ended_turn(step, has_transfers) else { return };
-        let initial_bytes = POOLED_WINDOWS * limits.initial_window_bytes();
-        let window = &self.hand_off.window;
-        let size_bytes = window.size_bytes(initial_bytes).min(limits.window_bytes);
-        let room_bytes = size_bytes.saturating_sub(window.in_flight_bytes());
-        if room_bytes == 0 || self.seal_at(&limits) <= step.now {
-            return;
-        }
-        let is_fit = |&author: &ValidatorIndex| {
-            author == limits.me || self.hand_off.can_help(step, presence, author)
-        };
-        match pooling::authors_at(ended_at, limits.size).find(is_fit) {
-            Some(helper) if helper != limits.me => {
-                self.send_parcel(step, helper, room_bytes);
-                if self.handed_in.is_empty() {
-                    self.pooling.stop_gathering();
-                }
-            }
-            _ => self.pooling.gather(ended_at),
-        }
-    }
-
-    fn send_parcel(&mut self, step: &mut Step, helper: ValidatorIndex, mut room_bytes: u64) {
+    pub(super) fn send_parcel(
+        &mut self,
+        step: &mut Step,
+        helper: ValidatorIndex,
+        mut room_bytes: u64,
+    ) {
         let mut taken = Vec::new();
         self.local.take(&mut room_bytes, &mut taken);
         if taken.is_empty() {
