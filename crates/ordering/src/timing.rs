@@ -16,7 +16,8 @@ const MAX_STRETCH: u32 = 12;
 /// Each further failed round adds half a wait, this many times, so that P6 holds after any outage.
 const MAX_BACKOFF: u32 = 8;
 /// Liars can spoil some rounds in a row, so only a longer run suggests that waits are too short.
-const ROUNDS_BEFORE_BACKOFF: u32 = 7;
+/// Those that failed while the network was unstable count too, and longer waits help the liars.
+const ROUNDS_BEFORE_BACKOFF: u32 = 12;
 const MAX_LAG_OVER_LAST_SYNC: u32 = 8;
 /// A stall is over when the round trip to a quorum has fallen to this part of its worst, and by
 /// more than the noise of a local network.

@@ -107,7 +107,8 @@ impl Ordering {
     }
 
     fn earliest_closing(&self) -> Timestamp {
-        self.turn.began_at + (self.timing.block_interval() * MIN_ROUND_BLOCKS).min(MIN_TENURE)
+        let shortest = (self.timing.block_interval() * MIN_ROUND_BLOCKS).min(MIN_TENURE);
+        (self.turn.began_at + shortest).max(self.recovery_closes_from())
     }
 
     /// Who is to lead the next round, if this one is to close.

@@ -4,6 +4,7 @@
 //! winner fills the blocks that follow.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_protocol::{Block, BlockHeader, Recipients, Round, Timestamp, Verified, Vote};
 
@@ -11,6 +12,9 @@ use super::Ordering;
 use crate::job::Task;
 use crate::lottery::Lottery;
 use crate::{Message, Proposal, Standing};
+
+/// About as long as a winner can keep the lead without ordering anything.
+const SHORTEST_RECOVERY: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(super) struct Recovery {
@@ -33,6 +37,13 @@ impl Ordering {
             _ => return self.turn.leader.is_some().then_some(proposal),
         }
         None
+    }
+
+    /// L6: a liar that could close rounds at once would pick the number of the next recovery round,
+    /// and so the best of several tickets. An ordinary round may close at any time.
+    pub(super) fn recovery_closes_from(&self) -> Timestamp {
+        let recovery = self.turn.recovery.as_ref();
+        recovery.map_or(Timestamp(0), |recovery| recovery.began_at + SHORTEST_RECOVERY)
     }
 
     /// Whether this validator may yet vote for a candidate.

@@ -50,7 +50,8 @@ impl Ordering {
             return None;
         }
         // L6: only a commit ends a recovery. A QC could be one that liars made in private.
-        let closes_too_soon = block.header().successor.is_some() && self.is_recovering();
+        let closes_too_soon = block.header().successor.is_some()
+            && (self.is_recovering() || !self.is_due(self.recovery_closes_from()));
         (!closes_too_soon && self.is_due(self.earliest_vote_for(&block))).then_some(block)
     }
 

@@ -27,6 +27,8 @@ fn could_be_certified(spoil: impl FnOnce(&mut Draft, &mut Network)) -> bool {
 
 fn votes_for(spoil: impl FnOnce(&mut Draft, &mut Network)) -> usize {
     let mut network = Network::local(4);
+    // A network begins with a recovery round, which may not close at once (L6).
+    network.run(ms(2_000));
     let leader = network.leader();
     network.order_within(ms(100), leader);
     network.run(ms(50));

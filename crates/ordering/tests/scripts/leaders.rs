@@ -243,3 +243,17 @@ fn l5_a_liar_cannot_win_every_recovery_by_closing_rounds_until_its_turn_comes_ag
         network.run(ms(50));
     }
 }
+
+#[test]
+fn l6_the_winner_of_a_recovery_cannot_close_its_round_at_once() {
+    let mut network = Network::local(4);
+    let round = network.machine(0).status().round;
+    (0..2).for_each(|from| {
+        network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+    });
+    network.run(ms(100));
+    let (liar, won) = (network.leader(), network.machine(0).status().round);
+    close_round_before(&mut network, liar, won + 3);
+    network.run(ms(500));
+    assert_eq!(network.machine((liar + 1) % 4).status().round, won);
+}

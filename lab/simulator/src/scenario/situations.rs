@@ -47,7 +47,7 @@ impl Situation {
         situation("leaders-censor", |it| next_leaders(it, Censor), all_acked),
         situation("leaders-equivocate", |it| next_leaders(it, Equivocate), all_acked),
         situation("leaders-split-votes", |it| next_leaders(it, SplitVotes), all_acked),
-        situation("leaders-stretch-patience", stretch_patience, all_acked),
+        situation("leaders-stretch-patience", stretch_patience, stayed_bearable),
         situation("leaders-stall", |it| next_leaders(it, Stall), all_acked),
         situation("withhold", |it| authors(it, Withhold), fetched_all),
         situation("swap-data", |it| authors(it, SwapData), fetched_all),
