@@ -1,10 +1,12 @@
 //! Lets the backlog go, as fast as the allowances permit.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tidewater_protocol::TransferId;
 
 use super::{Dispatcher, Slot};
+
+const SCOUT_INTERVAL: Duration = Duration::from_millis(100);
 
 impl<W> Dispatcher<W> {
     pub(super) fn release(&mut self, now: Instant) {
@@ -19,10 +21,7 @@ impl<W> Dispatcher<W> {
             for _ in 0..self.allowances.due(slot) {
                 let Some(target) = self.heir_of(slot, now) else { break };
                 let Some(id) = self.next_held(now) else { return };
-                let has_objected = self.flights[&id].objectors().any(|it| it == target);
-                let target =
-                    if has_objected { self.another_endpoint(id, now) } else { Some(target) };
-                self.send(id, target, now);
+                self.send_held(id, target, now);
             }
         }
         while self.allowances.has_spare()
@@ -34,6 +33,29 @@ impl<W> Dispatcher<W> {
             let target = self.another_endpoint(id, now);
             self.send(id, target, now);
         }
+        self.scout(now);
+    }
+
+    /// Sends a transfer to an idle endpoint, whatever is held against it. A stall can put every
+    /// honest one in doubt, and liars that only ever say "busy" would then look best for good.
+    fn scout(&mut self, now: Instant) {
+        if now - self.scouted_at < SCOUT_INTERVAL {
+            return;
+        }
+        let is_idle = |slot: &Slot| self.tracks[*slot].attempts.is_empty();
+        let idle = (0..self.tracks.len()).filter(is_idle);
+        if let Some(target) = self.roster.draw_among(idle, now)
+            && let Some(id) = self.next_held(now)
+        {
+            self.scouted_at = now;
+            self.send_held(id, target, now);
+        }
+    }
+
+    fn send_held(&mut self, id: TransferId, target: Slot, now: Instant) {
+        let has_objected = self.flights[&id].objectors().any(|it| it == target);
+        let target = if has_objected { self.another_endpoint(id, now) } else { Some(target) };
+        self.send(id, target, now);
     }
 
     /// Who is sent what `slot` has earned. When all are busy, one that still brings receipts is

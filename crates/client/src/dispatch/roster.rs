@@ -136,6 +136,14 @@ impl Roster {
         (!(0..standings.len()).any(is_worth_waiting_for)).then_some(slot)
     }
 
+    /// One of `slots` that is alive and not resting, whatever its record.
+    pub fn draw_among(&mut self, slots: impl Iterator<Item = Slot>, now: Instant) -> Option<Slot> {
+        self.pulses.want_survey();
+        let is_fitting = |slot: &Slot| self.is_free(*slot, now) && self.pulses.is_fresh(*slot, now);
+        let fitting: Vec<Slot> = slots.filter(is_fitting).collect();
+        fitting.into_iter().choose(&mut self.rng)
+    }
+
     pub fn is_free(&self, slot: Slot, now: Instant) -> bool {
         self.standings[slot].rests_until <= now && !self.pulses.is_mute(slot)
     }

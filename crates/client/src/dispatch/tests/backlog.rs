@@ -58,3 +58,16 @@ fn a_backlog_moves_on_when_the_validator_that_was_taking_it_dies() {
     println!("after the death: p99 {} ms", world.latency_ms(0.99, 14_000));
     assert!(world.latency_ms(0.99, 14_000) < 1000);
 }
+
+/// The stall puts the honest in doubt, and the liars never take a transfer that they could lose.
+#[test]
+fn liars_that_are_ever_busy_do_not_keep_a_client_from_the_honest_after_a_stall() {
+    for (seed, rest_ms) in (0..4).flat_map(|seed| [1, 30, 200, 5000].map(|ms| (seed, ms))) {
+        let mut world = World::new(16, seed);
+        world.conduct[..5].fill(Conduct::Refuses(Refusal::busy(Duration::from_millis(rest_ms))));
+        world.stalled_until_ms = 3000;
+        world.offer(1, 2000);
+        world.drain();
+        assert!(world.latency_ms(1.0, 0) < 13_000);
+    }
+}
