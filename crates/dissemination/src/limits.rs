@@ -115,6 +115,11 @@ impl Limits {
         self.config.target_delay + 2 * self.batch_interval()
     }
 
+    /// The part of that delay which may be spent on the way to a certificate.
+    pub fn target_travel(&self) -> Duration {
+        self.config.target_delay / 5 + self.own_reach + self.batch_interval()
+    }
+
     /// What an author may have in flight before anything of its own has executed (D4): enough
     /// for half its cap over a wide-area network, so that a sudden load is not refused.
     pub fn initial_window_bytes(&self) -> u64 {

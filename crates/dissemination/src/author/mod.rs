@@ -62,6 +62,8 @@ pub(crate) struct Author {
     /// What is in either queue or in an unexecuted batch of ours. Never iterated.
     in_flight: HashSet<TransferId>,
     window: Window,
+    /// The same for the first part of the way, as far as the certificate.
+    quorum_window: Window,
     rate: RateCap,
     spare: Spare,
     sealed_at: Timestamp,
@@ -85,6 +87,7 @@ impl Author {
             checking_bytes: 0,
             in_flight: HashSet::new(),
             window: Window::default(),
+            quorum_window: Window::default(),
             rate: RateCap::for_sealing(now, limits),
             spare: Spare::new(limits),
             pooling: Pooling::default(),
@@ -187,6 +190,12 @@ impl Author {
         self.sealed_before_at = self.sealed_at;
         self.sealed_at = self.sealed_at.max(batch.header().not_before);
         self.batches.insert(batch, ids);
+    }
+
+    pub fn batch_certified(&mut self, now: Timestamp, digest: &BatchDigest) {
+        let before_bytes = self.batches.certified_bytes();
+        self.batches.certified(digest);
+        self.quorum_window.widen(now, self.batches.certified_bytes() - before_bytes);
     }
 
     pub fn batch_executed(&mut self, now: Timestamp, digest: &BatchDigest) {

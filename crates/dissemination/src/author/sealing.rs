@@ -17,8 +17,7 @@ impl Author {
     /// When the next batch is due.
     pub(super) fn seal_at(&self, limits: &Limits) -> Timestamp {
         let is_empty = self.local.is_empty() && self.handed_in.is_empty();
-        let is_congested = || self.batches.travelling_bytes() >= limits.travelling_bytes();
-        if is_empty || self.room_bytes(limits) == 0 || is_congested() {
+        if is_empty || self.room_bytes(limits) == 0 || self.is_congested(limits) {
             return Timestamp::NEVER;
         }
         let is_overflowing = self.queued_bytes() >= limits.max_batch_bytes
@@ -46,6 +45,7 @@ impl Author {
     ) -> Option<Batch> {
         let limits = step.limits;
         self.window.forget_before(step.now - limits.target_delay());
+        self.quorum_window.forget_before(step.now - limits.target_travel());
         self.hand_off.window.forget_before(step.now - limits.target_delay());
         self.stall.review(step.now, &limits);
         let overdue = self.hand_off.take_overdue(step);
@@ -86,6 +86,15 @@ impl Author {
         let size_bytes = self.window.size_bytes(initial_bytes) + excused_bytes;
         let most_bytes = limits.config.in_flight_bytes.min(limits.window_bytes / 2);
         size_bytes.min(most_bytes).saturating_sub(self.window.in_flight_bytes())
+    }
+
+    /// Whether another batch would only queue, in the network or for peers' checks. What a turn
+    /// has pooled is no backlog, however little we have authored of late.
+    fn is_congested(&self, limits: &Limits) -> bool {
+        let travelling_bytes = self.batches.travelling_bytes();
+        let checkable_bytes = self.quorum_window.size_bytes(limits.initial_window_bytes().max(1));
+        travelling_bytes >= limits.travelling_bytes()
+            || (travelling_bytes >= checkable_bytes && !self.is_queue_slight(limits))
     }
 
     /// The batch interval, doubling as the last half of our count is used up, so

@@ -72,7 +72,7 @@ impl Dissemination {
         stage: Stage,
     ) {
         self.collector.forget(&digest);
-        self.author.batches.certified(&digest);
+        self.author.batch_certified(step.now, &digest);
         if let Payload::Unchecked(batch) = &self.holdings.raise(digest, header, stage).payload {
             let batch = Batch::clone(batch);
             self.store(step, batch);

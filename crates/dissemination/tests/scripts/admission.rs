@@ -120,6 +120,26 @@ fn d4_while_nothing_commits_an_author_goes_on_to_half_of_its_window_and_then_ref
 }
 
 #[test]
+fn d4_at_a_slow_pace_little_waits_for_checks_however_much_was_executed_before() {
+    let mut cluster = Cluster::with(4, |limits| limits.author_rate_bytes_per_s = 1_000_000);
+    cluster.input(0, |machine, _, _| machine.set_pace(Pace::stretched_by(3.5)));
+    let offer = |cluster: &mut Cluster, steps| {
+        for _ in 0..steps {
+            for at in 0..4 {
+                let transfers = cluster.transfers(100, 500);
+                cluster.submit(at, 1, &transfers);
+            }
+            cluster.run(ms(100));
+        }
+    };
+    offer(&mut cluster, 30);
+    cluster.waiting_jobs = Some(Default::default());
+    offer(&mut cluster, 15);
+    let waiting_bytes = cluster.status(0).in_flight_bytes;
+    assert!((210_000..300_000).contains(&waiting_bytes), "{waiting_bytes}");
+}
+
+#[test]
 fn d15_a_full_disk_stops_admitting_and_signing_until_there_is_room_again() {
     let mut cluster = Cluster::new(4);
     cluster.set_disk(3, Disk::Full);
