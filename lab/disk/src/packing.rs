@@ -8,7 +8,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 /// A shorter repetition saves less than pointing to it costs.
-const MATCH_BYTES: usize = 64;
+const LEAST_REPEATED_BYTES: usize = 128;
+/// How many bytes a place is known by.
+const KEY_BYTES: usize = 64;
 /// Every place is looked up, so noting one in so many finds all but the shortest repetitions.
 const NOTED_EVERY_BYTES: usize = 16;
 /// Enough to remember the last 30 MB or so that were new.
@@ -78,13 +80,18 @@ impl Packer {
         let after = bytes[at..].iter().zip(&source[*known_at..]).take_while(is_equal).count();
         let earlier = bytes[done..at].iter().rev().zip(source[..*known_at].iter().rev());
         let before = earlier.take_while(is_equal).count();
-        (after >= MATCH_BYTES).then(|| (at - before..at + after, source.clone(), known_at - before))
+        (before + after >= LEAST_REPEATED_BYTES && after > 0)
+            .then(|| (at - before..at + after, source.clone(), known_at - before))
     }
 }
 
 fn place_of(bytes: &[u8]) -> Option<usize> {
     const ODD_CONSTANT: u64 = 0x9e37_79b9_7f4a_7c15;
-    let (words, _) = bytes.first_chunk::<MATCH_BYTES>()?.as_chunks();
+    let (words, _) = bytes.first_chunk::<KEY_BYTES>()?.as_chunks();
+    // Zeros are everywhere, and pointing to them would cut whole records into pieces.
+    if words.iter().filter(|word| **word == [0; 8]).count() > 2 {
+        return None;
+    }
     let mix = |hash: u64, word: &[u8; 8]| hash.rotate_left(23) ^ u64::from_le_bytes(*word);
     Some((words.iter().fold(0, mix).wrapping_mul(ODD_CONSTANT) >> (64 - PLACE_BITS)) as usize)
 }
