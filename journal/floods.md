@@ -38,3 +38,13 @@ below D20's yardstick too. Thirty-three of those add 55 MB/s, and the machines m
 
 A liar can also hand valid junk to every honest author, who then send it under their own names. That
 looks just like a busy bank (D16), so neither rule sees it. Only D18's spare capacity bounds it.
+
+## Junk in parcels
+
+We later built the liar that hands out junk (`junk-parcels`), and D18's bound was loose: a helper's queue is
+short until its cap is full. With 31 validators at 45% of their caps, the committee ordered up to 80% of them,
+and the slowest transfer took 3.6 s. Now a helper takes parcels only within two thirds of its cap, which gave
+57% and 1.0 s on the same six seeds, and left `hot-quarter` unchanged to the millisecond. A limit for each
+forwarder would not do: one honest bank with a quarter of the traffic needs 11% of every helper's cap,
+and 33 liars at that rate are more than all of it. The price is that nobody helps once the whole
+committee is above two thirds.

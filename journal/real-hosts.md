@@ -64,8 +64,8 @@ a656cd2):
   network slows the authors.
 - A leader gets three times the patience when no voter can be spared, or when two have just failed (L4).
 
-The second has a price: liars who arrange either condition can drag for 2.25 s instead of 0.75. We have
-not built that adversary.
+The second has a price: liars who arrange either condition can drag for 2.25 s instead of 0.75. When we
+built that adversary the price proved higher, and the time is now [rationed](stalling-recoveries.md).
 
 ## What we would try next
 

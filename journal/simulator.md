@@ -56,3 +56,16 @@ is certified by 67, so a cut leaves at most 33 without it. A cut of 60 from 40 c
 and the authors stopped after 628 batches. The `heal` situation cuts 33 off and wipes 27 more as
 the cut ends: 2,756 batches were missing, the busiest server sent 2.1 times the mean, and 1.002
 times the missing bytes were fetched.
+
+## Making the campaign cheaper
+
+We hoped for twice the speed, and got far less. In a small run a third of the time went on searching index runs,
+whose pages were read and decoded anew for every step. A run now remembers the top of its search (8f7776d), which
+also saves a real validator reads. With 7 validators, 100 seeds took 26 s of CPU instead of 34, and in a second
+comparison, with more liars drawn, 40 seeds took 10.4 s instead of 11.9. The machine was busy both times.
+
+With 100 validators the profile is flat, at about a microsecond an event. Whole-program optimisation took 15 minutes
+of CPU to build and gained nothing that we could tell from noise, and neither did keeping freed memory.
+
+Each part also used to wait for its slowest seed, and the longest came last. The script now deals out pieces of
+half a minute, with the long ones first.
