@@ -12,12 +12,15 @@ use crate::agent::Agent;
 
 /// Often enough that the voters always have a block which is not final yet.
 pub(crate) const BLOCK_INTERVAL: Duration = Duration::from_millis(100);
+/// By now the honest validators take those who ignore their pings to be gone.
+const TAKES_OVER_AFTER: Duration = Duration::from_millis(4_200);
 /// Every committee takes a block of this many, unless its genesis says fewer.
 const MOST_CERTIFICATES: usize = 256;
 
 /// Holds one round's state. The blocks that it makes are valid, and never close the round.
 #[derive(Default)]
 pub(crate) struct Regent {
+    began_at: Option<Timestamp>,
     round: Round,
     /// The header of the next block, and the proofs to send with it.
     next: Option<(BlockHeader, Arc<Standing>)>,
@@ -26,10 +29,28 @@ pub(crate) struct Regent {
 }
 
 impl Regent {
-    pub fn enter(&mut self, round: Round) {
+    pub fn enter(&mut self, agent: &Agent, round: Round) {
+        let began_at = Some(*self.began_at.get_or_insert(agent.now));
         if round > self.round {
-            *self = Self { round, ..Self::default() };
+            *self = Self { began_at, round, ..Self::default() };
         }
+    }
+
+    /// Whether a message of the honest machine's must not be sent. Its proposals pass at first,
+    /// and its candidates always.
+    pub fn overrules(&mut self, agent: &Agent, message: &Message) -> bool {
+        let Message::Ordering(ordering::Message::Proposal(proposal)) = message else {
+            return false;
+        };
+        self.enter(agent, proposal.block.header().round);
+        let is_time = self.began_at.is_some_and(|then| agent.now.since(then) > TAKES_OVER_AFTER);
+        let is_overruled = is_time && proposal.ticket.is_none();
+        if is_overruled {
+            self.usurp(agent, proposal);
+        } else {
+            self.witness(proposal);
+        }
+        is_overruled
     }
 
     pub fn hear(&mut self, agent: &Agent, message: &Message) {
@@ -39,8 +60,7 @@ impl Regent {
     }
 
     /// Notes a proposal of the honest machine's that went out as it was.
-    pub fn witness(&mut self, proposal: &Proposal) {
-        self.enter(proposal.block.header().round);
+    fn witness(&mut self, proposal: &Proposal) {
         let batches = proposal.block.certificates().iter().map(|it| it.statement.digest());
         let batches: BTreeSet<_> = batches.collect();
         self.waiting.retain(|(_, held)| !batches.contains(&held.statement.digest()));
@@ -48,8 +68,7 @@ impl Regent {
     }
 
     /// Takes the round over at a proposal of the honest machine's, which must not be sent.
-    pub fn usurp(&mut self, agent: &Agent, proposal: &Proposal) {
-        self.enter(proposal.block.header().round);
+    fn usurp(&mut self, agent: &Agent, proposal: &Proposal) {
         if self.next.is_none() {
             let header = BlockHeader { successor: None, ..*proposal.block.header() };
             self.next = Some((header, proposal.standing.clone()));

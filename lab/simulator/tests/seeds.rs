@@ -16,6 +16,11 @@ fn drawn(validators: usize, seeds: Range<u64>) -> Summary {
     passing(seeds, |seed| simulate(&Scenario::drawn(validators, seed), None))
 }
 
+fn all_acked(run: Run) -> Run {
+    assert!(run.submissions.iter().all(|sent| sent.position().is_some()));
+    run
+}
+
 fn with_faults(validators: usize, faults: &str) -> Scenario {
     Scenario::calm(validators, 0).with_faults(FaultPlan::parse_for(faults, validators).unwrap())
 }
@@ -52,7 +57,7 @@ fn seven_validators_come_through_the_short_situations() {
         // It keeps the promises and misses its own figure, as the register of bugs says.
         let is_known_miss = situation.name == "leaders-stretch-patience";
         let summary = passing(0..2, |seed| match situation.scenario(7, seed) {
-            scenario if is_known_miss => simulate(&scenario, None),
+            scenario if is_known_miss => all_acked(simulate(&scenario, None)),
             scenario => situation.simulate(&scenario, None),
         });
         assert_eq!(summary.idle_faults(), [], "{}", situation.name);
@@ -119,9 +124,8 @@ fn leaders_that_stretch_the_patience_drag_only_for_a_while() {
     let situation = Situation::named("leaders-stretch-patience").unwrap();
     let mut scenario = situation.scenario(31, 0);
     (scenario.workload.rate_per_s, scenario.workload.seconds) = (50.0, 45.0);
-    let run = simulate(&scenario, None);
+    let run = all_acked(simulate(&scenario, None));
     assert_eq!(run.violations, []);
-    assert!(run.submissions.iter().all(|sent| sent.position().is_some()));
     assert!(run.latencies(9.0..12.0).all(|latency| latency.as_millis() > 1_500), "nobody dragged");
     assert!(run.latencies(40.0..45.0).all(|latency| latency.as_millis() < 1_500));
 }

@@ -196,6 +196,16 @@ fn l3_after_a_leader_has_failed_alive_the_next_one_does_not_try_its_friends() {
     assert_eq!(network.failed_rounds(), failed_rounds + 1);
 }
 
+fn just_recovered() -> Network {
+    let mut network = Network::local(4);
+    let round = network.machine(0).status().round;
+    (0..2).for_each(|from| {
+        network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+    });
+    network.run(ms(100));
+    network
+}
+
 /// Has `liar`, if it leads a round before `last`, close that with an empty block and stay on.
 fn close_round_before(network: &mut Network, liar: u16, last: Round) {
     let standing = network.standing((liar + 1) % 4);
@@ -221,12 +231,7 @@ fn close_round_before(network: &mut Network, liar: u16, last: Round) {
 /// A leader picks the number of the next recovery round, so that number must not settle who wins.
 #[test]
 fn l5_a_liar_cannot_win_every_recovery_by_closing_rounds_until_its_turn_comes_again() {
-    let mut network = Network::local(4);
-    let round = network.machine(0).status().round;
-    (0..2).for_each(|from| {
-        network.inject_everywhere(from, Message::Complaint { round, overdue: None });
-    });
-    network.run(ms(100));
+    let mut network = just_recovered();
     let (liar, won) = (network.leader(), network.machine(0).status().round);
     network.meddle(move |letter| {
         letter.is_lost = letter.from == liar
@@ -246,12 +251,7 @@ fn l5_a_liar_cannot_win_every_recovery_by_closing_rounds_until_its_turn_comes_ag
 
 #[test]
 fn l6_the_winner_of_a_recovery_cannot_close_its_round_at_once() {
-    let mut network = Network::local(4);
-    let round = network.machine(0).status().round;
-    (0..2).for_each(|from| {
-        network.inject_everywhere(from, Message::Complaint { round, overdue: None });
-    });
-    network.run(ms(100));
+    let mut network = just_recovered();
     let (liar, won) = (network.leader(), network.machine(0).status().round);
     close_round_before(&mut network, liar, won + 3);
     network.run(ms(500));

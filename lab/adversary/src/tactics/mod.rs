@@ -25,9 +25,6 @@ use tidewater_validator::{Machine, Message};
 
 use crate::agent::Agent;
 
-/// A validator that has answered no ping for this long is taken to be gone.
-const FORGOTTEN_AFTER: Duration = Duration::from_millis(4_200);
-
 /// One way to lie. Whatever it does not override is left honest.
 pub(crate) trait Tactic: Send {
     /// Sees, and may edit, a message before the honest machine does.

@@ -9,11 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_ordering::Message::{CommitVote, Proposal, Timeout, Vote};
-use tidewater_protocol::{Block, BlockHeader, Round, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Block, BlockHeader, Round, ValidatorIndex};
 use tidewater_scenario::FaultKind::Stall as KIND;
 use tidewater_validator::{Machine, Message};
 
-use super::{FORGOTTEN_AFTER, Heed, Outgoing, Tactic, canvass, play_dead};
+use super::{Heed, Outgoing, Tactic, canvass, play_dead};
 use crate::agent::Agent;
 use crate::regent::{BLOCK_INTERVAL, Regent};
 
@@ -25,7 +25,6 @@ const LEAST_SIZE_FOR_LONGER_HOLD: usize = 29;
 
 #[derive(Default)]
 pub struct Stall {
-    engaged_at: Option<Timestamp>,
     regent: Regent,
     /// The last round in which it has split the vote, and has nothing more to do.
     spoiled: Round,
@@ -42,16 +41,13 @@ impl Tactic for Stall {
 
     fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
         play_dead(agent, KIND, outgoing);
-        let is_ripe = self.engaged_at.is_some_and(|then| agent.now.since(then) > FORGOTTEN_AFTER);
+        if self.regent.overrules(agent, &outgoing.message) {
+            outgoing.to.clear();
+        }
         match &outgoing.message {
             Message::Ordering(Proposal(proposal)) if proposal.ticket.is_some() => {
                 self.recovery = proposal.block.header().round;
             }
-            Message::Ordering(Proposal(proposal)) if is_ripe => {
-                self.regent.usurp(agent, proposal);
-                outgoing.to.clear();
-            }
-            Message::Ordering(Proposal(proposal)) => self.regent.witness(proposal),
             Message::Ordering(Vote(_) | CommitVote(_) | Timeout { .. }) => {
                 outgoing.to.retain(|&peer| agent.colludes_with(peer));
             }
@@ -60,9 +56,8 @@ impl Tactic for Stall {
     }
 
     fn strike(&mut self, agent: &mut Agent, honest: &dyn Machine) -> Option<Duration> {
-        self.engaged_at.get_or_insert(agent.now);
         let round = honest.status().ordering.round;
-        self.regent.enter(round);
+        self.regent.enter(agent, round);
         let is_indulged =
             round != self.recovery && agent.committee().size() >= LEAST_SIZE_FOR_LONGER_HOLD;
         let hold = if is_indulged { LONGER_HOLD } else { USUAL_HOLD };

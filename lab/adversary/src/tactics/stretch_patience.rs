@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use tidewater_ordering::Message::Proposal;
-use tidewater_protocol::{Timestamp, ValidatorIndex};
+use tidewater_protocol::ValidatorIndex;
 use tidewater_scenario::FaultKind::StretchPatience as KIND;
 use tidewater_validator::{Machine, Message};
 
-use super::{FORGOTTEN_AFTER, Heed, Outgoing, Tactic, canvass, play_dead};
+use super::{Heed, Outgoing, Tactic, canvass, play_dead};
 use crate::agent::Agent;
 use crate::regent::{BLOCK_INTERVAL, Regent};
 
@@ -21,7 +21,6 @@ const DELAY_STEP: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct StretchPatience {
-    engaged_at: Option<Timestamp>,
     regent: Regent,
     delay: Duration,
 }
@@ -35,20 +34,13 @@ impl Tactic for StretchPatience {
 
     fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
         play_dead(agent, KIND, outgoing);
-        let is_ripe = self.engaged_at.is_some_and(|then| agent.now.since(then) > FORGOTTEN_AFTER);
-        match &outgoing.message {
-            Message::Ordering(Proposal(proposal)) if is_ripe && proposal.ticket.is_none() => {
-                self.regent.usurp(agent, proposal);
-                outgoing.to.clear();
-            }
-            Message::Ordering(Proposal(proposal)) => self.regent.witness(proposal),
-            _ => {}
+        if self.regent.overrules(agent, &outgoing.message) {
+            outgoing.to.clear();
         }
     }
 
     fn strike(&mut self, agent: &mut Agent, honest: &dyn Machine) -> Option<Duration> {
-        self.engaged_at.get_or_insert(agent.now);
-        self.regent.enter(honest.status().ordering.round);
+        self.regent.enter(agent, honest.status().ordering.round);
         let delay = std::mem::take(&mut self.delay);
         if let Some(proposal) = self.regent.propose(agent, delay) {
             self.delay = DELAY.min(delay + DELAY_STEP);
