@@ -39,6 +39,28 @@ below D20's yardstick too. Thirty-three of those add 55 MB/s, and the machines m
 A liar can also hand valid junk to every honest author, who then send it under their own names. That
 looks just like a busy bank (D16), so neither rule sees it. Only D18's spare capacity bounds it.
 
+## Muting was too late, and too soft
+
+With D19 the liars' run on 50 hosts still had almost no receipts for eight seconds, and a p99 of 25 s.
+Adding up what a muted flooder had got through explained much of it:
+
+| to each victim, from each of 33 flooders | before | after |
+|---|---|---|
+| accepted before its dates give it away | 7 MB: we kept the dates' cap with the 4 s of burst that *arrivals* need | 1 MB |
+| taken by the kernel after we stop reading | 4 MB, and again every 20 s, when the stuck connection ends | what is in flight |
+
+What was accepted was certified too, and being withheld, had to be fetched by a third of the committee.
+So an author's own burst went from 1.5 s to 250 ms, which it hardly used (D4 already limits what is on its way),
+and the dates are kept to 500 ms. A muted lane's receive buffer is shrunk; on loopback that leaves under
+1.5 MB where the test otherwise sees 4.9 (420595f).
+
+Closing the connection would have been simpler, and we did not: the lane runs both ways, so the flooder would
+lack our batches, stop signing them, and fetch them at our expense. A TLS 1.3 client can also send before it is
+refused, so every redial would bring another window of flood.
+
+This went to real hosts together with [quicker fetching](withheld-batches.md) and [the SDK's check-ups](sdk-failover.md),
+so we cannot say what part of [the result](real-hosts.md#the-second-round) is whose.
+
 ## Junk in parcels
 
 We later built the liar that hands out junk (`junk-parcels`), and D18's bound was loose: a helper's queue is
