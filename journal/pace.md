@@ -50,3 +50,6 @@ when a machine is really saturated.
 That was not enough: a saturated leader still stretched everyone's blocks. The cost is the committee's,
 so validators now tell each other their pace, and none slows down further than the middle one asks
 (a656cd2). [What came after](real-hosts.md) raised the floor for four cores to 1.25.
+
+At a pace of 4 or slower, stretching further costs more waiting than it saves. From there
+[transfers are pooled, and votes go to the leader alone](fixed-costs.md).

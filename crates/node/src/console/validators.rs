@@ -10,7 +10,7 @@ use tidewater_validator::{Readiness, Status, Tip};
 use super::traffic::{Traffic, milliseconds};
 use crate::parts::Parts;
 
-/// Even an idle network commits every second, so an honest peer that keeps up is never this late.
+/// Blocks and pings are at most two seconds apart, so a peer that keeps up is never this late.
 const MOST_LAG: Duration = Duration::from_secs(3);
 /// After a stall, two blocks in a row are far apart in time.
 const MOST_LAG_BLOCKS: u64 = 2;
