@@ -1,7 +1,10 @@
 //! Reading everything back from one honest validator, once the load has ended.
 
+use std::collections::VecDeque;
+
 use tidewater_checker::{self as checker, Ending, Entry, Log};
 use tidewater_protocol::{Position, Transfer, TransferId, ValidatorIndex};
+use tidewater_replica::Reader;
 
 use crate::clients::{believe, lookup};
 use crate::host::Process;
@@ -16,6 +19,8 @@ const LOOKUPS: usize = 24;
 pub struct ReadBack {
     validator: ValidatorIndex,
     entries: Vec<Entry>,
+    /// Pages that come after the entries, and have not been looked at.
+    read_ahead: VecDeque<Vec<tidewater_replica::Entry>>,
     /// How many of the entries belong to blocks that were read to their end.
     whole_length: usize,
     /// The blocks whose batches were all found.
@@ -35,6 +40,7 @@ impl ReadBack {
         Self {
             validator,
             entries,
+            read_ahead: VecDeque::new(),
             whole_length: 0,
             blocks_checked: 0,
             unasked: sample.copied().collect(),
@@ -45,6 +51,17 @@ impl ReadBack {
     /// Rises whenever anything more could be read.
     pub fn progress(&self) -> usize {
         self.entries.len() + self.blocks_checked + self.lookups.len()
+    }
+
+    /// Does the slow part of [`Self::advance`], which needs nothing but this validator, and so may
+    /// be done for several at once.
+    pub fn read_ahead(&mut self, reader: &Reader) {
+        let mut length = self.entries.len();
+        self.read_ahead.clear();
+        while let Some(page) = page_at(length, reader) {
+            length += page.len();
+            self.read_ahead.push_back(page);
+        }
     }
 
     /// Reads on, and says what is still lacking of the first `height` blocks. `transfers` are
@@ -95,8 +112,9 @@ impl ReadBack {
         transfers: &mut Vec<Transfer>,
         world: &mut Surroundings<'_>,
     ) {
-        while let Ok(page) = process.reader.log(Position(self.entries.len() as u64), PAGE)
-            && !page.is_empty()
+        let mut read_ahead = std::mem::take(&mut self.read_ahead);
+        while let Some(page) =
+            read_ahead.pop_front().or_else(|| page_at(self.entries.len(), &process.reader))
         {
             for tidewater_replica::Entry { transfer, receipt } in page {
                 let results = receipt.results.statement;
@@ -121,4 +139,8 @@ impl ReadBack {
         self.entries.truncate(self.whole_length);
         Log { validator: self.validator.0, entries: self.entries, must_be_complete }
     }
+}
+
+fn page_at(position: usize, reader: &Reader) -> Option<Vec<tidewater_replica::Entry>> {
+    reader.log(Position(position as u64), PAGE).ok().filter(|page| !page.is_empty())
 }

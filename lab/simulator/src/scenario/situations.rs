@@ -178,6 +178,8 @@ fn glut(scenario: Scenario) -> Scenario {
     scenario.workload.rate_per_s = offered_bytes_per_s / TRANSFER_BYTES;
     scenario.workload.seconds = 600.0;
     scenario.most_busy_retries = 0;
+    // The node's cache, shrunk alike. With the usual tiny one, execution reads all from the disk.
+    scenario.storage.cache_bytes = (256 << 20) / LONG_SHRINKAGE as usize;
     scenario
 }
 

@@ -1,14 +1,19 @@
 //! The end of a run: every log is read, and held against all that clients were told.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidewater_checker::{Log, Lookup, Promise, judge};
 
 use super::{Load, STEP, World};
+use crate::event::HostId;
 use crate::read_back::ReadBack;
 
 /// How long an honest validator may go without getting any closer to having everything.
 const REPAIR_LIMIT: Duration = Duration::from_secs(30);
+/// Logs with more entries than this are read from so many validators at once.
+const LONG_LOG: u64 = 100_000;
+const READERS: usize = 6;
 
 impl World<'_> {
     /// A receipt that comes during a reading may be for a later block than was read. It must be
@@ -40,6 +45,17 @@ impl World<'_> {
         }
     }
 
+    fn read_ahead<'r>(&self, readings: impl Iterator<Item = (HostId, &'r mut ReadBack)>) {
+        std::thread::scope(|scope| {
+            for (host, reading) in readings.take(READERS) {
+                if let Some(process) = &self.hosts[host.index()].process {
+                    let reader = &process.reader;
+                    scope.spawn(move || reading.read_ahead(reader));
+                }
+            }
+        });
+    }
+
     /// Waits until every sound validator serves all that was committed, and reads it.
     fn read_back(&mut self, lookups: &mut Vec<Lookup>, load: &mut Load) -> Vec<Log> {
         let acked = [load.clients.acked(), load.clients.acked_late()];
@@ -50,7 +66,12 @@ impl World<'_> {
             .collect();
         let (mut logs, mut transfers) = (Vec::new(), Vec::new());
         while self.is_sound() && !unfinished.is_empty() {
-            for (host, mut reading, mut advanced_at) in std::mem::take(&mut unfinished) {
+            let mut waiting = VecDeque::from(std::mem::take(&mut unfinished));
+            for turn in 0..waiting.len() {
+                if turn % READERS == 0 && self.around.watch.log_length_at(height) > LONG_LOG {
+                    self.read_ahead(waiting.iter_mut().map(|(host, reading, _)| (*host, reading)));
+                }
+                let (host, mut reading, mut advanced_at) = waiting.pop_front().expect("one a turn");
                 let Some(process) = self.hosts[host.index()].process.as_deref() else { continue };
                 let before = reading.progress();
                 let lack = reading.advance(process, height, &mut transfers, &mut self.around);
