@@ -106,5 +106,5 @@ bad validator one time in three. In 4 of them, validators that drop a tenth were
 p99 after 10 s.
 
 Refused transfers are retried until their deadline, so after a long
-overload the client's own backlog keeps the validators' queues full until it is through. We could
-hold retries back in favour of new transfers, but only by letting more of the old ones expire.
+overload the client's own backlog keeps the validators' queues full until it is through.
+[It leaves oldest first](backlog.md).
