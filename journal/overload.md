@@ -69,6 +69,26 @@ client with short deadlines whenever another was greedy.
 Our first search for capacity stopped at the first rate that fell short. One noisy step then gave
 5,700 a second, and a "goodput" of 187%. It now takes two in a row, and over 125% counts as a miss.
 
+## Sixteen real validators
+
+With 16 the campaign gave 71%, and we had blamed the generator, which shared the cores and ran 8 s late. The
+script now gives the validators CPUs of their own. That was not all: with a timely generator, receipts
+in the burst were still about three quarters of what came just after it. Three things were ours.
+
+- **Refusals.** [The SDK now holds its backlog](backlog.md), so most of an overload is never sent. There
+  were 1.4 refusals for each transfer offered, and are now 0.2.
+- **The door checked signatures a few at a time,** since it kept clients apart and never waited. By the jobs'
+  times we reckoned that it cost nearly as much as checking all peers' batches. A busy door now gathers for
+  25 ms, and mixes clients unless one has lately forged (76768b2).
+- **Work in progress.** Metrics taken each second showed the transfers in flight growing from 33,000 to
+  121,000 through the burst, nearly all waiting for checks. Receiving them had cost CPU, and brought no receipt
+  until the burst was over. The limit on uncertified batches was in bytes of the rate cap, and grew as the pace
+  slowed. It now follows what was certified (2e99086), and the same figure peaked at 85,000.
+
+[Two runs](../results/overload) then gave 82% and 99%. We cannot apportion that: the machine's speed varied, and
+the signature check became faster meanwhile. The window still grows a little through a burst, and the
+kernel takes 19% of the CPU in it against 16% afterwards, probably for fresh pages as the caches fill.
+
 ## A cold start
 
 The first window was 250 ms of the rate cap, less than one commit's delay at half the cap. On 100
