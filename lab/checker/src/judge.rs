@@ -11,7 +11,7 @@ use tidewater_protocol::{
 use crate::Promise::{AckedIsSaved, AtMostOnce, HonestMoney, NoSilentLoss, NoSkipping, OneLog};
 use crate::replay::Replay;
 use crate::violation::Findings;
-use crate::{Ending, Entry, Record, Violation};
+use crate::{Ending, Entry, Record, Violation, second_opinion};
 
 const SIGNATURES_AT_ONCE: usize = 256;
 
@@ -36,6 +36,7 @@ pub struct Judge<'a> {
     next_position: Position,
     last_block: (Height, Timestamp),
     signature_share: (u64, u64),
+    has_real_signatures: bool,
     findings: Findings,
 }
 
@@ -67,6 +68,7 @@ impl<'a> Judge<'a> {
             next_position: Position(0),
             last_block: Default::default(),
             signature_share: (0, 1),
+            has_real_signatures: false,
             findings: acked_but_not_found(record),
         }
     }
@@ -75,6 +77,12 @@ impl<'a> Judge<'a> {
     /// when `parts` judges, each with a shard of the record, read equal logs.
     pub fn sharing_signatures(self, part: u64, parts: u64) -> Self {
         Self { signature_share: (part, parts), ..self }
+    }
+
+    /// Checks signatures as Ed25519 with another library, and not with the committee's verifier,
+    /// which is the validators' own. Only a simulation's stand-ins need that one.
+    pub fn with_real_signatures(self) -> Self {
+        Self { has_real_signatures: true, ..self }
     }
 
     /// Judges the next entries.
@@ -175,10 +183,13 @@ impl<'a> Judge<'a> {
     }
 
     fn forgeries(&self, transfers: &[Transfer]) -> Vec<TransferId> {
-        let verifier = self.committee.verifier();
+        let are_signed = |some: &[Transfer]| match self.has_real_signatures {
+            true => second_opinion::are_signed(some),
+            false => self.committee.verifier().verify_transfers(some),
+        };
         let forged_among = |some: &[Transfer]| -> Vec<TransferId> {
-            let suspects = if verifier.verify_transfers(some) { &[] } else { some };
-            let alone = suspects.chunks(1).filter(|one| !verifier.verify_transfers(one));
+            let suspects = if are_signed(some) { &[] } else { some };
+            let alone = suspects.chunks(1).filter(|one| !are_signed(one));
             alone.map(|one| one[0].id()).collect()
         };
         // Simulated runs are small and many at a time: they are better off without threads.

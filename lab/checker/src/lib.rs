@@ -2,7 +2,7 @@
 //!
 //! It is written from the promises alone. It sees only a [`Record`] of what clients sent and got
 //! back, and the logs that they read afterwards. It has its own serial replay, and shares nothing
-//! with a validator but the byte formats and the signature scheme.
+//! with a validator but the byte formats.
 //!
 //! [`judge`] does it all at once, for logs that fit in memory. The parts stream, and what they
 //! leave is small and can be merged, for runs of many gigabytes on many hosts:
@@ -16,6 +16,7 @@ mod judge;
 mod progress;
 mod record;
 mod replay;
+mod second_opinion;
 mod violation;
 
 pub use fingerprint::{Fingerprint, ReadBack, compare_logs};

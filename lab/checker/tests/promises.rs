@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tidewater_checker::Promise::*;
 use tidewater_checker::{
-    Ending, Entry, Log, Lookup, Outage, Progress, Promise, Record, Submission, check_recovery,
-    judge,
+    Ending, Entry, Judge, Log, Lookup, Outage, Progress, Promise, Record, Submission,
+    check_recovery, judge,
 };
 use tidewater_protocol::{
     Balance, Currency, Height, Outcome, Position, Rejection, Timestamp, Transfer,
@@ -155,6 +155,27 @@ fn dishonest_money_is_caught() {
         let theft = run.network.transfer(2, 3, 1).signed_bytes().to_vec();
         run.commit(10, Transfer::assemble(theft, &[0; 64]).unwrap(), Outcome::Applied);
     });
+}
+
+#[test]
+fn another_library_finds_the_one_forgery_among_real_signatures() {
+    let mut run =
+        Run { network: TestNetwork::with_real_keys(4), logs: [vec![], vec![]], ..Run::sound() };
+    (1..=40).for_each(|amount| run.commit(1, run.network.transfer(0, 1, amount), Outcome::Applied));
+    let violations = |run: &Run| {
+        let TestNetwork { committee, opening_balances, .. } = &run.network;
+        let judge = Judge::new(committee, opening_balances, &Record::default());
+        let mut judge = judge.with_real_signatures();
+        judge.read(&run.logs[0]);
+        judge.finish(Height(u64::MAX))
+    };
+    assert!(violations(&run).is_empty());
+
+    let [theft, other] = [41, 42].map(|amount| run.network.transfer(0, 1, amount));
+    let theft = Transfer::assemble(theft.signed_bytes().to_vec(), &other.signature()).unwrap();
+    run.commit(2, theft.clone(), Outcome::Applied);
+    let [found] = &violations(&run)[..] else { panic!("there is one forgery") };
+    assert!(found.promise == HonestMoney && found.detail.contains(&theft.id().to_string()));
 }
 
 #[test]

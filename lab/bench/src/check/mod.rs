@@ -177,7 +177,7 @@ fn judge<'a>(
 ) -> Result<Judge<'a>> {
     let bytes = fs::read(layout.folder.join(NodeConfig::default().opening_balances))?;
     let opening = OpeningBalances::load(bytes.into(), genesis)?;
-    let judge = Judge::new(committee, &opening, record);
+    let judge = Judge::new(committee, &opening, record).with_real_signatures();
     Ok(judge.sharing_signatures(shard.index as u64, shard.count as u64))
 }
 
