@@ -54,7 +54,9 @@ impl Author {
         self.allowance.pass_time(step.now, &limits);
         self.pool(step, presence);
         let is_due = self.seal_at(&limits) <= step.now;
-        if !self.is_queue_slight(&limits) {
+        // A turn of our own takes all that our clients have brought, which may be more than our share.
+        let is_beyond_allowance = self.local.bytes() > self.allowance.payload_bytes(&limits);
+        if !self.is_queue_slight(&limits) || (is_due && is_beyond_allowance) {
             self.hand_off_excess(step, presence, is_due);
         }
         let batch = is_due.then(|| self.seal(step, committee, presence))??;

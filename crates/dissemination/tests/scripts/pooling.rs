@@ -59,6 +59,27 @@ fn d21_validators_whose_turns_differ_still_share_their_authors() {
 }
 
 #[test]
+fn d21_a_validator_that_has_every_client_keeps_to_its_allowance() {
+    for (size, pace, count) in [(7, 5.0, 50), (16, 5.0, 50), (16, 8.0, 100), (31, 8.0, 50)] {
+        let mut cluster = Cluster::new(size);
+        for at in 0..size as u16 {
+            cluster.input(at, |machine, _, _| machine.set_pace(Pace::stretched_by(pace)));
+        }
+        for _ in 0..300 {
+            cluster.connect_all();
+            let transfers = cluster.transfers(count, 500);
+            cluster.submit(0, 0, &transfers);
+            cluster.wait(ms(10));
+            cluster.commit();
+        }
+        assert!(cluster.nodes[1].log.len() > 200 * count, "refusals end once its windows are open");
+        let bytes = cluster.bytes_sent(|_| true);
+        let mean = bytes.iter().sum::<usize>() / size;
+        assert!(bytes.iter().all(|&sent| 2 * sent < 5 * mean), "{size}: {bytes:?}");
+    }
+}
+
+#[test]
 fn d21_nobody_pools_with_cpu_to_spare() {
     let mut cluster = cluster_at(|_| 3.0);
     offer_load(&mut cluster, 1, 1);
