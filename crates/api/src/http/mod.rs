@@ -1,6 +1,7 @@
 //! The HTTP/JSON transport. Its OpenAPI document is made from the same
 //! declarations as its routes.
 
+mod answer_sheet;
 pub mod json;
 mod reads;
 mod schema;

@@ -1,6 +1,5 @@
 //! `POST /v1/transfers`.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -8,10 +7,10 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::Transfer;
-use tidewater_rpc::{Answer, MAX_REQUEST_BYTES, MAX_TRANSFERS_PER_REQUEST, Subject};
+use tidewater_rpc::{MAX_REQUEST_BYTES, MAX_TRANSFERS_PER_REQUEST};
 use utoipa::ToSchema;
 
+use super::answer_sheet::AnswerSheet;
 use super::json;
 use crate::error::CallError;
 use crate::service::Service;
@@ -57,26 +56,15 @@ pub(super) async fn submit(
 ) -> Result<Json<Answers>, CallError> {
     let (transfers, wait_ms) = read(&receive(body).await?)?;
     let mut session = service.session(wait_ms > 0);
-    let mut known = HashMap::new();
-    let mut note = |answers: Vec<Answer>| {
-        known.extend(answers.into_iter().map(|answer| (answer.subject(), answer)));
-    };
-    note(session.submit(&transfers)?);
+    let mut sheet = AnswerSheet::new(&transfers);
+    sheet.note(session.submit(&transfers)?);
     let wait = if wait_ms > 0 { Duration::from_millis(wait_ms) } else { DOOR_WAIT };
     let deadline = tokio::time::Instant::now() + wait;
     while session.is_waiting() {
         let Ok(answers) = tokio::time::timeout_at(deadline, session.answers()).await else { break };
-        note(answers);
+        sheet.note(answers);
     }
-
-    let answer = |(index, bytes)| {
-        let id = Transfer::parse(bytes).ok().map(|transfer| transfer.id());
-        match known.get(&id.map_or(Subject::Index(index), Subject::Id)) {
-            Some(answer) => answer.clone().into(),
-            None => json::Answer::bare(id, json::Status::Pending),
-        }
-    };
-    Ok(Json(Answers { answers: (0..).zip(transfers).map(answer).collect() }))
+    Ok(Json(Answers { answers: sheet.finish() }))
 }
 
 /// An oversized body is read to its end and thrown away. Hanging up on a client

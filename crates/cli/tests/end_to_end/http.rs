@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tidewater_protocol::{Currency, NetworkId, Reference, Timestamp, TransferOrder, WalletId};
 
-use crate::harness::{ALICE, BOB, Folder, Process, curl, eventually};
+use crate::harness::{ALICE, BOB, Folder, Process, curl, eventually, signal};
 
 #[tokio::test]
 async fn each_bad_transfer_gets_its_own_reason_and_harms_no_other() {
@@ -51,6 +51,34 @@ async fn each_bad_transfer_gets_its_own_reason_and_harms_no_other() {
     let words: Vec<_> = reply["answers"].as_array().unwrap().iter().map(word).collect();
     assert_eq!((status, json!(words)), (200, json!(cases.map(|(word, _)| word))));
     folder.assert_balance(BOB, 100_002_520);
+}
+
+#[tokio::test]
+async fn a_badly_signed_copy_does_not_get_a_sound_transfer_refused() {
+    let folder = Folder::new();
+    let network = folder.localnet(2);
+    let (client, alice, bob) = (folder.client(), folder.wallet(ALICE), folder.wallet(BOB).id());
+    let [first, second, third] = [1, 2, 4].map(|amount| {
+        let sound = alice.sign(&client.order(bob, Currency::USD, amount)).unwrap().bytes().to_vec();
+        let mut copy = sound.clone();
+        copy[sound.len() - 10] ^= 1;
+        [sound, copy].map(hex::encode)
+    });
+    let transfers = [&first[0], &first[1], &second[1], &second[0], &third[1], &third[1]];
+    let body = json!({ "transfers": transfers, "wait_ms": 2000 }).to_string();
+
+    // Without a quorum no receipt comes in time to overrule the copy's refusal.
+    let other = network.validator_processes()[1];
+    signal("STOP", other);
+    let reply = curl(&format!("{}/v1/transfers", network.api()), &[], Some(&body)).1;
+    signal("CONT", other);
+    let is_condemned =
+        |index: usize| reply["answers"][index]["refusal"]["reason"] == "bad_signature";
+    assert_eq!(
+        [0, 1, 2, 3, 4, 5].map(is_condemned),
+        [false, false, false, false, true, true],
+        "{reply}"
+    );
 }
 
 #[test]
