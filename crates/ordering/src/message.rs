@@ -73,6 +73,8 @@ pub struct Pong {
     pub reach_us: Option<u32>,
     /// By how much the sender's machine asks to stretch intervals, in hundredths.
     pub pace_percent: u16,
+    /// Whether anyone has told the sender that it gives up the round of `standing` (L9).
+    pub asks_for_closing: bool,
 }
 
 /// A request for a stretch of chain.

@@ -142,7 +142,13 @@ mod tests {
         let mut has_spares_when = |fit: u16| {
             for peer in 1..100 {
                 let (reach_us, standing) = ((peer <= fit).then_some(1), Default::default());
-                let pong = Pong { pinged_at: START, standing, reach_us, pace_percent: 100 };
+                let pong = Pong {
+                    pinged_at: START,
+                    standing,
+                    reach_us,
+                    pace_percent: 100,
+                    asks_for_closing: false,
+                };
                 survey.record(ValidatorIndex(peer), &pong, START);
             }
             survey.has_spare_voters(START)

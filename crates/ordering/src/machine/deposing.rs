@@ -20,6 +20,9 @@ use crate::{Action, Message, Timeout, TimeoutCertificate};
 /// It never backs off, so that a healed network moves on at once however long it was cut.
 const TIMEOUT_RESEND: Duration = Duration::from_millis(500);
 
+/// Beyond two pings, by which it hears of it, a leader has this long to close a round (L9).
+const CLOSING_PATIENCE: Duration = Duration::from_secs(4);
+
 /// Each validator's latest timeout, unchecked.
 #[derive(Debug, Default)]
 pub(super) struct Timeouts {
@@ -102,7 +105,7 @@ impl Ordering {
         let is_stalled = self.is_due(self.stall_deadline(patience));
         let is_overdue = passed_at.is_some_and(|since| self.is_due(since + patience));
         let overdue = is_overdue.then(|| Some(self.longest_waiting()?.1.clone())).flatten();
-        if is_stalled || overdue.is_some() {
+        if is_stalled || overdue.is_some() || self.is_round_held_open() {
             self.complain(overdue);
         }
         let round = self.turn.round;
@@ -112,6 +115,19 @@ impl Ordering {
         if round <= fence || has_resigned || is_recovery_stalled || self.is_leader_rejected() {
             self.time_out();
         }
+    }
+
+    pub(super) fn has_anyone_given_up(&self) -> bool {
+        self.timeouts.of_round(self.turn.round).next().is_some()
+    }
+
+    /// Whether the leader keeps out a validator that can vote again only in a later round (L9).
+    fn is_round_held_open(&mut self) -> bool {
+        if self.turn.leader.is_none() || !self.has_anyone_given_up() {
+            return false;
+        }
+        let since = *self.turn.deserted_since.get_or_insert(self.now);
+        self.is_due(since + 2 * self.ping_interval() + CLOSING_PATIENCE)
     }
 
     /// A leader whose blocks wait for votes may be late, with them or with what comes after them,

@@ -62,7 +62,7 @@ impl Ordering {
     }
 
     /// Pings cost as much as a slow trickle of blocks, and are spaced alike while all is well.
-    fn ping_interval(&self) -> Duration {
+    pub(super) fn ping_interval(&self) -> Duration {
         let is_busy = self.greeting.has_ordered && !self.timing.pace().is_thrifty();
         if self.safety.fence().is_none() {
             HANDSHAKE_RETRY
@@ -95,7 +95,8 @@ impl Ordering {
         let reach_us = self.reach_as_leader().and_then(|reach| reach.as_micros().try_into().ok());
         let pace_percent = (self.timing.own_pace().factor() * 100.0) as u16;
         let standing = self.safety.standing().clone();
-        let pong = Pong { pinged_at, standing, reach_us, pace_percent };
+        let asks_for_closing = self.has_anyone_given_up();
+        let pong = Pong { pinged_at, standing, reach_us, pace_percent, asks_for_closing };
         self.send(Recipients::One(from), Message::Pong(pong));
     }
 
@@ -105,6 +106,8 @@ impl Ordering {
             return;
         }
         self.survey.record(from, &pong, self.now);
+        self.turn.is_closing_asked |=
+            pong.asks_for_closing && pong.standing.round() == self.turn.round;
         if self.safety.fence().is_none() {
             let claim = (pong.standing.round(), pong.standing.certified_rank());
             self.greeting.answers.entry(from).or_insert(claim);

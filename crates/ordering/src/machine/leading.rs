@@ -102,7 +102,7 @@ impl Ordering {
     fn is_closing_due(&mut self) -> bool {
         let earliest = self.earliest_closing();
         !self.is_recovering()
-            && self.timeouts.of_round(self.turn.round).next().is_some()
+            && (self.has_anyone_given_up() || self.turn.is_closing_asked)
             && self.is_due(earliest)
     }
 

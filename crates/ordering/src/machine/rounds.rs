@@ -30,11 +30,15 @@ pub(super) struct Turn {
     pub has_entrusted: bool,
     /// When each validator last complained.
     pub complaints: BTreeMap<ValidatorIndex, Timestamp>,
+    /// Since when this validator has known that someone gave up the round.
+    pub deserted_since: Option<Timestamp>,
     /// When this validator gave up, or last said so again.
     pub timed_out_at: Option<Timestamp>,
 
     /// When this validator, as leader, last proposed.
     pub proposed_at: Option<Timestamp>,
+    /// Whether a peer has asked for the round to be closed.
+    pub is_closing_asked: bool,
 }
 
 impl Turn {
@@ -50,8 +54,10 @@ impl Turn {
             awaiting_commit: VecDeque::new(),
             has_entrusted: false,
             complaints: BTreeMap::new(),
+            deserted_since: None,
             timed_out_at: None,
             proposed_at: None,
+            is_closing_asked: false,
         }
     }
 }

@@ -122,3 +122,38 @@ fn v3_a_restart_forgets_no_committed_batch() {
     network.order_within(ms(2_000), 0);
     assert_eq!(network.log.iter().flat_map(|block| block.certificates()).count(), 2);
 }
+
+#[test]
+fn l9_a_leader_that_closes_no_round_cannot_keep_a_restarted_validator_out() {
+    let mut network = Network::worldwide(10);
+    network.load(&network.everyone(), ms(5_000));
+    let (leader, restarted) = (network.leader(), network.followers()[0]);
+    let failed_rounds = network.failed_rounds();
+    network.crash(restarted);
+    network.meddle(move |letter| match &mut letter.message {
+        _ if letter.to != leader => {}
+        Message::Timeout { .. } => letter.is_lost = true,
+        Message::Pong(pong) => pong.asks_for_closing = false,
+        _ => {}
+    });
+    network.start(restarted);
+    network.load(&network.everyone(), ms(20_000));
+    assert!(network.have_all_rejoined());
+    assert!(network.failed_rounds() > failed_rounds, "the leader was deposed");
+}
+
+#[test]
+fn l9_a_timeout_that_is_hidden_from_the_leader_does_not_depose_it() {
+    let mut network = Network::worldwide(10);
+    network.load(&network.everyone(), ms(5_000));
+    let (leader, restarted) = (network.leader(), network.followers()[0]);
+    let failed_rounds = network.failed_rounds();
+    network.crash(restarted);
+    network.meddle(move |letter| {
+        letter.is_lost = (letter.from, letter.to) == (restarted, leader);
+    });
+    network.start(restarted);
+    network.load(&network.everyone(), ms(20_000));
+    assert!(network.have_all_rejoined());
+    assert_eq!(network.failed_rounds(), failed_rounds);
+}
