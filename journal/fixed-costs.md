@@ -57,6 +57,11 @@ good run came after L8 and the huge pages too, so we do not know each one's part
 grown large enough to be worth batches of their own, and those used the wide window that was meant
 for pooled ones. After 645af1b the same rate had a p99 of 938 ms, but on a quieter machine.
 
+**A validator with every client sent four times the mean,** where three is allowed. We had tried a hot
+spot on real processes only with a quarter of the traffic. It had two causes: in its own turn it sealed
+two turns' worth, and in a committee of even size validator 0 also takes the turn that is nobody's.
+[The fix](../docs/bugs.md) applies D16's allowance, which gave 1.65 in place of 4.08. The double turn remains.
+
 **We measured with link-time optimisation off,** to build faster, in three of those runs. The profile
 showed that the vector code of the signature checks was then not inlined.
 
@@ -68,7 +73,8 @@ transfers were acked and the longest gap was 2.1 s. But p99 was up to 6.2 s for 
 crash, and up to 9.3 s while the 33 started again on the same machine.
 
 Above what it can carry, the machine still does less than it could: offered 64,000 a second, it acked
-about 20,000.
+about 21,000. With a third of the machine taken by other work, 24,000 was already too much
+([the runs](../results/one-machine/README.md)).
 
 ## Not built, for real hosts
 
