@@ -155,7 +155,8 @@ impl Author {
 }
 
 /// Everyone, beginning with the author of the turn that ended at `time`. Counting modulo an odd
-/// number brings each validator's turn round equally often, whichever power of two a turn lasts.
+/// number brings each validator's turn round, whichever power of two a turn lasts. In a committee of
+/// even size the first validator also takes the turn that is nobody's.
 fn authors_at(time: Timestamp, size: usize) -> impl Iterator<Item = ValidatorIndex> {
     let first = (time.0 % (size as u64 | 1)) as usize;
     (first..size).chain(0..first).map(|index| ValidatorIndex(index as u16))
