@@ -84,3 +84,55 @@ only runs made in turn. These are the ones that [pace.md](pace.md) uses.
 | 16, 50,000/s | 96 / 95 / 99 | 9,036 / 9,421 / 8,446 | | 103 to 119 µs |
 | 16, `--wan`, 20,000/s | all | 3,492 / 3,682 / 3,074 | 3,869 / 4,168 / 3,467 | 124 / 125 / 117 µs |
 | 100, 2,000/s | 57 / 52 / 70 | | | |
+
+## 782d5b3 against 3377ba5, at the targets' rates
+
+One virtual machine: 32 vCPUs of an AMD EPYC **without AVX-512 IFMA**, and 125 GiB. It ran nothing
+else, but its host had other tenants. In a checkout of each commit, with that commit's own lab and
+SDK, so that the clients changed along with the validators:
+
+    cargo build --release
+    bench="target/release/tidewater-lab bench --seed 71 --deadline-s 10 --dir /dev/shm/X --json FILE"
+    $bench --validators 4   --rate 350000 --seconds 12
+    $bench --validators 16  --rate 150000 --seconds 12
+    $bench --validators 100 --rate 16000  --seconds 20 --wallets 100000
+    $bench --validators 4   --rate 200    --seconds 8  --wallets 100000
+    $bench --validators 16  --rate 20000  --seconds 12 --wallets 100000 --wan networks/kelpline-wan.toml
+
+The five ran on the old commit, then on the new, three times over. Every run is shown, and none of the
+30 reported a violation. Rate and latency cover the 3 to 15 s after warm-up, too short to show a queue
+that grows slowly. A dash is a rank that was never acked. We kept these figures, not the full reports.
+
+| validators, rate | commit | acked a second | p50, ms | p99, ms | CPU, µs | most memory, MB |
+|---|---|---|---|---|---|---|
+| 4, 350,000/s | 782d5b3 | 176,670 / 215,553 / 248,089 | 6,398 / 4,985 / 7,815 | – | 37.8 / 31.9 / 31.9 | 1,746 / 1,749 / 1,637 |
+| | 3377ba5 | 348,889 / 351,176 / 349,531 | 103 / 169 / 119 | 167 / 304 / 171 | 16.2 / 16.5 / 16.4 | 1,485 / 1,536 / 1,487 |
+| 16, 150,000/s | 782d5b3 | 40,345 / 47,291 / 70,708 | 9,118 / 8,012 / 6,492 | – | 39.1 / 34.7 / 26.5 | 992 / 1,011 / 1,081 |
+| | 3377ba5 | 143,601 / 106,832 / 141,146 | 1,828 / 5,222 / 2,241 | 3,840 / 8,245 / 4,094 | 13.6 / 18.0 / 14.0 | 991 / 957 / 1,022 |
+| 100, 16,000/s | 782d5b3 | 4,594 / 2,664 / 4,255 | – | – | 73 / 118 / 83 | 295 / 260 / 275 |
+| | 3377ba5 | 15,801 / 15,960 / 16,208 | 686 / 838 / 759 | 952 / 1,192 / 997 | 16.9 / 18.0 / 17.5 | 158 / 168 / 158 |
+| 4, 200/s | 782d5b3 | 190 / 190 / 190 | 23.6 / 26.6 / 23.0 | 33.4 / 37.5 / 33.1 | 6,190 / 6,600 / 6,334 | 119 / 115 / 116 |
+| | 3377ba5 | 190 / 190 / 190 | 23.2 / 24.0 / 23.8 | 32.7 / 32.0 / 33.8 | 6,082 / 6,354 / 6,338 | 84 / 83 / 86 |
+| 16, `--wan`, 20,000/s | 782d5b3 | 19,803 / 19,847 / 19,902 | 551 / 596 / 553 | 676 / 738 / 657 | 87.7 / 81.4 / 88.8 | 304 / 329 / 307 |
+| | 3377ba5 | 20,004 / 19,987 / 19,961 | 548 / 563 / 547 | 644 / 658 / 640 | 83.5 / 84.2 / 83.9 | 282 / 280 / 282 |
+
+The five offered 4,200,668, 1,800,165, 319,037, 1,527 and 239,151 transfers. All were acked, except:
+
+| validators, rate | commit | acked | refused | unanswered |
+|---|---|---|---|---|
+| 4, 350,000/s | 782d5b3 | 3,380,605 / 3,867,580 / 3,343,173 | 808,850 / 332,749 / 800,901 | 11,213 / 339 / 56,594 |
+| 16, 150,000/s | 782d5b3 | 995,953 / 1,101,935 / 1,381,718 | 756,307 / 644,618 / 393,905 | 47,905 / 53,612 / 24,542 |
+| | 3377ba5 | all / 1,796,948 / all | 0 / 3,217 / 0 | 0 |
+| 100, 16,000/s | 782d5b3 | 128,961 / 80,216 / 113,997 | 28,795 / 97,350 / 57,726 | 161,281 / 141,471 / 147,314 |
+
+- **4 validators at 350,000 a second and 100 at 16,000 now meet their targets** (p99 under 1 s and
+  2 s) in all three runs, on a processor where the old commit carried neither.
+- **16 at 150,000 still overloads this machine.** It acks two to three times as many a second as
+  before, but p99 is 3.8 to 8.2 s against a target of 1 s.
+- **The light load and the wide-area run are no faster** beyond the spread of the runs, and cost the
+  same CPU. They use less memory.
+- The old commit was overloaded in the first three rows, so its CPU for each acked transfer includes
+  work on transfers that were never acked, and overstates the gain in the cost of one. At 350,000 a
+  second its generator was also 3.2 / 1.2 / 0.8 s late at p99. In no other run was it over 0.1 s.
+- The host was busier in the second pair of runs: the vCPUs waited 41 and 40 s in all for it, against
+  6 to 15 s in the others. The new commit's worst runs under heavy load are all from that pair.
