@@ -1,0 +1,84 @@
+//! Named situations, each with figures that it must show on top of the seven promises.
+
+mod arrangements;
+mod figures;
+
+use tidewater_checker::{Promise, Violation};
+use tidewater_scenario::FaultKind::*;
+use tidewater_scenario::Who;
+
+use self::arrangements::*;
+use self::figures::*;
+use crate::{Run, Scenario, Trace, simulate};
+
+/// A hard case that Tidewater claims to come through.
+#[derive(Clone, Copy)]
+pub struct Situation {
+    /// What `--situation` calls it.
+    pub name: &'static str,
+    arrange: fn(Scenario) -> Scenario,
+    figures: fn(&Scenario, &Run) -> Vec<Figure>,
+}
+
+const fn situation(
+    name: &'static str,
+    arrange: fn(Scenario) -> Scenario,
+    figures: fn(&Scenario, &Run) -> Vec<Figure>,
+) -> Situation {
+    Situation { name, arrange, figures }
+}
+
+impl Situation {
+    /// Every situation. `docs/simulator.md` describes them.
+    pub const ALL: [Self; 24] = [
+        situation("leaders-crash", |it| next_leaders(it, Crash), all_acked),
+        situation("leaders-silent", |it| next_leaders(it, SilentLeader), all_acked),
+        situation("leaders-drag", |it| next_leaders(it, SlowLeader), all_acked),
+        situation("leaders-censor", |it| next_leaders(it, Censor), all_acked),
+        situation("leaders-equivocate", |it| next_leaders(it, Equivocate), all_acked),
+        situation("leaders-split-votes", |it| next_leaders(it, SplitVotes), all_acked),
+        situation("leaders-stretch-patience", stretch_patience, stayed_bearable),
+        situation("leaders-stall", |it| next_leaders(it, Stall), all_acked),
+        situation("withhold", |it| authors(it, Withhold), fetched_all),
+        situation("swap-data", |it| authors(it, SwapData), fetched_all),
+        situation("heal", heal_most, fetched_much_fairly),
+        situation("heal-no-quorum", heal_no_quorum, fetched_fairly),
+        situation("glut", glut, memory_is_flat),
+        situation("flood", flood, survived_flood),
+        situation("flood-within-cap", |it| at_peak(it, FloodWithinCap), stayed_bearable),
+        situation("junk-parcels", |it| at_peak(it, JunkParcels), kept_spare_capacity),
+        situation("overload", overload, degraded_gracefully),
+        situation("hot-spot", hot_spot, spread_evenly),
+        situation("hot-quarter", hot_quarter, stayed_quick),
+        situation("repeats", repeats, |_, _| Vec::new()),
+        situation("all-lose-power", |it| restart(it, PowerLoss, Who::All), all_acked),
+        situation("one-more-restarts", one_more_restarts, all_acked),
+        situation("wipe", |it| restart_leaders(it, Wipe), all_acked),
+        situation("rollback", |it| restart_leaders(it, Rollback), all_acked),
+    ];
+
+    /// The situation with this name.
+    pub fn named(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|situation| situation.name == name)
+    }
+
+    /// The situation for a committee on the reference network.
+    pub fn scenario(&self, validators: usize, seed: u64) -> Scenario {
+        (self.arrange)(Scenario::calm(validators, seed))
+    }
+
+    /// Runs a [`Self::scenario`]. A figure out of its range is a violation.
+    pub fn simulate(&self, scenario: &Scenario, trace: Option<&Trace>) -> Run {
+        let mut run = simulate(scenario, trace);
+        if run.violations.is_empty() {
+            for Figure(name, value, range) in (self.figures)(scenario, &run) {
+                run.figures.insert(name, value);
+                if !range.contains(&value) {
+                    let detail = format!("{name} is {value:.3}, outside {range:?}");
+                    run.violations.push(Violation::new(Promise::Recovery, detail));
+                }
+            }
+        }
+        run
+    }
+}
