@@ -1,0 +1,59 @@
+# The journal
+
+One entry for each decision: the problem, the options with their numbers, why one won, and what we
+guessed wrong. An entry tells how things stood when it was written. [The protocol](../docs/protocol.md)
+and [performance](../docs/performance.md) say how they stand now.
+
+## Measuring
+
+- [The baseline, and later versions against it](baseline.md)
+- [What a hundred validators on real hosts taught us](real-hosts.md)
+- [The three trade-offs, on real hosts](three-trade-offs-on-hosts.md)
+- [Trying what an operator is given](running-it-for-real.md)
+
+## Dissemination
+
+- [Batch shares to the author only, or to the leader too](shares-to-the-leader.md)
+- [Fetching what liars withhold](withheld-batches.md)
+- [Overload: how much to admit, from whom, and when to pass it on](overload.md)
+- [Floods that a rate cap does not stop](floods.md)
+
+## Ordering
+
+- [A leader for each block, or a long tenure](leader-tenure.md)
+- [Deposing bad leaders, and only those](deposing-leaders.md)
+- [How long liars can stall a recovery](stalling-recoveries.md)
+- [Losing a third of the validators at once](a-third-down.md)
+- [A wiped validator never quite stops counting as faulty](wiped-disks.md)
+
+## Signatures and CPU
+
+- [What signatures cost, and how they are spelled](signatures.md)
+- [Who checks the client signatures](who-checks-signatures.md)
+- [A verifier of our own for batches of client signatures](batch-verifier.md)
+- [Not every voter need verify every certificate](sharing-certificate-checks.md)
+- [How often to seal a batch and propose a block](pace.md)
+- [A hundred validators on one machine, and what a batch and a block cost](fixed-costs.md)
+- [What each transfer costs after its signature](cost-of-a-transfer.md)
+
+## Ledger, disk and memory
+
+- [The ledger: one thread, no database](ledger.md)
+- [One log, and an index of our own](segment-log-and-index.md)
+- [Snapshots, restarts and joining](snapshots-and-joining.md)
+- [Moving old segments to an object store](archive.md)
+- [One bound on memory](memory.md)
+
+## Links and clients
+
+- [Peer links: lanes, credit, and what a wake-up costs](peer-links.md)
+- [BBR or CUBIC, and what the hosts' tunnels really cost](congestion-control.md)
+- [The shape of the client API](client-api.md)
+- [When the SDK sends a transfer again](sdk-failover.md)
+- [A backlog leaves oldest first](backlog.md)
+
+## The lab
+
+- [A simulator that can fail](simulator.md)
+- [A load generator that leaves the machine to the validators](load-generator.md)
+- [Checking a run that is too large to move](checking-from-outside.md)
