@@ -44,3 +44,18 @@ after it was freed. These runs would have missed a leak of under about 40 bytes 
 second is 70 MB a day.
 
 The lab itself does grow, by about 70 bytes a transfer, since it keeps the record that it judges.
+
+## What the extras cost
+
+We had claimed "nothing measurable". [It is true](../results/extras/README.md) of the console, metrics, TLS and
+statements. It is not true of archiving (1.4 µs a transfer) or of a follower of the whole log (2.1 µs).
+
+- A follower had every batch hashed again, just after execution had built the same tree. In a profile that
+  was the largest part of the reading threads' time. They now copy the tree, and what is left is spread over
+  allocating, encoding and copying. We did not time the two versions in turn, so we claim no figure.
+- Archiving is three copies by the kernel: read the segment, write the object, read it back. Streaming
+  it in parts would spare some page faults, a fifth of the cost by the profile, and would need multipart
+  uploads. Dropping the read-back would give up D6 of [storage](../docs/storage.md). We did neither.
+
+We expected to read all this off the validator's total CPU, and could not: that falls when extras are added,
+because batches grow when CPU is short. Only the extras' own threads show their cost.
