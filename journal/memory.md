@@ -29,4 +29,5 @@ The first version saved less than we expected. Simulated memos are zeros, and po
 cut every transfer into pieces. Reading 100 logs back one after the other, each with 190,000 batches of one
 transfer, would also have taken about as long as the run, so long logs are read six at a time.
 
-[The results](../results/memory) have the runs.
+`flood` now takes 8 minutes and 2 GB. `glut` still grows by 19 MB a simulated second, where we can account for
+about 12: indexes, pointers and the clients' record. [The results](../results/memory) have the runs.
