@@ -173,7 +173,9 @@ fn one_lie_after_another_costs_no_answer() {
 /// Long, because on a busy machine the pace stretches the wait before a fetch to some seconds.
 #[test]
 fn peers_refuse_swapped_batches_from_a_validator_that_they_trusted() {
-    let report = assert_survives(14, &["swap-data [3] 1 13"]);
+    assert_survives(14, &["swap-data [3] 1 13"]);
+    // A known withholder is hardly asked again (D13), but a backlog is fetched from everyone.
+    let report = assert_survives(14, &["swap-data [3] 1 13", "crash [1] 2 5"]);
     assert!(report.faults[0].effects.get("batches_swapped") > Some(&0), "{report}");
 }
 

@@ -14,7 +14,7 @@ import pytest
 import urllib3
 from conftest import Localnet
 
-from tidewater import Client, Expired, Outcome, Receipt, Refused, UnknownOutcome, Wallet
+from tidewater import Client, Expired, Outcome, Receipt, Refused, Transfer, UnknownOutcome, Wallet
 
 BOBS_BALANCE = 100_002_500
 
@@ -115,3 +115,12 @@ def test_no_lie_gets_through(localnet: Localnet) -> None:
             assert next(localnet.client(url).follow(count)).receipt == receipt
             assert balance_at(localnet.client(url), bob, receipt) == BOBS_BALANCE + count
             assert len(asked) >= 4
+
+
+def test_a_sound_transfer_is_not_refused_for_the_signature_of_its_copy(localnet: Localnet) -> None:
+    client = localnet.client()
+    for order in (1, -1):
+        sound = client.sign(localnet.alice, localnet.bob.id, "USD", 1)
+        spoiled = Transfer(sound.data[:-64] + bytes(64))
+        results = client.submit_many([spoiled, sound][::order])[::order]
+        assert isinstance(results[1], Receipt) and results[1].applied

@@ -17,8 +17,9 @@ pub(super) struct Flight<W> {
     /// The signed bytes. Every attempt sends exactly these.
     pub bytes: Bytes,
     pub waiter: W,
-    /// Further callers who handed in the same transfer.
-    pub fellows: Vec<W>,
+    /// Further callers who handed in the same transfer, each with its own bytes: an id leaves out
+    /// the signature, so theirs may be sound where ours are not.
+    pub fellows: Vec<(Bytes, W)>,
     pub deadline: Instant,
     pub first_sent_at: Instant,
     /// `None` while the transfer waits for its next turn.

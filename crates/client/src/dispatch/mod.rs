@@ -114,7 +114,7 @@ impl<W> Dispatcher<W> {
     pub fn submit(&mut self, order: Order<W>, now: Instant) {
         let Order { id, bytes, deadline, start, waiter } = order;
         let flight = match self.flights.entry(id) {
-            Entry::Occupied(known) => return known.into_mut().fellows.push(waiter),
+            Entry::Occupied(known) => return known.into_mut().fellows.push((bytes, waiter)),
             Entry::Vacant(new) => new.insert(Flight::new(bytes, waiter, deadline, now)),
         };
         self.counters.submitted += 1;
@@ -155,7 +155,7 @@ impl<W> Dispatcher<W> {
         for culprit in flight.probed_from.filter(is_idle).into_iter().chain(flight.objectors()) {
             self.roster.strike(culprit, now);
         }
-        Some((flight.waiter, flight.fellows))
+        Some((flight.waiter, flight.fellows.into_iter().map(|(_, waiter)| waiter).collect()))
     }
 
     pub fn refused(&mut self, slot: Slot, id: TransferId, refusal: Refusal, now: Instant) {
@@ -169,7 +169,7 @@ impl<W> Dispatcher<W> {
         flight.leave();
         flight.refusal = Some(refusal);
         if refusal.reason == Reason::DeadlinePassed && flight.deadline <= now {
-            self.fail(id);
+            self.fail(id, now);
         } else if refusal.reason.is_about_timing() {
             // The refuser is left alone for as long as it asks. The transfer
             // may meanwhile go to somebody else.
@@ -185,7 +185,7 @@ impl<W> Dispatcher<W> {
         } else {
             flight.objections.push((slot, refusal.reason));
             if flight.objections_for(refusal.reason) >= self.enough_objections {
-                self.fail(id);
+                self.fail(id, now);
             } else {
                 self.send_again(id, now);
             }
@@ -199,7 +199,7 @@ impl<W> Dispatcher<W> {
         };
         flight.abandon();
         if flight.deadline <= now {
-            self.fail(id);
+            self.fail(id, now);
         } else {
             self.roster.strike(slot, now);
             self.schedule.add(id, flight.back_off(LONGEST_RETRY_DELAY), now);
@@ -233,7 +233,7 @@ impl<W> Dispatcher<W> {
     fn send_again(&mut self, id: TransferId, now: Instant) {
         let Some(flight) = self.flights.get(&id) else { return };
         if flight.deadline <= now && flight.refusal.is_some() && !flight.copied {
-            return self.fail(id);
+            return self.fail(id, now);
         }
         if let Some(refusal) = flight.lack_of_room().filter(|_| flight.deadline > now) {
             return self.backlog.hold(id, flight.deadline, refusal);
@@ -275,13 +275,23 @@ impl<W> Dispatcher<W> {
         let overdue = |flight: &Flight<W>| flight.deadline + WAIT_PAST_DEADLINE <= now;
         let flights = self.flights.iter().filter(|(_, flight)| overdue(flight));
         let ids: Vec<TransferId> = flights.map(|(id, _)| *id).collect();
-        ids.into_iter().for_each(|id| self.fail(id));
+        ids.into_iter().for_each(|id| self.fail(id, now));
     }
 
-    fn fail(&mut self, id: TransferId) {
+    /// Ends a flight without a receipt. A copy with another signature then gets its own turn.
+    fn fail(&mut self, id: TransferId, now: Instant) {
         let Some(flight) = self.flights.remove(&id) else { return };
         let failure = flight.failure(self.enough_objections);
-        let waiters = std::iter::once(flight.waiter).chain(flight.fellows);
-        self.failures.extend(waiters.map(|waiter| (id, waiter, failure)));
+        let is_badly_signed =
+            matches!(failure, Failure::Refused(it) if it.reason == Reason::BadSignature);
+        self.failures.push((id, flight.waiter, failure));
+        for (bytes, waiter) in flight.fellows {
+            if is_badly_signed && bytes != flight.bytes {
+                let start = Start::Prefer(None);
+                self.submit(Order { id, bytes, deadline: flight.deadline, start, waiter }, now);
+            } else {
+                self.failures.push((id, waiter, failure));
+            }
+        }
     }
 }

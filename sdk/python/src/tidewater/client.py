@@ -13,7 +13,7 @@ from ._codec import Json, sized, uint, untrusted
 from ._roster import Roster
 from ._submission import GROUP_SIZE, Submission
 from .endpoint import CallFailed, Connection, Endpoint
-from .errors import Expired, InvalidProof, NoReceipt, TidewaterError, Unavailable, UnknownOutcome
+from .errors import Expired, InvalidProof, NoReceipt, Refused, TidewaterError, Unavailable, UnknownOutcome
 from .genesis import Genesis
 from .proofs import Balance, Receipt, Record, expired_statement, verify_share
 from .transfer import Order, Transfer, Wallet, deadline_s
@@ -179,9 +179,19 @@ class Client:
                 time.sleep(_POLL_S)
 
     def _submit(self, group: list[Transfer]) -> list[Receipt | NoReceipt]:
-        results = Submission(group, self.genesis, self._roster).run()
+        sent = {it.id: it for it in reversed(group)}
+        firsts = [it for it in group if sent[it.id] is it]
+        results = Submission(firsts, self.genesis, self._roster).run()
         now = time.time()
-        return [results.get(it.id) or self._resolve(it.id, now) for it in group]
+
+        def result(transfer: Transfer) -> Receipt | NoReceipt:
+            found = results.get(transfer.id)
+            # An id leaves out the signature, so this copy may be sound where the one sent was not.
+            if isinstance(found, Refused) and transfer.data != sent[transfer.id].data:
+                return self._submit([transfer])[0]
+            return found or self._resolve(transfer.id, now)
+
+        return [result(it) for it in group]
 
     def _resolve(self, id: bytes, since: float) -> Receipt | NoReceipt:
         deadline = min(deadline_s(id), since + self.genesis.max_deadline_ahead_s)

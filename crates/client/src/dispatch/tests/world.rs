@@ -111,11 +111,16 @@ impl World {
 
     /// Hands in the transfer that has this number.
     pub fn submit(&mut self, number: usize) {
+        self.submit_signed(number, 0);
+    }
+
+    /// The same with one of several signatures.
+    pub fn submit_signed(&mut self, number: usize, signature: u8) {
         let mut id = TransferId([0; 32]);
         id.0[..8].copy_from_slice(&(number as u64).to_le_bytes());
         let order = Order {
             id,
-            bytes: Bytes::copy_from_slice(&id.0),
+            bytes: Bytes::from([&id.0[..], &[signature]].concat()),
             deadline: self.now() + Duration::from_millis(LIFETIME_MS),
             start: Start::Prefer(Some(self.home)),
             waiter: self.submitted_at_ms.len(),
@@ -160,7 +165,7 @@ impl World {
         }
         for (slot, bytes) in std::mem::take(&mut self.dispatcher.sends) {
             self.sendings.push((self.now_ms, slot));
-            self.receive(slot, bytes[..].try_into().unwrap());
+            self.receive(slot, bytes[..32].try_into().unwrap());
         }
         for slot in std::mem::take(&mut self.dispatcher.check_ups) {
             self.check_up_count += 1;
