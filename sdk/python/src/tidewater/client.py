@@ -13,7 +13,15 @@ from ._codec import Json, sized, uint, untrusted
 from ._roster import Roster
 from ._submission import GROUP_SIZE, Submission
 from .endpoint import CallFailed, Connection, Endpoint
-from .errors import Expired, InvalidProof, NoReceipt, Refused, TidewaterError, Unavailable, UnknownOutcome
+from .errors import (
+    Expired,
+    InvalidProof,
+    NoReceipt,
+    Refused,
+    TidewaterError,
+    Unavailable,
+    UnknownOutcome,
+)
 from .genesis import Genesis
 from .proofs import Balance, Receipt, Record, expired_statement, verify_share
 from .transfer import Order, Transfer, Wallet, deadline_s
