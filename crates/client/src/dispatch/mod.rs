@@ -286,11 +286,14 @@ impl<W> Dispatcher<W> {
             matches!(failure, Failure::Refused(it) if it.reason == Reason::BadSignature);
         self.failures.push((id, flight.waiter, failure));
         for (bytes, waiter) in flight.fellows {
-            if is_badly_signed && bytes != flight.bytes {
+            if !is_badly_signed || bytes == flight.bytes {
+                self.failures.push((id, waiter, failure));
+            } else if flight.copied {
+                // An answer to the first may still come, and would be taken for this one's.
+                self.failures.push((id, waiter, Failure::Unanswered));
+            } else {
                 let start = Start::Prefer(None);
                 self.submit(Order { id, bytes, deadline: flight.deadline, start, waiter }, now);
-            } else {
-                self.failures.push((id, waiter, failure));
             }
         }
     }

@@ -117,8 +117,11 @@ impl Ordering {
         }
     }
 
+    /// It stays true for the round, or a liar could start our clock, replace its timeout with a later
+    /// one before we tell the leader, and show the first again when the time is up.
     pub(super) fn has_anyone_given_up(&self) -> bool {
-        self.timeouts.of_round(self.turn.round).next().is_some()
+        self.turn.deserted_since.is_some()
+            || self.timeouts.of_round(self.turn.round).next().is_some()
     }
 
     /// Whether the leader keeps out a validator that can vote again only in a later round (L9).
@@ -127,7 +130,8 @@ impl Ordering {
             return false;
         }
         let since = *self.turn.deserted_since.get_or_insert(self.now);
-        self.is_due(since + 2 * self.ping_interval() + CLOSING_PATIENCE)
+        let patience = CLOSING_PATIENCE.max(3 * self.timing.patience());
+        self.is_due(since + 2 * self.ping_interval() + patience)
     }
 
     /// A leader whose blocks wait for votes may be late, with them or with what comes after them,
