@@ -180,7 +180,10 @@ impl<W> Dispatcher<W> {
                 self.allowances.on_refusal(slot, rests_until, was_spare);
                 self.backlog.hold(id, flight.deadline, refusal);
             } else {
-                self.schedule.add(id, flight.back_off(LONGEST_RETRY_DELAY), now);
+                // Validators that are catching up are no reason to keep a transfer from the others.
+                let is_outage = refusal.reason == Reason::Behind;
+                let longest = if is_outage { LONGEST_OUTAGE_DELAY } else { LONGEST_RETRY_DELAY };
+                self.schedule.add(id, flight.back_off(longest), now);
             }
         } else {
             flight.objections.push((slot, refusal.reason));

@@ -1,6 +1,7 @@
 //! Validators come back, with whatever their disks hold.
 
-use tidewater_ordering::Message;
+use tidewater_ordering::{Message, Timeout};
+use tidewater_protocol::ValidatorIndex;
 
 use crate::network::{Disk, Network, ms};
 
@@ -155,5 +156,27 @@ fn l9_a_timeout_that_is_hidden_from_the_leader_does_not_depose_it() {
     network.start(restarted);
     network.load(&network.everyone(), ms(20_000));
     assert!(network.have_all_rejoined());
+    assert_eq!(network.failed_rounds(), failed_rounds);
+}
+
+#[test]
+fn l9_a_timeout_that_is_shown_withdrawn_and_shown_again_does_not_depose_the_leader() {
+    let mut network = Network::worldwide(10);
+    network.load(&network.everyone(), ms(5_000));
+    let (followers, failed_rounds) = (network.followers(), network.failed_rounds());
+    let (liar, round) = (followers[0], network.machine(followers[0]).status().round);
+    let show = |network: &mut Network, round| {
+        let (keys, standing) = (&network.keys, network.standing(liar));
+        let statement = Timeout { round, highest: standing.certified_rank() };
+        let timeout = keys.signer(ValidatorIndex(liar)).sign(&keys.committee, statement);
+        for &to in &followers[1..] {
+            network.inject(liar, to, Message::Timeout { timeout, standing: standing.clone() });
+        }
+    };
+    show(&mut network, round);
+    show(&mut network, round.next().next());
+    network.load(&network.everyone(), ms(10_000));
+    show(&mut network, round);
+    network.load(&network.everyone(), ms(3_000));
     assert_eq!(network.failed_rounds(), failed_rounds);
 }

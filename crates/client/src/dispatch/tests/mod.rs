@@ -182,6 +182,16 @@ fn a_sound_transfer_is_not_refused_for_the_signature_of_its_copy() {
 }
 
 #[test]
+fn a_transfer_that_many_were_too_far_behind_for_does_not_wait_seconds_longer() {
+    let mut world = World::new(100, 0);
+    world.conduct.fill(Conduct::Refuses(Reason::Behind.into()));
+    world.offer(10_000, 7_000);
+    world.conduct.fill(Conduct::Honest);
+    world.drain();
+    assert!(world.latency_ms(1.0, 0) < 9_000, "{}", world.latency_ms(1.0, 0));
+}
+
+#[test]
 fn an_unanswered_transfer_ends_soon_after_its_deadline() {
     let mut world = World::new(4, 0);
     world.conduct.fill(Conduct::Silent);
