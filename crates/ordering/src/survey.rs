@@ -67,6 +67,11 @@ impl Survey {
         known.filter(|known| now.since(known.pinged_at) <= self.memory())
     }
 
+    /// Whether a peer has answered a ping of late.
+    pub fn is_live(&self, peer: ValidatorIndex, now: Timestamp) -> bool {
+        self.live(peer, now).is_some()
+    }
+
     /// Whether a peer has answered a ping that was sent after `time`.
     pub fn has_answered_since(&self, peer: ValidatorIndex, time: Timestamp) -> bool {
         self.peers[peer.as_usize()].is_some_and(|known| known.pinged_at > time)

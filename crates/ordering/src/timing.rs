@@ -191,6 +191,12 @@ impl Timing {
         self.patience().max(self.config.patience * slow)
     }
 
+    /// The most that a leader gets once it no longer answers pings. Our own slowness, which may
+    /// be the memory of a pause, does not explain that.
+    pub fn patience_with_the_gone(&self) -> Duration {
+        self.config.patience * PATIENCE_WITHOUT_SPARES
+    }
+
     /// How long a winning candidate has to be certified, and then again to become final.
     pub fn election_step(&self) -> Duration {
         self.patience() * 3 / 5

@@ -138,6 +138,9 @@ impl Ordering {
     /// through no fault of its own. `passed_at` is when it got its oldest waiting certificate.
     fn patience_with_leader(&mut self, passed_at: Option<Timestamp>) -> Duration {
         let (usual, longer) = (self.timing.patience(), self.timing.patience_with_voters());
+        if usual > self.timing.patience_with_the_gone() && self.is_leader_gone() {
+            return self.timing.patience_with_the_gone();
+        }
         let Some(&(_, voted_at)) = self.turn.awaiting_commit.front() else { return usual };
         let late_at = voted_at.min(passed_at.unwrap_or(voted_at)) + usual;
         if longer == usual || !self.is_due(late_at) {
@@ -145,6 +148,12 @@ impl Ordering {
         }
         let borne_until = self.overtime.claim(self.now, longer - usual);
         if self.is_due(borne_until) { usual } else { longer }
+    }
+
+    /// Whether the leader has stopped answering pings, while a quorum still does.
+    fn is_leader_gone(&self) -> bool {
+        let is_silent = |leader| leader != self.me && !self.survey.is_live(leader, self.now);
+        self.turn.leader.is_some_and(is_silent) && self.survey.reach(self.now).is_some()
     }
 
     /// When a block that we voted for should be final, or else when the next should have come.

@@ -257,3 +257,14 @@ fn l6_the_winner_of_a_recovery_cannot_close_its_round_at_once() {
     network.run(ms(500));
     assert_eq!(network.machine((liar + 1) % 4).status().round, won);
 }
+
+#[test]
+fn p6_a_leader_that_dies_as_a_starvation_ends_is_not_waited_for_as_if_it_went_on() {
+    let mut network = Network::local(10);
+    network.nodes.iter_mut().for_each(|node| node.slowness = ms(1_450));
+    network.load(&network.everyone(), ms(90_000));
+    network.nodes.iter_mut().for_each(|node| node.slowness = ms(0));
+    network.crash(network.leader());
+    let took = network.order_within(ms(20_000), network.running()[0]);
+    assert!(took < ms(9_000), "{took:?}");
+}

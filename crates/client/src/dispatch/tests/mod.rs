@@ -183,12 +183,14 @@ fn a_sound_transfer_is_not_refused_for_the_signature_of_its_copy() {
 
 #[test]
 fn a_transfer_that_many_were_too_far_behind_for_does_not_wait_seconds_longer() {
-    let mut world = World::new(100, 0);
-    world.conduct.fill(Conduct::Refuses(Reason::Behind.into()));
-    world.offer(10_000, 7_000);
-    world.conduct.fill(Conduct::Honest);
-    world.drain();
-    assert!(world.latency_ms(1.0, 0) < 9_000, "{}", world.latency_ms(1.0, 0));
+    for behind_for_ms in (7_000..11_000).step_by(1_000) {
+        let mut world = World::new(100, 0);
+        world.conduct.fill(Conduct::Refuses(Reason::Behind.into()));
+        world.offer(20_000, behind_for_ms);
+        world.conduct.fill(Conduct::Honest);
+        world.drain();
+        assert!(world.latency_ms(1.0, 0) < behind_for_ms + 2_000, "{}", world.latency_ms(1.0, 0));
+    }
 }
 
 #[test]
