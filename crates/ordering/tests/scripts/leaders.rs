@@ -264,7 +264,6 @@ fn p6_a_leader_that_dies_as_a_starvation_ends_is_not_waited_for_as_if_it_went_on
     network.nodes.iter_mut().for_each(|node| node.slowness = ms(1_450));
     network.load(&network.everyone(), ms(90_000));
     network.nodes.iter_mut().for_each(|node| node.slowness = ms(0));
-    network.crash(network.leader());
-    let took = network.order_within(ms(20_000), network.running()[0]);
-    assert!(took < ms(9_000), "{took:?}");
+    network.leaders()[..3].iter().for_each(|&leader| network.crash(leader));
+    network.order_within(ms(6_500), network.running()[0]);
 }
