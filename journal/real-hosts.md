@@ -67,9 +67,35 @@ a656cd2):
 The second has a price: liars who arrange either condition can drag for 2.25 s instead of 0.75. When we
 built that adversary the price proved higher, and the time is now [rationed](stalling-recoveries.md).
 
-## What we would try next
+## What we meant to try next
 
 Latency under liars is mostly the first eight seconds and the backlog that they leave. Fetching a withheld
 batch from two signers at once until the silent ones are known, a rate cap that follows the honest
 authors' rate, and serving the oldest refused transfers first would each attack that. At 225,000 a second
 the loop above returns, so the window of D4 should shrink with the measured round trip.
+
+## The second round
+
+We did the first and the third of those ([fetching](withheld-batches.md), [the backlog](backlog.md)), and
+[muted floods sooner](floods.md#muting-was-too-late-and-too-soft) in place of the second. With
+[the SDK's check-ups](sdk-failover.md), p99 under liars went from 25 s at 100 validators to 2.5 s at 32 and 3.2 s at 50.
+The sizes differ, so that is not a before and after: fifty hosts could not be had when the code was ready.
+
+**The window closed just when it should have stayed open.** After a power loss at 100 validators, receipts came in
+pulses: 200,000 in one second, then 5,000, 171,000, 73,000. D4's window is what an author has lately executed, so two
+seconds without a leader shrank it to its floor, and it took several round trips to grow again. But a stall of ordering
+says nothing about capacity, and batches can be certified all through it. We considered stopping the window's clock
+during a stall, which leaves it too small for the dead validators' clients, and a higher floor, which lengthens the delay under
+any overload. Instead certified batches do not count while nothing commits and nothing is left to execute (7982394).
+With 50 validators the backlog was then gone five seconds after the cut. The SDK changed at the same time, so the gain is not all the window's.
+That run at 100 has no report, since we had not synced the lab's own files before cutting the power.
+
+**What is left of the liars' tail is their first two seconds,** in which almost no receipts come. Each flooder still
+gets two megabytes to each victim before its dates give it away, through a tunnel that it shares with an honest validator.
+The next step is to demand credit for any batch far above an author's usual size, so that the frame's length alone convicts.
+
+**A third that returns is a second burst.** With four validators to a host, their catching up took p99 from 1.8 to 4.5 s.
+It should yield to live traffic, and does not yet.
+
+**We spoiled two checks ourselves,** by stopping validators while a host that had only liars was still reading a neighbour's
+log (`32-validators/liars-spoiled.json` and `25-hosts/50-liars.json`). Every host must finish a step before any begins the next.
