@@ -150,10 +150,12 @@ impl Ordering {
         if self.is_due(borne_until) { usual } else { longer }
     }
 
-    /// Whether the leader has stopped answering pings, while a quorum still does.
+    /// Whether the leader has stopped both proposing and answering pings, while a quorum answers.
     fn is_leader_gone(&self) -> bool {
         let is_silent = |leader| leader != self.me && !self.survey.is_live(leader, self.now);
-        self.turn.leader.is_some_and(is_silent) && self.survey.reach(self.now).is_some()
+        self.now.since(self.turn.progressed_at) > self.timing.patience_with_the_gone()
+            && self.turn.leader.is_some_and(is_silent)
+            && self.survey.reach(self.now).is_some()
     }
 
     /// When a block that we voted for should be final, or else when the next should have come.

@@ -267,3 +267,16 @@ fn p6_a_leader_that_dies_as_a_starvation_ends_is_not_waited_for_as_if_it_went_on
     network.leaders()[..3].iter().for_each(|&leader| network.crash(leader));
     network.order_within(ms(6_500), network.running()[0]);
 }
+
+#[test]
+fn l4_a_slow_leader_whose_pongs_are_lost_is_not_taken_for_gone() {
+    let mut network = Network::worldwide(10);
+    network.nodes.iter_mut().for_each(|node| node.slowness = ms(1_200));
+    network.load(&network.everyone(), ms(60_000));
+    let (leader, failed_rounds) = (network.leader(), network.failed_rounds());
+    network.meddle(move |letter| {
+        letter.is_lost = letter.from == leader && matches!(letter.message, Message::Pong(_));
+    });
+    network.load(&network.everyone(), ms(15_000));
+    assert_eq!(network.failed_rounds(), failed_rounds);
+}
