@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use tidewater_api::{Credential, Limits, LogQuery, StatementQuery, TlsFiles};
-use tidewater_client::{Client, Endpoint, Validator};
+use tidewater_client::{Client, Endpoint, ReadError, Validator};
 use tidewater_node::NodeConfig;
 use tidewater_protocol::{Currency, Position, ValidatorIndex};
 
@@ -20,6 +20,9 @@ const TOKEN: &str = "lab";
 /// The same as the console's.
 const ASKING_INTERVAL: Duration = Duration::from_secs(1);
 const STATEMENT_RECORDS: usize = 100;
+/// A validator that lags for a moment declines reads. A reader bears a second of that in a run.
+const MOST_DECLINES: usize = 10;
+const DECLINE_PAUSE: Duration = Duration::from_millis(100);
 
 /// One thing that is turned on at every validator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -88,8 +91,8 @@ pub(crate) async fn read_along(
         let validator = || client.validators()[usize::from(index)].clone();
         readers.extend(layout.extras.iter().filter_map(|extra| match extra {
             Extra::Monitoring => Some(monitor(layout.address(index.into(), Door::Admin)).boxed()),
-            Extra::Follower => Some(follow(validator()).boxed()),
-            Extra::Statements => Some(read_statements(validator()).boxed()),
+            Extra::Follower => Some(persist(follow, validator()).boxed()),
+            Extra::Statements => Some(persist(read_statements, validator()).boxed()),
             Extra::Tls | Extra::Archive => None,
         }));
     }
@@ -99,6 +102,20 @@ pub(crate) async fn read_along(
         Some(ended) => ended?.context("a reader of --with failed"),
         None => std::future::pending().await,
     }
+}
+
+async fn persist<Reading: Future<Output = Result<Infallible>>>(
+    read: fn(Arc<Validator>) -> Reading,
+    validator: Arc<Validator>,
+) -> Result<Infallible> {
+    for _ in 0..MOST_DECLINES {
+        let Err(error) = read(validator.clone()).await;
+        if !error.downcast_ref().is_some_and(ReadError::is_declined_for_now) {
+            return Err(error);
+        }
+        tokio::time::sleep(DECLINE_PAUSE).await;
+    }
+    read(validator).await
 }
 
 async fn monitor(address: String) -> Result<Infallible> {
