@@ -20,7 +20,7 @@ const TOKEN: &str = "lab";
 /// The same as the console's.
 const ASKING_INTERVAL: Duration = Duration::from_secs(1);
 const STATEMENT_RECORDS: usize = 100;
-/// A validator that lags for a moment declines reads. A reader bears a second of that in a run.
+/// A validator that lags for a moment declines reads. A call is repeated for a second.
 const MOST_DECLINES: usize = 10;
 const DECLINE_PAUSE: Duration = Duration::from_millis(100);
 
@@ -91,8 +91,8 @@ pub(crate) async fn read_along(
         let validator = || client.validators()[usize::from(index)].clone();
         readers.extend(layout.extras.iter().filter_map(|extra| match extra {
             Extra::Monitoring => Some(monitor(layout.address(index.into(), Door::Admin)).boxed()),
-            Extra::Follower => Some(persist(follow, validator()).boxed()),
-            Extra::Statements => Some(persist(read_statements, validator()).boxed()),
+            Extra::Follower => Some(follow(validator()).boxed()),
+            Extra::Statements => Some(read_statements(validator()).boxed()),
             Extra::Tls | Extra::Archive => None,
         }));
     }
@@ -104,18 +104,17 @@ pub(crate) async fn read_along(
     }
 }
 
-async fn persist<Reading: Future<Output = Result<Infallible>>>(
-    read: fn(Arc<Validator>) -> Reading,
-    validator: Arc<Validator>,
-) -> Result<Infallible> {
+async fn patiently<T, Call>(call: impl Fn() -> Call) -> Result<T, ReadError>
+where
+    Call: Future<Output = Result<T, ReadError>>,
+{
     for _ in 0..MOST_DECLINES {
-        let Err(error) = read(validator.clone()).await;
-        if !error.downcast_ref().is_some_and(ReadError::is_declined_for_now) {
-            return Err(error);
+        match call().await {
+            Err(error) if error.is_declined_for_now() => tokio::time::sleep(DECLINE_PAUSE).await,
+            answer => return answer,
         }
-        tokio::time::sleep(DECLINE_PAUSE).await;
     }
-    read(validator).await
+    call().await
 }
 
 async fn monitor(address: String) -> Result<Infallible> {
@@ -141,11 +140,12 @@ async fn read_statements(validator: Arc<Validator>) -> Result<Infallible> {
     loop {
         let from = validator.status().await?.log_length;
         tokio::time::sleep(ASKING_INTERVAL).await;
-        for record in validator.log(LogQuery { from, limit: 1, proofs: false }).await? {
+        let query = || LogQuery { from, limit: 1, proofs: false };
+        for record in patiently(|| validator.log(query())).await? {
             let (wallet, currency) = (record.transfer.sender(), Currency::USD);
             let limit = STATEMENT_RECORDS;
-            let query = StatementQuery { wallet, currency, cursor: None, limit, proofs: true };
-            validator.statement(query).await?;
+            let query = || StatementQuery { wallet, currency, cursor: None, limit, proofs: true };
+            patiently(|| validator.statement(query())).await?;
         }
     }
 }
