@@ -23,6 +23,7 @@ and [performance](../docs/performance.md) say how they stand now.
 - [A leader for each block, or a long tenure](leader-tenure.md)
 - [Deposing bad leaders, and only those](deposing-leaders.md)
 - [How long liars can stall a recovery](stalling-recoveries.md)
+- [Leaders that hold a round open, or are gone](leaders-that-linger.md)
 - [Losing a third of the validators at once](a-third-down.md)
 - [A wiped validator never quite stops counting as faulty](wiped-disks.md)
 
