@@ -67,14 +67,17 @@ impl Intake {
     }
 
     /// Notes a push, and says whether its author sealed it against the rate cap (D19). The
-    /// network can bunch an honest author's batches up, but it cannot change their dates.
-    pub fn is_flood(&mut self, header: &BatchHeader) -> bool {
+    /// network can bunch an honest author's batches up, but it cannot change their dates, and a
+    /// batch that it loses only makes us more lenient.
+    pub fn is_flood(&mut self, limits: &Limits, header: &BatchHeader) -> bool {
         let (account, date) = (&mut self.authors[header.author.as_usize()], header.not_before);
         if date <= account.last_date {
             return false;
         }
+        let spaced_at = account.last_date + limits.spacing_for(header.size_bytes.into());
+        let is_sudden = header.transfer_count > 1 && date < spaced_at;
+        let is_early = is_sudden || date < account.rate_by_date.opens_at();
         account.last_date = date;
-        let is_early = date < account.rate_by_date.opens_at();
         if !is_early {
             account.rate_by_date.spend(date, header);
         }

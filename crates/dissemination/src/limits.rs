@@ -100,6 +100,13 @@ impl Limits {
         (2 * self.bytes_in(interval)).min(self.max_batch_bytes)
     }
 
+    /// How long after an author's previous batch one of several transfers and this size may be
+    /// dated (D19). What [`Self::batch_bytes`] allows at the full pace needs no wait at all.
+    pub fn spacing_for(&self, size_bytes: u64) -> Duration {
+        let earning = Duration::from_micros(size_bytes * 1_000_000 / 2 / self.rate_bytes_per_s);
+        earning.saturating_sub(NETWORK_BATCH_INTERVAL * self.size as u32)
+    }
+
     /// A queue shorter than this is gone soon, and so is no backlog.
     pub fn spare_bytes(&self) -> u64 {
         2 * self.bytes_in(self.batch_interval().max(Duration::from_millis(50)))

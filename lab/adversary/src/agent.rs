@@ -180,8 +180,17 @@ impl Agent {
 
     /// A batch of this validator's that is in force from now on, for as long as may be.
     pub fn seal<'a>(&self, transfers: impl IntoIterator<Item = &'a Transfer>) -> Batch {
-        let expiry = self.now + self.committee().parameters().max_batch_lifetime();
-        Batch::seal(self.me(), self.now, expiry, transfers)
+        self.seal_at(self.now, transfers)
+    }
+
+    /// The same, from `date` on.
+    pub fn seal_at<'a>(
+        &self,
+        date: Timestamp,
+        transfers: impl IntoIterator<Item = &'a Transfer>,
+    ) -> Batch {
+        let expiry = date + self.committee().parameters().max_batch_lifetime();
+        Batch::seal(self.me(), date, expiry, transfers)
     }
 
     /// Pushes a batch that the honest machine knows nothing of, and tries to get it certified.

@@ -66,6 +66,7 @@ pub(crate) struct Author {
     quorum_window: Window,
     rate: RateCap,
     spare: Spare,
+    started_at: Timestamp,
     sealed_at: Timestamp,
     /// The date of the batch before the last.
     sealed_before_at: Timestamp,
@@ -91,6 +92,7 @@ impl Author {
             rate: RateCap::for_sealing(now, limits),
             spare: Spare::new(limits),
             pooling: Pooling::default(),
+            started_at: now,
             sealed_at: Timestamp(0),
             sealed_before_at: Timestamp(0),
         }

@@ -20,11 +20,13 @@ impl Author {
         if is_empty || self.room_bytes(limits) == 0 || self.is_congested(limits) {
             return Timestamp::NEVER;
         }
-        let is_overflowing = self.queued_bytes() >= limits.max_batch_bytes
-            && limits.batch_bytes(self.interval(limits)) == limits.max_batch_bytes;
+        let size_bytes = self.queued_bytes().min(limits.batch_bytes(self.interval(limits)));
+        // We may have sealed a batch just before a restart, and know nothing of it.
+        let spaced_at = self.sealed_at.max(self.started_at) + limits.spacing_for(size_bytes);
         // Two batches of ours never have the same date, and so never the same digest.
-        let earliest = self.rate.opens_at().max(self.sealed_at + Duration::from_micros(1));
-        if is_overflowing {
+        let earliest =
+            self.rate.opens_at().max(spaced_at).max(self.sealed_at + Duration::from_micros(1));
+        if size_bytes == limits.max_batch_bytes {
             return earliest;
         }
         let usual = self.sealed_at + self.interval(limits);

@@ -88,7 +88,8 @@ impl Dissemination {
     /// Has the links stop reading a flooder (D19), and slow a hog down (D20).
     fn restrain(&mut self, step: &mut Step, header: &BatchHeader) {
         let peer = header.author;
-        let time = if self.intake.is_flood(header) && !self.intake.is_shunned(step.now, peer) {
+        let is_flood = self.intake.is_flood(&step.limits, header);
+        let time = if is_flood && !self.intake.is_shunned(step.now, peer) {
             self.intake.shun(step.now, peer);
             Some(SHUNNED_FOR)
         } else {

@@ -161,6 +161,41 @@ fn d19_a_flooder_is_muted_and_an_honest_backlog_is_not() {
 }
 
 #[test]
+fn d19_a_sudden_large_batch_is_neither_stored_nor_signed() {
+    // The cap lets a batch of 1 MB follow another after 202 ms.
+    let mut cluster = Cluster::new(100);
+    (1..=2).for_each(|author| flood(&mut cluster, author, 1, 150));
+    for author in 1..=2 {
+        cluster.wait(ms(150));
+        flood(&mut cluster, author, 1, 2_000);
+    }
+    assert_eq!(cluster.nodes[0].muted, [1]);
+    let windows = cluster.status(0).windows;
+    assert_eq!((windows[1].bytes, windows[2].bytes), (75_000, 1_075_000));
+    assert_eq!(cluster.sent_of("shares").filter(|sent| sent.to == 1).count(), 1);
+}
+
+#[test]
+fn d19_honest_bursts_fill_the_largest_batches_unmuted_even_across_restarts() {
+    let mut cluster = Cluster::with(4, |limits| limits.author_rate_bytes_per_s = 20_000_000);
+    for _ in 0..4 {
+        cluster.restart(1);
+        cluster.input(1, |machine, _, _| machine.set_pace(Pace::stretched_by(16.0)));
+        // The large queue comes just after a batch, while there is still cap to spend.
+        for count in [1, 4_200] {
+            cluster.run(ms(500));
+            cluster.submit_one(1);
+            let transfers = cluster.transfers(count, 500);
+            cluster.submit(1, 0, &transfers);
+        }
+        cluster.run(ms(200));
+        cluster.submit_one(1);
+    }
+    assert!(cluster.batches_by(1).iter().any(|batch| batch.header().size_bytes > 900_000));
+    assert!(cluster.nodes.iter().all(|node| node.muted.is_empty()));
+}
+
+#[test]
 fn d20_a_hog_within_its_cap_is_slowed_only_when_cpu_is_short() {
     for (pace, slowed) in [(1.0, vec![]), (2.0, vec![1])] {
         let mut cluster = Cluster::with(4, |limits| limits.author_rate_bytes_per_s = 100_000);
