@@ -66,22 +66,22 @@ impl Intake {
         now < self.authors[peer.as_usize()].shunned_until
     }
 
-    /// Notes a push, and says whether its author sealed it against the rate cap (D19). The
-    /// network can bunch an honest author's batches up, but it cannot change their dates, and a
-    /// batch that it loses only makes us more lenient.
-    pub fn is_flood(&mut self, limits: &Limits, header: &BatchHeader) -> bool {
-        let (account, date) = (&mut self.authors[header.author.as_usize()], header.not_before);
-        if date <= account.last_date {
-            return false;
-        }
+    /// Whether a batch was sealed against the rate cap (D19). The network can bunch an honest
+    /// author's batches up, but it cannot change their dates, and losing one makes us more lenient.
+    pub fn is_flood(&self, limits: &Limits, header: &BatchHeader) -> bool {
+        let (account, date) = (&self.authors[header.author.as_usize()], header.not_before);
         let spaced_at = account.last_date + limits.spacing_for(header.size_bytes.into());
         let is_sudden = header.transfer_count > 1 && date < spaced_at;
-        let is_early = is_sudden || date < account.rate_by_date.opens_at();
-        account.last_date = date;
-        if !is_early {
+        account.last_date < date && (is_sudden || date < account.rate_by_date.opens_at())
+    }
+
+    /// Counts a push towards what [`Self::is_flood`] says of later ones.
+    pub fn note_date(&mut self, header: &BatchHeader) {
+        let (account, date) = (&mut self.authors[header.author.as_usize()], header.not_before);
+        if account.last_date < date && account.rate_by_date.opens_at() <= date {
             account.rate_by_date.spend(date, header);
         }
-        is_early
+        account.last_date = account.last_date.max(date);
     }
 
     /// Whether an author that has `used` so much of its window may send this batch now.

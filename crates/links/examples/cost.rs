@@ -38,6 +38,8 @@ impl Receiver for Forward {
         }
     }
 
+    fn on_opening(&self, _: ValidatorIndex, _: Lane, _: &[u8]) {}
+
     fn on_lull(&self, _: Lane) {
         let gathered = std::mem::take(&mut *self.gathered.lock());
         if let Some(core) = self.core.as_ref().filter(|_| !gathered.is_empty()) {

@@ -15,6 +15,11 @@ use crate::link::{Link, PeerLinks};
 use crate::socket::{ReceiveWindow, Stream};
 use crate::{Credit, Delivery, Frame};
 
+/// A shorter frame is all on its way before anyone could stop it.
+const LONG_FRAME_BYTES: usize = 256 << 10;
+/// How much of a long frame the receiver is shown ahead of the rest.
+const OPENING_BYTES: usize = 128;
+
 /// Why a connection ended.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Ended {
@@ -54,13 +59,12 @@ pub(crate) async fn carry(peer: &PeerLinks, lane: Lane, stream: Stream) {
     let reset = peer.reset.notified();
     let _up = peer.mark_up(lane);
     let reason = tokio::select! {
-        Err(reason) = connection.read(reader) => reason,
+        Err(reason) = connection.read_until_shut(reader, window) => reason,
         Err(reason) = connection.write(writer) => reason,
         () = connection.heartbeat.until_dead(&link.outbox), if lane == Lane::Control => {
             peer.reset.notify_waiters();
             Ended::Silent
         }
-        Err(reason) = connection.keep_shut(window) => reason,
         () = reset => Ended::Reset,
     };
     if lane == Lane::Control {
@@ -89,10 +93,18 @@ impl Connection<'_> {
 
     /// Not reading would still let a flooder fill the kernel's buffer, megabytes for each
     /// connection, at the cost of everyone who shares a link with either of us.
-    async fn keep_shut(&self, window: io::Result<ReceiveWindow>) -> Result<Infallible, Ended> {
+    async fn read_until_shut(
+        &self,
+        reader: impl AsyncRead + Unpin,
+        window: io::Result<ReceiveWindow>,
+    ) -> Result<Infallible, Ended> {
         let window = window?;
         let mut shut_until = self.link.shut_until.subscribe();
-        let until = shut_until.wait_for(|&until| until > Instant::now()).await.map(|until| *until);
+        let until = tokio::select! {
+            biased;
+            until = shut_until.wait_for(|&until| until > Instant::now()) => until.map(|it| *it),
+            Err(reason) = self.read(reader) => return Err(reason),
+        };
         window.close()?;
         tokio::time::sleep_until(until.expect("the link outlives its connections").into()).await;
         Err(Ended::Reopened)
@@ -145,11 +157,16 @@ impl Connection<'_> {
         size_bytes: usize,
     ) -> io::Result<Bytes> {
         let mut message = Vec::with_capacity(size_bytes).limit(size_bytes);
+        let mut is_opening_due = size_bytes >= LONG_FRAME_BYTES;
         while message.has_remaining_mut() {
             if reader.read_buf(&mut message).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
             self.heartbeat.on_heard();
+            if is_opening_due && let Some(opening) = message.get_ref().get(..OPENING_BYTES) {
+                is_opening_due = false;
+                self.peer.receiver.on_opening(self.peer.id, self.lane, opening);
+            }
         }
         Ok(message.into_inner().into())
     }

@@ -22,6 +22,10 @@ pub trait Receiver: Send + Sync + 'static {
     /// A frame has arrived.
     fn on_delivery(&self, delivery: Delivery);
 
+    /// These are the first bytes of a frame of which much is still to be read. A
+    /// [long mute](crate::Links::mute) would spare the network the rest.
+    fn on_opening(&self, from: ValidatorIndex, lane: Lane, opening: &[u8]);
+
     /// A lane's thread has delivered all that it has for now. To wake another thread here, and
     /// not for each delivery, is much cheaper.
     fn on_lull(&self, lane: Lane);

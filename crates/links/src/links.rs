@@ -81,7 +81,7 @@ impl Links {
     }
 
     /// Stops reading one lane of `peer` for a time, after the frame that is under way. If the time
-    /// is long, the kernel stops taking its bytes too, and what it had taken is lost.
+    /// is long, that frame is lost too, as is what the kernel has taken, and it takes no more.
     pub fn mute(&self, peer: ValidatorIndex, lane: Lane, time: Duration) {
         if let Some(peer) = self.peers.get(peer.as_usize()) {
             peer.lane(lane).mute(time);

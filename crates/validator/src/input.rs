@@ -1,6 +1,6 @@
 //! Everything that can happen to a validator.
 
-use tidewater_protocol::{Pace, Transfer, ValidatorIndex, Verified};
+use tidewater_protocol::{BatchHeader, Pace, Transfer, ValidatorIndex, Verified};
 
 use crate::{ClientId, Execution, JobOutcome, Loaded, Message, Missing, Written};
 
@@ -22,6 +22,13 @@ pub enum Input {
         from: ValidatorIndex,
         /// What it says, which may be a lie.
         message: Message,
+    },
+    /// A long push has begun to arrive. If the rest does too, that is a [`Self::Message`].
+    Arriving {
+        /// Who is sending it.
+        from: ValidatorIndex,
+        /// What it begins with.
+        header: BatchHeader,
     },
     /// A link came up, so what was sent to that peer before may have been lost.
     Connected(ValidatorIndex),

@@ -3,9 +3,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_dissemination as dissemination;
 use tidewater_ordering as ordering;
-use tidewater_protocol::{Lane, codec};
+use tidewater_protocol::{BatchHeader, Lane, codec};
 
 use crate::{CatchUpMessage, HistoryMessage, HistoryReply, ResultsMessage};
+
+/// How the encoding of a push begins: it is the first kind of message of the first group.
+const PUSH_TAGS: [u8; 2] = [0, 0];
 
 /// One message between validators. Its sender is known from the link that it came by.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,6 +38,11 @@ impl Message {
             | Self::Results(_)
             | Self::History(HistoryMessage::Request(_)) => Lane::Control,
         }
+    }
+
+    /// The header of the batch, if these are the first bytes of a push.
+    pub fn pushed_header(opening: &[u8]) -> Option<BatchHeader> {
+        BatchHeader::deserialize(&mut opening.strip_prefix(&PUSH_TAGS)?).ok()
     }
 
     /// The most that an honest answer to it takes on the repair lane, if it is answered there.
@@ -82,5 +90,24 @@ impl From<HistoryMessage> for Message {
 impl From<ResultsMessage> for Message {
     fn from(message: ResultsMessage) -> Self {
         Self::Results(message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_testkit::{START, TestNetwork};
+
+    use super::*;
+
+    #[test]
+    fn only_the_opening_of_a_push_gives_a_header() {
+        let network = TestNetwork::new(4);
+        let batch = network.batch(1, START, &[network.transfer(0, 1, 1)]);
+        let (header, encode) = (*batch.header(), |it| codec::encode(&Message::Dissemination(it)));
+        let push = encode(dissemination::Message::Push(batch));
+        assert_eq!(Message::pushed_header(&push[..100]), Some(header));
+        assert_eq!(Message::pushed_header(&push[..50]), None);
+        let offer = encode(dissemination::Message::Offer(vec![header; 2]));
+        assert_eq!(Message::pushed_header(&offer), None);
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_protocol::{
     Batch, BatchDigest, BatchError, BatchHeader, Signature, Timestamp, ValidatorIndex,
@@ -62,6 +63,20 @@ impl Dissemination {
         });
     }
 
+    /// Looks at the header of a push whose payload is still on its way, so that a flood is stopped
+    /// before it has crossed the network (D19). Nothing else depends on this being called.
+    pub fn on_arriving(
+        &mut self,
+        now: Timestamp,
+        from: ValidatorIndex,
+        header: &BatchHeader,
+        out: &mut Vec<Action>,
+    ) {
+        if header.author == from {
+            self.step(now, out, |this, step| this.stop_flood(step, header));
+        }
+    }
+
     pub(super) fn on_push(&mut self, step: &mut Step, from: ValidatorIndex, batch: Batch) {
         let (digest, header) = (batch.digest(), *batch.header());
         if header.author != from {
@@ -87,19 +102,25 @@ impl Dissemination {
 
     /// Has the links stop reading a flooder (D19), and slow a hog down (D20).
     fn restrain(&mut self, step: &mut Step, header: &BatchHeader) {
-        let peer = header.author;
-        let is_flood = self.intake.is_flood(&step.limits, header);
-        let time = if is_flood && !self.intake.is_shunned(step.now, peer) {
-            self.intake.shun(step.now, peer);
-            Some(SHUNNED_FOR)
-        } else {
-            self.hogs.pause_after(step, header)
-        };
-        if let Some(time) = time {
-            step.out.push(Action::Mute { peer, time });
-            // Its backlog will not be arriving, so what is certified of it is fetched at once.
-            self.fetcher.pushed(Timestamp(0), peer, Timestamp(0));
+        self.stop_flood(step, header);
+        self.intake.note_date(header);
+        if let Some(time) = self.hogs.pause_after(step, header) {
+            self.mute(step, header.author, time);
         }
+    }
+
+    fn stop_flood(&mut self, step: &mut Step, header: &BatchHeader) {
+        let peer = header.author;
+        if self.intake.is_flood(&step.limits, header) && !self.intake.is_shunned(step.now, peer) {
+            self.intake.shun(step.now, peer);
+            self.mute(step, peer, SHUNNED_FOR);
+        }
+    }
+
+    fn mute(&mut self, step: &mut Step, peer: ValidatorIndex, time: Duration) {
+        step.out.push(Action::Mute { peer, time });
+        // Its backlog will not be arriving, so what is certified of it is fetched at once.
+        self.fetcher.pushed(Timestamp(0), peer, Timestamp(0));
     }
 
     /// Signs again what we hold, and gives credit for what we lack and have room for.

@@ -176,6 +176,20 @@ fn d19_a_sudden_large_batch_is_neither_stored_nor_signed() {
 }
 
 #[test]
+fn d19_a_header_convicts_its_own_author_before_the_payload_has_come() {
+    let mut cluster = Cluster::new(100);
+    (1..=3).for_each(|author| flood(&mut cluster, author, 1, 150));
+    cluster.wait(ms(150));
+    let batches = [(1, 2_000), (2, 1_500), (3, 2_000)].map(|(by, count)| cluster.batch(by, count));
+    for (from, batch) in [1, 2, 4].map(ValidatorIndex).into_iter().zip(&batches) {
+        cluster.input(0, |machine, now, out| machine.on_arriving(now, from, batch.header(), out));
+    }
+    cluster.deliver(2, 0, Message::Push(batches[1].clone()));
+    assert_eq!(cluster.nodes[0].muted, [1]);
+    assert!(cluster.nodes[0].stored.contains_key(&batches[1].digest()));
+}
+
+#[test]
 fn d19_honest_bursts_fill_the_largest_batches_unmuted_even_across_restarts() {
     let mut cluster = Cluster::with(4, |limits| limits.author_rate_bytes_per_s = 20_000_000);
     for _ in 0..4 {

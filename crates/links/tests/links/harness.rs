@@ -24,12 +24,18 @@ pub const LIMITS: LaneLimits = LaneLimits {
 #[derive(Default)]
 pub struct Mailbox {
     pub deliveries: Mutex<Vec<Delivery>>,
+    /// Each with how many deliveries were waiting when it came.
+    pub openings: Mutex<Vec<(usize, Vec<u8>)>>,
     pub connections: Mutex<Vec<ValidatorIndex>>,
 }
 
 impl Receiver for Mailbox {
     fn on_delivery(&self, delivery: Delivery) {
         self.deliveries.lock().push(delivery);
+    }
+
+    fn on_opening(&self, _: ValidatorIndex, _: Lane, opening: &[u8]) {
+        self.openings.lock().push((self.deliveries.lock().len(), opening.to_vec()));
     }
 
     fn on_lull(&self, _: Lane) {}

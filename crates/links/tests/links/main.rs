@@ -99,6 +99,15 @@ fn a_long_mute_stops_the_kernel_taking_bytes_and_leaves_the_other_direction_open
 }
 
 #[test]
+fn a_long_frame_shows_its_opening_once_before_it_is_delivered() {
+    let [sender, receiver] = connect(configs());
+    assert!(sender.send(1, Lane::Batches, &[1; 100_000]));
+    assert!(sender.send(1, Lane::Batches, &[2; 300_000]));
+    wait_until("both arrive", || receiver.mailbox.deliveries.lock().len() == 2);
+    assert_eq!(*receiver.mailbox.openings.lock(), [(1, vec![2; 128])]);
+}
+
+#[test]
 fn what_was_invited_is_read_at_once_and_the_rest_is_not() {
     let mut configs = configs();
     configs[1].limits[Lane::Repair as usize].intake_rate =

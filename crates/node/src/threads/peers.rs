@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidewater_links::{Config, Delivery, Frame, LaneLimits, Links, Peer, Rate, Receiver};
 use tidewater_protocol::{Genesis, Lane, Pace, Parameters, Recipients, ValidatorIndex, codec};
-use tidewater_validator::Message;
+use tidewater_validator::{Input, Message};
 
 use super::gathering;
 use crate::mailboxes::{Arrival, Mailboxes};
@@ -118,6 +118,13 @@ impl Receiver for Decoder {
                 });
             }
             None => self.metrics.count_malformed(from),
+        }
+    }
+
+    fn on_opening(&self, from: ValidatorIndex, _: Lane, opening: &[u8]) {
+        if let Some(header) = Message::pushed_header(opening) {
+            let arrival = Arrival::Local(Input::Arriving { from, header }, None);
+            self.mailboxes.core.put(|inbox| inbox.push(arrival));
         }
     }
 

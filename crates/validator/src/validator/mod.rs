@@ -42,6 +42,9 @@ impl Machine for Validator {
                 actions.push(Action::Report(Event::Admission { ticket, verdicts }));
             }
             Input::Message { from, message } => self.on_message(now, from, message, actions),
+            Input::Arriving { from, header } => {
+                self.dissemination.on_arriving(now, from, &header, &mut self.from_dissemination);
+            }
             Input::Connected(peer) => {
                 self.dissemination.on_connected(now, peer, &mut self.from_dissemination);
                 self.ordering.on_connected(now, peer, &mut self.from_ordering);
