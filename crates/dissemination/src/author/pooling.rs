@@ -156,8 +156,27 @@ impl Author {
 
 /// Everyone, beginning with the author of the turn that ended at `time`. Counting modulo an odd
 /// number brings each validator's turn round, whichever power of two a turn lasts. In a committee of
-/// even size the first validator also takes the turn that is nobody's.
+/// even size that leaves one turn over, which goes round modulo another odd number.
 fn authors_at(time: Timestamp, size: usize) -> impl Iterator<Item = ValidatorIndex> {
-    let first = (time.0 % (size as u64 | 1)) as usize;
+    let place_among = |count: usize| (time.0 % count as u64) as usize;
+    let place = place_among(size | 1);
+    let first = if place < size { place } else { place_among(size - 1) };
     (first..size).chain(0..first).map(|index| ValidatorIndex(index as u16))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn d21_authors_come_round_about_equally_often_in_any_committee() {
+        for (size, turn_bits) in (6..=31).flat_map(|size| [(size, 13), (size, 16)]) {
+            let mut counts = vec![0_usize; size];
+            for turn in 0..10 * (size * size) as u64 {
+                let author = authors_at(Timestamp(turn << turn_bits), size).next().unwrap();
+                counts[author.as_usize()] += 1;
+            }
+            assert!(counts.iter().all(|count| count.abs_diff(10 * size) <= 11), "{counts:?}");
+        }
+    }
 }
