@@ -6,6 +6,7 @@ mod appetites;
 mod checkers;
 mod hand_off;
 mod own_batches;
+mod parcel_checks;
 mod pooling;
 mod sealing;
 mod spare;
@@ -24,6 +25,7 @@ use self::appetites::Appetites;
 use self::checkers::Checkers;
 use self::hand_off::HandOff;
 pub(crate) use self::own_batches::OwnBatches;
+use self::parcel_checks::ParcelChecks;
 use self::pooling::Pooling;
 use self::spare::Spare;
 use self::stall::Stall;
@@ -41,9 +43,6 @@ const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// The wait that the queue's length is set for under overload.
 const USUAL_WAIT: Duration = Duration::from_millis(200);
 
-/// The most that all peers' parcels together may hold of our workers.
-const MOST_CHECKING_BYTES: u64 = 4 << 20;
-
 pub(crate) struct Author {
     pub batches: OwnBatches,
     pub hand_off: HandOff,
@@ -58,7 +57,7 @@ pub(crate) struct Author {
     appetites: Appetites,
     /// Transfers that peers handed to us. They are never handed on.
     handed_in: FairQueue<ValidatorIndex, Pending>,
-    checking_bytes: u64,
+    parcel_checks: ParcelChecks,
     /// What is in either queue or in an unexecuted batch of ours. Never iterated.
     in_flight: HashSet<TransferId>,
     window: Window,
@@ -85,7 +84,7 @@ impl Author {
             local: FairQueue::new(queue_bytes),
             appetites: Appetites::default(),
             handed_in: FairQueue::new(queue_bytes),
-            checking_bytes: 0,
+            parcel_checks: ParcelChecks::new(limits.size),
             in_flight: HashSet::new(),
             window: Window::default(),
             quorum_window: Window::default(),
@@ -149,13 +148,13 @@ impl Author {
 
     /// Takes on the checking of a parcel, but only out of spare capacity: its
     /// sender has other authors to turn to, and our own clients do not (D18).
-    pub fn reserve_for_parcel(&mut self, step: &Step, size_bytes: u64) -> bool {
+    pub fn reserve_for_parcel(&mut self, step: &Step, from: ValidatorIndex, size_bytes: u64) -> bool {
         let limits = &step.limits;
         let has_room = self.spare.is_left(step.now)
             && self.queued_bytes() < limits.spare_bytes().min(self.room_bytes_for(limits, true))
-            && self.checking_bytes < MOST_CHECKING_BYTES.min(2 * limits.spare_bytes());
+            && self.parcel_checks.has_room(limits, from, size_bytes);
         if has_room {
-            self.checking_bytes += size_bytes;
+            self.parcel_checks.started(from, size_bytes);
         }
         has_room
     }
@@ -168,7 +167,7 @@ impl Author {
         reserved_bytes: u64,
         transfers: Vec<Pending>,
     ) {
-        self.checking_bytes -= reserved_bytes;
+        self.parcel_checks.finished(from, reserved_bytes);
         for pending in transfers.into_iter().filter(|pending| self.in_flight.insert(pending.id)) {
             let size_bytes = pending.size_bytes();
             self.handed_in.push(now, from, pending, size_bytes);

@@ -32,7 +32,7 @@ impl Author {
         let usual = self.sealed_at + self.interval(limits);
         let Some(turn) = limits.turn else { return usual.max(earliest) };
         // A second batch takes the late parcels. More, and liars could have us make one for each.
-        let gathered = (self.pooling.gathered_at(turn, self.checking_bytes > 0))
+        let gathered = (self.pooling.gathered_at(turn, !self.parcel_checks.is_empty()))
             .max(self.sealed_before_at + self.interval(limits));
         let is_keeping = !self.local.is_empty() && !self.is_pooling(limits);
         gathered.min(if is_keeping { usual } else { Timestamp::NEVER }).max(earliest)

@@ -248,7 +248,7 @@ impl Dissemination {
         let is_welcome = (1..=self.limits.max_batch_bytes).contains(&size_bytes)
             && self.writes.has_room()
             && !self.intake.is_shunned(step.now, from)
-            && self.author.reserve_for_parcel(step, size_bytes);
+            && self.author.reserve_for_parcel(step, from, size_bytes);
         if is_welcome {
             let is_urgent = self.author.pooling.may_hurry(step, from, size_bytes);
             step.run(Work::CheckParcel { from, parcel, is_urgent });

@@ -1,6 +1,6 @@
 //! One validator with more than its share of the clients.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use tidewater_dissemination::{Admission, Message, Parcel};
 use tidewater_protocol::TransferId;
@@ -105,4 +105,17 @@ fn d18_a_helper_without_room_declines_and_the_parcel_goes_elsewhere_at_once() {
     cluster.run(ms(100));
     assert!(cluster.sent_of("decline").any(|sent| sent.from == 6));
     assert_eq!(cluster.nodes[1].log.len(), accepted.len());
+}
+
+#[test]
+fn d18_a_liars_repeats_leave_room_for_other_forwarders_parcels() {
+    let mut cluster = Cluster::new(100);
+    cluster.waiting_jobs = Some(VecDeque::new());
+    let (repeated, honest) = (cluster.transfers(40, 500), cluster.transfers(40, 500));
+    for (number, liar) in (0..100).flat_map(|number| (1..=33).map(move |liar| (number, liar))) {
+        cluster.deliver(liar, 0, Message::HandOff(Parcel { number, transfers: repeated.clone() }));
+    }
+    cluster.deliver(34, 0, Message::HandOff(Parcel { number: 0, transfers: honest }));
+    assert!(cluster.sent_of("decline").all(|sent| sent.to != 34));
+    assert!(cluster.waiting_jobs.unwrap().len() <= 2 * 33 + 1);
 }

@@ -1,0 +1,42 @@
+//! How much of peers' parcels the workers may be checking at once (D18).
+//!
+//! A repeat is dropped after its check, so no quota on what we author holds it back. Liars can
+//! therefore keep the common room full for good, and each peer has a little that is its own.
+
+use tidewater_protocol::ValidatorIndex;
+
+use crate::limits::Limits;
+
+/// The most that the common room holds, and again all peers' own together.
+const ROOM_BYTES: u64 = 4 << 20;
+
+pub(crate) struct ParcelChecks {
+    bytes_by_peer: Vec<u64>,
+    bytes: u64,
+}
+
+impl ParcelChecks {
+    pub fn new(committee_size: usize) -> Self {
+        Self { bytes_by_peer: vec![0; committee_size], bytes: 0 }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+
+    pub fn has_room(&self, limits: &Limits, from: ValidatorIndex, size_bytes: u64) -> bool {
+        let common_bytes = ROOM_BYTES.min(2 * limits.spare_bytes());
+        let own_bytes = common_bytes.min(ROOM_BYTES / limits.size as u64);
+        self.bytes < common_bytes || self.bytes_by_peer[from.as_usize()] + size_bytes <= own_bytes
+    }
+
+    pub fn started(&mut self, from: ValidatorIndex, size_bytes: u64) {
+        self.bytes_by_peer[from.as_usize()] += size_bytes;
+        self.bytes += size_bytes;
+    }
+
+    pub fn finished(&mut self, from: ValidatorIndex, size_bytes: u64) {
+        self.bytes_by_peer[from.as_usize()] -= size_bytes;
+        self.bytes -= size_bytes;
+    }
+}
