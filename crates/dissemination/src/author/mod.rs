@@ -148,7 +148,12 @@ impl Author {
 
     /// Takes on the checking of a parcel, but only out of spare capacity: its
     /// sender has other authors to turn to, and our own clients do not (D18).
-    pub fn reserve_for_parcel(&mut self, step: &Step, from: ValidatorIndex, size_bytes: u64) -> bool {
+    pub fn reserve_for_parcel(
+        &mut self,
+        step: &Step,
+        from: ValidatorIndex,
+        size_bytes: u64,
+    ) -> bool {
         let limits = &step.limits;
         let has_room = self.spare.is_left(step.now)
             && self.queued_bytes() < limits.spare_bytes().min(self.room_bytes_for(limits, true))

@@ -1,5 +1,8 @@
 //! Whether a missing batch may still come from its author, so that a fetch would bring a second
 //! copy (D12).
+//!
+//! Execution waits while we do, and a liar can keep its pushes late for good. So long waits are
+//! rationed, unless more authors are late than could be lying: then it is our own link that is slow.
 
 use std::time::Duration;
 
@@ -14,6 +17,10 @@ const GRACE: Duration = Duration::from_millis(100);
 const BACKLOG_GAP: Duration = Duration::from_millis(300);
 const LONGEST_WAIT_FOR_BACKLOG: Duration = Duration::from_millis(1_500);
 
+/// Waits beyond [`BACKLOG_GAP`] are granted for this long, once in the interval.
+const SPELL: Duration = Duration::from_secs(3);
+const SPELL_INTERVAL: Duration = Duration::from_secs(300);
+
 #[derive(Clone, Copy, Default)]
 struct Author {
     pushed_at: Timestamp,
@@ -21,25 +28,31 @@ struct Author {
     reached: Timestamp,
     /// Whether we have waited in vain for a batch of its, and it has pushed nothing since.
     is_withholding: bool,
+    /// When we last had waited a whole [`BACKLOG_GAP`] for it, while its older batches came.
+    late_at: Timestamp,
 }
 
-pub(super) struct Pushes(Vec<Author>);
+pub(super) struct Pushes {
+    authors: Vec<Author>,
+    spell_began_at: Timestamp,
+}
 
 impl Pushes {
     pub fn new(committee_size: usize) -> Self {
-        Self(vec![Author::default(); committee_size])
+        Self { authors: vec![Author::default(); committee_size], spell_began_at: Timestamp(0) }
     }
 
     pub fn pushed(&mut self, now: Timestamp, author: ValidatorIndex, reached: Timestamp) {
-        self.0[author.as_usize()] = Author { pushed_at: now, reached, is_withholding: false };
+        let author = &mut self.authors[author.as_usize()];
+        *author = Author { pushed_at: now, reached, is_withholding: false, ..*author };
     }
 
     pub fn waited_in_vain(&mut self, author: ValidatorIndex) {
-        self.0[author.as_usize()].is_withholding = true;
+        self.authors[author.as_usize()].is_withholding = true;
     }
 
     pub fn is_withholding(&self, author: ValidatorIndex) -> bool {
-        self.0[author.as_usize()].is_withholding
+        self.authors[author.as_usize()].is_withholding
     }
 
     /// Until when to wait for a batch that we have wanted since `wanted_at`.
@@ -47,18 +60,30 @@ impl Pushes {
     /// An author pushes in order. While its older batches keep coming, as after a partition, this
     /// one is coming too. Once a later one has come, it never will.
     pub fn awaited_until(
-        &self,
+        &mut self,
         step: &Step,
         header: &BatchHeader,
         wanted_at: Timestamp,
     ) -> Timestamp {
-        let (author, pace) = (self.0[header.author.as_usize()], step.limits.pace);
+        let (author, pace) = (self.authors[header.author.as_usize()], step.limits.pace);
         if author.is_withholding || author.reached >= header.not_before {
             return wanted_at;
         }
-        (author.pushed_at + pace.stretch(BACKLOG_GAP)).clamp(
-            wanted_at + pace.stretch(GRACE),
-            wanted_at + pace.stretch(LONGEST_WAIT_FOR_BACKLOG),
-        )
+        let expected_at = author.pushed_at + pace.stretch(BACKLOG_GAP);
+        let late_at = wanted_at + pace.stretch(BACKLOG_GAP);
+        let is_late = (late_at..expected_at).contains(&step.now);
+        let may_wait_long = is_late && self.may_wait_long(step, header.author);
+        let longest = if may_wait_long { LONGEST_WAIT_FOR_BACKLOG } else { BACKLOG_GAP };
+        expected_at.clamp(wanted_at + pace.stretch(GRACE), wanted_at + pace.stretch(longest))
+    }
+
+    fn may_wait_long(&mut self, step: &Step, author: ValidatorIndex) -> bool {
+        self.authors[author.as_usize()].late_at = step.now;
+        if self.spell_began_at + SPELL_INTERVAL <= step.now {
+            self.spell_began_at = step.now;
+        }
+        let lately = step.now - step.limits.pace.stretch(LONGEST_WAIT_FOR_BACKLOG);
+        let late_count = self.authors.iter().filter(|author| lately < author.late_at).count();
+        step.now < self.spell_began_at + SPELL || 2 * late_count >= self.authors.len()
     }
 }

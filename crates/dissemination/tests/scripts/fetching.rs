@@ -57,6 +57,39 @@ fn d12_nothing_is_fetched_while_its_authors_backlog_is_arriving() {
     assert_eq!(cluster.sent_of("fetch").count(), 0);
 }
 
+/// For ten seconds each author has a batch committed every 100 ms, and pushes it to validator 9 a
+/// second later. Returns how many rounds that validator then lags, and whether it is fetching.
+fn trickle(authors: Range<u16>) -> (usize, bool) {
+    let (mut cluster, mut held_back) = (Cluster::new(10), VecDeque::new());
+    for round in 0..100 {
+        cluster.sent.clear();
+        for author in authors.clone() {
+            let batch = cluster.batch(author, 1);
+            let holders = (0..9).filter(|&holder| holder != author);
+            holders
+                .clone()
+                .for_each(|to| cluster.deliver(author, to, Message::Push(batch.clone())));
+            let signers = holders.map(ValidatorIndex);
+            cluster.certified.push((author, cluster.network.signed_by(*batch.header(), signers)));
+            held_back.push_back(batch);
+        }
+        for batch in held_back.drain(..if round < 10 { 0 } else { authors.len() }) {
+            cluster.deliver(batch.header().author.0, 9, Message::Push(batch));
+        }
+        cluster.commit();
+        cluster.wait(ms(100));
+    }
+    let lag = 100 - cluster.nodes[9].log.len() / authors.len();
+    (lag, cluster.sent_of("fetch").any(|sent| sent.from == 9))
+}
+
+#[test]
+fn d12_authors_that_keep_their_pushes_late_are_not_waited_for_unless_most_do() {
+    let (lag, is_fetching) = trickle(0..3);
+    assert!(lag <= 3 && is_fetching, "{lag}");
+    assert_eq!(trickle(0..6), (10, false));
+}
+
 #[test]
 fn d12_a_full_window_does_not_hold_up_a_committed_batch() {
     let mut cluster = Cluster::with(4, |limits| limits.author_window_batches = 2);

@@ -68,7 +68,10 @@ impl Tactic for FloodWithinCap {
     fn strike(&mut self, agent: &mut Agent, _: &dyn Machine) -> Option<Duration> {
         let saved_s = agent.now.since(self.bytes_paid_at).min(MOST_SAVED).as_secs_f64();
         let largest_bytes = (agent.committee().parameters().max_batch_bytes as usize)
-            .min((SUDDEN_INTERVALS * batch_interval(agent).as_secs_f64() * rate_bytes_per_s(agent)) as usize)
+            .min(
+                (SUDDEN_INTERVALS * batch_interval(agent).as_secs_f64() * rate_bytes_per_s(agent))
+                    as usize,
+            )
             .max(TRANSFER_BYTES);
         let saved_bytes = (saved_s * rate_bytes_per_s(agent)) as usize;
         let size_bytes = saved_bytes.clamp(TRANSFER_BYTES, largest_bytes);
