@@ -5,7 +5,7 @@
 //! they expire, so that a late copy cannot pass for a new batch and later be
 //! released from under the log (D11).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Signature, Timestamp, ValidatorIndex};
@@ -79,7 +79,8 @@ impl Usage {
 }
 
 pub(crate) struct Holdings {
-    batches: BTreeMap<BatchDigest, Holding>,
+    /// Never iterated.
+    batches: HashMap<BatchDigest, Holding>,
     by_expiry: BTreeSet<(Timestamp, BatchDigest)>,
     usage: Vec<Usage>,
     /// The timestamp of the last committed block.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use crate::packing::{Packed, Packer};
+use crate::packing::Packed;
 
 /// Far smaller than a real sector, so that a simulation's small writes tear too.
 const SECTOR_BYTES: usize = 64;
@@ -41,9 +41,14 @@ impl Content {
         Ok(())
     }
 
-    pub fn pack(&mut self, packer: &mut Packer) {
-        if self.packed.is_none() {
-            self.packed = Some(Arc::new(packer.pack(&std::mem::take(&mut self.bytes))));
+    pub fn unpacked(&self) -> Option<Arc<Vec<u8>>> {
+        self.packed.is_none().then(|| self.bytes.clone())
+    }
+
+    /// Takes the packed form of what [`Self::unpacked`] gave, unless the file has changed since.
+    pub fn replace(&mut self, unpacked: &Arc<Vec<u8>>, packed: Packed) {
+        if Arc::ptr_eq(&self.bytes, unpacked) {
+            (self.bytes, self.packed) = (Arc::default(), Some(Arc::new(packed)));
         }
     }
 
@@ -106,6 +111,28 @@ fn tear(bytes: &mut [u8], random: &mut ChaCha8Rng) {
             0 => sector.fill(0),
             1 => random.fill(sector),
             _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::packing::Places;
+
+    #[test]
+    fn a_file_that_changes_while_it_is_packed_keeps_the_change() {
+        for is_changed in [false, true] {
+            let mut content = Content::default();
+            content.bytes_mut().extend([1; 10]);
+            let unpacked = content.unpacked().unwrap();
+            if is_changed {
+                content.bytes_mut()[0] = 2;
+            }
+            content.replace(&unpacked, Places::default().pack(&unpacked));
+            let mut first = [0];
+            content.read(0, &mut first).unwrap();
+            assert_eq!((first[0] == 2, content.unpacked().is_some()), (is_changed, is_changed));
         }
     }
 }

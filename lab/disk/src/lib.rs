@@ -8,9 +8,10 @@ mod content;
 mod corruption;
 mod faulty;
 mod memory;
+mod packer;
 mod packing;
 
 pub use corruption::corrupt_folder;
 pub use faulty::{Controls, Effects, FaultyDisk};
 pub use memory::{Image, MemoryDisk};
-pub use packing::Packer;
+pub use packer::Packer;

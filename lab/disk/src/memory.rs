@@ -13,7 +13,7 @@ use tidewater_storage::disk::{Disk, File, WriteMode};
 use crate::content::Content;
 use crate::{Packer, corruption};
 
-type Inode = Arc<Mutex<Content>>;
+pub(crate) type Inode = Arc<Mutex<Content>>;
 type Names = BTreeMap<String, Inode>;
 
 /// A simulated disk. Clones are the same disk.
@@ -128,7 +128,8 @@ impl MemoryDisk {
     pub fn pack(&self, prefix: &str, packer: &mut Packer) {
         let device = self.device.lock();
         let files = device.names.iter().filter(|(name, _)| name.starts_with(prefix));
-        files.rev().skip(1).for_each(|(_, inode)| inode.lock().pack(packer));
+        let closed = files.rev().skip(1).map(|(_, inode)| inode);
+        closed.filter(|it| it.lock().unpacked().is_some()).for_each(|it| packer.pack(it.clone()));
     }
 
     /// What the files hold now, without what was discarded.

@@ -20,7 +20,7 @@ type Source = Arc<Vec<u8>>;
 
 /// Remembers where recently packed bytes are. One serves all the disks that are to share.
 #[derive(Default)]
-pub struct Packer {
+pub(crate) struct Places {
     /// By a hash of the bytes that begin there. A newer place pushes an older one out.
     places: Vec<Option<(Source, usize)>>,
 }
@@ -40,8 +40,8 @@ struct Piece {
     source: Option<Source>,
 }
 
-impl Packer {
-    pub(crate) fn pack(&mut self, bytes: &[u8]) -> Packed {
+impl Places {
+    pub fn pack(&mut self, bytes: &[u8]) -> Packed {
         self.places.resize(1 << PLACE_BITS, None);
         let narrow = |offset: usize| u32::try_from(offset).expect("a simulated file is small");
         let (mut own, mut pieces, mut done) = (Vec::new(), Vec::new(), 0);
@@ -126,14 +126,14 @@ mod tests {
 
     #[test]
     fn the_same_records_in_another_order_are_shared_and_read_back_unchanged() {
-        let (mut random, mut packer) = (ChaCha8Rng::seed_from_u64(0), Packer::default());
+        let (mut random, mut places) = (ChaCha8Rng::seed_from_u64(0), Places::default());
         let mut record = || (0..random.random_range(0..900)).map(|_| random.random()).collect();
         let mut records: Vec<Vec<u8>> = (0..300).map(|_| record()).collect();
         for copy in 0..5 {
             records.shuffle(&mut random);
             let sealed = |it: &Vec<u8>| [&random.random::<[u8; 16]>()[..], it].concat();
             let file: Vec<u8> = records.iter().flat_map(sealed).collect();
-            let packed = packer.pack(&file);
+            let packed = places.pack(&file);
             assert_eq!(packed.len(), file.len());
             assert!(copy == 0 || packed.own.len() < file.len() / 10);
             let offsets = (0..100).map(|_| random.random_range(0..=file.len()));
