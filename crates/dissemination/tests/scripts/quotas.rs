@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tidewater_dissemination::Message;
+use tidewater_dissemination::{Message, Parcel};
 use tidewater_protocol::{Pace, ValidatorIndex};
 
 use crate::cluster::{Cluster, Sent, ms};
@@ -56,8 +56,10 @@ fn d6_the_rate_cap_holds_for_large_batches_and_for_tiny_ones() {
             limits.author_rate_bytes_per_s = 100_000;
             limits.author_window_batches = 10_000;
         });
-        for _ in 0..=20 {
-            flood(&mut cluster, 1, each_100_ms, transfers);
+        // One date for all of them, so that no flood can be proven by dates (D19).
+        let batches: Vec<_> = (0..21 * each_100_ms).map(|_| cluster.batch(1, transfers)).collect();
+        for batches in batches.chunks(each_100_ms) {
+            batches.iter().for_each(|batch| cluster.deliver(1, 0, Message::Push(batch.clone())));
             cluster.wait(ms(100));
         }
         let stored = cluster.nodes[0].stored.len();
@@ -190,23 +192,23 @@ fn d19_a_header_convicts_its_own_author_before_the_payload_has_come() {
 }
 
 #[test]
-fn d19_honest_bursts_fill_the_largest_batches_unmuted_even_across_restarts() {
-    let mut cluster = Cluster::with(4, |limits| limits.author_rate_bytes_per_s = 20_000_000);
-    for _ in 0..4 {
-        cluster.restart(1);
-        cluster.input(1, |machine, _, _| machine.set_pace(Pace::stretched_by(16.0)));
-        // The large queue comes just after a batch, while there is still cap to spend.
-        for count in [1, 4_200] {
-            cluster.run(ms(500));
-            cluster.submit_one(1);
-            let transfers = cluster.transfers(count, 500);
-            cluster.submit(1, 0, &transfers);
-        }
-        cluster.run(ms(200));
+fn d19_an_honest_burst_right_after_a_batch_or_a_restart_fills_the_largest_batch_unmuted() {
+    for is_restarted in [false, true] {
+        let mut cluster = Cluster::with(4, |limits| limits.author_rate_bytes_per_s = 20_000_000);
+        cluster.run(ms(1_000));
         cluster.submit_one(1);
+        cluster.commit();
+        if is_restarted {
+            cluster.restart(1);
+        }
+        cluster.input(1, |machine, _, _| machine.set_pace(Pace::stretched_by(7.0)));
+        let transfers = cluster.transfers(2_048, 512);
+        cluster.deliver(2, 1, Message::HandOff(Parcel { number: 0, transfers }));
+        cluster.run(ms(100));
+        let largest = cluster.batches_by(1).iter().map(|batch| batch.header().size_bytes).max();
+        assert_eq!(largest, Some(1 << 20));
+        assert!(cluster.nodes.iter().all(|node| node.muted.is_empty()));
     }
-    assert!(cluster.batches_by(1).iter().any(|batch| batch.header().size_bytes > 900_000));
-    assert!(cluster.nodes.iter().all(|node| node.muted.is_empty()));
 }
 
 #[test]
