@@ -47,6 +47,9 @@ pub struct Sim {
     /// Divides the limits that are counted in bytes, so that a light load presses on them.
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     shrink: Option<u32>,
+    /// What one machine can send on each lane, in Mbit/s.
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    link_mbit: Option<u32>,
     /// How many seconds a leader keeps the lead.
     #[arg(long)]
     tenure: Option<u64>,
@@ -121,6 +124,9 @@ impl Sim {
         };
         if let Some(factor) = self.shrink {
             scenario = scenario.shrunk(factor);
+        }
+        if let Some(mbit_per_s) = self.link_mbit {
+            scenario = scenario.with_link_rate(u64::from(mbit_per_s) * 125_000);
         }
         scenario.wan = wan.cloned().unwrap_or(scenario.wan);
         scenario.pace = self.pace.map_or(scenario.pace, Pace::stretched_by);

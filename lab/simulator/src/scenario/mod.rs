@@ -102,6 +102,12 @@ impl Scenario {
         Self { faults, ..self }
     }
 
+    /// Sets what one machine can send on each lane.
+    pub fn with_link_rate(mut self, bytes_per_s: u64) -> Self {
+        self.hardware.bandwidth_bytes_per_s = bytes_per_s;
+        self
+    }
+
     /// Divides every limit that is counted in bytes, so that a light load presses on them as a
     /// heavy one does on the real ones. Transfers keep their size: one stands in for `factor`.
     pub fn shrunk(mut self, factor: u32) -> Self {

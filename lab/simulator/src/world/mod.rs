@@ -129,6 +129,7 @@ impl<'a> World<'a> {
             faults: scenario.faults.faults.iter().map(|fault| fault.kind).collect(),
             effects: meter.effects.clone(),
             chain: watch.chain.clone(),
+            log_length: watch.log_length_at(watch.chain.len()),
             reached: [
                 ("lies proven", watch.evidence_count),
                 ("joins from a snapshot", meter.snapshot_joins),

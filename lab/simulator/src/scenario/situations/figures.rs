@@ -68,6 +68,19 @@ pub fn memory_is_flat(scenario: &Scenario, run: &Run) -> Vec<Figure> {
     ]
 }
 
+/// The log is counted, and not the acks. These clients give up at their first refusal, which may
+/// answer a second copy of a transfer whose receipt is about to come.
+pub fn survived_glut(scenario: &Scenario, run: &Run) -> Vec<Figure> {
+    let capacity = capacity_per_s(scenario) * scenario.workload.seconds;
+    let mut figures = memory_is_flat(scenario, run);
+    figures.push(Figure(
+        "logged_over_capacity",
+        run.log_length as f64 / capacity,
+        0.9..f64::INFINITY,
+    ));
+    figures
+}
+
 pub fn survived_flood(scenario: &Scenario, run: &Run) -> Vec<Figure> {
     memory_is_flat(scenario, run).into_iter().chain(all_acked(scenario, run)).collect()
 }

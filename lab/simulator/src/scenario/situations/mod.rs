@@ -43,7 +43,7 @@ impl Situation {
         situation("swap-data", |it| authors(it, SwapData), fetched_all),
         situation("heal", heal_most, fetched_much_fairly),
         situation("heal-no-quorum", heal_no_quorum, fetched_fairly),
-        situation("glut", glut, memory_is_flat),
+        situation("glut", glut, survived_glut),
         situation("flood", flood, survived_flood),
         situation("flood-within-cap", |it| at_peak(it, FloodWithinCap), stayed_bearable),
         situation("junk-parcels", |it| at_peak(it, JunkParcels), kept_spare_capacity),
