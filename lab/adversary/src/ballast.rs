@@ -1,11 +1,15 @@
 //! Valid transfers that nobody wants, for filling batches and parcels.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use rand::RngExt;
 use tidewater_protocol::{Reference, Transfer, TransferOrder, WalletId};
 
 use crate::agent::Agent;
+
+/// The transfers are valid in a batch that is dated this far back.
+pub(crate) const MOST_BACKDATED: Duration = Duration::from_millis(100);
 
 /// A stock of transfers of one size. Repeats cost the victims as much to carry, check and store as
 /// fresh ones do, and spare the liar the signing.
@@ -46,7 +50,7 @@ impl Ballast {
             currency: committee.currencies()[0].currency,
             amount: 1,
             reference: Reference(agent.random.random()),
-            deadline: agent.now + committee.parameters().max_deadline_ahead(),
+            deadline: agent.now - MOST_BACKDATED + committee.parameters().max_deadline_ahead(),
             memo,
         })
     }

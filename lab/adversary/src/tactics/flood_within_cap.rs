@@ -12,7 +12,7 @@ use tidewater_validator::{Machine, Message};
 
 use super::{Outgoing, Tactic};
 use crate::agent::Agent;
-use crate::ballast::Ballast;
+use crate::ballast::{Ballast, MOST_BACKDATED};
 
 const SHARE_OF_CAP: f64 = 0.98;
 /// The smallest transfers with which the cap on bytes can be reached (D6).
@@ -67,19 +67,16 @@ impl Tactic for FloodWithinCap {
 
     fn strike(&mut self, agent: &mut Agent, _: &dyn Machine) -> Option<Duration> {
         let saved_s = agent.now.since(self.bytes_paid_at).min(MOST_SAVED).as_secs_f64();
-        let largest_bytes = (agent.committee().parameters().max_batch_bytes as usize)
-            .min(
-                (SUDDEN_INTERVALS * batch_interval(agent).as_secs_f64() * rate_bytes_per_s(agent))
-                    as usize,
-            )
-            .max(TRANSFER_BYTES);
-        let saved_bytes = (saved_s * rate_bytes_per_s(agent)) as usize;
+        let most_s = SUDDEN_INTERVALS * batch_interval(agent).as_secs_f64();
+        let largest_bytes = agent.committee().parameters().max_batch_bytes as usize;
+        let saved_bytes = (saved_s.min(most_s) * rate_bytes_per_s(agent)) as usize;
         let size_bytes = saved_bytes.clamp(TRANSFER_BYTES, largest_bytes);
         if self.bytes_paid_at.max(self.batches_paid_at) <= agent.now {
             let fresh_count = FRESH_PER_S * size_bytes as f64 / rate_bytes_per_s(agent);
             let transfers = self.ballast.take(agent, size_bytes, fresh_count.ceil() as usize);
             // Dated early, it takes none of the time that the honest machine's next batch needs.
-            let date = (agent.now - MOST_SAVED).max(self.newest_date + Duration::from_micros(1));
+            let date =
+                (agent.now - MOST_BACKDATED).max(self.newest_date + Duration::from_micros(1));
             let batch = agent.seal_at(date, transfers);
             self.pay_for(agent, batch.header());
             agent.publish(batch);
