@@ -20,6 +20,7 @@
 mod archive;
 pub mod disk;
 mod error;
+mod fuse;
 mod identity;
 mod index;
 mod log;

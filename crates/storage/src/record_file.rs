@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use crate::Error;
 use crate::disk::File;
+use crate::fuse::Fuse;
 use crate::record::{Extent, HEADER_BYTES, Header, Record, Seal};
-use crate::volume::Volume;
 
 /// An open file of records. Cheap to clone.
 #[derive(Clone)]
@@ -13,11 +13,12 @@ pub struct RecordFile {
     name: Arc<str>,
     seal: Seal,
     file: Arc<dyn File>,
+    fuse: Fuse,
 }
 
 impl RecordFile {
-    pub fn new(name: &str, seal: Seal, file: Arc<dyn File>) -> Self {
-        Self { name: name.into(), seal, file }
+    pub fn new(name: &str, seal: Seal, file: Arc<dyn File>, fuse: Fuse) -> Self {
+        Self { name: name.into(), seal, file, fuse }
     }
 
     pub fn name(&self) -> &str {
@@ -51,26 +52,25 @@ impl RecordFile {
     }
 
     /// Cuts the file to `size_bytes` and makes what is left durable.
-    pub fn cut(&self, volume: &Volume, size_bytes: u64) -> Result<(), Error> {
-        volume.insist("truncate", &self.name, || self.file.truncate(size_bytes))?;
-        self.sync(volume)
+    pub fn cut(&self, size_bytes: u64) -> Result<(), Error> {
+        self.fuse.insist("truncate", &self.name, || self.file.truncate(size_bytes))?;
+        self.sync()
     }
 
     /// Gives back the space of a record's body. Its header stays, so scans can step over it.
-    pub fn discard_body(&self, volume: &Volume, extent: Extent) -> Result<(), Error> {
+    pub fn discard_body(&self, extent: Extent) -> Result<(), Error> {
         let body =
             extent.offset + HEADER_BYTES as u64..extent.offset + u64::from(extent.size_bytes);
-        volume.write("discard from", &self.name, || self.file.discard(body))
+        self.fuse.write("discard from", &self.name, || self.file.discard(body))
     }
 
-    pub fn sync(&self, volume: &Volume) -> Result<(), Error> {
-        volume.insist("sync", &self.name, || self.file.sync())
+    pub fn sync(&self) -> Result<(), Error> {
+        self.fuse.insist("sync", &self.name, || self.file.sync())
     }
 }
 
 /// The one writer of a new file.
 pub struct RecordWriter {
-    volume: Volume,
     file: RecordFile,
     size_bytes: u64,
     synced_bytes: u64,
@@ -78,8 +78,8 @@ pub struct RecordWriter {
 }
 
 impl RecordWriter {
-    pub fn new(volume: Volume, file: RecordFile) -> Self {
-        Self { volume, file, size_bytes: 0, synced_bytes: 0, buffer: Vec::new() }
+    pub fn new(file: RecordFile) -> Self {
+        Self { file, size_bytes: 0, synced_bytes: 0, buffer: Vec::new() }
     }
 
     pub fn file(&self) -> &RecordFile {
@@ -101,19 +101,19 @@ impl RecordWriter {
     pub fn append(&mut self, records: &[&Record]) -> Result<Vec<Extent>, Error> {
         let (start, extents) = self.encode(records);
         let bytes = &self.buffer[start..];
-        let RecordFile { name, file, .. } = &self.file;
-        match self.volume.write("append to", name, || file.append(bytes)) {
+        let RecordFile { name, file, fuse, .. } = &self.file;
+        match fuse.write("append to", name, || file.append(bytes)) {
             Ok(()) => {
                 self.size_bytes += bytes.len() as u64;
                 Ok(extents)
             }
-            Err(Error::Full) => self.file.cut(&self.volume, self.size_bytes).and(Err(Error::Full)),
+            Err(Error::Full) => self.file.cut(self.size_bytes).and(Err(Error::Full)),
             Err(error) => Err(error),
         }
     }
 
     pub fn sync(&mut self) -> Result<(), Error> {
-        self.file.sync(&self.volume)?;
+        self.file.sync()?;
         self.synced_bytes = self.size_bytes;
         Ok(())
     }

@@ -1,13 +1,11 @@
-//! A disk together with what every file on it shares: the salt, and whether a write has failed.
-//!
-//! Every write goes through here, so that one failed sync stops them all.
+//! A disk together with what every file on it shares: the salt and the [`Fuse`].
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use crate::Error;
-use crate::disk::{Disk, WriteMode};
+use crate::disk::{Disk, File, WriteMode};
+use crate::fuse::Fuse;
 use crate::record::Seal;
 use crate::record_file::{RecordFile, RecordWriter};
 
@@ -19,45 +17,20 @@ const DRAFT_ENDING: &str = ".draft";
 pub struct Volume {
     disk: Arc<dyn Disk>,
     salt: u64,
-    has_failed: Arc<AtomicBool>,
+    fuse: Fuse,
 }
 
 impl Volume {
     pub fn new(disk: Arc<dyn Disk>, salt: u64) -> Self {
-        Self { disk, salt, has_failed: Arc::default() }
+        Self { disk, salt, fuse: Fuse::default() }
     }
 
     pub fn seal(&self, name: &str) -> Seal {
         Seal::new(self.salt, name)
     }
 
-    /// Runs a write for which a lack of space is an answer and any other failure is fatal.
-    pub fn write<T>(
-        &self,
-        operation: &'static str,
-        name: &str,
-        write: impl FnOnce() -> io::Result<T>,
-    ) -> Result<T, Error> {
-        self.guard(|| write().map_err(|source| Error::writing(operation, name, source)))
-    }
-
-    /// Runs a write for which every failure is fatal.
-    pub fn insist(
-        &self,
-        operation: &'static str,
-        name: &str,
-        write: impl FnOnce() -> io::Result<()>,
-    ) -> Result<(), Error> {
-        self.guard(|| write().map_err(|source| Error::io(operation, name, source)))
-    }
-
-    fn guard<T>(&self, write: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
-        if self.has_failed.load(Ordering::Acquire) {
-            return Err(Error::Stopped);
-        }
-        write().inspect_err(|error| {
-            self.has_failed.fetch_or(error.is_fatal(), Ordering::AcqRel);
-        })
+    fn records(&self, name: &str, file: Arc<dyn File>) -> RecordFile {
+        RecordFile::new(name, self.seal(name), file, self.fuse.clone())
     }
 
     pub fn list(&self) -> Result<Vec<String>, Error> {
@@ -86,7 +59,7 @@ impl Volume {
     /// `None` if there is no such file.
     pub fn open(&self, name: &str) -> Result<Option<RecordFile>, Error> {
         match self.disk.open(name) {
-            Ok(file) => Ok(Some(RecordFile::new(name, self.seal(name), file))),
+            Ok(file) => Ok(Some(self.records(name, file))),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(error) => Err(Error::reading(name, 0, &error)),
         }
@@ -94,21 +67,20 @@ impl Volume {
 
     /// Starts a log file, whose name is durable at once.
     pub fn create(&self, name: &str) -> Result<RecordWriter, Error> {
-        let file = self.write("create", name, || self.disk.create(name, WriteMode::Direct))?;
+        let file = self.fuse.write("create", name, || self.disk.create(name, WriteMode::Direct))?;
         self.sync_names()?;
-        Ok(RecordWriter::new(self.clone(), RecordFile::new(name, self.seal(name), file)))
+        Ok(RecordWriter::new(self.records(name, file)))
     }
 
     /// Starts a file that is to appear whole or not at all.
     pub fn draft(&self, name: &str, mode: WriteMode) -> Result<Draft, Error> {
-        let file = self.write("create", name, || self.disk.create(&draft_name(name), mode))?;
-        let file = RecordFile::new(name, self.seal(name), file);
-        Ok(Draft { writer: RecordWriter::new(self.clone(), file), volume: self.clone() })
+        let file = self.fuse.write("create", name, || self.disk.create(&draft_name(name), mode))?;
+        Ok(Draft { writer: RecordWriter::new(self.records(name, file)), volume: self.clone() })
     }
 
     /// Removes a file that is no longer needed. It may come back after a power loss.
     pub fn remove(&self, name: &str) -> Result<(), Error> {
-        self.write("remove", name, || match self.disk.remove(name) {
+        self.fuse.write("remove", name, || match self.disk.remove(name) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             outcome => outcome,
         })
@@ -123,7 +95,7 @@ impl Volume {
     }
 
     pub fn sync_names(&self) -> Result<(), Error> {
-        self.insist("sync", "the data folder", || self.disk.sync_names())
+        self.fuse.insist("sync", "the data folder", || self.disk.sync_names())
     }
 }
 
@@ -143,7 +115,7 @@ impl Draft {
         self.writer.sync()?;
         let (file, volume) = (self.writer.file(), &self.volume);
         let name = file.name();
-        volume.write("rename", name, || volume.disk.rename(&draft_name(name), name))?;
+        volume.fuse.write("rename", name, || volume.disk.rename(&draft_name(name), name))?;
         volume.sync_names()?;
         Ok(file.clone())
     }

@@ -61,7 +61,7 @@ impl VotingLog {
         for number in &numbers {
             let Some(file) = volume.open(&file_name(*number))? else { continue };
             let earlier = history.entries.len();
-            history.read(&volume, &file, Some(number) == numbers.last())?;
+            history.read(&file, Some(number) == numbers.last())?;
             let heights = history.entries[earlier..].iter().map(|entry| entry.keep_until);
             files.push_back(FileSummary { number: *number, keep_until: heights.max() });
         }
@@ -114,12 +114,12 @@ impl VotingLog {
 }
 
 impl VotingHistory {
-    fn read(&mut self, volume: &Volume, file: &RecordFile, is_last: bool) -> Result<(), Error> {
+    fn read(&mut self, file: &RecordFile, is_last: bool) -> Result<(), Error> {
         let bytes = file.read_all()?;
         let mut scan = Scan::of(file.seal(), &bytes);
         if is_last {
             // Even an untorn file is synced: after a kill it may be in the page cache alone.
-            file.cut(volume, scan.take_torn_tail().unwrap_or(bytes.len() as u64))?;
+            file.cut(scan.take_torn_tail().unwrap_or(bytes.len() as u64))?;
         }
         self.damaged += scan.gaps.len();
         for found in scan.records {

@@ -47,7 +47,7 @@ impl Log {
         let size_bytes = bytes.len() as u64;
         let sound_bytes = Scan::of(file.seal(), &bytes).take_torn_tail().unwrap_or(size_bytes);
         // Even an untorn file is synced: after a kill it may be in the page cache alone.
-        file.cut(&self.volume, sound_bytes)?;
+        file.cut(sound_bytes)?;
         Ok(size_bytes - sound_bytes)
     }
 

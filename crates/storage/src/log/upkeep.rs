@@ -38,9 +38,9 @@ impl Log {
         for locations in released.chunk_by(|one, other| one.segment == other.segment) {
             let Some(file) = self.segments.local(locations[0].segment)? else { continue };
             for location in locations {
-                file.discard_body(&self.volume, location.extent)?;
+                file.discard_body(location.extent)?;
             }
-            file.sync(&self.volume)?;
+            file.sync()?;
         }
         Ok(())
     }
