@@ -37,7 +37,7 @@ pub use error::NodeError;
 pub use hooks::{Hooks, Wrap};
 pub use memory::MemoryPlan;
 pub use node::Node;
-pub use process::run;
+pub use process::{allow_huge_pages, run};
 pub use setup::{
     AdminConfig, FileError, LogConfig, LogFormat, Network, NetworkPlan, NodeConfig, PeersConfig,
     Resources, Site, SnapshotsConfig, ValidatorKeys,

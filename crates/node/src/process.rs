@@ -11,8 +11,7 @@ use tracing_subscriber::EnvFilter;
 
 use crate::{Hooks, LogConfig, LogFormat, Node, NodeConfig, NodeError};
 
-/// Huge pages speed up a large ledger, but each thread's heap then grows by 2 MiB at a time, and
-/// clearing what it never uses takes seconds of a small share of a machine.
+/// Clearing the unused parts of huge pages takes seconds of a small share of a machine.
 const LEAST_CORES_FOR_HUGE_PAGES: f64 = 1.0;
 
 /// Runs a validator until SIGTERM or SIGINT, or until it fails. It blocks, and takes over the
@@ -20,12 +19,13 @@ const LEAST_CORES_FOR_HUGE_PAGES: f64 = 1.0;
 pub fn run(config: &NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
     start_logging(&config.log)?;
     allow_many_files();
-    if config.resources.planned_cores() < LEAST_CORES_FOR_HUGE_PAGES {
-        forgo_huge_pages();
-    }
-    // During recovery a signal simply kills, so that it never has to wait.
-    let listen = || Ok((signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?));
-    let (node, (mut terminate, mut interrupt)) = Node::start_with(config, hooks, listen)?;
+    allow_huge_pages(config.resources.planned_cores() >= LEAST_CORES_FOR_HUGE_PAGES);
+    let after_recovery = || {
+        allow_huge_pages(false);
+        // Until now a signal simply kills, so that it never has to wait.
+        Ok((signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?))
+    };
+    let (node, (mut terminate, mut interrupt)) = Node::start_with(config, hooks, after_recovery)?;
     tell_supervisor();
     let ending = node.run_until(async {
         tokio::select! {
@@ -76,9 +76,13 @@ fn allow_many_files() {
     }
 }
 
-fn forgo_huge_pages() {
+/// Decides whether the memory that this process touches from now on may come in huge pages.
+///
+/// They speed up a large ledger, which recovery loads. Later they do harm: every thread's heap grows
+/// by 2 MiB at a time, and a virtual machine can take a tenth of a second to find so much.
+pub fn allow_huge_pages(is_allowed: bool) {
     #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
-        tracing::debug!(%error, "cannot turn huge pages off");
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(!is_allowed) {
+        tracing::debug!(%error, is_allowed, "cannot decide about huge pages");
     }
 }

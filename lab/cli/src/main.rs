@@ -86,6 +86,8 @@ fn run(command: Command) -> Result<Verdict> {
 
 /// Runs a step with half of the cores at most: the validators need the others more.
 fn block_on<T>(step: impl Future<Output = Result<T>>) -> Result<T> {
+    // A relay or a generator that stalls for memory would be taken for a slow network.
+    tidewater_node::allow_huge_pages(false);
     let threads = std::thread::available_parallelism()?.get().div_ceil(2).max(2);
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
