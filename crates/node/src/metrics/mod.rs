@@ -12,7 +12,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tidewater_api::Reason;
-use tidewater_protocol::{Block, ValidatorIndex};
+use tidewater_protocol::{Block, BlockResults, Timestamp, ValidatorIndex};
 use tidewater_validator::Message;
 
 pub(crate) use self::readings::Readings;
@@ -129,9 +129,9 @@ impl Metrics {
         self.recent.on_stage(stage, duration);
     }
 
-    pub(crate) fn count_executed(&self, entries: u32) {
-        self.executed.inc_by(entries.into());
-        self.recent.on_executed(entries);
+    pub(crate) fn count_executed(&self, results: &BlockResults, now: Timestamp) {
+        self.executed.inc_by(results.entry_count.into());
+        self.recent.on_executed(results.entry_count, now.since(results.timestamp));
     }
 
     /// Does `work`, which has waited since `queued`.
@@ -165,8 +165,8 @@ impl Metrics {
         self.malformed.get_or_create(&[("peer", peer.0)]).inc();
     }
 
-    pub(crate) fn count_committed(&self, block: &Block) {
-        self.recent.on_committed(block);
+    pub(crate) fn count_committed(&self, block: &Block, now: Timestamp) {
+        self.recent.on_committed(block, now.since(block.timestamp()));
         self.proposed_blocks.get_or_create(&[("peer", block.header().proposer.0)]).inc();
         for header in block.certificates().iter().map(|certificate| &certificate.statement) {
             let author = [("peer", header.author.0)];

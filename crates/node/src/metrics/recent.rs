@@ -1,6 +1,7 @@
 //! The last few minutes, so that a console shows them at once and needs no Prometheus.
 //!
 //! It is written for each block, vote and sample, never for each transfer, and its size is bounded.
+//! A block counts in the second in which it was made, so catching up does not look like traffic.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -13,6 +14,8 @@ use tidewater_validator::Tip;
 use super::Stage;
 
 const SECONDS_KEPT: u64 = 180;
+/// The second that is running, and the one before it, whose blocks are still on their way.
+const SECONDS_UNFINISHED: u64 = 2;
 const BLOCKS_KEPT: usize = 24;
 
 pub(crate) struct Recent {
@@ -60,11 +63,11 @@ impl Default for Recent {
 }
 
 impl Recent {
-    /// A copy, without the second that is still running.
+    /// A copy, of the seconds that are finished.
     pub(crate) fn past(&self) -> Past {
         let mut past = self.past.lock().clone();
         past.second_at(self.started.elapsed());
-        past.seconds.pop_back();
+        past.seconds.truncate(past.seconds.len().saturating_sub(SECONDS_UNFINISHED as usize));
         past
     }
 
@@ -79,8 +82,10 @@ impl Recent {
         *slot(&mut self.reached.lock(), peer) = Some(tip);
     }
 
-    pub(super) fn on_executed(&self, entries: u32) {
-        self.note(|second| second.executed += u64::from(entries));
+    pub(super) fn on_executed(&self, entries: u32, age: Duration) {
+        if let Some(second) = self.past.lock().second_before(self.started.elapsed(), age) {
+            second.executed += u64::from(entries);
+        }
     }
 
     pub(super) fn on_receipt(&self, latency: Duration) {
@@ -94,7 +99,7 @@ impl Recent {
         });
     }
 
-    pub(super) fn on_committed(&self, block: &Block) {
+    pub(super) fn on_committed(&self, block: &Block, age: Duration) {
         let headers = block.certificates().iter().map(|certificate| &certificate.statement);
         let summary = BlockSummary {
             height: block.height(),
@@ -106,8 +111,10 @@ impl Recent {
         let mut past = self.past.lock();
         past.blocks.truncate(BLOCKS_KEPT - 1);
         past.blocks.push_front(summary);
-        let bytes = &mut past.second_at(self.started.elapsed()).committed_bytes;
-        headers.for_each(|header| *slot(bytes, header.author) += u64::from(header.size_bytes));
+        if let Some(second) = past.second_before(self.started.elapsed(), age) {
+            let bytes = &mut second.committed_bytes;
+            headers.for_each(|header| *slot(bytes, header.author) += u64::from(header.size_bytes));
+        }
     }
 
     fn note(&self, change: impl FnOnce(&mut Second)) {
@@ -120,9 +127,17 @@ impl Past {
     fn second_at(&mut self, uptime: Duration) -> &mut Second {
         let due = (uptime.as_secs() + 1).saturating_sub(self.seconds_begun);
         self.seconds_begun += due;
-        self.seconds.extend((0..due.min(SECONDS_KEPT + 1)).map(|_| Second::default()));
-        self.seconds.drain(..self.seconds.len().saturating_sub(SECONDS_KEPT as usize + 1));
+        let most = SECONDS_KEPT + SECONDS_UNFINISHED;
+        self.seconds.extend((0..due.min(most)).map(|_| Second::default()));
+        self.seconds.drain(..self.seconds.len().saturating_sub(most as usize));
         self.seconds.back_mut().expect("at least one second has begun")
+    }
+
+    /// The second that ran `age` before `uptime`, unless it is forgotten or before the start.
+    fn second_before(&mut self, uptime: Duration, age: Duration) -> Option<&mut Second> {
+        self.second_at(uptime);
+        let later_seconds = self.seconds_begun - 1 - uptime.checked_sub(age)?.as_secs();
+        self.seconds.iter_mut().nth_back(later_seconds as usize)
     }
 }
 
@@ -148,9 +163,22 @@ mod tests {
         }
         assert_eq!(executed(&past), [2, 0, 0, 1]);
 
-        past.second_at(Duration::from_secs(3 + SECONDS_KEPT));
-        assert_eq!((executed(&past)[0], past.seconds.len() as u64), (1, SECONDS_KEPT + 1));
+        let most = SECONDS_KEPT + SECONDS_UNFINISHED;
+        past.second_at(Duration::from_secs(2 + most));
+        assert_eq!((executed(&past)[0], past.seconds.len() as u64), (1, most));
         past.second_at(Duration::from_secs(1 << 40));
-        assert_eq!(executed(&past), [0; SECONDS_KEPT as usize + 1]);
+        assert_eq!(executed(&past), vec![0; most as usize]);
+    }
+
+    #[test]
+    fn a_backlog_counts_when_it_was_made_and_not_when_it_is_replayed() {
+        let mut past = Past::default();
+        for age_ms in [86_400_000, 3_600, 3_400, 1_600, 1_400, 600, 0] {
+            let (uptime, age) = (Duration::from_millis(3_500), Duration::from_millis(age_ms));
+            if let Some(second) = past.second_before(uptime, age) {
+                second.executed += 1;
+            }
+        }
+        assert_eq!(executed(&past), [1, 1, 2, 1]);
     }
 }

@@ -155,7 +155,7 @@ impl<'a> Core<'a> {
 
     fn on_committed(&self, block: &Block) {
         let Parts { identity, metrics, door, .. } = self.parts;
-        metrics.count_committed(block);
+        metrics.count_committed(block, self.parts.clock.now());
         let headers = block.certificates().iter().map(|certificate| &certificate.statement);
         let own = headers.filter(|header| header.author == identity.signer.index());
         if let Some(sealed_at) = own.map(|header| header.not_before).max() {

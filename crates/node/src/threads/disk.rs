@@ -65,7 +65,7 @@ pub(crate) fn execute(
         let (block, queued) = ready.recv().map_err(|_| Stop::Asked)?;
         if let Some(execution) = metrics.time_work("execute", queued, || executor.execute(block))? {
             if let Execution::Done(executed) = &execution {
-                metrics.count_executed(executed.results.entry_count);
+                metrics.count_executed(&executed.results, parts.clock.now());
             }
             mailboxes.tell_core(Input::Execution(execution), None);
         }
