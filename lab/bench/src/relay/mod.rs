@@ -9,6 +9,8 @@
 
 mod pipe;
 mod route;
+#[cfg(test)]
+mod tests;
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -41,10 +43,17 @@ struct Shared {
 }
 
 impl Shared {
+    fn new(layout: Layout) -> Arc<Self> {
+        let (announced, strikes, effects) = Default::default();
+        Arc::new(Self { layout, announced, strikes, effects })
+    }
+
     fn read_announcements(&self) -> Result<()> {
-        let mut ours = Strike::published(&self.layout)?;
-        ours.retain(|strike| !strike.from_outside);
-        *self.announced.lock() = ours;
+        // Locked first, so that an older reading cannot overwrite a newer one.
+        let mut announced = self.announced.lock();
+        *announced = Strike::published(&self.layout)?;
+        announced.retain(|strike| !strike.from_outside);
+        drop(announced);
         self.look_at_clock();
         Ok(())
     }
@@ -87,8 +96,7 @@ pub(crate) async fn first_loss(layout: &Layout) -> anyhow::Error {
 /// Relays all traffic to one process's share of the validators, from `first` on, for ever.
 pub async fn run(layout: Layout, first: u16) -> Result<()> {
     let validators = layout.everyone().skip(first.into()).take(VALIDATORS_PER_PROCESS);
-    let (announced, strikes, effects) = Default::default();
-    let shared = Arc::new(Shared { layout, announced, strikes, effects });
+    let shared = Shared::new(layout);
     shared.read_announcements()?;
     let mut tasks = JoinSet::new();
     for validator in validators {

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use socket2::{SockFilter, SockRef};
@@ -25,7 +25,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Carries one connection until either end closes it.
 pub(super) async fn connect(shared: Arc<Shared>, caller: TcpStream, route: Route, door: Door) {
     let delay = shared.layout.placement.one_way(route.caller.home(), route.callee);
-    let pipe = Pipe { shared, route, delay };
+    let pipe = Pipe { shared, route, delay, held_close: Once::new() };
     // Whatever goes wrong, the right answer is to close both ends.
     let _ = pipe.run(&caller, door).await;
 }
@@ -34,11 +34,14 @@ struct Pipe {
     shared: Arc<Shared>,
     route: Route,
     delay: Duration,
+    held_close: Once,
 }
 
 impl Pipe {
     async fn run(&self, caller: &TcpStream, door: Door) -> io::Result<()> {
-        timeout(CONNECT_TIMEOUT, self.open_both_ways("calls_held")).await?;
+        self.shared.look_at_clock();
+        self.count_hold(&Direction::BOTH, "calls_held");
+        timeout(CONNECT_TIMEOUT, self.open(&Direction::BOTH)).await?;
         let target = self.route.target(&self.shared.strikes.borrow());
         let target = target.ok_or(io::ErrorKind::HostUnreachable)?;
         // The round trip of TCP's handshake.
@@ -53,7 +56,8 @@ impl Pipe {
             _ = self.follow_strikes([caller, &callee], target) => {}
         }
         // The news that a connection has ended cannot cross a cut either.
-        self.open_both_ways("closes_held").await;
+        self.note_close();
+        self.open(&Direction::BOTH).await;
         Ok(())
     }
 
@@ -67,6 +71,8 @@ impl Pipe {
                 window.acquire_many(chunk.len() as u32).await.map_err(io::Error::other)?.forget();
                 queue.send((due, chunk)).await.map_err(io::Error::other)?;
             }
+            // The close may have to wait behind bytes that are held, until the strike is over.
+            self.note_close();
             io::Result::Ok(())
         };
         let give_out = async {
@@ -74,7 +80,8 @@ impl Pipe {
                 if due > Instant::now() {
                     sleep_until(due).await;
                 }
-                self.open(direction, "streams_held").await;
+                self.count_hold(&[direction], "streams_held");
+                self.open(&[direction]).await;
                 write(to, &chunk).await?;
                 window.add_permits(chunk.len());
             }
@@ -83,22 +90,34 @@ impl Pipe {
         tokio::try_join!(take_in, give_out).map(drop)
     }
 
-    /// Waits until bytes may pass, and counts the wait as an effect of the strike behind it.
-    async fn open(&self, direction: Direction, effect: &str) {
-        let held_by = self.route.held_by(direction, &self.shared.strikes.borrow());
-        if let Some(strike) = held_by {
-            self.shared.count(strike, effect, 1);
+    /// The strike that keeps bytes from passing in any of `directions`.
+    fn held_by(&self, directions: &[Direction]) -> Option<usize> {
+        let strikes = self.shared.strikes.borrow();
+        directions.iter().find_map(|&direction| self.route.held_by(direction, &strikes))
+    }
+
+    /// Waits until bytes may pass in all of `directions`.
+    async fn open(&self, directions: &[Direction]) {
+        if self.held_by(directions).is_some() {
             let mut strikes = self.shared.strikes.subscribe();
-            // The sender lives in `shared`, so the wait cannot fail.
-            let _ = strikes.wait_for(|now| self.route.held_by(direction, now).is_none()).await;
+            while self.held_by(directions).is_some() && strikes.changed().await.is_ok() {}
         }
     }
 
-    async fn open_both_ways(&self, effect: &str) {
-        // A power loss kills at once, and its closes come sooner than the next look at the strikes.
-        self.shared.look_at_clock();
-        self.open(Direction::ToCallee, effect).await;
-        self.open(Direction::ToCaller, effect).await;
+    fn count_hold(&self, directions: &[Direction], effect: &str) {
+        if let Some(strike) = self.held_by(directions) {
+            self.shared.count(strike, effect, 1);
+        }
+    }
+
+    /// A power loss is announced before it kills, but its closes can come sooner than the relay's
+    /// next look at the announcements.
+    fn note_close(&self) {
+        // If they cannot be read, the next regular look ends the relay.
+        let _ = self.shared.read_announcements();
+        if let Some(strike) = self.held_by(&Direction::BOTH) {
+            self.held_close.call_once(|| self.shared.count(strike, "closes_held", 1));
+        }
     }
 
     /// Keeps the packet loss up to date, and returns once the route leads elsewhere.

@@ -61,6 +61,10 @@ pub(super) enum Direction {
     ToCaller,
 }
 
+impl Direction {
+    pub const BOTH: [Self; 2] = [Self::ToCallee, Self::ToCaller];
+}
+
 impl Route {
     /// The strike that keeps bytes from passing, if there is one.
     pub fn held_by(self, direction: Direction, strikes: &[Strike]) -> Option<usize> {
@@ -121,7 +125,6 @@ impl Route {
 mod tests {
     use tidewater_scenario::{Fault, Who};
 
-    use super::Direction::{ToCallee, ToCaller};
     use super::*;
 
     fn strike(kind: FaultKind, victims: &[u16], one_way: bool) -> [Strike; 1] {
@@ -134,7 +137,7 @@ mod tests {
     }
 
     fn held(route: Route, strikes: &[Strike]) -> [bool; 2] {
-        [ToCallee, ToCaller].map(|direction| route.held_by(direction, strikes).is_some())
+        Direction::BOTH.map(|direction| route.held_by(direction, strikes).is_some())
     }
 
     #[test]
