@@ -142,7 +142,7 @@ impl Inquiry<'_> {
     fn candidate(&self, proposal: Proposal) -> Option<Verified<Proposal>> {
         let header = proposal.block.header();
         let share = Share { signer: header.proposer, signature: proposal.ticket? };
-        Signed { statement: Ticket(header.round), share }.check(self.committee).ok()?;
+        Signed { statement: Ticket(header.draw), share }.check(self.committee).ok()?;
         Standing::clone(&proposal.standing).verify(self.committee).ok()?;
         Some(Verified::assume(proposal))
     }

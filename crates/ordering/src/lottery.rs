@@ -2,22 +2,23 @@
 //!
 //! Everyone proposes. A BLS signature is unique, so nobody can choose a ticket,
 //! and nobody can foresee another's. Crashed and silent validators draw none.
+//! Liars can foresee their own, so draws are numbered by failed rounds and not by
+//! all rounds: a leader could close rounds until its friends' luck was due.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use tidewater_protocol::{
-    Block, BlockRef, Digest, Kind, Round, Signature, SignerSet, Statement, Threshold,
-    ValidatorIndex,
+    Block, BlockRef, Digest, Kind, Signature, SignerSet, Statement, Threshold, ValidatorIndex,
 };
 
 use crate::Proposal;
 
-/// What a validator signs to draw its lot for a recovery round. Like every
+/// What a validator signs to draw its lot: the number of the draw. Like every
 /// statement it names the network, which is fixed only after all keys are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
-pub struct Ticket(pub Round);
+pub struct Ticket(pub u64);
 
 impl Statement for Ticket {
     const KIND: Kind = Kind::Ticket;

@@ -20,6 +20,8 @@ const MAX_STRIKES: usize = 3;
 const STRIKES_IF_ALIVE: usize = 2;
 /// A successor that fails within this time was a bad choice.
 const PROBATION: Duration = Duration::from_secs(10);
+/// How long the last leader to fail is kept out of lotteries.
+const BAR: Duration = Duration::from_secs(10);
 /// How long failures are held against anyone.
 const MEMORY: Duration = Duration::from_secs(600);
 /// Reaches that differ by less than this and a tenth are as good as equal.
@@ -27,6 +29,7 @@ const REACH_TOLERANCE: Duration = Duration::from_millis(15);
 
 #[derive(Debug)]
 pub(crate) struct Succession {
+    can_spare_one: bool,
     failed_at: Vec<Option<Timestamp>>,
     bad_handovers: VecDeque<Timestamp>,
     recovered_at: Timestamp,
@@ -41,6 +44,7 @@ pub(crate) type Contender = (ValidatorIndex, Duration);
 impl Succession {
     pub fn new(committee: &Committee, now: Timestamp) -> Self {
         Self {
+            can_spare_one: committee.max_faulty() > 0,
             failed_at: vec![None; committee.size()],
             bad_handovers: VecDeque::new(),
             recovered_at: now,
@@ -64,6 +68,13 @@ impl Succession {
             self.bad_handovers.push_front(now);
             self.bad_handovers.truncate(MAX_STRIKES);
         }
+    }
+
+    /// L5: the last leader to fail may not win the lead back. Only one is barred, since it may
+    /// be honest, and the liars must stay within a third of those who are left.
+    pub fn is_barred(&self, validator: ValidatorIndex, now: Timestamp) -> bool {
+        let is_it = |(leader, then)| leader == validator && now.since(then) < BAR;
+        self.can_spare_one && self.last_deposed.is_some_and(is_it)
     }
 
     /// When the present leader took the lead.

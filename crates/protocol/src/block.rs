@@ -60,6 +60,8 @@ pub struct BlockHeader {
     pub proposer: ValidatorIndex,
     /// If this block closes its round, who leads the next.
     pub successor: Option<ValidatorIndex>,
+    /// The number of the last lottery for a leader on its chain. Closing a round leaves it as it is.
+    pub draw: u64,
 }
 
 /// Certificates in the order in which their batches execute.
@@ -120,6 +122,7 @@ impl Block {
             timestamp: self.header.timestamp,
             next_proposer: self.header.successor.unwrap_or(self.header.proposer),
             closes_round: self.header.successor.is_some(),
+            draw: self.header.draw,
         }
     }
 }
@@ -152,6 +155,8 @@ pub struct Vote {
     pub next_proposer: ValidatorIndex,
     /// Whether its child belongs to the next round.
     pub closes_round: bool,
+    /// Its [draw](BlockHeader::draw).
+    pub draw: u64,
 }
 
 impl Vote {
@@ -162,12 +167,18 @@ impl Vote {
             timestamp: Timestamp(0),
             next_proposer: ValidatorIndex(0),
             closes_round: true,
+            draw: 0,
         }
     }
 
     /// The round of the block's child, unless that round times out.
     pub fn next_round(&self) -> Round {
         self.block.round + u64::from(self.closes_round)
+    }
+
+    /// The draw of a child that opens `round` after a timeout: one more for each round since.
+    pub fn draw_in(&self, round: Round) -> u64 {
+        self.draw.saturating_add(round.0.saturating_sub(self.block.round.0))
     }
 }
 

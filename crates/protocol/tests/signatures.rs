@@ -11,7 +11,13 @@ fn block(tag: u8) -> BlockRef {
 }
 
 fn vote(block: BlockRef) -> Vote {
-    Vote { block, timestamp: Timestamp(5), next_proposer: ValidatorIndex(1), closes_round: false }
+    Vote {
+        block,
+        timestamp: Timestamp(5),
+        next_proposer: ValidatorIndex(1),
+        closes_round: false,
+        draw: 0,
+    }
 }
 
 fn validators<const N: usize>(indices: [u16; N]) -> [ValidatorIndex; N] {

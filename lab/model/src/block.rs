@@ -58,6 +58,7 @@ impl Block {
             timestamp: Timestamp(0),
             next_proposer: ValidatorIndex(0),
             closes_round: self.closes_round(),
+            draw: 0,
         }
     }
 }

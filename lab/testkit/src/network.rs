@@ -186,6 +186,7 @@ impl TestNetwork {
             timestamp,
             proposer: ValidatorIndex(0),
             successor: Some(ValidatorIndex(0)),
+            draw: 0,
         };
         let certify = |batch: &Batch| self.certify(*batch.header()).into_inner();
         Arc::new(Block::new(header, batches.iter().map(certify).collect()))

@@ -52,6 +52,7 @@ impl Ordering {
             timestamp,
             proposer: self.me,
             successor: self.successor(is_closing_due),
+            draw: tip.draw,
         };
         self.propose(Arc::new(Block::new(header, certificates)));
     }

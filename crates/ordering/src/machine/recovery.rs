@@ -39,8 +39,8 @@ impl Ordering {
         None
     }
 
-    /// L6: a liar that could close rounds at once would pick the number of the next recovery round,
-    /// and so the best of several tickets. An ordinary round may close at any time.
+    /// L6: a winner that could close its round at once would escape the bar on the deposed, and
+    /// could choose between two draws each time. An ordinary round may close at any time.
     pub(super) fn recovery_closes_from(&self) -> Timestamp {
         let recovery = self.turn.recovery.as_ref();
         recovery.map_or(Timestamp(0), |recovery| recovery.began_at + SHORTEST_RECOVERY)
@@ -59,13 +59,23 @@ impl Ordering {
         };
         let closes_at = recovery.began_at + self.timing.recovery_window();
         // A validator that lacks blocks can vote for a candidate, but could not go on to lead.
-        if !recovery.lottery.entered().contains(self.me) && self.follow(self.tip().block).is_ok() {
+        if !recovery.lottery.entered().contains(self.me)
+            && !self.succession.is_barred(self.me, self.now)
+            && self.follow(self.tip().block).is_ok()
+        {
             self.stand_as_candidate();
         }
-        let entered = self.turn.recovery.as_ref().map_or(0, |it| it.lottery.entered().len());
-        if entered == self.committee.size() || self.is_due(closes_at) {
+        if self.have_all_entered() || self.is_due(closes_at) {
             self.check_best_candidate();
         }
+    }
+
+    fn have_all_entered(&self) -> bool {
+        let Some(recovery) = &self.turn.recovery else { return false };
+        self.committee.members().all(|validator| {
+            recovery.lottery.entered().contains(validator)
+                || self.succession.is_barred(validator, self.now)
+        })
     }
 
     fn stand_as_candidate(&mut self) {
@@ -77,11 +87,12 @@ impl Ordering {
             timestamp: self.timestamp_after(&parent),
             proposer: self.me,
             successor: None,
+            draw: parent.draw_in(self.turn.round),
         };
         let proposal = Proposal {
             block: Arc::new(Block::new(header, Vec::new())),
             standing: self.safety.standing().clone(),
-            ticket: Some(self.safety.ticket()),
+            ticket: Some(self.safety.ticket(header.draw)),
         };
         self.send(Recipients::All, Message::Proposal(proposal.clone()));
         self.enter_candidate(proposal);
@@ -107,9 +118,11 @@ impl Ordering {
         block.is_child_of(&parent.block)
             && block.certificates().is_empty()
             && block.header().successor.is_none()
+            && block.header().draw == parent.draw_in(self.turn.round)
             && block.timestamp() > parent.timestamp
             && self.earliest_vote_for(block) <= self.now
             && !self.suspects.banned().contains(block.header().proposer)
+            && !self.succession.is_barred(block.header().proposer, self.now)
     }
 
     pub(super) fn on_candidate_checked(

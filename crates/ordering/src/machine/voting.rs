@@ -65,6 +65,7 @@ impl Ordering {
         let header = block.header();
         let mut named = BTreeSet::new();
         header.proposer == parent.next_proposer
+            && header.draw == parent.draw
             && header.timestamp > parent.timestamp
             && header.successor.is_none_or(|successor| self.committee.contains(successor))
             && block.certificates().iter().all(|certificate| {

@@ -205,8 +205,8 @@ impl Safety {
     }
 
     /// A ticket promises nothing, so it needs no record.
-    pub fn ticket(&self) -> Signature {
-        self.signer.share(&self.committee, &Ticket(self.standing.round())).signature
+    pub fn ticket(&self, draw: u64) -> Signature {
+        self.signer.share(&self.committee, &Ticket(draw)).signature
     }
 
     fn hold(&mut self, pledge: Pledge, block: Option<Arc<Block>>, now: Timestamp) -> VotingRecord {

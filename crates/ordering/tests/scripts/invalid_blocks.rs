@@ -161,6 +161,7 @@ fn l6_a_recovery_round_cannot_be_closed_before_a_commit() {
             timestamp: network.now,
             proposer: ValidatorIndex(winner),
             successor,
+            draw: parent.draw,
         };
         count_votes(&mut network, Block::new(header, Vec::new())) > 0
     };

@@ -219,6 +219,7 @@ fn close_round_before(network: &mut Network, liar: u16, last: Round) {
             timestamp: network.now,
             proposer,
             successor: Some(proposer),
+            draw: parent.draw,
         };
         let block = Arc::new(Block::new(header, Vec::new()));
         for to in (0..4).filter(|&to| to != liar) {

@@ -144,6 +144,7 @@ fn false_proof(agent: &mut Agent, parent: &Block) -> Message {
         timestamp: agent.now,
         proposer: agent.me(),
         successor: Some(agent.me()),
+        draw: parent.header().draw,
     };
     let block = Arc::new(Block::new(header, Vec::new()));
     let proof = counterfeit(agent, protocol::CommitVote(block.reference()));
