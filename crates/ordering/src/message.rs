@@ -41,6 +41,8 @@ pub enum Message {
     Standing(Arc<Standing>),
     /// Certificates that wait for a block.
     Certificates(Vec<Certificate>),
+    /// A new certificate for everyone to watch, since the leader has left out another.
+    Waiting(Certificate),
     /// Asks for a [`Pong`], and says when by the sender's clock.
     Ping(Timestamp),
     /// Answers a ping.
@@ -126,6 +128,7 @@ impl Message {
             Self::Timeout { .. } => "timeout",
             Self::Standing(_) => "standing",
             Self::Certificates(_) => "certificates",
+            Self::Waiting(_) => "waiting",
             Self::Ping(_) => "ping",
             Self::Pong(_) => "pong",
             Self::Fetch(_) => "fetch-blocks",

@@ -58,14 +58,9 @@ impl Ordering {
         if round == self.turn.round {
             self.turn.complaints.insert(from, self.now);
         }
-        // An honest peer complains more often than this, so one that is passed over comes again.
-        let pause = self.timing.config().patience * 3 / 4;
-        let taken_at = self.overdue_taken_at.get(&from);
-        if let Some(certificate) = overdue
-            && taken_at.is_none_or(|&then| self.now.since(then) >= pause)
-        {
-            self.overdue_taken_at.insert(from, self.now);
-            self.intake.push_overdue(from, certificate);
+        if let Some(certificate) = overdue {
+            self.witnessing.left_out_at = Some(self.now);
+            self.witness(from, certificate);
         }
     }
 
@@ -134,30 +129,6 @@ impl Ordering {
         self.is_due(since + 2 * self.ping_interval() + patience)
     }
 
-    /// A leader whose blocks wait for votes may be late, with them or with what comes after them,
-    /// through no fault of its own. `passed_at` is when it got its oldest waiting certificate.
-    fn patience_with_leader(&mut self, passed_at: Option<Timestamp>) -> Duration {
-        let (usual, longer) = (self.timing.patience(), self.timing.patience_with_voters());
-        if usual > self.timing.patience_with_the_gone() && self.is_leader_gone() {
-            return self.timing.patience_with_the_gone();
-        }
-        let Some(&(_, voted_at)) = self.turn.awaiting_commit.front() else { return usual };
-        let late_at = voted_at.min(passed_at.unwrap_or(voted_at)) + usual;
-        if longer == usual || !self.is_due(late_at) {
-            return usual;
-        }
-        let borne_until = self.overtime.claim(self.now, longer - usual);
-        if self.is_due(borne_until) { usual } else { longer }
-    }
-
-    /// Whether the leader has stopped both proposing and answering pings, while a quorum answers.
-    fn is_leader_gone(&self) -> bool {
-        let is_silent = |leader| leader != self.me && !self.survey.is_live(leader, self.now);
-        self.now.since(self.turn.progressed_at) > self.timing.patience_with_the_gone()
-            && self.turn.leader.is_some_and(is_silent)
-            && self.survey.reach(self.now).is_some()
-    }
-
     /// When a block that we voted for should be final, or else when the next should have come.
     fn stall_deadline(&self, patience: Duration) -> Timestamp {
         let Turn { progressed_at, led_since, .. } = self.turn;
@@ -200,6 +171,7 @@ impl Ordering {
             self.turn.complaints.insert(self.me, self.now);
             self.wake_after(interval);
             if overdue.is_some() {
+                self.witnessing.left_out_at = Some(self.now);
                 self.pool.pass_again();
             }
             self.send(Recipients::All, Message::Complaint { round: self.turn.round, overdue });

@@ -32,7 +32,10 @@ impl Ordering {
         certificate: Verified<Certificate>,
         actions: &mut Vec<Action>,
     ) {
-        self.step_and_advance(now, actions, |this| this.add_to_pool(certificate));
+        self.step_and_advance(now, actions, |this| {
+            this.call_witnesses(&certificate);
+            this.add_to_pool(certificate);
+        });
     }
 
     /// Takes the outcome of an [`Action::Run`].
@@ -110,6 +113,7 @@ impl Ordering {
             }
             Message::Standing(standing) => self.on_standing(from, standing),
             Message::Certificates(certificates) => self.intake.push(from, certificates),
+            Message::Waiting(certificate) => self.witness(from, certificate),
             Message::Pong(pong) => self.on_pong(from, pong),
             Message::Blocks(blocks) => self.on_fetched(blocks),
         }

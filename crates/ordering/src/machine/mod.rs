@@ -13,11 +13,13 @@ mod fetching;
 mod greeting;
 mod inputs;
 mod leading;
+mod patience;
 mod proofs;
 mod proposals;
 mod recovery;
 mod rounds;
 mod voting;
+mod witnessing;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -68,8 +70,7 @@ pub struct Ordering {
     /// Who the waiting certificates were last passed to.
     collector: Option<ValidatorIndex>,
     intake: Intake,
-    /// When a certificate was last taken from each peer's complaints.
-    overdue_taken_at: BTreeMap<ValidatorIndex, Timestamp>,
+    witnessing: witnessing::Witnessing,
     /// Proposals that cannot be placed until the proofs beside them are verified.
     early: BTreeMap<ValidatorIndex, VecDeque<Proposal>>,
     /// How many jobs are verifying certificates of the leader's blocks.
@@ -128,7 +129,7 @@ impl Ordering {
             pool: Pool::new(max_backlog),
             collector: None,
             intake: Intake::new(max_backlog),
-            overdue_taken_at: BTreeMap::new(),
+            witnessing: witnessing::Witnessing::default(),
             early: BTreeMap::new(),
             running_parts: 0,
             claims: Claims::default(),

@@ -26,6 +26,8 @@ pub(super) struct Turn {
     pub progressed_at: Timestamp,
     /// The heights voted for and not yet proven final, and when.
     pub awaiting_commit: VecDeque<(Height, Timestamp)>,
+    /// When one of them was last overdue.
+    pub held_up_at: Option<Timestamp>,
     /// Whether some of this validator's votes have gone to the leader alone.
     pub has_entrusted: bool,
     /// When each validator last complained.
@@ -52,6 +54,7 @@ impl Turn {
             slots: BTreeMap::new(),
             progressed_at: now,
             awaiting_commit: VecDeque::new(),
+            held_up_at: None,
             has_entrusted: false,
             complaints: BTreeMap::new(),
             deserted_since: None,

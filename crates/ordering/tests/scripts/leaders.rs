@@ -64,6 +64,7 @@ fn censor(network: &mut Network, censors: Vec<u16>, victim: u16) {
         _ if !censors.contains(&letter.to) => {}
         Message::Certificates(all) => all.retain(|it| it.statement.author.0 != victim),
         Message::Complaint { overdue, .. } => *overdue = None,
+        Message::Waiting(waiting) => letter.is_lost = waiting.statement.author.0 == victim,
         _ => {}
     });
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tidewater_dissemination::Message::{HandOff, Push, Shares};
-use tidewater_ordering::Message::{Certificates, Complaint};
+use tidewater_ordering::Message::{Certificates, Complaint, Waiting};
 use tidewater_protocol::{BatchDigest, SignerSet, ValidatorIndex};
 use tidewater_scenario::FaultKind::Censor as KIND;
 use tidewater_validator::Message;
@@ -56,7 +56,7 @@ impl Tactic for Censor {
                 (certificates.len()..before)
                     .for_each(|_| agent.count(KIND, "certificates dropped"));
             }
-            Message::Ordering(Complaint { .. }) => return Heed::Swallow,
+            Message::Ordering(Complaint { .. } | Waiting(_)) => return Heed::Swallow,
             _ => {}
         }
         Heed::Pass

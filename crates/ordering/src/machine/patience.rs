@@ -1,0 +1,44 @@
+//! How long this leader is waited for: as usual, longer with an excuse, or less once it is gone (L4).
+
+use std::time::Duration;
+
+use tidewater_protocol::Timestamp;
+
+use super::Ordering;
+
+impl Ordering {
+    /// `passed_at` is when the leader got its oldest waiting certificate.
+    pub(super) fn patience_with_leader(&mut self, passed_at: Option<Timestamp>) -> Duration {
+        let (usual, longer) = (self.timing.patience(), self.timing.patience_with_voters());
+        if usual > self.timing.patience_with_the_gone() && self.is_leader_gone() {
+            return self.timing.patience_with_the_gone();
+        }
+        if longer == usual || !self.is_late_with_excuse(passed_at, usual) {
+            return usual;
+        }
+        let borne_until = self.overtime.claim(self.now, longer - usual);
+        if self.is_due(borne_until) { usual } else { longer }
+    }
+
+    /// A late commit may be the voters' fault, and so may a certificate that waited behind it.
+    /// The backlog that a recovery leaves is not the winner's fault either. Any other certificate
+    /// is the leader's own affair, however few voters there are.
+    fn is_late_with_excuse(&mut self, passed_at: Option<Timestamp>, usual: Duration) -> bool {
+        let Some(&(_, voted_at)) = self.turn.awaiting_commit.front() else { return false };
+        if self.is_due(voted_at + usual) {
+            self.turn.held_up_at = Some(self.now);
+            return true;
+        }
+        let won_at = self.turn.recovery.as_ref().and(self.turn.led_since);
+        let excused_until = self.turn.held_up_at.max(won_at.map(|won_at| won_at + usual));
+        passed_at.is_some_and(|since| Some(since) <= excused_until && self.is_due(since + usual))
+    }
+
+    /// Whether the leader has stopped both proposing and answering pings, while a quorum answers.
+    fn is_leader_gone(&mut self) -> bool {
+        let is_silent = |leader| leader != self.me && !self.survey.is_live(leader, self.now);
+        self.turn.leader.is_some_and(is_silent)
+            && self.is_due(self.turn.progressed_at + self.timing.patience_with_the_gone())
+            && self.survey.reach(self.now).is_some()
+    }
+}
