@@ -34,6 +34,7 @@ pub(crate) enum Task {
     BlockPart { from: ValidatorIndex, slot: u64, certificates: Vec<Certificate> },
     Certificates(Vec<(ValidatorIndex, Certificate)>),
     DoubleVote(DoubleVote),
+    Probe,
 }
 
 #[derive(Clone, Debug)]
@@ -46,6 +47,7 @@ pub(crate) enum Finding {
     BlockPart { slot: u64, is_sound: bool },
     Certificates { sound: Vec<Verified<Certificate>>, forged: Vec<BatchKey> },
     DoubleVote(ValidatorIndex, Option<Verified<DoubleVote>>),
+    Probe,
 }
 
 impl Job {
@@ -59,6 +61,7 @@ impl Job {
     /// How many signatures it verifies if nobody has lied: a measure of its cost.
     pub fn signature_checks(&self) -> usize {
         match &*self.task {
+            Task::Probe => 0,
             Task::Votes { .. } | Task::CommitVotes { .. } | Task::Standing { .. } => 1,
             Task::Timeouts { .. } | Task::DoubleVote(_) => 2,
             Task::Candidates { .. } => 4,
@@ -102,6 +105,7 @@ impl Inquiry<'_> {
                 Finding::BlockPart { slot, is_sound: self.or_blame(from, checked).is_some() }
             }
             Task::Certificates(offers) => self.certificates(offers),
+            Task::Probe => Finding::Probe,
             Task::DoubleVote(votes) => {
                 let culprit = votes.culprit();
                 Finding::DoubleVote(culprit, self.or_blame(culprit, votes.verify(committee).ok()))

@@ -29,6 +29,7 @@ mod config;
 mod evidence;
 mod intake;
 mod job;
+mod lag;
 mod lottery;
 mod machine;
 mod message;

@@ -6,9 +6,10 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Committee, Pace};
+use tidewater_protocol::{Committee, Pace, Timestamp};
 
 use crate::Config;
+use crate::lag::Lag;
 
 /// No wait grows beyond this many times its configured length. Waits are worked out afresh at
 /// every step, so one that was long for a starved machine shrinks as the machine recovers.
@@ -18,7 +19,6 @@ const MAX_BACKOFF: u32 = 8;
 /// Liars can spoil some rounds in a row, so only a longer run suggests that waits are too short.
 /// Those that failed while the network was unstable count too, and longer waits help the liars.
 const ROUNDS_BEFORE_BACKOFF: u32 = 12;
-const MAX_LAG_OVER_LAST_SYNC: u32 = 8;
 /// A stall is over when the round trip to a quorum has fallen to this part of its worst, and by
 /// more than the noise of a local network.
 const RELIEF_FACTOR: u32 = 2;
@@ -53,8 +53,8 @@ pub(crate) struct Timing {
     reach: Duration,
     /// The longest reach since rounds began to fail.
     worst_reach: Duration,
-    job_lag: Duration,
-    sync_lag: Duration,
+    job_lag: Lag,
+    sync_lag: Lag,
     rounds_without_commit: u32,
 }
 
@@ -69,8 +69,8 @@ impl Timing {
             unrest: 0,
             reach: Duration::ZERO,
             worst_reach: Duration::ZERO,
-            job_lag: Duration::ZERO,
-            sync_lag: Duration::ZERO,
+            job_lag: Lag::default(),
+            sync_lag: Lag::default(),
             rounds_without_commit: 0,
         }
     }
@@ -129,14 +129,21 @@ impl Timing {
         }
     }
 
-    pub fn on_job_done(&mut self, took: Duration) {
-        self.job_lag = self.blend(self.job_lag, took);
+    pub fn on_job_done(&mut self, issued_at: Timestamp, now: Timestamp) {
+        self.job_lag.note(issued_at, now);
+    }
+
+    /// From when a job must be run only to be timed, if old jobs are stretching the waits.
+    pub fn probe_at(&self) -> Timestamp {
+        let is_stretching = self.job_lag.average() * 4 > self.config.patience;
+        if is_stretching { self.job_lag.stale_at() } else { Timestamp::NEVER }
     }
 
     /// One quick sync shows that a stall is over. A recovery round has only one sync to learn
     /// from, and a validator that waits longer than the others' rounds last never votes in any.
-    pub fn on_sync_done(&mut self, took: Duration) {
-        self.sync_lag = self.blend(self.sync_lag, took).min(took * MAX_LAG_OVER_LAST_SYNC);
+    pub fn on_sync_done(&mut self, signed_at: Timestamp, now: Timestamp) {
+        self.sync_lag.note(signed_at, now);
+        self.sync_lag.cap_by(now.since(signed_at));
     }
 
     /// The count comes from proofs and not from memory, so that a validator that has just
@@ -154,14 +161,9 @@ impl Timing {
         (self.rounds_without_commit, self.worst_reach) = Default::default();
     }
 
-    /// A moving average that one long pause cannot throw far.
-    fn blend(&self, average: Duration, sample: Duration) -> Duration {
-        (average * 7 + sample.min(self.config.patience * 2)) / 8
-    }
-
     /// About how long it takes to get something checked, synced and signed by a quorum.
     pub fn step(&self) -> Duration {
-        self.reach + self.job_lag * 2 + self.sync_lag
+        self.reach + self.job_lag.average() * 2 + self.sync_lag.average()
     }
 
     /// The least time between a leader's blocks.
@@ -216,7 +218,7 @@ impl Timing {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_testkit::TestNetwork;
+    use tidewater_testkit::{START, TestNetwork};
 
     use super::*;
 
@@ -248,9 +250,10 @@ mod tests {
     fn the_waits_are_back_to_normal_as_soon_as_the_disk_is() {
         let config = Config::default();
         let mut timing = Timing::new(config, &TestNetwork::new(4).committee);
-        (0..20).for_each(|_| timing.on_sync_done(Duration::from_secs(3)));
+        let after = |seconds| START + Duration::from_secs(seconds);
+        (0..20).for_each(|sync| timing.on_sync_done(after(3 * sync), after(3 * sync + 3)));
         assert!(timing.recovery_window() > config.recovery_window * 3);
-        timing.on_sync_done(Duration::from_millis(5));
+        timing.on_sync_done(after(60), after(60) + Duration::from_millis(5));
         assert_eq!(timing.recovery_window(), config.recovery_window);
     }
 }

@@ -41,7 +41,7 @@ impl Ordering {
     /// Takes the outcome of an [`Action::Run`].
     pub fn on_outcome(&mut self, now: Timestamp, outcome: Outcome, actions: &mut Vec<Action>) {
         self.step_and_advance(now, actions, |this| {
-            this.timing.on_job_done(now.since(outcome.issued_at));
+            this.timing.on_job_done(outcome.issued_at, now);
             outcome.liars.iter().for_each(|liar| this.suspect(liar));
             this.on_finding(*outcome.finding);
         });
@@ -51,7 +51,7 @@ impl Ordering {
     pub fn on_persisted(&mut self, now: Timestamp, sequence: u64, actions: &mut Vec<Action>) {
         self.step_and_advance(now, actions, |this| {
             while let Some(held) = this.safety.release(sequence) {
-                this.timing.on_sync_done(now.since(held.signed_at));
+                this.timing.on_sync_done(held.signed_at, now);
                 this.publish(held.pledge);
             }
         });
@@ -129,6 +129,7 @@ impl Ordering {
             Finding::Candidate(round, candidate) => self.on_candidate_checked(round, candidate),
             Finding::BlockPart { slot, is_sound } => self.on_part_checked(slot, is_sound),
             Finding::Certificates { sound, forged } => self.on_certificates_checked(sound, &forged),
+            Finding::Probe => self.is_probing = false,
             Finding::DoubleVote(culprit, evidence) => {
                 self.on_double_vote_checked(culprit, evidence)
             }

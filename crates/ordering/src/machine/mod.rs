@@ -81,6 +81,7 @@ pub struct Ordering {
     greeting: Greeting,
     survey: Survey,
     timing: Timing,
+    is_probing: bool,
     overtime: Overtime,
     succession: Succession,
     suspects: Suspects,
@@ -137,6 +138,7 @@ impl Ordering {
             greeting: Greeting::new(now),
             survey: Survey::new(&committee),
             timing: Timing::new(config, &committee),
+            is_probing: false,
             overtime: Overtime::default(),
             succession: Succession::new(&committee, now),
             suspects: Suspects::default(),
@@ -223,6 +225,7 @@ impl Ordering {
         self.pass_certificates();
         self.check_certificates();
         self.reclaim_votes();
+        self.probe();
         self.watch_leader();
         self.count_timeouts();
         self.fetch();

@@ -5,8 +5,18 @@ use std::time::Duration;
 use tidewater_protocol::Timestamp;
 
 use super::Ordering;
+use crate::job::Task;
 
 impl Ordering {
+    /// With the leader silent there is nothing to check, and so nothing to show that the machine
+    /// is no longer slow. An empty job does.
+    pub(super) fn probe(&mut self) {
+        if !self.is_probing && self.is_due(self.timing.probe_at()) {
+            self.is_probing = true;
+            self.run(Task::Probe);
+        }
+    }
+
     /// `passed_at` is when the leader got its oldest waiting certificate.
     pub(super) fn patience_with_leader(&mut self, passed_at: Option<Timestamp>) -> Duration {
         let (usual, longer) = (self.timing.patience(), self.timing.patience_with_voters());

@@ -1,9 +1,6 @@
 //! Leaders that die, drag or censor, and honest ones that only look as if they did.
 
-use std::sync::Arc;
-
-use tidewater_ordering::{Message, Proposal};
-use tidewater_protocol::{Block, BlockHeader, Round, ValidatorIndex};
+use tidewater_ordering::Message;
 
 use crate::network::{Network, ms};
 
@@ -195,90 +192,4 @@ fn l3_after_a_leader_has_failed_alive_the_next_one_does_not_try_its_friends() {
     });
     network.run(ms(30_000));
     assert_eq!(network.failed_rounds(), failed_rounds + 1);
-}
-
-fn just_recovered() -> Network {
-    let mut network = Network::local(4);
-    let round = network.machine(0).status().round;
-    (0..2).for_each(|from| {
-        network.inject_everywhere(from, Message::Complaint { round, overdue: None });
-    });
-    network.run(ms(100));
-    network
-}
-
-/// Has `liar`, if it leads a round before `last`, close that with an empty block and stay on.
-fn close_round_before(network: &mut Network, liar: u16, last: Round) {
-    let standing = network.standing((liar + 1) % 4);
-    let (round, proposer) = (standing.round(), ValidatorIndex(liar));
-    let parent = standing.certified.as_ref().unwrap().statement;
-    if parent.next_proposer == proposer && parent.next_round() == round && round < last {
-        let header = BlockHeader {
-            round,
-            height: parent.block.height.next(),
-            parent: parent.block.digest,
-            timestamp: network.now,
-            proposer,
-            successor: Some(proposer),
-            draw: parent.draw,
-        };
-        let block = Arc::new(Block::new(header, Vec::new()));
-        for to in (0..4).filter(|&to| to != liar) {
-            let (block, standing) = (block.clone(), standing.clone());
-            network.inject(liar, to, Message::Proposal(Proposal { block, standing, ticket: None }));
-        }
-    }
-}
-
-/// A leader picks the number of the next recovery round, so that number must not settle who wins.
-#[test]
-fn l5_a_liar_cannot_win_every_recovery_by_closing_rounds_until_its_turn_comes_again() {
-    let mut network = just_recovered();
-    let (liar, won) = (network.leader(), network.machine(0).status().round);
-    network.meddle(move |letter| {
-        letter.is_lost = letter.from == liar
-            && match &letter.message {
-                Message::Proposal(proposal) => proposal.ticket.is_none(),
-                message => matches!(message, Message::Vote(_) | Message::CommitVote(_)),
-            };
-    });
-    let (batch, began) = (network.offer((liar + 1) % 4), network.now);
-    while !network.is_ordered(&batch) {
-        let round = network.machine((liar + 1) % 4).status().round;
-        assert!(network.now.since(began) < ms(10_000), "{} failed", network.failed_rounds());
-        close_round_before(&mut network, liar, round + (3 - (round.0 - won.0) % 4));
-        network.run(ms(50));
-    }
-}
-
-#[test]
-fn l6_the_winner_of_a_recovery_cannot_close_its_round_at_once() {
-    let mut network = just_recovered();
-    let (liar, won) = (network.leader(), network.machine(0).status().round);
-    close_round_before(&mut network, liar, won + 3);
-    network.run(ms(500));
-    assert_eq!(network.machine((liar + 1) % 4).status().round, won);
-}
-
-#[test]
-fn p6_a_leader_that_dies_as_a_starvation_ends_is_not_waited_for_as_if_it_went_on() {
-    let mut network = Network::local(10);
-    network.nodes.iter_mut().for_each(|node| node.slowness = ms(1_450));
-    network.load(&network.everyone(), ms(90_000));
-    network.nodes.iter_mut().for_each(|node| node.slowness = ms(0));
-    network.leaders()[..3].iter().for_each(|&leader| network.crash(leader));
-    network.order_within(ms(6_500), network.running()[0]);
-}
-
-#[test]
-fn l4_a_slow_leader_whose_pongs_are_lost_is_not_taken_for_gone() {
-    let mut network = Network::worldwide(10);
-    network.nodes.iter_mut().for_each(|node| node.slowness = ms(1_200));
-    network.load(&network.everyone(), ms(60_000));
-    let (leader, failed_rounds) = (network.leader(), network.failed_rounds());
-    network.meddle(move |letter| {
-        letter.is_lost = letter.from == leader && matches!(letter.message, Message::Pong(_));
-    });
-    network.load(&network.everyone(), ms(15_000));
-    assert_eq!(network.failed_rounds(), failed_rounds);
 }

@@ -32,6 +32,15 @@ impl Network {
         self.now = end;
     }
 
+    /// Stops every validator for a while. All that fell due meanwhile happens as they thaw.
+    pub fn freeze(&mut self, duration: Duration) {
+        self.now = self.now + duration;
+        for ((at, _), event) in std::mem::take(&mut self.events) {
+            self.counter += 1;
+            self.events.insert((at.max(self.now), self.counter), event);
+        }
+    }
+
     pub(super) fn schedule(&mut self, delay: Duration, index: u16, event: Event) {
         self.counter += 1;
         self.events.insert((self.now + delay, self.counter), (index, self.node(index).life, event));

@@ -1,0 +1,87 @@
+//! How long this validator's own checks or syncs take: a moving average that one pause cannot
+//! throw far, and that does not outlast the slowness which it measured.
+
+use std::time::Duration;
+
+use tidewater_protocol::Timestamp;
+
+/// A sample makes this part of the average, and a telling one caps it at this many times itself.
+const WEIGHT: u32 = 8;
+const LONGEST_SAMPLE: Duration = Duration::from_millis(1_500);
+/// Shorter samples cannot stretch a wait much, however many there are.
+const PAUSE: Duration = Duration::from_millis(300);
+/// A machine that is slow but at work finishes something more often than this.
+const STALE_AFTER: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Default)]
+pub(crate) struct Lag {
+    average: Duration,
+    sampled_at: Timestamp,
+    /// When the last long sample that counted ended.
+    paused_until: Timestamp,
+}
+
+impl Lag {
+    pub fn average(&self) -> Duration {
+        self.average
+    }
+
+    /// From when the average says nothing of the present, unless another sample comes.
+    pub fn stale_at(&self) -> Timestamp {
+        self.sampled_at + STALE_AFTER
+    }
+
+    pub fn note(&mut self, began_at: Timestamp, now: Timestamp) {
+        let (took, was_stale) = (now.since(began_at), began_at >= self.stale_at());
+        self.sampled_at = now;
+        if took >= PAUSE {
+            // All that was under way in a freeze ends together, and measures that one freeze.
+            if now.since(self.paused_until) < took / WEIGHT {
+                return;
+            }
+            self.paused_until = now;
+        }
+        self.average = (self.average * (WEIGHT - 1) + took.min(LONGEST_SAMPLE)) / WEIGHT;
+        if was_stale {
+            self.cap_by(took);
+        }
+    }
+
+    /// Takes one sample as proof that a stall is over, if it is far below the average.
+    pub fn cap_by(&mut self, sample: Duration) {
+        self.average = self.average.min(sample * WEIGHT);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_testkit::START;
+
+    use super::*;
+
+    const SLOW: Duration = Duration::from_millis(1_200);
+    const QUICK: Duration = Duration::from_millis(1);
+
+    /// Forty slow samples, which end `spacing` apart.
+    fn slowed(spacing: Duration) -> Lag {
+        let mut lag = Lag::default();
+        (0..40).map(|count| START + spacing * count).for_each(|at| lag.note(at, at + SLOW));
+        lag
+    }
+
+    #[test]
+    fn l4_a_freeze_is_one_sample_and_a_slow_machine_is_many() {
+        assert_eq!(slowed(QUICK).average(), SLOW / WEIGHT);
+        assert!(slowed(SLOW / 12).average() > SLOW * 9 / 10);
+    }
+
+    #[test]
+    fn l4_only_a_stale_average_falls_to_one_quick_sample() {
+        let mut lag = slowed(SLOW);
+        let soon = lag.stale_at() - QUICK;
+        lag.note(soon, soon + QUICK);
+        assert!(lag.average() > SLOW / 2);
+        lag.note(lag.stale_at(), lag.stale_at() + QUICK);
+        assert_eq!(lag.average(), QUICK * WEIGHT);
+    }
+}

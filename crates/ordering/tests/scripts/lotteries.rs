@@ -1,0 +1,110 @@
+//! Liars that try to choose which lottery is drawn, or to win it again and again.
+
+use std::sync::Arc;
+
+use tidewater_ordering::{Message, Proposal};
+use tidewater_protocol::{Block, BlockHeader, Round, ValidatorIndex};
+
+use crate::network::{Network, ms};
+
+fn just_recovered() -> Network {
+    let mut network = Network::local(4);
+    depose(&mut network);
+    network
+}
+
+/// Has the leader deposed although it works, and returns who wins the lottery.
+fn depose(network: &mut Network) -> u16 {
+    let round = network.machine(0).status().round;
+    (0..2).for_each(|from| {
+        network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+    });
+    network.run(ms(100));
+    network.leader()
+}
+
+/// Has `liar`, if it leads a round before `last`, close that with an empty block and stay on.
+fn close_round_before(network: &mut Network, liar: u16, last: Round) {
+    let standing = network.standing((liar + 1) % 4);
+    let (round, proposer) = (standing.round(), ValidatorIndex(liar));
+    let parent = standing.certified.as_ref().unwrap().statement;
+    if parent.next_proposer == proposer && parent.next_round() == round && round < last {
+        let header = BlockHeader {
+            round,
+            height: parent.block.height.next(),
+            parent: parent.block.digest,
+            timestamp: network.now,
+            proposer,
+            successor: Some(proposer),
+            draw: parent.draw,
+        };
+        let block = Arc::new(Block::new(header, Vec::new()));
+        for to in (0..4).filter(|&to| to != liar) {
+            let (block, standing) = (block.clone(), standing.clone());
+            network.inject(liar, to, Message::Proposal(Proposal { block, standing, ticket: None }));
+        }
+    }
+}
+
+/// A leader picks the number of the next recovery round, so that number must not settle who wins.
+#[test]
+fn l5_a_liar_cannot_win_every_recovery_by_closing_rounds_until_its_turn_comes_again() {
+    let mut network = just_recovered();
+    let (liar, won) = (network.leader(), network.machine(0).status().round);
+    network.meddle(move |letter| {
+        letter.is_lost = letter.from == liar
+            && match &letter.message {
+                Message::Proposal(proposal) => proposal.ticket.is_none(),
+                message => matches!(message, Message::Vote(_) | Message::CommitVote(_)),
+            };
+    });
+    let (batch, began) = (network.offer((liar + 1) % 4), network.now);
+    while !network.is_ordered(&batch) {
+        let round = network.machine((liar + 1) % 4).status().round;
+        assert!(network.now.since(began) < ms(10_000), "{} failed", network.failed_rounds());
+        close_round_before(&mut network, liar, round + (3 - (round.0 - won.0) % 4));
+        network.run(ms(50));
+    }
+}
+
+#[test]
+fn l6_the_winner_of_a_recovery_cannot_close_its_round_at_once() {
+    let mut network = just_recovered();
+    let (liar, won) = (network.leader(), network.machine(0).status().round);
+    close_round_before(&mut network, liar, won + 3);
+    network.run(ms(500));
+    assert_eq!(network.machine((liar + 1) % 4).status().round, won);
+}
+
+/// Whatever liars foresee of their tickets, closing rounds brings no lucky run nearer.
+#[test]
+fn l5_closing_rounds_changes_no_winner_of_the_lotteries_to_come() {
+    let winners_after = |closings: u64| {
+        let mut network = just_recovered();
+        let (liar, won) = (network.leader(), network.machine(0).status().round);
+        network.meddle(move |letter| {
+            letter.is_lost = letter.from == liar && matches!(letter.message, Message::Proposal(_));
+        });
+        let witness = (liar + 1) % 4;
+        while network.machine(witness).status().round < won + closings + 1 {
+            let next = network.machine(witness).status().round.next();
+            close_round_before(&mut network, liar, next);
+            network.run(ms(50));
+        }
+        network.heal();
+        [(); 8].map(|()| depose(&mut network))
+    };
+    let winners = winners_after(0);
+    for closings in 1..8 {
+        assert_eq!(winners_after(closings), winners, "after {closings} closings");
+    }
+}
+
+#[test]
+fn l5_a_deposed_leader_cannot_win_the_lead_back_at_once() {
+    let mut network = just_recovered();
+    for _ in 0..30 {
+        let deposed = network.leader();
+        assert_ne!(depose(&mut network), deposed);
+    }
+}

@@ -1,0 +1,53 @@
+//! Waits that stretch for slow machines, and must not stay long once the slowness is over.
+
+use tidewater_ordering::Message;
+
+use crate::network::{Network, ms};
+
+fn just_starved() -> Network {
+    let mut network = Network::local(10);
+    network.nodes.iter_mut().for_each(|node| node.slowness = ms(1_450));
+    network.load(&network.everyone(), ms(90_000));
+    network.nodes.iter_mut().for_each(|node| node.slowness = ms(0));
+    network
+}
+
+#[test]
+fn p6_a_leader_that_dies_as_a_starvation_ends_is_not_waited_for_as_if_it_went_on() {
+    let mut network = just_starved();
+    network.leaders()[..3].iter().for_each(|&leader| network.crash(leader));
+    network.order_within(ms(4_500), network.running()[0]);
+}
+
+#[test]
+fn p6_nor_is_one_that_falls_silent_then_and_goes_on_answering_pings() {
+    let mut network = just_starved();
+    let leader = network.leader();
+    network.meddle(move |letter| {
+        letter.is_lost = letter.from == leader && matches!(letter.message, Message::Proposal(_));
+    });
+    network.order_within(ms(4_500), network.followers()[0]);
+}
+
+#[test]
+fn p6_a_freeze_of_busy_machines_does_not_stretch_the_recovery_that_follows() {
+    let mut network = Network::local(10);
+    network.nodes.iter_mut().for_each(|node| node.slowness = ms(100));
+    network.load(&network.everyone().repeat(4), ms(10_000));
+    network.freeze(ms(1_500));
+    network.leaders()[..3].iter().for_each(|&leader| network.crash(leader));
+    network.order_within(ms(1_900), network.running()[0]);
+}
+
+#[test]
+fn l4_a_slow_leader_whose_pongs_are_lost_is_not_taken_for_gone() {
+    let mut network = Network::worldwide(10);
+    network.nodes.iter_mut().for_each(|node| node.slowness = ms(1_200));
+    network.load(&network.everyone(), ms(60_000));
+    let (leader, failed_rounds) = (network.leader(), network.failed_rounds());
+    network.meddle(move |letter| {
+        letter.is_lost = letter.from == leader && matches!(letter.message, Message::Pong(_));
+    });
+    network.load(&network.everyone(), ms(15_000));
+    assert_eq!(network.failed_rounds(), failed_rounds);
+}
