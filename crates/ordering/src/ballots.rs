@@ -104,6 +104,11 @@ impl<S: Ballot> Ballots<S> {
         count.map_or(0, |count| count.tally.signers().len())
     }
 
+    /// Whether votes of this rank have gone to rival blocks, and none is certified.
+    pub fn is_split(&self, rank: Rank) -> bool {
+        self.contests.get(&rank).is_some_and(|it| !it.is_decided && it.counts.len() > 1)
+    }
+
     pub fn finish_check(&mut self, statement: &S) {
         if let Some(count) = self.count_mut(statement) {
             count.is_being_checked = false;

@@ -54,12 +54,7 @@ fn a_hundred_validators_outlast_their_next_33_leaders() {
 fn seven_validators_come_through_the_short_situations() {
     let is_long = |name| ["glut", "flood", "overload", "hot-spot", "hot-quarter"].contains(&name);
     for situation in Situation::ALL.into_iter().filter(|situation| !is_long(situation.name)) {
-        // It keeps the promises and misses its own figure, as the register of bugs says.
-        let is_known_miss = situation.name == "leaders-stretch-patience";
-        let summary = passing(0..2, |seed| match situation.scenario(7, seed) {
-            scenario if is_known_miss => all_acked(simulate(&scenario, None)),
-            scenario => situation.simulate(&scenario, None),
-        });
+        let summary = passing(0..2, |seed| situation.simulate(&situation.scenario(7, seed), None));
         assert_eq!(summary.idle_faults(), [], "{}", situation.name);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::Timestamp;
+use tidewater_protocol::{Rank, Timestamp};
 
 use super::Ordering;
 use crate::job::Task;
@@ -26,22 +26,30 @@ impl Ordering {
         if longer == usual || !self.is_late_with_excuse(passed_at, usual) {
             return usual;
         }
-        let borne_until = self.overtime.claim(self.now, longer - usual);
+        let borne_until = self.overtime.claim(self.now, longer - usual, self.is_vote_split());
         if self.is_due(borne_until) { usual } else { longer }
     }
 
     /// A late commit may be the voters' fault, and so may a certificate that waited behind it.
-    /// The backlog that a recovery leaves is not the winner's fault either. Any other certificate
-    /// is the leader's own affair, however few voters there are.
+    /// The backlog that a recovery leaves is not the winner's fault either, if it is at work on that.
+    /// Any other certificate is the leader's own affair, however few voters there are.
     fn is_late_with_excuse(&mut self, passed_at: Option<Timestamp>, usual: Duration) -> bool {
         let Some(&(_, voted_at)) = self.turn.awaiting_commit.front() else { return false };
         if self.is_due(voted_at + usual) {
             self.turn.held_up_at = Some(self.now);
             return true;
         }
-        let won_at = self.turn.recovery.as_ref().and(self.turn.led_since);
+        let is_at_work = self.turn.authors.len() >= self.committee.one_honest();
+        let won_at = self.turn.led_since.filter(|_| self.turn.recovery.is_some() && is_at_work);
         let excused_until = self.turn.held_up_at.max(won_at.map(|won_at| won_at + usual));
         passed_at.is_some_and(|since| Some(since) <= excused_until && self.is_due(since + usual))
+    }
+
+    /// Whether the oldest block of the leader's that we wait for has a rival.
+    fn is_vote_split(&self) -> bool {
+        let round = self.turn.round;
+        let awaited = self.turn.leader.and(self.turn.awaiting_commit.front());
+        awaited.is_some_and(|&(height, _)| self.votes.is_split(Rank { round, height }))
     }
 
     /// Whether the leader has stopped both proposing and answering pings, while a quorum answers.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidewater_protocol::{Height, Rank, Round, Timestamp, ValidatorIndex, Vote};
+use tidewater_protocol::{Height, Rank, Round, SignerSet, Timestamp, ValidatorIndex, Vote};
 
 use super::Ordering;
 use super::checking::Slot;
@@ -28,6 +28,8 @@ pub(super) struct Turn {
     pub awaiting_commit: VecDeque<(Height, Timestamp)>,
     /// When one of them was last overdue.
     pub held_up_at: Option<Timestamp>,
+    /// Whose batches the blocks voted for have named.
+    pub authors: SignerSet,
     /// Whether some of this validator's votes have gone to the leader alone.
     pub has_entrusted: bool,
     /// When each validator last complained.
@@ -55,6 +57,7 @@ impl Turn {
             progressed_at: now,
             awaiting_commit: VecDeque::new(),
             held_up_at: None,
+            authors: SignerSet::default(),
             has_entrusted: false,
             complaints: BTreeMap::new(),
             deserted_since: None,

@@ -25,6 +25,7 @@ impl Ordering {
     pub(super) fn on_voted(&mut self, block: &Block, record: VotingRecord) {
         self.actions.push(Action::Persist(record));
         self.turn.awaiting_commit.push_back((block.height(), self.now));
+        self.turn.authors.extend(block.certificates().iter().map(|it| it.statement.author));
         self.greeting.has_ordered |= !block.certificates().is_empty();
         self.note_progress(block.timestamp());
     }

@@ -81,6 +81,7 @@ fn l6_the_winner_of_a_recovery_cannot_close_its_round_at_once() {
 fn l5_closing_rounds_changes_no_winner_of_the_lotteries_to_come() {
     let winners_after = |closings: u64| {
         let mut network = just_recovered();
+        network.run(ms(2_200));
         let (liar, won) = (network.leader(), network.machine(0).status().round);
         network.meddle(move |letter| {
             letter.is_lost = letter.from == liar && matches!(letter.message, Message::Proposal(_));
@@ -91,6 +92,7 @@ fn l5_closing_rounds_changes_no_winner_of_the_lotteries_to_come() {
             close_round_before(&mut network, liar, next);
             network.run(ms(50));
         }
+        assert_eq!(network.leader(), liar);
         network.heal();
         [(); 8].map(|()| depose(&mut network))
     };
