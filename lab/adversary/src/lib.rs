@@ -14,7 +14,6 @@ mod agent;
 mod ballast;
 mod client_lies;
 mod plot;
-mod regent;
 mod tactics;
 
 pub use adversary::Adversary;

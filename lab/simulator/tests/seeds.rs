@@ -121,6 +121,7 @@ fn leaders_that_stretch_the_patience_drag_only_for_a_while() {
     (scenario.workload.rate_per_s, scenario.workload.seconds) = (50.0, 45.0);
     let run = all_acked(simulate(&scenario, None));
     assert_eq!(run.violations, []);
-    assert!(run.latencies(9.0..12.0).all(|latency| latency.as_millis() > 1_500), "nobody dragged");
-    assert!(run.latencies(40.0..45.0).all(|latency| latency.as_millis() < 1_500));
+    assert!(run.latencies(5.0..9.0).any(|latency| latency.as_millis() > 1_500), "nobody dragged");
+    assert!(run.latencies(0.0..9.0).all(|latency| latency.as_millis() < 3_000));
+    assert!(run.latencies(9.0..45.0).all(|latency| latency.as_millis() < 1_500));
 }

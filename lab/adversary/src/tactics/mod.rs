@@ -7,6 +7,7 @@ mod flood_within_cap;
 mod forge;
 mod junk_parcels;
 mod lie_to_clients;
+mod regent;
 mod replay;
 mod silent_leader;
 mod slow_leader;
@@ -92,15 +93,5 @@ pub(crate) fn for_kind(kind: FaultKind) -> Box<dyn Tactic> {
 fn canvass(agent: &Agent, speaker: ValidatorIndex, message: &mut Message) {
     if let Message::Ordering(ordering::Message::Pong(pong)) = message {
         pong.reach_us = agent.colludes_with(speaker).then_some(1);
-    }
-}
-
-/// Answers only the colluders' pings, so that the honest think that they have no voter to spare.
-fn play_dead(agent: &Agent, kind: FaultKind, outgoing: &mut Outgoing) {
-    canvass(agent, agent.me(), &mut outgoing.message);
-    if let Message::Ordering(ordering::Message::Pong(_)) = outgoing.message
-        && !outgoing.confine(&agent.circle(0, 0)).is_empty()
-    {
-        agent.count(kind, "pings ignored");
     }
 }

@@ -13,9 +13,9 @@ use tidewater_protocol::{Block, BlockHeader, Round, ValidatorIndex};
 use tidewater_scenario::FaultKind::Stall as KIND;
 use tidewater_validator::{Machine, Message};
 
-use super::{Heed, Outgoing, Tactic, canvass, play_dead};
+use super::regent::{BLOCK_INTERVAL, Regent};
+use super::{Heed, Outgoing, Tactic};
 use crate::agent::Agent;
-use crate::regent::{BLOCK_INTERVAL, Regent};
 
 /// How long certificates can be kept out under the usual patience, and under the longer one.
 const USUAL_HOLD: Duration = Duration::from_millis(300);
@@ -34,16 +34,11 @@ pub struct Stall {
 
 impl Tactic for Stall {
     fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
-        canvass(agent, from, message);
-        self.regent.hear(agent, message);
-        Heed::Pass
+        self.regent.hear(agent, from, message)
     }
 
     fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
-        play_dead(agent, KIND, outgoing);
-        if self.regent.overrules(agent, &outgoing.message) {
-            outgoing.to.clear();
-        }
+        self.regent.say(agent, KIND, outgoing);
         match &outgoing.message {
             Message::Ordering(Proposal(proposal)) if proposal.ticket.is_some() => {
                 self.recovery = proposal.block.header().round;

@@ -10,9 +10,9 @@ use tidewater_protocol::ValidatorIndex;
 use tidewater_scenario::FaultKind::StretchPatience as KIND;
 use tidewater_validator::{Machine, Message};
 
-use super::{Heed, Outgoing, Tactic, canvass, play_dead};
+use super::regent::{BLOCK_INTERVAL, Regent};
+use super::{Heed, Outgoing, Tactic};
 use crate::agent::Agent;
-use crate::regent::{BLOCK_INTERVAL, Regent};
 
 /// With a round trip and a block interval, this is just within 2.25 s.
 const DELAY: Duration = Duration::from_millis(1_750);
@@ -27,16 +27,11 @@ pub struct StretchPatience {
 
 impl Tactic for StretchPatience {
     fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
-        canvass(agent, from, message);
-        self.regent.hear(agent, message);
-        Heed::Pass
+        self.regent.hear(agent, from, message)
     }
 
     fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
-        play_dead(agent, KIND, outgoing);
-        if self.regent.overrules(agent, &outgoing.message) {
-            outgoing.to.clear();
-        }
+        self.regent.say(agent, KIND, outgoing);
     }
 
     fn strike(&mut self, agent: &mut Agent, honest: &dyn Machine) -> Option<Duration> {

@@ -5,9 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_ordering::{self as ordering, Proposal, Standing};
-use tidewater_protocol::{BatchDigest, Block, BlockHeader, Certificate, Round, Timestamp};
+use tidewater_protocol::{
+    BatchDigest, Block, BlockHeader, Certificate, Round, Timestamp, ValidatorIndex,
+};
+use tidewater_scenario::FaultKind;
 use tidewater_validator::Message;
 
+use super::{Heed, Outgoing, canvass};
 use crate::agent::Agent;
 
 /// Often enough that the voters always have a block which is not final yet.
@@ -36,9 +40,17 @@ impl Regent {
         }
     }
 
+    /// Ignores the honest validators' pings, and holds back the proposals that it overrules.
+    pub fn say(&mut self, agent: &Agent, kind: FaultKind, outgoing: &mut Outgoing) {
+        play_dead(agent, kind, outgoing);
+        if self.overrules(agent, &outgoing.message) {
+            outgoing.to.clear();
+        }
+    }
+
     /// Whether a message of the honest machine's must not be sent. Its proposals pass at first,
     /// and its candidates always.
-    pub fn overrules(&mut self, agent: &Agent, message: &Message) -> bool {
+    fn overrules(&mut self, agent: &Agent, message: &Message) -> bool {
         let Message::Ordering(ordering::Message::Proposal(proposal)) = message else {
             return false;
         };
@@ -53,10 +65,13 @@ impl Regent {
         is_overruled
     }
 
-    pub fn hear(&mut self, agent: &Agent, message: &Message) {
+    /// Keeps the lead among the liars, and notes the certificates that it is passed.
+    pub fn hear(&mut self, agent: &Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
+        canvass(agent, from, message);
         if let Message::Ordering(ordering::Message::Certificates(certificates)) = message {
             self.keep(agent.now, certificates);
         }
+        Heed::Pass
     }
 
     /// Notes a proposal of the honest machine's that went out as it was.
@@ -100,5 +115,15 @@ impl Regent {
         (next.height, next.parent) = (block.height().next(), block.digest());
         next.timestamp = timestamp + Duration::from_micros(1);
         Some(Proposal { block: Arc::new(block), standing: standing.clone(), ticket: None })
+    }
+}
+
+/// Answers only the colluders' pings, so that the honest think that they have no voter to spare.
+fn play_dead(agent: &Agent, kind: FaultKind, outgoing: &mut Outgoing) {
+    canvass(agent, agent.me(), &mut outgoing.message);
+    if let Message::Ordering(ordering::Message::Pong(_)) = outgoing.message
+        && !outgoing.confine(&agent.circle(0, 0)).is_empty()
+    {
+        agent.count(kind, "pings ignored");
     }
 }
