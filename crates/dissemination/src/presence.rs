@@ -24,6 +24,10 @@ impl Presence {
         self.live_until[peer.as_usize()] = now + LIVE_FOR;
     }
 
+    pub fn forget(&mut self, peer: ValidatorIndex) {
+        self.live_until[peer.as_usize()] = Timestamp(0);
+    }
+
     pub fn is_live(&self, now: Timestamp, peer: ValidatorIndex) -> bool {
         now < self.live_until[peer.as_usize()]
     }

@@ -22,6 +22,9 @@ const SEEN_WITHIN: Duration = Duration::from_secs(1);
 /// Measured by block timestamps, so that nobody is blamed while nothing commits.
 const EXECUTED_WITHIN: Duration = Duration::from_secs(4);
 
+/// Fewer parcels than this say little about how long one should take.
+const LEAST_OVERTAKERS: usize = 3;
+
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct HandOff {
@@ -43,6 +46,25 @@ struct Watched {
     handed_at: Timestamp,
     /// Each with whether it was seen in a batch. Executed ones are gone.
     transfers: Vec<Option<(Pending, bool)>>,
+    unseen: usize,
+    unexecuted: usize,
+    /// How many parcels were handed off after this one, and are executed.
+    later_executed: usize,
+}
+
+impl Watched {
+    /// Whether most of the later parcels have come further than this one. That singles out its
+    /// helper, however slow all of them are just now.
+    fn is_left_behind(&self, later: Backlog) -> bool {
+        let fellows = if self.unseen > 0 { later.unseen } else { later.unexecuted };
+        let overtakers = self.later_executed + later.unexecuted - fellows;
+        overtakers >= LEAST_OVERTAKERS && overtakers > fellows
+    }
+}
+
+/// A count of parcels.
+#[derive(Clone, Copy, Default)]
+struct Backlog {
     unseen: usize,
     unexecuted: usize,
 }
@@ -118,8 +140,9 @@ impl HandOff {
         self.helpers[helper.as_usize()].parcels += 1;
         self.helpers[helper.as_usize()].unseen += count;
         let transfers = transfers.into_iter().map(|pending| Some((pending, false))).collect();
+        let (handed_at, unseen, unexecuted) = (step.now, count, count);
         let watched =
-            Watched { helper, handed_at: step.now, transfers, unseen: count, unexecuted: count };
+            Watched { helper, handed_at, transfers, unseen, unexecuted, later_executed: 0 };
         self.parcels.insert(number, watched);
     }
 
@@ -155,6 +178,9 @@ impl HandOff {
                 helper.standing.delivered();
                 helper.parcels -= 1;
                 self.parcels.remove(&number);
+                self.parcels
+                    .range_mut(..number)
+                    .for_each(|(_, earlier)| earlier.later_executed += 1);
             }
         }
     }
@@ -188,15 +214,23 @@ impl HandOff {
         self.watched_at = step.now;
         let unseen_since = step.now - step.limits.allowing_for_pace(SEEN_WITHIN);
         let unexecuted_since = self.executed_at - step.limits.allowing_for_pace(EXECUTED_WITHIN);
-        let mut overdue = Vec::new();
-        for (&number, parcel) in &self.parcels {
-            let since = if parcel.unseen > 0 { unseen_since } else { unexecuted_since };
-            if parcel.handed_at < since {
+        let (mut overdue, mut later) = (Vec::new(), Backlog::default());
+        for (&number, parcel) in self.parcels.iter().rev() {
+            let (since, least_wait) = match parcel.unseen {
+                0 => (unexecuted_since, EXECUTED_WITHIN / 2),
+                _ => (unseen_since, SEEN_WITHIN),
+            };
+            let is_left_behind = step.limits.turn.is_some()
+                && parcel.handed_at < step.now - least_wait
+                && parcel.is_left_behind(later);
+            if parcel.handed_at < since || is_left_behind {
                 self.helpers[parcel.helper.as_usize()].standing.stalled(step.now);
                 overdue.push(number);
             }
+            later.unseen += usize::from(parcel.unseen > 0);
+            later.unexecuted += 1;
         }
-        overdue.into_iter().flat_map(|number| self.take_back(number)).collect()
+        overdue.into_iter().rev().flat_map(|number| self.take_back(number)).collect()
     }
 
     fn take_back(&mut self, number: u64) -> Vec<Pending> {

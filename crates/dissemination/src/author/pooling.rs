@@ -24,6 +24,8 @@ const LEAST_AUTHORS_SPARED: usize = 3;
 const MOST_TURNS_GATHERING: u32 = 8;
 /// A parcel is checked ahead of the bulk only up to this many equal shares of a turn.
 const MOST_URGENT_SHARES: u64 = 4;
+/// 2^64 divided by the golden ratio, whose multiples are evenly spread.
+const SCATTER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// How long a turn lasts when the committee authors `bytes_per_s`, or `None` if pooling does not
 /// pay. It is a power of two, so that where a longer turn ends, every shorter one does too.
@@ -154,14 +156,16 @@ impl Author {
     }
 }
 
-/// Everyone, beginning with the author of the turn that ended at `time`. Counting modulo an odd
-/// number brings each validator's turn round, whichever power of two a turn lasts. In a committee of
-/// even size that leaves one turn over, which goes round modulo another odd number.
+/// The author of the turn that ended at `time`, and then those who stand in for it. Counting modulo
+/// an odd number brings each validator's turn round, whichever power of two a turn lasts. In a
+/// committee of even size that leaves one turn over, which goes round modulo another odd number.
+/// Stand-ins are scattered, or one validator would have the turns of a whole region that is down.
 fn authors_at(time: Timestamp, size: usize) -> impl Iterator<Item = ValidatorIndex> {
-    let place_among = |count: usize| (time.0 % count as u64) as usize;
-    let place = place_among(size | 1);
-    let first = if place < size { place } else { place_among(size - 1) };
-    (first..size).chain(0..first).map(|index| ValidatorIndex(index as u16))
+    let size = size as u64;
+    let place = time.0 % (size | 1);
+    let first = if place < size { place } else { time.0 % (size - 1) };
+    let scattered = move |draw: u64| ((time.0 + draw).wrapping_mul(SCATTER) >> 32) % size;
+    [first].into_iter().chain((1..size).map(scattered)).map(|index| ValidatorIndex(index as u16))
 }
 
 #[cfg(test)]

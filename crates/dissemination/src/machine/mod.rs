@@ -173,7 +173,7 @@ impl Dissemination {
             Finding::Listed { digest, ids } => this.on_listed(now, digest, ids),
             Finding::ParcelChecked { from, size_bytes, transfers } => {
                 if transfers.is_none() {
-                    this.intake.shun(now, from);
+                    this.shun(now, from);
                 }
                 // The forwarder's clock may be ahead of ours. It will try elsewhere.
                 let latest = now + this.committee.parameters().max_deadline_ahead();
@@ -186,7 +186,7 @@ impl Dissemination {
 
     /// Notes that a link has come up, and so that earlier messages may have been lost.
     pub fn on_connected(&mut self, now: Timestamp, peer: ValidatorIndex, out: &mut Vec<Action>) {
-        self.presence.heard(now, peer);
+        self.on_heard(now, peer);
         self.step(now, out, |this, step| {
             let digests = this.author.batches.uncertified();
             this.author.batches.offer(step, &this.collector, [peer].into_iter(), &digests);
@@ -241,6 +241,12 @@ impl Dissemination {
             is_disk_full: self.writes.is_disk_full(),
             windows: self.committee.members().map(|author| self.holdings.usage(author)).collect(),
         }
+    }
+
+    /// Stops listening to a proven liar, and so counting on it.
+    fn shun(&mut self, now: Timestamp, peer: ValidatorIndex) {
+        self.intake.shun(now, peer);
+        self.presence.forget(peer);
     }
 
     fn on_parcel(&mut self, step: &mut Step, from: ValidatorIndex, parcel: Parcel) {

@@ -112,7 +112,7 @@ impl Dissemination {
     fn stop_flood(&mut self, step: &mut Step, header: &BatchHeader) {
         let peer = header.author;
         if self.intake.is_flood(&step.limits, header) && !self.intake.is_shunned(step.now, peer) {
-            self.intake.shun(step.now, peer);
+            self.shun(step.now, peer);
             self.mute(step, peer, SHUNNED_FOR);
         }
     }
@@ -199,7 +199,7 @@ impl Dissemination {
             self.store(step, batch);
         } else {
             self.reject(&digest);
-            self.intake.shun(step.now, header.author);
+            self.shun(step.now, header.author);
         }
     }
 

@@ -1,9 +1,10 @@
 //! A committee that is short of CPU, with a few clients at every validator.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use tidewater_dissemination::{Admission, Message, Parcel};
-use tidewater_protocol::{Pace, TransferId};
+use tidewater_protocol::{Pace, TransferId, ValidatorIndex};
 
 use crate::cluster::{Cluster, ms};
 
@@ -96,6 +97,80 @@ fn d21_what_an_author_swallows_goes_in_a_batch_of_our_own() {
     assert_eq!((cluster.sent_of("hand-off").count(), cluster.nodes[1].log.len()), (1, 0));
     cluster.run(ms(400));
     assert_eq!((cluster.batches_by(0).len(), &cluster.nodes[1].log[..]), (1, &[id][..]));
+}
+
+/// Gives validator 0 a steady load, and says how long the transfers of its first four seconds took.
+fn waits(cluster: &mut Cluster) -> Vec<Duration> {
+    let (mut waiting, mut waits) = (BTreeMap::new(), Vec::new());
+    for tick in 0..200 {
+        if tick % 20 == 0 {
+            cluster.connect_all();
+        }
+        let transfers = cluster.transfers(1, 500);
+        if cluster.submit(0, 0, &transfers) == [Admission::Accepted] && tick < 80 {
+            waiting.insert(transfers[0].id(), cluster.now);
+        }
+        cluster.run(ms(50));
+        let executed = cluster.nodes[1].log.iter().filter_map(|id| waiting.remove(id));
+        waits.extend(executed.map(|since| cluster.now.since(since)));
+    }
+    assert!(waiting.is_empty() && waits.len() > 60);
+    waits
+}
+
+#[test]
+fn d21_a_parcel_that_later_ones_have_overtaken_comes_back_early() {
+    // At this pace the time limits alone are 3 s for a swallowed parcel and 6 s for a stuck one.
+    for (lost, within_ms) in [("hand-off", 2_000), ("shares", 3_000)] {
+        let mut cluster = cluster_at(|_| 16.0);
+        cluster.lose(move |sent| sent.message.kind() == lost && sent.to % 5 == 2);
+        let longest = waits(&mut cluster).into_iter().max().unwrap();
+        assert!((ms(1_000)..ms(within_ms)).contains(&longest), "{lost}: {longest:?}");
+    }
+}
+
+#[test]
+fn d21_nobody_is_blamed_when_all_are_slow() {
+    let mut cluster = cluster_at(|_| 16.0);
+    cluster.connect_all();
+    cluster.lose(|sent| sent.message.kind() == "hand-off");
+    for _ in 0..50 {
+        cluster.submit_one(0);
+        cluster.run(ms(50));
+    }
+    let own: usize = cluster.batches_by(0).iter().map(|batch| batch.transfers().count()).sum();
+    assert!(own <= 6, "only those of the two turns that its own batch spans, and not {own}");
+}
+
+#[test]
+fn d21_the_turns_of_a_region_that_is_down_are_spread_over_the_rest() {
+    let mut cluster = cluster_at(|_| 8.0);
+    let is_up = |at: &u16| !(10..20).contains(at);
+    cluster.lose(move |sent| !is_up(&sent.from) || !is_up(&sent.to));
+    for _ in 0..400 {
+        cluster.input(0, |machine, now, _| {
+            (1..SIZE).filter(is_up).for_each(|peer| machine.on_heard(now, ValidatorIndex(peer)));
+        });
+        cluster.submit_one(0);
+        cluster.run(ms(50));
+    }
+    let parcels = |to| cluster.sent_of("hand-off").filter(|sent| sent.to == to).count();
+    let counts: Vec<_> = (1..SIZE).filter(is_up).map(parcels).collect();
+    assert!(counts.iter().all(|count| *count < 25), "{counts:?}");
+}
+
+#[test]
+fn d19_a_muted_flooder_that_reconnects_is_given_no_parcel() {
+    let mut cluster = cluster_at(|_| 8.0);
+    let transfers = cluster.transfers(2_000, 500);
+    cluster.wait(ms(100));
+    for age_ms in (0..10).rev() {
+        let batch = cluster.network.batch(3, cluster.now - ms(age_ms), &transfers);
+        cluster.deliver(3, 0, Message::Push(batch));
+    }
+    assert_eq!(cluster.nodes[0].muted, [3]);
+    waits(&mut cluster);
+    assert_eq!(cluster.sent_of("hand-off").filter(|sent| sent.to == 3).count(), 0);
 }
 
 #[test]
