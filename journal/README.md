@@ -44,6 +44,7 @@ and [performance](../docs/performance.md) say how they stand now.
 - [Snapshots, restarts and joining](snapshots-and-joining.md)
 - [Moving old segments to an object store](archive.md)
 - [One bound on memory](memory.md)
+- [Huge pages only for the ledger that is loaded at the start](huge-pages.md)
 
 ## Links and clients
 

@@ -40,6 +40,14 @@ fn a_node_logs_json_keeps_a_second_one_out_and_stops_cleanly_on_sigterm() {
 }
 
 #[test]
+fn a_running_validator_takes_no_more_huge_pages() {
+    let folder = Folder::new();
+    let network = folder.localnet(1);
+    let status = format!("/proc/{}/status", network.validator_processes()[0]);
+    assert!(std::fs::read_to_string(status).unwrap().contains("THP_enabled:\t0"));
+}
+
+#[test]
 fn audits_of_a_running_committee_agree_and_show_their_progress_on_a_terminal() {
     let folder = Folder::new();
     let network = folder.localnet(4);
