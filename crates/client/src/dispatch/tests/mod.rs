@@ -3,7 +3,9 @@
 
 mod backlog;
 mod fleet;
+mod plots;
 mod pulses;
+mod starvation;
 mod world;
 
 use std::time::Duration;
@@ -179,6 +181,22 @@ fn a_sound_transfer_is_not_refused_for_the_signature_of_its_copy() {
     world.drain();
     assert_eq!(world.endings[&0], Err(Failure::Refused(badly_signed)));
     assert!(world.endings[&1].is_ok());
+}
+
+/// The validator that kept the first copy might yet call it badly signed, and be taken to mean the second.
+#[test]
+fn a_sound_transfer_is_left_unanswered_while_its_badly_signed_copy_may_still_be_answered() {
+    let badly_signed = Refusal::from(Reason::BadSignature);
+    let mut world = World::new(4, 0);
+    world.conduct.fill(Conduct::Refuses(badly_signed));
+    world.conduct[0] = Conduct::HangsUpAfterMs(100);
+    world.submit_signed(0, 1);
+    world.submit_signed(0, 2);
+    world.submit_signed(0, 1);
+    world.drain();
+    let refused = Err(Failure::Refused(badly_signed));
+    let endings: Vec<_> = world.endings.into_values().collect();
+    assert_eq!(endings, [refused, Err(Failure::Unanswered), refused]);
 }
 
 #[test]

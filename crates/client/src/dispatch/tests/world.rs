@@ -20,7 +20,7 @@ const ROUND_TRIP_MS: u64 = 20;
 const CALL_TIMEOUT_MS: u64 = 10_000;
 const QUEUE_MS: u64 = 400;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub enum Conduct {
     Honest,
     /// Refuses connections.
@@ -35,12 +35,23 @@ pub enum Conduct {
     /// Works off so many a second, and refuses what does not fit in its queue.
     Carries(u64),
     Forges,
+    /// Refuses only after this long.
+    RefusesAfterMs(u64, Refusal),
+    /// Takes everything, and closes the connection this long after the first.
+    HangsUpAfterMs(u64),
+    /// Says after this long that it no longer waits for the transfer.
+    GivesUpAfterMs(u64),
+    /// Takes everything, and lets one through this often.
+    TricklesEveryMs(u64),
+    /// Serves all but one transfer in fifty, the same for every liar, which it refuses or drops.
+    Targets(Option<Refusal>),
 }
 
 enum Event {
     Commit(TransferId),
     Receipt(Slot, TransferId),
     Refusal(Slot, TransferId, Refusal),
+    Dropped(Slot, TransferId),
     Disconnect(Slot),
     Forgery(Slot),
     Checked(Slot, bool),
@@ -74,6 +85,10 @@ pub struct World {
     fates: HashMap<TransferId, Fate>,
     /// For each validator, when it will have worked off its queue. Several clients may share it.
     pub idle_at_us: Rc<RefCell<Vec<u64>>>,
+    /// For each validator, when it will next close the connection.
+    hangs_up_at_ms: Vec<u64>,
+    /// For each validator, when it will let the last of its transfers through.
+    trickled_at_ms: Vec<u64>,
     rng: SmallRng,
 }
 
@@ -95,6 +110,8 @@ impl World {
             events: BTreeMap::new(),
             fates: HashMap::new(),
             idle_at_us: Rc::new(RefCell::new(vec![0; size])),
+            hangs_up_at_ms: vec![0; size],
+            trickled_at_ms: vec![0; size],
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -189,6 +206,19 @@ impl World {
             Conduct::Refuses(why) => {
                 return self.after(ROUND_TRIP_MS, Event::Refusal(slot, id, why));
             }
+            Conduct::RefusesAfterMs(delay_ms, why) => {
+                return self.after(delay_ms, Event::Refusal(slot, id, why));
+            }
+            Conduct::HangsUpAfterMs(delay_ms) => return self.hang_up(slot, delay_ms),
+            Conduct::GivesUpAfterMs(delay_ms) => {
+                return self.after(delay_ms, Event::Dropped(slot, id));
+            }
+            Conduct::TricklesEveryMs(every_ms) => Some(self.join_trickle(slot, every_ms)),
+            Conduct::Targets(_) if !id.0[0].is_multiple_of(50) => Some(0),
+            Conduct::Targets(None) => None,
+            Conduct::Targets(Some(why)) => {
+                return self.after(ROUND_TRIP_MS, Event::Refusal(slot, id, why));
+            }
             Conduct::Carries(per_s) => match self.join_queue(slot, per_s) {
                 Ok(held_ms) => Some(held_ms),
                 Err(why) => return self.after(ROUND_TRIP_MS, Event::Refusal(slot, id, why)),
@@ -220,6 +250,19 @@ impl World {
         Ok(served_at_us / 1000 - self.now_ms)
     }
 
+    fn join_trickle(&mut self, slot: Slot, every_ms: u64) -> u64 {
+        let served_at_ms = &mut self.trickled_at_ms[slot];
+        *served_at_ms = self.now_ms.max(*served_at_ms + every_ms);
+        *served_at_ms - self.now_ms
+    }
+
+    fn hang_up(&mut self, slot: Slot, delay_ms: u64) {
+        if self.hangs_up_at_ms[slot] <= self.now_ms {
+            self.hangs_up_at_ms[slot] = self.now_ms + delay_ms;
+            self.after(delay_ms, Event::Disconnect(slot));
+        }
+    }
+
     fn happen(&mut self, event: Event) {
         let now = self.now();
         match event {
@@ -248,6 +291,10 @@ impl World {
             Event::Refusal(slot, id, why) => {
                 self.dispatcher.heard(slot, now);
                 self.dispatcher.refused(slot, id, why, now);
+            }
+            Event::Dropped(slot, id) => {
+                self.dispatcher.heard(slot, now);
+                self.dispatcher.dropped(slot, id, now);
             }
             Event::Checked(slot, is_alive) => self.dispatcher.checked(slot, is_alive, now),
             Event::Disconnect(slot) => self.dispatcher.disconnected(slot, now),

@@ -1,0 +1,53 @@
+//! Stories in which a client was once kept from validators that had room for it.
+
+use std::time::Duration;
+
+use tidewater_rpc::Refusal;
+
+use super::SEEDS;
+use super::world::{Conduct, World};
+
+fn behind() -> Conduct {
+    Conduct::Refuses(Refusal::behind(Duration::from_secs(1)))
+}
+
+/// Twins never catch up, and a leader among them holds up honest validators' batches.
+#[test]
+fn liars_that_are_ever_behind_do_not_keep_a_client_from_the_honest_that_once_were_slow() {
+    for seed in SEEDS {
+        let mut world = World::new(16, seed);
+        world.conduct.fill(Conduct::Censors(100));
+        world.conduct[..5].fill(behind());
+        world.offer(3, 3000);
+        world.conduct[5..].fill(Conduct::Honest);
+        world.offer(3, 10_000);
+        world.drain();
+        assert!(world.latency_ms(1.0, 0) < 9000, "{}", world.latency_ms(1.0, 0));
+        assert!(world.latency_ms(1.0, 10_000) < 1000);
+    }
+}
+
+#[test]
+fn a_third_that_catch_up_after_an_outage_hold_up_nobody() {
+    for (seed, every_ms) in SEEDS.flat_map(|seed| [(seed, 2), (seed, 300)]) {
+        let mut world = World::new(100, seed);
+        world.conduct[..33].fill(Conduct::Silent);
+        world.offer(every_ms, 12_000);
+        world.conduct[..33].fill(behind());
+        world.stalled_until_ms = 14_000;
+        world.offer(every_ms, 3000);
+        world.drain();
+        assert!(world.latency_ms(1.0, 12_000) < 6000, "{}", world.latency_ms(1.0, 12_000));
+    }
+}
+
+#[test]
+fn a_burst_at_a_validator_that_trickles_receipts_is_rescued_as_a_whole() {
+    for every_ms in [50, 300, 1000] {
+        let mut world = World::new(4, 0);
+        world.conduct[0] = Conduct::TricklesEveryMs(every_ms);
+        (0..1000).for_each(|number| world.submit(number));
+        world.drain();
+        assert!(world.latency_ms(1.0, 0) < 8000, "{}", world.latency_ms(1.0, 0));
+    }
+}
