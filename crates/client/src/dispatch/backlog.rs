@@ -1,4 +1,4 @@
-//! The transfers that wait here because validators have said that they are busy.
+//! The transfers that wait here because no endpoint has room (C1).
 //!
 //! They leave in the order of their deadlines, which is oldest first when all are given the same
 //! time, and new ones queue behind them. The order is the client's own affair: no validator is told
@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use tidewater_protocol::TransferId;
-use tidewater_rpc::Refusal;
 
 /// A transfer loses its turn when it has less than twice the usual latency left, within these
 /// limits. Otherwise a lasting overload would spend all capacity on transfers that expire on the way.
@@ -18,22 +17,20 @@ const MOST_COMFORTABLE_TIME: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(super) struct Backlog {
     waiting: BTreeSet<(Instant, TransferId)>,
-    latest_refusal: Option<Refusal>,
 }
 
 impl Backlog {
-    pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
-    }
-
-    pub fn hold(&mut self, id: TransferId, deadline: Instant, refusal: Refusal) {
+    pub fn hold(&mut self, id: TransferId, deadline: Instant) {
         self.waiting.insert((deadline, id));
-        self.latest_refusal = Some(refusal);
     }
 
-    /// The refusal that a new transfer must wait for too, if any other waits and has hope.
-    pub fn obstacle(&self, latency: Duration, now: Instant) -> Option<Refusal> {
-        self.most_hopeful(latency, now).and(self.latest_refusal)
+    pub fn remove(&mut self, id: TransferId, deadline: Instant) {
+        self.waiting.remove(&(deadline, id));
+    }
+
+    /// Whether any waits that could still be in time.
+    pub fn has_hopeful(&self, latency: Duration, now: Instant) -> bool {
+        self.most_hopeful(latency, now).is_some()
     }
 
     /// Takes the transfer whose turn it is. Those that have lost their turn come last, the most

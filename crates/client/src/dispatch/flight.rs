@@ -1,16 +1,16 @@
 //! One transfer on its way.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use tidewater_rpc::{Reason, Refusal};
 
 use super::Slot;
+use super::setbacks::Setbacks;
 use crate::Failure;
 
 /// How many of the endpoints last tried a transfer avoids.
 const REMEMBERED_ENDPOINTS: usize = 8;
-const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Debug)]
 pub(super) struct Flight<W> {
@@ -21,21 +21,21 @@ pub(super) struct Flight<W> {
     /// the signature, so theirs may be sound where ours are not.
     pub fellows: Vec<(Bytes, W)>,
     pub deadline: Instant,
+    pub favourite: Slot,
+    pub handed_in_at: Instant,
+    /// When the oldest copy was sent that may still be alive.
     pub first_sent_at: Instant,
-    /// `None` while the transfer waits for its next turn.
+    /// The attempt that is watched, and counts against a window. `None` while the transfer waits.
     pub current: Option<Sending>,
-    /// Where it was sent before the current attempt, latest last.
+    /// Its latest probe, if it has had one since that attempt began.
+    pub probe: Option<(Slot, Instant)>,
+    /// Where else it has been sent, latest last.
     pub tried: Vec<Slot>,
-    /// Whether an earlier attempt may still be alive somewhere.
+    /// Whether a copy may be alive anywhere but at the current endpoint.
     pub copied: bool,
-    /// Whether its latest attempt was paid for out of the spare allowance.
-    pub is_spare: bool,
-    delays: u32,
-    /// Where it went first, if it left there as a probe. That endpoint is to
-    /// blame if it settles while the endpoint still shows no sign of life.
-    pub probed_from: Option<Slot>,
-    /// Whether the current attempt is a probe.
-    pub is_probe: bool,
+    /// Whether the current attempt went to several endpoints at once.
+    pub is_hedged: bool,
+    pub setbacks: Setbacks,
     /// The endpoints that called it invalid, each with its reason.
     pub objections: Vec<(Slot, Reason)>,
     /// The last word on it, if that was a refusal.
@@ -50,20 +50,21 @@ pub(super) struct Sending {
 }
 
 impl<W> Flight<W> {
-    pub fn new(bytes: Bytes, waiter: W, deadline: Instant, now: Instant) -> Self {
+    pub fn new(bytes: Bytes, waiter: W, deadline: Instant, favourite: Slot, now: Instant) -> Self {
         Self {
             bytes,
             waiter,
             fellows: Vec::new(),
             deadline,
+            favourite,
+            handed_in_at: now,
             first_sent_at: now,
             current: None,
+            probe: None,
             tried: Vec::new(),
             copied: false,
-            is_spare: false,
-            delays: 0,
-            probed_from: None,
-            is_probe: false,
+            is_hedged: false,
+            setbacks: Setbacks::default(),
             objections: Vec::new(),
             refusal: None,
         }
@@ -73,38 +74,22 @@ impl<W> Flight<W> {
         self.current.is_some_and(|sending| sending.slot == slot)
     }
 
-    /// Stops counting on the current attempt.
-    pub fn leave(&mut self) {
-        self.is_probe = false;
-        if let Some(sending) = self.current.take() {
-            if self.tried.len() == REMEMBERED_ENDPOINTS {
-                self.tried.remove(0);
-            }
-            self.tried.push(sending.slot);
+    /// Begins an attempt, and says how many endpoints are to have it.
+    pub fn set_out(&mut self, sending: Sending, lap: u64) -> usize {
+        if !self.copied {
+            self.first_sent_at = sending.sent_at;
         }
+        (self.current, self.probe, self.refusal) = (Some(sending), None, None);
+        let breadth = self.setbacks.begin_attempt(lap);
+        self.is_hedged = breadth > 1;
+        breadth
     }
 
-    /// Stops counting on the current attempt, although it may yet succeed.
-    pub fn abandon(&mut self) {
-        self.leave();
-        self.copied = true;
-    }
-
-    /// How long to wait this time: twice as long as the last.
-    pub fn back_off(&mut self, longest: Duration) -> Duration {
-        let delay = FIRST_RETRY_DELAY * (1 << self.delays);
-        self.delays += u32::from(delay < longest);
-        delay.min(longest)
-    }
-
-    /// The last word on it, if that was that a validator had no room.
-    pub fn lack_of_room(&self) -> Option<Refusal> {
-        self.refusal.filter(|refusal| matches!(refusal.reason, Reason::Busy | Reason::OverLimit))
-    }
-
-    /// The endpoints to stay away from.
-    pub fn avoided(&self) -> Vec<Slot> {
-        self.tried.iter().copied().chain(self.objectors()).collect()
+    pub fn note_tried(&mut self, slot: Slot) {
+        if self.tried.len() == REMEMBERED_ENDPOINTS {
+            self.tried.remove(0);
+        }
+        self.tried.push(slot);
     }
 
     pub fn objectors(&self) -> impl Iterator<Item = Slot> {

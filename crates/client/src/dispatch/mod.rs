@@ -1,25 +1,29 @@
 //! Decides where each transfer goes, and when it goes again.
 //!
-//! The dispatcher does no I/O and reads no clock. It guarantees that
+//! The dispatcher does no I/O and reads no clock. It keeps rules C1 to C8 of `docs/api.md`, and so
+//! guarantees that
 //!
 //! - every transfer handed in ends exactly once, at the latest shortly after
 //!   its deadline;
-//! - only a receipt, or f+1 validators calling it invalid, ends it earlier, so
-//!   no f validators can stop a good transfer;
+//! - only a receipt, or f+1 validators calling it invalid, ends it earlier;
+//! - no f validators can keep a transfer from an honest one that has room;
 //! - while the whole network stalls, only a few probes are repeated;
 //! - what busy validators refuse goes again oldest first, and before anything newer.
 
-mod allowance;
 mod backlog;
 mod flight;
+mod laps;
+mod place;
 mod pulse;
-mod release;
 mod roster;
-mod schedule;
+mod setbacks;
+mod stakes;
+mod standing;
 #[cfg(test)]
 mod tests;
 mod track;
 mod watch;
+mod window;
 
 use std::time::{Duration, Instant};
 
@@ -29,21 +33,20 @@ use hashbrown::hash_map::Entry;
 use tidewater_protocol::TransferId;
 use tidewater_rpc::{Reason, Refusal};
 
-use self::allowance::Allowances;
 use self::backlog::Backlog;
-use self::flight::{Flight, Sending};
+use self::flight::Flight;
+use self::laps::Laps;
 use self::roster::Roster;
 pub(crate) use self::roster::Slot;
-use self::schedule::Schedule;
-pub(crate) use self::schedule::TICK;
-use self::track::{Attempt, Tempo, Track};
+use self::standing::Standing;
+use self::track::{Tempo, Track};
 use crate::{Counters, Failure};
 
+/// How often the dispatcher looks at the clock while transfers are out.
+pub(crate) const TICK: Duration = Duration::from_millis(20);
 /// A transfer that made it into a block just in time is answered a little later.
 const WAIT_PAST_DEADLINE: Duration = Duration::from_secs(5);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-const LONGEST_RETRY_DELAY: Duration = Duration::from_secs(4);
-const LONGEST_OUTAGE_DELAY: Duration = Duration::from_millis(800);
 
 /// A transfer as it is handed in, with the `W` that learns how it ended.
 pub(crate) struct Order<W> {
@@ -65,14 +68,16 @@ pub(crate) struct Dispatcher<W> {
     tracks: Vec<Track>,
     roster: Roster,
     tempo: Tempo,
-    schedule: Schedule,
+    laps: Laps,
     backlog: Backlog,
-    allowances: Allowances,
-    /// This many objections include an honest one, or are all there can be.
-    enough_objections: usize,
+    /// Those that nobody who is awake can be asked about. They try again at the next sweep.
+    parked: Vec<TransferId>,
+    /// What a transfer that never got its turn is told, and when we heard it.
+    latest_refusal: Option<(Refusal, Instant)>,
+    /// This many endpoints include an honest one, or are all there are.
+    one_honest: usize,
     probed_at: Instant,
     probes_due: usize,
-    scouted_at: Instant,
     swept_at: Instant,
     next_serial: u64,
     pub counters: Counters,
@@ -89,15 +94,15 @@ impl<W> Dispatcher<W> {
         Self {
             flights: HashMap::new(),
             tracks: (0..endpoints).map(|_| Track::default()).collect(),
-            roster: Roster::new(endpoints, seed, now),
+            roster: Roster::new(endpoints, max_faulty, seed, now),
             tempo: Tempo::INITIAL,
-            schedule: Schedule::new(seed, now),
+            laps: Laps::new(now),
             backlog: Backlog::default(),
-            allowances: Allowances::new(endpoints, now),
-            enough_objections: endpoints.min(max_faulty + 1),
+            parked: Vec::new(),
+            latest_refusal: None,
+            one_honest: endpoints.min(max_faulty + 1),
             probed_at: now,
             probes_due: 0,
-            scouted_at: now,
             swept_at: now,
             next_serial: 0,
             counters: Counters::default(),
@@ -113,178 +118,142 @@ impl<W> Dispatcher<W> {
 
     pub fn submit(&mut self, order: Order<W>, now: Instant) {
         let Order { id, bytes, deadline, start, waiter } = order;
+        let (favourite, all) = match start {
+            Start::Prefer(wanted) => (wanted.unwrap_or(0), Vec::new()),
+            Start::AllOf(slots) => (0, slots),
+        };
         let flight = match self.flights.entry(id) {
             Entry::Occupied(known) => return known.into_mut().fellows.push((bytes, waiter)),
-            Entry::Vacant(new) => new.insert(Flight::new(bytes, waiter, deadline, now)),
+            Entry::Vacant(new) => new.insert(Flight::new(bytes, waiter, deadline, favourite, now)),
         };
         self.counters.submitted += 1;
-        let slot = match start {
-            Start::Prefer(_)
-                if let Some(refusal) = self.backlog.obstacle(self.tempo.tolerance / 2, now) =>
-            {
-                flight.refusal = Some(refusal);
-                return self.backlog.hold(id, deadline, refusal);
-            }
-            Start::Prefer(wanted) => self.roster.first_choice(wanted, now),
-            Start::AllOf(slots) => {
-                flight.copied = slots.len() > 1;
-                self.sends.extend(slots.iter().skip(1).map(|slot| (*slot, flight.bytes.clone())));
-                slots.first().copied().or_else(|| self.roster.first_choice(None, now))
-            }
-        };
-        self.send(id, slot, now);
+        let Some((first, others)) = all.split_first() else { return self.place(id, now) };
+        flight.copied = !others.is_empty();
+        self.sends.extend(others.iter().map(|slot| (*slot, flight.bytes.clone())));
+        self.send(id, *first, now);
     }
 
     /// A verified receipt came from `slot`. Returns those who waited for it.
     pub fn settled(&mut self, slot: Slot, id: TransferId, now: Instant) -> Option<(W, Vec<W>)> {
-        let flight = self.flights.remove(&id)?;
+        let flight = self.take_flight(id)?;
         self.tempo.settled(flight.first_sent_at, now);
-        if let Some(Sending { slot: current, sent_at, .. }) = flight.current {
+        self.laps.came_back(flight.probe.map_or(flight.first_sent_at, |(_, at)| at));
+        if let Some(current) = flight.current {
             // Whoever got the last copy earned the receipt, whoever brought it.
-            self.allowances.on_receipt(current);
-            if now - sent_at <= self.tempo.tolerance {
-                self.roster.served(current, sent_at, now);
+            let (earner, sent_at) = flight.probe.unwrap_or((current.slot, current.sent_at));
+            if !flight.is_hedged {
+                self.roster[earner].served(sent_at, now - sent_at <= self.tempo.tolerance, now);
             }
+            self.roster.stakes.save_receipt();
             self.tempo.returned(sent_at);
-            if current == slot && !flight.copied {
-                self.tracks[slot].progressed(sent_at, now);
+            let track = &mut self.tracks[current.slot];
+            if current.slot == slot && !flight.copied {
+                track.progressed(sent_at, now);
+            } else if earner != current.slot && track.has_been_silent_for(self.tempo.tolerance, now)
+            {
+                self.blame(current.slot, Standing::was_slow, now);
             }
         }
-        let is_idle =
-            |slot: &Slot| self.tracks[*slot].has_been_silent_for(self.tempo.tolerance, now);
-        for culprit in flight.probed_from.filter(is_idle).into_iter().chain(flight.objectors()) {
-            self.roster.strike(culprit, now);
-        }
+        flight.objectors().for_each(|slanderer| self.blame(slanderer, Standing::let_down, now));
         Some((flight.waiter, flight.fellows.into_iter().map(|(_, waiter)| waiter).collect()))
     }
 
     pub fn refused(&mut self, slot: Slot, id: TransferId, refusal: Refusal, now: Instant) {
-        if self.flights.get(&id).is_some_and(|flight| flight.is_at(slot) && flight.is_probe) {
+        let Some(flight) = self.flights.get_mut(&id) else { return };
+        let is_current = flight.is_at(slot);
+        self.counters.refusals += 1;
+        if is_current {
+            flight.refusal = Some(refusal);
+            self.leave(id, false);
+        } else if flight.probe.take_if(|(target, _)| *target == slot).is_some() {
             self.replace_probe();
         }
-        let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.is_at(slot)) else {
-            return;
-        };
-        self.counters.refusals += 1;
-        flight.leave();
-        flight.refusal = Some(refusal);
-        if refusal.reason == Reason::DeadlinePassed && flight.deadline <= now {
-            self.fail(id, now);
-        } else if refusal.reason.is_about_timing() {
-            // The refuser is left alone for as long as it asks. The transfer
-            // may meanwhile go to somebody else.
-            let rests_until = self.roster.asked_to_wait(slot, refusal.retry_after, now);
-            // A validator that asks for no rest objects to this transfer alone, as too late.
-            if flight.lack_of_room().is_some() && rests_until > now && flight.deadline > now {
-                let was_spare = std::mem::take(&mut flight.is_spare);
-                self.allowances.on_refusal(slot, rests_until, was_spare);
-                self.backlog.hold(id, flight.deadline, refusal);
-            } else {
-                // Validators that are catching up are no reason to keep a transfer from the others.
-                let is_outage = refusal.reason == Reason::Behind;
-                let longest = if is_outage { LONGEST_OUTAGE_DELAY } else { LONGEST_RETRY_DELAY };
-                self.schedule.add(id, flight.back_off(longest), now);
-            }
-        } else {
-            flight.objections.push((slot, refusal.reason));
-            if flight.objections_for(refusal.reason) >= self.enough_objections {
-                self.fail(id, now);
-            } else {
-                self.send_again(id, now);
-            }
+        if refusal.reason.is_about_timing() {
+            self.roster[slot].refused(refusal, now);
+        }
+        if refusal.reason.is_temporary() {
+            self.latest_refusal = Some((refusal, now));
+        }
+        if is_current {
+            self.go_on_after(slot, id, refusal.reason, now);
         }
     }
 
     /// The endpoint no longer waits for the transfer.
     pub fn dropped(&mut self, slot: Slot, id: TransferId, now: Instant) {
-        let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.is_at(slot)) else {
+        let Some(flight) = self.flights.get(&id).filter(|flight| flight.is_at(slot)) else {
             return;
         };
-        flight.abandon();
         if flight.deadline <= now {
-            self.fail(id, now);
-        } else {
-            self.roster.strike(slot, now);
-            self.schedule.add(id, flight.back_off(LONGEST_RETRY_DELAY), now);
+            return self.fail(id, now);
         }
+        self.leave(id, true);
+        self.blame(slot, Standing::let_down, now);
+        self.place(id, now);
     }
 
     pub fn disconnected(&mut self, slot: Slot, now: Instant) {
-        self.roster.disconnected(slot, now);
-        self.rescue(slot, now, now);
+        self.rescue(slot, now, Standing::disconnected, now);
     }
 
     /// The endpoint sent something that no honest validator would.
     pub fn lied(&mut self, slot: Slot, now: Instant) {
         self.counters.bad_answers += 1;
-        self.roster.lied(slot, now);
-        self.rescue(slot, now, now);
+        self.rescue(slot, now, Standing::lied, now);
     }
 
     pub fn tick(&mut self, now: Instant) {
         self.watch(now);
-        for id in self.schedule.take_due(now) {
-            self.send_again(id, now);
-        }
-        self.release(now);
         if now - self.swept_at >= SWEEP_INTERVAL {
             self.swept_at = now;
             self.sweep(now);
         }
+        self.release(now);
+        // Last, so that it finds a transfer which liars hand back between any two ticks.
+        self.probe(now);
     }
 
-    fn send_again(&mut self, id: TransferId, now: Instant) {
-        let Some(flight) = self.flights.get(&id) else { return };
-        if flight.deadline <= now && flight.refusal.is_some() && !flight.copied {
-            return self.fail(id, now);
-        }
-        if let Some(refusal) = flight.lack_of_room().filter(|_| flight.deadline > now) {
-            return self.backlog.hold(id, flight.deadline, refusal);
-        }
-        let (deadline, target) = (flight.deadline, self.another_endpoint(id, now));
-        // With nowhere to go it keeps its place by age, or younger ones would take all the room.
-        let obstacle = self.backlog.obstacle(self.tempo.tolerance / 2, now);
-        match obstacle.filter(|_| target.is_none() && deadline > now) {
-            Some(refusal) => self.backlog.hold(id, deadline, refusal),
-            None => self.send(id, target, now),
-        }
-    }
-
-    fn another_endpoint(&mut self, id: TransferId, now: Instant) -> Option<Slot> {
-        let flight = self.flights.get(&id)?;
-        let objectors = || flight.objectors().collect::<Vec<_>>();
-        let untried = self.roster.best(&flight.avoided(), now);
-        untried.or_else(|| self.roster.best(&objectors(), now))
-    }
-
-    fn send(&mut self, id: TransferId, target: Option<Slot>, now: Instant) {
+    fn go_on_after(&mut self, refuser: Slot, id: TransferId, reason: Reason, now: Instant) {
         let Some(flight) = self.flights.get_mut(&id) else { return };
-        let Some(slot) = target else {
-            return self.schedule.add(id, flight.back_off(LONGEST_OUTAGE_DELAY), now);
-        };
-        let serial = self.next_serial;
-        self.next_serial += 1;
-        if !flight.copied {
-            flight.first_sent_at = now;
+        if !reason.is_about_timing() {
+            flight.objections.push((refuser, reason));
         }
-        flight.current = Some(Sending { slot, serial, sent_at: now });
-        flight.refusal = None;
-        self.tracks[slot].attempts.push_back(Attempt { id, sent_at: now, serial });
-        self.roster.sent(slot);
-        self.sends.push((slot, flight.bytes.clone()));
+        let is_too_late = reason == Reason::DeadlinePassed && flight.deadline <= now;
+        if is_too_late || flight.objections_for(reason) >= self.one_honest {
+            self.fail(id, now);
+        } else if reason.is_about_timing() {
+            self.backlog.hold(id, flight.deadline);
+        } else {
+            self.place(id, now);
+        }
     }
 
     fn sweep(&mut self, now: Instant) {
+        for id in std::mem::take(&mut self.parked) {
+            if let Some(flight) = self.flights.get(&id).filter(|it| it.current.is_none()) {
+                self.backlog.hold(id, flight.deadline);
+            }
+        }
         let overdue = |flight: &Flight<W>| flight.deadline + WAIT_PAST_DEADLINE <= now;
         let flights = self.flights.iter().filter(|(_, flight)| overdue(flight));
         let ids: Vec<TransferId> = flights.map(|(id, _)| *id).collect();
         ids.into_iter().for_each(|id| self.fail(id, now));
     }
 
+    /// Ends a flight, and frees its place in a window or in the backlog.
+    fn take_flight(&mut self, id: TransferId) -> Option<Flight<W>> {
+        let flight = self.flights.remove(&id)?;
+        match flight.current {
+            Some(sending) => self.roster[sending.slot].window.remove(),
+            None => self.backlog.remove(id, flight.deadline),
+        }
+        Some(flight)
+    }
+
     /// Ends a flight without a receipt. A copy with another signature then gets its own turn.
     fn fail(&mut self, id: TransferId, now: Instant) {
-        let Some(flight) = self.flights.remove(&id) else { return };
-        let failure = flight.failure(self.enough_objections);
+        let Some(flight) = self.take_flight(id) else { return };
+        let failure = flight.failure(self.one_honest);
         let is_badly_signed =
             matches!(failure, Failure::Refused(it) if it.reason == Reason::BadSignature);
         self.failures.push((id, flight.waiter, failure));

@@ -16,7 +16,7 @@ use super::{Slot, TICK};
 /// An endpoint that owes us receipts is checked once it has been quiet for this long.
 const QUIET: Duration = Duration::from_millis(250);
 const LEAST_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A mute endpoint is checked again after a quarter of its silence, up to this.
+/// A mute endpoint is checked again after a quarter of its silence, up to this, or sooner in a survey.
 const MOST_CHECK_INTERVAL: Duration = Duration::from_secs(15);
 const LEAST_PATIENCE: Duration = Duration::from_millis(450);
 /// A first call must open a connection, which takes up to three round trips.
@@ -43,8 +43,9 @@ impl Pulse {
         self.heard_at.is_none_or(|at| now - at >= time)
     }
 
-    fn is_due(&self, now: Instant) -> bool {
-        let interval = (self.doubt(now) / 4).clamp(LEAST_CHECK_INTERVAL, MOST_CHECK_INTERVAL);
+    fn is_due(&self, is_surveying: bool, now: Instant) -> bool {
+        let longest = if is_surveying { LEAST_CHECK_INTERVAL } else { MOST_CHECK_INTERVAL };
+        let interval = (self.doubt(now) / 4).clamp(LEAST_CHECK_INTERVAL, longest);
         !self.is_being_checked && self.checked_at.is_none_or(|at| now - at >= interval)
     }
 
@@ -76,9 +77,14 @@ impl Pulses {
         self.endpoints[slot].is_mute
     }
 
-    pub fn is_fresh(&self, slot: Slot, now: Instant) -> bool {
+    /// Whether it is worth sending to: it is not mute, nor on its way there.
+    pub fn is_there(&self, slot: Slot, now: Instant) -> bool {
         let pulse = &self.endpoints[slot];
-        !pulse.has_been_quiet_for(FRESH_FOR, now) && pulse.doubt(now) < LEAST_PATIENCE / 2
+        !(pulse.is_mute || pulse.is_being_checked && pulse.doubt(now) >= LEAST_PATIENCE / 2)
+    }
+
+    pub fn is_fresh(&self, slot: Slot, now: Instant) -> bool {
+        !self.endpoints[slot].has_been_quiet_for(FRESH_FOR, now)
     }
 
     pub fn heard(&mut self, slot: Slot, now: Instant) {
@@ -125,7 +131,7 @@ impl Pulses {
         let mut started = Vec::new();
         for &slot in &self.survey_order {
             let pulse = &mut self.endpoints[slot];
-            let is_wanted = pulse.is_due(now)
+            let is_wanted = pulse.is_due(is_surveying, now)
                 && (pulse.is_mute
                     || (pulse.has_been_quiet_for(QUIET, now) && awaited.contains(&slot))
                     || (pulse.has_been_quiet_for(FRESH_FOR / 2, now) && surveyed.next().is_some()));

@@ -3,7 +3,8 @@
 //! Lateness alone proves nothing: the whole network may be slow, and then a
 //! repeat only adds to the trouble, once for every validator. The evidence
 //! used here is *overtaking*, as in TCP's RACK: a transfer is in danger when
-//! one sent after it has come back.
+//! one sent after it has come back. These are the quick judgements of C4. They only ever end an
+//! attempt sooner than C5 would, so no bound rests on them.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -54,6 +55,10 @@ impl Tempo {
         self.frontier = current.max(Some((first_sent_at, now)));
     }
 
+    pub fn usual_latency(&self) -> Duration {
+        self.tolerance / 2
+    }
+
     pub fn returned(&mut self, sent_at: Instant) {
         self.oldest_returned = Some(self.oldest_returned.map_or(sent_at, |at| at.min(sent_at)));
     }
@@ -91,8 +96,6 @@ impl Tempo {
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
     Wait,
-    /// They are late, but nothing shows that anybody else would do better.
-    Probe,
     /// The endpoint works through its queue, only slower than the others.
     Slow,
     /// Those sent up to this moment will not come back.
@@ -140,7 +143,7 @@ impl Track {
         let trouble_at = stopped_at.map_or(late_at, |at| late_at.max(at + tempo.patience / 2));
         let Some(overtaker) = tempo.overtaker(sent_at, trouble_at) else {
             self.overtaken_at = None;
-            return Verdict::Probe;
+            return Verdict::Wait;
         };
         // After a long stall every validator has a backlog, and one of them is
         // bound to answer first. The longer the stall, the more time the
@@ -150,18 +153,17 @@ impl Track {
         if now - overtaken_at < grace {
             return Verdict::Wait;
         }
-        let allowance = tempo.allowance();
-        let is_silent = self.has_been_silent_for(tempo.patience.max(grace), now);
         // After a stall the youngest transfers may be quick while the rest are still on their way.
         let is_draining = self.matched_at.is_some_and(|at| now - at < tempo.patience / 2);
-        if now - sent_at > allowance && is_silent && !is_draining {
+        let is_silent = self.has_been_silent_for(grace.max(tempo.patience * 3 / 4), now);
+        if now - sent_at > tempo.allowance() && is_silent && !is_draining {
             self.overtaken_at = None;
             return Verdict::LostUpTo(now);
         }
-        let passed_over = self.frontier.and_then(|at| at.checked_sub(tempo.tolerance));
-        let hopeless = now.checked_sub(3 * tempo.tolerance);
-        match passed_over.max(hopeless) {
-            Some(limit) if sent_at <= limit => Verdict::LostUpTo(limit),
+        match self.frontier.and_then(|at| at.checked_sub(tempo.tolerance)) {
+            Some(passed_over) if sent_at <= passed_over && !is_draining => {
+                Verdict::LostUpTo(passed_over)
+            }
             _ if self.frontier.is_some_and(|own| overtaker > own + tempo.patience) => Verdict::Slow,
             _ => Verdict::Wait,
         }

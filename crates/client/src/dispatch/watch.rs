@@ -3,12 +3,17 @@
 use std::cmp::Reverse;
 use std::time::Instant;
 
-use super::flight::Flight;
+use tidewater_protocol::TransferId;
+
+use super::standing::Standing;
 use super::track::{Attempt, Verdict};
 use super::{Dispatcher, Slot};
 
 /// How many transfers at a time are copied to learn whether the network moves.
 const PROBES: usize = 4;
+
+/// What an endpoint has done, as the method that records it.
+type Fault = fn(&mut Standing, Instant);
 
 impl<W> Dispatcher<W> {
     /// The endpoint said something, whatever it was.
@@ -26,28 +31,20 @@ impl<W> Dispatcher<W> {
 
     pub(super) fn watch(&mut self, now: Instant) {
         self.tempo.update(&self.tracks, now);
-        let mut doubtful = Vec::new();
+        self.laps.advance(self.tempo.patience, now);
         for slot in 0..self.tracks.len() {
             match self.judge(slot, now) {
                 Verdict::Wait => {}
-                Verdict::Probe => doubtful.push(slot),
-                Verdict::Slow => self.roster.strike(slot, now),
-                Verdict::LostUpTo(limit) => {
-                    self.roster.strike(slot, now);
-                    self.rescue(slot, limit, now);
-                }
+                Verdict::Slow => self.blame(slot, Standing::was_slow, now),
+                Verdict::LostUpTo(limit) => self.rescue(slot, limit, Standing::let_down, now),
             }
         }
         self.tempo.oldest_returned = None;
-        if !doubtful.is_empty() && now - self.probed_at >= self.tempo.patience {
-            (self.probed_at, self.probes_due) = (now, PROBES);
-        }
-        self.probe(&doubtful, now);
         self.take_pulses(now);
     }
 
     fn take_pulses(&mut self, now: Instant) {
-        for slot in self.roster.pulses.find_mute(self.tempo.tolerance / 2, now) {
+        for slot in self.roster.pulses.find_mute(self.tempo.usual_latency(), now) {
             if !self.tracks[slot].attempts.is_empty() {
                 self.disconnected(slot, now);
             }
@@ -64,7 +61,10 @@ impl<W> Dispatcher<W> {
         while self.tracks[slot].attempts.front().is_some_and(|attempt| !self.is_live(attempt)) {
             self.tracks[slot].attempts.pop_front();
         }
-        self.tracks[slot].judge(&self.tempo, now)
+        let oldest = self.tracks[slot].attempts.front().map(|attempt| attempt.sent_at);
+        let hopeless =
+            self.laps.hopeless_up_to().filter(|limit| oldest.is_some_and(|at| at <= *limit));
+        hopeless.map_or_else(|| self.tracks[slot].judge(&self.tempo, now), Verdict::LostUpTo)
     }
 
     fn is_live(&self, attempt: &Attempt) -> bool {
@@ -72,39 +72,54 @@ impl<W> Dispatcher<W> {
         current.is_some_and(|sending| sending.serial == attempt.serial)
     }
 
-    /// Copies the *youngest* transfers of these endpoints elsewhere: whichever
-    /// copy of one comes back, it has overtaken all the older ones.
-    fn probe(&mut self, slots: &[Slot], now: Instant) {
-        if self.probes_due == 0 {
+    /// Copies a few transfers elsewhere while nothing shows that the network moves (C6). They are the
+    /// *youngest*: whichever copy of one comes back, it has overtaken all the older ones.
+    pub(super) fn probe(&mut self, now: Instant) {
+        let patience = self.tempo.patience;
+        let is_round_due = now - self.probed_at >= patience;
+        if !self.laps.has_no_news_of(patience, now) || !(is_round_due || self.probes_due > 0) {
             return;
         }
-        let mut candidates = Vec::new();
-        for slot in slots {
-            let youngest_first = self.tracks[*slot].attempts.iter().rev().copied();
-            candidates.extend(youngest_first.filter(|attempt| self.is_live(attempt)).take(PROBES));
+        let candidates = self.youngest_behind_late_ones(now);
+        if is_round_due && !candidates.is_empty() {
+            (self.probed_at, self.probes_due) = (now, PROBES.min(candidates.len()));
         }
-        candidates.sort_by_key(|attempt| Reverse(self.flights[&attempt.id].first_sent_at));
-        for Attempt { id, .. } in candidates.into_iter().take(self.probes_due) {
-            let Some(flight) = self.flights.get_mut(&id) else { continue };
-            let current = flight.current.map(|sending| sending.slot);
-            let avoided: Vec<Slot> = flight.avoided().into_iter().chain(current).collect();
-            // A client that knows only one endpoint can but send there again.
-            let doubted = current.filter(|_| self.tracks.len() > 1);
-            // Not to the substitute, which may have failed along with the others.
-            let target =
-                self.roster.any(&avoided, now).or_else(|| self.roster.any(doubted.as_slice(), now));
-            if target.is_none() {
-                return;
+        for id in candidates {
+            if self.probes_due > 0 && self.send_probe(id, now) {
+                self.probes_due -= 1;
             }
-            if !flight.copied {
-                flight.probed_from = current;
-            }
-            flight.abandon();
-            flight.is_probe = true;
-            self.probes_due -= 1;
-            self.counters.failovers += 1;
-            self.send(id, target, now);
         }
+    }
+
+    fn youngest_behind_late_ones(&self, now: Instant) -> Vec<TransferId> {
+        let is_late = |it: &Attempt| now - self.flights[&it.id].handed_in_at > self.tempo.patience;
+        let mut ids = Vec::new();
+        for track in &self.tracks {
+            let live = track.attempts.iter().filter(|attempt| self.is_live(attempt));
+            if live.clone().next().is_some_and(is_late) {
+                ids.extend(live.rev().take(PROBES).map(|attempt| attempt.id));
+            }
+        }
+        ids.sort_by_key(|id| Reverse(self.flights[id].first_sent_at));
+        ids.truncate(PROBES);
+        ids
+    }
+
+    fn send_probe(&mut self, id: TransferId, now: Instant) -> bool {
+        let Some(flight) = self.flights.get_mut(&id) else { return false };
+        let Some(current) = flight.current else { return false };
+        let avoided = [&flight.tried[..], &[current.slot]].concat();
+        // A client that knows only one endpoint can but send there again.
+        let is_all_we_have = self.tracks.len() == 1 && now - current.sent_at > self.tempo.patience;
+        let doubted = if is_all_we_have { &[][..] } else { &[current.slot] };
+        let untried = self.roster.draw(1, &avoided, now).pop();
+        let Some(slot) = untried.or_else(|| self.roster.draw(1, doubted, now).pop()) else {
+            return false;
+        };
+        flight.probe = Some((slot, now));
+        flight.note_tried(slot);
+        self.copy(id, slot);
+        true
     }
 
     /// A probe that was refused has cost the network nothing, and shown us nothing.
@@ -113,16 +128,19 @@ impl<W> Dispatcher<W> {
     }
 
     /// Sends elsewhere whatever went to `slot` up to `limit`.
-    pub(super) fn rescue(&mut self, slot: Slot, limit: Instant, now: Instant) {
+    pub(super) fn rescue(&mut self, slot: Slot, limit: Instant, fault: Fault, now: Instant) {
         let attempts = &mut self.tracks[slot].attempts;
         let count = attempts.partition_point(|attempt| attempt.sent_at <= limit);
-        let lost: Vec<Attempt> = attempts.drain(..count).collect();
-        for attempt in lost {
-            if self.is_live(&attempt) {
-                self.flights.entry(attempt.id).and_modify(Flight::abandon);
-                self.counters.failovers += 1;
-                self.send_again(attempt.id, now);
-            }
-        }
+        let mut lost: Vec<Attempt> = attempts.drain(..count).collect();
+        lost.retain(|attempt| self.is_live(attempt));
+        self.counters.failovers += lost.len() as u64;
+        lost.iter().for_each(|attempt| self.leave(attempt.id, true));
+        self.blame(slot, fault, now);
+        lost.iter().for_each(|attempt| self.place(attempt.id, now));
+    }
+
+    pub(super) fn blame(&mut self, slot: Slot, fault: Fault, now: Instant) {
+        self.roster.doubt_others(slot, now);
+        fault(&mut self.roster[slot], now);
     }
 }

@@ -144,7 +144,8 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn c8_whatever_f_validators_do_every_transfer_gets_its_receipt_in_time() {
-    let mut waits_ms: Vec<(u64, u64)> = seeds().map(|seed| (Plot::draw(seed).run(), seed)).collect();
+    let mut waits_ms: Vec<(u64, u64)> =
+        seeds().map(|seed| (Plot::draw(seed).run(), seed)).collect();
     waits_ms.sort_unstable();
     let at_percent = |percent: usize| waits_ms[(waits_ms.len() - 1) * percent / 100];
     println!("longest wait in ms, and its seed: {:?}", [50, 90, 99, 100].map(at_percent));

@@ -1,0 +1,101 @@
+//! Sends transfers where there is room, and holds the rest back.
+
+use std::time::Instant;
+
+use tidewater_protocol::TransferId;
+
+use super::flight::Sending;
+use super::track::Attempt;
+use super::{Dispatcher, Slot};
+
+impl<W> Dispatcher<W> {
+    /// Sends a transfer that is at no endpoint, unless it must wait its turn.
+    pub(super) fn place(&mut self, id: TransferId, now: Instant) {
+        let is_its_turn = !self.backlog.has_hopeful(self.tempo.usual_latency(), now);
+        if !(is_its_turn && self.try_to_send(id, now)) {
+            self.backlog.hold(id, self.flights[&id].deadline);
+        }
+    }
+
+    /// Lets the backlog go, until no endpoint has room (C1).
+    pub(super) fn release(&mut self, now: Instant) {
+        while let Some(id) = self.backlog.take_expired(now) {
+            self.expire(id, now);
+        }
+        while let Some(id) = self.backlog.take_next(self.tempo.usual_latency(), now) {
+            if !self.try_to_send(id, now) {
+                return self.backlog.hold(id, self.flights[&id].deadline);
+            }
+        }
+    }
+
+    /// Asks anybody who has not objected, room or not: a transfer that only its objectors have room
+    /// for must not hold up the backlog.
+    fn seek_another_opinion(&mut self, id: TransferId, now: Instant) {
+        let objectors: Vec<Slot> = self.flights[&id].objectors().collect();
+        match self.roster.draw(1, &objectors, now).pop() {
+            Some(slot) => self.send(id, slot, now),
+            None => self.parked.push(id),
+        }
+    }
+
+    fn try_to_send(&mut self, id: TransferId, now: Instant) -> bool {
+        let flight = &self.flights[&id];
+        if !flight.objections.is_empty() {
+            self.seek_another_opinion(id, now);
+            return true;
+        }
+        let is_new_there = !flight.tried.contains(&flight.favourite);
+        let target = if is_new_there && self.roster.admits(flight.favourite, now) {
+            Some(flight.favourite)
+        } else {
+            self.roster.choose(&flight.tried, self.flights.len(), now)
+        };
+        target.inspect(|slot| self.send(id, *slot, now)).is_some()
+    }
+
+    /// A copy may have been in time, and then any honest validator has the receipt.
+    fn expire(&mut self, id: TransferId, now: Instant) {
+        let Some(flight) = self.flights.get_mut(&id) else { return };
+        if flight.copied {
+            return self.seek_another_opinion(id, now);
+        }
+        let in_its_time = self.latest_refusal.filter(|(_, at)| *at >= flight.handed_in_at);
+        flight.refusal = flight.refusal.or(in_its_time.map(|(refusal, _)| refusal));
+        self.fail(id, now);
+    }
+
+    pub(super) fn send(&mut self, id: TransferId, slot: Slot, now: Instant) {
+        let Some(flight) = self.flights.get_mut(&id) else { return };
+        let serial = self.next_serial;
+        self.next_serial += 1;
+        let breadth = flight.set_out(Sending { slot, serial, sent_at: now }, self.laps.number);
+        self.tracks[slot].attempts.push_back(Attempt { id, sent_at: now, serial });
+        self.roster[slot].window.add();
+        self.sends.push((slot, flight.bytes.clone()));
+        if breadth > 1 {
+            for hedge in self.roster.draw(breadth.min(self.one_honest) - 1, &[slot], now) {
+                self.copy(id, hedge);
+            }
+        }
+    }
+
+    /// Sends a copy that nobody watches: the current attempt goes on.
+    pub(super) fn copy(&mut self, id: TransferId, slot: Slot) {
+        let Some(flight) = self.flights.get_mut(&id) else { return };
+        flight.copied = true;
+        self.counters.failovers += 1;
+        self.sends.push((slot, flight.bytes.clone()));
+    }
+
+    /// Stops counting on the current attempt.
+    pub(super) fn leave(&mut self, id: TransferId, may_yet_succeed: bool) {
+        let Some(flight) = self.flights.get_mut(&id) else { return };
+        if let Some(Sending { slot, .. }) = flight.current.take() {
+            flight.note_tried(slot);
+            flight.setbacks.end_attempt(self.laps.number);
+            flight.copied |= may_yet_succeed;
+            self.roster[slot].window.remove();
+        }
+    }
+}
