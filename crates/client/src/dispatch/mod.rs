@@ -10,6 +10,7 @@
 //! - while the whole network stalls, only a few probes are repeated;
 //! - what busy validators refuse goes again oldest first, and before anything newer.
 
+mod answers;
 mod backlog;
 mod flight;
 mod laps;
@@ -38,7 +39,6 @@ use self::flight::Flight;
 use self::laps::Laps;
 use self::roster::Roster;
 pub(crate) use self::roster::Slot;
-use self::standing::Standing;
 use self::track::{Tempo, Track};
 use crate::{Counters, Failure};
 
@@ -133,75 +133,6 @@ impl<W> Dispatcher<W> {
         self.send(id, *first, now);
     }
 
-    /// A verified receipt came from `slot`. Returns those who waited for it.
-    pub fn settled(&mut self, slot: Slot, id: TransferId, now: Instant) -> Option<(W, Vec<W>)> {
-        let flight = self.take_flight(id)?;
-        self.tempo.settled(flight.first_sent_at, now);
-        self.laps.came_back(flight.probe.map_or(flight.first_sent_at, |(_, at)| at));
-        if let Some(current) = flight.current {
-            // Whoever got the last copy earned the receipt, whoever brought it.
-            let (earner, sent_at) = flight.probe.unwrap_or((current.slot, current.sent_at));
-            if !flight.is_hedged {
-                self.roster[earner].served(sent_at, now - sent_at <= self.tempo.tolerance, now);
-            }
-            self.roster.stakes.save_receipt();
-            self.tempo.returned(sent_at);
-            let track = &mut self.tracks[current.slot];
-            if current.slot == slot && !flight.copied {
-                track.progressed(sent_at, now);
-            } else if earner != current.slot && track.has_been_silent_for(self.tempo.tolerance, now)
-            {
-                self.blame(current.slot, Standing::was_slow, now);
-            }
-        }
-        flight.objectors().for_each(|slanderer| self.blame(slanderer, Standing::let_down, now));
-        Some((flight.waiter, flight.fellows.into_iter().map(|(_, waiter)| waiter).collect()))
-    }
-
-    pub fn refused(&mut self, slot: Slot, id: TransferId, refusal: Refusal, now: Instant) {
-        let Some(flight) = self.flights.get_mut(&id) else { return };
-        let is_current = flight.is_at(slot);
-        self.counters.refusals += 1;
-        if is_current {
-            flight.refusal = Some(refusal);
-            self.leave(id, false);
-        } else if flight.probe.take_if(|(target, _)| *target == slot).is_some() {
-            self.replace_probe();
-        }
-        if refusal.reason.is_about_timing() {
-            self.roster[slot].refused(refusal, now);
-        }
-        if refusal.reason.is_temporary() {
-            self.latest_refusal = Some((refusal, now));
-        }
-        if is_current {
-            self.go_on_after(slot, id, refusal.reason, now);
-        }
-    }
-
-    /// The endpoint no longer waits for the transfer.
-    pub fn dropped(&mut self, slot: Slot, id: TransferId, now: Instant) {
-        let Some(flight) = self.flights.get(&id).filter(|flight| flight.is_at(slot)) else {
-            return;
-        };
-        if flight.deadline <= now {
-            return self.fail(id, now);
-        }
-        self.leave(id, true);
-        self.blame(slot, Standing::let_down, now);
-        self.place(id, now);
-    }
-
-    pub fn disconnected(&mut self, slot: Slot, now: Instant) {
-        self.rescue(slot, now, Standing::disconnected, now);
-    }
-
-    /// The endpoint sent something that no honest validator would.
-    pub fn lied(&mut self, slot: Slot, now: Instant) {
-        self.counters.bad_answers += 1;
-        self.rescue(slot, now, Standing::lied, now);
-    }
-
     pub fn tick(&mut self, now: Instant) {
         self.watch(now);
         if now - self.swept_at >= SWEEP_INTERVAL {
@@ -211,21 +142,6 @@ impl<W> Dispatcher<W> {
         self.release(now);
         // Last, so that it finds a transfer which liars hand back between any two ticks.
         self.probe(now);
-    }
-
-    fn go_on_after(&mut self, refuser: Slot, id: TransferId, reason: Reason, now: Instant) {
-        let Some(flight) = self.flights.get_mut(&id) else { return };
-        if !reason.is_about_timing() {
-            flight.objections.push((refuser, reason));
-        }
-        let is_too_late = reason == Reason::DeadlinePassed && flight.deadline <= now;
-        if is_too_late || flight.objections_for(reason) >= self.one_honest {
-            self.fail(id, now);
-        } else if reason.is_about_timing() {
-            self.backlog.hold(id, flight.deadline);
-        } else {
-            self.place(id, now);
-        }
     }
 
     fn sweep(&mut self, now: Instant) {

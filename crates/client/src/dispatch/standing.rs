@@ -34,6 +34,17 @@ pub(super) enum Repute {
     Failed,
 }
 
+/// What a receipt says of the endpoint that got the transfer last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Credit {
+    /// It came in good time, and nobody else had the transfer.
+    Certain,
+    /// It came in good time, but an older copy may have earned it. That makes up for no failure.
+    Likely,
+    /// It came late, or others got the transfer at the same time.
+    Doubtful,
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Standing {
     pub window: Window,
@@ -82,15 +93,18 @@ impl Standing {
     }
 
     /// The endpoint got a transfer at `sent_at`, and it has settled.
-    pub fn served(&mut self, sent_at: Instant, is_in_good_time: bool, now: Instant) {
+    pub fn served(&mut self, sent_at: Instant, credit: Credit, now: Instant) {
         self.window.widen(sent_at);
         self.fruitless_since = None;
-        if is_in_good_time && sent_at >= self.struck_at {
+        if credit == Credit::Doubtful || sent_at < self.struck_at {
+            return;
+        }
+        self.proven_until = now + PROOF_LIFETIME;
+        if credit == Credit::Certain {
             self.owes = self.owes.saturating_sub(1);
-            self.proven_until = now + PROOF_LIFETIME;
-            if self.owes == 0 {
-                self.window.lift_unless_busy(now);
-            }
+        }
+        if self.owes == 0 {
+            self.window.lift_unless_busy(now);
         }
     }
 

@@ -152,3 +152,9 @@ fn c8_whatever_f_validators_do_every_transfer_gets_its_receipt_in_time() {
     let late = &waits_ms[waits_ms.partition_point(|(ms, _)| *ms <= LONGEST_WAIT_MS)..];
     assert!(late.is_empty(), "{} plots: {late:?}", late.len());
 }
+
+/// In these the whole backlog has had setbacks. They took 17 and 20 s while that earned no room.
+#[test]
+fn c2_windows_widen_also_for_transfers_that_went_to_several_endpoints() {
+    assert!([3834, 21061].into_iter().all(|seed| Plot::draw(seed).run() < 10_000));
+}

@@ -1,0 +1,102 @@
+//! What the endpoints say, and what follows from it.
+
+use std::time::Instant;
+
+use tidewater_protocol::TransferId;
+use tidewater_rpc::{Reason, Refusal};
+
+use super::flight::Flight;
+use super::standing::{Credit, Standing};
+use super::{Dispatcher, Slot};
+
+impl<W> Dispatcher<W> {
+    /// A verified receipt came from `slot`. Returns those who waited for it.
+    pub fn settled(&mut self, slot: Slot, id: TransferId, now: Instant) -> Option<(W, Vec<W>)> {
+        let flight = self.take_flight(id)?;
+        self.tempo.settled(flight.first_sent_at, now);
+        self.laps.came_back(flight.probe.map_or(flight.first_sent_at, |(_, at)| at));
+        self.give_credit(slot, &flight, now);
+        flight.objectors().for_each(|slanderer| self.blame(slanderer, Standing::let_down, now));
+        Some((flight.waiter, flight.fellows.into_iter().map(|(_, waiter)| waiter).collect()))
+    }
+
+    pub fn refused(&mut self, slot: Slot, id: TransferId, refusal: Refusal, now: Instant) {
+        let Some(flight) = self.flights.get_mut(&id) else { return };
+        let is_current = flight.is_at(slot);
+        self.counters.refusals += 1;
+        if is_current {
+            flight.refusal = Some(refusal);
+            self.leave(id, false);
+        } else if flight.probe.take_if(|(target, _)| *target == slot).is_some() {
+            self.replace_probe();
+        }
+        if refusal.reason.is_about_timing() {
+            self.roster[slot].refused(refusal, now);
+        }
+        if refusal.reason.is_temporary() {
+            self.latest_refusal = Some((refusal, now));
+        }
+        if is_current {
+            self.go_on_after(slot, id, refusal.reason, now);
+        }
+    }
+
+    /// The endpoint no longer waits for the transfer.
+    pub fn dropped(&mut self, slot: Slot, id: TransferId, now: Instant) {
+        let Some(flight) = self.flights.get(&id).filter(|flight| flight.is_at(slot)) else {
+            return;
+        };
+        if flight.deadline <= now {
+            return self.fail(id, now);
+        }
+        self.leave(id, true);
+        self.blame(slot, Standing::let_down, now);
+        self.place(id, now);
+    }
+
+    pub fn disconnected(&mut self, slot: Slot, now: Instant) {
+        self.rescue(slot, now, Standing::disconnected, now);
+    }
+
+    /// The endpoint sent something that no honest validator would.
+    pub fn lied(&mut self, slot: Slot, now: Instant) {
+        self.counters.bad_answers += 1;
+        self.rescue(slot, now, Standing::lied, now);
+    }
+
+    /// Whoever got the last copy has earned the receipt, although `bringer` brought it: a censor
+    /// delivers the receipts that others earn.
+    fn give_credit(&mut self, bringer: Slot, flight: &Flight<W>, now: Instant) {
+        let Some(current) = flight.current else { return };
+        let (earner, sent_at) = flight.probe.unwrap_or((current.slot, current.sent_at));
+        let credit = match flight.copied {
+            _ if flight.is_hedged || now - sent_at > self.tempo.tolerance => Credit::Doubtful,
+            true => Credit::Likely,
+            false => Credit::Certain,
+        };
+        self.roster[earner].served(sent_at, credit, now);
+        self.roster.stakes.save_receipt();
+        self.tempo.returned(sent_at);
+        let track = &mut self.tracks[current.slot];
+        if current.slot == bringer && !flight.copied {
+            track.progressed(sent_at, now);
+        } else if earner != current.slot && track.has_been_silent_for(self.tempo.tolerance, now) {
+            self.blame(current.slot, Standing::was_slow, now);
+        }
+    }
+
+    fn go_on_after(&mut self, refuser: Slot, id: TransferId, reason: Reason, now: Instant) {
+        let Some(flight) = self.flights.get_mut(&id) else { return };
+        if !reason.is_about_timing() {
+            flight.objections.push((refuser, reason));
+        }
+        let is_too_late = reason == Reason::DeadlinePassed && flight.deadline <= now;
+        if is_too_late || flight.objections_for(reason) >= self.one_honest {
+            self.fail(id, now);
+        } else if reason.is_about_timing() {
+            self.backlog.hold(id, flight.deadline);
+        } else {
+            self.place(id, now);
+        }
+    }
+}
