@@ -3,9 +3,10 @@
 import json
 import os
 import signal
+import socketserver
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import islice
 from typing import Any
@@ -14,7 +15,17 @@ import pytest
 import urllib3
 from conftest import Localnet
 
-from tidewater import Client, Expired, Outcome, Receipt, Refused, Transfer, UnknownOutcome, Wallet
+from tidewater import (
+    Client,
+    Endpoint,
+    Expired,
+    Outcome,
+    Receipt,
+    Refused,
+    Transfer,
+    UnknownOutcome,
+    Wallet,
+)
 
 BOBS_BALANCE = 100_002_500
 
@@ -115,6 +126,34 @@ def test_no_lie_gets_through(localnet: Localnet) -> None:
             assert next(localnet.client(url).follow(count)).receipt == receipt
             assert balance_at(localnet.client(url), bob, receipt) == BOBS_BALANCE + count
             assert len(asked) >= 4
+
+
+def test_a_transfer_gets_past_33_preferred_validators_that_never_finish_an_answer(
+    localnet: Localnet,
+) -> None:
+    over = threading.Event()
+
+    class Trickler(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            with suppress(OSError):
+                self.request.sendall(b"HTTP/1.1 200 OK\r\nx: ")
+                while not over.wait(0.5):
+                    self.request.sendall(b"x")
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Trickler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        # Long after the transfer's deadline, so that a client which waits fails and does not hang.
+        relent = threading.Timer(60, over.set)
+        relent.start()
+        urls = [f"http://127.0.0.1:{server.server_address[1]}"] * 33 + localnet.genesis.urls * 17
+        client = Client(localnet.genesis, [Endpoint(*each) for each in enumerate(urls[:100])])
+        try:
+            transfer = client.sign(localnet.alice, localnet.bob.id, "USD", 1, valid_for_s=50)
+            assert client.submit(transfer).applied
+        finally:
+            relent.cancel()
+            over.set()
+            server.shutdown()
 
 
 def test_a_sound_transfer_is_not_refused_for_the_signature_of_its_copy(localnet: Localnet) -> None:

@@ -70,7 +70,7 @@ pub(crate) struct Dispatcher<W> {
     tempo: Tempo,
     laps: Laps,
     backlog: Backlog,
-    /// Those that nobody who is awake can be asked about. They try again at the next sweep.
+    /// Those that pass by the windows, and have found nobody to ask. They wait for the next sweep.
     parked: Vec<TransferId>,
     /// What a transfer that never got its turn is told, and when we heard it.
     latest_refusal: Option<(Refusal, Instant)>,

@@ -93,7 +93,10 @@ impl<W> Dispatcher<W> {
         let Some(flight) = self.flights.get_mut(&id) else { return };
         if let Some(Sending { slot, .. }) = flight.current.take() {
             flight.note_tried(slot);
-            flight.setbacks.end_attempt(self.laps.number);
+            // An invalid transfer must hear f+1 objections, and each is sought at random anyway.
+            if flight.refusal.is_none_or(|refusal| refusal.reason.is_about_timing()) {
+                flight.setbacks.end_attempt(self.laps.number);
+            }
             flight.copied |= may_yet_succeed;
             self.roster[slot].window.remove();
         }

@@ -92,7 +92,12 @@ impl<W> Dispatcher<W> {
     }
 
     fn youngest_behind_late_ones(&self, now: Instant) -> Vec<TransferId> {
-        let is_late = |it: &Attempt| now - self.flights[&it.id].handed_in_at > self.tempo.patience;
+        let is_late = |attempt: &Attempt| {
+            let flight = &self.flights[&attempt.id];
+            let since =
+                if flight.objections.is_empty() { flight.handed_in_at } else { attempt.sent_at };
+            now - since > self.tempo.patience
+        };
         let mut ids = Vec::new();
         for track in &self.tracks {
             let live = track.attempts.iter().filter(|attempt| self.is_live(attempt));

@@ -1,8 +1,17 @@
-"""Gets a group of transfers into the log, through one validator after another."""
+"""Gets a group of transfers into the log, through one validator after another.
 
+No validator can hold up the next: each is called on a thread of its own, and is waited for only so
+long. After the preferred one the order is random, since neighbours tend to fail together.
+"""
+
+import random
+import threading
 import time
 from collections import defaultdict
 from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from queue import Empty, Queue
 
 from ._codec import Json, untrusted
 from ._roster import Roster
@@ -17,9 +26,21 @@ GROUP_SIZE = 240
 
 # Every repeat of a transfer is copied to every validator, so repeats grow rarer.
 _FIRST_WAIT_S, _LONGEST_WAIT_S = 2.0, 8.0
+# An answer is due this long after the wait that the validator was given.
+_WAY_BACK_S = 0.5
+# Each time that this much has been spent waiting, twice as many are called at once.
+_WIDEN_AFTER_S, _MOST_AT_ONCE = 5.0, 4
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.05, 5.0
 # A sound transfer may hear these, even one that has been applied.
 _ABOUT_TIMING = {"busy", "over_limit", "behind", "deadline_passed"}
+
+
+@dataclass(frozen=True, eq=False)
+class _Call:
+    connection: Connection
+    transfers: list[Transfer]
+    wait_s: float
+    due: float
 
 
 class Submission:
@@ -31,39 +52,72 @@ class Submission:
         self._enough_objectors = min(genesis.one_honest, len(roster.line()))
         self._wait_s, self._pause_s = _FIRST_WAIT_S, _FIRST_PAUSE_S
         self._results: dict[bytes, Receipt | Refused] = {}
+        self._waited_s = 0.0
+        # Each call puts one item here, however late.
+        self._ended: Queue[tuple[_Call, Json | TidewaterError]] = Queue()
 
     def run(self) -> dict[bytes, Receipt | Refused]:
         """The result of each transfer that got one before its deadline."""
-        while self._open:
-            for connection in self._roster.line():
-                self._attempt(connection)
-                now = time.time()
-                self._open = {id: it for id, it in self._open.items() if deadline_s(id) > now}
-                if not self._open:
-                    return self._results
-                self._roster.demote(connection)
+        while True:
+            preferred, *others = self._roster.line()
+            self._call_each([*random.sample(others, len(others)), preferred])
+            if not self._open:
+                return self._results
             # Everybody has been tried, and is left alone for as long as any of them asked.
             time.sleep(min(self._pause_s, _LONGEST_PAUSE_S))
             self._pause_s = min(2 * self._pause_s, _LONGEST_PAUSE_S)
-        return self._results
 
-    def _attempt(self, connection: Connection) -> None:
-        transfers = list(self._open.values())
-        body = {
-            "transfers": [it.data.hex() for it in transfers],
-            "wait_ms": int(self._wait_s * 1e3),
-        }
+    def _call_each(self, last_first: list[Connection]) -> None:
+        calls: list[_Call] = []
+        while self._open and (last_first or calls):
+            at_once = min(2 ** int(self._waited_s / _WIDEN_AFTER_S), _MOST_AT_ONCE)
+            while last_first and len(calls) < min(at_once, self._enough_objectors):
+                calls.append(self._start(last_first.pop()))
+            ended = self._await_one(min(calls, key=lambda call: call.due))
+            now = time.time()
+            self._open = {id: it for id, it in self._open.items() if deadline_s(id) > now}
+            if ended in calls:
+                calls.remove(ended)
+            if self._open:
+                self._roster.demote(ended.connection)
+
+    def _start(self, connection: Connection) -> _Call:
+        due = time.monotonic() + self._wait_s + _WAY_BACK_S
+        call = _Call(connection, list(self._open.values()), self._wait_s, due)
+        threading.Thread(target=self._make, args=[call], daemon=True).start()
+        return call
+
+    def _make(self, call: _Call) -> None:
+        transfers = [it.data.hex() for it in call.transfers]
+        body = {"transfers": transfers, "wait_ms": int(call.wait_s * 1e3)}
         try:
             with untrusted("answer"):
-                answers = connection.call("transfers", body, self._wait_s)["answers"]
-                for transfer, answer in zip(transfers, answers, strict=True):
-                    self._take(transfer.id, answer, connection.validator)
-                if any(answer["status"] == "pending" for answer in answers):
-                    self._wait_s = min(1.5 * self._wait_s, _LONGEST_WAIT_S)
-        except CallFailed as failure:
-            self._pause_s = max(self._pause_s, failure.retry_after_s or 0)
-        except TidewaterError:
-            pass  # It lied. The next validator gets what is still open.
+                self._ended.put((call, call.connection.call("transfers", body, call.wait_s)))
+        except TidewaterError as error:
+            self._ended.put((call, error))
+
+    def _await_one(self, first_due: _Call) -> _Call:
+        """The next call to be answered, or `first_due` if its time runs out."""
+        began = time.monotonic()
+        try:
+            call, answer = self._ended.get(timeout=max(first_due.due - began, 0))
+        except Empty:
+            call, answer = first_due, CallFailed("no answer came in time")
+        self._waited_s += time.monotonic() - began
+        if isinstance(answer, CallFailed):
+            self._pause_s = max(self._pause_s, answer.retry_after_s or 0)
+        elif not isinstance(answer, TidewaterError):
+            self._take_all(call, answer)
+        return call
+
+    def _take_all(self, call: _Call, answer: Json) -> None:
+        # If it lies, the next validator gets what is still open.
+        with suppress(TidewaterError), untrusted("answer"):
+            for transfer, each in zip(call.transfers, answer["answers"], strict=True):
+                if transfer.id not in self._results:
+                    self._take(transfer.id, each, call.connection.validator)
+            if any(each["status"] == "pending" for each in answer["answers"]):
+                self._wait_s = max(self._wait_s, min(1.5 * call.wait_s, _LONGEST_WAIT_S))
 
     def _take(self, id: bytes, answer: Json, validator: int) -> None:
         if "receipt" in answer:
@@ -75,4 +129,4 @@ class Submission:
                 if len(self._objectors[id, reason]) >= self._enough_objectors:
                     self._results[id] = Refused(id, reason)
         if id in self._results:
-            del self._open[id]
+            self._open.pop(id, None)
