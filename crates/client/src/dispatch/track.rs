@@ -155,7 +155,9 @@ impl Track {
         }
         // After a stall the youngest transfers may be quick while the rest are still on their way.
         let is_draining = self.matched_at.is_some_and(|at| now - at < tempo.patience / 2);
-        let is_silent = self.has_been_silent_for(grace.max(tempo.patience * 3 / 4), now);
+        // A slow network brings its receipts in fits, so there a pause must be longer to mean anything.
+        let pause = grace.max(tempo.patience * 3 / 4).max(tempo.allowance() / 2);
+        let is_silent = self.has_been_silent_for(pause, now);
         if now - sent_at > tempo.allowance() && is_silent && !is_draining {
             self.overtaken_at = None;
             return Verdict::LostUpTo(now);

@@ -58,19 +58,13 @@ fn c7_liars_that_serve_all_but_a_few_transfers_cannot_keep_those_among_themselve
     let busy = Refusal::busy(Duration::ZERO);
     for (seed, refusal) in SEEDS.flat_map(|seed| [(seed, None), (seed, Some(busy))]) {
         let mut world = World::new(31, seed);
-        world.conduct[0] = Conduct::Dead;
         world.conduct[10..].fill(Conduct::Dead);
+        world.conduct[0] = Conduct::Dead;
         world.offer(2, 3000);
         world.conduct.fill(Conduct::Honest);
         world.conduct[..10].fill(Conduct::Targets(refusal));
-        world.offer(2, 20_000);
-        assert!(
-            world
-                .submitted_at_ms
-                .iter()
-                .take(5000)
-                .enumerate()
-                .all(|(number, _)| world.endings.contains_key(&number))
-        );
+        world.offer(2, 25_000);
+        world.drain();
+        assert!(world.latency_ms(1.0, 0) < 15_000, "{}", world.latency_ms(1.0, 0));
     }
 }
