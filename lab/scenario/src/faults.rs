@@ -89,6 +89,8 @@ pub enum FaultKind {
     StretchPatience,
     /// Uses up every time limit in turn, as leader and in each recovery round that it wins.
     Stall,
+    /// The same, timed for leaders that get no overtime, and with each ticket shown late.
+    StallClosely,
     /// Shows proposals and certificates to a chosen few and withholds its votes, to spoil rounds.
     SplitVotes,
     /// Runs as two copies with one key, each seen by half of the network.

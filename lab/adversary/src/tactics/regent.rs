@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_ordering::Message::{Complaint, Waiting};
 use tidewater_ordering::{self as ordering, Proposal, Standing};
 use tidewater_protocol::{
     BatchDigest, Block, BlockHeader, Certificate, Round, Timestamp, ValidatorIndex,
@@ -40,10 +41,12 @@ impl Regent {
         }
     }
 
-    /// Ignores the honest validators' pings, and holds back the proposals that it overrules.
+    /// Ignores the honest validators' pings, and holds back complaints and overruled proposals.
     pub fn say(&mut self, agent: &Agent, kind: FaultKind, outgoing: &mut Outgoing) {
         play_dead(agent, kind, outgoing);
-        if self.overrules(agent, &outgoing.message) {
+        let is_grievance =
+            matches!(outgoing.message, Message::Ordering(Complaint { .. } | Waiting(_)));
+        if is_grievance || self.overrules(agent, &outgoing.message) {
             outgoing.to.clear();
         }
     }

@@ -10,21 +10,42 @@ use std::time::Duration;
 
 use tidewater_ordering::Message::{CommitVote, Proposal, Timeout, Vote};
 use tidewater_protocol::{Block, BlockHeader, Round, ValidatorIndex};
-use tidewater_scenario::FaultKind::Stall as KIND;
+use tidewater_scenario::FaultKind;
 use tidewater_validator::{Machine, Message};
 
 use super::regent::{BLOCK_INTERVAL, Regent};
 use super::{Heed, Outgoing, Tactic};
 use crate::agent::Agent;
 
-/// How long certificates can be kept out under the usual patience, and under the longer one.
-const USUAL_HOLD: Duration = Duration::from_millis(300);
-const LONGER_HOLD: Duration = Duration::from_millis(1_900);
+/// How much of each limit the liars dare to use.
+pub struct Daring {
+    kind: FaultKind,
+    /// How long a winner keeps certificates out, and how long the leader that begins the stall.
+    winners_hold: Duration,
+    first_hold: Duration,
+    /// How late a ticket is shown.
+    ticket_delay: Duration,
+}
+
+/// Counts on overtime for certificates that are kept out.
+pub const BOLD: Daring = Daring {
+    kind: FaultKind::Stall,
+    winners_hold: Duration::from_millis(300),
+    first_hold: Duration::from_millis(1_900),
+    ticket_delay: Duration::ZERO,
+};
+/// Counts on none. The first leader has until witnesses have been called and have waited too.
+pub const CLOSE: Daring = Daring {
+    kind: FaultKind::StallClosely,
+    winners_hold: Duration::from_millis(550),
+    first_hold: Duration::from_millis(1_300),
+    ticket_delay: Duration::from_millis(220),
+};
 /// In a smaller committee, ignoring pings earns no longer patience.
 const LEAST_SIZE_FOR_LONGER_HOLD: usize = 29;
 
-#[derive(Default)]
 pub struct Stall {
+    daring: Daring,
     regent: Regent,
     /// The last round in which it has split the vote, and has nothing more to do.
     spoiled: Round,
@@ -38,10 +59,12 @@ impl Tactic for Stall {
     }
 
     fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
-        self.regent.say(agent, KIND, outgoing);
+        self.regent.say(agent, self.daring.kind, outgoing);
         match &outgoing.message {
             Message::Ordering(Proposal(proposal)) if proposal.ticket.is_some() => {
                 self.recovery = proposal.block.header().round;
+                let to = std::mem::take(&mut outgoing.to);
+                agent.send_after(self.daring.ticket_delay, to, outgoing.message.clone());
             }
             Message::Ordering(Vote(_) | CommitVote(_) | Timeout { .. }) => {
                 outgoing.to.retain(|&peer| agent.colludes_with(peer));
@@ -55,7 +78,7 @@ impl Tactic for Stall {
         self.regent.enter(agent, round);
         let is_indulged =
             round != self.recovery && agent.committee().size() >= LEAST_SIZE_FOR_LONGER_HOLD;
-        let hold = if is_indulged { LONGER_HOLD } else { USUAL_HOLD };
+        let hold = if is_indulged { self.daring.first_hold } else { self.daring.winners_hold };
         if round <= self.spoiled {
             return Some(BLOCK_INTERVAL);
         }
@@ -69,6 +92,10 @@ impl Tactic for Stall {
 }
 
 impl Stall {
+    pub fn new(daring: Daring) -> Self {
+        Self { daring, regent: Regent::default(), spoiled: Round(0), recovery: Round(0) }
+    }
+
     fn split_vote(&mut self, agent: &mut Agent) {
         let Some(proposal) = self.regent.propose(agent, Duration::ZERO) else { return };
         let header = *proposal.block.header();
@@ -81,7 +108,7 @@ impl Stall {
         let others = outgoing.confine(&agent.circle(header.round.0, misled_count));
         agent.send(outgoing.to, outgoing.message);
         agent.send(others, Message::Ordering(Proposal(proposal)));
-        agent.count(KIND, "rounds wasted");
+        agent.count(self.daring.kind, "rounds wasted");
         self.spoiled = header.round;
     }
 }

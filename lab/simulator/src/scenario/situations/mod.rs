@@ -30,7 +30,7 @@ const fn situation(
 
 impl Situation {
     /// Every situation. `docs/simulator.md` describes them.
-    pub const ALL: [Self; 24] = [
+    pub const ALL: [Self; 25] = [
         situation("leaders-crash", |it| next_leaders(it, Crash), all_acked),
         situation("leaders-silent", |it| next_leaders(it, SilentLeader), all_acked),
         situation("leaders-drag", |it| next_leaders(it, SlowLeader), all_acked),
@@ -39,6 +39,7 @@ impl Situation {
         situation("leaders-split-votes", |it| next_leaders(it, SplitVotes), all_acked),
         situation("leaders-stretch-patience", stretch_patience, stayed_bearable),
         situation("leaders-stall", |it| next_leaders(it, Stall), all_acked),
+        situation("leaders-stall-closely", |it| next_leaders(it, StallClosely), all_acked),
         situation("withhold", |it| authors(it, Withhold), fetched_all),
         situation("swap-data", |it| authors(it, SwapData), fetched_all),
         situation("heal", heal_most, fetched_much_fairly),
