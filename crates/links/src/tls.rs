@@ -101,7 +101,7 @@ impl Identity {
     }
 
     fn protocol(&self, lane: Lane) -> Vec<u8> {
-        format!("tidewater/1/{}/{}", hex::encode(self.network), lane as u8).into_bytes()
+        format!("tidewater/2/{}/{}", hex::encode(self.network), lane as u8).into_bytes()
     }
 }
 

@@ -34,7 +34,7 @@ pub(crate) enum Task {
     BlockPart { from: ValidatorIndex, slot: u64, certificates: Vec<Certificate> },
     Certificates(Vec<(ValidatorIndex, Certificate)>),
     DoubleVote(DoubleVote),
-    Probe,
+    Probe(Standing),
 }
 
 #[derive(Clone, Debug)]
@@ -61,9 +61,8 @@ impl Job {
     /// How many signatures it verifies if nobody has lied: a measure of its cost.
     pub fn signature_checks(&self) -> usize {
         match &*self.task {
-            Task::Probe => 0,
             Task::Votes { .. } | Task::CommitVotes { .. } | Task::Standing { .. } => 1,
-            Task::Timeouts { .. } | Task::DoubleVote(_) => 2,
+            Task::Timeouts { .. } | Task::DoubleVote(_) | Task::Probe(_) => 2,
             Task::Candidates { .. } => 4,
             Task::BlockPart { certificates, .. } => certificates.len(),
             Task::Certificates(certificates) => certificates.len(),
@@ -105,7 +104,10 @@ impl Inquiry<'_> {
                 Finding::BlockPart { slot, is_sound: self.or_blame(from, checked).is_some() }
             }
             Task::Certificates(offers) => self.certificates(offers),
-            Task::Probe => Finding::Probe,
+            Task::Probe(standing) => {
+                _ = standing.verify(committee);
+                Finding::Probe
+            }
             Task::DoubleVote(votes) => {
                 let culprit = votes.culprit();
                 Finding::DoubleVote(culprit, self.or_blame(culprit, votes.verify(committee).ok()))

@@ -12,7 +12,7 @@ use crate::volume::draft_name;
 
 const FILE: &str = "identity";
 const MAGIC: [u8; 8] = *b"TIDEWATR";
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 /// The file holds two copies, a sector apart, because nothing can rebuild it.
 const COPY_BYTES: usize = 512;
 

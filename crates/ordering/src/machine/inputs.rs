@@ -41,6 +41,7 @@ impl Ordering {
     /// Takes the outcome of an [`Action::Run`].
     pub fn on_outcome(&mut self, now: Timestamp, outcome: Outcome, actions: &mut Vec<Action>) {
         self.step_and_advance(now, actions, |this| {
+            this.running_jobs = this.running_jobs.saturating_sub(1);
             this.timing.on_job_done(outcome.issued_at, now);
             outcome.liars.iter().for_each(|liar| this.suspect(liar));
             this.on_finding(*outcome.finding);
@@ -129,7 +130,7 @@ impl Ordering {
             Finding::Candidate(round, candidate) => self.on_candidate_checked(round, candidate),
             Finding::BlockPart { slot, is_sound } => self.on_part_checked(slot, is_sound),
             Finding::Certificates { sound, forged } => self.on_certificates_checked(sound, &forged),
-            Finding::Probe => self.is_probing = false,
+            Finding::Probe => {}
             Finding::DoubleVote(culprit, evidence) => {
                 self.on_double_vote_checked(culprit, evidence)
             }

@@ -81,7 +81,7 @@ pub struct Ordering {
     greeting: Greeting,
     survey: Survey,
     timing: Timing,
-    is_probing: bool,
+    running_jobs: usize,
     overtime: Overtime,
     succession: Succession,
     suspects: Suspects,
@@ -138,7 +138,7 @@ impl Ordering {
             greeting: Greeting::new(now),
             survey: Survey::new(&committee),
             timing: Timing::new(config, &committee),
-            is_probing: false,
+            running_jobs: 0,
             overtime: Overtime::default(),
             succession: Succession::new(&committee, now),
             suspects: Suspects::default(),
@@ -276,6 +276,7 @@ impl Ordering {
     }
 
     fn run(&mut self, task: Task) {
+        self.running_jobs += 1;
         self.actions.push(Action::Run(Job { issued_at: self.now, task: Box::new(task) }));
     }
 }

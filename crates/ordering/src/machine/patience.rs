@@ -5,15 +5,16 @@ use std::time::Duration;
 use tidewater_protocol::{Rank, Timestamp};
 
 use super::Ordering;
+use crate::Standing;
 use crate::job::Task;
 
 impl Ordering {
     /// With the leader silent there is nothing to check, and so nothing to show that the machine
-    /// is no longer slow. An empty job does.
+    /// is no longer slow. Verifying our own proofs again does. An empty job would not: it is quick
+    /// on a slow CPU too.
     pub(super) fn probe(&mut self) {
-        if !self.is_probing && self.is_due(self.timing.probe_at()) {
-            self.is_probing = true;
-            self.run(Task::Probe);
+        if self.running_jobs == 0 && self.is_due(self.timing.probe_at()) {
+            self.run(Task::Probe(Standing::clone(self.safety.standing())));
         }
     }
 

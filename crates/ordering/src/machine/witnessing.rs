@@ -14,6 +14,8 @@ use crate::Message;
 
 /// For how long after a complaint certificates are shown at once.
 const WARINESS: Duration = Duration::from_secs(5);
+/// One liar's complaint is enough to make everyone wary, so all together show one in this time.
+const SPACING: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Default)]
 pub(super) struct Witnessing {
@@ -21,6 +23,8 @@ pub(super) struct Witnessing {
     pub left_out_at: Option<Timestamp>,
     /// When this validator last had a new certificate of its own.
     offered_at: Timestamp,
+    /// When it last showed one.
+    shown_at: Timestamp,
     /// When a certificate was last taken from each peer.
     taken_at: BTreeMap<ValidatorIndex, Timestamp>,
 }
@@ -43,7 +47,12 @@ impl Ordering {
         }
         let last = std::mem::replace(&mut self.witnessing.offered_at, self.now);
         let is_wary = self.witnessing.left_out_at.is_some_and(|at| self.now.since(at) < WARINESS);
-        if is_wary && self.now.since(last) >= self.timing.patience() {
+        let spacing = SPACING * self.committee.size() as u32;
+        if is_wary
+            && self.now.since(last) >= self.timing.patience()
+            && self.now.since(self.witnessing.shown_at) >= spacing
+        {
+            self.witnessing.shown_at = self.now;
             self.send(Recipients::All, Message::Waiting(certificate.clone()));
         }
     }

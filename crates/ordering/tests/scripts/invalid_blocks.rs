@@ -68,6 +68,12 @@ fn v1_only_the_leader_may_propose() {
 }
 
 #[test]
+fn v1_a_leader_cannot_change_the_number_of_the_draw() {
+    assert!(!gets_a_vote(|draft, _| draft.header.draw += 1));
+    assert!(!gets_a_vote(|draft, _| draft.header.draw -= 1));
+}
+
+#[test]
 fn v1_a_block_extends_the_tip() {
     assert!(!gets_a_vote(|draft, _| draft.header.parent = draft.parent.header().parent));
     assert!(!gets_a_vote(|draft, _| draft.header.height = draft.header.height.next()));

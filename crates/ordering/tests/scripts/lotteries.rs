@@ -1,8 +1,8 @@
 //! Liars that try to choose which lottery is drawn, or to win it again and again.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
-use tidewater_ordering::{Message, Proposal};
+use tidewater_ordering::{Message, Proposal, Ticket};
 use tidewater_protocol::{Block, BlockHeader, Round, ValidatorIndex};
 
 use crate::network::{Network, ms};
@@ -76,9 +76,9 @@ fn l6_the_winner_of_a_recovery_cannot_close_its_round_at_once() {
     assert_eq!(network.machine((liar + 1) % 4).status().round, won);
 }
 
-/// Whatever liars foresee of their tickets, closing rounds brings no lucky run nearer.
+/// Whatever liars foresee of their tickets, closing more rounds brings no lucky run nearer.
 #[test]
-fn l5_closing_rounds_changes_no_winner_of_the_lotteries_to_come() {
+fn l5_closing_more_rounds_changes_no_winner_of_the_lotteries_to_come() {
     let winners_after = |closings: u64| {
         let mut network = just_recovered();
         network.run(ms(2_200));
@@ -109,4 +109,53 @@ fn l5_a_deposed_leader_cannot_win_the_lead_back_at_once() {
         let deposed = network.leader();
         assert_ne!(depose(&mut network), deposed);
     }
+}
+
+/// Makes a candidate of `liar`'s out of an honest one, with its best ticket of so many `draws`.
+fn rival(network: &Network, honest: &Proposal, liar: u16, draws: u64) -> Message {
+    let (proposer, header) = (ValidatorIndex(liar), *honest.block.header());
+    let signer = network.keys.signer(proposer);
+    let ticket = |draw| signer.share(&network.keys.committee, &Ticket(draw)).signature;
+    let draws = header.draw..header.draw + draws;
+    let draw = draws.min_by_key(|&draw| Ticket::lot(&ticket(draw))).unwrap();
+    let block = Arc::new(Block::new(BlockHeader { draw, proposer, ..header }, Vec::new()));
+    Message::Proposal(Proposal { block, ticket: Some(ticket(draw)), ..honest.clone() })
+}
+
+/// Deposes twenty leaders. Each time a liar, chosen from who led, stands as `rival` has it and
+/// must get no vote.
+fn assert_never_voted_for(choose_liar: impl Fn(u16) -> u16, draws: u64) {
+    let mut network = just_recovered();
+    for _ in 0..20 {
+        let liar = choose_liar(network.leader());
+        let (candidates, seen) = mpsc::channel();
+        network.meddle(move |letter| match &letter.message {
+            Message::Proposal(proposal) if proposal.ticket.is_some() => {
+                candidates.send(proposal.clone()).unwrap();
+                letter.is_lost = letter.from == liar;
+                letter.delay += ms(20);
+            }
+            _ => {}
+        });
+        let round = network.machine(0).status().round;
+        for from in 0..2 {
+            network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+        }
+        network.run(ms(20));
+        let candidate = rival(&network, &seen.try_recv().unwrap(), liar, draws);
+        network.inject_everywhere(liar, candidate);
+        network.run(ms(500));
+        assert_eq!(network.machine(0).status().round, round.next());
+        assert_ne!(network.leader(), liar);
+    }
+}
+
+#[test]
+fn l5_a_deposed_leader_that_stands_all_the_same_gets_no_vote() {
+    assert_never_voted_for(|deposed| deposed, 1);
+}
+
+#[test]
+fn l5_a_ticket_for_another_draw_gets_no_vote() {
+    assert_never_voted_for(|deposed| (deposed + 1) % 4, 200);
 }

@@ -1,4 +1,4 @@
-//! Waits that stretch for slow machines, and must not stay long once the slowness is over.
+//! Waits that stretch for slow machines, and must not stay long without a reason.
 
 use tidewater_ordering::Message;
 
@@ -50,4 +50,51 @@ fn l4_a_slow_leader_whose_pongs_are_lost_is_not_taken_for_gone() {
     });
     network.load(&network.everyone(), ms(15_000));
     assert_eq!(network.failed_rounds(), failed_rounds);
+}
+
+#[test]
+fn l4_machines_that_stay_slow_replace_a_dead_leader_however_little_there_is_to_check() {
+    let mut network = Network::local(7);
+    network.nodes.iter_mut().for_each(|node| node.slowness = ms(1_200));
+    for _ in 0..90 {
+        network.offer(0);
+        network.run(ms(1_000));
+    }
+    let failed_rounds = network.failed_rounds();
+    network.crash(network.leader());
+    network.order_within(ms(20_000), network.running()[0]);
+    assert_eq!(network.failed_rounds(), failed_rounds + 1);
+}
+
+#[test]
+fn l4_without_spare_voters_a_slow_one_earns_the_leader_overtime_but_not_for_good() {
+    let mut network = Network::local(31);
+    network.followers().split_off(20).into_iter().for_each(|index| network.crash(index));
+    let authors = network.running().split_off(9);
+    network.load(&authors, ms(6_000));
+    let (failed_rounds, slow) = (network.failed_rounds(), network.followers()[15]);
+    network.node_mut(slow).slowness = ms(400);
+    network.load(&authors, ms(5_000));
+    assert_eq!(network.failed_rounds(), failed_rounds);
+    network.load(&authors, ms(20_000));
+    assert!(network.failed_rounds() > failed_rounds);
+}
+
+/// The drag is over the patience, and under twice that.
+#[test]
+fn l4_a_leader_that_drags_under_a_light_load_is_deposed() {
+    let mut network = Network::local(31);
+    let (leader, failed_rounds) = (network.leader(), network.failed_rounds());
+    network.meddle(move |letter| {
+        if letter.to == leader && matches!(letter.message, Message::Certificates(_)) {
+            letter.delay += ms(1_100);
+        }
+        letter.is_lost = letter.to == leader
+            && matches!(letter.message, Message::Complaint { .. } | Message::Waiting(_));
+    });
+    for author in network.followers().into_iter().take(8) {
+        network.offer(author);
+        network.run(ms(400));
+    }
+    assert_eq!(network.failed_rounds(), failed_rounds + 1);
 }

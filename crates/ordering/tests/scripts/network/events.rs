@@ -98,6 +98,7 @@ impl Network {
             Action::Run(job) => {
                 let checks = job.signature_checks();
                 self.node_mut(index).signature_checks += checks;
+                let slowness = if checks == 0 { Duration::ZERO } else { slowness };
                 let outcome = Event::Outcome(job.run(&self.keys.committee));
                 self.schedule(SIGNATURE_CHECK * checks as u32 + slowness, index, outcome);
             }

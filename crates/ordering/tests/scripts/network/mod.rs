@@ -42,7 +42,7 @@ pub struct Node {
     pub disk: Disk,
     pub evidence: Vec<Verified<DoubleVote>>,
     pub signature_checks: usize,
-    /// Added to the time of every job and sync.
+    /// Added to the time of every sync, and of every job that checks anything.
     pub slowness: Duration,
     life: u32,
     tick_at: Option<Timestamp>,
