@@ -52,19 +52,23 @@ fn a_burst_at_a_validator_that_trickles_receipts_is_rescued_as_a_whole() {
     }
 }
 
-/// They keep the best of reputes, so only C7 gets those transfers to anybody else.
+/// The honest have all failed once, so every liar would be tried before them, for two seconds each.
 #[test]
-fn c7_liars_that_serve_all_but_a_few_transfers_cannot_keep_those_among_themselves() {
-    let busy = Refusal::busy(Duration::ZERO);
-    for (seed, refusal) in SEEDS.flat_map(|seed| [(seed, None), (seed, Some(busy))]) {
-        let mut world = World::new(31, seed);
-        world.conduct[10..].fill(Conduct::Dead);
-        world.conduct[0] = Conduct::Dead;
-        world.offer(2, 3000);
-        world.conduct.fill(Conduct::Honest);
-        world.conduct[..10].fill(Conduct::Targets(refusal));
-        world.offer(2, 25_000);
+fn c7_liars_that_serve_all_but_one_transfer_cannot_keep_it_among_themselves() {
+    for seed in SEEDS {
+        let mut world = World::new(100, seed);
+        world.conduct.fill(Conduct::Dead);
+        world.conduct[1..33].fill(Conduct::Targets(None));
+        let mut spared = (0..).filter(|number| !World::is_targeted(*number));
+        for elapsed_ms in 0..25_000 {
+            if elapsed_ms == 3000 {
+                world.conduct[33..].fill(Conduct::Honest);
+                world.submit(0);
+            }
+            world.submit(spared.next().unwrap());
+            world.step();
+        }
         world.drain();
-        assert!(world.latency_ms(1.0, 0) < 15_000, "{}", world.latency_ms(1.0, 0));
+        assert!(world.latency_ms(1.0, 0) < 12_000, "{}", world.latency_ms(1.0, 0));
     }
 }

@@ -146,6 +146,11 @@ impl World {
         self.dispatcher.submit(order, self.now());
     }
 
+    /// Whether [`Conduct::Targets`] picks on the transfer that has this number.
+    pub fn is_targeted(number: usize) -> bool {
+        (number % 256).is_multiple_of(50)
+    }
+
     /// Runs until every transfer has ended.
     pub fn drain(&mut self) {
         let limit_ms = self.now_ms + LIFETIME_MS + 7000;
@@ -214,7 +219,7 @@ impl World {
                 return self.after(delay_ms, Event::Dropped(slot, id));
             }
             Conduct::TricklesEveryMs(every_ms) => Some(self.join_trickle(slot, every_ms)),
-            Conduct::Targets(_) if !id.0[0].is_multiple_of(50) => Some(0),
+            Conduct::Targets(_) if !Self::is_targeted(id.0[0].into()) => Some(0),
             Conduct::Targets(None) => None,
             Conduct::Targets(Some(why)) => {
                 return self.after(ROUND_TRIP_MS, Event::Refusal(slot, id, why));
