@@ -24,6 +24,8 @@ const EXECUTED_WITHIN: Duration = Duration::from_secs(4);
 
 /// Fewer parcels than this say little about how long one should take.
 const LEAST_OVERTAKERS: usize = 3;
+/// Pooling leaves fewer than this waiting. A hot spot may have thousands, and needs no count.
+const MOST_OVERTAKEN: usize = 64;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -55,11 +57,25 @@ struct Watched {
 impl Watched {
     /// Whether most of the later parcels have come further than this one. That singles out its
     /// helper, however slow all of them are just now.
-    fn is_left_behind(&self, later: Backlog) -> bool {
-        let fellows = if self.unseen > 0 { later.unseen } else { later.unexecuted };
+    fn is_left_behind(&self, step: &Step, later: Backlog) -> bool {
+        let (limits, Some(turn)) = (&step.limits, step.limits.turn) else { return false };
+        // An honest author may have to wait out its batch interval.
+        let seen_within = SEEN_WITHIN.max(limits.batch_interval() + 2 * turn);
+        let (fellows, least_wait) = match self.unseen {
+            0 => (later.unexecuted, seen_within + SEEN_WITHIN),
+            _ => (later.unseen, seen_within),
+        };
         let overtakers = self.later_executed + later.unexecuted - fellows;
-        overtakers >= LEAST_OVERTAKERS && overtakers > fellows
+        self.handed_at + least_wait < step.now && overtakers >= LEAST_OVERTAKERS.max(fellows + 1)
     }
+}
+
+/// The transfers that have come back.
+#[derive(Default)]
+pub(crate) struct Overdue {
+    pub transfers: Vec<Pending>,
+    /// Whether some came back by the clock alone, with no sign that other helpers do better.
+    pub has_timed_out: bool,
 }
 
 /// A count of parcels.
@@ -178,9 +194,8 @@ impl HandOff {
                 helper.standing.delivered();
                 helper.parcels -= 1;
                 self.parcels.remove(&number);
-                self.parcels
-                    .range_mut(..number)
-                    .for_each(|(_, earlier)| earlier.later_executed += 1);
+                let earlier = self.parcels.range_mut(..number).take(MOST_OVERTAKEN);
+                earlier.for_each(|(_, parcel)| parcel.later_executed += 1);
             }
         }
     }
@@ -206,31 +221,27 @@ impl HandOff {
         if self.parcels.is_empty() { Timestamp::NEVER } else { self.watched_at + WATCH_INTERVAL }
     }
 
-    /// Takes back what has vanished, and remembers with whom.
-    pub fn take_overdue(&mut self, step: &Step) -> Vec<Pending> {
+    /// Takes back what has vanished or been left behind, and remembers with whom.
+    pub fn take_overdue(&mut self, step: &Step) -> Overdue {
         if step.now < self.watched_at + WATCH_INTERVAL {
-            return Vec::new();
+            return Overdue::default();
         }
         self.watched_at = step.now;
         let unseen_since = step.now - step.limits.allowing_for_pace(SEEN_WITHIN);
         let unexecuted_since = self.executed_at - step.limits.allowing_for_pace(EXECUTED_WITHIN);
-        let (mut overdue, mut later) = (Vec::new(), Backlog::default());
+        let (mut numbers, mut later, mut has_timed_out) = (Vec::new(), Backlog::default(), false);
         for (&number, parcel) in self.parcels.iter().rev() {
-            let (since, least_wait) = match parcel.unseen {
-                0 => (unexecuted_since, EXECUTED_WITHIN / 2),
-                _ => (unseen_since, SEEN_WITHIN),
-            };
-            let is_left_behind = step.limits.turn.is_some()
-                && parcel.handed_at < step.now - least_wait
-                && parcel.is_left_behind(later);
-            if parcel.handed_at < since || is_left_behind {
+            let since = if parcel.unseen > 0 { unseen_since } else { unexecuted_since };
+            has_timed_out |= parcel.handed_at < since;
+            if parcel.handed_at < since || parcel.is_left_behind(step, later) {
                 self.helpers[parcel.helper.as_usize()].standing.stalled(step.now);
-                overdue.push(number);
+                numbers.push(number);
             }
             later.unseen += usize::from(parcel.unseen > 0);
             later.unexecuted += 1;
         }
-        overdue.into_iter().rev().flat_map(|number| self.take_back(number)).collect()
+        let transfers = numbers.into_iter().rev().flat_map(|it| self.take_back(it)).collect();
+        Overdue { transfers, has_timed_out }
     }
 
     fn take_back(&mut self, number: u64) -> Vec<Pending> {
