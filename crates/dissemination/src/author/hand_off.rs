@@ -70,14 +70,6 @@ impl Watched {
     }
 }
 
-/// The transfers that have come back.
-#[derive(Default)]
-pub(crate) struct Overdue {
-    pub transfers: Vec<Pending>,
-    /// Whether some came back by the clock alone, with no sign that other helpers do better.
-    pub has_timed_out: bool,
-}
-
 /// A count of parcels.
 #[derive(Clone, Copy, Default)]
 struct Backlog {
@@ -222,26 +214,24 @@ impl HandOff {
     }
 
     /// Takes back what has vanished or been left behind, and remembers with whom.
-    pub fn take_overdue(&mut self, step: &Step) -> Overdue {
+    pub fn take_overdue(&mut self, step: &Step) -> Vec<Pending> {
         if step.now < self.watched_at + WATCH_INTERVAL {
-            return Overdue::default();
+            return Vec::new();
         }
         self.watched_at = step.now;
         let unseen_since = step.now - step.limits.allowing_for_pace(SEEN_WITHIN);
         let unexecuted_since = self.executed_at - step.limits.allowing_for_pace(EXECUTED_WITHIN);
-        let (mut numbers, mut later, mut has_timed_out) = (Vec::new(), Backlog::default(), false);
+        let (mut overdue, mut later) = (Vec::new(), Backlog::default());
         for (&number, parcel) in self.parcels.iter().rev() {
             let since = if parcel.unseen > 0 { unseen_since } else { unexecuted_since };
-            has_timed_out |= parcel.handed_at < since;
             if parcel.handed_at < since || parcel.is_left_behind(step, later) {
                 self.helpers[parcel.helper.as_usize()].standing.stalled(step.now);
-                numbers.push(number);
+                overdue.push(number);
             }
             later.unseen += usize::from(parcel.unseen > 0);
             later.unexecuted += 1;
         }
-        let transfers = numbers.into_iter().rev().flat_map(|it| self.take_back(it)).collect();
-        Overdue { transfers, has_timed_out }
+        overdue.into_iter().rev().flat_map(|number| self.take_back(number)).collect()
     }
 
     fn take_back(&mut self, number: u64) -> Vec<Pending> {

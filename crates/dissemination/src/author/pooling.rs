@@ -56,7 +56,7 @@ pub(crate) struct Pooling {
     hand_at: Option<Timestamp>,
     /// When the first and the latest transfers came for our next batch.
     gathering: Option<(Timestamp, Timestamp)>,
-    /// A parcel has timed out, so pooling itself may be failing. Our next batch is our own.
+    /// A helper has failed us. Our next batch is our own, so that no transfer is let down twice.
     pub is_let_down: bool,
     /// When each peer last had a parcel checked ahead of the bulk.
     hurried_at: BTreeMap<ValidatorIndex, Timestamp>,

@@ -51,8 +51,8 @@ impl Author {
         self.hand_off.window.forget_before(step.now - limits.target_delay());
         self.stall.review(step.now, &limits);
         let overdue = self.hand_off.take_overdue(step);
-        self.pooling.is_let_down |= overdue.has_timed_out;
-        self.retry(step.now, overdue.transfers);
+        self.pooling.is_let_down |= !overdue.is_empty();
+        self.retry(step.now, overdue);
         self.allowance.pass_time(step.now, &limits);
         self.pool(step, presence);
         let is_due = self.seal_at(&limits) <= step.now;
