@@ -35,6 +35,7 @@ and [performance](../docs/performance.md) say how they stand now.
 - [Not every voter need verify every certificate](sharing-certificate-checks.md)
 - [How often to seal a batch and propose a block](pace.md)
 - [A hundred validators on one machine, and what a batch and a block cost](fixed-costs.md)
+- [A hundred processes under faults](pooling-under-faults.md)
 - [What each transfer costs after its signature](cost-of-a-transfer.md)
 
 ## Ledger, disk and memory

@@ -70,7 +70,7 @@ showed that the vector code of the signature checks was then not inlined.
 One author holds everyone's transfers for a turn. If it is dead or censors, they wait over 4 s and
 then go out in their own validators' batches. With 33 of 100 killed for 12 s at 16,000 a second, all
 transfers were acked and the longest gap was 2.1 s. But p99 was up to 6.2 s for those sent around the
-crash, and up to 9.3 s while the 33 started again on the same machine.
+crash, and up to 9.3 s while the 33 started again on the same machine. [We came back to that](pooling-under-faults.md).
 
 Above what it can carry, the machine still does less than it could: offered 64,000 a second, it acked
 about 21,000. With a third of the machine taken by other work, 24,000 was already too much
