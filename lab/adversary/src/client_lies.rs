@@ -1,8 +1,7 @@
 //! False answers for clients, as good as f liars can make them.
 
 use tidewater_protocol::{
-    Balance, BlockDigest, BlockResults, Certified, Expired, Height, Inclusion, LogEntry,
-    MerklePath, Outcome, Position, Receipt, Rejection, Signed, SignerSet, TransferId,
+    Balance, Certified, Expired, Outcome, Receipt, Rejection, Signed, SignerSet, TransferId,
 };
 use tidewater_scenario::FaultKind::LieToClients;
 
@@ -33,14 +32,14 @@ impl ClientLies {
         self.model = Some(receipt.clone());
     }
 
-    /// A false receipt for `id`, of another make each time.
-    pub fn receipt(&mut self, id: TransferId) -> Receipt {
-        let mut receipt = self.model.clone().unwrap_or_else(|| self.invent(id));
+    /// A false receipt for `id`, of another make each time. There is none before a true one was seen.
+    pub fn receipt(&mut self, id: TransferId) -> Option<Receipt> {
+        let mut receipt = self.model.clone()?;
         self.told += 1;
         let make = self.told % 4;
         if make == 0 && receipt.entry().id != id {
             self.plot.count(LieToClients, "receipts of other transfers");
-            return receipt;
+            return Some(receipt);
         }
         let entry = &mut receipt.inclusion.entry;
         entry.id = id;
@@ -51,33 +50,14 @@ impl ClientLies {
         if make >= 2 {
             // A path that leads to its root, under our signature alone or with borrowed names.
             let mut results = receipt.results.statement;
-            results.root = receipt.inclusion.path.root_from(entry.leaf()).expect("a sound path");
-            let alone = self.sign_alone(results);
-            let signers = if make == 2 { alone.signers } else { receipt.results.signers };
-            receipt.results = Certified { signers, ..alone };
+            results.root = receipt.inclusion.path.root_from(entry.leaf())?;
+            let Signed { statement, share } = self.kit.signer.sign(&self.kit.committee, results);
+            let alone = SignerSet::from_iter([share.signer]);
+            let signers = if make == 2 { alone } else { receipt.results.signers };
+            receipt.results = Certified { statement, signers, signature: share.signature };
         }
         self.plot.count(LieToClients, "forged receipts");
-        receipt
-    }
-
-    /// What there is to work from before any true receipt: a block that holds only `id`.
-    fn invent(&self, id: TransferId) -> Receipt {
-        let entry = LogEntry { id, position: Position(0), outcome: Outcome::Applied };
-        let results = self.sign_alone(BlockResults {
-            height: Height(1),
-            block: BlockDigest(entry.leaf().0),
-            timestamp: id.deadline(),
-            first_position: entry.position,
-            entry_count: 1,
-            root: entry.leaf(),
-        });
-        Receipt { inclusion: Inclusion { entry, path: MerklePath::default() }, results }
-    }
-
-    fn sign_alone(&self, results: BlockResults) -> Certified<BlockResults> {
-        let Signed { statement, share } = self.kit.signer.sign(&self.kit.committee, results);
-        let signers = SignerSet::from_iter([share.signer]);
-        Certified { statement, signers, signature: share.signature }
+        Some(receipt)
     }
 
     /// A well-signed claim that `id` has expired, whatever became of it.

@@ -45,11 +45,11 @@ impl Backend for LyingBackend {
     fn submit(&self, client: ClientId, transfers: Vec<Transfer>, mut answers: Answers) {
         if self.lies.lock().is_engaged() {
             self.study();
-            for transfer in &transfers {
-                let lie = self.lies.lock().receipt(transfer.id());
-                answers.send(Answer::Settled(lie));
+            let lie = |transfer: &Transfer| self.lies.lock().receipt(transfer.id());
+            if let Some(receipts) = transfers.iter().map(lie).collect::<Option<Vec<_>>>() {
+                receipts.into_iter().for_each(|receipt| answers.send(Answer::Settled(receipt)));
+                answers = Answers::channel(1).0;
             }
-            answers = Answers::channel(1).0;
         }
         self.honest.submit(client, transfers, answers);
     }

@@ -37,8 +37,9 @@ impl Door {
     ) -> Option<Input> {
         let id = transfer.id();
         let in_time = now..=now + world.committee.parameters().max_deadline_ahead();
-        if self.lies.is_engaged() {
-            let lie = self.lies.receipt(id);
+        if self.lies.is_engaged()
+            && let Some(lie) = self.lies.receipt(id)
+        {
             self.answer(caller, Answer::Receipt(lie.into()), world);
         }
         let answer = match reader.screen([(id, transfer.sender())])[0] {
