@@ -35,6 +35,7 @@ Old and new in turn, on a virtual machine with 32 vCPUs of a Xeon:
 | one at 400/s, a single run: p99, ms | 74 | 23 |
 | one at 350,000/s: p99, ms | 10,379 / 12,018 / 9,396 | 154 / 199 / 117 |
 | the same: µs a transfer | 18.8 / 17.7 / 20.8 | 14.0 / 10.8 / 12.0 |
+| 16 validators at 150,000/s for 8 s, 100,000 wallets, a single run: p99, ms | 8,634 | 239 |
 
 The old code has carried 350,000 a second with a p99 of 80 ms on such a machine, so how dear fresh memory is
 depends on the host and its day. In the old runs above the generator was seconds late too: the gain is not all
@@ -44,6 +45,12 @@ the validators'.
 
 Accounts that are opened after the start, and the seen ids, now lie in small pages. We have not measured that
 on a machine whose memory is cheap, nor with a ledger that grows a lot while it runs.
+
+## What we got wrong
+
+We also let the lab's liar invent a receipt when it had seen no true one (6a9aaa4), so that its test would not
+depend on an early receipt. Review showed that its first lie was then always that crude one, after which clients
+leave it: they could have passed without checking a path or a signature. We took that back.
 
 ## What it did not explain
 

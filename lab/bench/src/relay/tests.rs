@@ -78,6 +78,12 @@ async fn a_close_that_waits_behind_held_bytes_is_counted_once() {
         end.write_all(b"last words").await.unwrap();
     }
     expect_effect(&call.shared, "streams_held", 2).await;
-    drop((call.caller, call.callee));
+    for end in [&mut call.caller, &mut call.callee] {
+        end.shutdown().await.unwrap();
+    }
     expect_effect(&call.shared, "closes_held", 1).await;
+    for end in [&mut call.caller, &mut call.callee] {
+        assert!(timeout(Duration::from_millis(100), end.read_u8()).await.is_err());
+    }
+    assert_eq!(call.shared.effects().of(0)["closes_held"], 1);
 }
