@@ -128,10 +128,10 @@ fn assert_never_voted_for(choose_liar: impl Fn(u16) -> u16, draws: u64) {
     let mut network = just_recovered();
     for _ in 0..20 {
         let liar = choose_liar(network.leader());
-        let (candidates, seen) = mpsc::channel();
+        let (candidates, seen) = mpsc::sync_channel(1);
         network.meddle(move |letter| match &letter.message {
             Message::Proposal(proposal) if proposal.ticket.is_some() => {
-                candidates.send(proposal.clone()).unwrap();
+                _ = candidates.try_send(proposal.clone());
                 letter.is_lost = letter.from == liar;
                 letter.delay += ms(20);
             }
