@@ -157,6 +157,7 @@ impl Summary {
         let figures = [
             ("blocks_per_s", Some(run.chain.len() as f64 / seconds)),
             ("batches_per_s", Some(batches as f64 / seconds)),
+            ("log_length", Some(run.log_length as f64)),
             ("sent_bytes_per_validator_per_s", Some(sent_bytes / honest / seconds)),
             (
                 "ordering_share_of_bytes",

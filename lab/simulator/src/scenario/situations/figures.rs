@@ -23,6 +23,12 @@ fn latency_s(run: &Run, sent_s: Range<f64>, quantile: f64) -> f64 {
     spread.quantile(quantile)
 }
 
+fn ordered_over_capacity(scenario: &Scenario, run: &Run, seconds: f64) -> f64 {
+    let batches = run.chain.iter().flat_map(|block| block.certificates());
+    let ordered_bytes: f64 = batches.map(|it| f64::from(it.statement.size_bytes)).sum();
+    ordered_bytes / (capacity_per_s(scenario) * TRANSFER_BYTES * seconds)
+}
+
 pub fn all_acked(_: &Scenario, run: &Run) -> Vec<Figure> {
     vec![Figure("acked_share", acked_share(run.submissions.iter()), 1.0..f64::INFINITY)]
 }
@@ -68,16 +74,12 @@ pub fn memory_is_flat(scenario: &Scenario, run: &Run) -> Vec<Figure> {
     ]
 }
 
-/// The log is counted, and not the acks. These clients give up at their first refusal, which may
-/// answer a second copy of a transfer whose receipt is about to come.
+/// What is ordered is counted, and not the acks. Shrunk this far, one transfer takes a third of a
+/// second of a cap, so clients lose patience with many, send them again, and give up if refused.
 pub fn survived_glut(scenario: &Scenario, run: &Run) -> Vec<Figure> {
-    let capacity = capacity_per_s(scenario) * scenario.workload.seconds;
+    let used = ordered_over_capacity(scenario, run, scenario.workload.seconds);
     let mut figures = memory_is_flat(scenario, run);
-    figures.push(Figure(
-        "logged_over_capacity",
-        run.log_length as f64 / capacity,
-        0.9..f64::INFINITY,
-    ));
+    figures.push(Figure("ordered_over_capacity", used, 0.9..f64::INFINITY));
     figures
 }
 
@@ -123,11 +125,9 @@ pub fn stayed_bearable(scenario: &Scenario, run: &Run) -> Vec<Figure> {
 }
 
 pub fn kept_spare_capacity(scenario: &Scenario, run: &Run) -> Vec<Figure> {
-    let batches = run.chain.iter().flat_map(|block| block.certificates());
-    let ordered_bytes: f64 = batches.map(|it| f64::from(it.statement.size_bytes)).sum();
-    let capacity_bytes = capacity_per_s(scenario) * TRANSFER_BYTES * run.duration.as_secs_f64();
+    let used = ordered_over_capacity(scenario, run, run.duration.as_secs_f64());
     let mut figures = stayed_bearable(scenario, run);
-    figures.push(Figure("ordered_over_capacity", ordered_bytes / capacity_bytes, 0.0..0.7));
+    figures.push(Figure("ordered_over_capacity", used, 0.0..0.7));
     figures
 }
 
