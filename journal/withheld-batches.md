@@ -34,8 +34,17 @@ withholder and asked the few others for everything. In `sim --validators 100 --s
 the busiest server went from 2.2 and 2.4 times the mean to 3.3 and 4.3, past the limit of 3. Drawing evenly
 for old batches gave 2.5 and 2.9. Blaming no author while much is missing gave 2.2 to 2.6 over four seeds.
 
+## Pushes that are always late
+
+An author could keep its pushes to some validators just under 1.5 s late, and D12 waited for them, which added as
+much to those validators' receipts. Dropping the wait would be wrong for a validator whose own link is slow: it would
+fetch a second copy of everything through that same link. But then most authors are late, which f liars cannot
+arrange. So the long wait stays for that case. For a few late authors it is rationed, to 3 s in five minutes, which
+still covers a backlog after a cut. The ration is shared, because 33 liars with one each would take turns.
+
+In the script, three of ten authors that push a second late left a validator ten rounds of 100 ms behind, and now leave it
+at most three. Liars can use the ration up, and an honest backlog is then fetched as well as pushed.
+
 ## What is left
 
-An author can keep its pushes to some validators just under 1.5 s late, and D12 then waits for them. That
-adds as much to those validators' receipts. No adversary in the lab does it, and none serves now and then:
-only a script tests that.
+No adversary in the lab pushes late, and none serves now and then: only scripts test those.
