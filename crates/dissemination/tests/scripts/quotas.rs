@@ -198,6 +198,7 @@ fn d19_an_honest_burst_right_after_a_batch_or_a_restart_fills_the_largest_batch_
         cluster.run(ms(1_000));
         cluster.submit_one(1);
         cluster.commit();
+        cluster.wait(ms(1));
         if is_restarted {
             cluster.restart(1);
         }
