@@ -28,7 +28,15 @@ impl Bucket {
     }
 
     pub fn spend(&mut self, now: Timestamp, tokens: u64) {
-        let cost = Duration::from_micros((tokens * 1_000_000).div_ceil(self.rate_per_s));
-        self.paid_at = self.paid_at.max(now - self.burst) + cost;
+        self.paid_at = self.paid_at.max(now - self.burst) + self.cost(tokens);
+    }
+
+    /// Takes on the most debt that can be left of spending `tokens` while it was open at `time`.
+    pub fn recall(&mut self, time: Timestamp, tokens: u64) {
+        self.empty(time + self.cost(tokens));
+    }
+
+    fn cost(&self, tokens: u64) -> Duration {
+        Duration::from_micros((tokens * 1_000_000).div_ceil(self.rate_per_s))
     }
 }

@@ -61,4 +61,11 @@ impl RateCap {
         self.transfers.spend(now, header.transfer_count.into());
         self.batches.spend(now, 1);
     }
+
+    /// Pays what may still be owed for a batch that we sealed before a restart.
+    pub fn recall(&mut self, header: &BatchHeader) {
+        self.bytes.recall(header.not_before, header.size_bytes.into());
+        self.transfers.recall(header.not_before, header.transfer_count.into());
+        self.batches.recall(header.not_before, 1);
+    }
 }

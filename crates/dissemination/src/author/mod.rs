@@ -17,7 +17,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Batch, BatchDigest, Timestamp, Transfer, TransferId, ValidatorIndex, Verified,
+    Batch, BatchDigest, BatchHeader, Timestamp, Transfer, TransferId, ValidatorIndex, Verified,
 };
 
 use self::allowance::Allowance;
@@ -196,6 +196,14 @@ impl Author {
         self.sealed_before_at = self.sealed_at;
         self.sealed_at = self.sealed_at.max(batch.header().not_before);
         self.batches.insert(batch, ids);
+    }
+
+    /// Notes a batch under our name. One from before a restart still counts with our peers (D19).
+    pub fn recall(&mut self, header: &BatchHeader) {
+        if self.sealed_at < header.not_before {
+            self.sealed_at = header.not_before;
+            self.rate.recall(header);
+        }
     }
 
     pub fn batch_certified(&mut self, now: Timestamp, digest: &BatchDigest) {

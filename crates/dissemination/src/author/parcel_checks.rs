@@ -5,9 +5,10 @@
 
 use tidewater_protocol::ValidatorIndex;
 
+use super::sealing::PARCELS_PER_BATCH;
 use crate::limits::Limits;
 
-/// The most that the common room holds, and again all peers' own together.
+/// The most that the common room holds. A peer's own is an equal part of as much, or one parcel.
 const ROOM_BYTES: u64 = 4 << 20;
 
 pub(crate) struct ParcelChecks {
@@ -26,7 +27,8 @@ impl ParcelChecks {
 
     pub fn has_room(&self, limits: &Limits, from: ValidatorIndex, size_bytes: u64) -> bool {
         let common_bytes = ROOM_BYTES.min(2 * limits.spare_bytes());
-        let own_bytes = common_bytes.min(ROOM_BYTES / limits.size as u64);
+        let own_bytes = common_bytes
+            .min((ROOM_BYTES / limits.size as u64).max(limits.max_batch_bytes / PARCELS_PER_BATCH));
         self.bytes < common_bytes || self.bytes_by_peer[from.as_usize()] + size_bytes <= own_bytes
     }
 

@@ -9,6 +9,9 @@ use crate::action::Step;
 use crate::limits::Limits;
 use crate::presence::Presence;
 
+/// What is handed off (D16) goes in parcels of this part of a batch.
+pub(super) const PARCELS_PER_BATCH: u64 = 16;
+
 impl Author {
     pub fn next_wake(&self, limits: &Limits) -> Timestamp {
         self.seal_at(limits).min(self.hand_off.next_wake()).min(self.pooling.next_wake())
@@ -141,7 +144,7 @@ impl Author {
     /// Sends whole parcels at any time, and a last small one when a batch is due.
     fn hand_off_excess(&mut self, step: &mut Step, presence: &Presence, is_due: bool) {
         let limits = step.limits;
-        let parcel_bytes = (limits.batch_bytes(limits.batch_interval()) / 16).max(1);
+        let parcel_bytes = (limits.batch_bytes(limits.batch_interval()) / PARCELS_PER_BATCH).max(1);
         let least_bytes = if is_due { 1 } else { parcel_bytes };
         while self.excess_bytes(step) >= least_bytes && self.hand_off.has_room(&limits) {
             let Some(helper) = self.hand_off.next_helper(step, presence) else { return };

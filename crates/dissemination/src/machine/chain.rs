@@ -37,6 +37,9 @@ impl Dissemination {
                 let digest = certificate.statement.digest();
                 this.certified(step, digest, &certificate.statement, Stage::Committed);
                 this.want(step, digest, certificate, Urgency::Committed);
+                if certificate.statement.author == this.limits.me {
+                    this.author.recall(&certificate.statement);
+                }
             }
             this.author.stall.block_committed(now, block);
             // Our turns are too far apart for our own last batch to tell who is prompt.

@@ -98,8 +98,11 @@ impl Dissemination {
                 out.push(Action::Load(header.digest()));
             }
         }
+        let mut author = Author::new(now, &limits);
+        let known = restored.executed.iter().chain(&restored.unexecuted);
+        known.filter(|header| header.author == limits.me).for_each(|own| author.recall(own));
         Self {
-            author: Author::new(now, &limits),
+            author,
             holdings,
             intake: Intake::new(&limits),
             hogs: Hogs::new(limits.size, committee.max_faulty()),

@@ -103,7 +103,10 @@ impl Dissemination {
     /// Has the links stop reading a flooder (D19), and slow a hog down (D20).
     fn restrain(&mut self, step: &mut Step, header: &BatchHeader) {
         self.stop_flood(step, header);
-        self.intake.note_date(header);
+        // One date far ahead would make all the author's next batches look out of order.
+        if self.is_dated_in_time(step.now, header) {
+            self.intake.note_date(header);
+        }
         if let Some(time) = self.hogs.pause_after(step, header) {
             self.mute(step, header.author, time);
         }
@@ -159,10 +162,14 @@ impl Dissemination {
     /// What can be told from a header alone (D5).
     fn is_acceptable(&self, now: Timestamp, header: &BatchHeader) -> bool {
         header.check_limits(&self.committee).is_ok()
-            && header.not_before <= now + self.committee.parameters().max_clock_skew()
+            && self.is_dated_in_time(now, header)
             && now <= header.expiry
             && !self.holdings.has_expired(header)
             && !self.writes.is_disk_full()
+    }
+
+    fn is_dated_in_time(&self, now: Timestamp, header: &BatchHeader) -> bool {
+        header.not_before <= now + self.committee.parameters().max_clock_skew()
     }
 
     pub(super) fn start_checks(&mut self, step: &mut Step) {

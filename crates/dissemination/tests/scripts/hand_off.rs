@@ -111,11 +111,11 @@ fn d18_a_helper_without_room_declines_and_the_parcel_goes_elsewhere_at_once() {
 fn d18_a_liars_repeats_leave_room_for_other_forwarders_parcels() {
     let mut cluster = Cluster::new(100);
     cluster.waiting_jobs = Some(VecDeque::new());
-    let (repeated, honest) = (cluster.transfers(40, 500), cluster.transfers(40, 500));
+    let (repeated, honest) = (cluster.transfers(130, 500), cluster.transfers(130, 500));
     for (number, liar) in (0..100).flat_map(|number| (1..=33).map(move |liar| (number, liar))) {
         cluster.deliver(liar, 0, Message::HandOff(Parcel { number, transfers: repeated.clone() }));
     }
     cluster.deliver(34, 0, Message::HandOff(Parcel { number: 0, transfers: honest }));
     assert!(cluster.sent_of("decline").all(|sent| sent.to != 34));
-    assert!(cluster.waiting_jobs.unwrap().len() <= 2 * 33 + 1);
+    assert!(cluster.waiting_jobs.unwrap().len() <= 33 + 11);
 }

@@ -213,6 +213,43 @@ fn d19_an_honest_burst_right_after_a_batch_or_a_restart_fills_the_largest_batch_
 }
 
 #[test]
+fn d19_a_restarted_author_keeps_to_what_its_last_batch_owes_even_if_its_clock_went_back() {
+    for (before, back_ms, after) in [(1, 100, 3_900), (3_900, 0, 1)] {
+        let mut cluster = Cluster::new(100);
+        let author = |cluster: &mut Cluster, count| {
+            cluster.input(1, |machine, _, _| machine.set_pace(Pace::stretched_by(4.0)));
+            let transfers = cluster.transfers(count, 200);
+            cluster.deliver(2, 1, Message::HandOff(Parcel { number: 0, transfers }));
+        };
+        cluster.run(ms(2_000));
+        author(&mut cluster, before);
+        while cluster.nodes[1].log.is_empty() {
+            cluster.wait(ms(10));
+            cluster.commit();
+        }
+        cluster.now = cluster.now - ms(back_ms);
+        cluster.restart(1);
+        author(&mut cluster, after);
+        cluster.wait(ms(1_500));
+        assert!(cluster.batches_by(1).len() >= 2);
+        assert!(cluster.nodes.iter().all(|node| node.muted.is_empty()));
+    }
+}
+
+#[test]
+fn d19_a_date_far_ahead_does_not_hide_a_flood() {
+    let mut cluster = Cluster::new(100);
+    let transfers = cluster.transfers(1, 500);
+    let far_ahead = cluster.network.batch(1, cluster.now + ms(1_000_000), &transfers);
+    cluster.deliver(1, 0, Message::Push(far_ahead));
+    for _ in 0..2 {
+        flood(&mut cluster, 1, 1, 2_000);
+        cluster.wait(ms(50));
+    }
+    assert_eq!(cluster.nodes[0].muted, [1]);
+}
+
+#[test]
 fn d20_a_hog_within_its_cap_is_slowed_only_when_cpu_is_short() {
     for (pace, slowed) in [(1.0, vec![]), (2.0, vec![1])] {
         let mut cluster = Cluster::with(4, |limits| limits.author_rate_bytes_per_s = 100_000);

@@ -2,27 +2,31 @@
 
 use std::fs;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tidewater_client::{Lookup, Reason};
+use tidewater_dissemination::Message::Push;
 use tidewater_lab_disk::{Controls, FaultyDisk};
 use tidewater_node::{Hooks, NodeError};
-use tidewater_protocol::{Committee, Signer, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Batch, Committee, Recipients, Signer, Timestamp, ValidatorIndex};
 use tidewater_validator::{Action, Evidence, Input, Machine, Message, ResultsMessage, Status};
 
 use crate::harness::{Testnet, wait_until};
 
 type Edit = fn(&mut Action, &Committee, &dyn Signer);
 
-/// An honest machine whose every action passes through `edit`.
+/// An honest machine whose every input is shown to `hear`, and whose actions pass through `edit`.
 struct Edited {
     honest: Box<dyn Machine>,
     committee: Arc<Committee>,
     signer: Arc<dyn Signer>,
+    hear: fn(&Input),
     edit: Edit,
 }
 
 impl Machine for Edited {
     fn handle(&mut self, now: Timestamp, input: Input, actions: &mut Vec<Action>) {
+        (self.hear)(&input);
         self.honest.handle(now, input, actions);
         actions.iter_mut().for_each(|action| (self.edit)(action, &self.committee, &*self.signer));
     }
@@ -37,9 +41,14 @@ impl Machine for Edited {
 }
 
 fn editing(edit: Edit) -> Hooks {
+    hearing_and_editing(|_| (), edit)
+}
+
+fn hearing_and_editing(hear: fn(&Input), edit: Edit) -> Hooks {
     Hooks {
         machine: Box::new(move |honest, committee, signer| {
-            Box::new(Edited { honest, committee: committee.clone(), signer: signer.clone(), edit })
+            let (committee, signer) = (committee.clone(), signer.clone());
+            Box::new(Edited { honest, committee, signer, hear, edit })
         }),
         ..Hooks::default()
     }
@@ -74,6 +83,33 @@ fn proof_of_a_lie_is_kept_shown_and_stands_on_genesis_alone() {
     let shown: Vec<Evidence> = serde_json::from_str(&testnet.admin(0, "/evidence").1).unwrap();
     assert_eq!(shown, [saved]);
     assert_eq!(testnet.metric(0, r#"tidewater_evidence_total{peer="3"}"#), Some(1.0));
+}
+
+/// The batch itself gets its shares once it has been offered and pushed again, to one peer at a time.
+fn inflate_first_pushes(action: &mut Action, _: &Committee, _: &dyn Signer) {
+    if let Action::Send { to: Recipients::All, message: Message::Dissemination(Push(batch)) } =
+        action
+    {
+        let (header, first) = (*batch.header(), batch.transfers().next().unwrap());
+        *batch = Batch::seal(header.author, header.not_before, header.expiry, vec![&first; 3_000]);
+    }
+}
+
+#[test]
+fn the_header_of_a_long_push_reaches_the_validator_by_itself() {
+    static IS_HEARD: AtomicBool = AtomicBool::new(false);
+    let hear = |input: &Input| {
+        if let Input::Arriving { from: ValidatorIndex(3), header } = input {
+            IS_HEARD.store(header.transfer_count == 3_000, Relaxed);
+        }
+    };
+    let mut testnet = Testnet::write(4);
+    testnet.start(0, hearing_and_editing(hear, |_, _, _| ()));
+    testnet.start(3, editing(inflate_first_pushes));
+    testnet.start_the_rest();
+    wait_until("it is heard", || {
+        testnet.pay(3, &testnet.transfer()).is_ok() && IS_HEARD.load(Relaxed)
+    });
 }
 
 #[test]

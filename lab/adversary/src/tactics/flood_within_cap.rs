@@ -21,8 +21,8 @@ const TRANSFER_BYTES: usize = 400;
 const INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(1);
 /// Together with the honest machine's own burst, this stays within what peers allow.
 const MOST_SAVED: Duration = Duration::from_millis(100);
-/// A batch may hold the cap for this many of the shortest intervals, however soon it comes (D19).
-const SUDDEN_INTERVALS: f64 = 4.0;
+/// What one batch may hold of the cap for the time since the last, and an interval more (D19).
+const TIMES_THE_CAP: f64 = 2.0;
 /// What one thread can sign beside its other work. At 100 validators that is the whole flood.
 const FRESH_PER_S: f64 = 5_000.0;
 
@@ -67,16 +67,16 @@ impl Tactic for FloodWithinCap {
 
     fn strike(&mut self, agent: &mut Agent, _: &dyn Machine) -> Option<Duration> {
         let saved_s = agent.now.since(self.bytes_paid_at).min(MOST_SAVED).as_secs_f64();
-        let most_s = SUDDEN_INTERVALS * batch_interval(agent).as_secs_f64();
+        // Dated early, it takes none of the time that the honest machine's next batch needs.
+        let date = (agent.now - MOST_BACKDATED).max(self.newest_date + Duration::from_micros(1));
+        let free = INTERVAL_PER_VALIDATOR * agent.committee().size() as u32;
+        let most_s = TIMES_THE_CAP * (date.since(self.newest_date) + free).as_secs_f64();
         let largest_bytes = agent.committee().parameters().max_batch_bytes as usize;
         let saved_bytes = (saved_s.min(most_s) * rate_bytes_per_s(agent)) as usize;
         let size_bytes = saved_bytes.clamp(TRANSFER_BYTES, largest_bytes);
         if self.bytes_paid_at.max(self.batches_paid_at) <= agent.now {
             let fresh_count = FRESH_PER_S * size_bytes as f64 / rate_bytes_per_s(agent);
             let transfers = self.ballast.take(agent, size_bytes, fresh_count.ceil() as usize);
-            // Dated early, it takes none of the time that the honest machine's next batch needs.
-            let date =
-                (agent.now - MOST_BACKDATED).max(self.newest_date + Duration::from_micros(1));
             let batch = agent.seal_at(date, transfers);
             self.pay_for(agent, batch.header());
             agent.publish(batch);
