@@ -103,6 +103,7 @@ impl Roster {
         self.awake(now).filter_map(move |slot| {
             let (standing, repute) = (&self[slot], self[slot].repute(now));
             let on_trust = match repute {
+                Repute::Proven if is_crowded => share.saturating_add(standing.window.earned()),
                 Repute::Proven => usize::MAX,
                 _ if self.pulses.is_fresh(slot, now) => Stakes::on_trust(share, is_crowded),
                 _ => 1,

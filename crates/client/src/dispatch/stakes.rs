@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 /// The most transfers that are ever staked at once.
-const MOST_STAKED: usize = 8000;
+const MOST_STAKED: usize = 4000;
 /// While others are busy, one that refuses nothing is as likely a censor, and is trusted with this many.
 const MOST_ON_TRUST_IN_A_CROWD: usize = 16;
 /// A busy endpoint is offered its share again over this time, so that a refusal comes early.

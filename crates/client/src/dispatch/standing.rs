@@ -94,7 +94,7 @@ impl Standing {
 
     /// The endpoint got a transfer at `sent_at`, and it has settled.
     pub fn served(&mut self, sent_at: Instant, credit: Credit, now: Instant) {
-        self.window.widen(sent_at);
+        self.window.widen(sent_at, now);
         self.fruitless_since = None;
         if credit == Credit::Doubtful || sent_at < self.struck_at {
             return;

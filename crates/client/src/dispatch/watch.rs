@@ -72,8 +72,8 @@ impl<W> Dispatcher<W> {
         current.is_some_and(|sending| sending.serial == attempt.serial)
     }
 
-    /// Copies a few transfers elsewhere while nothing shows that the network moves (C6). They are the
-    /// *youngest*: whichever copy of one comes back, it has overtaken all the older ones.
+    /// Copies a few transfers elsewhere while nothing shows that the network moves (C6). They are
+    /// the *youngest*: whichever copy of one comes back, it has overtaken all the older ones.
     pub(super) fn probe(&mut self, now: Instant) {
         let patience = self.tempo.patience;
         let is_round_due = now - self.probed_at >= patience;

@@ -8,6 +8,10 @@ use std::time::{Duration, Instant};
 
 /// While nothing is refused or lost, a full window triples with each round of receipts.
 const RISE_PER_RECEIPT: usize = 2;
+/// For one that has lately been busy that holds only while it is this small. Otherwise it grows by a
+/// quarter, since most of a larger rise would be refused.
+const SMALL: usize = 64;
+const RECEIPTS_PER_CAREFUL_RISE: usize = 4;
 /// The first loss leaves at least this window, and each further one a quarter of the last.
 const AFTER_A_LOSS: usize = 16;
 /// An endpoint that has been busy keeps a limit for this long.
@@ -16,6 +20,7 @@ const BUSY_MEMORY: Duration = Duration::from_secs(10);
 #[derive(Clone, Debug, Default)]
 pub(super) struct Window {
     held: usize,
+    receipts: usize,
     /// `None` while nothing has shown that there is one.
     limit: Option<usize>,
     narrowed_at: Option<Instant>,
@@ -38,6 +43,11 @@ impl Window {
         self.busy_at.is_some_and(|at| now - at < time)
     }
 
+    /// How much it would have gained by all its receipts, had it had a limit.
+    pub fn earned(&self) -> usize {
+        self.receipts.saturating_mul(RISE_PER_RECEIPT)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.held == 0
     }
@@ -51,9 +61,16 @@ impl Window {
     }
 
     /// The endpoint has earned a receipt for what it was sent at `sent_at`.
-    pub fn widen(&mut self, sent_at: Instant) {
-        let rise = if Some(sent_at) >= self.narrowed_at { RISE_PER_RECEIPT } else { 0 };
-        self.limit = self.limit.map(|limit| limit.max(self.held) + rise);
+    pub fn widen(&mut self, sent_at: Instant, now: Instant) {
+        self.receipts = self.receipts.saturating_add(1);
+        let Some(limit) = self.limit.map(|limit| limit.max(self.held)) else { return };
+        let is_near_its_end = limit >= SMALL && self.was_busy_within(BUSY_MEMORY, now);
+        let rise = match is_near_its_end {
+            _ if Some(sent_at) < self.narrowed_at => 0,
+            true => usize::from(self.receipts.is_multiple_of(RECEIPTS_PER_CAREFUL_RISE)),
+            false => RISE_PER_RECEIPT,
+        };
+        self.limit = Some(limit + rise);
     }
 
     /// The endpoint is trusted again.

@@ -72,3 +72,15 @@ fn c7_liars_that_serve_all_but_one_transfer_cannot_keep_it_among_themselves() {
         assert!(world.latency_ms(1.0, 0) < 12_000, "{}", world.latency_ms(1.0, 0));
     }
 }
+
+#[test]
+fn c2_a_liar_that_is_ever_busy_does_not_cap_what_a_large_client_sends_to_the_honest() {
+    let mut world = World::new(4, 0);
+    world.conduct[0] = Conduct::Refuses(Refusal::busy(Duration::from_millis(200)));
+    for _ in 0..8000 {
+        (0..15).for_each(|_| world.submit(world.submitted_at_ms.len()));
+        world.step();
+    }
+    world.drain();
+    assert!(world.latency_ms(1.0, 4000) < 1000, "{}", world.latency_ms(1.0, 4000));
+}
