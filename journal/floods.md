@@ -70,3 +70,33 @@ and the slowest transfer took 3.6 s. Now a helper takes parcels only within two 
 forwarder would not do: one honest bank with a quarter of the traffic needs 11% of every helper's cap,
 and 33 liars at that rate are more than all of it. The price is that nobody helps once the whole
 committee is above two thirds.
+
+## The first batch
+
+What remained of the liars' tail on real hosts was [their first seconds](real-hosts.md#the-second-round). A token bucket lets
+a flooder's first megabyte through, and we learnt of the second only when all of it had been read and hashed. For 33 flooders and 99
+peers that is over 6 GB, and the first batches were checked, stored and ordered by everyone.
+
+- **Credit for any batch far above the author's usual size** was our plan. But a receiver that has missed batches takes the usual
+  size for less than it is, so it could never convict, only refuse. A liar would grow its size in four steps, and an honest burst would
+  pay a round trip. Not built.
+- **A bucket without debt and with less savings.** On paper it stops the first megabyte at 100 validators, only just at 50, and not
+  at 16, and it slows every honest backlog. Not built.
+- **Bound a batch by the time since the last one.** D3 already keeps an author to twice its cap for an interval, and that is a third of a
+  megabyte in any large committee. A lost batch only lengthens the time, so the rule convicts. It never limits an honest author's rate.
+
+We built the third. It needs only the header, so the links now show a long frame's first bytes to the validator, and a mute cuts the
+frame off. The kernel then takes about what was in flight: 0.4 MB in a test with 1,500-byte packets, and 6.5 MB if we only stop reading.
+
+With [50 real validators behind one link](../results/flood-onset), an honest validator read 7 to 11 MB of flood where it had read 53 to 68, and p99
+fell from 5.9 s to between 3.8 and 4.1. That is still over 3 s. With 16, in one pair of runs on a busy machine, it read 106 MB against 157, and
+p99 was 5.2 s against 6.9: there the flood is little over the cap. A first try with 31 validators at 15,000 a second had collapsed before the
+fault, on the old code, and we did not repeat it.
+
+The simulator showed nothing. With 100 validators and the four lies, p99 was 1,737 ms before and after at `--link-mbit 1000`, and 1,720 at 10,000.
+It has no CPU and no limit on what a validator receives, and that is where a flood hurts. We had also assumed that a withholder withholds its
+flood too, so that a third must fetch it. The lab's liar sends its flood to everyone.
+
+This stops only those who break the rule. A flooder that has been quiet for 200 ms still gets its first megabyte through, one that keeps to the cap
+loses nothing, and one that dates its batches out of order is not caught. A review found that a restart made an honest author forget what its last batch owed,
+which could already get it muted before this rule, and that one date far ahead turned D19 off for good (c93fca5).
