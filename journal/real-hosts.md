@@ -92,7 +92,7 @@ That run at 100 has no report, since we had not synced the lab's own files befor
 
 **What is left of the liars' tail is their first two seconds,** in which almost no receipts come. Each flooder still
 gets two megabytes to each victim before its dates give it away, through a tunnel that it shares with an honest validator.
-The next step is to demand credit for any batch far above an author's usual size, so that the frame's length alone convicts.
+We meant to demand credit for any batch far above an author's usual size, and [convict by its header](floods.md#the-first-batch) instead.
 
 **A third that returns is a second burst.** With four validators to a host, their catching up took p99 from 1.8 to 4.5 s.
 It should yield to live traffic, and does not yet.
