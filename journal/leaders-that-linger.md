@@ -21,4 +21,17 @@ new measurements to shrink them, but 400 simulated seeds of the same steps took 
 Letting measurements fade with time, or counting overlapping ones once, would also shorten the waits of machines that
 really are slow, so we built neither. A leader that answers no pings now gets at most 2.25 s, which took a script with
 stale waits from 7.2 to 5.7 s. At first that also deposed a slow leader whose pongs were lost while it went on
-proposing, so it must have stopped proposing too (ddbb190). [The bug](../docs/bugs.md) stays open.
+proposing, so it must have stopped proposing too (ddbb190). A review of that line found that it set no alarm, so it could
+take effect a ping late.
+
+That left the lottery's window stretched, and a silent leader that answers pings. So we did go back to the measurements (2088636). Those that
+*end together* count once, which a slow machine's do not. And when none has come for 2 s, the validator makes one.
+
+| scripts in `patience.rs` | before | after |
+|---|---|---|
+| starved, then three leaders die | 5.7 s | 3.8 s |
+| starved, then the leader falls silent | 6.1 s | 3.0 s |
+| frozen for 1.5 s, then three leaders die | 2.2 s | 1.6 s |
+
+The first probe was an empty job. A review showed that on a slow CPU with a free worker it comes back at once, the waits collapse, and
+nothing is ordered again. Our scripts had hidden that by making every job slow. It now verifies real proofs (74df391).

@@ -45,7 +45,7 @@ had begun: it counted four rounds that failed before the network was stable. It 
 change alone brings the gap to 7.0 s. A network whose waits are too short for a reason that no validator can
 measure now takes five rounds longer to adapt.
 
-## What we did not build: tickets that cannot be foreseen
+## Tickets that cannot be steered
 
 A liar knows its own tickets, so while it leads it can close rounds until good ones come up.
 
@@ -54,7 +54,46 @@ A liar knows its own tickets, so while it leads it can close rounds until good o
 - Mixing in a partner's signature lets a lying partner veto an honest candidate.
 - A threshold coin would do, but needs keys that are made together, and the ceremony has no such step.
 - The cheapest that we found is to sign the number of *failed* rounds, which closing a round does not change.
-  Liars could still see a lucky run coming, but would have to go through real recoveries to reach it. The count
-  would have to be in every header and vote, which changes the formats.
+  Liars can still see a lucky run coming, but must go through real recoveries to reach it. We built that (159abf6), for
+  eight bytes in every header and vote.
 
-Until one of the last two is built, patient liars who hold the lead can probably make a gap of over 10 s when they choose.
+The count is not quite unique. A QC and a TC do not say whether the round between them was ever opened, and each rule that we
+tried on paper leaves liars a choice of two draws once in a stall. Letting a TC jump to the next multiple of a large number would
+need no new field, but changes what a timeout promises, and so the safety argument.
+
+The same commit bars the last deposed leader from the lottery. Barring more could bar the honest, and raise the liars' share above a third.
+
+## Overtime only with an excuse
+
+`stretch-patience` was deposed in the end, and that was its p99: 1.75 s of dragging and then a recovery. To stay under 3 s it has to go early.
+Its commits were prompt, so slow voters were no excuse, and overtime now asks for one. Under a light load it would still have had
+twice the patience, so authors call witnesses early (43547eb). With 31 validators and 28 seeds, the median p99 fell from 3.9 to 2.1 s.
+
+That did little for `stall`, whose first winner now used the stint instead. Waiting cannot mend a split vote, so a split forfeits it (60b2fde).
+
+| `leaders-stall`, 31 validators, 140 seeds | longest gap, p50 | p90 | worst | over 10 s |
+|---|---|---|---|---|
+| 6801704 | 4.6 s | 6.6 s | 11.0 s | 2 |
+| with the excuse | 2.3 s | 6.2 s | 7.5 s | 0 |
+| and the forfeit | 2.3 s | 4.7 s | 6.0 s | 0 |
+
+A review showed the forfeit's price: one made-up vote, with a bare quorum and one slow voter, cost two failed rounds where there had been none.
+Asking for f+1 rival votes would prevent that, but the attack misleads only one voter. We kept it, since the price is seconds and P6 is a promise.
+
+**That table flatters us.** The adversary was timed for the old limits, and its own honest machines were complaining of their leader.
+We silenced those, and tried a dozen timings (`stall-closely`). The best costs 1.8 s a win and not 1.2, and passes 10 s in 2 of 400 seeds,
+as often as the old attack did on the old code. With the same improvements to its winners, the old attack passes 10 s on the old code in 6 of 200.
+
+**On real processes** we looked for leaders deposed without need. A hundred on one machine at 12,000 a second sent no timeout. With 31 on the reference
+network at 30,000 a second, and the next ten leaders losing power, old and new sent as many timeouts, and p99 was 2.5 and 2.6 s (one run each). At 8,000 a
+second on a machine with a load average of 140 to 200, two runs each had a p99 of 5.6 and 9.6 s before, and 10.6 and 12.1 s after, with a quarter more timeouts in the last.
+The load was highest in the new runs, and other code had changed too, so we cannot say whether the narrower overtime costs anything there.
+
+## What we did not build
+
+- **Ignoring candidates who ignore pings.** It would beat our adversaries, and not one that answers again once it is deposed.
+- **Less time for a winner.** An honest one needs nearly all of it on a worldwide network, and has the backlog to verify.
+- **Going back to the last winner** after a successor fails. An honest one would end every attack in one round, but a lying one could never be shaken off.
+- **Signed proposals,** so that a split vote convicts the leader at once. That costs every validator a check for each block.
+- **Candidates that carry the waiting certificates,** so that a win is either service or a short round. This looks best, but voters must agree on what a
+  candidate owes, so the TC would have to name certificates.
