@@ -23,7 +23,7 @@ const ACCIDENTS: [FaultKind; 11] = [
     ClockSkew,
 ];
 const LOST_MEMORY: [FaultKind; 3] = [Wipe, Rollback, CorruptDisk];
-const LIES: [FaultKind; 18] = [
+const LIES: [FaultKind; 19] = [
     Withhold,
     SwapData,
     SwapData,
@@ -37,6 +37,7 @@ const LIES: [FaultKind; 18] = [
     SlowLeader,
     StretchPatience,
     Stall,
+    StallClosely,
     SplitVotes,
     SplitVotes,
     Equivocate,
