@@ -54,6 +54,7 @@ and [performance](../docs/performance.md) say how they stand now.
 - [The shape of the client API](client-api.md)
 - [When the SDK sends a transfer again](sdk-failover.md)
 - [A backlog leaves oldest first](backlog.md)
+- [A window for each validator](sdk-windows.md)
 
 ## The lab
 

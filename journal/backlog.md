@@ -22,6 +22,8 @@ room quickest, but a censor refuses nothing either. So a validator's rate is ear
 lowered by its refusals. The validator's "retry after" was its queue's whole wait, which a client that
 really stays away would let run dry. It is now a third of that.
 
+[Windows](sdk-windows.md) have since replaced these rates.
+
 Strictly oldest first would fail under a lasting overload: the head of the queue is always about to
 expire. So a transfer with less than twice the usual latency left, and at least 5 s, loses its turn.
 With a fixed 5 s, 1.9% of an overload with 8 s deadlines was accepted and then expired. With the measured

@@ -96,7 +96,9 @@ validators got too little room. A probe that is refused is replaced at once.
 Two things failed. Giving up a validator that is far behind after half the silence made that story
 worse (8.5 s). And sending one transfer in twenty to find more substitutes gained nothing in it.
 
-## What is left
+## What was left
+
+Where a transfer goes has [since been redone](sdk-windows.md). Overtaking, probes and check-ups remain.
 
 A client that leaves a censor has only the few substitutes that its probes found, where one that leaves
 a dead or forging validator has twelve. The Python SDK has no check-ups.
