@@ -48,4 +48,5 @@ sends the transfer elsewhere. If it is accepted there, it is ordered twice. If i
 refused although its receipt is on the way. `overload` is shrunk by 128, and judges the receipts: it gave 96% with 16 validators.
 
 Our first check on this demanded 90% in distinct transfers. It failed at once with 87%, since we had expected the refusals and not the repeats.
-`glut` now demands that 90% is ordered, which is less.
+We replaced it with 90% ordered, which a review found too weak: validators that ordered nothing but repeats would pass. `glut` now also
+demands 90% in distinct transfers and the copies that clients themselves had accepted.

@@ -74,12 +74,18 @@ pub fn memory_is_flat(scenario: &Scenario, run: &Run) -> Vec<Figure> {
     ]
 }
 
-/// What is ordered is counted, and not the acks. Shrunk this far, one transfer takes a third of a
-/// second of a cap, so clients lose patience with many, send them again, and give up if refused.
+/// The acks are not counted. Shrunk this far, one transfer takes a third of a second of a cap, so
+/// clients lose patience with many, send them again, and give up if refused. The caps must go to
+/// distinct transfers and to those copies, and not to repeats of the validators' own making.
 pub fn survived_glut(scenario: &Scenario, run: &Run) -> Vec<Figure> {
-    let used = ordered_over_capacity(scenario, run, scenario.workload.seconds);
+    let seconds = scenario.workload.seconds;
+    let ordered = ordered_over_capacity(scenario, run, seconds);
+    let useful = (run.log_length + run.accepted_again) as f64 / capacity_per_s(scenario) / seconds;
     let mut figures = memory_is_flat(scenario, run);
-    figures.push(Figure("ordered_over_capacity", used, 0.9..f64::INFINITY));
+    figures.extend([
+        Figure("ordered_over_capacity", ordered, 0.9..f64::INFINITY),
+        Figure("logged_or_resent_over_capacity", useful, 0.9..f64::INFINITY),
+    ]);
     figures
 }
 
