@@ -62,6 +62,20 @@ Runs with the same number were side by side ([reports](../results/sdk)):
 
 We read that as no change. The whole script, with its search for capacity, was not run here.
 
+## What a review found
+
+All of our stories had liars in them. A reviewer tried honest networks in the same model, and the windows lost to the old code:
+
+| | before | first windows | mended |
+|---|--:|--:|--:|
+| 4 validators, receipts after 0.7 to 15 s: failed, of 30,000 | 0 | 7,022 | 0 |
+| all unreachable for 1 s at 20,000 a second: the slowest | 3.1 s | 6.6 s | 2.5 s |
+| 100 clients at twice capacity: failed, of 200,000 | 13,829 | 20,490 | 20,490 |
+| 33 of 100 fall silent: the slowest (p99 is the same) | 2.2 s | 3.4 s | 3.4 s |
+
+Each trickling loss had voided the receipts that were to widen the window, and a backlog of copies could never make up for
+an outage. The last two rows remain the price of C8, as do more repeats in the first (1.1 a transfer).
+
 ## How much of the tail is the client's
 
 We expected the tail with a third faulty to be clients meeting several bad validators in a row. If so, clients

@@ -39,7 +39,7 @@ pub(super) enum Repute {
 pub(super) enum Credit {
     /// It came in good time, and nobody else had the transfer.
     Certain,
-    /// It came in good time, but an older copy may have earned it. That makes up for no failure.
+    /// It came in good time, but an older copy may have earned it. That makes up only for an outage.
     Likely,
     /// It came late, or others got the transfer at the same time.
     Doubtful,
@@ -100,7 +100,7 @@ impl Standing {
             return;
         }
         self.proven_until = now + PROOF_LIFETIME;
-        if credit == Credit::Certain {
+        if credit == Credit::Certain || self.owes <= TRIALS_AFTER_AN_OUTAGE {
             self.owes = self.owes.saturating_sub(1);
         }
         if self.owes == 0 {

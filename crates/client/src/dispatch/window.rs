@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-/// While nothing is refused or lost, a full window triples with each round of receipts.
+/// While nothing is refused, a full window triples with each round of receipts.
 const RISE_PER_RECEIPT: usize = 2;
 /// For one that has lately been busy that holds only while it is this small. Otherwise it grows by a
 /// quarter, since most of a larger rise would be refused.
@@ -88,7 +88,10 @@ impl Window {
     pub fn narrow_for_loss(&mut self, now: Instant) {
         let limit = self.limit.unwrap_or(usize::MAX);
         self.limit = Some(limit.min(self.held).max((limit / 4).clamp(1, AFTER_A_LOSS)));
-        self.narrowed_at = Some(now);
+        // Losses may trickle in for good, and must not void every receipt in between.
+        if limit == usize::MAX {
+            self.narrowed_at = Some(now);
+        }
     }
 
     /// The endpoint is slow. When all are busy it is still needed, so it keeps what it has.

@@ -84,3 +84,29 @@ fn c2_a_liar_that_is_ever_busy_does_not_cap_what_a_large_client_sends_to_the_hon
     world.drain();
     assert!(world.latency_ms(1.0, 4000) < 1000, "{}", world.latency_ms(1.0, 4000));
 }
+
+#[test]
+fn c2_honest_validators_whose_receipts_are_slow_and_uneven_keep_their_windows() {
+    for (seed, size) in (0..3).flat_map(|seed| [(seed, 4), (seed, 7)]) {
+        let mut world = World::new(size, seed);
+        world.latency_ms = 700..15_000;
+        world.offer(1, 20_000);
+        world.drain();
+        assert!(world.latency_ms(1.0, 0) < 19_000, "{}", world.latency_ms(1.0, 0));
+    }
+}
+
+#[test]
+fn c2_after_an_outage_of_everyone_the_backlog_leaves_with_the_first_receipt() {
+    for size in [1, 4] {
+        let mut world = World::new(size, 0);
+        for (conduct, for_ms) in
+            [(Conduct::Honest, 2000), (Conduct::Dead, 1000), (Conduct::Honest, 5000)]
+        {
+            world.conduct.fill(conduct);
+            world.offer(1, for_ms);
+        }
+        world.drain();
+        assert!(world.latency_ms(1.0, 0) < 3000, "{}", world.latency_ms(1.0, 0));
+    }
+}
