@@ -136,3 +136,102 @@ The five offered 4,200,668, 1,800,165, 319,037, 1,527 and 239,151 transfers. All
   second its generator was also 3.2 / 1.2 / 0.8 s late at p99. In no other run was it over 0.1 s.
 - The host was busier in the second pair of runs: the vCPUs waited 41 and 40 s in all for it, against
   6 to 15 s in the others. The new commit's worst runs under heavy load are all from that pair.
+
+## 6801704 against 813cb98 and 5dbe6bc, with and without faults
+
+Between these commits the SDK's dispatcher was rewritten, the rules for leaders, floods and pooling
+changed, and huge pages were turned off after start-up. We wanted to know what that costs without
+faults, and what it buys under them. 5dbe6bc is 813cb98 with one more change to the SDK's windows.
+
+There were three series, each on a fresh virtual machine: 32 vCPUs of an AMD EPYC **without AVX-512
+IFMA**, and 125 GiB. It ran nothing else, but its host had other tenants. In each series the commands
+ran on the old commit, then on the new, three times over, with that commit's own lab and SDK. Every
+run is shown, and none of the 57 reported a violation. A dash is a rank that was never acked. We kept
+these figures, not the full reports.
+
+### Without faults
+
+    cargo build --release --workspace --bins
+    bench="target/release/tidewater-lab bench --seed 8317 --deadline-s 10 --dir /dev/shm/X --json FILE"
+    $bench --validators 4   --rate 350000 --seconds 12
+    $bench --validators 16  --rate 150000 --seconds 12
+    $bench --validators 100 --rate 16000  --seconds 20 --wallets 100000
+    $bench --validators 4   --rate 200    --seconds 8  --wallets 100000
+
+| validators, rate | commit | acked a second | p50, ms | p99, ms | longest gap, s | CPU, µs | most memory, MB |
+|---|---|---|---|---|---|---|---|
+| 4, 350,000/s | 6801704 | 299,347 / 348,916 / 350,044 | 1,849 / 111 / 102 | 4,604 / 163 / 153 | 0.32 / 0.04 / 0.05 | 19.9 / 16.2 / 16.4 | 1,746 / 1,500 / 1,520 |
+| | 813cb98 | 293,830 / 349,969 / 348,568 | 2,094 / 116 / 124 | 4,522 / 194 / 196 | 0.11 / 0.06 / 0.05 | 17.5 / 16.2 / 16.4 | 1,552 / 1,371 / 1,376 |
+| 16, 150,000/s | 6801704 | 95,170 / 165,490 / 164,533 | 5,829 / 470 / 490 | – / 850 / 1,027 | 0.51 / 0.07 / 0.07 | 19.7 / 12.4 / 12.6 | 962 / 1,010 / 1,003 |
+| | 813cb98 | 86,122 / 160,486 / 164,444 | 6,423 / 1,289 / 1,351 | – / 2,474 / 2,695 | 0.88 / 0.08 / 0.11 | 18.9 / 12.7 / 12.7 | 840 / 904 / 923 |
+| 100, 16,000/s | 6801704 | 15,938 / 15,848 / 16,202 | 782 / 663 / 731 | 1,086 / 912 / 983 | 0.38 / 0.55 / 0.38 | 17.5 / 16.2 / 16.9 | 158 / 158 / 152 |
+| | 813cb98 | 15,907 / 16,256 / 15,913 | 724 / 715 / 642 | 963 / 965 / 892 | 0.51 / 0.34 / 0.60 | 16.2 / 16.9 / 16.3 | 155 / 155 / 151 |
+| 4, 200/s | 6801704 | 203 / 204 / 203 | 30.0 / 20.7 / 22.6 | 41.3 / 29.1 / 31.8 | 0.02 each | 6,865 / 5,837 / 6,084 | 87 / 88 / 87 |
+| | 813cb98 | 203 / 203 / 203 | 21.4 / 22.2 / 21.6 | 29.7 / 29.7 / 30.2 | 0.02 each | 5,932 / 5,823 / 5,992 | 41 / 41 / 41 |
+
+The four offered 4,199,206, 1,798,775, 320,378 and 1,598 transfers. All were acked, except in the first
+pair at 16 validators, where the old commit refused 63,286 and the new one 180,340. The host was busy
+during that pair: the vCPUs waited 64 and 190 s in all for it, against under 1 s in the others.
+
+### Is 16 at 150,000 a second slower?
+
+It looked so, and we suspected the huge pages. The second series repeated that command with a third
+variant: 5dbe6bc with `allow_huge_pages` in `crates/node/src/process.rs` patched never to turn them off
+when an environment variable is set. Both rows of 5dbe6bc in that series used the patched programs. The
+third series ran the same command with `--seed 9241`, after the fault runs below.
+
+| series | commit | acked a second | p50, ms | p99, ms | longest gap, s | CPU, µs | most memory, MB |
+|---|---|---|---|---|---|---|---|
+| second | 6801704 | 97,812 / 159,302 / 158,884 | 5,734 / 853 / 1,327 | – / 1,668 / 2,773 | 0.76 / 0.09 / 0.09 | 19.0 / 12.8 / 12.9 | 956 / 1,004 / 1,015 |
+| | 5dbe6bc | 149,540 / 155,830 / 155,375 | 1,424 / 1,383 / 1,283 | 2,814 / 2,470 / 2,294 | 0.07 / 0.10 / 0.11 | 13.0 / 13.0 / 13.0 | 908 / 950 / 938 |
+| | 5dbe6bc, huge pages | 147,907 / 164,404 / 159,531 | 1,486 / 812 / 1,453 | 3,027 / 1,775 / 2,562 | 0.11 / 0.09 / 0.09 | 13.2 / 12.6 / 13.0 | 1,012 / 1,009 / 1,046 |
+| third | 6801704 | 151,563 / 161,440 / 148,294 | 1,312 / 1,313 / 1,629 | 2,724 / 2,560 / 3,418 | 0.07 / 0.07 / 0.09 | 13.0 / 12.9 / 13.6 | 1,006 / 972 / 986 |
+| | 5dbe6bc | 138,546 / 151,601 / 157,329 | 2,753 / 1,832 / 1,386 | 4,170 / 3,113 / 2,570 | 0.10 / 0.08 / 0.12 | 14.6 / 13.5 / 13.0 | 881 / 899 / 900 |
+
+All transfers were acked (1,798,775, and 1,799,459 in the third series), except that the first run of
+6801704 refused 22,659. Its vCPUs waited 10 s for the host.
+
+The huge pages do not explain it, and the old commit itself ranges from 0.85 s at p99 to overload. The
+validators take 29 of the 32 cores. In the second series no variant acked more than 48,000, 71,000 and
+127,000 in the first three seconds, and there is little to spare for working off that backlog, so
+a few percent of CPU move p99 by seconds. The new code was the worse in six pairs of nine, and never had
+a p99 under 2.2 s, which the old one had three times. **We cannot rule out a small loss here**, and did
+not find a cause for one.
+
+### Under faults
+
+    bench="target/release/tidewater-lab bench --seed 9241 --wallets 100000 --dir /dev/shm/X --json FILE"
+    $bench --validators 100 --rate 8000  --seconds 35 --faults faults/leaders-crash.toml
+    $bench --validators 100 --rate 8000  --seconds 35 --faults faults/liars.toml
+    $bench --validators 16  --rate 20000 --seconds 30 --faults faults/liars.toml --wan networks/kelpline-wan.toml
+
+The faults begin at 10 s. The crashed validators return at 25 s, and the liars go on to the end. Every
+fault took effect, and every transfer was acked: 280,085 at 100 validators and 599,531 at 16. "Late
+p99" is the worst p99 of the transfers sent in any one second from second 20 on.
+
+| run | commit | acked a second | p50, ms | p99, ms | late p99, ms | longest gap, s | CPU, µs | most memory, MB |
+|---|---|---|---|---|---|---|---|---|
+| 100, crash | 6801704 | 6,014 / 7,995 / 7,818 | 1,038 / 710 / 777 | 15,286 / 5,153 / 6,328 | 17,433 / 7,012 / 8,847 | 2.21 / 2.14 / 2.14 | 41.2 / 27.0 / 27.0 | 356 / 322 / 330 |
+| | 5dbe6bc | 8,003 / 8,011 / 7,968 | 586 / 610 / 569 | 3,391 / 4,133 / 3,574 | 3,555 / 2,671 / 2,277 | 2.22 / 2.48 / 2.24 | 24.6 / 25.6 / 24.4 | 293 / 306 / 285 |
+| 100, liars | 6801704 | 7,585 / 7,671 / 7,713 | 1,112 / 934 / 751 | 7,635 / 7,025 / 6,238 | 6,586 / 7,111 / 5,767 | 3.76 / 1.70 / 4.34 | 34.8 / 34.2 / 33.0 | 229 / 237 / 203 |
+| | 5dbe6bc | 8,019 / 7,987 / 8,054 | 1,030 / 800 / 642 | 7,361 / 6,181 / 6,312 | 5,702 / 4,751 / 2,818 | 1.94 / 4.19 / 1.24 | 34.0 / 33.2 / 31.4 | 210 / 212 / 212 |
+| 16, `--wan`, liars | 6801704 | 19,787 / 19,868 / 19,896 | 772 / 670 / 627 | 2,820 / 2,238 / 2,080 | 1,016 / 967 / 864 | 0.47 / 1.00 / 0.88 | 76.8 / 77.4 / 80.0 | 348 / 367 / 346 |
+| | 5dbe6bc | 19,879 / 19,883 / 19,864 | 660 / 674 / 687 | 1,936 / 2,014 / 2,065 | 967 / 1,057 / 1,057 | 0.59 / 0.50 / 0.59 | 83.1 / 84.1 / 83.6 | 277 / 291 / 288 |
+
+The generator shares the machine. At p99 it was 1.1 s late in the old commit's first crash run, and 0.3
+to 0.5 s late in the new commit's runs with liars at 100, against about 0.1 s in the old one's.
+
+### What we take from it
+
+- **With 33 of 100 crashed, the tail is shorter in every run:** p99 is 3.4 to 4.1 s against 5.2 to 15.3.
+  The longest gap is no shorter, and latency still rises when the 33 return.
+- **With 33 of 100 lying, the whole run's p99 is no better,** at 6 to 7 s. But the new commit recovers
+  while they still lie: in the last five seconds its worst p99 was 1.0 / 2.0 / 0.8 s, against
+  6.6 / 7.1 / 5.8 s.
+- **With liars on the wide-area network,** p99 is a little lower, late p99 is no better, and a transfer
+  costs 7% more CPU.
+- **4 validators at 350,000 a second lost 30 to 40 ms at p99** on a quiet host. On a busy one neither
+  commit carried that rate.
+- **16 at 150,000 misses its target** of 1 s at p99 on this processor in every run of the new code, and
+  in all but one of the old.
+- 100 at 16,000 and the light load are as fast as before. The light load takes half the memory.
