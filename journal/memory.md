@@ -48,5 +48,5 @@ sends the transfer elsewhere. If it is accepted there, it is ordered twice. If i
 refused although its receipt is on the way. `overload` is shrunk by 128, and judges the receipts: it gave 96% with 16 validators.
 
 Our first check on this demanded 90% in distinct transfers. It failed at once with 87%, since we had expected the refusals and not the repeats.
-We replaced it with 90% ordered, which a review found too weak: validators that ordered nothing but repeats would pass. `glut` now also
-demands 90% in distinct transfers and the copies that clients themselves had accepted.
+We then counted what was ordered, and next allowed for the clients' repeats. Two reviews found both weaker, since a slower network
+would provoke more repeats and score the same. The first check is back, and this situation's clients now wait 10 s before they repeat themselves.

@@ -48,9 +48,6 @@ pub struct Meter {
     pub effects: Effects,
     pub snapshot_joins: u64,
     pub mutes: u64,
-    /// How often a client's transfer was accepted when it had been already.
-    pub accepted_again: u64,
-    accepted_flights: BTreeSet<usize>,
     /// Sent to a validator that had missed them, and not stored there since.
     repaired: BTreeSet<(ValidatorIndex, BatchDigest)>,
     work: Arc<SignatureWork>,
@@ -64,8 +61,6 @@ impl Meter {
             effects: Effects::new(),
             snapshot_joins: 0,
             mutes: 0,
-            accepted_again: 0,
-            accepted_flights: BTreeSet::new(),
             repaired: BTreeSet::new(),
             work: Arc::default(),
         }
@@ -100,10 +95,6 @@ impl Meter {
         if let Message::Ordering(_) = message {
             traffic.ordering_bytes += size_bytes;
         }
-    }
-
-    pub fn on_accepted(&mut self, flight: usize) {
-        self.accepted_again += u64::from(!self.accepted_flights.insert(flight));
     }
 
     pub fn on_repair(&mut self, from: ValidatorIndex, to: ValidatorIndex, batch: &Batch) {

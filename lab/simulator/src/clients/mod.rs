@@ -23,7 +23,6 @@ use crate::event::{Answer, Caller, ClientEvent, Event, HostId, Request, Task};
 use crate::host::Host;
 use crate::surroundings::Surroundings;
 
-const PATIENCE: Duration = Duration::from_millis(1500);
 /// The most validators that one attempt goes to.
 const WIDEST: u32 = 3;
 const SHUNNED_FOR: Duration = Duration::from_secs(5);
@@ -173,7 +172,7 @@ impl Clients {
         let home = ValidatorIndex(flight.submission.home);
         let caller = Caller { flight: index, attempt: flight.attempt, home };
         let width = flight.silences.clamp(1, WIDEST);
-        let patience = PATIENCE * width.min(2);
+        let patience = world.scenario.client_patience * width.min(2);
         world.agenda.schedule(world.now() + patience, Event::Client(ClientEvent::Retry(caller)));
         for _ in 0..width {
             let validator = self.choose(caller, world);

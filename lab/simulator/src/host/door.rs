@@ -72,7 +72,7 @@ impl Door {
     ) {
         let caller = self.tickets.remove(&ticket).expect("each ticket is answered once");
         match verdicts[0] {
-            Ok(()) => world.meter.on_accepted(caller.flight),
+            Ok(()) => {}
             Err(Refusal::Busy { retry_after }) => {
                 self.answer(caller, Answer::Busy(retry_after), world)
             }

@@ -42,8 +42,6 @@ pub struct Run {
     pub chain: Vec<Arc<Block>>,
     /// How many distinct transfers they put in the log.
     pub log_length: u64,
-    /// How many further copies clients had accepted of transfers that were accepted already.
-    pub accepted_again: u64,
     /// How often some rare things happened, to show that runs get to them.
     pub reached: BTreeMap<&'static str, u64>,
     /// For each second, the most payload that an honest validator held in memory.

@@ -4,6 +4,8 @@ mod drawn;
 mod situations;
 mod twins;
 
+use std::time::Duration;
+
 use tidewater_protocol::{Pace, Parameters};
 use tidewater_scenario::{FaultPlan, Wan, Workload};
 use tidewater_storage::Options;
@@ -34,6 +36,8 @@ pub struct Scenario {
     pub workload: Workload,
     /// Whether clients also overdraw, mint, race their deadlines and repeat themselves.
     pub has_odd_clients: bool,
+    /// How long a client waits for an answer before it asks another validator.
+    pub client_patience: Duration,
     /// How often a client tries again after being told "busy", if its deadline allows.
     pub most_busy_retries: u32,
     /// The limits in genesis.
@@ -73,6 +77,7 @@ impl Scenario {
             faults: FaultPlan::default(),
             workload: Workload::new(20.0, 10.0, 64, seed),
             has_odd_clients: false,
+            client_patience: Duration::from_millis(1500),
             most_busy_retries: u32::MAX,
             parameters: Parameters::for_committee_of(validators),
             validator: tidewater_validator::Config::default(),

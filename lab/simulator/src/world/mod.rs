@@ -130,7 +130,6 @@ impl<'a> World<'a> {
             effects: meter.effects.clone(),
             chain: watch.chain.clone(),
             log_length: watch.log_length_at(watch.chain.len()),
-            accepted_again: meter.accepted_again,
             reached: [
                 ("lies proven", watch.evidence_count),
                 ("joins from a snapshot", meter.snapshot_joins),

@@ -23,10 +23,10 @@ fn latency_s(run: &Run, sent_s: Range<f64>, quantile: f64) -> f64 {
     spread.quantile(quantile)
 }
 
-fn ordered_over_capacity(scenario: &Scenario, run: &Run, seconds: f64) -> f64 {
+fn ordered_over_capacity(scenario: &Scenario, run: &Run) -> f64 {
     let batches = run.chain.iter().flat_map(|block| block.certificates());
     let ordered_bytes: f64 = batches.map(|it| f64::from(it.statement.size_bytes)).sum();
-    ordered_bytes / (capacity_per_s(scenario) * TRANSFER_BYTES * seconds)
+    ordered_bytes / (capacity_per_s(scenario) * TRANSFER_BYTES * run.duration.as_secs_f64())
 }
 
 pub fn all_acked(_: &Scenario, run: &Run) -> Vec<Figure> {
@@ -74,18 +74,10 @@ pub fn memory_is_flat(scenario: &Scenario, run: &Run) -> Vec<Figure> {
     ]
 }
 
-/// The acks are not counted. Shrunk this far, one transfer takes a third of a second of a cap, so
-/// clients lose patience with many, send them again, and give up if refused. The caps must go to
-/// distinct transfers and to those copies, and not to repeats of the validators' own making.
 pub fn survived_glut(scenario: &Scenario, run: &Run) -> Vec<Figure> {
-    let seconds = scenario.workload.seconds;
-    let ordered = ordered_over_capacity(scenario, run, seconds);
-    let useful = (run.log_length + run.accepted_again) as f64 / capacity_per_s(scenario) / seconds;
+    let logged = run.log_length as f64 / capacity_per_s(scenario) / scenario.workload.seconds;
     let mut figures = memory_is_flat(scenario, run);
-    figures.extend([
-        Figure("ordered_over_capacity", ordered, 0.9..f64::INFINITY),
-        Figure("logged_or_resent_over_capacity", useful, 0.9..f64::INFINITY),
-    ]);
+    figures.push(Figure("logged_over_capacity", logged, 0.9..f64::INFINITY));
     figures
 }
 
@@ -131,7 +123,7 @@ pub fn stayed_bearable(scenario: &Scenario, run: &Run) -> Vec<Figure> {
 }
 
 pub fn kept_spare_capacity(scenario: &Scenario, run: &Run) -> Vec<Figure> {
-    let used = ordered_over_capacity(scenario, run, run.duration.as_secs_f64());
+    let used = ordered_over_capacity(scenario, run);
     let mut figures = stayed_bearable(scenario, run);
     figures.push(Figure("ordered_over_capacity", used, 0.0..0.7));
     figures
