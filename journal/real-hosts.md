@@ -99,3 +99,13 @@ It should yield to live traffic, and does not yet.
 
 **We spoiled two checks ourselves,** by stopping validators while a host that had only liars was still reading a neighbour's
 log (`32-validators/liars-spoiled.json` and `25-hosts/50-liars.json`). Every host must finish a step before any begins the next.
+
+## The third round
+
+Fifty hosts could not be had again, so 5dbe6bc ran [with 32 validators](../docs/performance.md#on-16-hosts).
+
+**We spoiled the liars' check a third way.** Our script gave it 100 s, and a host with two liars had to read a remote log,
+at about 23,000 entries a second. We ran it again with 220 s without doing that sum, and cut it short again. It needed about 300.
+
+**We had judged that a catch-up need not yield,** from one run in which p99 stayed at 1.9 s. This time it rose to 3.0 s for the
+ten seconds after the return. [The limit that we did not build](pooling-under-faults.md#what-is-left) is the next thing to try.
