@@ -145,8 +145,9 @@ async fn read_logs(
     let mut readers = Vec::new();
     for witness in witnesses {
         let (to_judge, entries_read) = (to_judge.take(), entries_read.clone());
+        let layout = summary.layout.clone();
         readers.push(tokio::spawn(async move {
-            let outcome = witness.read_log(to_judge, &entries_read).await;
+            let outcome = witness.read_log(&layout, to_judge, &entries_read).await;
             (witness, outcome)
         }));
     }

@@ -22,7 +22,11 @@ use crate::{Layout, network};
 const PATIENCE: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const PAGE_ENTRIES: u64 = 1000;
-const PAGES_AT_ONCE: usize = 4;
+const LOCAL_PAGES_AT_ONCE: usize = 4;
+/// The nearest honest log may be an ocean away. This many pages nearly fill what a connection
+/// carries in a round trip, so there are several connections too.
+const REMOTE_PAGES_AT_ONCE: usize = 12;
+const REMOTE_CONNECTIONS: usize = 4;
 const QUESTIONS_AT_ONCE: usize = 16;
 
 /// Balances are read for the senders and payees of this many entries, which favours busy wallets.
@@ -76,18 +80,20 @@ impl Witness {
     /// Reads the whole log as it is now, and returns the height that it reaches.
     pub async fn read_log(
         &self,
+        layout: &Layout,
         to_judge: Option<mpsc::Sender<Vec<Entry>>>,
         entries_read: &AtomicU64,
     ) -> Result<(ReadBack, Height)> {
         let status =
             self.await_status(|status| status.executed_height >= self.least_height).await?;
         let length = status.log_length.0;
+        let (connections, pages_at_once) = self.connections(layout)?;
         let fetch = |from: u64| {
-            let witness = self.clone();
+            let witness = connections[(from / PAGE_ENTRIES) as usize % connections.len()].clone();
             tokio::spawn(async move { witness.page(from, length.min(from + PAGE_ENTRIES)).await })
         };
         let starts = (0..length).step_by(PAGE_ENTRIES as usize);
-        let mut pages = stream::iter(starts).map(fetch).buffered(PAGES_AT_ONCE);
+        let mut pages = stream::iter(starts).map(fetch).buffered(pages_at_once);
         let mut fingerprint = Fingerprint::default();
         while let Some(page) = pages.next().await {
             let page = page??;
@@ -101,6 +107,18 @@ impl Witness {
         let log =
             ReadBack { validator: self.index, fingerprint, must_be_complete: !self.is_excused };
         Ok((log, status.executed_height))
+    }
+
+    /// The same validator by each of the connections that its log is read over, and how many pages
+    /// are asked for at once on all of them.
+    fn connections(&self, layout: &Layout) -> Result<(Vec<Self>, usize)> {
+        if self.is_local {
+            return Ok((vec![self.clone()], LOCAL_PAGES_AT_ONCE));
+        }
+        let connect =
+            |_| Self::new(&network::inspector(layout)?, self.index, false, self.is_excused);
+        let connections = (0..REMOTE_CONNECTIONS).map(connect).collect::<Result<_>>()?;
+        Ok((connections, REMOTE_CONNECTIONS * REMOTE_PAGES_AT_ONCE))
     }
 
     async fn page(&self, from: u64, to: u64) -> Result<Vec<Entry>> {
