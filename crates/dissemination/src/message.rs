@@ -74,7 +74,8 @@ impl Message {
 }
 
 impl Parcel {
-    pub(crate) fn size_bytes(&self) -> u64 {
+    /// The size of its transfers.
+    pub fn size_bytes(&self) -> u64 {
         self.transfers.iter().map(|transfer| transfer.bytes().len() as u64).sum()
     }
 }

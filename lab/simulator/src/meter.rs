@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use tidewater_dissemination::Message::{Push, Served};
+use tidewater_dissemination::Message::{HandOff, Push, Served};
 use tidewater_protocol::{
-    Batch, BatchDigest, Claim, Committee, Genesis, Recipients, Signature, Signer, Transfer,
-    ValidatorIndex, Verifier,
+    Batch, BatchDigest, Claim, Committee, Genesis, Recipients, Signature, Signer, Timestamp,
+    Transfer, ValidatorIndex, Verifier,
 };
 use tidewater_scenario::FaultKind;
 use tidewater_testkit::stand_in::{self, StandInVerifier};
@@ -48,6 +48,7 @@ pub struct Meter {
     pub effects: Effects,
     pub snapshot_joins: u64,
     pub mutes: u64,
+    pub last_ready_at: Timestamp,
     /// Sent to a validator that had missed them, and not stored there since.
     repaired: BTreeSet<(ValidatorIndex, BatchDigest)>,
     work: Arc<SignatureWork>,
@@ -61,6 +62,7 @@ impl Meter {
             effects: Effects::new(),
             snapshot_joins: 0,
             mutes: 0,
+            last_ready_at: Timestamp(0),
             repaired: BTreeSet::new(),
             work: Arc::default(),
         }
@@ -135,6 +137,17 @@ pub fn repairs<'a>(message: &'a Message, to: &Recipients) -> &'a [Batch] {
         (Message::Dissemination(Served { batches, .. }), _) => batches,
         (Message::Dissemination(Push(batch)), Recipients::One(_)) => std::slice::from_ref(batch),
         _ => &[],
+    }
+}
+
+/// How much of a message is transfers.
+pub fn payload_bytes(message: &Message) -> u64 {
+    let size_bytes = |batch: &Batch| batch.payload().len() as u64;
+    match message {
+        Message::Dissemination(Push(batch)) => size_bytes(batch),
+        Message::Dissemination(Served { batches, .. }) => batches.iter().map(size_bytes).sum(),
+        Message::Dissemination(HandOff(parcel)) => parcel.size_bytes(),
+        _ => 0,
     }
 }
 

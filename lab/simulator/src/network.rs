@@ -7,7 +7,8 @@
 
 use std::collections::BTreeMap;
 
-use rand::RngExt;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_protocol::{Lane, Timestamp, ValidatorIndex};
 use tidewater_scenario::Placement;
@@ -40,7 +41,17 @@ struct Link {
 #[derive(Clone, Copy, Default)]
 struct Port {
     busy_until_us: [u64; 3],
+    uplink_busy_until_us: u64,
     loss: f64,
+}
+
+/// What a frame takes of the network.
+#[derive(Clone, Copy)]
+pub struct Load {
+    pub lane: Lane,
+    pub size_bytes: usize,
+    /// The part of that which is transfers.
+    pub payload_bytes: u64,
 }
 
 /// Why a frame will not arrive.
@@ -60,6 +71,8 @@ pub struct Network {
     one_way_cuts: u64,
     cuts: BTreeMap<usize, u32>,
     bytes_per_us: f64,
+    /// For each validator, if payload has a limit of its own.
+    uplink_bytes_per_us: Option<Vec<f64>>,
     jitter_us: u64,
     batch_bytes_per_us: f64,
     batch_burst_us: u64,
@@ -83,6 +96,7 @@ impl Network {
             one_way_cuts: 0,
             cuts: BTreeMap::new(),
             bytes_per_us: scenario.hardware.bandwidth_bytes_per_s as f64 * 1e-6,
+            uplink_bytes_per_us: uplinks(scenario),
             jitter_us: scenario.hardware.jitter_us,
             batch_bytes_per_us,
             batch_burst_us: 2 * (largest_batch_us as u64).max(1_000_000),
@@ -133,7 +147,7 @@ impl Network {
     pub fn carry(
         &mut self,
         (from, to): (HostId, HostId),
-        (lane, size_bytes): (Lane, usize),
+        Load { lane, size_bytes, payload_bytes }: Load,
         now: Timestamp,
         random: &mut ChaCha8Rng,
     ) -> Result<Timestamp, Dropped> {
@@ -142,14 +156,20 @@ impl Network {
         }
         let loss = self.ports[from.index()].loss.max(self.ports[to.index()].loss);
         let link = &mut self.links[from.validator.as_usize() * self.size + to.validator.as_usize()];
-        let busy_until_us = &mut self.ports[from.index()].busy_until_us[lane as usize];
+        let port = &mut self.ports[from.index()];
+        let busy_until_us = &mut port.busy_until_us[lane as usize];
         if link.last_arrival_us[lane as usize].max(*busy_until_us) > now.0 + LONGEST_QUEUE_US {
             return Err(Dropped::QueueFull);
         }
         *busy_until_us = now.0.max(*busy_until_us) + (size_bytes as f64 / self.bytes_per_us) as u64;
+        let mut left_at_us = *busy_until_us;
+        if let Some(rates) = self.uplink_bytes_per_us.as_ref().filter(|_| payload_bytes > 0) {
+            let sending_us = payload_bytes as f64 / rates[from.validator.as_usize()];
+            left_at_us = left_at_us.max(port.uplink_busy_until_us) + sending_us as u64;
+            port.uplink_busy_until_us = left_at_us;
+        }
 
-        let mut arrival_us =
-            *busy_until_us + link.one_way_us + random.random_range(0..=self.jitter_us);
+        let mut arrival_us = left_at_us + link.one_way_us + random.random_range(0..=self.jitter_us);
         let mut losses = 0;
         while loss > 0.0 && random.random_bool(loss) {
             self.retransmissions += 1;
@@ -170,9 +190,18 @@ impl Network {
     }
 }
 
+/// Spreads the uplinks evenly from the slowest to the fastest, in an order that the seed draws.
+fn uplinks(scenario: &Scenario) -> Option<Vec<f64>> {
+    let (slowest, fastest) = scenario.hardware.uplink_bytes_per_s?;
+    let size = scenario.validators as u64;
+    let rate = |place| (slowest + (fastest - slowest) * place / size) as f64 * 1e-6;
+    let mut rates: Vec<_> = (0..size).map(rate).collect();
+    rates.shuffle(&mut ChaCha8Rng::seed_from_u64(!scenario.seed));
+    Some(rates)
+}
+
 #[cfg(test)]
 mod tests {
-    use rand::SeedableRng;
     use tidewater_testkit::START;
 
     use super::*;
@@ -202,7 +231,9 @@ mod tests {
     fn a_flood_is_throttled_and_holds_up_no_other_lane() {
         let (mut network, mut random, scenario) = network();
         let second_bytes = scenario.parameters.author_rate_bytes_per_s as usize;
-        let mut send = |frame| network.carry((A, B), frame, START, &mut random);
+        let mut send = |(lane, size_bytes)| {
+            network.carry((A, B), Load { lane, size_bytes, payload_bytes: 0 }, START, &mut random)
+        };
         let arrivals: Vec<_> =
             (0..20).map_while(|_| send((Lane::Batches, second_bytes)).ok()).collect();
         assert!(arrivals.is_sorted() && (8..=10).contains(&arrivals.len()), "{arrivals:?}");

@@ -17,8 +17,8 @@ use tidewater_validator::Message;
 use crate::Scenario;
 use crate::agenda::Agenda;
 use crate::event::{Answer, Caller, ClientEvent, Event, HostId, Task};
-use crate::meter::{Meter, repairs};
-use crate::network::{Dropped, Network};
+use crate::meter::{Meter, payload_bytes, repairs};
+use crate::network::{Dropped, Load, Network};
 use crate::watch::Watch;
 
 const LONGEST_TRACE_LINE: usize = 600;
@@ -151,8 +151,9 @@ impl<'a> Surroundings<'a> {
 
     /// Says whether the frame is on its way.
     fn transmit(&mut self, frame: Frame) -> bool {
-        let (way, load) = ((frame.from, frame.to), (frame.message.lane(), frame.size_bytes));
-        match self.network.carry(way, load, self.now(), &mut self.random) {
+        let (lane, payload_bytes) = (frame.message.lane(), payload_bytes(&frame.message));
+        let load = Load { lane, size_bytes: frame.size_bytes, payload_bytes };
+        match self.network.carry((frame.from, frame.to), load, self.now(), &mut self.random) {
             Ok(arrival) => {
                 let Frame { from, to: host, life, message, .. } = frame;
                 let task = Task::Receive { from: from.validator, message };

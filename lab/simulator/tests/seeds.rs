@@ -52,8 +52,9 @@ fn a_hundred_validators_outlast_their_next_33_leaders() {
 
 #[test]
 fn seven_validators_come_through_the_short_situations() {
-    let is_long = |name| ["glut", "flood", "overload", "hot-spot", "hot-quarter"].contains(&name);
-    for situation in Situation::ALL.into_iter().filter(|situation| !is_long(situation.name)) {
+    let long = ["glut", "flood", "overload", "hot-spot", "hot-quarter", "third-returns"];
+    for situation in Situation::ALL.into_iter().filter(|situation| !long.contains(&situation.name))
+    {
         let summary = passing(0..2, |seed| situation.simulate(&situation.scenario(7, seed), None));
         assert_eq!(summary.idle_faults(), [], "{}", situation.name);
     }

@@ -250,6 +250,9 @@ impl Process {
             Event::Readiness(readiness) => {
                 world.note(format_args!("{} is {readiness:?}", self.id));
                 self.readiness = readiness;
+                if readiness == Readiness::Ready {
+                    world.meter.last_ready_at = world.now();
+                }
             }
             Event::Committed(block) => {
                 let lag = self.clock.read(world.now()).since(block.timestamp());

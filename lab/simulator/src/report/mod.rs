@@ -26,6 +26,8 @@ pub struct Run {
     pub origin: Timestamp,
     /// The virtual time from then to the end of the checks.
     pub duration: Duration,
+    /// When a validator last became ready for transfers.
+    pub last_ready_at: Timestamp,
     /// How each distinct transfer ended.
     pub submissions: Vec<Submission>,
     /// For each honest validator.

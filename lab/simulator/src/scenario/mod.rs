@@ -57,6 +57,9 @@ pub struct Scenario {
 pub(crate) struct Hardware {
     /// What one machine can send on each lane.
     pub bandwidth_bytes_per_s: u64,
+    /// What the slowest and the fastest machine can send of payload, on all lanes together. Other
+    /// bytes are left out, since they are not shrunk with the load.
+    pub uplink_bytes_per_s: Option<(u64, u64)>,
     /// The most that is added to a frame's way by chance.
     pub jitter_us: u64,
     /// How many frames wait out a partition in buffers, where the others are lost.
@@ -85,6 +88,7 @@ impl Scenario {
             twins: Twins::default(),
             hardware: Hardware {
                 bandwidth_bytes_per_s: 1_250_000_000,
+                uplink_bytes_per_s: None,
                 jitter_us: 500,
                 most_stalled_frames: 0,
                 sync_us: 1_500,

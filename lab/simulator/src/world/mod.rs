@@ -122,6 +122,7 @@ impl<'a> World<'a> {
             longest_gap: progress.longest_gap().0,
             origin,
             duration: self.around.now().since(origin),
+            last_ready_at: meter.last_ready_at,
             submissions,
             traffic: honest.map(|validator| meter.traffic[validator.as_usize()]).collect(),
             bytes_by_kind: meter.bytes_by_kind.clone(),

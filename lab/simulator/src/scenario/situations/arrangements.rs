@@ -17,6 +17,7 @@ const SHRINKAGE: u32 = 128;
 const LONG_SHRINKAGE: u32 = 1024;
 const PEAK_OVER_CAPACITY: f64 = 0.455;
 pub const OVERLOAD_S: Range<f64> = 6.0..26.0;
+pub const OUTAGE_S: Range<f64> = 4.0..19.0;
 
 fn third(scenario: &Scenario) -> usize {
     ((scenario.validators - 1) / 3).max(1)
@@ -119,6 +120,20 @@ pub fn flood(scenario: Scenario) -> Scenario {
 pub fn at_peak(scenario: Scenario, kind: FaultKind) -> Scenario {
     let mut scenario = authors(scenario.shrunk(SHRINKAGE), kind);
     scenario.workload.rate_per_s = PEAK_OVER_CAPACITY * capacity_per_s(&scenario);
+    scenario
+}
+
+/// A third lose power at that same load, and return to machines that can send 120 to 150 MB/s for
+/// its 75. Those that stayed need 110 of that for their own batches, until the others have caught up.
+pub fn third_returns(scenario: Scenario) -> Scenario {
+    let who = Who::Random(third(&scenario));
+    let outage = Fault::new(PowerLoss, who, OUTAGE_S.start, Some(OUTAGE_S.end - OUTAGE_S.start));
+    let mut scenario = with(scenario.shrunk(SHRINKAGE), [outage]);
+    scenario.workload.rate_per_s = PEAK_OVER_CAPACITY * capacity_per_s(&scenario);
+    scenario.workload.seconds = OUTAGE_S.end + 30.0;
+    let scaled =
+        |mb_per_s: f64| (scenario.workload.rate_per_s * TRANSFER_BYTES * mb_per_s / 75.0) as u64;
+    scenario.hardware.uplink_bytes_per_s = Some((scaled(120.0), scaled(150.0)));
     scenario
 }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tidewater_checker::{Ending, Submission};
 
-use super::arrangements::{OVERLOAD_S, TRANSFER_BYTES, capacity_per_s};
+use super::arrangements::{OUTAGE_S, OVERLOAD_S, TRANSFER_BYTES, capacity_per_s};
 use crate::{Run, Scenario, Spread};
 
 /// A measurement, and the range that it must lie in.
@@ -119,6 +119,21 @@ pub fn stayed_quick(scenario: &Scenario, run: &Run) -> Vec<Figure> {
 pub fn stayed_bearable(scenario: &Scenario, run: &Run) -> Vec<Figure> {
     let mut figures = all_acked(scenario, run);
     figures.push(Figure("p99_s_after_warm_up", latency_s(run, 5.0..f64::MAX, 0.99), 0.0..3.0));
+    figures
+}
+
+/// The limit holds for every five seconds from the return on.
+pub fn yielded_to_live_traffic(scenario: &Scenario, run: &Run) -> Vec<Figure> {
+    let starts_s =
+        (OUTAGE_S.end as u32..scenario.workload.seconds as u32).step_by(5).map(f64::from);
+    let worst_s =
+        starts_s.map(|from_s| latency_s(run, from_s..from_s + 5.0, 0.99)).fold(0.0, f64::max);
+    let caught_up_s = run.last_ready_at.since(run.origin).as_secs_f64() - OUTAGE_S.end;
+    let mut figures = fetched_fairly(scenario, run);
+    figures.extend([
+        Figure("worst_p99_s_after_return", worst_s, 0.0..2.0),
+        Figure("caught_up_after_s", caught_up_s, 0.0..30.0),
+    ]);
     figures
 }
 

@@ -30,7 +30,7 @@ const fn situation(
 
 impl Situation {
     /// Every situation. `docs/simulator.md` describes them.
-    pub const ALL: [Self; 25] = [
+    pub const ALL: [Self; 26] = [
         situation("leaders-crash", |it| next_leaders(it, Crash), all_acked),
         situation("leaders-silent", |it| next_leaders(it, SilentLeader), all_acked),
         situation("leaders-drag", |it| next_leaders(it, SlowLeader), all_acked),
@@ -44,6 +44,7 @@ impl Situation {
         situation("swap-data", |it| authors(it, SwapData), fetched_all),
         situation("heal", heal_most, fetched_much_fairly),
         situation("heal-no-quorum", heal_no_quorum, fetched_fairly),
+        situation("third-returns", third_returns, yielded_to_live_traffic),
         situation("glut", glut, survived_glut),
         situation("flood", flood, survived_flood),
         situation("flood-within-cap", |it| at_peak(it, FloodWithinCap), stayed_bearable),
