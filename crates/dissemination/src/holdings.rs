@@ -44,6 +44,8 @@ pub(crate) struct Holding {
     pub header: BatchHeader,
     pub payload: Payload,
     pub share: OwnShare,
+    /// The timestamp of the block that committed it, if we have seen that since our start.
+    pub committed_at: Timestamp,
     stage: Stage,
 }
 
@@ -110,6 +112,12 @@ impl Holdings {
         header.expiry < self.committed_at
     }
 
+    /// Whether we know of a batch that no block up to `time` has committed.
+    pub fn was_uncommitted_at(&self, digest: &BatchDigest, time: Timestamp) -> bool {
+        self.get(digest)
+            .is_some_and(|held| held.stage < Stage::Committed || time < held.committed_at)
+    }
+
     /// Notes that a batch, perhaps a new one, has come at least as far as `stage`.
     pub fn raise(
         &mut self,
@@ -122,7 +130,8 @@ impl Holdings {
             self.by_expiry.insert((header.expiry, digest));
             usage.add(header);
             let (payload, share) = (Payload::Absent, OwnShare::Unsigned);
-            Holding { header: *header, payload, share, stage: Stage::Uncertified }
+            let (committed_at, stage) = (Timestamp(0), Stage::Uncertified);
+            Holding { header: *header, payload, share, committed_at, stage }
         });
         if holding.stage < Stage::Committed && stage >= Stage::Committed {
             usage.subtract(header);

@@ -107,6 +107,17 @@ impl Limits {
         earning.saturating_sub(NETWORK_BATCH_INTERVAL * self.size as u32)
     }
 
+    /// What fetching peers may take of us, all together (D14). In a small committee each peer
+    /// must bring more than one author's worth.
+    pub fn serve_bytes_per_s(&self) -> u64 {
+        self.config.serve_bytes_per_s.max(2 * self.rate_bytes_per_s)
+    }
+
+    /// The part of that which a backlog is sure of.
+    pub fn backlog_floor_bytes_per_s(&self) -> u64 {
+        (self.config.serve_bytes_per_s / 8).max(self.rate_bytes_per_s)
+    }
+
     /// A queue shorter than this is gone soon, and so is no backlog.
     pub fn spare_bytes(&self) -> u64 {
         2 * self.bytes_in(self.batch_interval().max(Duration::from_millis(50)))

@@ -46,12 +46,20 @@ struct Want {
     tried: SignerSet,
 }
 
+#[derive(Clone, Copy)]
+struct Asked {
+    peer: ValidatorIndex,
+    asked_at: Timestamp,
+    /// The peer's time to answer runs from here.
+    turn_at: Timestamp,
+}
+
 /// Each want is in exactly one of `waiting`, `ready` and `asked`.
 pub(crate) struct Fetcher {
     wants: BTreeMap<BatchDigest, Want>,
     waiting: BTreeSet<(Timestamp, BatchDigest)>,
     ready: BTreeMap<Rank, BatchDigest>,
-    asked: BTreeMap<BatchDigest, (ValidatorIndex, Timestamp)>,
+    asked: BTreeMap<BatchDigest, Asked>,
     sources: Sources,
     pushes: Pushes,
     wants_made: u64,
@@ -183,12 +191,13 @@ impl Fetcher {
     fn give_up_on_stalls(&mut self, step: &Step) {
         self.sources.review(step.now);
         let mut stalled = SignerSet::default();
-        for &(peer, asked_at) in self.asked.values() {
-            if self.sources.is_overdue(step, peer, asked_at) && stalled.insert(peer) {
+        for &Asked { peer, asked_at, turn_at } in self.asked.values() {
+            if self.sources.is_overdue(step, peer, turn_at) && stalled.insert(peer) {
                 self.sources.stalled(step.now, peer, asked_at);
             }
         }
-        let is_stalled = |(&digest, &(peer, _))| stalled.contains(peer).then_some(digest);
+        let is_stalled =
+            |(&digest, asked): (_, &Asked)| stalled.contains(asked.peer).then_some(digest);
         let digests: Vec<_> = self.asked.iter().filter_map(is_stalled).collect();
         digests.iter().for_each(|digest| self.ask_another(digest));
     }
@@ -207,8 +216,9 @@ impl Fetcher {
             match self.sources.choose(step, hints, batch, &want.tried) {
                 Choice::Ask(peer) => {
                     want.tried.insert(peer);
-                    self.asked.insert(digest, (peer, step.now));
                     self.sources.asked(peer, header.size_bytes.into());
+                    let turn_at = self.sources.turn_at(step, peer, &header);
+                    self.asked.insert(digest, Asked { peer, asked_at: step.now, turn_at });
                     requests.entry(peer).or_default().push(header);
                 }
                 Choice::AllBusy => passed_over.push((rank, digest)),
@@ -226,7 +236,7 @@ impl Fetcher {
     }
 
     fn when_asked_of(&self, peer: ValidatorIndex, digest: &BatchDigest) -> Option<Timestamp> {
-        self.asked.get(digest).filter(|(asked, _)| *asked == peer).map(|&(_, asked_at)| asked_at)
+        self.asked.get(digest).filter(|asked| asked.peer == peer).map(|asked| asked.asked_at)
     }
 
     fn ask_another(&mut self, digest: &BatchDigest) {
@@ -235,7 +245,7 @@ impl Fetcher {
     }
 
     fn withdraw(&mut self, digest: &BatchDigest) {
-        if let Some((peer, _)) = self.asked.remove(digest) {
+        if let Some(Asked { peer, .. }) = self.asked.remove(digest) {
             self.sources
                 .withdrawn(peer, self.wants[digest].certificate.statement.size_bytes.into());
         }

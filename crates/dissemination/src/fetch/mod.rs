@@ -5,10 +5,15 @@ mod pushes;
 mod server;
 mod sources;
 
+use std::time::Duration;
+
 use tidewater_protocol::BatchHeader;
 
 pub(crate) use fetcher::{Fetcher, Urgency};
 pub(crate) use server::Server;
+
+/// An older batch is part of a backlog: only a validator that has been away still lacks it.
+const BACKLOG_AFTER: Duration = Duration::from_secs(3);
 
 /// One request names at most this many batches.
 const MOST_IN_A_REQUEST: usize = 64;

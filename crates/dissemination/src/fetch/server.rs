@@ -1,4 +1,7 @@
 //! Answers fetches in equal turns, within a budget that spares live traffic (D14).
+//!
+//! A backlog is sure of a floor, whatever else is asked. Beyond that it gets what fresh batches
+//! leave of the budget, less what we push ourselves.
 
 use std::time::Duration;
 
@@ -6,18 +9,22 @@ use tidewater_protocol::{BatchDigest, BatchHeader, Timestamp, ValidatorIndex};
 
 use crate::action::Step;
 use crate::bucket::Bucket;
+use crate::holdings::Holdings;
 use crate::limits::Limits;
 use crate::queue::FairQueue;
 use crate::{Action, Message};
 
-/// The payload that waiting requests may name. They hold only digests.
+/// The payload that waiting requests of each kind may name. They hold only digests.
 const MOST_REQUESTED_BYTES: u64 = 256 << 20;
 
 const BURST: Duration = Duration::from_millis(100);
 const MOST_READS: usize = 16;
 
 /// By now the asker has turned to someone else.
-const STALE_AFTER: Duration = Duration::from_secs(5);
+const STALE_AFTER: Duration = Duration::from_secs(10);
+
+/// Our pushes are held against the backlog for this long at most.
+const YIELD_FOR: Duration = Duration::from_millis(500);
 
 struct Request {
     peer: ValidatorIndex,
@@ -27,35 +34,55 @@ struct Request {
 }
 
 pub(crate) struct Server {
-    requests: FairQueue<ValidatorIndex, Request>,
+    /// For batches that the execution of an up-to-date validator may be waiting for.
+    fresh: FairQueue<ValidatorIndex, Request>,
+    backlog: FairQueue<ValidatorIndex, Request>,
     budget: Bucket,
+    /// The part of the budget that the backlog is sure of.
+    floor: Bucket,
+    yields_until: Timestamp,
     reads: usize,
+    spare: Bucket,
 }
 
 impl Server {
     pub fn new(limits: &Limits) -> Self {
-        // In a small committee each peer must bring more than one author's worth.
-        let rate_bytes_per_s = limits.config.serve_bytes_per_s.max(2 * limits.rate_bytes_per_s);
-        let budget = Bucket::new(rate_bytes_per_s, BURST);
-        Self { requests: FairQueue::new(MOST_REQUESTED_BYTES), budget, reads: 0 }
+        Self {
+            fresh: FairQueue::new(MOST_REQUESTED_BYTES),
+            backlog: FairQueue::new(MOST_REQUESTED_BYTES),
+            budget: Bucket::new(limits.serve_bytes_per_s(), BURST),
+            floor: Bucket::new(limits.backlog_floor_bytes_per_s(), BURST),
+            yields_until: Timestamp(0),
+            reads: 0,
+            spare: Bucket::new(limits.serve_bytes_per_s(), BURST),
+        }
     }
 
-    pub fn on_fetch(&mut self, step: &mut Step, peer: ValidatorIndex, headers: &[BatchHeader]) {
+    pub fn on_fetch(
+        &mut self,
+        step: &mut Step,
+        holdings: &Holdings,
+        peer: ValidatorIndex,
+        headers: &[BatchHeader],
+    ) {
         if super::request_length(headers) != headers.len() {
             return;
         }
-        let digests = headers.iter().map(BatchHeader::digest).collect();
-        if !self.requests.has_room_for(peer) {
-            return step.send(peer, Message::Served { batches: Vec::new(), lacking: digests });
+        let named = headers.iter().map(|header| (header.digest(), header));
+        // A liar can have its batch ordered late, so the date alone does not make a backlog.
+        let fresh_from = step.now - super::BACKLOG_AFTER;
+        let (fresh, backlog): (Vec<_>, Vec<_>) = named.partition(|(digest, header)| {
+            fresh_from < header.not_before || holdings.was_uncommitted_at(digest, fresh_from)
+        });
+        enqueue(&mut self.fresh, step, peer, &fresh);
+        enqueue(&mut self.backlog, step, peer, &backlog);
+    }
+
+    pub fn pushed(&mut self, step: &Step, bytes: u64) {
+        if self.spare.opens_at() < step.now + YIELD_FOR {
+            self.spare.spend(step.now, bytes);
+            self.yields_until = self.spare.opens_at();
         }
-        // A made-up size must not spend the budget that others are waiting for.
-        let cost = |header: &BatchHeader| {
-            let size_bytes = u64::from(header.size_bytes).min(step.limits.max_batch_bytes);
-            size_bytes.max(step.limits.config.least_read_bytes)
-        };
-        let cost_bytes = headers.iter().map(cost).sum();
-        let request = Request { peer, digests, cost_bytes, asked_at: step.now };
-        self.requests.push(step.now, peer, request, cost_bytes);
     }
 
     pub fn read_finished(&mut self) {
@@ -63,19 +90,54 @@ impl Server {
     }
 
     pub fn next_wake(&self) -> Timestamp {
-        let can_read = !self.requests.is_empty() && self.reads < MOST_READS;
-        if can_read { self.budget.opens_at() } else { Timestamp::NEVER }
+        if self.reads >= MOST_READS || (self.fresh.is_empty() && self.backlog.is_empty()) {
+            Timestamp::NEVER
+        } else if self.fresh.is_empty() {
+            self.budget.opens_at().max(self.floor.opens_at().min(self.yields_until))
+        } else {
+            self.budget.opens_at()
+        }
     }
 
     pub fn advance(&mut self, step: &mut Step) {
-        while self.next_wake() <= step.now
-            && let Some(Request { peer, digests, cost_bytes, asked_at }) = self.requests.pop()
-        {
+        while self.next_wake() <= step.now {
+            let is_owed = !self.backlog.is_empty() && self.floor.opens_at() <= step.now;
+            let queue =
+                if is_owed || self.fresh.is_empty() { &mut self.backlog } else { &mut self.fresh };
+            let Request { peer, digests, cost_bytes, asked_at } =
+                queue.pop().expect("nothing is due unless a request waits");
             if step.now.since(asked_at) < STALE_AFTER {
                 self.reads += 1;
                 self.budget.spend(step.now, cost_bytes);
+                if is_owed {
+                    self.floor.spend(step.now, cost_bytes);
+                }
+                self.pushed(step, cost_bytes);
                 step.out.push(Action::Serve { peer, digests });
             }
         }
     }
+}
+
+fn enqueue(
+    queue: &mut FairQueue<ValidatorIndex, Request>,
+    step: &mut Step,
+    peer: ValidatorIndex,
+    named: &[(BatchDigest, &BatchHeader)],
+) {
+    if named.is_empty() {
+        return;
+    }
+    let digests = named.iter().map(|&(digest, _)| digest).collect();
+    if !queue.has_room_for(peer) {
+        return step.send(peer, Message::Served { batches: Vec::new(), lacking: digests });
+    }
+    // A made-up size must not spend the budget that others are waiting for.
+    let cost = |(_, header): &(_, &BatchHeader)| {
+        let size_bytes = u64::from(header.size_bytes).min(step.limits.max_batch_bytes);
+        size_bytes.max(step.limits.config.least_read_bytes)
+    };
+    let cost_bytes = named.iter().map(cost).sum();
+    let request = Request { peer, digests, cost_bytes, asked_at: step.now };
+    queue.push(step.now, peer, request, cost_bytes);
 }

@@ -6,8 +6,11 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{BatchDigest, Certificate, SignerSet, Timestamp, ValidatorIndex};
+use tidewater_protocol::{
+    BatchDigest, BatchHeader, Certificate, SignerSet, Timestamp, ValidatorIndex,
+};
 
+use super::BACKLOG_AFTER;
 use super::pushes::Pushes;
 use crate::action::Step;
 use crate::presence::Presence;
@@ -15,9 +18,6 @@ use crate::standing::Standing;
 
 /// By this age everyone who is up has the batch, by push or by fetch.
 const WIDESPREAD_AFTER: Duration = Duration::from_secs(10);
-
-/// An older batch is part of a backlog, which arrives soonest if all who can serve do so evenly.
-const URGENT_FOR: Duration = Duration::from_secs(3);
 
 /// Each miss multiplies a peer's lots by two to the power of this.
 const BITS_PER_MISS: u32 = 3;
@@ -142,6 +142,18 @@ impl Sources {
         }
     }
 
+    /// When a request that has just been made has its turn at the latest. A server may hold a
+    /// backlog to its floor, and divide that among a third of the committee (D14).
+    pub fn turn_at(&self, step: &Step, peer: ValidatorIndex, header: &BatchHeader) -> Timestamp {
+        let source = &self.peers[peer.as_usize()];
+        if step.now < header.not_before + BACKLOG_AFTER || source.silent_since.is_some() {
+            return step.now;
+        }
+        let share_bytes_per_s = step.limits.backlog_floor_bytes_per_s() as f64
+            / step.limits.peer_count().div_ceil(3) as f64;
+        step.now + Duration::from_secs_f64(source.asked_bytes as f64 / share_bytes_per_s)
+    }
+
     /// Whether a request of `asked_at` has had its time. Each answer to another renews that time,
     /// but only up to double.
     pub fn is_overdue(&self, step: &Step, peer: ValidatorIndex, asked_at: Timestamp) -> bool {
@@ -172,9 +184,12 @@ impl Sources {
         tried: &SignerSet,
     ) -> Choice {
         let is_widespread = certificate.statement.not_before + WIDESPREAD_AFTER < step.now;
-        let is_urgent = step.now < certificate.statement.not_before + URGENT_FOR;
+        // A backlog arrives soonest if all who can serve do so evenly.
+        let is_urgent = step.now < certificate.statement.not_before + BACKLOG_AFTER;
         let bits_per_miss = if is_urgent { BITS_PER_MISS } else { 0 };
+        // Its servers may be slow (D14), and a third of them must not tie up all that we may ask for.
         let most_bytes = step.limits.config.most_asked_bytes(step.limits.peer_count());
+        let most_bytes = if is_urgent { most_bytes } else { most_bytes.div_ceil(2) };
         let drawbacks = |peer: ValidatorIndex| {
             let source = &self.peers[peer.as_usize()];
             let suspicion = u32::from(pushes.is_withholding(peer)) * MISSES_FOR_WITHHOLDING;

@@ -36,6 +36,8 @@ impl Dissemination {
             for certificate in block.certificates() {
                 let digest = certificate.statement.digest();
                 this.certified(step, digest, &certificate.statement, Stage::Committed);
+                let holding = this.holdings.get_mut(&digest).expect("it has just been noted");
+                holding.committed_at = block.timestamp();
                 this.want(step, digest, certificate, Urgency::Committed);
                 if certificate.statement.author == this.limits.me {
                     this.author.recall(&certificate.statement);

@@ -94,13 +94,16 @@ impl Dissemination {
         }
         for header in &restored.unexecuted {
             holdings.raise(header.digest(), header, Stage::Uncertified).payload = Payload::Stored;
-            if header.author == limits.me {
-                out.push(Action::Load(header.digest()));
-            }
         }
         let mut author = Author::new(now, &limits);
-        let known = restored.executed.iter().chain(&restored.unexecuted);
-        known.filter(|header| header.author == limits.me).for_each(|own| author.recall(own));
+        let is_ours = |header: &&BatchHeader| header.author == limits.me;
+        restored.executed.iter().filter(is_ours).for_each(|own| author.recall(own));
+        // No peer has taken what we sealed by a clock that was far ahead, or noted its date (D19).
+        let latest = now + 2 * committee.parameters().max_clock_skew();
+        for own in restored.unexecuted.iter().filter(is_ours).filter(|it| it.not_before <= latest) {
+            author.recall(own);
+            out.push(Action::Load(own.digest()));
+        }
         Self {
             author,
             holdings,
@@ -149,7 +152,7 @@ impl Dissemination {
             Message::Shares(shares) => this.on_shares(step, from, &shares),
             Message::Offer(headers) => this.on_offer(step, from, &headers),
             Message::Credit(digests) => this.author.batches.on_credit(step, from, &digests),
-            Message::Fetch(headers) => this.server.on_fetch(step, from, &headers),
+            Message::Fetch(headers) => this.server.on_fetch(step, &this.holdings, from, &headers),
             Message::Served { batches, lacking } => this.on_reply(step, from, batches, &lacking),
             Message::HandOff(parcel) => this.on_parcel(step, from, parcel),
             Message::Decline(number) => {
@@ -272,6 +275,7 @@ impl Dissemination {
             step.out
                 .push(Action::Send { to: Recipients::All, message: Message::Push(batch.clone()) });
         }
+        self.server.pushed(step, batch.payload().len() as u64 * self.limits.peer_count());
         let digest = batch.digest();
         self.holdings.raise(digest, batch.header(), Stage::Uncertified);
         self.store(step, batch);
