@@ -43,6 +43,10 @@ impl OwnBatches {
         self.batches.insert(own.batch.digest(), own);
     }
 
+    pub fn is_uncertified(&self, digest: &BatchDigest) -> bool {
+        self.batches.get(digest).is_some_and(|own| !own.is_certified)
+    }
+
     pub fn certified(&mut self, digest: &BatchDigest) {
         if let Some(own) = self.batches.get_mut(digest)
             && !std::mem::replace(&mut own.is_certified, true)

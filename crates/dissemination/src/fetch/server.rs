@@ -1,7 +1,7 @@
 //! Answers fetches in equal turns, within a budget that spares live traffic (D14).
 //!
 //! A backlog is sure of a floor, whatever else is asked. Beyond that it gets what fresh batches
-//! leave of the budget, less what we push ourselves.
+//! leave of the budget, and nothing while our own batches are slow to reach a quorum.
 
 use std::time::Duration;
 
@@ -23,7 +23,11 @@ const MOST_READS: usize = 16;
 /// By now the asker has turned to someone else.
 const STALE_AFTER: Duration = Duration::from_secs(10);
 
-/// Our pushes are held against the backlog for this long at most.
+/// What a batch of ours may take to be certified, beyond the round trip to a quorum: the time to
+/// send it to everyone, and to check, sync and sign it.
+const USUAL_CERTIFYING: Duration = Duration::from_millis(150);
+
+/// One late batch holds the backlog to its floor for this long.
 const YIELD_FOR: Duration = Duration::from_millis(500);
 
 struct Request {
@@ -42,7 +46,6 @@ pub(crate) struct Server {
     floor: Bucket,
     yields_until: Timestamp,
     reads: usize,
-    spare: Bucket,
 }
 
 impl Server {
@@ -54,7 +57,6 @@ impl Server {
             floor: Bucket::new(limits.backlog_floor_bytes_per_s(), BURST),
             yields_until: Timestamp(0),
             reads: 0,
-            spare: Bucket::new(limits.serve_bytes_per_s(), BURST),
         }
     }
 
@@ -78,10 +80,11 @@ impl Server {
         enqueue(&mut self.backlog, step, peer, &backlog);
     }
 
-    pub fn pushed(&mut self, step: &Step, bytes: u64) {
-        if self.spare.opens_at() < step.now + YIELD_FOR {
-            self.spare.spend(step.now, bytes);
-            self.yields_until = self.spare.opens_at();
+    /// Notes that a batch of ours from `sealed_at` has just got its certificate.
+    pub fn own_batch_certified(&mut self, step: &Step, sealed_at: Timestamp) {
+        let Limits { own_reach, pace, .. } = step.limits;
+        if step.now.since(sealed_at) > own_reach + pace.stretch(USUAL_CERTIFYING) {
+            self.yields_until = step.now + YIELD_FOR;
         }
     }
 
@@ -112,7 +115,6 @@ impl Server {
                 if is_owed {
                     self.floor.spend(step.now, cost_bytes);
                 }
-                self.pushed(step, cost_bytes);
                 step.out.push(Action::Serve { peer, digests });
             }
         }

@@ -77,6 +77,9 @@ impl Dissemination {
         stage: Stage,
     ) {
         self.collector.forget(&digest);
+        if self.author.batches.is_uncertified(&digest) {
+            self.server.own_batch_certified(step, header.not_before);
+        }
         self.author.batch_certified(step.now, &digest);
         if let Payload::Unchecked(batch) = &self.holdings.raise(digest, header, stage).payload {
             let batch = Batch::clone(batch);

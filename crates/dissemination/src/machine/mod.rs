@@ -275,7 +275,6 @@ impl Dissemination {
             step.out
                 .push(Action::Send { to: Recipients::All, message: Message::Push(batch.clone()) });
         }
-        self.server.pushed(step, batch.payload().len() as u64 * self.limits.peer_count());
         let digest = batch.digest();
         self.holdings.raise(digest, batch.header(), Stage::Uncertified);
         self.store(step, batch);

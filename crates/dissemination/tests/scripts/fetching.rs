@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use tidewater_dissemination::Message;
 use tidewater_protocol::{Batch, ValidatorIndex};
@@ -287,4 +288,90 @@ fn d13_a_silent_peer_is_not_tried_again_while_others_serve() {
         counts.push(asked_of_1(&cluster));
     }
     assert!(counts[0] > 0 && counts[1] == counts[0], "{counts:?}");
+}
+
+/// Validator 0 of 100, which has an old batch and a fresh one of 1 MB each for others to ask for.
+struct Serving {
+    cluster: Cluster,
+    old: Batch,
+    fresh: Batch,
+}
+
+impl Serving {
+    fn new() -> Self {
+        let mut cluster = Cluster::new(100);
+        let old = cluster.batch(1, 2_000);
+        cluster.wait(ms(5_000));
+        let fresh = cluster.batch(1, 2_000);
+        cluster.nodes[0].stored.extend([&old, &fresh].map(|it| (it.digest(), it.clone())));
+        Self { cluster, old, fresh }
+    }
+
+    /// Has a batch of validator 0's certified after `delay`.
+    fn author(&mut self, delay: Duration) {
+        self.cluster.waiting_jobs = Some(VecDeque::new());
+        self.cluster.submit_one(0);
+        self.cluster.wait(delay);
+        while self.cluster.certified.is_empty() {
+            self.cluster.run_one_job();
+        }
+    }
+
+    /// How many of each it serves in 400 ms, if it is asked for so many.
+    fn serve(&mut self, old_count: usize, fresh_count: usize) -> [usize; 2] {
+        for (peer, batch, count) in [(2, &self.old, old_count), (3, &self.fresh, fresh_count)] {
+            let request = Message::Fetch(vec![*batch.header()]);
+            (0..count).for_each(|_| self.cluster.deliver(peer, 0, request.clone()));
+        }
+        self.cluster.wait(ms(400));
+        [2, 3].map(|peer| self.cluster.sent_of("served").filter(|sent| sent.to == peer).count())
+    }
+}
+
+#[test]
+fn d14_a_backlog_gets_only_its_floor_while_our_own_batches_are_late() {
+    for (delay, expected) in [(ms(100), 30..35), (ms(200), 4..6)] {
+        let mut serving = Serving::new();
+        serving.author(delay);
+        let [old, _] = serving.serve(100, 0);
+        assert!(expected.contains(&old), "{old}");
+        serving.cluster.wait(ms(2_000));
+        assert_eq!(serving.serve(0, 0), [100, 0], "the whole budget is soon back");
+    }
+}
+
+#[test]
+fn d14_fresh_batches_never_yield_and_cannot_take_the_backlogs_floor() {
+    let mut serving = Serving::new();
+    serving.author(ms(200));
+    let [old, fresh] = serving.serve(100, 100);
+    assert!((4..6).contains(&old) && (26..31).contains(&fresh), "{old}, {fresh}");
+}
+
+#[test]
+fn d14_an_old_batch_that_has_only_just_been_committed_is_no_backlog() {
+    let mut serving = Serving::new();
+    let Serving { cluster, old, .. } = &mut serving;
+    let genesis = cluster.network.committee.genesis_block();
+    let block = cluster.network.block(genesis, cluster.now, std::slice::from_ref(old));
+    cluster.input(0, |machine, now, out| machine.on_committed(now, &block, out));
+    serving.author(ms(200));
+    assert!(serving.serve(100, 0)[0] >= 30);
+}
+
+#[test]
+fn d13_a_server_gets_the_time_that_its_floor_takes_over_a_backlog() {
+    for (age, fetch_count) in [(ms(0), 2), (ms(5_000), 1)] {
+        let mut cluster = Cluster::new(100);
+        let batch = cluster.batch(1, 1_000);
+        cluster.wait(age);
+        let genesis = cluster.network.committee.genesis_block();
+        let block = cluster.network.block(genesis, cluster.now, &[batch]);
+        cluster.lose(|_| true);
+        cluster.input(0, |machine, now, out| machine.on_committed(now, &block, out));
+        cluster.wait(ms(1_400));
+        assert_eq!(cluster.sent_of("fetch").count(), fetch_count);
+        cluster.wait(ms(1_600));
+        assert!(cluster.sent_of("fetch").count() > fetch_count);
+    }
 }

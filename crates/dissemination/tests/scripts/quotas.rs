@@ -237,6 +237,27 @@ fn d19_a_restarted_author_keeps_to_what_its_last_batch_owes_even_if_its_clock_we
 }
 
 #[test]
+fn d19_an_author_whose_clock_was_far_ahead_seals_again_once_it_is_mended() {
+    let mut cluster = Cluster::new(4);
+    let right_time = cluster.now;
+    cluster.now = right_time + ms(3_600_000);
+    cluster.lose(|_| true);
+    for _ in 0..100 {
+        let transfers = cluster.transfers(1_000, 500);
+        cluster.submit(1, 0, &transfers);
+        cluster.wait(ms(10));
+    }
+    assert!(cluster.batches_by(1).len() > 10, "it has filled its window");
+
+    cluster.now = right_time;
+    cluster.heal();
+    (0..4).for_each(|at| cluster.restart(at));
+    let id = cluster.submit_one(1);
+    cluster.run(ms(200));
+    assert!(cluster.nodes.iter().all(|node| node.log == [id] && node.muted.is_empty()));
+}
+
+#[test]
 fn d19_a_date_far_ahead_does_not_hide_a_flood() {
     let mut cluster = Cluster::new(100);
     let transfers = cluster.transfers(1, 500);
