@@ -21,6 +21,7 @@ const BUSY_MEMORY: Duration = Duration::from_secs(10);
 pub(super) struct Window {
     held: usize,
     receipts: usize,
+    earned: usize,
     /// `None` while nothing has shown that there is one.
     limit: Option<usize>,
     narrowed_at: Option<Instant>,
@@ -43,9 +44,10 @@ impl Window {
         self.busy_at.is_some_and(|at| now - at < time)
     }
 
-    /// How much it would have gained by all its receipts, had it had a limit.
+    /// How much it would have gained by its receipts, had it had a limit. That is at most one
+    /// round's growth on what it held at its last, since a long light load proves no room for more.
     pub fn earned(&self) -> usize {
-        self.receipts.saturating_mul(RISE_PER_RECEIPT)
+        self.earned
     }
 
     pub fn is_empty(&self) -> bool {
@@ -63,6 +65,8 @@ impl Window {
     /// The endpoint has earned a receipt for what it was sent at `sent_at`.
     pub fn widen(&mut self, sent_at: Instant, now: Instant) {
         self.receipts = self.receipts.saturating_add(1);
+        let next_round = (self.held + 1) * (1 + RISE_PER_RECEIPT);
+        self.earned = next_round.min(self.earned + RISE_PER_RECEIPT);
         let Some(limit) = self.limit.map(|limit| limit.max(self.held)) else { return };
         let is_near_its_end = limit >= SMALL && self.was_busy_within(BUSY_MEMORY, now);
         let rise = match is_near_its_end {

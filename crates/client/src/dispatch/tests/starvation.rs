@@ -110,3 +110,18 @@ fn c2_after_an_outage_of_everyone_the_backlog_leaves_with_the_first_receipt() {
         assert!(world.latency_ms(1.0, 0) < 3000, "{}", world.latency_ms(1.0, 0));
     }
 }
+
+#[test]
+fn c3_in_a_crowd_an_old_client_stakes_no_more_on_its_validator_than_a_young_one() {
+    let staked_after = |age_ms| {
+        let mut world = World::new(4, 0);
+        world.conduct[0] = Conduct::Refuses(Refusal::busy(Duration::from_millis(200)));
+        world.offer(2, age_ms);
+        let sent_before = world.sendings.len();
+        (0..30_000).for_each(|_| world.submit(world.submitted_at_ms.len()));
+        world.step();
+        world.sendings.len() - sent_before
+    };
+    let (young, old) = (staked_after(3000), staked_after(60_000));
+    assert!(old < young * 11 / 10, "{old} against {young}");
+}
