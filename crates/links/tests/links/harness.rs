@@ -1,7 +1,7 @@
 //! Links on loopback, and a relay between them that a test can freeze.
 
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread;
@@ -130,37 +130,54 @@ pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
 /// Forwards connections. `cut` silences those that exist without closing them.
 pub struct Relay {
     pub address: SocketAddr,
-    generation: Arc<AtomicU64>,
+    controls: Arc<Controls>,
+}
+
+struct Controls {
+    generation: AtomicU64,
+    most_bytes: AtomicU64,
 }
 
 impl Relay {
     pub fn to(target: SocketAddr) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let relay = Self { address: listener.local_addr().unwrap(), generation: Arc::default() };
-        let generation = relay.generation.clone();
+        let controls = Arc::new(Controls { generation: 0.into(), most_bytes: u64::MAX.into() });
+        let relay = Self { address: listener.local_addr().unwrap(), controls: controls.clone() };
         thread::spawn(move || {
             for near in listener.incoming().flatten() {
                 let Ok(far) = TcpStream::connect(target) else { return };
-                forward(near.try_clone().unwrap(), far.try_clone().unwrap(), generation.clone());
-                forward(far, near, generation.clone());
+                forward(near.try_clone().unwrap(), far.try_clone().unwrap(), controls.clone());
+                forward(far, near, controls.clone());
             }
         });
         relay
     }
 
     pub fn cut(&self) {
-        self.generation.fetch_add(1, SeqCst);
+        self.controls.generation.fetch_add(1, SeqCst);
+    }
+
+    /// Holds back what each connection carries beyond so many bytes, until more are allowed.
+    pub fn allow(&self, most_bytes: u64) {
+        self.controls.most_bytes.store(most_bytes, SeqCst);
     }
 }
 
-fn forward(mut from: TcpStream, mut to: TcpStream, generation: Arc<AtomicU64>) {
-    let born = generation.load(SeqCst);
+fn forward(mut from: TcpStream, mut to: TcpStream, controls: Arc<Controls>) {
+    let born = controls.generation.load(SeqCst);
     thread::spawn(move || {
-        let mut buffer = [0; 4096];
+        let (mut buffer, mut carried_bytes) = ([0; 4096], 0);
         while let Ok(size_bytes @ 1..) = from.read(&mut buffer) {
-            if generation.load(SeqCst) == born && to.write_all(&buffer[..size_bytes]).is_err() {
+            carried_bytes += size_bytes as u64;
+            wait_until("more is allowed", || carried_bytes <= controls.most_bytes.load(SeqCst));
+            if controls.generation.load(SeqCst) == born
+                && to.write_all(&buffer[..size_bytes]).is_err()
+            {
                 return;
             }
+        }
+        if controls.generation.load(SeqCst) == born {
+            let _ = to.shutdown(Shutdown::Both);
         }
     });
 }

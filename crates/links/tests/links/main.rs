@@ -98,6 +98,44 @@ fn a_long_mute_stops_the_kernel_taking_bytes_and_leaves_the_other_direction_open
     assert!(sent_bytes() - before < 1_500_000, "{}", sent_bytes() - before);
 }
 
+/// A sender and a receiver that has read half of a frame, and the relay that holds the rest.
+fn in_mid_frame() -> ([Member; 2], Relay) {
+    let mut configs = configs();
+    let relay = Relay::to(configs[1].listener.local_addr().unwrap());
+    configs[0].peers[1].address = relay.address.to_string();
+    let [sender, receiver] = connect(configs);
+    relay.allow(300_000);
+    assert!(sender.send(1, Lane::Batches, &[1; 600_000]));
+    wait_until("the frame has begun", || receiver.mailbox.openings.lock().len() == 1);
+    ([sender, receiver], relay)
+}
+
+#[test]
+fn a_short_mute_in_mid_frame_lets_that_frame_end_and_holds_the_next() {
+    let ([sender, receiver], relay) = in_mid_frame();
+    let muted_at = Instant::now();
+    receiver.links.mute(ValidatorIndex(0), Lane::Batches, Duration::from_millis(500));
+    assert!(sender.send(1, Lane::Batches, b"next"));
+    relay.allow(u64::MAX);
+    let expected = [(0, Lane::Batches, vec![1; 600_000]), (0, Lane::Batches, b"next".to_vec())];
+    assert!(receiver.receive(2) == expected);
+    assert!(muted_at.elapsed() >= Duration::from_millis(500));
+}
+
+#[test]
+fn a_long_mute_in_mid_frame_loses_that_frame_and_frees_its_credit_and_the_lane_starts_afresh() {
+    let ([sender, receiver], relay) = in_mid_frame();
+    assert_eq!(receiver.lane(0, Lane::Batches).intake_bytes, 600_000);
+    let muted_at = Instant::now();
+    receiver.links.mute(ValidatorIndex(0), Lane::Batches, Duration::from_secs(20));
+    wait_until("the credit is free", || receiver.lane(0, Lane::Batches).intake_bytes == 0);
+    relay.allow(u64::MAX);
+    wait_until("the lane is redialled", || sender.lane(1, Lane::Batches).connections == 2);
+    assert!(muted_at.elapsed() >= Duration::from_secs(20));
+    assert!(sender.send(1, Lane::Batches, b"next"));
+    assert!(receiver.receive(1) == [(0, Lane::Batches, b"next".to_vec())]);
+}
+
 #[test]
 fn a_long_frame_shows_its_opening_once_before_it_is_delivered() {
     let [sender, receiver] = connect(configs());
