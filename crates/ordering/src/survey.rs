@@ -101,11 +101,12 @@ impl Survey {
         1 + self.all_live(now).count() < self.quorum || voters - voters / 20 >= self.quorum
     }
 
-    /// The middle one of the paces that peers ask for.
-    pub fn median_pace(&self, now: Timestamp) -> Option<Pace> {
-        let mut paces: Vec<_> = self.all_live(now).map(|known| known.pace).collect();
+    /// The middle one of the paces that we and our peers ask for. Liars cannot move it past an
+    /// honest one.
+    pub fn median_pace(&self, own: Pace, now: Timestamp) -> Option<Pace> {
+        let mut paces: Vec<_> = self.all_live(now).map(|known| known.pace).chain([own]).collect();
         paces.sort_by(|one, other| one.factor().total_cmp(&other.factor()));
-        paces.get(paces.len() / 2).copied()
+        (paces.len() >= self.quorum).then(|| paces[paces.len() / 2])
     }
 
     /// The middle one of the reaches that peers claim. Liars cannot move it past an honest one.
@@ -141,23 +142,28 @@ mod tests {
 
     use super::*;
 
+    fn answer(survey: &mut Survey, peer: u16, reach_us: Option<u32>, pace_percent: u16) {
+        let (pinged_at, standing) = (START, Default::default());
+        let pong = Pong { pinged_at, standing, reach_us, pace_percent, asks_for_closing: false };
+        survey.record(ValidatorIndex(peer), &pong, START);
+    }
+
     #[test]
     fn l4_those_who_answer_but_cannot_vote_yet_are_no_spares() {
         let mut survey = Survey::new(&TestNetwork::new(100).committee);
         let mut has_spares_when = |fit: u16| {
-            for peer in 1..100 {
-                let (reach_us, standing) = ((peer <= fit).then_some(1), Default::default());
-                let pong = Pong {
-                    pinged_at: START,
-                    standing,
-                    reach_us,
-                    pace_percent: 100,
-                    asks_for_closing: false,
-                };
-                survey.record(ValidatorIndex(peer), &pong, START);
-            }
+            (1..100).for_each(|peer| answer(&mut survey, peer, (peer <= fit).then_some(1), 100));
             survey.has_spare_voters(START)
         };
         assert_eq!([60, 66, 99].map(&mut has_spares_when), [false, false, true]);
+    }
+
+    #[test]
+    fn l2_liars_cannot_slow_the_pace_however_few_others_answer() {
+        let mut survey = Survey::new(&TestNetwork::new(100).committee);
+        for peer in 1..100 {
+            answer(&mut survey, peer, Some(1), if peer <= 33 { 1_600 } else { 100 });
+            assert_eq!(survey.median_pace(Pace::FULL, START), (peer >= 66).then_some(Pace::FULL));
+        }
     }
 }

@@ -87,9 +87,17 @@ impl Timing {
         self.own_pace
     }
 
-    /// Takes what the last pings have shown of the others.
-    pub fn set_company(&mut self, median_pace: Option<Pace>, has_spare_voters: bool) {
+    pub fn set_median_pace(&mut self, median_pace: Option<Pace>) {
         self.median_pace = median_pace;
+    }
+
+    /// Whether the middle validator is known to keep a faster pace than this.
+    pub fn is_faster_than(&self, pace: Pace) -> bool {
+        self.median_pace.is_some_and(|median_pace| median_pace < pace)
+    }
+
+    /// Takes what the last round of pings has shown of the others.
+    pub fn set_spare_voters(&mut self, has_spare_voters: bool) {
         self.has_spare_voters = has_spare_voters;
         self.unrest = self.unrest.saturating_sub(1);
     }
@@ -166,10 +174,14 @@ impl Timing {
         self.reach + self.job_lag.average() * 2 + self.sync_lag.average()
     }
 
-    /// The least time between a leader's blocks.
+    /// The least time between a leader's blocks. A leader is spared the checking of batches, and
+    /// may have CPU to spare when nobody else has, so its own pace has no say.
     pub fn block_interval(&self) -> Duration {
         let by_size = (BLOCK_INTERVAL_PER_VALIDATOR * self.committee_size).max(MIN_BLOCK_INTERVAL);
-        self.pace().stretch(by_size).max(self.step() / BLOCKS_PER_STEP)
+        self.median_pace
+            .unwrap_or(self.own_pace)
+            .stretch(by_size)
+            .max(self.step() / BLOCKS_PER_STEP)
     }
 
     /// The time between blocks when there is nothing to order.
@@ -227,22 +239,29 @@ mod tests {
         let mut timing = Timing::new(Config::default(), &TestNetwork::new(100).committee);
         timing.set_pace(Pace::stretched_by(6.0));
         assert_eq!(timing.block_interval(), Duration::from_millis(300), "nobody has answered yet");
-        timing.set_company(Some(Pace::stretched_by(2.0)), true);
+        timing.set_median_pace(Some(Pace::stretched_by(2.0)));
         assert_eq!(timing.block_interval(), Duration::from_millis(100));
+    }
+
+    #[test]
+    fn l2_a_leader_with_cpu_to_spare_keeps_the_pace_of_the_others() {
+        let mut timing = Timing::new(Config::default(), &TestNetwork::new(100).committee);
+        timing.set_median_pace(Some(Pace::stretched_by(6.0)));
+        assert_eq!(timing.block_interval(), Duration::from_millis(300));
     }
 
     #[test]
     fn l4_a_leader_gets_more_time_without_spare_voters_and_after_two_failures() {
         let mut timing = Timing::new(Config::default(), &TestNetwork::new(100).committee);
         let (usual, longer) = (timing.patience(), timing.patience() * 3);
-        timing.set_company(None, false);
+        timing.set_spare_voters(false);
         assert_eq!(timing.patience_with_voters(), longer);
-        timing.set_company(None, true);
+        timing.set_spare_voters(true);
         timing.on_leader_deposed();
         assert_eq!(timing.patience_with_voters(), usual);
         timing.on_leader_deposed();
         assert_eq!(timing.patience_with_voters(), longer);
-        (0..UNREST_PINGS).for_each(|_| timing.set_company(None, true));
+        (0..UNREST_PINGS).for_each(|_| timing.set_spare_voters(true));
         assert_eq!(timing.patience_with_voters(), usual);
     }
 

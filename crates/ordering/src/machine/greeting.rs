@@ -77,9 +77,13 @@ impl Ordering {
         let reach = self.survey.reach(self.now);
         self.greeting.reach = reach.map(|reach| reach.best);
         self.greeting.median_reach = self.survey.median_reach(self.now);
-        let median_pace = self.survey.median_pace(self.now);
-        self.timing.set_company(median_pace, self.survey.has_spare_voters(self.now));
+        self.measure_pace();
+        self.timing.set_spare_voters(self.survey.has_spare_voters(self.now));
         self.timing.set_reach(reach.map(|reach| reach.usual));
+    }
+
+    fn measure_pace(&mut self) {
+        self.timing.set_median_pace(self.survey.median_pace(self.timing.own_pace(), self.now));
     }
 
     /// This validator's round trip to a quorum and its strain, if it could lead right now.
@@ -106,6 +110,10 @@ impl Ordering {
             return;
         }
         self.survey.record(from, &pong, self.now);
+        // A committee that has run short of CPU should not wait for the next ping to slow down.
+        if self.timing.is_faster_than(pong.pace()) {
+            self.measure_pace();
+        }
         self.turn.is_closing_asked |=
             pong.asks_for_closing && pong.standing.round() == self.turn.round;
         if self.safety.fence().is_none() {
