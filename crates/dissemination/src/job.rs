@@ -84,14 +84,13 @@ impl Job {
         })
     }
 
-    /// The peer whose bulk this is. The other jobs are short and hold up a
-    /// certificate, so they should go first.
+    /// The peer whose bulk this is. The other jobs are short, and hold up a certificate or
+    /// clear a helper of blame (D17), so they should go first.
     pub fn origin(&self) -> Option<ValidatorIndex> {
         match &self.0 {
             Work::Check { header, .. } => Some(header.author),
-            Work::List(batch) => Some(batch.header().author),
             Work::CheckParcel { from, is_urgent, .. } => (!is_urgent).then_some(*from),
-            Work::Sign { .. } | Work::Assemble(_) => None,
+            Work::Sign { .. } | Work::Assemble(_) | Work::List(_) => None,
         }
     }
 

@@ -192,7 +192,8 @@ impl HandOff {
         }
     }
 
-    pub fn batch_expired(&mut self, digest: &BatchDigest) {
+    /// Forgets a batch that has expired, or has failed its check.
+    pub fn batch_dropped(&mut self, digest: &BatchDigest) {
         self.sightings.remove(digest);
     }
 

@@ -120,16 +120,20 @@ impl Author {
         let source = Some(client);
         let wait = self.local.wait_of(source, step.now);
         let is_backed_up = wait > LONGEST_WAIT + step.limits.batch_interval();
-        // The client is to come back before what it has queued runs out.
-        let retry_after = (wait / 3).clamp(LONGEST_WAIT / 10, LONGEST_WAIT / 2);
+        // The client is to come back before what it has queued runs out. But only a batch makes
+        // room, and each try in vain costs the check of its signatures.
+        let retry_after = (wait / 3).max(step.limits.batch_interval() / 2);
+        let retry_after = retry_after.clamp(LONGEST_WAIT / 10, LONGEST_WAIT / 2);
         let most_bytes =
             self.usual_queue_bytes(&step.limits) as f64 * self.appetites.tolerance(client);
-        let mut accepted_bytes = 0;
+        let (mut offered_bytes, mut accepted_bytes) = (0, 0);
         let admit = |transfer| {
             let pending = Pending { accepted: Some((client, step.now)), ..Pending::new(transfer) };
             if self.in_flight.contains(&pending.id) || self.hand_off.contains(&pending.id) {
-                Admission::Accepted
-            } else if is_backed_up
+                return Admission::Accepted;
+            }
+            offered_bytes += pending.size_bytes();
+            if is_backed_up
                 || self.local.bytes() > most_bytes as u64
                 || !self.local.has_room_for(source)
             {
@@ -142,6 +146,7 @@ impl Author {
         };
         let admissions: Vec<_> = transfers.into_iter().map(admit).collect();
         let was_refused = admissions.iter().any(|&answer| answer != Admission::Accepted);
+        self.pooling.offered.widen(step.now, offered_bytes);
         self.appetites.note(step.now, client, accepted_bytes, was_refused);
         admissions
     }
@@ -220,7 +225,7 @@ impl Author {
     }
 
     pub fn batch_expired(&mut self, now: Timestamp, digest: &BatchDigest) {
-        self.hand_off.batch_expired(digest);
+        self.hand_off.batch_dropped(digest);
         self.batch_again(now, digest);
     }
 

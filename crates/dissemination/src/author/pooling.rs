@@ -10,6 +10,7 @@ use std::time::Duration;
 use tidewater_protocol::{Timestamp, ValidatorIndex};
 
 use super::Author;
+use super::window::Window;
 use crate::action::Step;
 use crate::limits::Limits;
 use crate::presence::Presence;
@@ -58,6 +59,9 @@ pub(crate) struct Pooling {
     gathering: Option<(Timestamp, Timestamp)>,
     /// A helper has failed us. Our next batch is our own, so that no transfer is let down twice.
     pub is_let_down: bool,
+    /// What our clients have offered in the last batch interval. A sudden load shows here
+    /// at once, and in the committee's rate only after seconds.
+    pub offered: Window,
     /// When each peer last had a parcel checked ahead of the bulk.
     hurried_at: BTreeMap<ValidatorIndex, Timestamp>,
 }
@@ -119,7 +123,8 @@ impl Author {
     }
 
     pub(super) fn is_queue_slight(&self, limits: &Limits) -> bool {
-        limits.turn.is_some() && self.local.bytes() < worthwhile_bytes(limits)
+        let bytes = self.local.bytes().max(self.pooling.offered.completed_bytes());
+        limits.turn.is_some() && bytes < worthwhile_bytes(limits)
     }
 
     /// At the end of a turn, gives what our clients have brought to that turn's author.

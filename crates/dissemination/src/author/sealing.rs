@@ -52,6 +52,7 @@ impl Author {
         self.window.forget_before(step.now - limits.target_delay());
         self.quorum_window.forget_before(step.now - limits.target_travel());
         self.hand_off.window.forget_before(step.now - limits.target_delay());
+        self.pooling.offered.forget_before(step.now - limits.batch_interval());
         self.stall.review(step.now, &limits);
         let overdue = self.hand_off.take_overdue(step);
         self.pooling.is_let_down |= !overdue.is_empty();

@@ -92,6 +92,7 @@ impl Dissemination {
             let live_validators = self.presence.live_validators(step.now);
             self.author.allowance.saw_batch(&self.limits, &header, live_validators);
             self.intake.admit(step, digest, &header);
+            self.look_for_parcels(step, &batch);
             self.holdings.raise(digest, &header, Stage::Uncertified).payload =
                 Payload::Unchecked(Arc::new(batch));
             for share in self.early_shares.take(&digest) {
@@ -212,6 +213,7 @@ impl Dissemination {
 
     fn reject(&mut self, digest: &BatchDigest) {
         self.holdings.remove(digest);
+        self.author.hand_off.batch_dropped(digest);
         self.collector.forget(digest);
     }
 
@@ -220,10 +222,14 @@ impl Dissemination {
         let holding = self.holdings.get_mut(&batch.digest()).expect("the caller has noted it");
         holding.payload = Payload::Storing(batch.clone());
         self.fetcher.forget(&batch.digest());
+        self.writes.start(step, batch);
+    }
+
+    /// Done as a batch arrives: a helper is not to blame for our own backlog of checks (D17).
+    pub(super) fn look_for_parcels(&self, step: &mut Step, batch: &Batch) {
         if self.author.hand_off.is_waiting_for(batch.header().author) {
             step.run(Work::List(batch.clone()));
         }
-        self.writes.start(step, batch);
     }
 
     /// Signs without a check, which is sound because only [`Self::store`] writes batches.

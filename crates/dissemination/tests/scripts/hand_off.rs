@@ -75,6 +75,29 @@ fn d17_a_batch_shown_only_to_us_does_not_count() {
 }
 
 #[test]
+fn d17_our_own_backlog_of_checks_brings_no_parcel_back() {
+    let mut cluster = Cluster::new(7);
+    cluster.connect_all();
+    cluster.lose(|sent| sent.message.kind() == "hand-off");
+    offer_load(&mut cluster, &[0], 1);
+    let handed_off_bytes = cluster.status(0).handed_off_bytes;
+    cluster.waiting_jobs = Some(VecDeque::new());
+    for sent in std::mem::take(&mut cluster.sent) {
+        if let Message::HandOff(parcel) = sent.message {
+            let batch = cluster.network.batch(sent.to, cluster.now, &parcel.transfers);
+            cluster.deliver(sent.to, 0, Message::Push(batch));
+        }
+    }
+    cluster.waiting_jobs.as_mut().unwrap().retain(|(_, job)| job.origin().is_none());
+    while cluster.waiting_jobs.as_ref().is_some_and(|jobs| !jobs.is_empty()) {
+        cluster.run_one_job();
+    }
+    cluster.wait(ms(1_500));
+    assert!(handed_off_bytes > 0 && cluster.status(0).handed_off_bytes == handed_off_bytes);
+    assert_eq!(cluster.sent_of("hand-off").count(), 0, "nothing was handed to another");
+}
+
+#[test]
 fn d18_a_parcel_is_checked_and_never_handed_on() {
     let mut cluster = Cluster::new(16);
     cluster.connect_all();

@@ -81,6 +81,25 @@ fn d21_a_validator_that_has_every_client_keeps_to_its_allowance() {
 }
 
 #[test]
+fn d21_a_sudden_load_ends_pooling_within_a_batch_interval() {
+    let mut cluster = cluster_at(|_| 8.0);
+    offer_load(&mut cluster, 1, 1);
+    // Too little for a batch in any one turn, and plenty in a batch interval.
+    let parcels_in_next_50_ms = |_| {
+        cluster.sent.clear();
+        for at in 0..SIZE {
+            let transfers = cluster.transfers(150, 500);
+            cluster.submit(at, 0, &transfers);
+        }
+        cluster.run(ms(50));
+        cluster.sent_of("hand-off").count()
+    };
+    let parcels: Vec<_> = (0..8).map(parcels_in_next_50_ms).collect();
+    // A turn brings a parcel from everyone. The few that remain are D16's.
+    assert!(parcels[3..].iter().sum::<usize>() < SIZE.into(), "{parcels:?}");
+}
+
+#[test]
 fn d21_nobody_pools_with_cpu_to_spare() {
     let mut cluster = cluster_at(|_| 3.0);
     offer_load(&mut cluster, 1, 1);
