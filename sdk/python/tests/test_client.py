@@ -128,15 +128,15 @@ def test_no_lie_gets_through(localnet: Localnet) -> None:
             assert len(asked) >= 4
 
 
-def test_a_transfer_gets_past_33_preferred_validators_that_never_finish_an_answer(
-    localnet: Localnet,
-) -> None:
+@contextmanager
+def trickler(beginning: bytes = b"HTTP/1.1 200 OK\r\nx: ") -> Iterator[str]:
+    """A server that never finishes the line which its answer begins with. Gives its URL."""
     over = threading.Event()
 
     class Trickler(socketserver.BaseRequestHandler):
         def handle(self) -> None:
             with suppress(OSError):
-                self.request.sendall(b"HTTP/1.1 200 OK\r\nx: ")
+                self.request.sendall(beginning)
                 while not over.wait(0.5):
                     self.request.sendall(b"x")
 
@@ -145,15 +145,35 @@ def test_a_transfer_gets_past_33_preferred_validators_that_never_finish_an_answe
         # Long after the transfer's deadline, so that a client which waits fails and does not hang.
         relent = threading.Timer(60, over.set)
         relent.start()
-        urls = [f"http://127.0.0.1:{server.server_address[1]}"] * 33 + localnet.genesis.urls * 17
-        client = Client(localnet.genesis, [Endpoint(*each) for each in enumerate(urls[:100])])
         try:
-            transfer = client.sign(localnet.alice, localnet.bob.id, "USD", 1, valid_for_s=50)
-            assert client.submit(transfer).applied
+            yield f"http://127.0.0.1:{server.server_address[1]}"
         finally:
             relent.cancel()
             over.set()
             server.shutdown()
+
+
+def test_a_transfer_gets_past_33_preferred_validators_that_never_finish_an_answer(
+    localnet: Localnet,
+) -> None:
+    with trickler() as url:
+        urls = [url] * 33 + localnet.genesis.urls * 17
+        client = Client(localnet.genesis, [Endpoint(*each) for each in enumerate(urls[:100])])
+        transfer = client.sign(localnet.alice, localnet.bob.id, "USD", 1, valid_for_s=50)
+        assert client.submit(transfer).applied
+
+
+@pytest.mark.parametrize("unfinished", [b"x: ", b"transfer-encoding: chunked\r\n\r\n1;"])
+def test_a_validator_that_never_finishes_an_answer_keeps_no_thread_and_no_follower(
+    localnet: Localnet, unfinished: bytes
+) -> None:
+    with trickler(b"HTTP/1.1 200 OK\r\n" + unfinished) as url:
+        before = set(threading.enumerate())
+        assert localnet.client(url).balance(localnet.bob.id, "USD").amount == BOBS_BALANCE
+        threading.Thread(target=next, args=[localnet.client(url).follow(0)], daemon=True).start()
+        for thread in set(threading.enumerate()) - before:
+            thread.join(20)
+            assert not thread.is_alive(), thread
 
 
 def test_a_sound_transfer_is_not_refused_for_the_signature_of_its_copy(localnet: Localnet) -> None:

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 import urllib3
 
 from ._codec import Json
+from ._timely import POOL_CLASSES
 from .errors import Unavailable
 
 _CONNECT_TIMEOUT_S = 2.0
@@ -49,6 +50,7 @@ class Connection:
             retries=False,
             maxsize=_KEPT_CONNECTIONS,
         )
+        self._pool.pool_classes_by_scheme = POOL_CLASSES
 
     def call(self, path: str, body: Json = None, wait_s: float = 0) -> Json:
         """A GET, or with a `body` a POST. The validator may take `wait_s` longer than usual."""
