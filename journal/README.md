@@ -15,6 +15,7 @@ and [performance](../docs/performance.md) say how they stand now.
 
 - [Batch shares to the author only, or to the leader too](shares-to-the-leader.md)
 - [Fetching what liars withhold](withheld-batches.md)
+- [A catch-up that yields to live traffic](yielding-catch-up.md)
 - [Overload: how much to admit, from whom, and when to pass it on](overload.md)
 - [Floods that a rate cap does not stop](floods.md)
 
