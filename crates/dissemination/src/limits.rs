@@ -133,9 +133,10 @@ impl Limits {
         self.config.target_delay + 2 * self.batch_interval()
     }
 
-    /// The part of that delay which may be spent on the way to a certificate.
+    /// The part of that delay which may be spent on the way to a certificate. If that is too little
+    /// to keep the checkers busy, the pace quickens, and with it the initial window grows.
     pub fn target_travel(&self) -> Duration {
-        self.config.target_delay / 5 + self.own_reach + self.batch_interval()
+        self.own_reach + self.batch_interval()
     }
 
     /// What an author may have in flight before anything of its own has executed (D4): enough
