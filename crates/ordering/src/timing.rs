@@ -175,12 +175,13 @@ impl Timing {
     }
 
     /// The least time between a leader's blocks. A leader is spared the checking of batches, and
-    /// may have CPU to spare when nobody else has, so its own pace has no say.
+    /// may have CPU to spare when nobody else has, so it follows the middle validator. But liars can
+    /// show each of us another middle, so that alone must never use up a follower's patience.
     pub fn block_interval(&self) -> Duration {
         let by_size = (BLOCK_INTERVAL_PER_VALIDATOR * self.committee_size).max(MIN_BLOCK_INTERVAL);
-        self.median_pace
-            .unwrap_or(self.own_pace)
-            .stretch(by_size)
+        let for_others = self.median_pace.unwrap_or(Pace::FULL).stretch(by_size);
+        (self.pace().stretch(by_size))
+            .max(for_others.min(self.config.patience / 3))
             .max(self.step() / BLOCKS_PER_STEP)
     }
 
@@ -246,8 +247,10 @@ mod tests {
     #[test]
     fn l2_a_leader_with_cpu_to_spare_keeps_the_pace_of_the_others() {
         let mut timing = Timing::new(Config::default(), &TestNetwork::new(100).committee);
-        timing.set_median_pace(Some(Pace::stretched_by(6.0)));
-        assert_eq!(timing.block_interval(), Duration::from_millis(300));
+        timing.set_median_pace(Some(Pace::stretched_by(4.0)));
+        assert_eq!(timing.block_interval(), Duration::from_millis(200));
+        timing.set_median_pace(Some(Pace::SLOWEST));
+        assert_eq!(timing.block_interval(), Config::default().patience / 3);
     }
 
     #[test]

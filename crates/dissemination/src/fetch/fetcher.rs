@@ -44,6 +44,9 @@ struct Want {
     wanted_at: Timestamp,
     due_at: Timestamp,
     tried: SignerSet,
+    /// Whether its block was old when we learnt of it. Its date proves nothing, since a liar can
+    /// have its own batch ordered late.
+    is_backlog: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -110,10 +113,18 @@ impl Fetcher {
             None => {
                 let due_at = self.pushes.awaited_until(step, &certificate.statement, step.now);
                 let (certificate, tried) = (certificate.clone(), SignerSet::default());
-                self.wants
-                    .insert(digest, Want { certificate, rank, wanted_at: step.now, due_at, tried });
+                let (wanted_at, is_backlog) = (step.now, urgency == Urgency::History);
+                let want = Want { certificate, rank, wanted_at, due_at, tried, is_backlog };
+                self.wants.insert(digest, want);
                 self.waiting.insert((due_at, digest));
             }
+        }
+    }
+
+    /// Notes the timestamp of the block that has committed a batch.
+    pub fn committed(&mut self, now: Timestamp, digest: &BatchDigest, timestamp: Timestamp) {
+        if let Some(want) = self.wants.get_mut(digest) {
+            want.is_backlog = timestamp + super::BACKLOG_AFTER <= now;
         }
     }
 
@@ -217,7 +228,7 @@ impl Fetcher {
                 Choice::Ask(peer) => {
                     want.tried.insert(peer);
                     self.sources.asked(peer, header.size_bytes.into());
-                    let turn_at = self.sources.turn_at(step, peer, &header);
+                    let turn_at = self.sources.turn_at(step, peer, want.is_backlog);
                     self.asked.insert(digest, Asked { peer, asked_at: step.now, turn_at });
                     requests.entry(peer).or_default().push(header);
                 }

@@ -1,7 +1,7 @@
 //! Answers fetches in equal turns, within a budget that spares live traffic (D14).
 //!
-//! A backlog is sure of a floor, whatever else is asked. Beyond that it gets what fresh batches
-//! leave of the budget, and nothing while our own batches are slow to reach a quorum.
+//! A backlog is sure of half of the budget, and gets what fresh batches leave of the rest. While
+//! our own batches are slow to reach a quorum, it gets a floor and no more.
 
 use std::time::Duration;
 
@@ -113,10 +113,20 @@ impl Server {
                 self.reads += 1;
                 self.budget.spend(step.now, cost_bytes);
                 if is_owed {
-                    self.floor.spend(step.now, cost_bytes);
+                    self.floor.spend(step.now, self.cost_to_floor(step, cost_bytes));
                 }
                 step.out.push(Action::Serve { peer, digests });
             }
+        }
+    }
+
+    /// Liars can ask for fresh batches without end, so outside hard times the floor goes further.
+    fn cost_to_floor(&self, step: &Step, cost_bytes: u64) -> u64 {
+        let limits = &step.limits;
+        if step.now < self.yields_until {
+            cost_bytes
+        } else {
+            cost_bytes * 2 * limits.backlog_floor_bytes_per_s() / limits.serve_bytes_per_s()
         }
     }
 }

@@ -6,9 +6,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{
-    BatchDigest, BatchHeader, Certificate, SignerSet, Timestamp, ValidatorIndex,
-};
+use tidewater_protocol::{BatchDigest, Certificate, SignerSet, Timestamp, ValidatorIndex};
 
 use super::BACKLOG_AFTER;
 use super::pushes::Pushes;
@@ -144,9 +142,9 @@ impl Sources {
 
     /// When a request that has just been made has its turn at the latest. A server may hold a
     /// backlog to its floor, and divide that among a third of the committee (D14).
-    pub fn turn_at(&self, step: &Step, peer: ValidatorIndex, header: &BatchHeader) -> Timestamp {
+    pub fn turn_at(&self, step: &Step, peer: ValidatorIndex, is_backlog: bool) -> Timestamp {
         let source = &self.peers[peer.as_usize()];
-        if step.now < header.not_before + BACKLOG_AFTER || source.silent_since.is_some() {
+        if !is_backlog || source.silent_since.is_some() {
             return step.now;
         }
         let share_bytes_per_s = step.limits.backlog_floor_bytes_per_s() as f64

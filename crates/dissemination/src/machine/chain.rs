@@ -39,6 +39,7 @@ impl Dissemination {
                 let holding = this.holdings.get_mut(&digest).expect("it has just been noted");
                 holding.committed_at = block.timestamp();
                 this.want(step, digest, certificate, Urgency::Committed);
+                this.fetcher.committed(now, &digest, block.timestamp());
                 if certificate.statement.author == this.limits.me {
                     this.author.recall(&certificate.statement);
                 }

@@ -99,7 +99,8 @@ impl Dissemination {
         let is_ours = |header: &&BatchHeader| header.author == limits.me;
         restored.executed.iter().filter(is_ours).for_each(|own| author.recall(own));
         // No peer has taken what we sealed by a clock that was far ahead, or noted its date (D19).
-        let latest = now + 2 * committee.parameters().max_clock_skew();
+        // What is less far ahead may be real, and our clock behind.
+        let latest = now + limits.batch_lifetime;
         for own in restored.unexecuted.iter().filter(is_ours).filter(|it| it.not_before <= latest) {
             author.recall(own);
             out.push(Action::Load(own.digest()));

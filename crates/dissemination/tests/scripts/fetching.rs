@@ -349,6 +349,12 @@ fn d14_fresh_batches_never_yield_and_cannot_take_the_backlogs_floor() {
 }
 
 #[test]
+fn d14_in_good_times_fresh_batches_leave_a_backlog_half_of_the_budget() {
+    let [old, fresh] = Serving::new().serve(100, 100);
+    assert!(old.abs_diff(fresh) <= 8 && old + fresh >= 30, "{old}, {fresh}");
+}
+
+#[test]
 fn d14_an_old_batch_that_has_only_just_been_committed_is_no_backlog() {
     let mut serving = Serving::new();
     let Serving { cluster, old, .. } = &mut serving;
@@ -361,12 +367,14 @@ fn d14_an_old_batch_that_has_only_just_been_committed_is_no_backlog() {
 
 #[test]
 fn d13_a_server_gets_the_time_that_its_floor_takes_over_a_backlog() {
-    for (age, fetch_count) in [(ms(0), 2), (ms(5_000), 1)] {
+    // A batch that is ordered late is no backlog, or a liar's could hold up everyone for seconds.
+    for (ordered_after, known_after, fetch_count) in [(0, 0, 2), (5_000, 0, 2), (0, 5_000, 1)] {
         let mut cluster = Cluster::new(100);
         let batch = cluster.batch(1, 1_000);
-        cluster.wait(age);
+        cluster.wait(ms(ordered_after));
         let genesis = cluster.network.committee.genesis_block();
         let block = cluster.network.block(genesis, cluster.now, &[batch]);
+        cluster.wait(ms(known_after));
         cluster.lose(|_| true);
         cluster.input(0, |machine, now, out| machine.on_committed(now, &block, out));
         cluster.wait(ms(1_400));

@@ -258,6 +258,19 @@ fn d19_an_author_whose_clock_was_far_ahead_seals_again_once_it_is_mended() {
 }
 
 #[test]
+fn d10_a_clock_that_is_seconds_behind_at_a_restart_loses_no_batch() {
+    let mut cluster = Cluster::new(4);
+    cluster.wait(ms(5_000));
+    cluster.lose(|sent| sent.message.kind() == "shares");
+    let id = cluster.submit_one(1);
+    cluster.heal();
+    cluster.now = cluster.now - ms(2_500);
+    cluster.restart(1);
+    cluster.run(ms(4_000));
+    assert_eq!(cluster.nodes[0].log, [id]);
+}
+
+#[test]
 fn d19_a_date_far_ahead_does_not_hide_a_flood() {
     let mut cluster = Cluster::new(100);
     let transfers = cluster.transfers(1, 500);
