@@ -154,8 +154,8 @@ impl HandOff {
         self.parcels.insert(number, watched);
     }
 
-    /// Notes which of our transfers a batch holds.
-    pub fn saw(&mut self, digest: BatchDigest, mut ids: Vec<TransferId>) {
+    /// Notes which of our transfers a batch holds, and says whether there are any.
+    pub fn saw(&mut self, digest: BatchDigest, mut ids: Vec<TransferId>) -> bool {
         ids.retain(|id| {
             let Some(&(number, place)) = self.places.get(id) else { return false };
             let parcel = self.parcels.get_mut(&number).expect("a placed transfer has a parcel");
@@ -166,9 +166,11 @@ impl HandOff {
             }
             true
         });
-        if !ids.is_empty() {
+        let holds_any = !ids.is_empty();
+        if holds_any {
             self.sightings.insert(digest, ids);
         }
+        holds_any
     }
 
     pub fn batch_executed(&mut self, now: Timestamp, digest: &BatchDigest) {

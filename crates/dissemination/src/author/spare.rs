@@ -5,10 +5,11 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{BatchHeader, CAP_BYTES_PER_TRANSFER, Timestamp};
+use tidewater_protocol::{BatchHeader, Timestamp};
 
 use crate::bucket::Bucket;
 use crate::limits::Limits;
+use crate::rate_cap::counted_bytes;
 
 /// What we have authored counts for about this long, whether it was little or much.
 const MEMORY: Duration = Duration::from_millis(500);
@@ -27,8 +28,7 @@ impl Spare {
 
     pub fn spend(&mut self, now: Timestamp, header: &BatchHeader) {
         if self.0.opens_at() <= now + MEMORY {
-            let by_count = u64::from(header.transfer_count) * CAP_BYTES_PER_TRANSFER;
-            self.0.spend(now, by_count.max(header.size_bytes.into()));
+            self.0.spend(now, counted_bytes(header));
         }
     }
 }

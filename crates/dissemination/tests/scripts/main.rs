@@ -8,3 +8,4 @@ mod fetching;
 mod hand_off;
 mod pooling;
 mod quotas;
+mod rations;
