@@ -62,12 +62,13 @@ impl Rations {
 
     /// Notes a push, taken or not, and says for how long its author must now wait, if at all.
     pub fn pushed(&mut self, step: &Step, header: &BatchHeader) -> Option<Duration> {
-        let (date, interval) = (header.not_before, honest_gap(&step.limits));
+        let (date, interval) = (header.not_before, honest_gap(&step.limits, header));
         let next_date = &mut self.accounts[header.author.as_usize()].next_date;
         // After an outage an author's batches come all at once, but their dates are well apart.
         let is_backlog = date + interval < step.now && *next_date <= date + interval;
         *next_date = ((*next_date).max(date) + interval).min(step.now + interval);
-        let batches = if is_backlog { 0.0 } else { 1.0 };
+        let intervals = interval.div_duration_f64(step.limits.batch_interval());
+        let batches = if is_backlog { 0.0 } else { intervals };
         self.charge(step, header.author, batches, counted_bytes(header) as f64)
     }
 
@@ -99,10 +100,15 @@ impl Rations {
     }
 }
 
-/// The least time between an honest author's batches, over several. Only while pooling does a
-/// remote one not use up its shorter interval (D3).
-fn honest_gap(limits: &Limits) -> Duration {
-    if limits.turn.is_some() { limits.batch_interval() } else { limits.shortest_interval() }
+/// The least time between an honest author's batches of this kind, over several. A remote one has
+/// a shorter interval (D3), and uses it up if it is too busy to pool or nobody pools.
+fn honest_gap(limits: &Limits, header: &BatchHeader) -> Duration {
+    let is_slight = u64::from(header.size_bytes) < limits.max_batch_bytes / 8;
+    if is_slight && limits.turn.is_some() {
+        limits.batch_interval()
+    } else {
+        limits.shortest_interval()
+    }
 }
 
 /// A third of what the committee would make without pooling, and for each author its own interval.
@@ -110,7 +116,7 @@ fn terms_for_batches(limits: &Limits) -> Terms {
     let memory = (limits.batch_interval() * COUNTED_INTERVALS).max(LEAST_COUNTED);
     let intervals = memory.div_duration_f64(limits.batch_interval());
     let budget = intervals * (limits.size as f64 / 3.0 + SPARE_AUTHORS);
-    Terms { memory, budget, least: memory.div_duration_f64(honest_gap(limits)) + 1.0 }
+    Terms { memory, budget, least: intervals + 1.0 }
 }
 
 fn terms_for_bytes(limits: &Limits) -> Terms {
