@@ -22,12 +22,6 @@ const LEAST_LARGEST_BATCHES: f64 = 1.25;
 /// A parcel that we decline counts as this part of a batch of its size.
 const DECLINING: f64 = 0.25;
 
-/// A pause only moves a flood into the kernel's buffers. So whoever has sent this many times its
-/// due of batches waits for so long that the links shut its lane. An honest author may be that far
-/// beyond its bytes, if its helpers decline.
-const FAR_BEYOND: f64 = 2.0;
-const SHUT_OUT_FOR: Duration = Duration::from_secs(30);
-
 /// So that all validators pass over the same authors, although their pauses end at different times.
 const PASSED_OVER_FOR: Duration = Duration::from_secs(4);
 
@@ -40,8 +34,8 @@ pub(crate) struct Rations {
 #[derive(Clone, Default)]
 struct Account {
     exceeded_until: Option<Timestamp>,
-    /// The date that its next batch would have, if it made at most one in each interval.
-    next_date: Timestamp,
+    /// It has saved a batch for each interval since then.
+    saving_since: Timestamp,
 }
 
 impl Rations {
@@ -62,12 +56,15 @@ impl Rations {
 
     /// Notes a push, taken or not, and says for how long its author must now wait, if at all.
     pub fn pushed(&mut self, step: &Step, header: &BatchHeader) -> Option<Duration> {
-        let (date, interval) = (header.not_before, honest_gap(&step.limits, header));
-        let next_date = &mut self.accounts[header.author.as_usize()].next_date;
-        // After an outage an author's batches come all at once, but their dates are well apart.
-        let is_backlog = date + interval < step.now && *next_date <= date + interval;
-        *next_date = ((*next_date).max(date) + interval).min(step.now + interval);
-        let intervals = interval.div_duration_f64(step.limits.batch_interval());
+        let (now, limits, interval) = (step.now, &step.limits, step.limits.batch_interval());
+        let since = &mut self.accounts[header.author.as_usize()].saving_since;
+        // After an outage an author's batches come all at once: as many as D4 lets it have, and
+        // made at a pace that we cannot know.
+        let earliest = now - interval * limits.window_batches.div_ceil(2) as u32;
+        let spent_until = (*since).max(earliest) + interval;
+        let is_backlog = header.not_before + interval < now && spent_until <= now;
+        *since = spent_until.min(now).max(*since);
+        let intervals = honest_gap(limits, header).div_duration_f64(interval);
         let batches = if is_backlog { 0.0 } else { intervals };
         self.charge(step, header.author, batches, counted_bytes(header) as f64)
     }
@@ -88,14 +85,15 @@ impl Rations {
         if !limits.pace.is_thrifty() {
             return None;
         }
-        let (for_batches, for_bytes) = (terms_for_batches(limits), terms_for_bytes(limits));
-        let by_count = (self.batches.charge(now, for_batches, peer, batches)).map(|times| {
-            if times < FAR_BEYOND { for_batches.time_to_fade(times) } else { SHUT_OUT_FOR }
-        });
-        let by_size = self.bytes.charge(now, for_bytes, peer, bytes);
-        let pause = by_count.max(by_size.map(|times| for_bytes.time_to_fade(times)))?;
-        let until = &mut self.accounts[peer.as_usize()].exceeded_until;
-        *until = Some(now + pause).max(*until);
+        let pause_for = |tab: &mut Tab, terms: Terms, amount| {
+            Some(terms.time_to_fade(tab.charge(now, terms, peer, amount)?))
+        };
+        let by_count = pause_for(&mut self.batches, terms_for_batches(limits), batches);
+        let pause = by_count.max(pause_for(&mut self.bytes, terms_for_bytes(limits), bytes))?;
+        let account = &mut self.accounts[peer.as_usize()];
+        account.exceeded_until = Some(now + pause).max(account.exceeded_until);
+        // What is late because we have paused is no backlog.
+        account.saving_since = now + pause;
         Some(pause)
     }
 }

@@ -8,8 +8,6 @@ use crate::cluster::{Cluster, ms};
 use crate::pooling::{cluster_at, offer_load};
 
 const LIARS: Range<u16> = 21..31;
-/// At a pace of 16, which these tests keep.
-const INTERVAL_MS: u64 = 496;
 
 /// Each of `authors` pushes a batch of `transfers` to validator 0 every `gap_ms`, for eight seconds.
 fn push(cluster: &mut Cluster, authors: Range<u16>, transfers: usize, gap_ms: u64) {
@@ -70,19 +68,40 @@ fn d22_one_author_may_use_what_the_others_leave() {
 }
 
 #[test]
-fn d22_an_outages_backlog_is_taken_at_once_and_a_floods_is_not() {
-    for (gap_ms, taken) in [(INTERVAL_MS, 200..201), (100, 40..100)] {
+fn d22_late_batches_are_taken_at_once_but_not_from_one_that_has_just_been_held_off() {
+    for was_held_off in [false, true] {
         let mut cluster = cluster_at(|_| 16.0);
+        if was_held_off {
+            push(&mut cluster, LIARS, 1, 100);
+        }
         let transfers = cluster.transfers(1, 500);
-        cluster.wait(ms(20 * gap_ms + 1_000));
-        for (age, author) in (0..20).rev().flat_map(|age| LIARS.map(move |author| (age, author))) {
-            let date = cluster.now - ms(1_000 + age * gap_ms);
-            let batch = cluster.network.batch(author, date, &transfers);
+        cluster.wait(ms(5_000));
+        let before = held_batches(&cluster, LIARS);
+        for (age, author) in (0..30).rev().flat_map(|age| LIARS.map(move |author| (age, author))) {
+            let batch =
+                cluster.network.batch(author, cluster.now - ms(1_000 + age * 100), &transfers);
             cluster.deliver(author, 0, Message::Push(batch));
         }
-        let held = held_batches(&cluster, LIARS);
-        assert!(taken.contains(&held), "{held} when {gap_ms} ms apart");
+        let taken = held_batches(&cluster, LIARS) - before;
+        assert!(if was_held_off { taken < 150 } else { taken == 300 }, "{taken}");
     }
+}
+
+#[test]
+fn d22_a_third_that_was_cut_off_at_a_faster_pace_is_not_held_off_after_the_heal() {
+    let third = LIARS;
+    let mut cluster = cluster_at(|at| if third.contains(&at) { 2.5 } else { 8.0 });
+    cluster.lose(|sent| (sent.from >= LIARS.start) != (sent.to >= LIARS.start));
+    for _ in 0..60 {
+        third.clone().for_each(|at| _ = cluster.submit_one(at));
+        cluster.wait(ms(100));
+    }
+    cluster.wait(ms(500));
+    cluster.heal();
+    cluster.connect_all();
+    cluster.run(ms(1_000));
+    assert_eq!(cluster.nodes[0].log.len(), 60 * third.len());
+    assert!(cluster.nodes.iter().all(|node| node.muted.is_empty()));
 }
 
 #[test]
