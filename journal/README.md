@@ -37,6 +37,7 @@ and [performance](../docs/performance.md) say how they stand now.
 - [How often to seal a batch and propose a block](pace.md)
 - [A hundred validators on one machine, and what a batch and a block cost](fixed-costs.md)
 - [A hundred processes under faults](pooling-under-faults.md)
+- [Liars within the caps, on validators with a third of a core](rations.md)
 - [What each transfer costs after its signature](cost-of-a-transfer.md)
 
 ## Ledger, disk and memory
