@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use tidewater_protocol::{
-    BlockRef, CommitVote, Committee, Rank, Signed, SignerSet, Statement, Tally, ValidatorIndex,
-    Vote,
+    BlockRef, CommitVote, Committee, Height, Rank, Round, Signed, SignerSet, Statement, Tally,
+    ValidatorIndex, Vote,
 };
 
 /// The most votes held for one voter. A liar that votes far ahead fills only its own share.
@@ -44,6 +44,13 @@ impl<S> Default for Contest<S> {
     fn default() -> Self {
         Self { counts: Vec::new(), is_decided: false }
     }
+}
+
+pub(crate) struct Turnout {
+    /// How many have voted for the block with the most votes.
+    pub best_support: usize,
+    /// How many have voted, and not for that one.
+    pub dissenters: usize,
 }
 
 #[derive(Debug)]
@@ -107,6 +114,18 @@ impl<S: Ballot> Ballots<S> {
     /// Whether votes of this rank have gone to rival blocks, and none is certified.
     pub fn is_split(&self, rank: Rank) -> bool {
         self.contests.get(&rank).is_some_and(|it| !it.is_decided && it.counts.len() > 1)
+    }
+
+    /// How the votes of a round have fallen, whatever the heights of their blocks.
+    pub fn turnout(&self, round: Round) -> Turnout {
+        let contests = self.contests.range(Rank { round, height: Height(0) }..);
+        let contests = contests.take_while(|(rank, _)| rank.round == round);
+        let (mut voters, mut best_support) = (SignerSet::default(), 0);
+        for count in contests.flat_map(|(_, contest)| &contest.counts) {
+            voters.extend(count.tally.signers().iter());
+            best_support = best_support.max(count.tally.signers().len());
+        }
+        Turnout { best_support, dissenters: voters.len() - best_support }
     }
 
     pub fn finish_check(&mut self, statement: &S) {

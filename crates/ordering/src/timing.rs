@@ -217,8 +217,10 @@ impl Timing {
     }
 
     /// How long a winning candidate has to be certified, and then again to become final.
-    pub fn election_step(&self) -> Duration {
-        self.patience() * 3 / 5
+    /// While nobody dissents, a bare quorum may only be waiting for its slowest member.
+    pub fn election_step(&self, is_unanimous: bool) -> Duration {
+        let usual = self.patience() * 3 / 5;
+        if is_unanimous { usual.max(self.config.patience * PATIENCE_WITHOUT_SPARES) } else { usual }
     }
 
     /// How long candidates are collected.

@@ -95,7 +95,9 @@ impl Ordering {
             }
             return;
         }
-        let passed_at = self.longest_waiting().map(|(since, _)| since);
+        // A candidate can propose nothing until its slowest voter has voted.
+        let is_excused = self.is_electing() && self.is_election_unanimous();
+        let passed_at = self.longest_waiting().filter(|_| !is_excused).map(|(since, _)| since);
         let patience = self.patience_with_leader(passed_at);
         let is_stalled = self.is_due(self.stall_deadline(patience));
         let is_overdue = passed_at.is_some_and(|since| self.is_due(since + patience));
@@ -137,7 +139,7 @@ impl Ordering {
             // The QC and the commit are timed apart, so that a split vote is given up sooner.
             let window_ends_at = progressed_at + self.timing.recovery_window();
             let since = led_since.or(awaited_since).unwrap_or(window_ends_at);
-            return since + self.timing.election_step();
+            return since + self.timing.election_step(self.is_election_unanimous());
         }
         let is_unopened = self.tip().block.round < self.turn.round;
         let pause = if is_unopened { Duration::ZERO } else { self.timing.idle_interval() };
@@ -151,6 +153,13 @@ impl Ordering {
     fn is_electing(&self) -> bool {
         self.turn.recovery.is_some()
             && self.safety.standing().committed_rank().round < self.turn.round
+    }
+
+    /// Whether the election lacks nothing but time. Liars gain none by this: if the honest all vote
+    /// alike and none gives up they need nobody else, and otherwise everyone hears of it.
+    fn is_election_unanimous(&self) -> bool {
+        !self.has_anyone_given_up()
+            && (self.turn.leader.is_some() || self.votes.turnout(self.turn.round).dissenters == 0)
     }
 
     /// The certificate that the leader has had for longest, and since when.

@@ -65,9 +65,14 @@ impl Ordering {
         {
             self.stand_as_candidate();
         }
-        if self.have_all_entered() || self.is_due(closes_at) {
+        if self.have_all_entered() || self.have_most_voted() || self.is_due(closes_at) {
             self.check_best_candidate();
         }
+    }
+
+    /// A slow validator has a long window, and a bare quorum would be waiting for it to end.
+    fn have_most_voted(&self) -> bool {
+        2 * self.votes.turnout(self.turn.round).best_support > self.committee.size()
     }
 
     fn have_all_entered(&self) -> bool {
