@@ -1,5 +1,5 @@
 //! Turns transfers into certified batches, and gets every committed batch onto
-//! the local disk. The rules, D1 to D23, are in `docs/dissemination.md`.
+//! the local disk. The rules, D1 to D21, are in `docs/dissemination.md`.
 //!
 //! ```text
 //! submit ─► fair queue ─► seal ─► push ─► peers check, store, sync, sign ─► certificate
@@ -39,10 +39,8 @@ mod message;
 mod presence;
 mod queue;
 mod rate_cap;
-mod rations;
 mod short_cut;
 mod standing;
-mod tab;
 mod writes;
 
 pub use action::{Action, Admission};

@@ -28,9 +28,6 @@ pub(crate) struct Limits {
 }
 
 impl Limits {
-    /// Bytes are rationed over this time, in which every author has a turn or so (D22).
-    pub const RATIONED_OVER: Duration = Duration::from_secs(8);
-
     pub fn new(committee: &Committee, me: ValidatorIndex, config: Config) -> Self {
         let parameters = committee.parameters();
         Self {
@@ -78,12 +75,7 @@ impl Limits {
     pub fn own_interval(&self) -> Duration {
         let usual = self.batch_interval();
         let levelled = (usual + self.median_reach).saturating_sub(self.own_reach);
-        levelled.clamp(self.shortest_interval(), usual * 3 / 2)
-    }
-
-    /// The most remote author's [`Self::own_interval`].
-    pub fn shortest_interval(&self) -> Duration {
-        self.batch_interval() * 11 / 20
+        levelled.clamp(usual * 11 / 20, usual * 3 / 2)
     }
 
     /// A helper's time limit at this pace. While pooling, every transfer depends on a helper, and
@@ -129,12 +121,6 @@ impl Limits {
     /// A queue shorter than this is gone soon, and so is no backlog.
     pub fn spare_bytes(&self) -> u64 {
         2 * self.bytes_in(self.batch_interval().max(Duration::from_millis(50)))
-    }
-
-    /// One author's equal part of what the committee can carry at this pace in
-    /// [`Self::RATIONED_OVER`]. The caps are sized for twice the load that the full pace carries.
-    pub fn rationed_bytes(&self) -> f64 {
-        self.bytes_in(Self::RATIONED_OVER) as f64 / 2.0 / self.pace.factor()
     }
 
     /// The most batches that one author may send in a second: twice the usual.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{BatchHeader, CAP_BYTES_PER_TRANSFER, Timestamp};
+use tidewater_protocol::{BatchHeader, Timestamp};
 
 use crate::bucket::Bucket;
 use crate::limits::Limits;
@@ -13,11 +13,6 @@ const SAVINGS: Duration = Duration::from_millis(250);
 
 /// A network that heals delivers this much of an author's time at once.
 const BUNCHING: Duration = Duration::from_secs(4);
-
-/// A batch's size, with small transfers counted as the cap counts them.
-pub(crate) fn counted_bytes(header: &BatchHeader) -> u64 {
-    (u64::from(header.transfer_count) * CAP_BYTES_PER_TRANSFER).max(header.size_bytes.into())
-}
 
 /// A transfer or a batch costs its checks however small it is, so each has a cap of its own.
 #[derive(Clone)]

@@ -109,10 +109,6 @@ impl Timing {
         Pace::stretched_by(self.own_pace.factor().min(median_pace.factor()))
     }
 
-    pub fn batch_pace(&self) -> Pace {
-        self.median_pace.filter(|median| median.is_thrifty()).unwrap_or_else(|| self.pace())
-    }
-
     /// Whether CPU is short, and two more hops are little beside the wait for a block (L8).
     pub fn is_entrusting_worthwhile(&self) -> bool {
         self.may_others_entrust()
@@ -240,15 +236,6 @@ mod tests {
     use tidewater_testkit::{START, TestNetwork};
 
     use super::*;
-
-    #[test]
-    fn d22_one_fast_machine_keeps_a_thrifty_committees_pace_for_its_batches() {
-        let mut timing = Timing::new(Config::default(), &TestNetwork::new(100).committee);
-        for (median, kept) in [(3.0, 1.0), (8.0, 8.0)] {
-            timing.set_median_pace(Some(Pace::stretched_by(median)));
-            assert_eq!(timing.batch_pace(), Pace::stretched_by(kept));
-        }
-    }
 
     #[test]
     fn one_slow_machine_does_not_slow_the_pace() {

@@ -154,8 +154,8 @@ impl HandOff {
         self.parcels.insert(number, watched);
     }
 
-    /// Notes which of our transfers a batch holds, and says whether there are any.
-    pub fn saw(&mut self, digest: BatchDigest, mut ids: Vec<TransferId>) -> bool {
+    /// Notes which of our transfers a batch holds.
+    pub fn saw(&mut self, digest: BatchDigest, mut ids: Vec<TransferId>) {
         ids.retain(|id| {
             let Some(&(number, place)) = self.places.get(id) else { return false };
             let parcel = self.parcels.get_mut(&number).expect("a placed transfer has a parcel");
@@ -166,11 +166,9 @@ impl HandOff {
             }
             true
         });
-        let holds_any = !ids.is_empty();
-        if holds_any {
+        if !ids.is_empty() {
             self.sightings.insert(digest, ids);
         }
-        holds_any
     }
 
     pub fn batch_executed(&mut self, now: Timestamp, digest: &BatchDigest) {

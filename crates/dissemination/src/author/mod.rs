@@ -4,7 +4,6 @@
 mod allowance;
 mod appetites;
 mod checkers;
-mod forwarders;
 mod hand_off;
 mod own_batches;
 mod parcel_checks;
@@ -24,7 +23,6 @@ use tidewater_protocol::{
 use self::allowance::Allowance;
 use self::appetites::Appetites;
 use self::checkers::Checkers;
-use self::forwarders::Forwarders;
 use self::hand_off::HandOff;
 pub(crate) use self::own_batches::OwnBatches;
 use self::parcel_checks::ParcelChecks;
@@ -34,7 +32,6 @@ use self::stall::Stall;
 use self::window::Window;
 use crate::action::Step;
 use crate::limits::Limits;
-use crate::presence::Presence;
 use crate::queue::{FairQueue, Pending};
 use crate::rate_cap::RateCap;
 use crate::{Admission, ClientId, Usage};
@@ -68,7 +65,6 @@ pub(crate) struct Author {
     quorum_window: Window,
     rate: RateCap,
     spare: Spare,
-    forwarders: Forwarders,
     started_at: Timestamp,
     sealed_at: Timestamp,
     /// The date of the batch before the last.
@@ -94,7 +90,6 @@ impl Author {
             quorum_window: Window::default(),
             rate: RateCap::for_sealing(now, limits),
             spare: Spare::new(limits),
-            forwarders: Forwarders::new(limits.size),
             pooling: Pooling::default(),
             started_at: now,
             sealed_at: Timestamp(0),
@@ -161,15 +156,13 @@ impl Author {
     pub fn reserve_for_parcel(
         &mut self,
         step: &Step,
-        presence: &Presence,
         from: ValidatorIndex,
         size_bytes: u64,
     ) -> bool {
         let limits = &step.limits;
         let has_room = self.spare.is_left(step.now)
             && self.queued_bytes() < limits.spare_bytes().min(self.room_bytes_for(limits, true))
-            && self.parcel_checks.has_room(limits, from, size_bytes)
-            && self.forwarders.admit(step, from, size_bytes, self.is_our_turn(step, presence));
+            && self.parcel_checks.has_room(limits, from, size_bytes);
         if has_room {
             self.parcel_checks.started(from, size_bytes);
         }
@@ -190,15 +183,6 @@ impl Author {
             self.handed_in.push(now, from, pending, size_bytes);
             self.pooling.gather(now);
         }
-    }
-
-    /// Takes back a parcel that `helper` declines.
-    pub fn parcel_declined(&mut self, now: Timestamp, helper: ValidatorIndex, number: u64) {
-        let transfers = self.hand_off.declined(now, helper, number);
-        if !transfers.is_empty() {
-            self.pooling.declined();
-        }
-        self.retry(now, transfers);
     }
 
     /// Queues again transfers that we had accepted, if they are still in time.

@@ -25,8 +25,6 @@ const LEAST_AUTHORS_SPARED: usize = 3;
 const MOST_TURNS_GATHERING: u32 = 8;
 /// A parcel is checked ahead of the bulk only up to this many equal shares of a turn.
 const MOST_URGENT_SHARES: u64 = 4;
-/// After so many declined parcels in a row, the next batch is our own.
-const MOST_DECLINED: u32 = 12;
 /// 2^64 divided by the golden ratio, whose multiples are evenly spread.
 const SCATTER: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -44,13 +42,8 @@ pub(super) fn turn(limits: &Limits, bytes_per_s: f64) -> Option<Duration> {
 }
 
 /// A queue of this size is worth a batch of its own.
-pub(super) fn worthwhile_bytes(limits: &Limits) -> u64 {
+fn worthwhile_bytes(limits: &Limits) -> u64 {
     pooled_bytes(limits) / LEAST_AUTHORS_SPARED as u64
-}
-
-/// The most that a validator hands to the author of a turn.
-pub(super) fn largest_parcel_bytes(limits: &Limits) -> u64 {
-    (MOST_TIMES_THE_MEAN * pooled_bytes(limits)).div_ceil(limits.size as u64)
 }
 
 /// The most that a turn should bring together, which leaves room for a busier one.
@@ -69,8 +62,6 @@ pub(crate) struct Pooling {
     /// What our clients have offered in the last batch interval. A sudden load shows here
     /// at once, and in the committee's rate only after seconds.
     pub offered: Window,
-    /// How many parcels were declined since one was last taken.
-    declined_in_a_row: u32,
     /// When each peer last had a parcel checked ahead of the bulk.
     hurried_at: BTreeMap<ValidatorIndex, Timestamp>,
 }
@@ -103,17 +94,6 @@ impl Pooling {
             *hurried_at = step.now;
         }
         may_hurry
-    }
-
-    pub fn declined(&mut self) {
-        self.declined_in_a_row += 1;
-        if self.declined_in_a_row >= MOST_DECLINED {
-            (self.is_let_down, self.declined_in_a_row) = (true, 0);
-        }
-    }
-
-    pub fn taken(&mut self) {
-        self.declined_in_a_row = 0;
     }
 
     pub fn gather(&mut self, now: Timestamp) {
@@ -156,8 +136,11 @@ impl Author {
         if room_bytes == 0 || self.seal_at(&limits) <= step.now {
             return;
         }
-        match self.author_at(step, presence, ended_at) {
-            helper if helper != limits.me => {
+        let is_fit = |&author: &ValidatorIndex| {
+            author == limits.me || self.hand_off.can_help(step, presence, author)
+        };
+        match authors_at(ended_at, limits.size).find(is_fit) {
+            Some(helper) if helper != limits.me => {
                 self.send_parcel(step, helper, room_bytes);
                 if self.handed_in.is_empty() {
                     self.pooling.stop_gathering();
@@ -167,29 +150,14 @@ impl Author {
         }
     }
 
-    /// Whose turn ended at `time`, as far as we can tell.
-    fn author_at(&self, step: &Step, presence: &Presence, time: Timestamp) -> ValidatorIndex {
-        let me = step.limits.me;
-        let is_fit = |&author: &_| author == me || self.hand_off.can_help(step, presence, author);
-        authors_at(time, step.limits.size).find(is_fit).unwrap_or(me)
-    }
-
-    /// Whether a turn of ours is about to end, or ended so lately that its parcels may still come.
-    pub(super) fn is_our_turn(&self, step: &Step, presence: &Presence) -> bool {
-        let (limits, Some(turn)) = (&step.limits, step.limits.turn) else { return false };
-        let earliest = step.now - limits.batch_interval() - limits.own_reach;
-        let turn_us = turn.as_micros() as u64;
-        (earliest.0 / turn_us..=step.now.0 / turn_us + 1)
-            .any(|count| self.author_at(step, presence, Timestamp(count * turn_us)) == limits.me)
-    }
-
     /// What a window like D4's has room for. A backlog leaves over several turns, since everyone
     /// else's would reach the same author with it.
     fn pooled_parcel_bytes(&self, limits: &Limits) -> u64 {
         let window = &self.hand_off.window;
         let size_bytes = window.size_bytes(MOST_TIMES_THE_MEAN * limits.initial_window_bytes());
         let size_bytes = size_bytes.min(limits.window_bytes);
-        size_bytes.saturating_sub(window.in_flight_bytes()).min(largest_parcel_bytes(limits))
+        let most_bytes = (MOST_TIMES_THE_MEAN * pooled_bytes(limits)).div_ceil(limits.size as u64);
+        size_bytes.saturating_sub(window.in_flight_bytes()).min(most_bytes)
     }
 }
 

@@ -5,17 +5,12 @@ use std::time::Duration;
 use tidewater_protocol::{Batch, Committee, Timestamp, ValidatorIndex};
 
 use super::Author;
-use super::pooling::worthwhile_bytes;
 use crate::action::Step;
 use crate::limits::Limits;
 use crate::presence::Presence;
 
 /// What is handed off (D16) goes in parcels of this part of a batch.
 pub(super) const PARCELS_PER_BATCH: u64 = 16;
-
-pub(super) fn whole_parcel_bytes(limits: &Limits) -> u64 {
-    (limits.batch_bytes(limits.batch_interval()) / PARCELS_PER_BATCH).max(1)
-}
 
 impl Author {
     pub fn next_wake(&self, limits: &Limits) -> Timestamp {
@@ -150,21 +145,11 @@ impl Author {
     /// Sends whole parcels at any time, and a last small one when a batch is due.
     fn hand_off_excess(&mut self, step: &mut Step, presence: &Presence, is_due: bool) {
         let limits = step.limits;
-        let mut parcel_bytes = whole_parcel_bytes(&limits);
-        if limits.turn.is_some() {
-            // Each costs the committee a batch, so they grow as far as our queue lets them fill.
-            let filled_bytes = (self.usual_queue_bytes(&limits) / 2).min(worthwhile_bytes(&limits));
-            parcel_bytes = parcel_bytes.max(filled_bytes);
-        }
+        let parcel_bytes = (limits.batch_bytes(limits.batch_interval()) / PARCELS_PER_BATCH).max(1);
         let least_bytes = if is_due { 1 } else { parcel_bytes };
         while self.excess_bytes(step) >= least_bytes && self.hand_off.has_room(&limits) {
             let Some(helper) = self.hand_off.next_helper(step, presence) else { return };
-            let size_bytes = self.excess_bytes(step).min(parcel_bytes);
-            self.send_parcel(step, helper, size_bytes);
-            // Sending it has spent a little allowance, which is not worth a helper's batch (D23).
-            if limits.turn.is_some() && size_bytes < parcel_bytes {
-                return;
-            }
+            self.send_parcel(step, helper, self.excess_bytes(step).min(parcel_bytes));
         }
     }
 

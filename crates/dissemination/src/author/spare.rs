@@ -5,11 +5,10 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{BatchHeader, Timestamp};
+use tidewater_protocol::{BatchHeader, CAP_BYTES_PER_TRANSFER, Timestamp};
 
 use crate::bucket::Bucket;
 use crate::limits::Limits;
-use crate::rate_cap::counted_bytes;
 
 /// What we have authored counts for about this long, whether it was little or much.
 const MEMORY: Duration = Duration::from_millis(500);
@@ -28,7 +27,8 @@ impl Spare {
 
     pub fn spend(&mut self, now: Timestamp, header: &BatchHeader) {
         if self.0.opens_at() <= now + MEMORY {
-            self.0.spend(now, counted_bytes(header));
+            let by_count = u64::from(header.transfer_count) * CAP_BYTES_PER_TRANSFER;
+            self.0.spend(now, by_count.max(header.size_bytes.into()));
         }
     }
 }

@@ -90,9 +90,7 @@ impl Dissemination {
 
     pub(super) fn on_listed(&mut self, now: Timestamp, digest: BatchDigest, ids: Vec<TransferId>) {
         let Some(holding) = self.holdings.get(&digest) else { return };
-        if self.author.hand_off.saw(digest, ids) {
-            self.author.pooling.taken();
-        }
+        self.author.hand_off.saw(digest, ids);
         if holding.stage() == Stage::Executed {
             self.author.hand_off.batch_executed(now, &digest);
         }

@@ -23,7 +23,6 @@ use crate::intake::Intake;
 use crate::job::{Finding, Work};
 use crate::limits::Limits;
 use crate::presence::Presence;
-use crate::rations::Rations;
 use crate::short_cut::{EarlyShares, ShortCut};
 use crate::writes::Writes;
 use crate::{Action, Admission, ClientId, Config, Message, Outcome, Parcel};
@@ -68,7 +67,6 @@ pub struct Dissemination {
     holdings: Holdings,
     intake: Intake,
     hogs: Hogs,
-    rations: Rations,
     writes: Writes,
     collector: Collector,
     short_cut: ShortCut,
@@ -112,7 +110,6 @@ impl Dissemination {
             holdings,
             intake: Intake::new(&limits),
             hogs: Hogs::new(limits.size, committee.max_faulty()),
-            rations: Rations::new(limits.size),
             writes: Writes::new(limits.config.unsynced_bytes),
             collector: Collector::default(),
             short_cut: ShortCut::default(),
@@ -159,14 +156,17 @@ impl Dissemination {
             Message::Fetch(headers) => this.server.on_fetch(step, &this.holdings, from, &headers),
             Message::Served { batches, lacking } => this.on_reply(step, from, batches, &lacking),
             Message::HandOff(parcel) => this.on_parcel(step, from, parcel),
-            Message::Decline(number) => this.author.parcel_declined(now, from, number),
+            Message::Decline(number) => {
+                let transfers = this.author.hand_off.declined(now, from, number);
+                this.author.retry(now, transfers);
+            }
         });
     }
 
     /// Notes a sign of life from a peer, which may have no batch to send or sign for a while.
     pub fn on_heard(&mut self, now: Timestamp, peer: ValidatorIndex) {
-        // A known liar is no use as a helper, and little as a source. Nor is one beyond its ration.
-        if !self.intake.is_shunned(now, peer) && !self.rations.was_exceeded(now, peer) {
+        // A known liar is no use as a helper, and little as a source.
+        if !self.intake.is_shunned(now, peer) {
             self.presence.heard(now, peer);
         }
     }
@@ -261,16 +261,12 @@ impl Dissemination {
         let is_welcome = (1..=self.limits.max_batch_bytes).contains(&size_bytes)
             && self.writes.has_room()
             && !self.intake.is_shunned(step.now, from)
-            && !self.rations.is_exceeded(step.now, from)
-            && self.author.reserve_for_parcel(step, &self.presence, from, size_bytes);
+            && self.author.reserve_for_parcel(step, from, size_bytes);
         if is_welcome {
             let is_urgent = self.author.pooling.may_hurry(step, from, size_bytes);
             step.run(Work::CheckParcel { from, parcel, is_urgent });
         } else {
             step.send(from, Message::Decline(parcel.number));
-            if let Some(time) = self.rations.declined(step, from, size_bytes) {
-                self.hold_off(step, from, time);
-            }
         }
     }
 

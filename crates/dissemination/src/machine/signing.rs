@@ -83,12 +83,10 @@ impl Dissemination {
             return;
         }
         self.fetcher.pushed(step.now, from, header.not_before);
-        let is_in_ration = !self.rations.is_exceeded(step.now, from);
         self.restrain(step, &header);
         if self.holdings.get(&digest).is_some() {
             self.take_if_wanted(step, batch);
-        } else if is_in_ration
-            && self.is_acceptable(step.now, &header)
+        } else if self.is_acceptable(step.now, &header)
             && self.intake.has_room(step, &header, self.holdings.usage(from))
         {
             let live_validators = self.presence.live_validators(step.now);
@@ -103,7 +101,7 @@ impl Dissemination {
         }
     }
 
-    /// Has the links stop reading a flooder (D19), and slow a hog down (D20, D22).
+    /// Has the links stop reading a flooder (D19), and slow a hog down (D20).
     fn restrain(&mut self, step: &mut Step, header: &BatchHeader) {
         self.stop_flood(step, header);
         // One date far ahead would make all the author's next batches look out of order.
@@ -113,15 +111,6 @@ impl Dissemination {
         if let Some(time) = self.hogs.pause_after(step, header) {
             self.mute(step, header.author, time);
         }
-        if let Some(time) = self.rations.pushed(step, header) {
-            self.hold_off(step, header.author, time);
-        }
-    }
-
-    /// Stops reading a peer that is beyond its ration, and giving it parcels (D22).
-    pub(super) fn hold_off(&mut self, step: &mut Step, peer: ValidatorIndex, time: Duration) {
-        self.presence.forget(peer);
-        self.mute(step, peer, time);
     }
 
     fn stop_flood(&mut self, step: &mut Step, header: &BatchHeader) {
@@ -153,8 +142,7 @@ impl Dissemination {
             if self.holdings.get(&digest).is_some() {
                 self.start_signing(step, &digest);
                 held.push(digest);
-            } else if !self.rations.is_exceeded(step.now, from)
-                && self.is_acceptable(step.now, header)
+            } else if self.is_acceptable(step.now, header)
                 && self.intake.has_room(step, header, used)
             {
                 used.add(header);

@@ -8,4 +8,3 @@ mod fetching;
 mod hand_off;
 mod pooling;
 mod quotas;
-mod rations;

@@ -10,7 +10,7 @@ use crate::cluster::{Cluster, ms};
 
 const SIZE: u16 = 31;
 
-pub fn cluster_at(pace: impl Fn(u16) -> f64) -> Cluster {
+fn cluster_at(pace: impl Fn(u16) -> f64) -> Cluster {
     let mut cluster = Cluster::new(SIZE.into());
     for at in 0..SIZE {
         cluster.input(at, |machine, _, _| machine.set_pace(Pace::stretched_by(pace(at))));
@@ -19,7 +19,7 @@ pub fn cluster_at(pace: impl Fn(u16) -> f64) -> Cluster {
 }
 
 /// Gives every validator `count` transfers in each 50 ms, and waits until they could be executed.
-pub fn offer_load(cluster: &mut Cluster, count: usize, seconds: u64) -> BTreeSet<TransferId> {
+fn offer_load(cluster: &mut Cluster, count: usize, seconds: u64) -> BTreeSet<TransferId> {
     let mut accepted = BTreeSet::new();
     for tick in 0..seconds * 20 {
         if tick % 20 == 0 {
@@ -194,16 +194,14 @@ fn d19_a_muted_flooder_that_reconnects_is_given_no_parcel() {
 
 #[test]
 fn d21_parcels_out_of_turn_buy_at_most_two_batches_in_an_interval() {
-    // Large ones under a wide cap, or D23 would decline them.
-    let mut cluster = Cluster::with(SIZE.into(), |limits| limits.author_rate_bytes_per_s *= 4);
-    cluster.input(0, |machine, _, _| machine.set_pace(Pace::SLOWEST));
+    let mut cluster = cluster_at(|_| 16.0);
     for number in 0..20 {
-        let transfers = cluster.transfers(33, 4_000);
+        let transfers = cluster.transfers(1, 500);
         cluster.deliver(1, 0, Message::HandOff(Parcel { number, transfers }));
         cluster.run(ms(150));
     }
     cluster.run(ms(1_000));
-    assert_eq!(cluster.nodes[1].log.len(), 20 * 33);
+    assert_eq!(cluster.nodes[1].log.len(), 20);
     assert!(cluster.batches_by(0).len() <= 2 * 3_000 / 496 + 2);
 }
 
@@ -221,6 +219,6 @@ fn d21_a_liars_parcels_do_not_queue_ahead_of_votes() {
     hand(3, 0, &small);
     cluster.wait(ms(1));
     let jobs = cluster.waiting_jobs.as_ref().unwrap();
-    assert_eq!(jobs.len(), 4, "D23 declines all but two of the liar's");
+    assert_eq!(jobs.len(), 1_002);
     assert_eq!(jobs.iter().filter(|(_, job)| job.origin().is_none()).count(), 2);
 }

@@ -166,12 +166,6 @@ impl Ordering {
         self.timing.pace()
     }
 
-    /// The pace for batches. Where most validators are very short of CPU they ration batches by
-    /// their own pace, so one that has CPU to spare must keep to it too.
-    pub fn batch_pace(&self) -> Pace {
-        self.timing.batch_pace()
-    }
-
     /// Who will propose the next block, as far as this validator can tell.
     pub fn next_proposer(&self) -> Option<ValidatorIndex> {
         self.collector
