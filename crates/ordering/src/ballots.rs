@@ -10,6 +10,9 @@ use tidewater_protocol::{
 /// The most votes held for one voter. A liar that votes far ahead fills only its own share.
 const MAX_PER_VOTER: u16 = 256;
 
+/// More blocks than a winner can have proposed before its QC has reached everyone.
+const MOST_IN_AN_ELECTION: usize = 32;
+
 /// A vote of either kind.
 pub(crate) trait Ballot: Statement + Copy + Eq {
     fn block(&self) -> BlockRef;
@@ -44,13 +47,6 @@ impl<S> Default for Contest<S> {
     fn default() -> Self {
         Self { counts: Vec::new(), is_decided: false }
     }
-}
-
-pub(crate) struct Turnout {
-    /// How many have voted for the block with the most votes.
-    pub best_support: usize,
-    /// How many have voted, and not for that one.
-    pub dissenters: usize,
 }
 
 #[derive(Debug)]
@@ -116,16 +112,15 @@ impl<S: Ballot> Ballots<S> {
         self.contests.get(&rank).is_some_and(|it| !it.is_decided && it.counts.len() > 1)
     }
 
-    /// How the votes of a round have fallen, whatever the heights of their blocks.
-    pub fn turnout(&self, round: Round) -> Turnout {
+    /// Whether all who have voted in this round have voted for its lowest block.
+    /// Candidates differ in height, so their votes may be in different contests.
+    pub fn is_unanimous(&self, round: Round) -> bool {
         let contests = self.contests.range(Rank { round, height: Height(0) }..);
         let contests = contests.take_while(|(rank, _)| rank.round == round);
-        let (mut voters, mut best_support) = (SignerSet::default(), 0);
-        for count in contests.flat_map(|(_, contest)| &contest.counts) {
-            voters.extend(count.tally.signers().iter());
-            best_support = best_support.max(count.tally.signers().len());
-        }
-        Turnout { best_support, dissenters: voters.len() - best_support }
+        let mut counts = contests.flat_map(|(_, contest)| &contest.counts);
+        let Some(voters) = counts.next().map(|lowest| lowest.tally.signers()) else { return true };
+        let agrees = |count: &Count<S>| count.tally.signers().iter().all(|it| voters.contains(it));
+        counts.by_ref().take(MOST_IN_AN_ELECTION).all(agrees) && counts.next().is_none()
     }
 
     pub fn finish_check(&mut self, statement: &S) {

@@ -96,9 +96,11 @@ impl Timing {
         self.median_pace.is_some_and(|median_pace| median_pace < pace)
     }
 
-    /// Takes what the last round of pings has shown of the others.
     pub fn set_spare_voters(&mut self, has_spare_voters: bool) {
         self.has_spare_voters = has_spare_voters;
+    }
+
+    pub fn on_ping_sent(&mut self) {
         self.unrest = self.unrest.saturating_sub(1);
     }
 
@@ -266,7 +268,7 @@ mod tests {
         assert_eq!(timing.patience_with_voters(), usual);
         timing.on_leader_deposed();
         assert_eq!(timing.patience_with_voters(), longer);
-        (0..UNREST_PINGS).for_each(|_| timing.set_spare_voters(true));
+        (0..UNREST_PINGS).for_each(|_| timing.on_ping_sent());
         assert_eq!(timing.patience_with_voters(), usual);
     }
 

@@ -150,16 +150,16 @@ impl Ordering {
     }
 
     /// Whether this is a recovery round, and none of its blocks is proven final yet.
-    fn is_electing(&self) -> bool {
+    pub(super) fn is_electing(&self) -> bool {
         self.turn.recovery.is_some()
             && self.safety.standing().committed_rank().round < self.turn.round
     }
 
-    /// Whether the election lacks nothing but time. Liars gain none by this: if the honest all vote
-    /// alike and none gives up they need nobody else, and otherwise everyone hears of it.
+    /// Whether the election lacks nothing but time. If the honest all vote alike and none gives up,
+    /// they need nobody else, and otherwise everyone hears of it. Any liar can make this false.
     fn is_election_unanimous(&self) -> bool {
         !self.has_anyone_given_up()
-            && (self.turn.leader.is_some() || self.votes.turnout(self.turn.round).dissenters == 0)
+            && (self.turn.leader.is_some() || self.votes.is_unanimous(self.turn.round))
     }
 
     /// The certificate that the leader has had for longest, and since when.

@@ -54,6 +54,7 @@ impl Ordering {
     pub(super) fn ping(&mut self) {
         if self.is_due(self.greeting.ping_at) {
             self.measure_reach();
+            self.timing.on_ping_sent();
             self.greeting.strain = self.greeting.least_strain.take().unwrap_or_default();
             self.send(Recipients::All, Message::Ping(self.now));
             self.greeting.ping_at = self.wake_after(self.ping_interval());

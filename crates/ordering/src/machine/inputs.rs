@@ -100,6 +100,7 @@ impl Ordering {
 
     fn dispatch(&mut self, from: ValidatorIndex, message: Message) {
         match message {
+            Message::Vote(vote) if self.is_electing() => self.on_vote(from, vote),
             // These are most of the traffic, and lead to nothing until a job has checked them.
             Message::Vote(vote) => return self.on_vote(from, vote),
             Message::CommitVote(vote) => return self.on_commit_vote(from, vote),

@@ -14,7 +14,7 @@ use crate::{Action, Message, Proposal};
 /// How far a leader may run ahead of its votes.
 pub(super) const MAX_UNCERTIFIED: u64 = 16;
 /// How far it may run ahead of its commits.
-const MAX_UNPROVEN: u64 = 2 * MAX_UNCERTIFIED;
+pub(super) const MAX_UNPROVEN: u64 = 2 * MAX_UNCERTIFIED;
 /// Closing a round stalls the pipeline, so it is done at most once in this many block intervals,
 /// or in the shortest tenure: whoever has just started must not wait long at a slow pace.
 const MIN_ROUND_BLOCKS: u32 = 20;

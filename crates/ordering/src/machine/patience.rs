@@ -20,11 +20,16 @@ impl Ordering {
 
     /// `passed_at` is when the leader got its oldest waiting certificate.
     pub(super) fn patience_with_leader(&mut self, passed_at: Option<Timestamp>) -> Duration {
+        // The outage that deposed a leader may show only between two pings.
+        if self.turn.recovery.is_some() {
+            self.timing.set_spare_voters(self.survey.has_spare_voters(self.now));
+        }
         let (usual, longer) = (self.timing.patience(), self.timing.patience_with_voters());
         if usual > self.timing.patience_with_the_gone() && self.is_leader_gone() {
             return self.timing.patience_with_the_gone();
         }
-        if longer == usual || !self.is_late_with_excuse(passed_at, usual) {
+        // An election has limits of its own, and the winner may need the stall's one stint.
+        if longer == usual || self.is_electing() || !self.is_late_with_excuse(passed_at, usual) {
             return usual;
         }
         let borne_until = self.overtime.claim(self.now, longer - usual, self.is_vote_split());

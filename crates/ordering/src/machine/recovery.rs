@@ -70,9 +70,11 @@ impl Ordering {
         }
     }
 
-    /// A slow validator has a long window, and a bare quorum would be waiting for it to end.
+    /// Whether most have voted for our best candidate already. A slow validator has a long
+    /// window, and a bare quorum would be waiting for it to end.
     fn have_most_voted(&self) -> bool {
-        2 * self.votes.turnout(self.turn.round).best_support > self.committee.size()
+        let best = self.turn.recovery.as_ref().and_then(|it| it.lottery.ranked().next());
+        best.is_some_and(|it| 2 * self.votes.support(&it.block.vote()) > self.committee.size())
     }
 
     fn have_all_entered(&self) -> bool {

@@ -9,8 +9,13 @@ use std::sync::Arc;
 use tidewater_protocol::{Block, Timestamp, Vote};
 
 use super::Ordering;
+use super::leading::MAX_UNPROVEN;
 use crate::chain::{BatchKey, parent_of};
 use crate::{Action, VotingRecord};
+
+/// We vote no further ahead of our commits than this. A lying leader could otherwise have us cast
+/// more votes than our peers keep, and our vote in the recovery would be dropped.
+const MAX_VOTED_AHEAD: u64 = MAX_UNPROVEN * 3 / 2;
 
 impl Ordering {
     pub(super) fn vote(&mut self) {
@@ -42,7 +47,9 @@ impl Ordering {
             self.want(parent_of(&block), Some(block.header().proposer));
             return None;
         }
-        if !slot.is_sound() || !block.is_child_of(&tip.block) {
+        let is_far_ahead =
+            height > self.safety.standing().committed_rank().height + MAX_VOTED_AHEAD;
+        if is_far_ahead || !slot.is_sound() || !block.is_child_of(&tip.block) {
             return None;
         }
         if !self.is_valid_child(&block, &tip) {

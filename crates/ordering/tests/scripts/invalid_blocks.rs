@@ -61,6 +61,30 @@ fn a_valid_block_gets_every_vote() {
 }
 
 #[test]
+fn l2_a_leader_cannot_draw_votes_without_end_while_nothing_commits() {
+    let mut network = Network::local(4);
+    network.run(ms(2_000));
+    let leader = network.leader();
+    network.order_within(ms(100), leader);
+    network.run(ms(50));
+    network.crash(leader);
+    network.meddle(|letter| letter.is_lost = matches!(letter.message, Message::CommitVote(_)));
+    let (follower, mut parent) = (network.running()[0], network.log.last().unwrap().clone());
+    let records_before = network.node(follower).disk.records.len();
+    for _ in 0..100 {
+        let (height, timestamp) = (parent.height().next(), network.now);
+        let header = BlockHeader { height, timestamp, parent: parent.digest(), ..*parent.header() };
+        parent = Arc::new(Block::new(header, Vec::new()));
+        let (block, standing) = (parent.clone(), network.standing(follower));
+        let proposal = Proposal { block, standing, ticket: None };
+        network.inject_everywhere(leader, Message::Proposal(proposal));
+        network.run(ms(2));
+    }
+    let records = &network.node(follower).disk.records[records_before..];
+    assert_eq!(records.iter().filter(|record| record.block.is_some()).count(), 48);
+}
+
+#[test]
 fn v1_only_the_leader_may_propose() {
     assert!(!gets_a_vote(|draft, network| {
         draft.header.proposer = ValidatorIndex(*network.running().last().unwrap());

@@ -99,10 +99,9 @@ fn l4_a_leader_that_drags_under_a_light_load_is_deposed() {
     assert_eq!(network.failed_rounds(), failed_rounds + 1);
 }
 
-/// With the slower voter, the first winner's commits are late too, and the stall's overtime is spent.
 #[test]
 fn l5_a_bare_quorum_waits_for_its_slowest_voter_while_nobody_dissents() {
-    for (slowness, more_failed_rounds) in [(ms(200), 1), (ms(400), 2)] {
+    for slowness in [ms(200), ms(400)] {
         let mut network = Network::worldwide(31);
         let slow = network.followers()[20];
         network.node_mut(slow).slowness = slowness;
@@ -111,6 +110,6 @@ fn l5_a_bare_quorum_waits_for_its_slowest_voter_while_nobody_dissents() {
         let victims = network.followers().into_iter().take(9).chain([network.leader()]);
         victims.for_each(|index| network.crash(index));
         network.order_within(ms(8_000), network.running()[0]);
-        assert!(network.failed_rounds() <= failed_rounds + more_failed_rounds);
+        assert_eq!(network.failed_rounds(), failed_rounds + 1);
     }
 }
