@@ -26,6 +26,7 @@ and [performance](../docs/performance.md) say how they stand now.
 - [How long liars can stall a recovery](stalling-recoveries.md)
 - [Leaders that hold a round open, or are gone](leaders-that-linger.md)
 - [Losing a third of the validators at once](a-third-down.md)
+- [An election must wait for its slowest voter](slowest-voter.md)
 - [A wiped validator never quite stops counting as faulty](wiped-disks.md)
 
 ## Signatures and CPU
@@ -37,7 +38,7 @@ and [performance](../docs/performance.md) say how they stand now.
 - [How often to seal a batch and propose a block](pace.md)
 - [A hundred validators on one machine, and what a batch and a block cost](fixed-costs.md)
 - [A hundred processes under faults](pooling-under-faults.md)
-- [Liars within the caps, on validators with a third of a core](rations.md)
+- [Liars within the caps, on validators with a third of a core](rations.md), a design that we removed
 - [What each transfer costs after its signature](cost-of-a-transfer.md)
 
 ## Ledger, disk and memory

@@ -89,6 +89,32 @@ in the burst were still about three quarters of what came just after it. Three t
 the signature check became faster meanwhile. The window still grows a little through a burst, and the
 kernel takes 19% of the CPU in it against 16% afterwards, probably for fresh pages as the caches fill.
 
+## The onset
+
+A later run gave 82% again, nearly all of it lost in the burst's first four seconds. We had guessed at windows that open slowly, and at fresh pages. Metrics taken each
+second showed something else: the CPUs were never idle, and 40,000 more transfers were received than were ever executed.
+
+- **Parcels were batched twice.** A forwarder looked for its transfers in a batch only once it had checked that batch, which under overload is over a second later.
+  It took 38,000 back as lost. It now looks when the batch arrives, and takes back a few thousand at most.
+- **Pooling went on for five seconds,** since the committee's rate is a mean over seconds. A validator now also goes by what its own clients offer.
+- **Refused clients came back after 50 ms,** to a queue that only moves every 256 ms, and each try cost its signatures' check. They now wait half an interval.
+- **The leader was the one validator with CPU to spare,** and made 17 blocks a second where the others asked for 8. This was the largest gain, and no part of
+  the problem: it raised capacity and goodput alike.
+
+Old and new in turn, with 16 validators on 6 vCPUs of an EPYC without IFMA:
+
+| | 5dbe6bc | 174d038 |
+|---|---|---|
+| capacity, a second | 21,223 / 18,376 / 20,481 | 28,412 / 25,687 / 28,029 |
+| goodput, a second | 21,490 / 16,976 / 14,961 | 26,125 / 28,503 / 24,998 |
+| one over the other | 101% / 92% / **73%** | 92% / 111% / **89%** |
+| normal latency after | **16** / **16** / 9 s | 8 / 8 / 8 s |
+
+What is still lost is work in progress, which grows during the burst and is paid out after it. So we then took 500 ms off what may wait for its checks (D4).
+That cut the transfers in flight from about 100,000 to 75,000. In two trials it did not move the ratio by more than the machine's noise, which is up to a quarter from one minute to the next.
+
+Review found that following the middle validator's pace could get an honest leader deposed, since liars can show each validator another middle. That alone now stretches blocks to 250 ms at most.
+
 ## A cold start
 
 The first window was 250 ms of the rate cap, less than one commit's delay at half the cap. On 100

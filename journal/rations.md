@@ -1,5 +1,7 @@
 # Liars within the caps, on validators with a third of a core
 
+**We built this (3046d29 to ff778ae) and [removed it](#why-we-removed-it).** D22 and D23 are rules of those commits.
+
 ## The problem
 
 With 100 processes on 32 vCPUs at 8,000 a second, `replay` acked 97.8% and `junk-parcels` 98.7%, and the median
@@ -32,7 +34,7 @@ One run each. Those marked * had 16 or 20 s of load and deadlines of 15 s, and t
 | and 30 s without reading for twice the due; a backlog's dates must be an interval apart (3046d29) | all three held | a review showed that it shut an honest third out after a heal, since they had kept a faster pace while cut off |
 | **no such penalty; exceeding the due forfeits the backlog** | all three held | |
 
-Every run of the three rows with the last two designs, of 280,508 transfers. The last of each is the design that stayed ([reports](../results/faults/rations/table.md)).
+Every run of the three rows with the last two designs, of 280,508 transfers. The last of each is the last design ([reports](../results/faults/rations/table.md)).
 
 | | not acked | p50, s | p99, s |
 |---|---|---|---|
@@ -56,7 +58,7 @@ can keep a slow pace under a load far beyond that. There `sim --validators 16 --
 validator send 2.4 to 3.5 times the mean, where it sent 1.5 and 3 is allowed. With `flood-within-cap` p99 went from 0.8 to 1.3 s,
 with `junk-parcels` from 0.6 to 1.0 s, and `hot-quarter` stayed at 0.7 s.
 
-## What is left
+## What it left
 
 **A flood's first seconds.** Transfers sent at its onset wait 8 to 16 s, and in the last run one client went 9.3 s without a receipt, where 10 is allowed. A paused lane's kernel buffer fills, and 3,300 of them took 8 GB.
 On this virtual machine fresh pages are dear: in one profile, taking them for sockets was 42% of all CPU. That also adds noise to every run above.
@@ -64,4 +66,14 @@ On this virtual machine fresh pages are dear: in one profile, taking them for so
 **The lab's liars overrun their rations, and so get little.** One that kept to them would get a batch an interval and 160 KB/s as an author, about
 140 KB/s from each helper, and a burst of 64 late batches after a silence. By arithmetic that is more than the honest load of these runs. We have not built it.
 
-**A committee split across a pace of 4** is [an open bug](../docs/bugs.md#open-rations-can-hold-up-honest-authors-that-keep-a-much-faster-pace).
+**A committee split across a pace of 4.** Receivers count batches by their own interval, so honest authors at a much faster pace were held up: in a script,
+291 of their 1,920 transfers were ordered in 14 s. Liars can bring that split about, if between half and three quarters of the honest ask for a slow pace.
+
+## Why we removed it
+
+It made two rows of our campaign pass, and that is what it was for. But it did so because our liars are greedy: one that kept to its rations would do
+much the same harm. For that we would have had some 400 more lines of protocol, a new way for liars to starve honest authors, and a hot spot that breaks its limit of
+three times the mean. Without it every promise holds in those rows, and a few per cent of transfers pass their deadline on validators with a twelfth of the CPU that the caps are sized for.
+
+So [the bug](../docs/bugs.md#open-liars-within-the-caps-can-saturate-validators-that-have-a-third-of-a-core) is open again. One finding is worth keeping: a single stray
+parcel, sent to everyone, has every honest helper make a batch. That multiplies a liar's cost by 67, and could be stopped without any budget.

@@ -102,10 +102,20 @@ log (`32-validators/liars-spoiled.json` and `25-hosts/50-liars.json`). Every hos
 
 ## The third round
 
-Fifty hosts could not be had again, so 5dbe6bc ran [with 32 validators](../docs/performance.md#on-16-hosts).
+Fifty hosts could not be had again, so 5dbe6bc ran [with 32 validators](../docs/performance-earlier.md#on-16-hosts).
 
 **We spoiled the liars' check a third way.** Our script gave it 100 s, and a host with two liars had to read a remote log,
 at about 23,000 entries a second. We ran it again with 220 s without doing that sum, and cut it short again. It needed about 300.
 
 **We had judged that a catch-up need not yield,** from one run in which p99 stayed at 1.9 s. This time it rose to 3.0 s for the
 ten seconds after the return. [The limit that we did not build](pooling-under-faults.md#what-is-left) is the next thing to try.
+
+## The fourth round
+
+Fifty hosts could be had at last, for [four runs](../docs/performance.md#on-50-hosts) of 46c4191. The liars' p99 fell from 25 s to 2.0 s, and the CPU from 1.93 cores to 1.70.
+
+**We prepared for the wrong failure.** The catch-up had just been taught [to yield](yielding-catch-up.md), and the power-loss run never got as far as testing
+that: its elections failed for 6 s, and the backlog hid all that followed. No smaller run had a survivor [slow enough](slowest-voter.md) to show it.
+
+**We ran blind.** To save hosts' time we made all four runs before reading any, so a host that lost 3 vCPUs or more in three of them was never replaced.
+That found the bug, and left nothing with which to measure its fix.

@@ -52,6 +52,13 @@ dead validators again. We cannot say how much of the miss is due to that.
 A margin of 100 ms instead of 150 gave 1.8 s in the third row, and took 28 s. We kept 150 because real hosts spend longer on
 checks and syncs than the simulator does. If every server is late all the time, a third that missed 15 s needs about 70 s.
 
+## What review found
+
+- The *asker* still told a backlog by its date alone, so a liar's batch that was ordered late cost 5.1 s for each silent signer, instead of 0.8. It now goes by the block too.
+- Liars who ask for fresh batches could hold a lone validator's catch-up to the floor. While a server's own batches are prompt, backlogs are now sure of half of its budget.
+
+The table is from before both. On real hosts [another bug](slowest-voter.md) hid whatever this gained.
+
 ## What we looked at and left
 
 These are from reading the code; we measured none of them.

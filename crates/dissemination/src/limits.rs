@@ -133,8 +133,7 @@ impl Limits {
         self.config.target_delay + 2 * self.batch_interval()
     }
 
-    /// The part of that delay which may be spent on the way to a certificate. If that is too little
-    /// to keep the checkers busy, the pace quickens, and with it the initial window grows.
+    /// The part of that delay which may be spent on the way to a certificate.
     pub fn target_travel(&self) -> Duration {
         self.own_reach + self.batch_interval()
     }
