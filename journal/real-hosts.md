@@ -117,5 +117,5 @@ Fifty hosts could be had at last, for [four runs](../docs/performance.md#on-50-h
 **We prepared for the wrong failure.** The catch-up had just been taught [to yield](yielding-catch-up.md), and the power-loss run never got as far as testing
 that: its elections failed for 6 s, and the backlog hid all that followed. No smaller run had a survivor [slow enough](slowest-voter.md) to show it.
 
-**We ran blind.** To save hosts' time we made all four runs before reading any, so a host that lost 3 vCPUs or more in three of them was never replaced.
+**We ran blind.** To save hosts' time we made all four runs before reading any, so a host that lost 2.5 vCPUs or more in three of them was never replaced.
 That found the bug, and left nothing with which to measure its fix.
