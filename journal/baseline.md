@@ -235,3 +235,17 @@ to 0.5 s late in the new commit's runs with liars at 100, against about 0.1 s in
 - **16 at 150,000 misses its target** of 1 s at p99 on this processor in every run of the new code, and
   in all but one of the old.
 - 100 at 16,000 and the light load are as fast as before. The light load takes half the memory.
+
+## 489cae7 against 5dbe6bc
+
+In turn, three times each, on a 32-thread EPYC without IFMA, with 20 s of load and the data in memory. All was acked, and every promise held.
+The first run of the old code lost much CPU to the machine's neighbours, and says little.
+
+| validators, rate | 5dbe6bc, p99 in ms | 489cae7 | µs a transfer, old | new |
+|---|---|---|---|---|
+| 4, 350,000 a second | 10,600 / 271 / 303 | 254 / 700 / 218 | 23.0 / 16.2 / 16.3 | 15.8 / 16.2 / 15.9 |
+| 16, 150,000 | 16,245 / 6,910 / 5,267 | 2,111 / 3,701 / 3,107 | 20.2 / 15.1 / 13.9 | 12.1 / 13.1 / 12.8 |
+| 100, 16,000 | 14,918 / 1,004 / 972 | 1,017 / 1,006 / 1,167 | 30.7 / 17.5 / 16.6 | 17.6 / 17.3 / 17.7 |
+
+With 16 the gain is probably that [blocks now keep the committee's pace](overload.md#the-onset). The old code took 2.6 to 4.2 s there on another day, so only the pairs
+can be compared. With 100, a small loss is possible.

@@ -57,7 +57,11 @@ checks and syncs than the simulator does. If every server is late all the time, 
 - The *asker* still told a backlog by its date alone, so a liar's batch that was ordered late cost 5.1 s for each silent signer, instead of 0.8. It now goes by the block too.
 - Liars who ask for fresh batches could hold a lone validator's catch-up to the floor. While a server's own batches are prompt, backlogs are now sure of half of its budget.
 
-The table is from before both. On real hosts [another bug](slowest-voter.md) hid whatever this gained.
+The table is from before both. At 489cae7 two of the five seeds with 31 validators fail, at 2.4 s. We tried undoing each of those fixes, a margin of
+110 ms, and yielding for twice as long. Seed 1 failed with all four (2.2 to 2.6 s), and the shorter margin was the best, with one failure. So neither fix is
+the cause, and we have not found what is: the situation never had more than 0.2 s to spare. We kept the constants rather than fit them to five seeds.
+
+On real hosts [another bug](slowest-voter.md) hid whatever this gained.
 
 ## What we looked at and left
 
