@@ -249,3 +249,6 @@ The first run of the old code lost much CPU to the machine's neighbours, and say
 
 With 16 the gain is probably that [blocks now keep the committee's pace](overload.md#the-onset). The old code took 2.6 to 4.2 s there on another day, so only the pairs
 can be compared. With 100, a small loss is possible.
+
+With 100 validators at 8,000 a second that all lose power, p99 was 20.9 / 8.7 / 9.1 s before and 9.5 / 10.6 / 9.4 s after, with all acked.
+The median was 9.5 / 0.7 / 0.9 s and 0.8 / 2.9 / 1.3 s, so the new code may clear a backlog a little more slowly.
