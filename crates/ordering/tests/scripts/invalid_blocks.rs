@@ -25,7 +25,8 @@ fn could_be_certified(spoil: impl FnOnce(&mut Draft, &mut Network)) -> bool {
     votes_for(spoil) + 1 >= 3
 }
 
-fn votes_for(spoil: impl FnOnce(&mut Draft, &mut Network)) -> usize {
+/// A network whose leader has been stopped, so that a test can propose in its name.
+fn with_leader_taken_over() -> (Network, u16) {
     let mut network = Network::local(4);
     // A network begins with a recovery round, which may not close at once (L6).
     network.run(ms(2_000));
@@ -33,7 +34,11 @@ fn votes_for(spoil: impl FnOnce(&mut Draft, &mut Network)) -> usize {
     network.order_within(ms(100), leader);
     network.run(ms(50));
     network.crash(leader);
+    (network, leader)
+}
 
+fn votes_for(spoil: impl FnOnce(&mut Draft, &mut Network)) -> usize {
+    let (mut network, _) = with_leader_taken_over();
     let parent = network.log.last().unwrap().clone();
     let (height, timestamp) = (parent.height().next(), network.now);
     let header = BlockHeader { height, timestamp, parent: parent.digest(), ..*parent.header() };
@@ -62,12 +67,7 @@ fn a_valid_block_gets_every_vote() {
 
 #[test]
 fn l2_a_leader_cannot_draw_votes_without_end_while_nothing_commits() {
-    let mut network = Network::local(4);
-    network.run(ms(2_000));
-    let leader = network.leader();
-    network.order_within(ms(100), leader);
-    network.run(ms(50));
-    network.crash(leader);
+    let (mut network, leader) = with_leader_taken_over();
     network.meddle(|letter| letter.is_lost = matches!(letter.message, Message::CommitVote(_)));
     let (follower, mut parent) = (network.running()[0], network.log.last().unwrap().clone());
     let records_before = network.node(follower).disk.records.len();
