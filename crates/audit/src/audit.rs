@@ -107,7 +107,7 @@ impl Audit {
             let executed = self.execute(block, &mut batches, source)?;
             let signed = results.get(&block.height()).copied().transpose();
             let signed = signed.map_err(Finding::ResultsSignature)?;
-            if signed.is_some_and(|signed| signed.statement != *executed.results()) {
+            if signed.is_some_and(|signed| signed.statement.results != *executed.results()) {
                 return Err(Finding::Results);
             }
             self.summary.add(block, &executed, signed.is_some());

@@ -8,8 +8,8 @@ use std::time::Duration;
 use tidewater_audit::{Audit, AuditError, Finding, Source, SourceError, Stretch, Summary};
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchError, Block, BlockResults, Commit, CommitVote, Height, LogEntry,
-    MerkleTree, Outcome, Position, Timestamp, Transfer, TransferError, ValidatorIndex,
+    Basis, Batch, BatchDigest, BatchError, Block, BlockResults, Commit, CommitVote, Height,
+    LogEntry, MerkleTree, Outcome, Position, Timestamp, Transfer, TransferError, ValidatorIndex,
 };
 use tidewater_storage::{Identity, Options, Store};
 use tidewater_testkit::{OPENING_BALANCE, START, TestNetwork};
@@ -98,7 +98,7 @@ fn finding_in(timestamp: Timestamp, batches: &[Batch]) -> Finding {
 fn a_sound_history_passes() {
     let history = History::new();
     let (block, results) = history.sound_second();
-    history.store.put_results(&NETWORK.certify(results)).unwrap();
+    history.store.put_results(&NETWORK.certify(results.vote(Basis::Committed))).unwrap();
     let expected = Summary {
         height: Height(2),
         block: block.digest(),
@@ -117,12 +117,15 @@ fn results_must_be_those_of_replay_and_signed_by_enough() {
     let history = History::new();
     let (block, results) = history.sound_second();
     let forged = BlockResults { root: Default::default(), ..results };
-    history.store.put_results(&NETWORK.certify(forged)).unwrap();
+    history.store.put_results(&NETWORK.certify(forged.vote(Basis::Committed))).unwrap();
     assert!(matches!(history.finding(block), Finding::Results));
 
     let history = History::new();
     let (block, results) = history.sound_second();
-    history.store.put_results(&NETWORK.signed_by(results, [ValidatorIndex(0)])).unwrap();
+    history
+        .store
+        .put_results(&NETWORK.signed_by(results.vote(Basis::Committed), [ValidatorIndex(0)]))
+        .unwrap();
     assert!(matches!(history.finding(block), Finding::ResultsSignature(_)));
 }
 

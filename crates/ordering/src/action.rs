@@ -26,6 +26,8 @@ pub enum Action {
     Persist(VotingRecord),
     /// The leader proposed this block, and this validator has found no fault in its certificates.
     Seen(Arc<Block>),
+    /// This validator has found the block valid, and votes for it.
+    Voted(Arc<Block>),
     /// These certificates are sound and have been proposed: their batches may be fetched.
     Named(Vec<Certificate>),
     /// These blocks are final. They follow on from the last commit, adopted ones included.

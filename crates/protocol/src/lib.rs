@@ -42,7 +42,8 @@ pub use numbers::{Epoch, Height, Position, Round, ValidatorIndex};
 pub use opening_balances::{OpeningBalance, OpeningBalances, OpeningBalancesError};
 pub use parameters::{CAP_BYTES_PER_TRANSFER, Parameters};
 pub use receipt::{
-    BlockResults, CertifiedResults, Inclusion, LogEntry, Outcome, Receipt, ReceiptError, Rejection,
+    Basis, BlockResults, CertifiedResults, Inclusion, LogEntry, Outcome, Receipt, ReceiptError,
+    Rejection, ResultsVote,
 };
 pub use routing::{Lane, Recipients};
 pub use signing::{

@@ -1,5 +1,7 @@
 //! What became of a transfer, and the proof of it.
 
+use std::ops::Deref;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -99,7 +101,7 @@ impl LogEntry {
     }
 }
 
-/// "I committed this block and executed it, and this is what came of it."
+/// What came of executing a block after all of its ancestors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct BlockResults {
@@ -117,20 +119,63 @@ pub struct BlockResults {
     pub root: Digest,
 }
 
-impl Statement for BlockResults {
-    const KIND: Kind = Kind::Results;
-    const THRESHOLD: Threshold = Threshold::OneHonest;
-}
-
 impl BlockResults {
     /// The length of the log after the block.
     pub fn next_position(&self) -> Position {
         self.first_position + u64::from(self.entry_count)
     }
+
+    /// The statement that a validator signs about them.
+    pub fn vote(self, basis: Basis) -> ResultsVote {
+        ResultsVote { results: self, basis }
+    }
 }
 
-/// A block's results, signed by f+1 validators.
-pub type CertifiedResults = Certified<BlockResults>;
+/// What a validator knows about a block when it signs the block's results.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Basis {
+    /// "The block is final." One honest signer proves that, so f+1 signers are enough.
+    Committed,
+    /// "I have voted to commit the block, or it is final." It takes a quorum of these to prove that
+    /// the block is final, but they can be signed one message delay sooner.
+    CommitVoted,
+}
+
+/// "Executing this block gives these results."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ResultsVote {
+    /// The block and its results.
+    #[serde(flatten)]
+    pub results: BlockResults,
+    /// What the signer knows about the block.
+    pub basis: Basis,
+}
+
+impl Statement for ResultsVote {
+    const KIND: Kind = Kind::Results;
+
+    fn threshold(&self) -> Threshold {
+        match self.basis {
+            Basis::Committed => Threshold::OneHonest,
+            Basis::CommitVoted => Threshold::Quorum,
+        }
+    }
+}
+
+/// Once a vote is certified, its basis no longer matters, and most code reads only the results.
+impl Deref for ResultsVote {
+    type Target = BlockResults;
+
+    fn deref(&self) -> &BlockResults {
+        &self.results
+    }
+}
+
+/// Proof that a block is final and has these results.
+pub type CertifiedResults = Certified<ResultsVote>;
 
 /// The part of a receipt that differs between the transfers of one block.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -175,7 +220,7 @@ pub enum ReceiptError {
     /// The path does not lead from the entry to the signed root.
     #[error("the entry is not among the signed results")]
     NotIncluded,
-    /// The results are not signed by f+1 validators of this network.
+    /// The results are not signed by enough validators of this network.
     #[error(transparent)]
     Signature(#[from] SignatureError),
 }

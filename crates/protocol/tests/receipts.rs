@@ -1,8 +1,8 @@
 //! A receipt proves its own entry, and nothing else.
 
 use tidewater_protocol::{
-    BlockDigest, BlockResults, Height, Inclusion, LogEntry, MerkleTree, Outcome, Position, Receipt,
-    ReceiptError, Rejection, ValidatorIndex,
+    Basis, BlockDigest, BlockResults, Height, Inclusion, LogEntry, MerkleTree, Outcome, Position,
+    Receipt, ReceiptError, Rejection, ValidatorIndex,
 };
 use tidewater_testkit::{START, TestNetwork};
 
@@ -14,14 +14,15 @@ fn receipts(network: &TestNetwork, count: u32) -> Vec<Receipt> {
     };
     let entries: Vec<_> = (0..u64::from(count)).map(entry).collect();
     let tree = MerkleTree::new(entries.iter().map(LogEntry::leaf).collect());
-    let results = network.certify(BlockResults {
+    let results = BlockResults {
         height: Height(7),
         block: BlockDigest([1; 32]),
         timestamp: START,
         first_position: Position(40),
         entry_count: count,
         root: tree.root(),
-    });
+    };
+    let results = network.certify(results.vote(Basis::Committed));
     let receipt = |(leaf, entry)| Receipt {
         inclusion: Inclusion { entry, path: tree.path(leaf) },
         results: (*results).clone(),
@@ -48,7 +49,7 @@ fn no_part_of_a_receipt_can_be_changed() {
         |receipt| receipt.inclusion.entry.position = Position(43),
         |receipt| receipt.inclusion.path.left_sides ^= 1,
         |receipt| receipt.inclusion.path.siblings.resize(70, Default::default()),
-        |receipt| receipt.results.statement.height = Height(8),
+        |receipt| receipt.results.statement.results.height = Height(8),
         |receipt| assert!(receipt.results.signers.remove(ValidatorIndex(0))),
     ];
     for forge in forgeries {

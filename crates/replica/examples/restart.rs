@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_protocol::{
-    Batch, Currency, Height, Parameters, Position, Timestamp, TransferOrder, ValidatorIndex,
+    Basis, Batch, Currency, Height, Parameters, Position, Timestamp, TransferOrder, ValidatorIndex,
 };
 use tidewater_replica::{Config, Error, Prepared, Reader, Replica};
 use tidewater_storage::{Folder, Identity, Options, Store};
@@ -47,7 +47,9 @@ fn execute(network: &TestNetwork, replica: &mut Replica, block: Prepared) -> Res
         panic!("the block is the next, and its batches are stored")
     };
     if !executed.is_certified {
-        replica.writer.write(vec![Write::Results(network.certify(executed.results))])?;
+        replica.writer.write(vec![Write::Results(
+            network.certify(executed.results.vote(Basis::Committed)),
+        )])?;
     }
     Ok(())
 }

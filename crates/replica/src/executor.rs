@@ -139,7 +139,10 @@ impl Executor {
             let mut fresh = self.shared.fresh.write();
             fresh.push(block, executed);
             if let Some(certified) = &certified {
-                assert_eq!(certified.statement, results, "replay must give the same results");
+                assert_eq!(
+                    certified.statement.results, results,
+                    "replay must give the same results"
+                );
                 fresh.certify(certified);
             }
         }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use proptest::prelude::*;
 use prost::Message;
 use tidewater_protocol::{
-    BlockDigest, BlockResults, Height, Inclusion, LogEntry, MerkleTree, Outcome, Position, Receipt,
-    TransferId,
+    Basis, BlockDigest, BlockResults, Height, Inclusion, LogEntry, MerkleTree, Outcome, Position,
+    Receipt, TransferId,
 };
 use tidewater_rpc::*;
 use tidewater_testkit::{START, TestNetwork};
@@ -21,14 +21,16 @@ fn block(network: &TestNetwork, height: u64) -> Vec<LogRecord> {
         outcome: Outcome::ALL[leaf],
     };
     let tree = MerkleTree::new((0..4).map(|leaf| entry(leaf).leaf()).collect());
-    let results = network.certify(BlockResults {
+    let results = BlockResults {
         height: Height(height),
         block: BlockDigest([1; 32]),
         timestamp: START,
         first_position,
         entry_count: 4,
         root: tree.root(),
-    });
+    };
+    let basis = if height.is_multiple_of(2) { Basis::Committed } else { Basis::CommitVoted };
+    let results = network.certify(results.vote(basis));
     let record = |leaf: usize| {
         let inclusion = Inclusion { entry: entry(leaf), path: tree.path(leaf) };
         let receipt = Receipt { inclusion, results: results.clone().into_inner() };

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewater_ordering::{DoubleVote, DoubleVoteError};
 use tidewater_protocol::{
-    BlockResults, CertifiedResults, Committee, SignatureError, Signed, ValidatorIndex,
+    Basis, CertifiedResults, Committee, ResultsVote, SignatureError, Signed, ValidatorIndex,
 };
 
 /// Signatures that no honest validator makes.
@@ -15,8 +15,8 @@ pub enum Evidence {
     /// A signature on results other than the true ones.
     WrongResults {
         /// What the accused signed.
-        signed: Signed<BlockResults>,
-        /// What f+1 validators signed for the same height.
+        signed: Signed<ResultsVote>,
+        /// The true results at the same height.
         certified: CertifiedResults,
     },
 }
@@ -49,12 +49,21 @@ impl Evidence {
         match self {
             Self::DoubleVote(votes) => Ok(votes.verify(committee).map(drop)?),
             Self::WrongResults { signed, certified } => {
-                let (lie, truth) = (signed.statement, certified.statement);
-                if lie.height != truth.height || lie == truth {
+                if !contradicts(&signed.statement, certified) {
                     return Err(EvidenceError::NoConflict);
                 }
                 Ok(signed.check(committee).and_then(|()| certified.check(committee))?)
             }
         }
     }
+}
+
+/// An honest validator may vote to commit a block that never becomes final, and sign its results.
+pub(crate) fn contradicts(vote: &ResultsVote, certified: &CertifiedResults) -> bool {
+    let truth = certified.statement.results;
+    let is_about_the_final_block = match vote.basis {
+        Basis::Committed => vote.height == truth.height,
+        Basis::CommitVoted => vote.block == truth.block,
+    };
+    is_about_the_final_block && vote.results != truth
 }

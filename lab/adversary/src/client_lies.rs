@@ -50,7 +50,7 @@ impl ClientLies {
         if make >= 2 {
             // A path that leads to its root, under our signature alone or with borrowed names.
             let mut results = receipt.results.statement;
-            results.root = receipt.inclusion.path.root_from(entry.leaf())?;
+            results.results.root = receipt.inclusion.path.root_from(entry.leaf())?;
             let Signed { statement, share } = self.kit.signer.sign(&self.kit.committee, results);
             let alone = SignerSet::from_iter([share.signer]);
             let signers = if make == 2 { alone } else { receipt.results.signers };

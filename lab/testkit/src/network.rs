@@ -160,7 +160,7 @@ impl TestNetwork {
 
     /// `statement`, signed by just enough of the first validators.
     pub fn certify<S: Statement + Clone>(&self, statement: S) -> Verified<Certified<S>> {
-        let signers = self.committee.members().take(self.committee.required(S::THRESHOLD));
+        let signers = self.committee.members().take(self.committee.required(statement.threshold()));
         Verified::assume(self.signed_by(statement, signers))
     }
 

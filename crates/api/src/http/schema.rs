@@ -71,6 +71,16 @@ pub struct BlockResults {
     first_position: u64,
     entry_count: u32,
     root: String,
+    basis: Basis,
+}
+
+/// What the signers knew about the block, and so how many must have signed: f+1 if `committed`,
+/// and a quorum if `commit_voted`.
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Basis {
+    Committed,
+    CommitVoted,
 }
 
 /// One validator's signature.

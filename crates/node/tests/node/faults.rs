@@ -57,7 +57,7 @@ fn hearing_and_editing(hear: fn(&Input), edit: Edit) -> Hooks {
 fn sign_false_results(action: &mut Action, committee: &Committee, signer: &dyn Signer) {
     if let Action::Send { message: Message::Results(ResultsMessage::Shares(shares)), .. } = action {
         for signed in shares {
-            signed.statement.root.0[0] ^= 1;
+            signed.statement.results.root.0[0] ^= 1;
             *signed = signer.sign(committee, signed.statement);
         }
     }

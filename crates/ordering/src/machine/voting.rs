@@ -27,8 +27,8 @@ impl Ordering {
         }
     }
 
-    pub(super) fn on_voted(&mut self, block: &Block, record: VotingRecord) {
-        self.actions.push(Action::Persist(record));
+    pub(super) fn on_voted(&mut self, block: &Arc<Block>, record: VotingRecord) {
+        self.actions.extend([Action::Persist(record), Action::Voted(block.clone())]);
         self.turn.awaiting_commit.push_back((block.height(), self.now));
         self.turn.authors.extend(block.certificates().iter().map(|it| it.statement.author));
         self.greeting.has_ordered |= !block.certificates().is_empty();

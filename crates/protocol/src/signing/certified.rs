@@ -93,7 +93,8 @@ impl<S: Statement> Certified<S> {
     }
 
     fn claim(&self, committee: &Committee) -> Result<Claim, SignatureError> {
-        let (signers, required) = (self.signers.len(), committee.required(S::THRESHOLD));
+        let (signers, required) =
+            (self.signers.len(), committee.required(self.statement.threshold()));
         if signers < required {
             return Err(SignatureError::TooFewSigners { signers, required });
         }

@@ -42,8 +42,13 @@ pub enum Threshold {
 pub trait Statement: BorshSerialize {
     /// Which kind it is.
     const KIND: Kind;
-    /// How many signers certify it.
-    const THRESHOLD: Threshold;
+    /// How many signers certify it, unless [`Self::threshold`] says otherwise.
+    const THRESHOLD: Threshold = Threshold::Quorum;
+
+    /// How many signers certify this one.
+    fn threshold(&self) -> Threshold {
+        Self::THRESHOLD
+    }
 
     /// Whether these signers, who are enough in number, are also the right ones.
     fn is_vouched_for_by(&self, _signers: &SignerSet, _committee: &Committee) -> bool {

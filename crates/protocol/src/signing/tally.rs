@@ -55,7 +55,7 @@ impl<S: Statement + Clone> Tally<S> {
 
     /// Whether there are enough shares, should they all be good.
     pub fn is_full(&self, committee: &Committee) -> bool {
-        self.shares.len() >= committee.required(S::THRESHOLD)
+        self.shares.len() >= committee.required(self.statement.threshold())
             && self.statement.is_vouched_for_by(&self.signers, committee)
     }
 

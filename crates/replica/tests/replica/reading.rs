@@ -1,6 +1,6 @@
 //! What clients and peers can read from a healthy replica.
 
-use tidewater_protocol::{Currency, Expired, Height, Outcome, Position, ValidatorIndex};
+use tidewater_protocol::{Basis, Currency, Expired, Height, Outcome, Position, ValidatorIndex};
 use tidewater_replica::{Entry, Lookup, ReadError, Screening};
 use tidewater_testkit::OPENING_BALANCE;
 use tidewater_validator::{Execution, Loaded, Read};
@@ -75,7 +75,7 @@ fn a_block_without_signatures_is_uncertified_and_ends_the_log() {
     };
     assert_eq!((certified.len(), uncertified), (1, vec![executed.results]));
 
-    reader.on_certified(&history.network.certify(executed.results));
+    reader.on_certified(&history.network.certify(executed.results.vote(Basis::Committed)));
     assert_eq!(rig.whole_log().len(), 8);
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_lab_disk::MemoryDisk;
-use tidewater_protocol::{Height, Position, ValidatorIndex};
+use tidewater_protocol::{Basis, Height, Position, ValidatorIndex};
 use tidewater_replica::{Config, Entry, Lookup, ReadError, Reader, Replica};
 use tidewater_storage::{Identity, Options, Store};
 use tidewater_validator::{
@@ -73,7 +73,9 @@ impl<'a> Rig<'a> {
         let Some(Execution::Done(executed)) = self.execute(height) else {
             panic!("block {height} was not executed")
         };
-        self.write([Write::Results(self.history.network.certify(executed.results))]);
+        self.write([Write::Results(
+            self.history.network.certify(executed.results.vote(Basis::Committed)),
+        )]);
         executed
     }
 
@@ -109,7 +111,9 @@ impl<'a> Rig<'a> {
                 Missing::Commit(height) => {
                     Write::Commit(network.commit(&[self.history.block(height)]))
                 }
-                Missing::Signatures(results) => Write::Results(network.certify(results)),
+                Missing::Signatures(results) => {
+                    Write::Results(network.certify(results.vote(Basis::Committed)))
+                }
                 Missing::Records(wanted) => peer.records(wanted),
             };
             assert!(self.write([write]));

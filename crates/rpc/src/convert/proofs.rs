@@ -1,8 +1,8 @@
 //! The parts of a receipt.
 
 use tidewater_protocol::{
-    BlockResults, CertifiedResults, Digest, Height, Inclusion, LogEntry, MerklePath, Outcome,
-    Position, Share, SignerSet, Timestamp,
+    Basis, BlockResults, CertifiedResults, Digest, Height, Inclusion, LogEntry, MerklePath,
+    Outcome, Position, Share, SignerSet, Timestamp,
 };
 
 use super::{Malformed, copy, fixed, required, validator};
@@ -32,6 +32,10 @@ impl From<&CertifiedResults> for proto::CertifiedResults {
             root: copy(&results.root.0),
             signers: copy(certified.signers.bitmap()),
             signature: copy(&certified.signature.0),
+            basis: match results.basis {
+                Basis::Committed => proto::Basis::Committed.into(),
+                Basis::CommitVoted => proto::Basis::CommitVoted.into(),
+            },
         }
     }
 }
@@ -40,7 +44,12 @@ impl TryFrom<proto::CertifiedResults> for CertifiedResults {
     type Error = Malformed;
 
     fn try_from(message: proto::CertifiedResults) -> Result<Self, Malformed> {
-        let statement = BlockResults {
+        let basis = match message.basis() {
+            proto::Basis::Committed => Basis::Committed,
+            proto::Basis::CommitVoted => Basis::CommitVoted,
+            proto::Basis::Unspecified => return Err(Malformed("basis")),
+        };
+        let results = BlockResults {
             height: Height(message.height),
             block: fixed(&message.block, "block digest")?,
             timestamp: Timestamp(message.timestamp_us),
@@ -49,7 +58,8 @@ impl TryFrom<proto::CertifiedResults> for CertifiedResults {
             root: fixed(&message.root, "results root")?,
         };
         let signers = SignerSet::from_bitmap(message.signers.into()).ok_or(Malformed("signers"))?;
-        Ok(Self { statement, signers, signature: fixed(&message.signature, "signature")? })
+        let signature = fixed(&message.signature, "signature")?;
+        Ok(Self { statement: results.vote(basis), signers, signature })
     }
 }
 

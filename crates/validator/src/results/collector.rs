@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    BlockResults, CertifiedResults, Committee, Height, Recipients, Signed, Signer, SignerSet,
-    Tally, Timestamp, ValidatorIndex, Verified,
+    Basis, BlockResults, CertifiedResults, Committee, Height, Recipients, ResultsVote, Signed,
+    Signer, SignerSet, Tally, Timestamp, ValidatorIndex, Verified,
 };
 
 use super::race::Race;
 use super::{CheckedResults, MAX_HEIGHTS, ResultsCheck, ResultsMessage};
+use crate::evidence::contradicts;
 use crate::rota::Rota;
 use crate::{Action, Event, Evidence, Executed, Job, Write};
 
@@ -24,11 +25,11 @@ const MAX_UNCERTIFIED: usize = 16_384;
 const PATIENCE: Duration = Duration::from_millis(400);
 
 /// At most one from each validator.
-type Shares = BTreeMap<ValidatorIndex, Signed<BlockResults>>;
+type Shares = BTreeMap<ValidatorIndex, Signed<ResultsVote>>;
 
 #[derive(Debug)]
 struct Uncertified {
-    own: Signed<BlockResults>,
+    own: Signed<ResultsVote>,
     /// Our own among them.
     shares: Shares,
     is_being_checked: bool,
@@ -87,14 +88,14 @@ impl Collector {
         now: Timestamp,
         results: BlockResults,
         actions: &mut Vec<Action>,
-    ) -> Signed<BlockResults> {
+    ) -> Signed<ResultsVote> {
         if let Some(block) = self.uncertified.get(&results.height) {
             return block.own;
         }
         if self.uncertified.len() == MAX_UNCERTIFIED {
             self.uncertified.pop_first();
         }
-        let own = self.signer.sign(&self.committee, results);
+        let own = self.signer.sign(&self.committee, results.vote(Basis::Committed));
         let (shares, overdue_at) = (Shares::from([(own.share.signer, own)]), now + PATIENCE);
         let block = Uncertified { own, shares, is_being_checked: false, overdue_at };
         self.uncertified.insert(results.height, block);
@@ -107,7 +108,7 @@ impl Collector {
         &mut self,
         now: Timestamp,
         peer: ValidatorIndex,
-        shares: Vec<Signed<BlockResults>>,
+        shares: Vec<Signed<ResultsVote>>,
         actions: &mut Vec<Action>,
     ) {
         let own = shares.into_iter().take(MAX_HEIGHTS).filter(|it| it.share.signer == peer);
@@ -122,7 +123,7 @@ impl Collector {
         }
     }
 
-    fn on_share(&mut self, signed: Signed<BlockResults>, actions: &mut Vec<Action>) {
+    fn on_share(&mut self, signed: Signed<ResultsVote>, actions: &mut Vec<Action>) {
         let (signer, height) = (signed.share.signer, signed.statement.height);
         if self.liars.contains(signer) {
             return;
@@ -133,7 +134,7 @@ impl Collector {
         } else if (self.executed.next()..=self.executed + LOOKAHEAD_BLOCKS).contains(&height) {
             self.early.entry(height).or_default().entry(signer).or_insert(signed);
         } else if let Some(certified) = self.recent.get(&height)
-            && certified.statement != signed.statement
+            && contradicts(&signed.statement, certified)
         {
             self.liars.insert(signer);
             if signed.check(&self.committee).is_ok() {
@@ -203,7 +204,7 @@ impl Collector {
         let height = certified.statement.height;
         let Some(block) = self.uncertified.remove(&height) else { return };
         assert_eq!(
-            block.own.statement, certified.statement,
+            block.own.statement.results, certified.statement.results,
             "this validator's ledger has diverged from an honest validator's"
         );
         self.recent.insert(height, (*certified).clone());

@@ -11,7 +11,7 @@ mod server;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
-    BlockResults, Certified, CertifiedResults, Committee, Height, Signed, SignerSet, Tally,
+    Certified, CertifiedResults, Committee, Height, ResultsVote, Signed, SignerSet, Tally,
     ValidatorIndex, Verified,
 };
 
@@ -25,7 +25,7 @@ const MAX_HEIGHTS: usize = 256;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ResultsMessage {
     /// This is what I got by executing these blocks.
-    Shares(Vec<Signed<BlockResults>>),
+    Shares(Vec<Signed<ResultsVote>>),
     /// I lack the signatures for these blocks.
     Request(Vec<Height>),
     /// Here are some of those that you lack.
@@ -36,7 +36,7 @@ pub enum ResultsMessage {
 #[derive(Clone, Debug)]
 pub enum ResultsCheck {
     /// Makes a certificate of shares.
-    Shares(Tally<BlockResults>),
+    Shares(Tally<ResultsVote>),
     /// Checks the certificates that a peer sent.
     Certificates(ValidatorIndex, Vec<CertifiedResults>),
 }

@@ -1,7 +1,7 @@
 //! Answering peers that lack signatures on results.
 
 use tidewater_protocol::{
-    BlockResults, CertifiedResults, Height, Signed, Timestamp, ValidatorIndex, codec,
+    CertifiedResults, Height, ResultsVote, Signed, Timestamp, ValidatorIndex, codec,
 };
 
 use super::{MAX_HEIGHTS, ResultsMessage};
@@ -33,7 +33,7 @@ impl Server {
         now: Timestamp,
         peer: ValidatorIndex,
         certificates: Vec<CertifiedResults>,
-        shares: Vec<Signed<BlockResults>>,
+        shares: Vec<Signed<ResultsVote>>,
         actions: &mut Vec<Action>,
     ) {
         self.turnstile.leave(now, peer, codec::encoded_size(&(&certificates, &shares)));

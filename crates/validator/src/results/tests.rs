@@ -1,4 +1,4 @@
-use tidewater_protocol::{BlockDigest, Digest, Position};
+use tidewater_protocol::{Basis, BlockDigest, BlockResults, Digest, Position};
 use tidewater_testkit::{START, TestNetwork};
 
 use super::*;
@@ -53,11 +53,13 @@ impl Script {
         self.step(|collector, actions| collector.on_executed(START, executed, actions));
     }
 
-    fn signed(&self, signer: u16, results: BlockResults) -> Signed<BlockResults> {
-        self.network.signer(ValidatorIndex(signer)).sign(&self.network.committee, results)
+    fn signed(&self, signer: u16, results: BlockResults) -> Signed<ResultsVote> {
+        self.network
+            .signer(ValidatorIndex(signer))
+            .sign(&self.network.committee, results.vote(Basis::Committed))
     }
 
-    fn hears(&mut self, peer: u16, share: Signed<BlockResults>) {
+    fn hears(&mut self, peer: u16, share: Signed<ResultsVote>) {
         self.step(|it, actions| it.on_shares(START, ValidatorIndex(peer), vec![share], actions));
     }
 
@@ -94,7 +96,7 @@ fn a_validator_is_outrun_only_by_a_majority_and_only_until_it_executes() {
 fn forged_and_borrowed_shares_do_not_count() {
     let mut script = Script::new();
     script.executes();
-    script.hears(1, Signed { statement: TRUE, ..script.signed(1, FALSE) });
+    script.hears(1, Signed { statement: TRUE.vote(Basis::Committed), ..script.signed(1, FALSE) });
     script.hears(2, script.signed(5, TRUE));
     script.hears(3, script.signed(3, TRUE));
     assert!(script.certified.is_empty());
@@ -121,9 +123,12 @@ fn one_that_missed_the_shares_asks_for_the_certificate() {
     script.step(|collector, actions| collector.tick(collector.next_wake(), actions));
     assert_eq!(script.sent.last(), Some(&ResultsMessage::Request(vec![Height(1)])));
 
-    script.is_sent(5, script.network.signed_by(FALSE, [5, 6].map(ValidatorIndex)));
+    script.is_sent(
+        5,
+        script.network.signed_by(FALSE.vote(Basis::Committed), [5, 6].map(ValidatorIndex)),
+    );
     assert!(script.certified.is_empty());
-    script.is_sent(1, script.network.certify(TRUE).into_inner());
+    script.is_sent(1, script.network.certify(TRUE.vote(Basis::Committed)).into_inner());
     assert_eq!(script.certified.len(), 1);
 }
 
@@ -132,5 +137,5 @@ fn one_that_missed_the_shares_asks_for_the_certificate() {
 fn a_validator_whose_ledger_has_diverged_stops() {
     let mut script = Script::new();
     script.executes();
-    script.is_sent(1, script.network.certify(FALSE).into_inner());
+    script.is_sent(1, script.network.certify(FALSE.vote(Basis::Committed)).into_inner());
 }

@@ -79,6 +79,7 @@ impl Validator {
                 body: codec::encode(&record),
             })),
             Asked::Seen(block) => actions.push(Action::Report(Event::Proposed(block))),
+            Asked::Voted(_) => {}
             Asked::Named(certificates) => {
                 self.dissemination.on_seen(now, &certificates, &mut self.from_dissemination);
             }

@@ -14,9 +14,9 @@ impl Tactic for LieToClients {
     fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
         if let Message::Results(ResultsMessage::Shares(shares)) = &mut outgoing.message {
             for signed in shares {
-                let mut results = signed.statement;
-                results.root.0.reverse();
-                *signed = agent.sign(results);
+                let mut vote = signed.statement;
+                vote.results.root.0.reverse();
+                *signed = agent.sign(vote);
                 agent.count(FaultKind::LieToClients, "false results signed");
             }
         }

@@ -33,7 +33,7 @@ impl Tactic for SwapData {
             Message::CatchUp(CatchUpMessage::Reply(commits)) => rewrite_chain(agent, commits, KIND),
             Message::Results(ResultsMessage::Certificates(certificates)) => {
                 for certificate in certificates {
-                    certificate.statement.root.0[0] ^= 1;
+                    certificate.statement.results.root.0[0] ^= 1;
                     agent.count(KIND, "results swapped");
                 }
             }

@@ -7,8 +7,8 @@ use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
-    Batch, BlockResults, Certificate, Commit, Height, Inclusion, LogEntry, MerkleTree, Outcome,
-    Position, Receipt, Transfer, codec,
+    Basis, Batch, BlockResults, Certificate, Commit, Height, Inclusion, LogEntry, MerkleTree,
+    Outcome, Position, Receipt, Transfer, codec,
 };
 use tidewater_testkit::{START, TestNetwork};
 
@@ -41,7 +41,13 @@ pub(super) fn settled() -> (Transfer, Receipt) {
         root: tree.root(),
     };
     let inclusion = Inclusion { entry: entry(1), path: tree.path(1) };
-    (transfers[1].clone(), Receipt { inclusion, results: NETWORK.certify(results).into_inner() })
+    (
+        transfers[1].clone(),
+        Receipt {
+            inclusion,
+            results: NETWORK.certify(results.vote(Basis::Committed)).into_inner(),
+        },
+    )
 }
 
 pub fn examples() -> Vec<Vec<u8>> {

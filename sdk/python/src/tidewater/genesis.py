@@ -45,6 +45,8 @@ class Genesis:
         self.max_deadline_ahead_s: float = document["parameters"]["max_deadline_ahead_ms"] / 1000
         self.one_honest = (len(members) - 1) // 3 + 1
         """f+1: the fewest validators among which one is sure to be honest."""
+        self.quorum = (len(members) + self.one_honest - 1) // 2 + 1
+        """2f+1 of 3f+1: the fewest of which any two sets share an honest validator."""
         # A block's signature comes with each of its receipts, and costs milliseconds.
         self._verify = lru_cache(_REMEMBERED_SIGNATURES)(self._verify_afresh)
 

@@ -12,6 +12,7 @@ from .transfer import Transfer
 
 _RESULTS, _EXPIRED, _BALANCE = b"\x06", b"\x07", b"\x08"
 _LEAF, _INNER = b"\x00", b"\x01"
+_BASES = {"committed": b"\x00", "commit_voted": b"\x01"}
 _MAX_SIBLINGS = 64
 
 
@@ -54,7 +55,7 @@ class Receipt:
             if not in_block or root != unhex(results["root"], 32):
                 raise InvalidProof("the entry is not among the signed results")
             signers, signature = set(certified["signers"]), unhex(certified["signature"], 96)
-            if len(signers) < genesis.one_honest:
+            if len(signers) < _required_signers(results["basis"], genesis):
                 raise InvalidProof("too few validators signed the results")
             if not genesis.is_signed(results_statement(results), signers, signature):
                 raise InvalidProof("the signature is not that of this network's validators")
@@ -103,7 +104,13 @@ def results_statement(results: Json) -> bytes:
         + uint(results["first_position"], 8)
         + uint(results["entry_count"], 4)
         + unhex(results["root"], 32)
+        + _BASES[results["basis"]]
     )
+
+
+def _required_signers(basis: str, genesis: Genesis) -> int:
+    """One honest validator can say that a block is final, but it takes a quorum to make it so."""
+    return genesis.one_honest if basis == "committed" else genesis.quorum
 
 
 def verify_share(share: Json, statement: bytes, validator: int, genesis: Genesis) -> bytes:

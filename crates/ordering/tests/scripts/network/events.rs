@@ -116,7 +116,7 @@ impl Network {
                 Certificate::check_all(&certificates, &self.keys.committee)
                     .expect("V4: they are sound");
             }
-            Action::Seen(_) => {}
+            Action::Seen(_) | Action::Voted(_) => {}
         }
     }
 
