@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
 use tidewater_protocol::{
-    Balance, Batch, BatchDigest, Expired, Height, Position, Receipt, Share, Signed, Statement,
-    Transfer, TransferId, ValidatorIndex,
+    Balance, Batch, BatchDigest, Expired, Height, Outcome, Position, Receipt, Share, Signed,
+    Statement, Transfer, TransferId, ValidatorIndex,
 };
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
 use tidewater_rpc::{
@@ -150,7 +150,16 @@ impl Validator {
                 && [transfer.sender(), transfer.payee()].contains(&query.wallet)
         };
         expect(page.records.iter().all(concerns_wallet), "a record is another wallet's")?;
-        let descends = page.records.is_sorted_by(|newer, older| newer.position > older.position);
+        let is_applied = |record: &LogRecord| record.outcome == Outcome::Applied;
+        expect(page.records.iter().all(is_applied), "a record was rejected, and moved nothing")?;
+        // The cursor is the first position of its page. Every page must lead further back.
+        let positions: Vec<_> = page.records.iter().map(|record| record.position).collect();
+        let is_in_place = match (positions.first(), query.cursor) {
+            (Some(&first), cursor) => cursor.is_none_or(|cursor| first == cursor),
+            (None, cursor) => cursor.is_none() && page.next_cursor.is_none(),
+        };
+        expect(is_in_place, "the page is not the one asked for")?;
+        let descends = positions.into_iter().chain(page.next_cursor).is_sorted_by(|a, b| a > b);
         expect(descends, "the records are out of order")?;
         self.verify_records(&mut page.records, query.proofs)?;
         Ok(page)

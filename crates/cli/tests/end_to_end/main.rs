@@ -10,3 +10,4 @@ mod http;
 mod localnet;
 mod operator;
 mod sdk;
+mod statements;

@@ -10,10 +10,10 @@ use tidewater_protocol::{Currency, Outcome, Position, ValidatorIndex};
 
 use crate::harness::{ALICE, BOB, Folder, signal};
 
-const FIRST: ValidatorIndex = ValidatorIndex(0);
+pub const FIRST: ValidatorIndex = ValidatorIndex(0);
 
 /// A client that prefers validator 0, and looks for it at `url`.
-fn preferring_first(folder: &Folder, url: &str, max_in_flight: usize) -> Client {
+pub fn preferring_first(folder: &Folder, url: &str, max_in_flight: usize) -> Client {
     let genesis = folder.genesis();
     let mut config = ClientConfig::of(&genesis).preferring(|validator| validator == FIRST);
     config.endpoints[0] = Endpoint::new(FIRST, url);
