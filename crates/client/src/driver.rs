@@ -90,7 +90,7 @@ impl Driver {
             News::Checked { is_alive } => self.dispatcher.checked(slot, is_alive, now),
             News::Closed { lied } => {
                 self.links[slot] = None;
-                self.dispatcher.sends.retain(|(to, _)| *to != slot);
+                self.dispatcher.sends.retain(|(to, ..)| *to != slot);
                 if lied {
                     self.dispatcher.lied(slot, now);
                 } else {
@@ -101,7 +101,6 @@ impl Driver {
     }
 
     fn take_answers(&mut self, slot: Slot, answers: Answers, now: Instant) {
-        self.dispatcher.heard(slot, now);
         for receipt in answers.receipts {
             let id = receipt.entry().id;
             let Some((waiter, fellows)) = self.dispatcher.settled(slot, id, now) else {
@@ -124,7 +123,7 @@ impl Driver {
 
     fn flush(&mut self) {
         self.counters.send_replace(self.dispatcher.counters);
-        for (slot, bytes) in self.dispatcher.sends.drain(..) {
+        for (slot, _, bytes) in self.dispatcher.sends.drain(..) {
             let link = self.links[slot].get_or_insert_with(|| {
                 let validator = self.validators[slot].clone();
                 link::open(slot, validator, self.link_capacity, self.news.clone())

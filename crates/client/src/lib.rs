@@ -24,7 +24,7 @@
 
 mod client;
 mod config;
-mod dispatch;
+pub mod dispatch;
 mod driver;
 mod error;
 mod link;

@@ -30,7 +30,7 @@ impl Backend for NodeBackend {
     }
 
     fn submit(&self, client: ClientId, transfers: Vec<Transfer>, answers: Answers) {
-        self.0.door.submit(tidewater_validator::ClientId(client.0), transfers, &answers);
+        self.0.admission.submit(tidewater_validator::ClientId(client.0), transfers, answers);
     }
 
     async fn transfer(&self, id: TransferId) -> Result<Lookup, Unavailable> {

@@ -12,10 +12,10 @@
 //! - If one thread fails, all stop. Stopping at any moment is safe, however it comes about.
 
 mod admin;
+mod admission;
 mod backend;
 mod clock;
 mod console;
-mod door;
 mod error;
 mod evidence;
 mod history;

@@ -11,9 +11,9 @@ use tidewater_validator::{Status, Validator};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
+use crate::admission::AdmissionDriver;
 use crate::backend::NodeBackend;
 use crate::clock::Clock;
-use crate::door::{Door, hand_out_receipts};
 use crate::evidence::EvidenceLocker;
 use crate::mailboxes::Mailboxes;
 use crate::memory::Sizes;
@@ -78,7 +78,8 @@ impl Node {
         let (mailboxes, metrics) = <(Arc<Mailboxes>, Arc<Metrics>)>::default();
         let (publisher, progress) = watch::channel(Progress::new(Status::default()));
         let queries = Queries::new(reader, progress, runtime.handle().clone());
-        let door = Arc::new(Door::new(&committee, &clock, &queries, &mailboxes, &metrics, sizes));
+        let (me, limits) = (signer.index(), sizes.admission);
+        let admission = AdmissionDriver::new(me, limits, &clock, &queries, &mailboxes, &metrics);
         let decoder = Decoder { mailboxes: mailboxes.clone(), metrics: metrics.clone() };
         let pacer = Pacer::new(committee.size(), config.resources.planned_cores());
         let links =
@@ -91,7 +92,7 @@ impl Node {
             metrics,
             pacer,
             links,
-            door,
+            admission,
             evidence,
             queries,
             store,
@@ -107,7 +108,7 @@ impl Node {
         crew.spawn("executor", |parts| threads::execute(parts, executor, ready))?;
         crew.spawn_at(Priority::Background, "keeper", |parts| threads::keep(parts, keeper))?;
         crew.spawn_at(Priority::Background, "archive", threads::archive)?;
-        crew.spawn("receipts", |parts| hand_out_receipts(&parts.door))?;
+        crew.spawn("receipts", |parts| parts.admission.hand_out_receipts())?;
         (0..SERVING_THREADS).try_for_each(|_| crew.spawn("serve", threads::serve))?;
         spawn_workers(&mut crew, cores)?;
 

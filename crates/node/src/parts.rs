@@ -6,8 +6,8 @@ use tidewater_links::Links;
 use tidewater_storage::Store;
 
 use crate::MemoryPlan;
+use crate::admission::AdmissionDriver;
 use crate::clock::Clock;
-use crate::door::Door;
 use crate::evidence::EvidenceLocker;
 use crate::mailboxes::Mailboxes;
 use crate::metrics::Metrics;
@@ -24,7 +24,7 @@ pub(crate) struct Parts {
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) pacer: Pacer,
     pub(crate) links: Links,
-    pub(crate) door: Arc<Door>,
+    pub(crate) admission: Arc<AdmissionDriver>,
     pub(crate) evidence: EvidenceLocker,
     pub(crate) queries: Queries,
     pub(crate) store: Store,

@@ -12,6 +12,7 @@ use super::{Dispatcher, Slot};
 impl<W> Dispatcher<W> {
     /// A verified receipt came from `slot`. Returns those who waited for it.
     pub fn settled(&mut self, slot: Slot, id: TransferId, now: Instant) -> Option<(W, Vec<W>)> {
+        self.heard(slot, now);
         let flight = self.take_flight(id)?;
         self.tempo.settled(flight.first_sent_at, now);
         self.laps.came_back(flight.probe.map_or(flight.first_sent_at, |(_, at)| at));
@@ -20,7 +21,9 @@ impl<W> Dispatcher<W> {
         Some((flight.waiter, flight.fellows.into_iter().map(|(_, waiter)| waiter).collect()))
     }
 
+    /// The endpoint did not take the transfer.
     pub fn refused(&mut self, slot: Slot, id: TransferId, refusal: Refusal, now: Instant) {
+        self.heard(slot, now);
         let Some(flight) = self.flights.get_mut(&id) else { return };
         let is_current = flight.is_at(slot);
         self.counters.refusals += 1;
@@ -43,6 +46,7 @@ impl<W> Dispatcher<W> {
 
     /// The endpoint no longer waits for the transfer.
     pub fn dropped(&mut self, slot: Slot, id: TransferId, now: Instant) {
+        self.heard(slot, now);
         let Some(flight) = self.flights.get(&id).filter(|flight| flight.is_at(slot)) else {
             return;
         };
@@ -54,6 +58,7 @@ impl<W> Dispatcher<W> {
         self.place(id, now);
     }
 
+    /// The endpoint's stream has closed, or could not be opened.
     pub fn disconnected(&mut self, slot: Slot, now: Instant) {
         self.rescue(slot, now, Standing::disconnected, now);
     }

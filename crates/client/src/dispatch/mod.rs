@@ -38,32 +38,43 @@ use self::backlog::Backlog;
 use self::flight::Flight;
 use self::laps::Laps;
 use self::roster::Roster;
-pub(crate) use self::roster::Slot;
+pub use self::roster::Slot;
 use self::track::{Tempo, Track};
 use crate::{Counters, Failure};
 
 /// How often the dispatcher looks at the clock while transfers are out.
-pub(crate) const TICK: Duration = Duration::from_millis(20);
+pub const TICK: Duration = Duration::from_millis(20);
 /// A transfer that made it into a block just in time is answered a little later.
 const WAIT_PAST_DEADLINE: Duration = Duration::from_secs(5);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A transfer as it is handed in, with the `W` that learns how it ended.
-pub(crate) struct Order<W> {
+pub struct Order<W> {
+    /// The transfer's id.
     pub id: TransferId,
+    /// The signed transfer.
     pub bytes: Bytes,
+    /// Its deadline, by the dispatcher's clock.
     pub deadline: Instant,
+    /// Where its first attempt goes.
     pub start: Start,
+    /// Comes back when it has ended.
     pub waiter: W,
 }
 
 /// Where the first attempt goes.
-pub(crate) enum Start {
+pub enum Start {
+    /// To this endpoint, or else the most preferred, unless that is failing or full.
     Prefer(Option<Slot>),
+    /// To all of these, whatever is known of them.
     AllOf(Vec<Slot>),
 }
 
-pub(crate) struct Dispatcher<W> {
+/// One client's transfers, and what it knows of its endpoints. The SDK and the simulator drive it.
+///
+/// Its decisions depend only on its seed, its events and the time between them. Take the three
+/// outputs after each call.
+pub struct Dispatcher<W> {
     flights: HashMap<TransferId, Flight<W>>,
     tracks: Vec<Track>,
     roster: Roster,
@@ -80,9 +91,10 @@ pub(crate) struct Dispatcher<W> {
     probes_due: usize,
     swept_at: Instant,
     next_serial: u64,
+    /// What it has met with so far.
     pub counters: Counters,
     /// Output: bytes to put on each endpoint's stream.
-    pub sends: Vec<(Slot, Bytes)>,
+    pub sends: Vec<(Slot, TransferId, Bytes)>,
     /// Output: the endpoints to ask for their status. Each must be answered by `checked`.
     pub check_ups: Vec<Slot>,
     /// Output: transfers that ended without a receipt.
@@ -90,6 +102,7 @@ pub(crate) struct Dispatcher<W> {
 }
 
 impl<W> Dispatcher<W> {
+    /// For so many endpoints, of which `max_faulty` may do anything.
     pub fn new(endpoints: usize, max_faulty: usize, seed: u64, now: Instant) -> Self {
         Self {
             flights: HashMap::new(),
@@ -112,10 +125,12 @@ impl<W> Dispatcher<W> {
         }
     }
 
+    /// Whether every transfer has ended. An idle dispatcher needs no ticks.
     pub fn is_idle(&self) -> bool {
         self.flights.is_empty()
     }
 
+    /// Takes on a transfer.
     pub fn submit(&mut self, order: Order<W>, now: Instant) {
         let Order { id, bytes, deadline, start, waiter } = order;
         let (favourite, all) = match start {
@@ -129,10 +144,11 @@ impl<W> Dispatcher<W> {
         self.counters.submitted += 1;
         let Some((first, others)) = all.split_first() else { return self.place(id, now) };
         flight.copied = !others.is_empty();
-        self.sends.extend(others.iter().map(|slot| (*slot, flight.bytes.clone())));
+        self.sends.extend(others.iter().map(|slot| (*slot, id, flight.bytes.clone())));
         self.send(id, *first, now);
     }
 
+    /// To be called every [`TICK`].
     pub fn tick(&mut self, now: Instant) {
         self.watch(now);
         if now - self.swept_at >= SWEEP_INTERVAL {
@@ -152,7 +168,9 @@ impl<W> Dispatcher<W> {
         }
         let overdue = |flight: &Flight<W>| flight.deadline + WAIT_PAST_DEADLINE <= now;
         let flights = self.flights.iter().filter(|(_, flight)| overdue(flight));
-        let ids: Vec<TransferId> = flights.map(|(id, _)| *id).collect();
+        let mut ids: Vec<TransferId> = flights.map(|(id, _)| *id).collect();
+        // The table's own order differs from run to run.
+        ids.sort_unstable();
         ids.into_iter().for_each(|id| self.fail(id, now));
     }
 

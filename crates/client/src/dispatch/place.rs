@@ -72,7 +72,7 @@ impl<W> Dispatcher<W> {
         let breadth = flight.set_out(Sending { slot, serial, sent_at: now }, self.laps.number);
         self.tracks[slot].attempts.push_back(Attempt { id, sent_at: now, serial });
         self.roster[slot].window.add();
-        self.sends.push((slot, flight.bytes.clone()));
+        self.sends.push((slot, id, flight.bytes.clone()));
         if breadth > 1 {
             for hedge in self.roster.draw(breadth.min(self.one_honest) - 1, &[slot], now) {
                 self.copy(id, hedge);
@@ -85,7 +85,7 @@ impl<W> Dispatcher<W> {
         let Some(flight) = self.flights.get_mut(&id) else { return };
         flight.copied = true;
         self.counters.failovers += 1;
-        self.sends.push((slot, flight.bytes.clone()));
+        self.sends.push((slot, id, flight.bytes.clone()));
     }
 
     /// Stops counting on the current attempt.

@@ -26,7 +26,7 @@ const TIME_PER_TRIAL: Duration = Duration::from_secs(60);
 const CROWD_MEMORY: Duration = Duration::from_secs(2);
 
 /// An endpoint's index in the client's order of preference.
-pub(crate) type Slot = usize;
+pub type Slot = usize;
 
 /// How fit an endpoint is for a transfer. The least is the best.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

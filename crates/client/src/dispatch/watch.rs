@@ -17,7 +17,7 @@ type Fault = fn(&mut Standing, Instant);
 
 impl<W> Dispatcher<W> {
     /// The endpoint said something, whatever it was.
-    pub fn heard(&mut self, slot: Slot, now: Instant) {
+    pub(super) fn heard(&mut self, slot: Slot, now: Instant) {
         self.roster.pulses.heard(slot, now);
     }
 

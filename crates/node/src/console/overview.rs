@@ -50,7 +50,7 @@ impl<'a> Overview<'a> {
             height: status.committed.height,
             committed_at: status.committed.timestamp,
             log_length: parts.queries.reader.head().next_position(),
-            waiting_transfers: parts.door.waiting(),
+            waiting_transfers: parts.admission.waiting(),
             validators: validators::rows(parts, &status, &traffic),
             traffic,
             blocks: past.blocks,

@@ -2,13 +2,10 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Instant;
 
-use tidewater_api::Answers;
 use tidewater_links::Credit;
-use tidewater_protocol::{Lane, Transfer, TransferId, ValidatorIndex, Verified};
+use tidewater_protocol::{Lane, Timestamp, Transfer, ValidatorIndex, Verified};
 use tidewater_validator::{ClientId, Input, Message};
-use tokio::sync::OwnedSemaphorePermit;
 
 use crate::queues::Turns;
 
@@ -24,25 +21,13 @@ pub(crate) enum Arrival {
     Local(Input, Hold),
     /// From a peer.
     Message { from: ValidatorIndex, lane: Lane, message: Message, credit: Credit },
-    /// From the door.
-    Transfers(Checked),
-}
-
-/// Transfers that have passed the door, on their way to the core.
-pub(crate) struct Checked {
-    pub(crate) transfers: Vec<Verified<Transfer>>,
-    pub(crate) ticket: Ticket,
-}
-
-/// What is needed to pass on the core's verdicts about one submission.
-pub(crate) struct Ticket {
-    pub(crate) number: u64,
-    pub(crate) client: ClientId,
-    pub(crate) arrived: Instant,
-    pub(crate) ids: Vec<TransferId>,
-    pub(crate) answers: Answers,
-    /// Their share of the door's capacity, which is given back with the ticket.
-    pub(crate) _room: OwnedSemaphorePermit,
+    /// From our clients, checked by admission.
+    Transfers {
+        ticket: u64,
+        client: ClientId,
+        arrived_at: Timestamp,
+        transfers: Vec<Verified<Transfer>>,
+    },
 }
 
 #[derive(Default)]
@@ -51,7 +36,7 @@ pub(crate) struct Inbox {
     /// A set, so that a peer that keeps reconnecting takes one place.
     connected: BTreeSet<ValidatorIndex>,
     lanes: [Turns<ValidatorIndex, Arrival>; 3],
-    door: VecDeque<Arrival>,
+    transfers: VecDeque<Arrival>,
     /// How many have been pushed since the core last looked.
     unseen: usize,
 }
@@ -62,7 +47,7 @@ impl Inbox {
         match arrival {
             Arrival::Local(..) => self.local.push_back(arrival),
             Arrival::Message { from, lane, .. } => self.lanes[lane as usize].push(from, arrival),
-            Arrival::Transfers(_) => self.door.push_back(arrival),
+            Arrival::Transfers { .. } => self.transfers.push_back(arrival),
         }
     }
 
@@ -87,7 +72,7 @@ impl Inbox {
         for lane in &mut self.lanes {
             take_turn(taken, || lane.pop());
         }
-        take_turn(taken, || self.door.pop_front());
+        take_turn(taken, || self.transfers.pop_front());
     }
 }
 

@@ -10,7 +10,7 @@ use tidewater_protocol::{Block, CertifiedResults, Verified};
 use tidewater_validator::{Input, Read, VotingRecord, Write};
 
 use self::inbox::Inbox;
-pub(crate) use self::inbox::{Arrival, Checked, Hold, Ticket};
+pub(crate) use self::inbox::{Arrival, Hold};
 use self::pools::Workers;
 pub(crate) use self::pools::{Task, Tasks};
 use crate::queues::{Closed, Fifo, Mailbox};

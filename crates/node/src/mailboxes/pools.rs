@@ -10,8 +10,8 @@ use crate::queues::{Mailbox, Turns};
 
 pub(crate) enum Task {
     Job(Job, Hold),
-    /// Check whatever waits at the door.
-    Door,
+    /// Check whatever waits in admission's queue.
+    Admission,
 }
 
 impl Task {
@@ -41,8 +41,8 @@ impl Workers {
         pool.put(|tasks| tasks.push(origin, (Task::Job(job, hold), Instant::now())));
     }
 
-    pub(crate) fn push_door(&self) {
-        self.urgent.put(|tasks| tasks.push(None, (Task::Door, Instant::now())));
+    pub(crate) fn push_admission(&self) {
+        self.urgent.put(|tasks| tasks.push(None, (Task::Admission, Instant::now())));
     }
 
     pub(super) fn close(&self) {

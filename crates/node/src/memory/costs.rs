@@ -86,8 +86,8 @@ fn peers_bytes(sizes: &Sizes, genesis: &Genesis) -> u64 {
 }
 
 fn clients_bytes(sizes: &Sizes) -> u64 {
-    PER_TRANSFER_FACTOR * sizes.door_line_bytes as u64
-        + WAITER_BYTES * sizes.waiting_transfers as u64
+    PER_TRANSFER_FACTOR * sizes.admission.queue_bytes as u64
+        + WAITER_BYTES * sizes.admission.waiting_transfers as u64
         + CONNECTION_BYTES * sizes.client_connections as u64
         + STRANGERS_BYTES
 }

@@ -1,5 +1,6 @@
 //! The limits that depend on how much memory there is.
 
+use tidewater_admission::Limits;
 use tidewater_protocol::{Genesis, Lane};
 use tidewater_validator::DisseminationConfig;
 
@@ -13,8 +14,6 @@ const CACHE_BYTES: usize = 256 * MIB;
 /// What the caches of one host's validators may take together. The more validators share a host,
 /// the less traffic it carries, and the less each needs.
 const HOST_CACHE_BYTES: usize = 2048 * MIB;
-const DOOR_LINE_BYTES: usize = 32 * MIB;
-const WAITING_TRANSFERS: usize = 600_000;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Sizes {
@@ -23,10 +22,7 @@ pub(crate) struct Sizes {
     pub(crate) dissemination: DisseminationConfig,
     /// For each peer, in the order of `Lane::ALL`.
     pub(crate) lanes: [LaneSizes; 3],
-    /// Transfers that wait for their signatures to be checked.
-    pub(crate) door_line_bytes: usize,
-    /// Transfers that wait for their receipts.
-    pub(crate) waiting_transfers: usize,
+    pub(crate) admission: Limits,
     pub(crate) client_connections: usize,
 }
 
@@ -43,6 +39,7 @@ impl Sizes {
         let cut = |full: usize| (full as f64 * part).ceil() as usize;
         let sharers = config.resources.validators_on_machine.max(1);
         let cache_bytes = (HOST_CACHE_BYTES / sharers).clamp(CACHE_BYTES / 8, CACHE_BYTES);
+        let Limits { queue_bytes, waiting_transfers } = Limits::default();
         let mut dissemination = DisseminationConfig::default();
         for limit_bytes in dissemination.memory_limits() {
             *limit_bytes = cut(*limit_bytes as usize) as u64;
@@ -51,8 +48,10 @@ impl Sizes {
             cache_bytes: (cache_bytes as f64 * generosity) as usize,
             dissemination,
             lanes: Lane::ALL.map(|lane| LaneSizes::new(lane, genesis, cut)),
-            door_line_bytes: cut(DOOR_LINE_BYTES),
-            waiting_transfers: cut(WAITING_TRANSFERS),
+            admission: Limits {
+                queue_bytes: cut(queue_bytes),
+                waiting_transfers: cut(waiting_transfers),
+            },
             client_connections: cut(config.api.max_connections),
         }
     }

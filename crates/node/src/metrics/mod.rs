@@ -99,8 +99,8 @@ impl Metrics {
             };
         }
         register! {
-            "transfers_submitted", self.submitted, "Transfers that clients brought to the door";
-            "transfers_refused", self.refused, "Transfers that the door refused";
+            "transfers_submitted", self.submitted, "Transfers that clients submitted";
+            "transfers_refused", self.refused, "Transfers that admission refused";
             "receipts", self.receipts, "Receipts handed to waiting clients";
             "transfers_executed", self.executed, "Log entries executed, from all authors";
             "stage_seconds", self.stages, "Where sampled transfers of our own clients waited";

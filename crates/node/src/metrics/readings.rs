@@ -63,7 +63,11 @@ impl Readings {
 
     fn write_queues(&self, page: &mut Page, status: &Status) -> fmt::Result {
         let Status { dissemination: batches, ordering, .. } = status;
-        page.gauge("waiting_transfers", "Submitted, unanswered.", self.0.door.waiting() as f64)?;
+        page.gauge(
+            "waiting_transfers",
+            "Submitted, unanswered.",
+            self.0.admission.waiting() as f64,
+        )?;
         page.gauge("queued_bytes", "Admitted, not yet in a batch.", batches.queued_bytes as f64)?;
         page.gauge("in_flight_bytes", "Our unexecuted batches.", batches.in_flight_bytes as f64)?;
         page.gauge("handed_off_bytes", "With other authors.", batches.handed_off_bytes as f64)?;

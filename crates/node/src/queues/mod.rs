@@ -5,13 +5,12 @@
 //! done:
 //!
 //! - a peer's message carries a `Credit`, and the links stop reading a peer that has none left;
-//! - a client's transfers carry a share of the door's capacity, beyond which the door refuses;
+//! - a client's transfers hold room in admission's queue, which refuses them when it is full;
 //! - what the validator starts of its own accord, such as executions, it limits itself.
 
 mod fifo;
 mod mailbox;
-mod turns;
 
 pub(crate) use fifo::Fifo;
 pub(crate) use mailbox::{Closed, Mailbox};
-pub(crate) use turns::Turns;
+pub(crate) use tidewater_admission::Turns;

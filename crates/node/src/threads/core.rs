@@ -1,6 +1,5 @@
 //! The one thread that owns the state machine. It never waits for a disk, a socket or a client.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,7 +9,7 @@ use tokio::sync::watch;
 
 use super::{Stop, peers};
 use crate::NodeError;
-use crate::mailboxes::{Arrival, Checked, Hold, Ticket};
+use crate::mailboxes::{Arrival, Hold};
 use crate::metrics::{Stage, Tracer};
 use crate::parts::Parts;
 use crate::queries::Progress;
@@ -25,8 +24,6 @@ pub(crate) struct Core<'a> {
     parts: &'a Parts,
     progress: watch::Sender<Progress>,
     tracer: Tracer,
-    /// Submissions that the machine has not answered yet.
-    tickets: HashMap<u64, Ticket>,
     actions: Vec<Action>,
     published_at: Timestamp,
     publish_at: Timestamp,
@@ -40,18 +37,8 @@ impl<'a> Core<'a> {
         progress: watch::Sender<Progress>,
     ) -> Self {
         let tracer = Tracer::new(parts.identity.signer.index());
-        let (tickets, actions, published_at, publish_at, must_restart) = Default::default();
-        Self {
-            machine,
-            parts,
-            progress,
-            tracer,
-            tickets,
-            actions,
-            published_at,
-            publish_at,
-            must_restart,
-        }
+        let (actions, published_at, publish_at, must_restart) = Default::default();
+        Self { machine, parts, progress, tracer, actions, published_at, publish_at, must_restart }
     }
 
     pub(crate) fn run(mut self) -> Result<(), Stop> {
@@ -93,14 +80,11 @@ impl<'a> Core<'a> {
             Arrival::Message { from, message, credit, .. } => {
                 self.step(Input::Message { from, message }, Some(Arc::new(credit)));
             }
-            Arrival::Transfers(Checked { transfers, ticket }) => {
-                let at_door = ticket.arrived.elapsed();
-                self.parts.metrics.observe_stage(Stage::Door, at_door);
-                self.tracer.on_submitted(self.parts.clock.now(), at_door, &transfers[0]);
-                let input =
-                    Input::Submit { ticket: ticket.number, client: ticket.client, transfers };
-                self.tickets.insert(ticket.number, ticket);
-                self.step(input, None);
+            Arrival::Transfers { ticket, client, arrived_at, transfers } => {
+                let now = self.parts.clock.now();
+                self.parts.metrics.observe_stage(Stage::Door, now.since(arrived_at));
+                self.tracer.on_submitted(now, now.since(arrived_at), &transfers[0]);
+                self.step(Input::Submit { ticket, client, transfers }, None);
             }
         }
     }
@@ -135,8 +119,7 @@ impl<'a> Core<'a> {
     fn report(&mut self, event: Event) {
         match event {
             Event::Admission { ticket, verdicts } => {
-                let ticket = self.tickets.remove(&ticket).expect("a submission is answered once");
-                self.parts.door.on_verdicts(&ticket, &verdicts);
+                self.parts.admission.on_verdicts(ticket, &verdicts);
             }
             Event::ResultsCertified(results) => self.parts.mailboxes.receipts.push(results),
             Event::Committed(block) => self.on_committed(&block),
@@ -154,13 +137,8 @@ impl<'a> Core<'a> {
     }
 
     fn on_committed(&self, block: &Block) {
-        let Parts { identity, metrics, door, .. } = self.parts;
-        metrics.count_committed(block, self.parts.clock.now());
-        let headers = block.certificates().iter().map(|certificate| &certificate.statement);
-        let own = headers.filter(|header| header.author == identity.signer.index());
-        if let Some(sealed_at) = own.map(|header| header.not_before).max() {
-            door.on_batch_committed(block.timestamp().since(sealed_at));
-        }
+        self.parts.metrics.count_committed(block, self.parts.clock.now());
+        self.parts.admission.on_committed(block);
     }
 
     fn publish(&mut self, now: Timestamp) {

@@ -70,12 +70,14 @@ fn paced(parts: &Parts, queued: Instant, work: impl FnOnce()) {
 }
 
 fn perform(parts: &Parts, task: Task, queued: Instant) {
-    let Parts { identity, mailboxes, metrics, door, .. } = parts;
+    let Parts { identity, mailboxes, metrics, admission, .. } = parts;
     match task {
         Task::Job(job, hold) => {
             let outcome = metrics.time_work(job.kind(), queued, || job.run(&identity.committee));
             mailboxes.tell_core(Input::Done(outcome), hold);
         }
-        Task::Door => metrics.time_work("check-submissions", queued, || door.check()),
+        Task::Admission => {
+            metrics.time_work("check-submissions", queued, || admission.check(&identity.committee))
+        }
     }
 }

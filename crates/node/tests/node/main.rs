@@ -1,6 +1,6 @@
 //! Real nodes, judged from outside: by clients and by an operator.
 
-mod door;
+mod admission;
 mod faults;
 mod harness;
 mod starting;

@@ -185,9 +185,9 @@ impl World {
         if self.now_ms.is_multiple_of(TICK.as_millis() as u64) {
             self.dispatcher.tick(self.now());
         }
-        for (slot, bytes) in std::mem::take(&mut self.dispatcher.sends) {
+        for (slot, id, _) in std::mem::take(&mut self.dispatcher.sends) {
             self.sendings.push((self.now_ms, slot));
-            self.receive(slot, bytes[..32].try_into().unwrap());
+            self.receive(slot, id);
         }
         for slot in std::mem::take(&mut self.dispatcher.check_ups) {
             self.check_up_count += 1;
@@ -285,7 +285,6 @@ impl World {
             }
             Event::Receipt(slot, _) if matches!(self.conduct[slot], Conduct::Silent) => {}
             Event::Receipt(slot, id) => {
-                self.dispatcher.heard(slot, now);
                 let Some((waiter, fellows)) = self.dispatcher.settled(slot, id, now) else {
                     return;
                 };
@@ -294,11 +293,9 @@ impl World {
                 }
             }
             Event::Refusal(slot, id, why) => {
-                self.dispatcher.heard(slot, now);
                 self.dispatcher.refused(slot, id, why, now);
             }
             Event::Dropped(slot, id) => {
-                self.dispatcher.heard(slot, now);
                 self.dispatcher.dropped(slot, id, now);
             }
             Event::Checked(slot, is_alive) => self.dispatcher.checked(slot, is_alive, now),

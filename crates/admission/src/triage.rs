@@ -7,7 +7,6 @@
 
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tidewater_protocol::Timestamp;
 
 /// How long a validator counts as busy after it has had no room for someone.
@@ -20,10 +19,7 @@ const LONGEST_DELAY: Duration = Duration::from_secs(4);
 const WAIT_FOR_BATCH: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-pub(super) struct Triage(Mutex<State>);
-
-#[derive(Default)]
-struct State {
+pub(crate) struct Triage {
     busy_until: Timestamp,
     /// From the sealing of our latest committed batch to the timestamp of its block.
     delay: Duration,
@@ -33,24 +29,22 @@ struct State {
 impl Triage {
     /// Someone was refused for lack of room. Our own verdicts are no such case, or they would
     /// keep an idle validator busy.
-    pub(super) fn on_no_room(&self, now: Timestamp) {
-        self.0.lock().busy_until = now + BUSY_MEMORY;
+    pub fn on_no_room(&mut self, now: Timestamp) {
+        self.busy_until = now + BUSY_MEMORY;
     }
 
-    pub(super) fn is_busy(&self, now: Timestamp) -> bool {
-        now < self.0.lock().busy_until
+    pub fn is_busy(&self, now: Timestamp) -> bool {
+        now < self.busy_until
     }
 
-    pub(super) fn on_batch_committed(&self, now: Timestamp, delay: Duration) {
-        let mut state = self.0.lock();
-        (state.delay, state.delay_counts_until) = (delay.min(LONGEST_DELAY), now + DELAY_MEMORY);
+    pub fn on_batch_committed(&mut self, now: Timestamp, delay: Duration) {
+        (self.delay, self.delay_counts_until) = (delay.min(LONGEST_DELAY), now + DELAY_MEMORY);
     }
 
     /// The earliest deadline that is worth trying to meet, unless all are.
-    pub(super) fn earliest_deadline(&self, now: Timestamp) -> Option<Timestamp> {
-        let state = self.0.lock();
-        let delay = if now < state.delay_counts_until { state.delay } else { Duration::ZERO };
-        (now < state.busy_until).then(|| now + WAIT_FOR_BATCH + delay)
+    pub fn earliest_deadline(&self, now: Timestamp) -> Option<Timestamp> {
+        let delay = if now < self.delay_counts_until { self.delay } else { Duration::ZERO };
+        (now < self.busy_until).then(|| now + WAIT_FOR_BATCH + delay)
     }
 }
 
@@ -62,7 +56,7 @@ mod tests {
 
     #[test]
     fn only_a_busy_validator_asks_for_time_and_only_as_much_as_its_batches_take() {
-        let (triage, delay) = (Triage::default(), Duration::from_secs(2));
+        let (mut triage, delay) = (Triage::default(), Duration::from_secs(2));
         triage.on_batch_committed(NOW, delay);
         assert_eq!(triage.earliest_deadline(NOW), None);
         triage.on_no_room(NOW);
@@ -71,8 +65,8 @@ mod tests {
     }
 
     #[test]
-    fn an_outage_does_not_shut_the_door() {
-        let triage = Triage::default();
+    fn an_outage_does_not_shut_everybody_out() {
+        let mut triage = Triage::default();
         triage.on_batch_committed(NOW, Duration::from_secs(29));
         triage.on_no_room(NOW);
         assert_eq!(triage.earliest_deadline(NOW), Some(NOW + WAIT_FOR_BATCH + LONGEST_DELAY));

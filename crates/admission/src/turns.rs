@@ -5,7 +5,7 @@ use std::collections::{HashMap, VecDeque};
 use std::hash::Hash;
 
 /// First in, first out for each owner, and round robin among owners.
-pub(crate) struct Turns<Owner, Item> {
+pub struct Turns<Owner, Item> {
     /// Never holds an empty queue, so owners who have left take no memory.
     queues: HashMap<Owner, VecDeque<Item>>,
     order: VecDeque<Owner>,
@@ -18,7 +18,8 @@ impl<Owner, Item> Default for Turns<Owner, Item> {
 }
 
 impl<Owner: Copy + Eq + Hash, Item> Turns<Owner, Item> {
-    pub(crate) fn push(&mut self, owner: Owner, item: Item) {
+    /// Adds an item at the end of its owner's queue.
+    pub fn push(&mut self, owner: Owner, item: Item) {
         let queue = self.queues.entry(owner).or_insert_with(|| {
             self.order.push_back(owner);
             VecDeque::new()
@@ -27,11 +28,12 @@ impl<Owner: Copy + Eq + Hash, Item> Turns<Owner, Item> {
     }
 
     /// The item that `owner` has had waiting the longest.
-    pub(crate) fn oldest_of(&self, owner: Owner) -> Option<&Item> {
+    pub fn oldest_of(&self, owner: Owner) -> Option<&Item> {
         self.queues.get(&owner)?.front()
     }
 
-    pub(crate) fn pop(&mut self) -> Option<Item> {
+    /// Takes the oldest item of the owner whose turn it is.
+    pub fn pop(&mut self) -> Option<Item> {
         let owner = self.order.pop_front()?;
         let Entry::Occupied(mut queue) = self.queues.entry(owner) else {
             unreachable!("whoever has a turn has a queue");

@@ -1,0 +1,37 @@
+//! What admission asks of whoever drives it.
+
+use std::time::Duration;
+
+use tidewater_protocol::{Timestamp, Transfer, TransferId, Verified};
+use tidewater_rpc::Answer;
+use tidewater_validator::ClientId;
+
+#[cfg(doc)]
+use crate::Admission;
+use crate::{LookUp, Screen};
+
+/// `C` names the connection on which a transfer came, and on which it is answered.
+#[expect(clippy::large_enum_variant, reason = "nearly every action is an answer")]
+pub enum Action<C> {
+    /// Send a transfer's one answer.
+    Answer(C, Answer),
+    /// The validator has taken these. Only a client that does not wait for receipts is told.
+    Accepted(C, Vec<TransferId>),
+    /// After this delay, let the next free worker call [`Admission::next_check`].
+    CallWorker(Duration),
+    /// Run this at once, and pass the result to [`Admission::on_screened`].
+    Screen(Screen<C>),
+    /// Run this where it may wait for the disk, and pass the result to [`Admission::on_looked_up`].
+    LookUp(LookUp),
+    /// Submit these to the validator, and pass its verdicts to [`Admission::on_verdicts`].
+    Submit {
+        /// Names this submission in the validator's answer.
+        ticket: u64,
+        /// Who sent them.
+        client: ClientId,
+        /// When they came.
+        arrived_at: Timestamp,
+        /// At least one.
+        transfers: Vec<Verified<Transfer>>,
+    },
+}

@@ -1,0 +1,329 @@
+//! The state machine.
+
+use std::time::Duration;
+
+use hashbrown::HashMap;
+use tidewater_protocol::{
+    Block, Receipt, Timestamp, Transfer, TransferError, TransferId, ValidatorIndex,
+};
+use tidewater_replica::Screening;
+use tidewater_rpc::{Answer, Reason, Refusal};
+use tidewater_validator::{self as validator, ClientId};
+
+use crate::job::{Finding, Sound};
+use crate::queue::{Origin, Queue, Submission};
+use crate::triage::Triage;
+use crate::waiters::Waiters;
+use crate::{Action, Check, Checked, LookUp, LookedUp, Screen, Screened};
+
+/// How often [`Admission::sweep`] is to be called.
+pub const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// A block dated just before a transfer's deadline gets its receipts some time after it.
+const WAIT_PAST_DEADLINE: Duration = Duration::from_secs(3);
+
+const RETRY_WHEN_BUSY: Duration = Duration::from_millis(250);
+const RETRY_WHEN_BEHIND: Duration = Duration::from_secs(1);
+const RETRY_WHEN_DISK_FULL: Duration = Duration::from_secs(5);
+/// A busy validator has a queue that lasts far longer than this, so the wait delays nobody.
+const GATHERING_WHEN_BUSY: Duration = Duration::from_millis(25);
+/// Signatures are much cheaper to check together, but a bad one slows the check of all that are
+/// with it. So for this long after a forgery clients are kept apart, and a forger slows only itself.
+const KEPT_APART_FOR: Duration = Duration::from_secs(10);
+
+/// The memory that admission may use.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Of transfers that the validator has not yet given its verdict on.
+    pub queue_bytes: usize,
+    /// How many transfers may wait for their receipts.
+    pub waiting_transfers: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { queue_bytes: 32 << 20, waiting_transfers: 600_000 }
+    }
+}
+
+/// One validator's admission control. `C` names the connection on which a transfer is answered.
+pub struct Admission<C> {
+    me: ValidatorIndex,
+    queue: Queue<C>,
+    triage: Triage,
+    waiters: Waiters<C>,
+    /// By ticket, what the validator has yet to give its verdict on. Never iterated.
+    submitted: HashMap<u64, (Origin<C>, Vec<TransferId>)>,
+    kept_apart_until: Timestamp,
+    /// Output: take these after each call.
+    pub actions: Vec<Action<C>>,
+}
+
+impl<C: Clone> Admission<C> {
+    /// For the validator `me`.
+    pub fn new(me: ValidatorIndex, limits: Limits) -> Self {
+        Self {
+            me,
+            queue: Queue::new(limits.queue_bytes),
+            triage: Triage::default(),
+            waiters: Waiters::new(limits.waiting_transfers),
+            submitted: HashMap::new(),
+            kept_apart_until: Timestamp(0),
+            actions: Vec::new(),
+        }
+    }
+
+    /// How many submitted transfers wait for their receipts.
+    pub fn waiting(&self) -> usize {
+        self.waiters.len()
+    }
+
+    /// Whether anybody waits for this transfer's receipt.
+    pub fn is_awaited(&self, id: &TransferId) -> bool {
+        self.waiters.contains(id)
+    }
+
+    /// A client has sent transfers, which are given here each with its id.
+    pub fn submit(
+        &mut self,
+        now: Timestamp,
+        client: ClientId,
+        connection: C,
+        transfers: Vec<(TransferId, Transfer)>,
+    ) {
+        let turned_away = self.queue.join(now, client, &connection, transfers);
+        if !turned_away.is_empty() {
+            self.turn_away(now, &turned_away, &connection, RETRY_WHEN_BUSY);
+        }
+        self.call_worker(now);
+    }
+
+    /// A worker that was called is free. It is to run this, and pass the result to
+    /// [`Self::on_checked`].
+    pub fn next_check(&mut self, now: Timestamp) -> Check<C> {
+        let mut group = self.queue.start_group();
+        while let Some(submission) = self.queue.pop_for(&mut group) {
+            group.extend(self.shed(now, submission));
+        }
+        self.call_worker(now);
+        Check { submissions: group.by_client(), may_mix_clients: self.kept_apart_until <= now }
+    }
+
+    /// Signatures have been checked.
+    pub fn on_checked(&mut self, now: Timestamp, checked: Checked<C>) {
+        let Checked { submissions, verdicts, deadline_limit } = checked;
+        if verdicts.iter().any(|verdict| matches!(verdict, Err(TransferError::BadSignature))) {
+            self.kept_apart_until = now + KEPT_APART_FOR;
+        }
+        let mut verdicts = verdicts.into_iter();
+        for Submission { origin, transfers } in submissions {
+            let mut sound = Vec::with_capacity(transfers.len());
+            for ((id, _), verdict) in transfers.into_iter().zip(&mut verdicts) {
+                match verdict {
+                    Err(error) => self.refuse(id, &origin.connection, error.into()),
+                    Ok(_) if id.deadline() > deadline_limit => {
+                        self.refuse(id, &origin.connection, Reason::DeadlineTooFar.into());
+                    }
+                    Ok(transfer) => sound.push((id, transfer)),
+                }
+            }
+            self.start_waiting(origin, sound);
+        }
+    }
+
+    /// The ledger has been asked. Those that could still enter the log go to the validator.
+    pub fn on_screened(&mut self, now: Timestamp, is_caught_up: bool, screened: Screened<C>) {
+        let Screened { screen: Screen { ticket, origin, transfers: sound }, screenings } = screened;
+        // A validator that lags cannot tell what the ledger lacks.
+        let unless_behind = |reason: Reason| {
+            if is_caught_up { reason.into() } else { Refusal::behind(RETRY_WHEN_BEHIND) }
+        };
+        let (mut ids, mut transfers, mut repeats) = (Vec::new(), Vec::new(), Vec::new());
+        for ((id, transfer), screening) in sound.into_iter().zip(screenings) {
+            match screening {
+                Screening::Logged(position) => repeats.push((id, Some(position))),
+                Screening::Late => repeats.push((id, None)),
+                _ if id.deadline() < now => {
+                    self.withdraw(id, ticket, unless_behind(Reason::DeadlinePassed));
+                }
+                Screening::NoWallet => {
+                    self.withdraw(id, ticket, unless_behind(Reason::UnknownSender));
+                }
+                Screening::New => {
+                    ids.push(id);
+                    transfers.push(transfer);
+                }
+            }
+        }
+        if !repeats.is_empty() {
+            self.actions.push(Action::LookUp(LookUp { ticket, repeats }));
+        }
+        if ids.is_empty() {
+            return self.queue.release(&origin);
+        }
+        let Origin { client, arrived_at, .. } = origin;
+        self.submitted.insert(ticket, (origin, ids));
+        self.actions.push(Action::Submit { ticket, client, arrived_at, transfers });
+    }
+
+    /// Repeats have been looked up.
+    pub fn on_looked_up(&mut self, LookedUp { ticket, findings }: LookedUp) {
+        for (id, finding) in findings {
+            match finding {
+                Finding::Receipt(receipt) => self.settle(*receipt),
+                Finding::NotYet => {} // It waits, like a new one.
+                Finding::Expired => self.withdraw(id, ticket, Reason::DeadlinePassed.into()),
+                Finding::Unreadable => {
+                    self.withdraw(id, ticket, Refusal::behind(RETRY_WHEN_BEHIND))
+                }
+                Finding::NotLookedUp => self.withdraw(id, ticket, Refusal::busy(RETRY_WHEN_BUSY)),
+            }
+        }
+    }
+
+    /// The validator has taken or refused each of the transfers of `ticket`.
+    pub fn on_verdicts(
+        &mut self,
+        now: Timestamp,
+        ticket: u64,
+        verdicts: &[Result<(), validator::Refusal>],
+    ) {
+        let (origin, ids) = self.submitted.remove(&ticket).expect("a ticket is answered once");
+        self.queue.release(&origin);
+        let mut accepted = Vec::with_capacity(ids.len());
+        for (id, verdict) in ids.into_iter().zip(verdicts) {
+            match *verdict {
+                Ok(()) => accepted.push(id),
+                Err(refusal) => self.withdraw(id, ticket, explain(refusal)),
+            }
+        }
+        if let Some(Err(validator::Refusal::Busy { retry_after })) = verdicts.last() {
+            self.queue.pause(now, origin.client, *retry_after);
+            self.triage.on_no_room(now);
+        }
+        self.actions.push(Action::Accepted(origin.connection, accepted));
+    }
+
+    /// The validator has committed a block.
+    pub fn on_committed(&mut self, now: Timestamp, block: &Block) {
+        let headers = block.certificates().iter().map(|certificate| &certificate.statement);
+        let own = headers.filter(|header| header.author == self.me);
+        if let Some(sealed_at) = own.map(|header| header.not_before).max() {
+            self.triage.on_batch_committed(now, block.timestamp().since(sealed_at));
+        }
+    }
+
+    /// Gives a receipt to all who wait for it.
+    pub fn settle(&mut self, receipt: Receipt) {
+        let connections = self.waiters.take(receipt.entry().id);
+        let answers = std::iter::repeat_n(Answer::Settled(receipt), connections.len());
+        self.actions.extend(connections.zip(answers).map(|(to, it)| Action::Answer(to, it)));
+    }
+
+    /// Ends the waits that are well past their deadlines, and those of clients that have left.
+    pub fn sweep(&mut self, now: Timestamp, is_closed: impl Fn(&C) -> bool) {
+        let overdue = self.waiters.sweep(now - WAIT_PAST_DEADLINE, is_closed);
+        let answers = overdue.into_iter().map(|(id, to)| Action::Answer(to, Answer::Pending(id)));
+        self.actions.extend(answers);
+    }
+
+    /// Refuses what is not worth its check, and returns the rest.
+    fn shed(&mut self, now: Timestamp, mut submission: Submission<C>) -> Option<Submission<C>> {
+        let Submission { origin, transfers } = &mut submission;
+        if let Some(earliest) = self.triage.earliest_deadline(now) {
+            // The validator has no need of rest: it is only this transfer that comes too late.
+            for (late, _) in transfers.extract_if(.., |(id, _)| id.deadline() < earliest) {
+                self.refuse(late, &origin.connection, Refusal::busy(Duration::ZERO));
+            }
+        }
+        let pause = self.queue.pause_of(now, origin.client);
+        match pause.or_else(|| self.queue.is_stale(now, origin).then_some(RETRY_WHEN_BUSY)) {
+            Some(wait) => self.turn_away(now, transfers, &origin.connection, wait),
+            None if !transfers.is_empty() => return Some(submission),
+            None => {}
+        }
+        self.queue.release(origin);
+        None
+    }
+
+    /// Signatures cost several times more one by one than in bulk, so under load they may gather.
+    fn call_worker(&mut self, now: Timestamp) {
+        if self.queue.needs_worker() {
+            let may_gather = self.triage.is_busy(now) && self.queue.is_short();
+            let delay = if may_gather { GATHERING_WHEN_BUSY } else { Duration::ZERO };
+            self.actions.push(Action::CallWorker(delay));
+        }
+    }
+
+    fn start_waiting(&mut self, origin: Origin<C>, transfers: Vec<Sound>) {
+        if let Some(ticket) = self.waiters.add(transfers.iter().map(|it| it.0), &origin.connection)
+        {
+            return self.actions.push(Action::Screen(Screen { ticket, origin, transfers }));
+        }
+        self.queue.release(&origin);
+        for (id, _) in transfers {
+            self.refuse(id, &origin.connection, Refusal::busy(RETRY_WHEN_BUSY));
+        }
+    }
+
+    /// Refuses a transfer that has begun to wait, unless it has been answered since.
+    fn withdraw(&mut self, id: TransferId, ticket: u64, refusal: Refusal) {
+        if let Some(connection) = self.waiters.withdraw(id, ticket) {
+            self.refuse(id, &connection, refusal);
+        }
+    }
+
+    fn turn_away(
+        &mut self,
+        now: Timestamp,
+        transfers: &[(TransferId, Transfer)],
+        connection: &C,
+        retry_after: Duration,
+    ) {
+        self.triage.on_no_room(now);
+        for (id, _) in transfers {
+            self.refuse(*id, connection, Refusal::busy(retry_after));
+        }
+    }
+
+    fn refuse(&mut self, id: TransferId, connection: &C, refusal: Refusal) {
+        self.actions.push(Action::Answer(connection.clone(), Answer::refused(id, refusal)));
+    }
+}
+
+fn explain(refusal: validator::Refusal) -> Refusal {
+    match refusal {
+        validator::Refusal::Busy { retry_after } => Refusal::busy(retry_after),
+        validator::Refusal::Behind => Refusal::behind(RETRY_WHEN_BEHIND),
+        validator::Refusal::DiskFull => Refusal::busy(RETRY_WHEN_DISK_FULL),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_testkit::{START, TestNetwork};
+
+    use super::*;
+
+    #[test]
+    fn clients_are_checked_together_but_for_a_while_after_a_forgery() {
+        let network = TestNetwork::new(1);
+        let mut admission = Admission::new(ValidatorIndex(0), Limits::default());
+        let sound = network.transfer(0, 1, 5);
+        let other_signature = network.transfer(0, 1, 6).signature();
+        let forged = Transfer::assemble(sound.signed_bytes().to_vec(), &other_signature).unwrap();
+        let check_at = |admission: &mut Admission<()>, now| {
+            for (client, transfer) in [(1, &sound), (2, &forged)] {
+                admission.submit(now, ClientId(client), (), vec![(sound.id(), transfer.clone())]);
+            }
+            admission.next_check(now)
+        };
+
+        let check = check_at(&mut admission, START);
+        assert_eq!(check.group_sizes().count(), 1);
+        let checked = check.run(&network.committee, START);
+        assert!(matches!(checked.verdicts[..], [Ok(_), Err(TransferError::BadSignature)]));
+        admission.on_checked(START, checked);
+        let times = [START, START + KEPT_APART_FOR];
+        assert_eq!(times.map(|now| check_at(&mut admission, now).group_sizes().count()), [2, 1]);
+    }
+}

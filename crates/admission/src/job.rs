@@ -1,0 +1,124 @@
+//! The slow steps of admission. They need none of its state, so other threads can run them.
+
+use tidewater_protocol::{
+    Committee, Position, Receipt, Timestamp, Transfer, TransferError, TransferId, Verified,
+};
+use tidewater_replica::{Lookup, ReadError, Reader, Screening};
+
+use crate::queue::{Origin, Submission};
+
+/// A transfer whose fields and signature are sound.
+pub(crate) type Sound = (TransferId, Verified<Transfer>);
+
+/// Checks the signatures of some submissions. It takes milliseconds.
+pub struct Check<C> {
+    /// A client's submissions are next to each other.
+    pub(crate) submissions: Vec<Submission<C>>,
+    pub(crate) may_mix_clients: bool,
+}
+
+/// The result of a [`Check`].
+pub struct Checked<C> {
+    pub(crate) submissions: Vec<Submission<C>>,
+    /// One for each transfer, in order.
+    pub(crate) verdicts: Vec<Result<Verified<Transfer>, TransferError>>,
+    pub(crate) deadline_limit: Timestamp,
+}
+
+impl<C> Check<C> {
+    /// How many signatures are verified together, for each call of the verifier.
+    pub fn group_sizes(&self) -> impl Iterator<Item = usize> {
+        self.groups().map(|group| group.iter().map(|it| it.transfers.len()).sum())
+    }
+
+    /// Does the work.
+    pub fn run(self, committee: &Committee, now: Timestamp) -> Checked<C> {
+        let verify = |group: &[Submission<C>]| {
+            let transfers = group.iter().flat_map(|it| &it.transfers);
+            committee.verify_transfers(transfers.map(|(_, it)| it.clone()).collect())
+        };
+        let verdicts = self.groups().flat_map(verify).collect();
+        let deadline_limit = now + committee.parameters().max_deadline_ahead();
+        Checked { submissions: self.submissions, verdicts, deadline_limit }
+    }
+
+    fn groups(&self) -> impl Iterator<Item = &[Submission<C>]> {
+        self.submissions
+            .chunk_by(|one, other| self.may_mix_clients || one.origin.client == other.origin.client)
+    }
+}
+
+/// Asks the ledger whether transfers are new. It takes microseconds, and may wait for a lock.
+pub struct Screen<C> {
+    pub(crate) ticket: u64,
+    pub(crate) origin: Origin<C>,
+    pub(crate) transfers: Vec<Sound>,
+}
+
+/// The result of a [`Screen`].
+pub struct Screened<C> {
+    pub(crate) screen: Screen<C>,
+    pub(crate) screenings: Vec<Screening>,
+}
+
+impl<C> Screen<C> {
+    /// Does the work.
+    pub fn run(self, reader: &Reader) -> Screened<C> {
+        let screenings = reader.screen(self.transfers.iter().map(|(id, it)| (*id, it.sender())));
+        Screened { screen: self, screenings }
+    }
+}
+
+/// Finds the first receipts of transfers that were submitted again. It may read the disk.
+pub struct LookUp {
+    pub(crate) ticket: u64,
+    /// Each with its position in the log, if that is known.
+    pub(crate) repeats: Vec<(TransferId, Option<Position>)>,
+}
+
+/// The result of a [`LookUp`].
+pub struct LookedUp {
+    pub(crate) ticket: u64,
+    pub(crate) findings: Vec<(TransferId, Finding)>,
+}
+
+pub(crate) enum Finding {
+    Receipt(Box<Receipt>),
+    Expired,
+    /// Its receipt is not signed yet, or its fate is still open.
+    NotYet,
+    Unreadable,
+    NotLookedUp,
+}
+
+impl LookUp {
+    /// Does the work.
+    pub fn run(self, reader: &Reader) -> LookedUp {
+        self.conclude(|id, position| match find(reader, id, position) {
+            Ok(finding) => finding,
+            Err(ReadError::Uncertified) => Finding::NotYet,
+            Err(_) => Finding::Unreadable,
+        })
+    }
+
+    /// Gives up, because too many reads are waiting already.
+    pub fn decline(self) -> LookedUp {
+        self.conclude(|_, _| Finding::NotLookedUp)
+    }
+
+    fn conclude(self, find: impl Fn(TransferId, Option<Position>) -> Finding) -> LookedUp {
+        let findings = self.repeats.into_iter().map(|(id, position)| (id, find(id, position)));
+        LookedUp { ticket: self.ticket, findings: findings.collect() }
+    }
+}
+
+fn find(reader: &Reader, id: TransferId, position: Option<Position>) -> Result<Finding, ReadError> {
+    if let Some(position) = position {
+        return Ok(Finding::Receipt(reader.receipt(position)?.into()));
+    }
+    Ok(match reader.transfer(id)? {
+        Lookup::Settled(entry) => Finding::Receipt(entry.receipt.into()),
+        Lookup::Expired(_) => Finding::Expired,
+        Lookup::Pending => Finding::NotYet,
+    })
+}

@@ -1,0 +1,26 @@
+//! Admission control: where clients' transfers enter a validator, and where their answers leave.
+//!
+//! ```text
+//! submit ─► queue ─► check signatures ─► screen ─► the validator's verdict ─► wait ─► receipt
+//!             │            │               ├─ seen before ─► first receipt    │    │
+//!             └────────────┴───────────────┴───────► refused ◄────────────────┘    └─► pending
+//! ```
+//!
+//! [`Admission`] does no I/O and reads no clock. Events and the time go in, and [`Action`]s come
+//! out. The server and the simulator both drive this very code.
+//!
+//! Each submitted transfer gets exactly one answer. A transfer starts to wait *before* the ledger
+//! is asked about it, so a block that is certified in between cannot pass it by.
+
+mod action;
+mod admission;
+mod job;
+mod queue;
+mod triage;
+mod turns;
+mod waiters;
+
+pub use action::Action;
+pub use admission::{Admission, Limits, SWEEP_INTERVAL};
+pub use job::{Check, Checked, LookUp, LookedUp, Screen, Screened};
+pub use turns::Turns;

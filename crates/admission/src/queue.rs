@@ -1,0 +1,221 @@
+//! Transfers that wait for their signatures to be checked: bounded, and fair among clients.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use tidewater_protocol::{Timestamp, Transfer, TransferId};
+use tidewater_validator::ClientId;
+
+use crate::Turns;
+
+/// A client that has already waited this long here is better off hearing "busy".
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
+/// Checking more signatures at once than this gains little, and keeps a worker from urgent jobs.
+const GROUP_TRANSFERS: usize = 512;
+/// Refusing this many takes about as long as checking a group.
+const MOST_SIFTED_TRANSFERS: usize = 16 * GROUP_TRANSFERS;
+/// About a group's worth.
+const NEVER_STALE_BYTES: usize = 256 << 10;
+/// About a quarter of a group.
+const SHORT_BYTES: usize = 64 << 10;
+/// Short enough that the core's queue, which is full when a pause begins, cannot run dry.
+const LONGEST_PAUSE: Duration = Duration::from_millis(50);
+
+/// Some transfers of one request.
+pub(crate) struct Submission<C> {
+    pub origin: Origin<C>,
+    pub transfers: Vec<(TransferId, Transfer)>,
+}
+
+/// Where a submission came from. It holds room in the queue until it is [released](Queue::release).
+pub(crate) struct Origin<C> {
+    pub client: ClientId,
+    pub connection: C,
+    pub arrived_at: Timestamp,
+    size_bytes: usize,
+}
+
+/// Submissions that are being gathered for one check.
+pub(crate) struct Group<C> {
+    submissions: Vec<Submission<C>>,
+    kept: usize,
+    seen: usize,
+}
+
+impl<C> Group<C> {
+    pub fn extend(&mut self, submission: Option<Submission<C>>) {
+        self.kept += submission.as_ref().map_or(0, |it| it.transfers.len());
+        self.submissions.extend(submission);
+    }
+
+    pub fn by_client(mut self) -> Vec<Submission<C>> {
+        self.submissions.sort_by_key(|submission| submission.origin.client);
+        self.submissions
+    }
+}
+
+pub(crate) struct Queue<C> {
+    free_bytes: usize,
+    waiting: Turns<ClientId, Submission<C>>,
+    /// Only clients that have something waiting are listed.
+    waiting_bytes: HashMap<ClientId, usize>,
+    paused_until: HashMap<ClientId, Timestamp>,
+    is_worker_called: bool,
+}
+
+impl<C: Clone> Queue<C> {
+    pub fn new(capacity_bytes: usize) -> Self {
+        let (waiting, waiting_bytes, paused_until, is_worker_called) = Default::default();
+        Self { free_bytes: capacity_bytes, waiting, waiting_bytes, paused_until, is_worker_called }
+    }
+
+    /// Queues as many as there is room for, and returns the rest.
+    ///
+    /// No client may hold more than is still free, so a newcomer always finds room.
+    pub fn join(
+        &mut self,
+        now: Timestamp,
+        client: ClientId,
+        connection: &C,
+        transfers: Vec<(TransferId, Transfer)>,
+    ) -> Vec<(TransferId, Transfer)> {
+        let mut rest = transfers.into_iter();
+        let is_overdue =
+            |oldest: &Submission<C>| now.since(oldest.origin.arrived_at) > LONGEST_WAIT;
+        let is_moving = !self.waiting.oldest_of(client).is_some_and(is_overdue);
+        while is_moving && rest.len() > 0 {
+            let part = &rest.as_slice()[..rest.len().min(GROUP_TRANSFERS)];
+            let size_bytes: usize = part.iter().map(|(_, transfer)| transfer.bytes().len()).sum();
+            let held_bytes = size_bytes + self.waiting_bytes.get(&client).unwrap_or(&0);
+            if held_bytes + size_bytes > self.free_bytes {
+                break;
+            }
+            self.free_bytes -= size_bytes;
+            self.waiting_bytes.insert(client, held_bytes);
+            let origin =
+                Origin { client, connection: connection.clone(), arrived_at: now, size_bytes };
+            let transfers = rest.by_ref().take(GROUP_TRANSFERS).collect();
+            self.waiting.push(client, Submission { origin, transfers });
+        }
+        rest.collect()
+    }
+
+    /// Gives back the room of a submission that has been dealt with.
+    pub fn release(&mut self, origin: &Origin<C>) {
+        self.free_bytes += origin.size_bytes;
+    }
+
+    /// Whether something waits that no worker has been called for. The caller must then call one.
+    pub fn needs_worker(&mut self) -> bool {
+        !self.waiting_bytes.is_empty() && !std::mem::replace(&mut self.is_worker_called, true)
+    }
+
+    /// Whether so few wait that checking more with them would be much cheaper.
+    pub fn is_short(&self) -> bool {
+        self.waiting_bytes.values().sum::<usize>() < SHORT_BYTES
+    }
+
+    /// The worker that was called has come.
+    pub fn start_group(&mut self) -> Group<C> {
+        self.is_worker_called = false;
+        Group { submissions: Vec::new(), kept: 0, seen: 0 }
+    }
+
+    /// The submission whose turn it is, unless `group` is full or has passed over too many.
+    pub fn pop_for(&mut self, group: &mut Group<C>) -> Option<Submission<C>> {
+        if group.kept >= GROUP_TRANSFERS || group.seen >= MOST_SIFTED_TRANSFERS {
+            return None;
+        }
+        let submission = self.waiting.pop()?;
+        group.seen += submission.transfers.len();
+        let Origin { client, size_bytes, .. } = submission.origin;
+        let held_bytes = self.waiting_bytes.entry(client).or_default();
+        *held_bytes -= size_bytes;
+        if *held_bytes == 0 {
+            self.waiting_bytes.remove(&client);
+        }
+        Some(submission)
+    }
+
+    /// Whether a submission has waited too long, and its client has plenty more behind it.
+    ///
+    /// Turning away newcomers is not enough, since half a second's arrivals may be several
+    /// seconds' work. The last in line are checked however slow the machine is.
+    pub fn is_stale(&self, now: Timestamp, origin: &Origin<C>) -> bool {
+        now.since(origin.arrived_at) > LONGEST_WAIT
+            && self.waiting_bytes.get(&origin.client) > Some(&NEVER_STALE_BYTES)
+    }
+
+    /// The validator has no room for this client. Until it may have, checking the client's
+    /// signatures would only take CPU from the transfers that were admitted.
+    pub fn pause(&mut self, now: Timestamp, client: ClientId, duration: Duration) {
+        self.paused_until.retain(|_, until| *until > now);
+        self.paused_until.insert(client, now + duration.min(LONGEST_PAUSE));
+    }
+
+    /// How much longer the client is paused, if it is.
+    pub fn pause_of(&self, now: Timestamp, client: ClientId) -> Option<Duration> {
+        self.paused_until.get(&client).filter(|until| **until > now).map(|until| until.since(now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_testkit::{START, TestNetwork};
+
+    use super::*;
+
+    const CAPACITY_BYTES: usize = 32 << 20;
+
+    /// As many copies of one transfer as fit in `bytes`, and one more.
+    fn transfers(bytes: usize) -> Vec<(TransferId, Transfer)> {
+        let transfer = TestNetwork::new(1).transfer(0, 1, 5);
+        vec![(transfer.id(), transfer.clone()); bytes / transfer.bytes().len() + 1]
+    }
+
+    fn pop(queue: &mut Queue<()>) -> Option<Origin<()>> {
+        let mut group = queue.start_group();
+        queue.pop_for(&mut group).map(|submission| submission.origin)
+    }
+
+    #[test]
+    fn a_client_whose_transfers_stand_still_is_turned_away_and_no_other() {
+        let (mut queue, later) = (Queue::new(CAPACITY_BYTES), START + 2 * LONGEST_WAIT);
+        assert!(queue.join(START, ClientId(1), &(), transfers(0)).is_empty());
+        assert_eq!(queue.join(later, ClientId(1), &(), transfers(0)).len(), 1);
+        assert!(queue.join(later, ClientId(2), &(), transfers(0)).is_empty());
+    }
+
+    #[test]
+    fn of_a_queue_that_stood_too_long_only_the_end_is_checked() {
+        let (mut queue, later) = (Queue::new(CAPACITY_BYTES), START + 2 * LONGEST_WAIT);
+        let (one, end) = (transfers(0), transfers(NEVER_STALE_BYTES).len());
+        for client in std::iter::repeat_n(1, 3 * end).chain([2]) {
+            assert!(queue.join(START, ClientId(client), &(), one.clone()).is_empty());
+        }
+
+        let mut checked = [0, 0];
+        while let Some(origin) = pop(&mut queue) {
+            checked[origin.client.0 as usize - 1] += usize::from(!queue.is_stale(later, &origin));
+        }
+        assert_eq!(checked, [end, 1]);
+    }
+
+    #[test]
+    fn a_greedy_client_gets_half_of_the_room_and_every_other_turn() {
+        let (mut queue, all) = (Queue::new(CAPACITY_BYTES), transfers(CAPACITY_BYTES));
+        let (capacity, group) = (all.len(), all[..GROUP_TRANSFERS].to_vec());
+        let turned_away = queue.join(START, ClientId(1), &(), all);
+        assert!(turned_away.len().abs_diff(capacity / 2) <= GROUP_TRANSFERS);
+        assert!(queue.join(START, ClientId(2), &(), group).is_empty());
+
+        let mut clients = Vec::new();
+        while let Some(origin) = pop(&mut queue) {
+            clients.push(origin.client.0);
+            queue.release(&origin);
+        }
+        assert_eq!(clients[..3], [1, 2, 1]);
+        assert_eq!(queue.free_bytes, CAPACITY_BYTES);
+        assert!(!queue.needs_worker());
+    }
+}

@@ -1,0 +1,131 @@
+//! Who waits for which transfer's receipt.
+
+use hashbrown::HashMap;
+use hashbrown::hash_map::Entry;
+use smallvec::SmallVec;
+use tidewater_protocol::{Timestamp, TransferId};
+
+struct Waiter<C> {
+    ticket: u64,
+    connection: C,
+}
+
+pub(crate) struct Waiters<C> {
+    by_id: HashMap<TransferId, SmallVec<[Waiter<C>; 1]>>,
+    count: usize,
+    /// Clients' own limits bind long before this, unless they keep reconnecting.
+    capacity: usize,
+    last_ticket: u64,
+    /// The last ticket at the time of the previous sweep.
+    swept_ticket: u64,
+}
+
+impl<C: Clone> Waiters<C> {
+    pub fn new(capacity: usize) -> Self {
+        Self { by_id: HashMap::new(), count: 0, capacity, last_ticket: 0, swept_ticket: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.count
+    }
+
+    /// Adds a waiter for each id and returns their common ticket, unless there is no room.
+    pub fn add(
+        &mut self,
+        ids: impl ExactSizeIterator<Item = TransferId>,
+        connection: &C,
+    ) -> Option<u64> {
+        self.count = Some(self.count + ids.len()).filter(|&count| count <= self.capacity)?;
+        self.last_ticket += 1;
+        let ticket = self.last_ticket;
+        for id in ids {
+            self.by_id
+                .entry(id)
+                .or_default()
+                .push(Waiter { ticket, connection: connection.clone() });
+        }
+        Some(ticket)
+    }
+
+    /// Removes one waiter, for the caller to answer. Others who sent the same transfer wait on.
+    pub fn withdraw(&mut self, id: TransferId, ticket: u64) -> Option<C> {
+        let Entry::Occupied(mut entry) = self.by_id.entry(id) else { return None };
+        let place = entry.get().iter().position(|waiter| waiter.ticket == ticket)?;
+        let waiter = entry.get_mut().swap_remove(place);
+        if entry.get().is_empty() {
+            entry.remove();
+        }
+        self.count -= 1;
+        Some(waiter.connection)
+    }
+
+    /// Removes all who wait for `id`, for the caller to answer.
+    pub fn take(&mut self, id: TransferId) -> impl ExactSizeIterator<Item = C> + use<C> {
+        let waiters = self.by_id.remove(&id).unwrap_or_default();
+        self.count -= waiters.len();
+        waiters.into_iter().map(|waiter| waiter.connection)
+    }
+
+    pub fn contains(&self, id: &TransferId) -> bool {
+        self.by_id.contains_key(id)
+    }
+
+    /// Forgets clients that have left, and removes those whose deadline lies before `cutoff`, for
+    /// the caller to answer. Nobody is removed at their first sweep: a late retry is overdue from
+    /// the start, and its receipt may be on its way from the disk.
+    pub fn sweep(
+        &mut self,
+        cutoff: Timestamp,
+        is_closed: impl Fn(&C) -> bool,
+    ) -> Vec<(TransferId, C)> {
+        let mut overdue = Vec::new();
+        self.by_id.retain(|id, waiters| {
+            self.count -= waiters.len();
+            waiters.retain(|waiter| {
+                let is_overdue = id.deadline() < cutoff && waiter.ticket <= self.swept_ticket;
+                overdue.extend(is_overdue.then(|| (*id, waiter.connection.clone())));
+                !is_overdue && !is_closed(&waiter.connection)
+            });
+            self.count += waiters.len();
+            !waiters.is_empty()
+        });
+        self.by_id.shrink_to(4 * self.count);
+        self.swept_ticket = self.last_ticket;
+        // The table's own order differs from run to run.
+        overdue.sort_by_key(|(id, _)| *id);
+        overdue
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn id(deadline: u8) -> TransferId {
+        let mut id = TransferId([0; 32]);
+        id.0[7] = deadline;
+        id
+    }
+
+    #[test]
+    fn refusing_one_copy_leaves_the_other_waiting() {
+        let mut waiters = Waiters::new(8);
+        let [first, second] = [(); 2].map(|()| waiters.add([id(1)].into_iter(), &()).unwrap());
+        assert!(waiters.withdraw(id(1), second).is_some());
+        assert!(waiters.withdraw(id(1), second).is_none());
+        assert_eq!(waiters.take(id(1)).len(), 1);
+        assert!(waiters.withdraw(id(1), first).is_none(), "it has its answer already");
+        assert_eq!(waiters.len(), 0);
+    }
+
+    #[test]
+    fn a_sweep_ends_overdue_waits_and_forgets_clients_that_left() {
+        let mut waiters = Waiters::new(8);
+        waiters.add([id(1), id(9)].into_iter(), &"stays");
+        waiters.add([id(8), id(9)].into_iter(), &"has left");
+        let mut sweep = || waiters.sweep(Timestamp(5), |client| *client == "has left");
+        assert!(sweep().is_empty(), "a late retry gets the time to have its receipt read");
+        assert_eq!(sweep(), [(id(1), "stays")]);
+        assert_eq!((waiters.len(), waiters.take(id(9)).len()), (1, 1));
+    }
+}

@@ -1,0 +1,156 @@
+//! Joins admission control to the API, the workers, the core and the ledger.
+//!
+//! The state machine is behind one lock, which is never held while a signature is checked, the
+//! ledger is read or a client is answered.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use tidewater_admission::{Action, Admission, Limits, SWEEP_INTERVAL};
+use tidewater_api::{Answer, Answers};
+use tidewater_protocol::{
+    Block, CertifiedResults, Committee, Receipt, Timestamp, Transfer, ValidatorIndex, Verified,
+};
+use tidewater_validator::{ClientId, Refusal};
+
+use crate::clock::Clock;
+use crate::mailboxes::{Arrival, Mailboxes};
+use crate::metrics::Metrics;
+use crate::queries::Queries;
+use crate::threads::Stop;
+
+pub(crate) struct AdmissionDriver {
+    machine: Mutex<Admission<Answers>>,
+    clock: Arc<Clock>,
+    queries: Queries,
+    mailboxes: Arc<Mailboxes>,
+    metrics: Arc<Metrics>,
+}
+
+impl AdmissionDriver {
+    pub(crate) fn new(
+        me: ValidatorIndex,
+        limits: Limits,
+        clock: &Arc<Clock>,
+        queries: &Queries,
+        mailboxes: &Arc<Mailboxes>,
+        metrics: &Arc<Metrics>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            machine: Mutex::new(Admission::new(me, limits)),
+            clock: clock.clone(),
+            queries: queries.clone(),
+            mailboxes: mailboxes.clone(),
+            metrics: metrics.clone(),
+        })
+    }
+
+    /// How many submitted transfers wait for their receipts.
+    pub(crate) fn waiting(&self) -> usize {
+        self.machine.lock().waiting()
+    }
+
+    /// Queues transfers for their check.
+    pub(crate) fn submit(
+        self: &Arc<Self>,
+        client: ClientId,
+        transfers: Vec<Transfer>,
+        answers: Answers,
+    ) {
+        self.metrics.submitted.inc_by(transfers.len() as u64);
+        let transfers = transfers.into_iter().map(|transfer| (transfer.id(), transfer)).collect();
+        self.step(|machine, now| machine.submit(now, client, answers, transfers));
+    }
+
+    /// Checks the next group in the queue. It takes milliseconds, and belongs on a worker.
+    pub(crate) fn check(self: &Arc<Self>, committee: &Committee) {
+        let checked = self.step(Admission::next_check).run(committee, self.clock.now());
+        self.step(|machine, now| machine.on_checked(now, checked));
+    }
+
+    pub(crate) fn on_verdicts(self: &Arc<Self>, ticket: u64, verdicts: &[Result<(), Refusal>]) {
+        self.step(|machine, now| machine.on_verdicts(now, ticket, verdicts));
+    }
+
+    pub(crate) fn on_committed(self: &Arc<Self>, block: &Block) {
+        self.step(|machine, now| machine.on_committed(now, block));
+    }
+
+    /// The life of the thread that turns certified results into receipts for those who wait.
+    pub(crate) fn hand_out_receipts(self: &Arc<Self>) -> Result<(), Stop> {
+        loop {
+            let sweep_at = Instant::now() + SWEEP_INTERVAL;
+            while Instant::now() < sweep_at
+                && let Some(results) = self.mailboxes.receipts.pop_before(sweep_at)?
+            {
+                self.on_certified(&results);
+            }
+            self.step(|machine, now| machine.sweep(now, Answers::is_closed));
+        }
+    }
+
+    fn on_certified(self: &Arc<Self>, results: &Verified<CertifiedResults>) {
+        // Readable first, or a transfer that starts to wait just now could miss both ways.
+        let reader = &self.queries.reader;
+        reader.on_certified(results);
+        if self.waiting() == 0 {
+            return;
+        }
+        // If the block cannot be read back, its waiters hear "pending" and ask again.
+        let inclusions =
+            reader.inclusions(results.statement.height, |id| self.machine.lock().is_awaited(id));
+        self.step(|machine, _| {
+            for inclusion in inclusions.unwrap_or_default() {
+                machine.settle(Receipt { inclusion, results: CertifiedResults::clone(results) });
+            }
+        });
+    }
+
+    fn step<T>(self: &Arc<Self>, event: impl FnOnce(&mut Admission<Answers>, Timestamp) -> T) -> T {
+        let mut machine = self.machine.lock();
+        let result = event(&mut machine, self.clock.now());
+        let actions = std::mem::take(&mut machine.actions);
+        drop(machine);
+        actions.into_iter().for_each(|action| self.carry_out(action));
+        result
+    }
+
+    fn carry_out(self: &Arc<Self>, action: Action<Answers>) {
+        match action {
+            Action::Answer(answers, answer) => {
+                match &answer {
+                    Answer::Settled(_) => _ = self.metrics.receipts.inc(),
+                    Answer::Refused(_, refusal) => self.metrics.count_refusal(refusal.reason),
+                    Answer::Pending(_) => {}
+                }
+                answers.send(answer);
+            }
+            Action::Accepted(answers, ids) => ids.into_iter().for_each(|id| answers.accepted(id)),
+            Action::CallWorker(delay) if delay.is_zero() => self.mailboxes.workers.push_admission(),
+            Action::CallWorker(delay) => {
+                let mailboxes = self.mailboxes.clone();
+                self.queries.after(delay, move || mailboxes.workers.push_admission());
+            }
+            Action::Screen(screen) => {
+                let is_caught_up = self.queries.is_caught_up();
+                let screened = screen.run(&self.queries.reader);
+                self.step(|machine, now| machine.on_screened(now, is_caught_up, screened));
+            }
+            Action::LookUp(look_up) => match self.queries.try_turn() {
+                Ok(turn) => {
+                    let driver = self.clone();
+                    turn.spawn(move || {
+                        let looked_up = look_up.run(&driver.queries.reader);
+                        driver.step(|machine, _| machine.on_looked_up(looked_up));
+                    });
+                }
+                Err(_) => self.step(|machine, _| machine.on_looked_up(look_up.decline())),
+            },
+            Action::Submit { ticket, client, arrived_at, transfers } => {
+                let arrival = Arrival::Transfers { ticket, client, arrived_at, transfers };
+                self.mailboxes.core.put(|inbox| inbox.push(arrival));
+            }
+        }
+    }
+}
