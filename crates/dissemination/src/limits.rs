@@ -32,7 +32,7 @@ impl Limits {
         let parameters = committee.parameters();
         Self {
             config,
-            pace: Pace::FULL,
+            pace: Pace::stretched_by(parameters.slowdown(committee.size())),
             turn: None,
             own_reach: Duration::ZERO,
             median_reach: Duration::ZERO,

@@ -22,7 +22,7 @@ use crate::parts::Parts;
 use crate::ports::Ports;
 use crate::queries::{Progress, Queries};
 use crate::setup::Identity;
-use crate::threads::{self, Core, Crew, Decoder, Pacer, Priority};
+use crate::threads::{self, Core, Crew, Decoder, Priority};
 use crate::{Hooks, MemoryPlan, NodeConfig, NodeError, admin};
 
 /// Two, so that one peer's cold read does not hold up all the others.
@@ -81,16 +81,13 @@ impl Node {
         let (me, limits) = (signer.index(), sizes.admission);
         let admission = AdmissionDriver::new(me, limits, &clock, &queries, &mailboxes, &metrics);
         let decoder = Decoder { mailboxes: mailboxes.clone(), metrics: metrics.clone() };
-        let pacer = Pacer::new(committee.size(), config.resources.planned_cores());
-        let links =
-            threads::connect(&identity, &config.peers, sizes, ports.peers, decoder, pacer.pace())?;
+        let links = threads::connect(&identity, &config.peers, sizes, ports.peers, decoder)?;
         let parts = Parts {
             identity,
             memory,
             clock,
             mailboxes,
             metrics,
-            pacer,
             links,
             admission,
             evidence,

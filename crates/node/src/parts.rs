@@ -13,7 +13,6 @@ use crate::mailboxes::Mailboxes;
 use crate::metrics::Metrics;
 use crate::queries::Queries;
 use crate::setup::Identity;
-use crate::threads::Pacer;
 
 /// None of the protocol's state is here: the core thread alone owns that.
 pub(crate) struct Parts {
@@ -22,7 +21,6 @@ pub(crate) struct Parts {
     pub(crate) clock: Arc<Clock>,
     pub(crate) mailboxes: Arc<Mailboxes>,
     pub(crate) metrics: Arc<Metrics>,
-    pub(crate) pacer: Pacer,
     pub(crate) links: Links,
     pub(crate) admission: Arc<AdmissionDriver>,
     pub(crate) evidence: EvidenceLocker,

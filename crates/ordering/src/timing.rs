@@ -23,9 +23,6 @@ const ROUNDS_BEFORE_BACKOFF: u32 = 12;
 /// more than the noise of a local network.
 const RELIEF_FACTOR: u32 = 2;
 const LEAST_RELIEF: Duration = Duration::from_millis(200);
-const MIN_BLOCK_INTERVAL: Duration = Duration::from_millis(5);
-/// Every block costs every validator two messages from each of the others.
-const BLOCK_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(500);
 /// Those messages are most of what an idle validator does.
 const IDLE_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(20);
 /// An idle network must still replace a dead leader before its validators feel cut off (C5).
@@ -44,6 +41,7 @@ const UNREST_PINGS: u32 = 10;
 pub(crate) struct Timing {
     config: Config,
     committee_size: u32,
+    block_interval: Duration,
     /// What this machine asks for, and what the middle validator does.
     own_pace: Pace,
     median_pace: Option<Pace>,
@@ -63,6 +61,7 @@ impl Timing {
         Self {
             config,
             committee_size: committee.size() as u32,
+            block_interval: committee.parameters().block_interval(),
             own_pace: Pace::FULL,
             median_pace: None,
             has_spare_voters: true,
@@ -180,7 +179,7 @@ impl Timing {
     /// may have CPU to spare when nobody else has, so it follows the middle validator. But liars can
     /// show each of us another middle, so that alone must never use up a follower's patience.
     pub fn block_interval(&self) -> Duration {
-        let by_size = (BLOCK_INTERVAL_PER_VALIDATOR * self.committee_size).max(MIN_BLOCK_INTERVAL);
+        let by_size = self.block_interval;
         let for_others = self.median_pace.unwrap_or(Pace::FULL).stretch(by_size);
         (self.pace().stretch(by_size))
             .max(for_others.min(self.config.patience / 3))

@@ -10,6 +10,17 @@ use crate::{GenesisError, Lane, Transfer};
 /// An author's rate cap also allows only one transfer for each so many bytes of it.
 pub const CAP_BYTES_PER_TRANSFER: u64 = 400;
 
+/// Every batch and every block costs each validator a signature and a check, however little it
+/// holds. So the shortest intervals grow with the committee: this much for each member.
+const BATCH_INTERVAL_PER_VALIDATOR_MS: u32 = 1;
+const LEAST_BLOCK_INTERVAL_MS: u32 = 5;
+
+/// At the shortest intervals those fixed costs take about a core, which should be well under half
+/// of what a validator has.
+const CORES_FOR_SHORTEST_INTERVALS: f64 = 2.5;
+/// Longer intervals than this would not leave time to replace a leader within P6's ten seconds.
+const LONGEST_INTERVAL_MS: u32 = 2_000;
+
 /// The limits that genesis sets.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,12 +41,20 @@ pub struct Parameters {
     pub author_window_bytes: u64,
     /// The most uncommitted batches that a validator stores for one author.
     pub author_window_batches: u32,
+    /// The time between one author's batches.
+    pub batch_interval_ms: u32,
+    /// The least time between a leader's blocks.
+    pub block_interval_ms: u32,
 }
 
 impl Parameters {
-    /// Limits that suit a committee of `size`: each author may send its share
+    /// The cores that the operator's guide asks for.
+    pub const USUAL_CORES: f64 = 4.0;
+
+    /// Limits that suit a committee of `size` with CPU to spare: each author may send its share
     /// of a generous total, and have a few seconds of that uncommitted.
     pub fn for_committee_of(size: usize) -> Self {
+        let batch_interval_ms = Self::shortest_batch_interval(size).as_millis() as u32;
         let size = size.max(1) as u64;
         let total_bytes_per_s = 160_000_000 + 640_000_000 / size;
         let author_rate_bytes_per_s = (total_bytes_per_s / size).max(250_000);
@@ -48,7 +67,45 @@ impl Parameters {
             author_rate_bytes_per_s,
             author_window_bytes: (author_rate_bytes_per_s * 6).max(4 << 20),
             author_window_batches: (4_096 / size).max(128) as u32,
+            batch_interval_ms,
+            block_interval_ms: (batch_interval_ms / 2).max(LEAST_BLOCK_INTERVAL_MS),
         }
+    }
+
+    /// The same limits, with intervals for validators that have `cores` each, which may be less
+    /// than one. Cores beyond the first count for less, since the transfers will want them.
+    pub fn for_machines(size: usize, cores: f64) -> Self {
+        let factor = CORES_FOR_SHORTEST_INTERVALS / cores.min(cores.sqrt());
+        Self::for_committee_of(size).slowed_by(factor.max(1.0))
+    }
+
+    /// Multiplies both intervals.
+    pub fn slowed_by(mut self, factor: f64) -> Self {
+        for interval_ms in [&mut self.batch_interval_ms, &mut self.block_interval_ms] {
+            *interval_ms = ((f64::from(*interval_ms) * factor) as u32).min(LONGEST_INTERVAL_MS);
+        }
+        self
+    }
+
+    /// The batch interval of a committee of `size` with CPU to spare.
+    pub fn shortest_batch_interval(size: usize) -> Duration {
+        Duration::from_millis(BATCH_INTERVAL_PER_VALIDATOR_MS.into()) * size.max(1) as u32
+    }
+
+    /// How many times the shortest batch interval this network's is, and at least 1. Machines that
+    /// need a longer interval are slower at everything, so timeouts are multiplied by this.
+    pub fn slowdown(&self, size: usize) -> f64 {
+        self.batch_interval().div_duration_f64(Self::shortest_batch_interval(size)).max(1.0)
+    }
+
+    /// See [`Self::batch_interval_ms`].
+    pub fn batch_interval(&self) -> Duration {
+        Duration::from_millis(self.batch_interval_ms.into())
+    }
+
+    /// See [`Self::block_interval_ms`].
+    pub fn block_interval(&self) -> Duration {
+        Duration::from_millis(self.block_interval_ms.into())
     }
 
     /// See [`Self::max_deadline_ahead_ms`].
@@ -69,7 +126,12 @@ impl Parameters {
     /// Refuses limits under which the network could not make progress.
     pub(crate) fn check(&self) -> Result<(), GenesisError> {
         let batch_bytes = self.max_batch_bytes as usize;
+        let intervals_ms = [self.batch_interval_ms, self.block_interval_ms];
         let rules = [
+            (
+                intervals_ms.iter().all(|it| (1..=LONGEST_INTERVAL_MS).contains(it)),
+                "batch_interval_ms and block_interval_ms must be from 1 to 2000",
+            ),
             (self.max_deadline_ahead_ms > 0, "max_deadline_ahead_ms must be positive"),
             (self.max_batch_lifetime_ms > 0, "max_batch_lifetime_ms must be positive"),
             (batch_bytes >= Transfer::MAX_BYTES, "max_batch_bytes must fit the largest transfer"),

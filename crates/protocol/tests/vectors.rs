@@ -35,6 +35,8 @@ fn genesis() -> Genesis {
         author_rate_bytes_per_s: 80_000_000,
         author_window_bytes: 160_000_000,
         author_window_batches: 512,
+        batch_interval_ms: 125,
+        block_interval_ms: 62,
     };
     let (currency, issuer) = (Currency::USD, wallet(9).id());
     Genesis {

@@ -1,6 +1,6 @@
 //! Everything that can happen to a validator.
 
-use tidewater_protocol::{BatchHeader, Pace, Transfer, ValidatorIndex, Verified};
+use tidewater_protocol::{BatchHeader, Transfer, ValidatorIndex, Verified};
 
 use crate::{ClientId, Execution, JobOutcome, Loaded, Message, Missing, Written};
 
@@ -44,8 +44,6 @@ pub enum Input {
     Execution(Execution),
     /// Something on the disk needs repair.
     Missing(Missing),
-    /// The machine has more, or less, CPU to spare than it had.
-    Pace(Pace),
     /// The time given by [`Machine::next_wake`](crate::Machine::next_wake) has come.
     Tick,
 }

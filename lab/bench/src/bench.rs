@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
+use tidewater_protocol::Parameters;
 use tidewater_scenario::{FaultKind, Wan};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -15,6 +16,8 @@ use crate::{Extra, Layout, Load, Report, Shard, Site, needs_hooks, needs_relays,
 pub struct Bench {
     /// The size of the committee.
     pub validators: usize,
+    /// The limits and intervals in genesis.
+    pub parameters: Parameters,
     /// The delays between them. Without it, and without faults of the network, nothing is relayed.
     pub wan: Option<Wan>,
     /// See [`Layout::has_least_memory`].
@@ -69,7 +72,7 @@ pub async fn bench(bench: &Bench) -> Result<Report> {
 async fn run(bench: &Bench, layout: &Layout) -> Result<Report> {
     let Bench { program, validator_cpus, .. } = bench.clone();
     let launcher = Launcher { program, tethered: true, validator_cpus };
-    network::prepare(layout, Shard::WHOLE)?;
+    network::prepare(layout, bench.parameters.clone(), Shard::WHOLE)?;
     relay::processes(layout).try_for_each(|first| launcher.relay(layout, first))?;
     let steps = async {
         network::start(layout, Shard::WHOLE, &launcher)?;

@@ -28,7 +28,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(180);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Writes the common files of a network, and the folders of a shard's validators.
-pub fn prepare(layout: &Layout, shard: Shard) -> Result<()> {
+pub fn prepare(layout: &Layout, parameters: Parameters, shard: Shard) -> Result<()> {
     let seed = |purpose: &str| Sha256::digest(format!("lab {purpose} {}", layout.seed)).into();
     let issuer = WalletKey::from_seed(&seed("issuer")).id();
     let site = |validator: u16| tidewater_node::Site {
@@ -41,7 +41,7 @@ pub fn prepare(layout: &Layout, shard: Shard) -> Result<()> {
     let mut network = Network::new(NetworkPlan {
         name: format!("lab-{}", layout.seed),
         seed: seed("validators"),
-        parameters: Parameters::for_committee_of(layout.validators()),
+        parameters,
         currencies: vec![CurrencyRules {
             currency: Currency::USD,
             issuer,

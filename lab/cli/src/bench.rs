@@ -34,8 +34,10 @@ pub struct Bench {
 
 impl Bench {
     pub async fn run(self) -> Result<Verdict> {
+        let cores = self.network.share_of_cores(self.validator_cpus.as_deref())?;
         let bench = tidewater_bench::Bench {
             validators: self.network.validators.into(),
+            parameters: self.network.parameters(cores),
             wan: self.network.wan()?,
             has_least_memory: self.network.least_memory,
             load: self.load.load(

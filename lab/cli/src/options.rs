@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::{Args, value_parser};
 use tidewater_bench::{Layout, Load, Report, Shard};
+use tidewater_protocol::Parameters;
 use tidewater_scenario::{Burst, FaultPlan, HotSpot, Wan, Workload};
 
 use crate::Verdict;
@@ -29,9 +30,55 @@ pub struct NetworkOptions {
     /// Regions and the round trips between them, as in networks/kelpline-wan.toml
     #[arg(long, value_name = "FILE")]
     wan: Option<PathBuf>,
+    /// Choose the intervals in genesis for validators with this many cores each [default: an even
+    /// share of this machine's, or 4 on several hosts]
+    #[arg(long, value_name = "CORES")]
+    cores_per_validator: Option<f64>,
+    #[command(flatten)]
+    intervals: IntervalOptions,
+}
+
+/// Intervals to put in genesis.
+#[derive(Args)]
+pub struct IntervalOptions {
+    /// The time between one validator's batches
+    #[arg(long, value_name = "MS", value_parser = value_parser!(u32).range(1..=2_000))]
+    batch_interval_ms: Option<u32>,
+    /// The least time between blocks
+    #[arg(long, value_name = "MS", value_parser = value_parser!(u32).range(1..=2_000))]
+    block_interval_ms: Option<u32>,
+}
+
+impl IntervalOptions {
+    pub fn apply(&self, parameters: &mut Parameters) {
+        let Parameters { batch_interval_ms, block_interval_ms, .. } = parameters;
+        *batch_interval_ms = self.batch_interval_ms.unwrap_or(*batch_interval_ms);
+        *block_interval_ms = self.block_interval_ms.unwrap_or(*block_interval_ms);
+    }
 }
 
 impl NetworkOptions {
+    /// The limits in genesis, for validators that have `cores` each unless an option says otherwise.
+    pub fn parameters(&self, cores: f64) -> Parameters {
+        let cores = self.cores_per_validator.unwrap_or(cores);
+        let mut parameters = Parameters::for_machines(self.validators.into(), cores);
+        self.intervals.apply(&mut parameters);
+        parameters
+    }
+
+    /// Each validator's even share of this machine, or of a list of its CPUs such as `0-3,8`.
+    pub fn share_of_cores(&self, cpus: Option<&str>) -> Result<f64> {
+        let count = |part: &str| -> Result<usize> {
+            let (first, last) = part.split_once('-').unwrap_or((part, part));
+            Ok((first.parse::<usize>()?..=last.parse()?).count())
+        };
+        let cores = match cpus {
+            Some(list) => list.split(',').map(count).sum::<Result<_>>().context("in the CPUs")?,
+            None => std::thread::available_parallelism()?.get(),
+        };
+        Ok(cores as f64 / f64::from(self.validators))
+    }
+
     pub fn wan(&self) -> Result<Option<Wan>> {
         let load = |path: &Path| Wan::load(path).with_context(|| format!("in {}", path.display()));
         self.wan.as_deref().map(load).transpose()

@@ -8,11 +8,11 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, value_parser};
 use indicatif::ProgressBar;
-use tidewater_protocol::Pace;
 use tidewater_scenario::{FaultPlan, Wan};
 use tidewater_simulator::{Run, Scenario, Situation, Trace, run_seeds, simulate};
 
 use crate::Verdict;
+use crate::options::IntervalOptions;
 
 /// Runs networks of validators in virtual time, with faults drawn from each seed.
 ///
@@ -53,9 +53,8 @@ pub struct Sim {
     /// How many seconds a leader keeps the lead.
     #[arg(long)]
     tenure: Option<u64>,
-    /// Stretches intervals by this factor, as validators do that are short of CPU.
-    #[arg(long)]
-    pace: Option<f64>,
+    #[command(flatten)]
+    intervals: IntervalOptions,
     /// Prints faults, changes of state and answers, and all that these validators hear and do.
     #[arg(long, num_args = 0.., value_delimiter = ',', value_name = "VALIDATORS")]
     trace: Option<Vec<u16>>,
@@ -129,7 +128,7 @@ impl Sim {
             scenario = scenario.with_link_rate(u64::from(mbit_per_s) * 125_000);
         }
         scenario.wan = wan.cloned().unwrap_or(scenario.wan);
-        scenario.pace = self.pace.map_or(scenario.pace, Pace::stretched_by);
+        self.intervals.apply(&mut scenario.parameters);
         let (workload, ordering) = (&mut scenario.workload, &mut scenario.validator.ordering);
         workload.rate_per_s = self.rate.unwrap_or(workload.rate_per_s);
         workload.seconds = self.seconds.unwrap_or(workload.seconds);

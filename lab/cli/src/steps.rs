@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use tidewater_bench::process::{self, Launcher};
 use tidewater_bench::{Layout, Report, Site, Summary, files};
+use tidewater_protocol::Parameters;
 use tidewater_scenario::Wan;
 
 use crate::Verdict;
@@ -36,6 +37,10 @@ impl Prepare {
         let validators = self.network.validators.into();
         let faults = options::faults(self.faults.as_deref(), validators)?;
         fs::create_dir_all(&self.part.dir)?;
+        // Hosts may differ, and each must write the same genesis.
+        let is_one_host = self.hosts.iter().all(|host| *host == self.hosts[0]);
+        let cores =
+            if is_one_host { self.network.share_of_cores(None)? } else { Parameters::USUAL_CORES };
         let layout = Layout {
             folder: self.part.dir.canonicalize()?,
             seed,
@@ -48,7 +53,7 @@ impl Prepare {
             may_lose_power: false,
             extras: Vec::new(),
         };
-        tidewater_bench::prepare(&layout, self.part.shard)
+        tidewater_bench::prepare(&layout, self.network.parameters(cores), self.part.shard)
     }
 }
 

@@ -170,7 +170,7 @@ fn one_lie_after_another_costs_no_answer() {
     assert!(others.all(|fault| fault.took_effect == Some(true)), "{report}");
 }
 
-/// Long, because on a busy machine the pace stretches the wait before a fetch to some seconds.
+/// Long, because on a small machine the wait before a fetch is some seconds.
 #[test]
 fn peers_refuse_swapped_batches_from_a_validator_that_they_trusted() {
     assert_survives(14, &["swap-data [3] 1 13"]);

@@ -44,9 +44,10 @@ impl Charter {
             balances.push(OpeningBalance { wallet, currency, amount });
         }
         let balances = OpeningBalances::new(balances)?;
+        let usual_parameters = Parameters::for_machines(members.len(), Parameters::USUAL_CORES);
         let genesis = Genesis {
             name: self.name,
-            parameters: self.parameters.unwrap_or(Parameters::for_committee_of(members.len())),
+            parameters: self.parameters.unwrap_or(usual_parameters),
             currencies: self.currencies,
             opening_balances: balances.digest(),
             validators: members,

@@ -52,10 +52,11 @@ fn create(folder: &Path, validators: u16, first_port: u16) -> anyhow::Result<Gen
     }
     let issuer = new_wallet("issuer")?;
     let rules = CurrencyRules { currency, issuer, minimum_first_credit: MINIMUM_FIRST_CREDIT };
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let network = Network::new(NetworkPlan {
         name: "localnet".into(),
         seed: rand::random(),
-        parameters: Parameters::for_committee_of(sites.len()),
+        parameters: Parameters::for_machines(sites.len(), cores as f64 / sites.len() as f64),
         currencies: vec![rules],
         opening_balances: OpeningBalances::new(balances)?,
         sites,

@@ -103,8 +103,6 @@ impl Readings {
     }
 
     fn write_machine(&self, page: &mut Page) -> fmt::Result {
-        let pace = self.0.pacer.pace().factor();
-        page.gauge("pace", "How far a lack of CPU stretches intervals.", pace)?;
         page.gauge(
             "disk_full",
             "1 while batches are refused for lack of space.",

@@ -25,7 +25,7 @@ pub struct NetworkPlan {
     pub name: String,
     /// Every validator's keys are derived from this.
     pub seed: [u8; 32],
-    /// The limits, usually [`Parameters::for_committee_of`].
+    /// The limits, usually [`Parameters::for_machines`].
     pub parameters: Parameters,
     /// The currencies and their issuers.
     pub currencies: Vec<CurrencyRules>,

@@ -42,7 +42,7 @@ impl<'a> Core<'a> {
     }
 
     pub(crate) fn run(mut self) -> Result<(), Stop> {
-        self.step(Input::Pace(self.parts.pacer.pace()), None);
+        self.step(Input::Tick, None);
         let mut arrivals = Vec::new();
         while !self.must_restart {
             let wake_at = self.machine.next_wake().min(self.publish_at);
@@ -149,7 +149,6 @@ impl<'a> Core<'a> {
         {
             tracing::info!(%round, leader = %new, "a new leader");
         }
-        self.parts.pacer.set_reach(status.ordering.reach.unwrap_or_default());
         self.progress.send_replace(Progress::new(status));
         (self.published_at, self.publish_at) = (now, now + LONGEST_SLEEP);
     }

@@ -6,9 +6,13 @@
 
 use std::time::Duration;
 
-/// Between two wake-ups of a lane's thread: half a millisecond for 100 validators.
-pub(super) fn poll_gap(committee_size: usize) -> Duration {
-    Duration::from_micros(5) * weight(committee_size)
+use tidewater_protocol::Committee;
+
+/// Between two wake-ups of a lane's thread: half a millisecond for 100 validators, and more on
+/// small machines.
+pub(super) fn poll_gap(committee: &Committee) -> Duration {
+    let slowdown = committee.parameters().slowdown(committee.size());
+    (Duration::from_micros(5) * weight(committee.size())).mul_f64(slowdown)
 }
 
 /// Between two syncs of the main log: five milliseconds for 100 validators.

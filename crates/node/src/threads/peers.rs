@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 
 use tidewater_links::{Config, Delivery, Frame, LaneLimits, Links, Peer, Rate, Receiver};
-use tidewater_protocol::{Genesis, Lane, Pace, Parameters, Recipients, ValidatorIndex, codec};
+use tidewater_protocol::{Genesis, Lane, Parameters, Recipients, ValidatorIndex, codec};
 use tidewater_validator::{Input, Message};
 
 use super::gathering;
@@ -20,14 +20,13 @@ const MIB: usize = 1 << 20;
 /// to a previous run's questions, and is too little for liars to crowd the real answers out.
 const UNINVITED_RATE: Rate = Rate { bytes_per_second: 1 << 20, burst_bytes: 32 << 20 };
 
-/// Starts the links, delivering to the core. `pace` is the fastest that the validator will keep.
+/// Starts the links, delivering to the core.
 pub(crate) fn connect(
     identity: &Identity,
     settings: &PeersConfig,
     sizes: &Sizes,
     listener: TcpListener,
     decoder: Decoder,
-    pace: Pace,
 ) -> Result<Links, NodeError> {
     let config = Config {
         network: identity.committee.genesis_hash().0,
@@ -37,7 +36,7 @@ pub(crate) fn connect(
         listener,
         limits: Lane::ALL.map(|lane| limits(lane, &identity.genesis, sizes)),
         congestion_control: Some(settings.congestion_control.clone()).filter(|it| !it.is_empty()),
-        poll_gap: pace.stretch(gathering::poll_gap(identity.committee.size())),
+        poll_gap: gathering::poll_gap(&identity.committee),
     };
     Ok(Links::start(config, Arc::new(decoder))?)
 }

@@ -22,7 +22,7 @@ const MOST_TASKS_AT_ONCE: usize = 32;
 pub(crate) fn work_urgently(parts: &Parts) -> Result<(), Stop> {
     loop {
         let (task, queued) = parts.mailboxes.workers.urgent.take(Turns::pop)?;
-        paced(parts, queued, || perform(parts, task, queued));
+        perform(parts, task, queued);
     }
 }
 
@@ -31,7 +31,7 @@ pub(crate) fn work_in_bulk(parts: &Parts) -> Result<(), Stop> {
     let Parts { identity, mailboxes, metrics, .. } = parts;
     let perform_all = |tasks: Vec<(Task, Instant)>| {
         for (task, queued) in tasks {
-            paced(parts, queued, || perform(parts, task, queued));
+            perform(parts, task, queued);
         }
     };
     loop {
@@ -61,12 +61,6 @@ fn take_group(tasks: &mut Tasks) -> Option<Vec<(Task, Instant)>> {
         group.push(next);
     }
     Some(group)
-}
-
-fn paced(parts: &Parts, queued: Instant, work: impl FnOnce()) {
-    if let Some(pace) = parts.pacer.watch(queued, work) {
-        parts.mailboxes.tell_core(Input::Pace(pace), None);
-    }
 }
 
 fn perform(parts: &Parts, task: Task, queued: Instant) {

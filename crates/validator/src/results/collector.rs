@@ -53,6 +53,7 @@ impl Collector {
     pub fn new(committee: Arc<Committee>, signer: Arc<dyn Signer>, executed: Height) -> Self {
         Self {
             rota: Rota::new(&committee, signer.index()),
+            race: Race::new(&committee),
             committee,
             signer,
             executed,
@@ -60,7 +61,6 @@ impl Collector {
             uncertified: BTreeMap::new(),
             recent: BTreeMap::new(),
             liars: SignerSet::default(),
-            race: Race::new(),
             next_request: Timestamp::NEVER,
         }
     }

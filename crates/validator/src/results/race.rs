@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_protocol::{Height, Pace, Timestamp};
+use tidewater_protocol::{Committee, Height, Timestamp};
 
 /// More than a client loses by being refused and turning to a neighbour.
 const MAX_LEAD: Duration = Duration::from_millis(200);
@@ -20,12 +20,9 @@ pub(crate) struct Race {
 }
 
 impl Race {
-    pub fn new() -> Self {
-        Self { lost_at: BTreeMap::new(), max_lead: MAX_LEAD }
-    }
-
-    pub fn set_pace(&mut self, pace: Pace) {
-        self.max_lead = pace.stretch(MAX_LEAD / 2).max(MAX_LEAD);
+    pub fn new(committee: &Committee) -> Self {
+        let slowdown = committee.parameters().slowdown(committee.size());
+        Self { lost_at: BTreeMap::new(), max_lead: MAX_LEAD.mul_f64((slowdown / 2.0).max(1.0)) }
     }
 
     pub(super) fn on_most_executed(&mut self, now: Timestamp, height: Height) {

@@ -58,7 +58,6 @@ impl Machine for Validator {
             Input::Loaded(loaded) => self.on_loaded(now, loaded, actions),
             Input::Execution(execution) => self.on_execution(now, execution, actions),
             Input::Missing(missing) => self.on_missing(now, missing, actions),
-            Input::Pace(pace) => self.ordering.set_pace(pace),
             Input::Tick => self.tick(now, actions),
         }
         self.settle(now, actions);

@@ -18,8 +18,6 @@ impl Validator {
                 self.relay_from_ordering(now, action, actions);
             }
         }
-        self.dissemination.set_pace(self.ordering.pace());
-        self.results.race.set_pace(self.ordering.pace());
         self.dissemination.set_leader(self.ordering.next_proposer());
         self.chain.advance(now, |digest| self.dissemination.holds(digest), actions);
         let (committed, executed) = (self.chain.committed(), self.chain.executed());

@@ -85,7 +85,7 @@ impl Process {
         };
         world.set_running(id, true);
         process.schedule(Task::Keep, 0..=100_000, world);
-        process.feed(Input::Pace(scenario.pace), world);
+        process.feed(Input::Tick, world);
         Ok(process)
     }
 

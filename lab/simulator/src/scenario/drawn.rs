@@ -10,7 +10,6 @@ use std::time::Duration;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_protocol::Pace;
 use tidewater_scenario::FaultKind::{self, *};
 use tidewater_scenario::{Fault, FaultPlan, HotSpot, Wan, Who};
 use tidewater_storage::Options;
@@ -107,7 +106,8 @@ impl Scenario {
 
         scenario.workload.rate_per_s =
             *pick(&[4.0, 4.0, 10.0, 10.0, 10.0, 25.0, 25.0, 100.0], random);
-        scenario.pace = Pace::stretched_by(*pick(&[1.0, 1.0, 1.0, 2.0, 5.0], random));
+        scenario.parameters =
+            scenario.parameters.slowed_by(*pick(&[1.0, 1.0, 1.0, 2.0, 5.0], random));
         scenario.workload.wallets = *pick(&[3, 64], random);
         if random.random_ratio(1, 6) {
             scenario.workload.hot_spot = Some(HotSpot { validator: 0, share: 1.0 });

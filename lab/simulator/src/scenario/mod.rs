@@ -6,7 +6,7 @@ mod twins;
 
 use std::time::Duration;
 
-use tidewater_protocol::{Pace, Parameters};
+use tidewater_protocol::Parameters;
 use tidewater_scenario::{FaultPlan, Wan, Workload};
 use tidewater_storage::Options;
 
@@ -44,8 +44,6 @@ pub struct Scenario {
     pub parameters: Parameters,
     /// Every validator's settings.
     pub validator: tidewater_validator::Config,
-    /// The pace that every validator is told to keep.
-    pub pace: Pace,
     pub(crate) twins: Twins,
     pub(crate) hardware: Hardware,
     pub(crate) storage: Options,
@@ -84,7 +82,6 @@ impl Scenario {
             most_busy_retries: u32::MAX,
             parameters: Parameters::for_committee_of(validators),
             validator: tidewater_validator::Config::default(),
-            pace: Pace::FULL,
             twins: Twins::default(),
             hardware: Hardware {
                 bandwidth_bytes_per_s: 1_250_000_000,

@@ -24,6 +24,8 @@ _PARAMETERS = {
     "author_rate_bytes_per_s": 8,
     "author_window_bytes": 8,
     "author_window_batches": 4,
+    "batch_interval_ms": 4,
+    "block_interval_ms": 4,
 }
 _EPOCH = 0
 _REMEMBERED_SIGNATURES = 1024
