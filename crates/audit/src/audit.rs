@@ -160,6 +160,7 @@ impl Audit {
         }
         let executed = ExecutedBlock::new(block, first_position, executed);
         self.ledger.finish_block(*executed.results());
+        self.ledger.finalize();
         Ok(executed)
     }
 }

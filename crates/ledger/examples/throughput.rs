@@ -59,6 +59,7 @@ fn execute(ledger: &mut Ledger, block: &Block, batches: &[Batch], spent: &mut Sp
     }
     timed(&mut spent.sealing, || ledger.runs_sealed_by(block));
     ledger.finish_block(*ExecutedBlock::new(block, first_position, executed).results());
+    ledger.finalize();
 }
 
 fn main() -> Result<(), ChunkError> {

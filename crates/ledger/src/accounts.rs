@@ -55,9 +55,10 @@ impl Row for Account {
 }
 
 /// How the two accounts of an applied transfer stood before it.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(crate) struct Movement {
     pub sender: AccountNumber,
+    pub payee: AccountNumber,
     pub sender_before: Standing,
     pub payee_before: Standing,
 }
@@ -96,8 +97,9 @@ impl Accounts {
         self.table.find(wallet, |account| account.currency == currency)
     }
 
-    pub fn has_wallet(&self, wallet: &WalletId) -> bool {
-        self.table.find(wallet, |_| true).is_some()
+    /// Whether one of the first `count` accounts is the wallet's.
+    pub fn has_wallet(&self, wallet: &WalletId, count: AccountNumber) -> bool {
+        self.table.find_among_first(count, wallet, |_| true).is_some()
     }
 
     pub fn is_issuer(&self, account: AccountNumber) -> bool {
@@ -127,7 +129,13 @@ impl Accounts {
         for account in [sender, payee] {
             self.table[account].standing.statement_end = position.next();
         }
-        Ok(Movement { sender, sender_before, payee_before })
+        Ok(Movement { sender, payee, sender_before, payee_before })
+    }
+
+    /// Takes back the latest movement.
+    pub fn undo(&mut self, movement: &Movement) {
+        self.table[movement.sender].standing = movement.sender_before;
+        self.table[movement.payee].standing = movement.payee_before;
     }
 
     fn check_funds(

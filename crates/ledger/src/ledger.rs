@@ -1,4 +1,4 @@
-//! The ledger itself: blocks go in, and questions about the last finished block are answered.
+//! The ledger itself: blocks go in, and questions about the last final block are answered.
 
 use std::time::Duration;
 
@@ -25,8 +25,10 @@ pub struct Ledger {
     pub(crate) accounts: Accounts,
     pub(crate) seen: SeenIds,
     pub(crate) recent: RecentBlocks,
-    /// The last finished block.
+    /// The last final block.
     pub(crate) head: BlockResults,
+    /// The last finished block. Those above the head are tentative.
+    pub(crate) tip: BlockResults,
     /// The oldest block whose state can still be read.
     pub(crate) horizon: (Height, Timestamp),
     /// The horizon stays at or below this height while a snapshot is being read.
@@ -62,22 +64,22 @@ impl Ledger {
             seen: SeenIds::default(),
             recent: RecentBlocks::default(),
             head,
+            tip: head,
             horizon: (head.height, head.timestamp),
             pinned: None,
         }
     }
 
-    /// Starts on the next block.
+    /// Starts on the next block, on top of any that are tentative.
     ///
     /// # Panics
     /// Unless `block` is the child of the last finished block (E1).
     pub fn begin_block(&mut self, block: &Block) {
-        assert_eq!(block.header().parent, self.head.block, "blocks execute in committed order");
-        assert!(block.timestamp() > self.head.timestamp, "block time never goes back");
-        self.advance_horizon();
+        assert_eq!(block.header().parent, self.tip.block, "blocks execute in committed order");
+        assert!(block.timestamp() > self.tip.timestamp, "block time never goes back");
         let headers = block.certificates().iter().map(|certificate| &certificate.statement);
         let transfers = headers.map(|header| header.transfer_count as usize).sum();
-        self.recent.begin(block.header(), self.head.next_position(), transfers);
+        self.recent.begin(block.header(), self.tip, self.accounts.table.len(), transfers);
     }
 
     fn advance_horizon(&mut self) {
@@ -111,7 +113,7 @@ impl Ledger {
             return Line::Skipped;
         }
         let result = self.accounts.transfer(instruction, position);
-        block.movements.push(result.unwrap_or_default());
+        block.movements.push(result.ok());
         result.map_or_else(Line::Rejected, |Movement { sender_before, payee_before, .. }| {
             Line::Applied {
                 sender_gap: position.0 - sender_before.statement_end.0,
@@ -120,30 +122,64 @@ impl Ledger {
         })
     }
 
-    /// The runs that the begun block seals. They must be stored before the next block begins.
+    /// The runs that `block` seals, once its batches are applied. They must be stored before it
+    /// is made final.
     pub fn runs_sealed_by(&self, block: &Block) -> Vec<IdRun> {
-        self.seen.runs(Bucket::at(self.head.timestamp)..Bucket::at(block.timestamp()))
+        let begun = self.recent.at(block.height()).expect("the block has begun");
+        self.seen.runs(Bucket::at(begun.parent.timestamp)..Bucket::at(block.timestamp()))
     }
 
-    /// Ends the begun block, and lets readers see it.
+    /// Ends the begun block. It stays tentative until [`Self::finalize`].
     pub fn finish_block(&mut self, results: BlockResults) {
         let block = self.recent.newest().expect("a block has begun");
         let finished = (block.height, block.next_position());
         assert_eq!((results.height, results.next_position()), finished, "another block's results");
-        self.head = results;
+        self.tip = results;
     }
 
-    /// The results of the last finished block.
+    /// Makes the oldest tentative block final, and lets readers see it (E15).
+    ///
+    /// # Panics
+    /// Unless there is one, and it is finished.
+    pub fn finalize(&mut self) {
+        assert!(self.tip.height > self.head.height, "a finished block is tentative");
+        self.advance_horizon();
+        let child = self.recent.at(self.head.height.next().next());
+        self.head = child.map_or(self.tip, |child| child.parent);
+    }
+
+    /// Undoes every tentative block, and one that is half done (E15).
+    pub fn roll_back(&mut self) {
+        while let Some(block) = self.recent.pop_above(self.head.height) {
+            block.movements.iter().rev().flatten().for_each(|it| self.accounts.undo(it));
+            self.accounts.table.pop_while(|number, _| number >= block.accounts_before);
+        }
+        self.seen.truncate(self.head.next_position());
+        self.tip = self.head;
+    }
+
+    /// The results of the last finished block, tentative or final. The next builds on it.
+    pub fn tip(&self) -> &BlockResults {
+        &self.tip
+    }
+
+    /// How many accounts the final blocks have left.
+    pub(crate) fn final_account_count(&self) -> AccountNumber {
+        let tentative = self.recent.at(self.head.height.next());
+        tentative.map_or(self.accounts.table.len(), |block| block.accounts_before)
+    }
+
+    /// The results of the last final block.
     pub fn head(&self) -> &BlockResults {
         &self.head
     }
 
     /// Whether the wallet has ever been credited, or issues a currency.
     pub fn has_wallet(&self, wallet: &WalletId) -> bool {
-        self.accounts.has_wallet(wallet)
+        self.accounts.has_wallet(wallet, self.final_account_count())
     }
 
-    /// What the wallet held after the block at `height`, if that is finished and recent (E11).
+    /// What the wallet held after the block at `height`, if that is final and recent (E11).
     pub fn balance(&self, wallet: &WalletId, currency: Currency, height: Height) -> Option<u64> {
         let account = self.accounts.find(wallet, currency);
         let holder = account.filter(|&account| !self.accounts.is_issuer(account));
@@ -162,7 +198,7 @@ impl Ledger {
         self.recent.wind_back(account, self.accounts.table[account].standing, height)
     }
 
-    /// Looks for an id among the finished blocks.
+    /// Looks for an id among the final blocks.
     pub fn sight(&self, id: &TransferId) -> Sighting {
         let bucket = Bucket::at(id.deadline());
         if bucket < Bucket::at(self.horizon.1) {

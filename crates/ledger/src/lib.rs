@@ -10,7 +10,9 @@
 //! 2. for each batch, [`Instruction::all_of`], [`Ledger::apply`] and [`ExecutedBatch::new`];
 //! 3. [`ExecutedBlock::new`] and [`Ledger::finish_block`].
 //!
-//! Readers never see a block that is half done.
+//! The block is then *tentative*, and more blocks can be executed on top of it.
+//! [`Ledger::finalize`] makes the oldest tentative block final, and [`Ledger::roll_back`] undoes
+//! them all. Readers see final blocks only.
 
 mod accounts;
 mod gap;

@@ -2,11 +2,12 @@
 //!
 //! An account names its latest movement, and each movement says how the account stood before
 //! it. That one chain answers "the balance at height h" for clients, and lets a snapshot read
-//! the ledger as it was at one height while execution goes on.
+//! the ledger as it was at one height while execution goes on. The same movements, taken back
+//! from the newest, undo a tentative block.
 
 use std::collections::VecDeque;
 
-use tidewater_protocol::{BlockHeader, Height, Position, Timestamp};
+use tidewater_protocol::{BlockHeader, BlockResults, Height, Position, Timestamp};
 
 use crate::accounts::{AccountNumber, Movement, Standing};
 
@@ -14,21 +15,25 @@ use crate::accounts::{AccountNumber, Movement, Standing};
 pub(crate) struct RecentBlock {
     pub height: Height,
     pub timestamp: Timestamp,
-    first_position: Position,
-    /// One for each position. Those of rejected transfers are blank, and no account names them.
-    pub movements: Vec<Movement>,
+    pub parent: BlockResults,
+    /// How many accounts there were before it.
+    pub accounts_before: AccountNumber,
+    /// One for each position. A rejected transfer has none.
+    pub movements: Vec<Option<Movement>>,
 }
 
 impl RecentBlock {
     pub fn next_position(&self) -> Position {
-        self.first_position + self.movements.len() as u64
+        self.parent.next_position() + self.movements.len() as u64
     }
 
     /// How `account` stood before this block.
     fn undo(&self, account: AccountNumber, mut standing: Standing) -> Standing {
-        while standing.statement_end > self.first_position {
-            let offset = standing.statement_end.0 - 1 - self.first_position.0;
-            let Movement { sender, sender_before, payee_before } = self.movements[offset as usize];
+        let first_position = self.parent.next_position();
+        while standing.statement_end > first_position {
+            let offset = standing.statement_end.0 - 1 - first_position.0;
+            let Movement { sender, sender_before, payee_before, .. } =
+                self.movements[offset as usize].expect("accounts name applied transfers only");
             standing = if account == sender { sender_before } else { payee_before };
         }
         standing
@@ -40,14 +45,30 @@ impl RecentBlock {
 pub(crate) struct RecentBlocks(VecDeque<RecentBlock>);
 
 impl RecentBlocks {
-    pub fn begin(&mut self, header: &BlockHeader, first_position: Position, transfers: usize) {
+    pub fn begin(
+        &mut self,
+        header: &BlockHeader,
+        parent: BlockResults,
+        accounts_before: AccountNumber,
+        transfers: usize,
+    ) {
         let BlockHeader { height, timestamp, .. } = *header;
         let movements = Vec::with_capacity(transfers);
-        self.0.push_back(RecentBlock { height, timestamp, first_position, movements });
+        self.0.push_back(RecentBlock { height, timestamp, parent, accounts_before, movements });
     }
 
     pub fn newest(&mut self) -> Option<&mut RecentBlock> {
         self.0.back_mut()
+    }
+
+    pub fn at(&self, height: Height) -> Option<&RecentBlock> {
+        let offset = height.0.checked_sub(self.0.front()?.height.0)?;
+        self.0.get(usize::try_from(offset).ok()?)
+    }
+
+    /// Takes the newest block, if it is above `height`.
+    pub fn pop_above(&mut self, height: Height) -> Option<RecentBlock> {
+        self.0.pop_back_if(|block| block.height > height)
     }
 
     /// Drops the oldest block if `is_stale` says so, and returns it.
@@ -61,7 +82,7 @@ impl RecentBlocks {
     /// How `account` stood after the block at `height`. Every later block must still be here.
     pub fn wind_back(&self, account: AccountNumber, now: Standing, height: Height) -> Standing {
         let later = self.0.partition_point(|block| block.height <= height);
-        if self.0.get(later).is_none_or(|block| now.statement_end <= block.first_position) {
+        if self.0.get(later).is_none_or(|block| now.statement_end <= block.parent.next_position()) {
             return now;
         }
         self.0.range(later..).rev().fold(now, |standing, block| block.undo(account, standing))

@@ -116,6 +116,14 @@ impl SeenIds {
         self.buckets.range(buckets).map(run_of).collect()
     }
 
+    /// Forgets the ids at `position` and after it.
+    pub fn truncate(&mut self, position: Position) {
+        self.buckets.retain(|_, ids| {
+            ids.pop_while(|_, &(_, claimed_at)| claimed_at >= position);
+            ids.len() > 0
+        });
+    }
+
     pub fn drop_before(&mut self, bucket: Bucket) {
         while let Some(oldest) = self.buckets.first_entry().filter(|entry| *entry.key() < bucket) {
             oldest.remove();

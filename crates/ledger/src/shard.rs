@@ -69,6 +69,25 @@ impl Shard {
         self.occupy(Slot { hash, row });
     }
 
+    pub fn remove(&mut self, hash: u32, row: RowNumber) {
+        let mut places = self.places(hash);
+        let place = places.find(|&place| self.slots[place].row == row).expect("it was inserted");
+        self.take(place);
+        // A search stops at a vacant slot, so the rows that follow the gap are placed again.
+        for place in places {
+            if self.slots[place].row == VACANT.row {
+                break;
+            }
+            let slot = self.take(place);
+            self.occupy(slot);
+        }
+    }
+
+    fn take(&mut self, place: usize) -> Slot {
+        self.len -= 1;
+        std::mem::replace(&mut self.slots[place], VACANT)
+    }
+
     fn occupy(&mut self, slot: Slot) {
         let place = self.places(slot.hash).find(|&place| self.slots[place].row == VACANT.row);
         self.slots[place.expect("a shard is never full")] = slot;

@@ -102,7 +102,7 @@ impl Capture {
 }
 
 impl Ledger {
-    /// Starts a snapshot of the block just finished, unless one is still being read. Until
+    /// Starts a snapshot of the last final block, unless one is still being read. Until
     /// [`Self::unpin`], the ledger keeps all that it needs to wind back to this block.
     pub fn pin(&mut self) -> Option<Capture> {
         if self.pinned.is_some() {
@@ -111,7 +111,7 @@ impl Ledger {
         self.pinned = Some(self.head.height);
         Some(Capture {
             head: self.head,
-            account_count: self.accounts.table.len(),
+            account_count: self.final_account_count(),
             next_account: 0,
             next_id: (Bucket::at(self.head.timestamp), 0),
         })
@@ -129,6 +129,8 @@ impl Ledger {
         chunks: impl IntoIterator<Item = Result<Chunk, E>>,
     ) -> Result<Self, E> {
         assert!(head.height >= self.head.height, "a snapshot cannot undo blocks");
+        self.roll_back();
+        self.tip = head;
         (self.seen, self.recent) = (SeenIds::default(), RecentBlocks::default());
         (self.head, self.horizon, self.pinned) = (head, (head.height, head.timestamp), None);
         for chunk in chunks {

@@ -1,4 +1,4 @@
-//! An append-only table with a hash index, which never grows all at once.
+//! A table with a hash index, which changes length only at its end and never grows all at once.
 //!
 //! Rows are numbered in the order in which they were added. That order follows from the log, so
 //! it is the same on every validator, and it is the only order in which rows can be walked. The
@@ -67,8 +67,19 @@ impl<R: Row, const SHARDS: usize> Table<R, SHARDS> {
 
     /// A row with this key that `accept` agrees to.
     pub fn find(&self, key: &R::Key, accept: impl Fn(&R) -> bool) -> Option<RowNumber> {
+        self.find_among_first(self.len, key, accept)
+    }
+
+    /// The same, among the first `count` rows.
+    pub fn find_among_first(
+        &self,
+        count: RowNumber,
+        key: &R::Key,
+        accept: impl Fn(&R) -> bool,
+    ) -> Option<RowNumber> {
         let (shard, hash) = self.hash(key);
-        self.shards[shard].find(hash, |number| self[number].key() == key && accept(&self[number]))
+        let is_wanted = |row: &R| row.key() == key && accept(row);
+        self.shards[shard].find(hash, |number| number < count && is_wanted(&self[number]))
     }
 
     /// Brings the rows with these keys into the cache, by way of `touch`, and changes nothing.
@@ -97,6 +108,16 @@ impl<R: Row, const SHARDS: usize> Table<R, SHARDS> {
         let number = self.append(row);
         self.shards[shard].insert(hash, number);
         number
+    }
+
+    /// Removes the newest rows for as long as `is_unwanted` says so.
+    pub fn pop_while(&mut self, is_unwanted: impl Fn(RowNumber, &R) -> bool) {
+        while let Some(last) = self.len.checked_sub(1).filter(|&it| is_unwanted(it, &self[it])) {
+            let (shard, hash) = self.hash(self[last].key());
+            self.shards[shard].remove(hash, last);
+            self.pages[place_of(last).0].pop();
+            self.len = last;
+        }
     }
 
     fn append(&mut self, row: R) -> RowNumber {
@@ -167,6 +188,18 @@ mod tests {
             assert_eq!(table.find(&(u64::from(number) * 7), |_| true), Some(number));
         }
         assert_eq!(table.find(&1, |_| true), None);
+    }
+
+    #[test]
+    fn removing_the_newest_rows_leaves_the_others_to_be_found() {
+        let rows = 2 * PAGE_ROWS as RowNumber;
+        let mut table = Table::<(u64, char), 4>::default();
+        (0..rows).for_each(|number| _ = table.push((number.into(), 'a')));
+        table.pop_while(|number, _| number >= 9_000);
+        for number in 0..rows {
+            assert_eq!(table.find(&number.into(), |_| true), (number < 9_000).then_some(number));
+        }
+        assert_eq!(table.push((20_000, 'b')), 9_000);
     }
 
     #[test]

@@ -149,6 +149,7 @@ impl Executor {
 
         let mut ledger = self.shared.ledger.write();
         ledger.finish_block(results);
+        ledger.finalize();
         if is_snapshot_due && let Some(capture) = ledger.pin() {
             *self.shared.pinned.lock() = Some(Pinned { capture, record: self.last_record });
         }

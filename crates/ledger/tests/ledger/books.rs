@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidewater_ledger::{ExecutedBatch, ExecutedBlock, IdRun, Instruction, Ledger, Line};
-use tidewater_protocol::{BlockRef, Currency, Height, Reference, Transfer, TransferOrder};
+use tidewater_ledger::{Chunk, ExecutedBatch, ExecutedBlock, IdRun, Instruction, Ledger, Line};
+use tidewater_protocol::{BlockRef, Currency, Height, Reference, Transfer, TransferOrder, codec};
 use tidewater_testkit::{START, TestNetwork};
 
 /// From which wallet, to which, and how much.
@@ -39,13 +39,23 @@ impl Books {
         self.network.sign(from, &order)
     }
 
-    /// Executes one block, `at_ms` after [`START`].
+    /// Executes one block, `at_ms` after [`START`], and makes it final.
     pub fn execute(&mut self, at_ms: u64, batches: &[&[Transfer]]) -> (ExecutedBlock, Vec<Line>) {
+        let executed = self.execute_tentatively(at_ms, batches);
+        self.ledger.finalize();
+        executed
+    }
+
+    pub fn execute_tentatively(
+        &mut self,
+        at_ms: u64,
+        batches: &[&[Transfer]],
+    ) -> (ExecutedBlock, Vec<Line>) {
         let timestamp = START + Duration::from_millis(at_ms);
         let batches: Vec<_> =
             batches.iter().map(|transfers| self.network.batch(0, timestamp, transfers)).collect();
         let block = self.network.block(self.tip, timestamp, &batches);
-        let first_position = self.ledger.head().next_position();
+        let first_position = self.ledger.tip().next_position();
         let (mut position, mut executed, mut all_lines) = (first_position, vec![], vec![]);
 
         self.ledger.begin_block(&block);
@@ -62,6 +72,18 @@ impl Books {
         self.ledger.finish_block(*executed.results());
         self.tip = block.reference();
         (executed, all_lines)
+    }
+
+    /// The chunks of a snapshot of the head.
+    pub fn snapshot(&mut self, mut between_chunks: impl FnMut(&mut Self)) -> Vec<Chunk> {
+        let mut capture = self.ledger.pin().unwrap();
+        let mut chunks = Vec::new();
+        while let Some(chunk) = capture.next_chunk(&self.ledger) {
+            chunks.push(codec::decode(&codec::encode(&chunk)).unwrap());
+            between_chunks(self);
+        }
+        self.ledger.unpin(&capture);
+        chunks
     }
 
     pub fn balance(&self, wallet: u64) -> u64 {

@@ -4,3 +4,4 @@ mod books;
 mod model;
 mod rules;
 mod snapshots;
+mod tentative;

@@ -1,7 +1,7 @@
 //! E13: a snapshot is the state at one height, whatever executes while it is read.
 
-use tidewater_ledger::{Chunk, ChunkError};
-use tidewater_protocol::{Transfer, codec};
+use tidewater_ledger::ChunkError;
+use tidewater_protocol::Transfer;
 
 use crate::books::Books;
 
@@ -17,17 +17,6 @@ fn wave(books: &Books, number: u64) -> Vec<Transfer> {
     (0..TRANSFERS).map(transfer).collect()
 }
 
-fn snapshot(books: &mut Books, mut between_chunks: impl FnMut(&mut Books)) -> Vec<Chunk> {
-    let mut capture = books.ledger.pin().unwrap();
-    let mut chunks = Vec::new();
-    while let Some(chunk) = capture.next_chunk(&books.ledger) {
-        chunks.push(codec::decode(&codec::encode(&chunk)).unwrap());
-        between_chunks(books);
-    }
-    books.ledger.unpin(&capture);
-    chunks
-}
-
 fn after_two_waves() -> Books {
     let mut books = Books::new();
     for number in 0..2 {
@@ -39,11 +28,11 @@ fn after_two_waves() -> Books {
 #[test]
 fn later_blocks_do_not_show_in_a_snapshot() {
     let mut books = after_two_waves();
-    let undisturbed = snapshot(&mut books, |_| {});
+    let undisturbed = books.snapshot(|_| {});
     assert_eq!(undisturbed.len(), 6);
 
     let (height, mut number) = (books.tip.height, 1);
-    let disturbed = snapshot(&mut books, |books| {
+    let disturbed = books.snapshot(|books| {
         number += 1;
         let mut transfers = wave(books, number);
         transfers.push(books.transfer((0, 1, 1), number.into(), 20_000));
@@ -61,7 +50,7 @@ fn later_blocks_do_not_show_in_a_snapshot() {
 #[test]
 fn a_restored_ledger_carries_on_exactly_like_the_original() {
     let mut original = after_two_waves();
-    let chunks = snapshot(&mut original, |_| {});
+    let chunks = original.snapshot(|_| {});
     let mut part_way = Books::new();
     part_way.execute(0, &[&wave(&part_way, 0)]);
 
@@ -75,7 +64,7 @@ fn a_restored_ledger_carries_on_exactly_like_the_original() {
         let [ours, theirs] = [&mut restored, &mut original].map(|books| {
             let (block, lines) = books.execute(21_000, &[&repeats, &fresh]);
             assert_eq!(u64::from(block.results().entry_count), TRANSFERS);
-            (*block.results(), lines, snapshot(books, |_| {}), books.runs.clone())
+            (*block.results(), lines, books.snapshot(|_| {}), books.runs.clone())
         });
         assert!(ours == theirs);
     }
@@ -84,6 +73,6 @@ fn a_restored_ledger_carries_on_exactly_like_the_original() {
 #[test]
 fn a_snapshot_with_a_chunk_missing_is_an_error() {
     let mut books = after_two_waves();
-    let chunks = snapshot(&mut books, |_| {}).into_iter().skip(1).map(Ok);
+    let chunks = books.snapshot(|_| {}).into_iter().skip(1).map(Ok);
     assert_eq!(Books::new().ledger.restore(*books.ledger.head(), chunks).err(), Some(ChunkError));
 }
