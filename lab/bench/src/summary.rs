@@ -13,9 +13,6 @@ use crate::strike::Effects;
 use crate::usage::Usage;
 use crate::{Layout, Shard, Strike};
 
-/// The start of the sending period, which rates and latencies leave out.
-const WARM_UP_S: f64 = 5.0;
-
 /// What was measured and found by one shard, or by several together.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Summary {
@@ -47,13 +44,6 @@ pub(crate) struct Run {
     pub generator_lag: Latencies,
 }
 
-impl Run {
-    /// When warm-up is over. A run that is too short for one has none.
-    pub fn warm_s(&self) -> f64 {
-        if self.workload.seconds > WARM_UP_S { WARM_UP_S } else { 0.0 }
-    }
-}
-
 /// The submissions, counted.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Traffic {
@@ -63,6 +53,8 @@ pub(crate) struct Traffic {
     pub acked_length: u64,
     /// Of those sent after warm-up, by the client's region.
     pub by_region: BTreeMap<usize, Latencies>,
+    /// The same, by the client's home.
+    pub by_client: BTreeMap<u16, Latencies>,
     /// Offered and acked, by the client's home.
     pub by_home: BTreeMap<u16, (u64, u64)>,
     /// By the second in which they were to be sent.
@@ -91,15 +83,17 @@ impl Traffic {
             *home = (home.0 + 1, home.1 + u64::from(waited_us.is_some()));
             let second = traffic.by_second.entry(sent_at.as_secs());
             second.or_insert_with(|| Latencies::new(2)).record(waited_us);
-            if sent_at.as_secs_f64() >= run.warm_s() {
+            if sent_at.as_secs_f64() >= run.workload.warm_s() {
                 let region = traffic.by_region.entry(placement.region(sent.home));
                 region.or_insert_with(|| Latencies::new(3)).record(waited_us);
+                let client = traffic.by_client.entry(sent.home);
+                client.or_insert_with(|| Latencies::new(3)).record(waited_us);
             }
             if let Some(position) = sent.position() {
                 traffic.acked_length = traffic.acked_length.max(position.next().0);
                 *traffic.receipts_by_second.entry(ended_at.as_secs()).or_default() += 1;
                 let is_steady =
-                    (run.warm_s()..run.workload.seconds).contains(&ended_at.as_secs_f64());
+                    (run.workload.warm_s()..run.workload.seconds).contains(&ended_at.as_secs_f64());
                 traffic.steadily_acked += u64::from(is_steady);
             }
         }
@@ -111,6 +105,7 @@ impl Traffic {
         self.acked_length = self.acked_length.max(other.acked_length);
         merge_maps(&mut self.endings, other.endings, add);
         merge_maps(&mut self.by_region, other.by_region, Latencies::merge);
+        merge_maps(&mut self.by_client, other.by_client, Latencies::merge);
         merge_maps(&mut self.by_home, other.by_home, |a, b| *a = (a.0 + b.0, a.1 + b.1));
         merge_maps(&mut self.by_second, other.by_second, Latencies::merge);
         merge_maps(&mut self.receipts_by_second, other.receipts_by_second, add);

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use clap::{Args, value_parser};
 use tidewater_bench::{Layout, Load, Report, Shard};
 use tidewater_protocol::Parameters;
-use tidewater_scenario::{Burst, FaultPlan, HotSpot, Wan, Workload};
+use tidewater_scenario::{Banks, Burst, FaultPlan, HotSpot, Wan, Waves, Workload};
 
 use crate::Verdict;
 
@@ -85,24 +85,55 @@ impl NetworkOptions {
     }
 }
 
+/// How the traffic is uneven.
+#[derive(Args)]
+pub struct ShapeOptions {
+    /// Let this share of all traffic enter at one validator, such as 0:0.25
+    #[arg(long, value_name = "VALIDATOR:SHARE")]
+    hot_spot: Option<HotSpot>,
+    /// Give the validators banks of very unequal size, the largest with this share, such as 0.25
+    #[arg(long, value_name = "SHARE", conflicts_with = "hot_spot")]
+    banks: Option<Banks>,
+    /// Send every first attempt to the client's own validator, as `via` in a trace does
+    #[arg(long)]
+    via: bool,
+    /// Multiply the rate for a while, such as 15:1:3. May be repeated
+    #[arg(long, value_name = "AT_S:FOR_S:FACTOR")]
+    burst: Vec<Burst>,
+    /// Let the rate swing by this part of its mean, such as 8:0.5
+    #[arg(long, value_name = "PERIOD_S:DEPTH")]
+    waves: Option<Waves>,
+    /// Leave this many seconds out of rates and latencies. 0 measures the step from idle [default: 5]
+    #[arg(long, value_name = "S")]
+    warm_up: Option<u32>,
+}
+
+impl ShapeOptions {
+    /// Changes only what was asked for.
+    pub fn apply(&self, workload: &mut Workload) {
+        workload.hot_spot = self.hot_spot.or(workload.hot_spot);
+        workload.banks = self.banks.or(workload.banks);
+        workload.is_via_home |= self.via;
+        workload.bursts.extend(&self.burst);
+        workload.waves = self.waves.or(workload.waves);
+        workload.warm_up_s = self.warm_up.map_or(workload.warm_up_s, f64::from);
+    }
+}
+
 /// The traffic to send, and what goes wrong meanwhile.
 #[derive(Args)]
 pub struct LoadOptions {
     /// Transfers a second, from all clients together
     #[arg(long, value_name = "R", required_unless_present = "trace")]
     rate: Option<f64>,
-    /// For how long to send. The first 5 s are warm-up
+    /// For how long to send. This includes the warm-up
     #[arg(long, value_name = "S", required_unless_present = "trace")]
     seconds: Option<f64>,
     /// Send every row of this CSV at its time, whatever --rate and --seconds say
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["hot_spot", "burst"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["hot_spot", "banks", "via", "burst", "waves"])]
     trace: Option<PathBuf>,
-    /// Let this share of all traffic enter at one validator, such as 0:0.25
-    #[arg(long, value_name = "VALIDATOR:SHARE")]
-    hot_spot: Option<HotSpot>,
-    /// Multiply the rate for a while, such as 15:5:2. May be repeated
-    #[arg(long, value_name = "AT_S:FOR_S:FACTOR")]
-    burst: Vec<Burst>,
+    #[command(flatten)]
+    shape: ShapeOptions,
     /// How long after its send time a transfer's deadline is
     #[arg(long, value_name = "S", default_value_t = 50, value_parser = value_parser!(u64).range(1..=58))]
     deadline_s: u64,
@@ -113,10 +144,11 @@ pub struct LoadOptions {
 
 impl LoadOptions {
     pub fn load(&self, validators: usize, wallets: u32, seed: u64) -> Result<Load> {
-        let steady =
+        let mut workload =
             Workload::new(self.rate.unwrap_or(0.0), self.seconds.unwrap_or(0.0), wallets, seed);
+        self.shape.apply(&mut workload);
         Ok(Load {
-            workload: Workload { hot_spot: self.hot_spot, bursts: self.burst.clone(), ..steady },
+            workload,
             trace: self.trace.clone(),
             lifetime: Duration::from_secs(self.deadline_s),
             faults: faults(self.faults.as_deref(), validators)?,

@@ -12,7 +12,7 @@ use tidewater_scenario::{FaultPlan, Wan};
 use tidewater_simulator::{Run, Scenario, Situation, Trace, run_seeds, simulate};
 
 use crate::Verdict;
-use crate::options::IntervalOptions;
+use crate::options::{IntervalOptions, ShapeOptions};
 
 /// Runs networks of validators in virtual time, with faults drawn from each seed.
 ///
@@ -44,6 +44,8 @@ pub struct Sim {
     /// How long transfers are sent.
     #[arg(long)]
     seconds: Option<f64>,
+    #[command(flatten)]
+    shape: ShapeOptions,
     /// Divides the limits that are counted in bytes, so that a light load presses on them.
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     shrink: Option<u32>,
@@ -132,6 +134,7 @@ impl Sim {
         let (workload, ordering) = (&mut scenario.workload, &mut scenario.validator.ordering);
         workload.rate_per_s = self.rate.unwrap_or(workload.rate_per_s);
         workload.seconds = self.seconds.unwrap_or(workload.seconds);
+        self.shape.apply(workload);
         ordering.tenure = self.tenure.map_or(ordering.tenure, Duration::from_secs);
         scenario
     }

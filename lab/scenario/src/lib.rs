@@ -5,6 +5,7 @@
 //! Validators are named by their index in genesis, wallets by their index among the funded ones.
 
 mod faults;
+mod shapes;
 mod trace;
 mod wan;
 mod who;
@@ -13,10 +14,11 @@ mod workload;
 use std::path::{Path, PathBuf};
 
 pub use faults::{Fault, FaultKind, FaultPlan};
+pub use shapes::{Banks, Burst, HotSpot, Waves};
 pub use trace::Trace;
 pub use wan::{Placement, Wan};
 pub use who::Who;
-pub use workload::{Burst, HotSpot, Payment, Payments, Workload};
+pub use workload::{Payment, Payments, Workload};
 
 /// What every funded wallet holds at genesis, in minor units.
 pub const OPENING_BALANCE: u64 = 1_000_000_000;

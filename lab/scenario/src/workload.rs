@@ -1,20 +1,20 @@
 //! Generated traffic: Poisson arrivals, Zipf senders and payees, memos of uneven length.
 
-use std::str::FromStr;
-
 use rand::distr::weighted::WeightedIndex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, Zipf};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, MAX_MEMO_BYTES, require};
+use crate::{Banks, Burst, HotSpot, MAX_MEMO_BYTES, Waves};
 
 /// With the rest of a transfer, this makes 500 bytes on average.
 const MEAN_MEMO_BYTES: f64 = 320.0;
 
 /// Small enough that the busiest wallet does not run dry in ten million transfers.
 const MAX_AMOUNT: u64 = 1000;
+
+const WARM_UP_S: f64 = 5.0;
 
 /// One transfer that a client is to make.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,6 +37,7 @@ pub struct Payment {
 
 /// The traffic of a whole network, as a recipe.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Workload {
     /// Transfers a second, outside bursts.
     pub rate_per_s: f64,
@@ -48,34 +49,39 @@ pub struct Workload {
     pub seed: u64,
     /// A validator with more than its share of the clients.
     pub hot_spot: Option<HotSpot>,
+    /// Banks of unequal size, unless there is a hot spot.
+    pub banks: Option<Banks>,
+    /// Whether every payment names its own validator in `via`, so that the SDK has no first choice.
+    pub is_via_home: bool,
     /// Periods with another rate.
     pub bursts: Vec<Burst>,
+    /// A rate that rises and falls.
+    pub waves: Option<Waves>,
+    /// The start of the sending period, which a report's rates and latencies leave out.
+    pub warm_up_s: f64,
 }
 
-/// A busy bank, written `VALIDATOR:SHARE`: `0:0.25` sends a quarter of all traffic to validator 0.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct HotSpot {
-    /// Where the traffic enters.
-    pub validator: u16,
-    /// Which share of it, up to 1. The rest is spread evenly over the others.
-    pub share: f64,
-}
-
-/// A change of rate, written `AT_S:FOR_S:FACTOR`: `15:5:2` doubles it from second 15 to 20.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Burst {
-    /// When it begins.
-    pub at_s: f64,
-    /// How long it lasts.
-    pub for_s: f64,
-    /// What the rate is multiplied by.
-    pub factor: f64,
+impl Default for Workload {
+    fn default() -> Self {
+        Self::new(0.0, 0.0, 1, 0)
+    }
 }
 
 impl Workload {
     /// Steady traffic that enters evenly.
     pub fn new(rate_per_s: f64, seconds: f64, wallets: u32, seed: u64) -> Self {
-        Self { rate_per_s, seconds, wallets, seed, hot_spot: None, bursts: Vec::new() }
+        Self {
+            rate_per_s,
+            seconds,
+            wallets,
+            seed,
+            hot_spot: None,
+            banks: None,
+            is_via_home: false,
+            bursts: Vec::new(),
+            waves: None,
+            warm_up_s: WARM_UP_S,
+        }
     }
 
     /// All the traffic, in order of time.
@@ -86,7 +92,8 @@ impl Workload {
     /// The traffic of the clients of some validators. Shards with different homes are
     /// independent, and together they have the workload's rate and shape.
     pub fn shard(&self, validators: usize, homes: Vec<u16>) -> Payments {
-        let shares: Vec<f64> = homes.iter().map(|&home| self.share_of(home, validators)).collect();
+        let all_shares = self.shares(validators);
+        let shares: Vec<f64> = homes.iter().map(|&home| all_shares[usize::from(home)]).collect();
         let mut random = ChaCha8Rng::seed_from_u64(self.seed);
         let wallets = self.wallets.max(1);
         // Drawn before the streams part, so that all shards agree on which wallets are busy.
@@ -104,17 +111,23 @@ impl Workload {
         }
     }
 
-    fn share_of(&self, home: u16, validators: usize) -> f64 {
-        match self.hot_spot {
-            Some(hot) if validators > 1 && hot.validator == home => hot.share,
-            Some(hot) if validators > 1 => (1.0 - hot.share) / (validators - 1) as f64,
-            _ => 1.0 / validators as f64,
+    /// Each validator's share of the traffic.
+    pub fn shares(&self, validators: usize) -> Vec<f64> {
+        match (self.hot_spot, self.banks) {
+            (Some(hot_spot), _) if validators > 1 => hot_spot.shares(validators),
+            (_, Some(banks)) => banks.shares(validators, self.seed),
+            _ => vec![1.0 / validators as f64; validators],
         }
     }
 
+    /// When the warm-up is over. A run that is too short for one has none.
+    pub fn warm_s(&self) -> f64 {
+        if self.seconds > self.warm_up_s { self.warm_up_s } else { 0.0 }
+    }
+
     fn factor_at(&self, now_s: f64) -> f64 {
-        let is_on = |burst: &&Burst| (burst.at_s..burst.at_s + burst.for_s).contains(&now_s);
-        self.bursts.iter().filter(is_on).map(|burst| burst.factor).product()
+        let bursts = self.bursts.iter().map(|burst| burst.factor_at(now_s));
+        bursts.chain(self.waves.map(|waves| waves.factor_at(now_s))).product()
     }
 }
 
@@ -163,35 +176,8 @@ impl Iterator for Payments {
             amount: self.random.random_range(1..=MAX_AMOUNT),
             memo_bytes: memo_bytes.min(MAX_MEMO_BYTES),
             home,
-            via: Vec::new(),
+            via: if self.workload.is_via_home { vec![home] } else { Vec::new() },
         })
-    }
-}
-
-fn numbers<const N: usize>(text: &str, form: &str) -> Result<[f64; N], Error> {
-    let parse = |part: &str| part.parse().ok().filter(|number| (0.0..1e9).contains(number));
-    let parts: Option<Vec<f64>> = text.split(':').map(parse).collect();
-    let numbers = parts.and_then(|parts| parts.try_into().ok());
-    numbers.ok_or_else(|| Error::Invalid(format!("{text:?} is not of the form {form}")))
-}
-
-impl FromStr for HotSpot {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<Self, Error> {
-        let [validator, share] = numbers(text, "VALIDATOR:SHARE")?;
-        require(share <= 1.0, || "a share is at most 1".into())?;
-        Ok(Self { validator: validator as u16, share })
-    }
-}
-
-impl FromStr for Burst {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<Self, Error> {
-        let [at_s, for_s, factor] = numbers(text, "AT_S:FOR_S:FACTOR")?;
-        require(factor > 0.0, || "a burst's factor is above 0".into())?;
-        Ok(Self { at_s, for_s, factor })
     }
 }
 
@@ -226,6 +212,27 @@ mod tests {
         assert_near(workload.shard(16, (1..16).collect()).count(), 37_500.0);
         let in_burst = |payment: &Payment| payment.at_us / 1_000_000 == 1;
         assert_near(workload.payments(16).filter(in_burst).count(), 20_000.0);
+    }
+
+    #[test]
+    fn all_shards_agree_on_which_bank_is_the_largest() {
+        let banks = Some("0.25".parse().unwrap());
+        let workload = Workload { banks, is_via_home: true, ..Workload::new(1e5, 2.0, 1000, 7) };
+        let count = |home| workload.shard(100, vec![home]).filter(|it| it.via == [home]).count();
+        let mut sizes: Vec<usize> = (0..100).map(count).collect();
+        sizes.sort_unstable();
+        assert_near(sizes.iter().sum(), 200_000.0);
+        assert_near(sizes[99], 50_000.0);
+        assert!(sizes[0] < 400 && sizes[98] > 20_000, "{sizes:?}");
+    }
+
+    #[test]
+    fn waves_move_traffic_from_one_half_of_a_period_to_the_other() {
+        let waves = Some("2:0.5".parse().unwrap());
+        let workload = Workload { waves, ..Workload::new(10_000.0, 2.0, 1000, 7) };
+        let in_second = |at| workload.payments(4).filter(|it| it.at_us / 1_000_000 == at).count();
+        assert_near(in_second(0), 13_183.0);
+        assert_near(in_second(1), 6_817.0);
     }
 
     #[test]

@@ -50,14 +50,14 @@ impl Costs {
                 usage.cpu_ms.iter().skip(from).take(seconds).map(|&ms| f64::from(ms)).sum()
             })
         };
-        let steady_s = (run.workload.seconds - run.warm_s()).round();
+        let steady_s = (run.workload.seconds - run.workload.warm_s()).round();
         let counters = means(honest, |usage| &usage.counters);
         let per_ack = |(name, ms): (String, f64)| Some((name, ratio(ms * 1000.0, acked as f64)?));
         let threads = means(honest, |usage| &usage.thread_cpu_ms);
         Self {
             cpu_us_per_transfer: ratio(cpu_ms(0, usize::MAX) * 1000.0, acked as f64),
             cores_per_validator: ratio(
-                cpu_ms(run.warm_s() as usize, steady_s as usize),
+                cpu_ms(run.workload.warm_s() as usize, steady_s as usize),
                 steady_s * 1e3,
             ),
             peak_rss_mb: honest.iter().map(|usage| usage.peak_rss_mb).max().unwrap_or(0),

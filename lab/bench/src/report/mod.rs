@@ -44,6 +44,14 @@ pub struct Report {
     pub region_latency_ms: BTreeMap<String, Quantiles>,
     /// The worst of those p99s.
     pub worst_region_p99_ms: Option<f64>,
+    /// The worst p99 of any one client, which is one bank.
+    pub worst_client_p99_ms: Option<f64>,
+    /// The p99 of the client that offered the most.
+    pub largest_client_p99_ms: Option<f64>,
+    /// The p99 of the client that offered the least.
+    pub smallest_client_p99_ms: Option<f64>,
+    /// The worst p99 of the transfers that were offered in any one second after warm-up.
+    pub worst_second_p99_ms: Option<f64>,
     /// The share of its transfers that the worst-served client got acked.
     pub worst_client_acked_share: f64,
     /// The longest time without a new receipt, while a quorum could talk and transfers waited.
@@ -132,8 +140,8 @@ impl Report {
         let named = |(&region, latencies): (&usize, &Latencies)| {
             (layout.placement.regions()[region].clone(), Quantiles::of(latencies))
         };
-        let p99s: Option<Vec<f64>> =
-            traffic.by_region.values().map(|r| r.quantile_ms(0.99)).collect();
+        let clients = || traffic.by_client.values();
+        let seconds = traffic.by_second.range(run.workload.warm_s() as u64..).map(|(_, it)| it);
         let shares =
             traffic.by_home.values().map(|&(offered, acked)| acked as f64 / offered as f64);
         let longest =
@@ -148,10 +156,15 @@ impl Report {
             rejected: ended(Counted::Rejected),
             refused: ended(Counted::Refused),
             unanswered: ended(Counted::Unanswered),
-            acked_per_s: traffic.steadily_acked as f64 / (run.workload.seconds - run.warm_s()),
+            acked_per_s: traffic.steadily_acked as f64
+                / (run.workload.seconds - run.workload.warm_s()),
             latency_ms: Quantiles::of(&all),
             region_latency_ms: traffic.by_region.iter().map(named).collect(),
-            worst_region_p99_ms: p99s.and_then(|p99s| p99s.into_iter().reduce(f64::max)),
+            worst_region_p99_ms: worst_p99_ms(traffic.by_region.values()),
+            worst_client_p99_ms: worst_p99_ms(clients()),
+            largest_client_p99_ms: worst_p99_ms(clients().max_by_key(|it| it.offered())),
+            smallest_client_p99_ms: worst_p99_ms(clients().min_by_key(|it| it.offered())),
+            worst_second_p99_ms: worst_p99_ms(seconds),
             worst_client_acked_share: shares.fold(1.0, f64::min),
             longest_ack_gap_s: summary.progress.longest_gap().0.as_secs_f64(),
             longest_client_gap_s: summary.longest_client_gap_s,
@@ -169,6 +182,12 @@ impl Report {
             violations: violations(summary, &honest),
         })
     }
+}
+
+/// Absent if that rank was never acked in one of the groups.
+fn worst_p99_ms<'a>(groups: impl IntoIterator<Item = &'a Latencies>) -> Option<f64> {
+    let p99s: Option<Vec<f64>> = groups.into_iter().map(|it| it.quantile_ms(0.99)).collect();
+    p99s?.into_iter().reduce(f64::max)
 }
 
 impl Quantiles {

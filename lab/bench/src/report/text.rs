@@ -15,6 +15,7 @@ impl Display for Report {
         let per_s = HumanCount(self.acked_per_s as u64);
         row("throughput", &format!("{per_s} acked a second by {validators} validators"))?;
         row("latency", &self.latency_ms.to_string())?;
+        row("p99, ms", &self.tails())?;
         row("generator", &format!("late by {}", self.generator_lag_ms))?;
         let (all, one) = (self.longest_ack_gap_s, self.longest_client_gap_s);
         row("longest gap", &format!("{all:.2} s between receipts; {one:.2} s for one client"))?;
@@ -32,6 +33,19 @@ impl Display for Report {
 }
 
 impl Report {
+    fn tails(&self) -> String {
+        let [worst, largest, smallest, second] = [
+            self.worst_client_p99_ms,
+            self.largest_client_p99_ms,
+            self.smallest_client_p99_ms,
+            self.worst_second_p99_ms,
+        ]
+        .map(|p99| figure(p99, 0));
+        format!(
+            "worst client {worst}, largest {largest}, smallest {smallest}; worst second {second}"
+        )
+    }
+
     fn endings(&self) -> String {
         let [offered, acked, rejected, refused, unanswered] =
             [self.offered, self.acked, self.rejected, self.refused, self.unanswered]
