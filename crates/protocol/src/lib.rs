@@ -21,6 +21,7 @@ mod merkle;
 mod numbers;
 mod opening_balances;
 mod parameters;
+mod peer_picker;
 mod receipt;
 mod routing;
 mod signing;
@@ -41,6 +42,7 @@ pub use merkle::{MerklePath, MerkleTree};
 pub use numbers::{Epoch, Height, Position, Round, ValidatorIndex};
 pub use opening_balances::{OpeningBalance, OpeningBalances, OpeningBalancesError};
 pub use parameters::{CAP_BYTES_PER_TRANSFER, Parameters};
+pub use peer_picker::PeerPicker;
 pub use receipt::{
     Basis, BlockResults, CertifiedResults, Inclusion, LogEntry, Outcome, Receipt, ReceiptError,
     Rejection, ResultsVote,

@@ -27,7 +27,6 @@ mod machine;
 mod message;
 mod readiness;
 mod results;
-mod rota;
 mod turnstile;
 mod validator;
 

@@ -5,11 +5,11 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Commit, Committee, Height, Recipients, SignerSet, Timestamp, ValidatorIndex, Verified,
+    Commit, Committee, Height, PeerPicker, Recipients, SignerSet, Timestamp, ValidatorIndex,
+    Verified,
 };
 
 use super::{CatchUpMessage, ChainCheck, CheckedChain, MAX_REPLY_COMMITS};
-use crate::rota::Rota;
 use crate::{Action, Job, Write};
 
 /// Time for a round trip between continents and a full reply.
@@ -19,7 +19,7 @@ const MAX_DAMAGED: usize = 1_024;
 
 #[derive(Debug)]
 pub(crate) struct Requester {
-    rota: Rota,
+    picker: PeerPicker,
     /// The highest block that a quorum is proven to have voted for.
     target: Height,
     /// Committed heights that our disk has lost.
@@ -41,7 +41,7 @@ fn heights(commit: &Commit) -> RangeInclusive<Height> {
 impl Requester {
     pub fn new(committee: &Committee, me: ValidatorIndex) -> Self {
         Self {
-            rota: Rota::new(committee, me),
+            picker: PeerPicker::new(committee.size(), me),
             target: Height(0),
             damaged: BTreeSet::new(),
             asked: SignerSet::default(),
@@ -81,10 +81,10 @@ impl Requester {
         let next = (committed < self.target).then_some(committed.next());
         let Some(from) = next.or(self.damaged.first().copied()) else {
             self.next_attempt = Timestamp::NEVER;
-            return self.rota.narrow();
+            return self.picker.narrow();
         };
         self.next_attempt = now + PATIENCE;
-        let peers = self.rota.next();
+        let peers = self.picker.next_attempt(now, |_| true);
         self.asked.extend(peers.iter().copied());
         actions.push(Action::send(Recipients::Some(peers), CatchUpMessage::Request(from)));
     }
@@ -134,7 +134,7 @@ impl Requester {
             }
         }
         if !news.is_empty() || self.damaged.len() < damaged_before {
-            self.rota.helped(peer);
+            self.picker.answered(now, peer);
             self.next_attempt = now;
         }
         news

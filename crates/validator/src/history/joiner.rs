@@ -4,11 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::{Committee, Recipients, SignerSet, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Committee, PeerPicker, Recipients, SignerSet, Timestamp, ValidatorIndex};
 
 use super::download::Download;
 use super::{Description, HistoryMessage, HistoryReply, HistoryRequest, Offer};
-use crate::rota::Rota;
 use crate::{Action, Tip, Written};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -28,7 +27,7 @@ pub(crate) struct Joiner {
     polled: SignerSet,
     /// Peers that may each describe a snapshot once, since that costs us a signature check.
     asked: SignerSet,
-    rota: Rota,
+    picker: PeerPicker,
     next_poll: Timestamp,
     download: Option<Download>,
 }
@@ -42,7 +41,7 @@ impl Joiner {
         now: Timestamp,
     ) -> Self {
         Self {
-            rota: Rota::new(&committee, me),
+            picker: PeerPicker::new(committee.size(), me),
             committee,
             me,
             lead,
@@ -71,7 +70,7 @@ impl Joiner {
         }
         if self.download.is_none() && !self.is_caught_up && self.next_poll <= now {
             self.next_poll = now + POLL_INTERVAL;
-            self.ask_for_description(actions);
+            self.ask_for_description(now, actions);
             self.poll(now, Recipients::All, actions);
         }
     }
@@ -100,7 +99,7 @@ impl Joiner {
                 self.offers.insert(peer, offers);
                 self.recruit(now, actions);
                 if !had_choice && self.download.is_none() {
-                    self.ask_for_description(actions);
+                    self.ask_for_description(now, actions);
                 }
             }
             (HistoryReply::Description(description), None) => {
@@ -128,9 +127,9 @@ impl Joiner {
         })
     }
 
-    fn ask_for_description(&mut self, actions: &mut Vec<Action>) {
+    fn ask_for_description(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
         let Some(newest) = self.vouched().last() else { return };
-        let peers = self.rota.next();
+        let peers = self.picker.next_attempt(now, |_| true);
         self.asked.extend(peers.iter().copied());
         let request = HistoryMessage::Request(HistoryRequest::Description(newest.height));
         actions.push(Action::send(Recipients::Some(peers), request));
@@ -144,7 +143,7 @@ impl Joiner {
         actions: &mut Vec<Action>,
     ) {
         if self.asked.remove(peer) && self.is_sound(&description) {
-            self.rota.helped(peer);
+            self.picker.answered(now, peer);
             self.download = Some(Download::new(now, description));
             self.recruit(now, actions);
         }

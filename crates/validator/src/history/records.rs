@@ -7,11 +7,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Committee, Digest, Height, Recipients, SignerSet, Timestamp, ValidatorIndex,
+    Committee, Digest, Height, PeerPicker, Recipients, SignerSet, Timestamp, ValidatorIndex,
 };
 
 use super::{HistoryMessage, HistoryRequest, RecordsWanted};
-use crate::rota::Rota;
 use crate::{Action, Write};
 
 /// Time for a round trip between continents and a full reply.
@@ -28,7 +27,7 @@ struct Attempt {
 
 #[derive(Debug)]
 pub(crate) struct RecordFetcher {
-    rota: Rota,
+    picker: PeerPicker,
     /// By the hash of the newest record wanted, which is how a reply is recognised.
     attempts: BTreeMap<Digest, Attempt>,
     /// Peers that may each reply once, since a reply costs us a hash.
@@ -37,8 +36,8 @@ pub(crate) struct RecordFetcher {
 
 impl RecordFetcher {
     pub fn new(committee: &Committee, me: ValidatorIndex) -> Self {
-        let rota = Rota::new(committee, me);
-        Self { rota, attempts: BTreeMap::new(), asked: SignerSet::default() }
+        let picker = PeerPicker::new(committee.size(), me);
+        Self { picker, attempts: BTreeMap::new(), asked: SignerSet::default() }
     }
 
     pub fn on_missing(&mut self, now: Timestamp, wanted: RecordsWanted, actions: &mut Vec<Action>) {
@@ -47,9 +46,9 @@ impl RecordFetcher {
             Some(attempt) if now < attempt.asked_at + PATIENCE => return,
             Some(_) => {}
             None if self.attempts.len() >= MAX_ATTEMPTS => return,
-            None => self.rota.narrow(),
+            None => self.picker.narrow(),
         }
-        let peers = self.rota.next();
+        let peers = self.picker.next_attempt(now, |_| true);
         self.asked.extend(peers.iter().copied());
         let request = HistoryMessage::Request(HistoryRequest::Records(wanted.heights.clone()));
         actions.push(Action::send(Recipients::Some(peers), request));
@@ -58,6 +57,7 @@ impl RecordFetcher {
 
     pub fn on_reply(
         &mut self,
+        now: Timestamp,
         peer: ValidatorIndex,
         records: Vec<Vec<u8>>,
         actions: &mut Vec<Action>,
@@ -65,7 +65,7 @@ impl RecordFetcher {
         let first = records.first().filter(|_| self.asked.remove(peer));
         let attempt = first.and_then(|first| self.attempts.remove(&Digest::blake3(first)));
         let Some(Attempt { wanted, .. }) = attempt else { return };
-        self.rota.helped(peer);
+        self.picker.answered(now, peer);
 
         let mut expected = Some(wanted.newest);
         let heights = (wanted.heights.start().0..=wanted.heights.end().0).rev().map(Height);

@@ -223,7 +223,7 @@ fn heights_taken(reply: Vec<Vec<u8>>) -> Vec<u64> {
         fetcher.on_missing(START, wanted, &mut actions);
     }
     let [Action::Send { to, .. }] = &actions[..] else { panic!("one request: {actions:?}") };
-    fetcher.on_reply(to.resolve(ValidatorIndex(0), 4)[0], reply, &mut actions);
+    fetcher.on_reply(START, to.resolve(ValidatorIndex(0), 4)[0], reply, &mut actions);
     match actions.pop() {
         Some(Action::Write(Write::Records(taken))) => taken.iter().map(|it| it.0.0).collect(),
         _ => Vec::new(),

@@ -5,14 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Basis, BlockResults, CertifiedResults, Committee, Height, Recipients, ResultsVote, Signed,
-    Signer, SignerSet, Tally, Timestamp, ValidatorIndex, Verified,
+    Basis, BlockResults, CertifiedResults, Committee, Height, PeerPicker, Recipients, ResultsVote,
+    Signed, Signer, SignerSet, Tally, Timestamp, ValidatorIndex, Verified,
 };
 
 use super::race::Race;
 use super::{CheckedResults, MAX_HEIGHTS, ResultsCheck, ResultsMessage};
 use crate::evidence::contradicts;
-use crate::rota::Rota;
 use crate::{Action, Event, Evidence, Executed, Job, Write};
 
 /// How far ahead of our own execution peers' shares are kept.
@@ -45,14 +44,14 @@ pub(crate) struct Collector {
     recent: BTreeMap<Height, CertifiedResults>,
     liars: SignerSet,
     pub race: Race,
-    rota: Rota,
+    picker: PeerPicker,
     next_request: Timestamp,
 }
 
 impl Collector {
     pub fn new(committee: Arc<Committee>, signer: Arc<dyn Signer>, executed: Height) -> Self {
         Self {
-            rota: Rota::new(&committee, signer.index()),
+            picker: PeerPicker::new(committee.size(), signer.index()),
             race: Race::new(&committee),
             committee,
             signer,
@@ -188,7 +187,7 @@ impl Collector {
     ) {
         self.liars.extend(checked.liars.iter());
         if let Some(peer) = checked.source.filter(|_| !checked.certified.is_empty()) {
-            self.rota.helped(peer);
+            self.picker.answered(now, peer);
             self.next_request = now;
         }
         checked.certified.into_iter().for_each(|certified| self.on_certified(certified, actions));
@@ -230,9 +229,9 @@ impl Collector {
         self.next_request =
             if self.uncertified.is_empty() { Timestamp::NEVER } else { now + PATIENCE };
         if overdue.is_empty() {
-            return self.rota.narrow();
+            return self.picker.narrow();
         }
-        let peers = Recipients::Some(self.rota.next());
+        let peers = Recipients::Some(self.picker.next_attempt(now, |_| true));
         actions.push(Action::send(peers, ResultsMessage::Request(overdue)));
     }
 

@@ -149,7 +149,7 @@ impl Validator {
                 self.history_server.on_request(peer, request, actions);
             }
             Message::History(HistoryMessage::Reply(HistoryReply::Records(records))) => {
-                self.records.on_reply(peer, records, actions);
+                self.records.on_reply(now, peer, records, actions);
             }
             Message::History(HistoryMessage::Reply(reply)) => {
                 self.joiner.on_reply(now, peer, reply, actions);
