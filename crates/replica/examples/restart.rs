@@ -16,7 +16,7 @@ use tidewater_protocol::{
 use tidewater_replica::{Config, Error, Prepared, Reader, Replica};
 use tidewater_storage::{Folder, Identity, Options, Store};
 use tidewater_testkit::{START, TestNetwork};
-use tidewater_validator::{Execution, Write};
+use tidewater_validator::{Assignment, Execution, Write};
 
 const WALLETS: u64 = 4_000_000;
 const BLOCKS: u32 = 470;
@@ -103,7 +103,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (reader, (prepared, ready)) = (replica.reader.clone(), std::sync::mpsc::sync_channel(1));
     // On two threads, as in a node.
     std::thread::scope(|scope| {
-        let mut blocks = blocks.map(move |block| reader.prepare(block.clone()));
+        let mut blocks = blocks.map(move |block| reader.prepare(Assignment::Final(block.clone())));
         scope.spawn(move || blocks.try_for_each(|block| prepared.send(block)));
         ready.into_iter().try_for_each(|block| execute(&network, &mut replica, block))
     })?;

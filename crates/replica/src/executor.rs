@@ -1,14 +1,17 @@
-//! Running committed blocks through the ledger, and storing what came of them.
+//! Running blocks through the ledger, and storing what came of the final ones.
 //!
-//! A block may have to stop part way, at a batch that cannot be read or at a full disk. It goes
-//! on from there when it is given again. Readers see none of it until all of it is stored.
+//! Every block is first executed tentatively, in memory: ahead of its commit if we have voted for
+//! it (C6), and otherwise just after. Readers see none of it until it is committed and all of it is
+//! stored. Tentative blocks are rolled back when another block is committed in their place.
 
+use std::borrow::Cow;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Instruction};
-use tidewater_protocol::{Block, Certificate, Digest, Position, codec};
+use tidewater_protocol::{Block, BlockResults, Certificate, Digest, codec};
 use tidewater_storage::Error;
-use tidewater_validator::{Executed, Execution};
+use tidewater_validator::{Assignment, Executed, Execution};
 
 use crate::Prepared;
 use crate::record::{BatchRecord, Record, SealedRun};
@@ -18,78 +21,100 @@ use crate::snapshot::{Pinned, Schedule};
 /// Executes blocks, in order.
 pub struct Executor {
     shared: Arc<Shared>,
-    /// The hash of the last finished block's record.
+    /// The hash of the last final block's record.
     last_record: Digest,
     schedule: Schedule,
-    /// The block that had to stop.
-    interrupted: Option<Progress>,
+    /// The ledger's tentative blocks, oldest first.
+    tentative: VecDeque<Tentative>,
 }
 
-/// The batches of one block that have gone through the ledger.
-struct Progress {
-    first_position: Position,
-    next_position: Position,
-    executed: Vec<ExecutedBatch>,
+/// What came of a block that is not final yet.
+struct Tentative {
+    executed: ExecutedBlock,
     records: Vec<BatchRecord>,
 }
 
 impl Executor {
     pub(crate) fn new(shared: Arc<Shared>, last_record: Digest, schedule: Schedule) -> Self {
-        Self { shared, last_record, schedule, interrupted: None }
+        Self { shared, last_record, schedule, tentative: VecDeque::new() }
     }
 
-    /// Executes `block` if it is the next, and otherwise ignores it.
-    pub fn execute(&mut self, block: impl Into<Prepared>) -> Result<Option<Execution>, Error> {
-        let Prepared { block, batches: prepared } = block.into();
+    /// Carries out an assignment. A committed block that is not the next is ignored.
+    pub fn execute(&mut self, work: impl Into<Prepared>) -> Result<Option<Execution>, Error> {
+        let Prepared { assignment, batches } = work.into();
+        match assignment {
+            Assignment::Tentative(block) => {
+                Ok(Some(Execution::Tentative(self.speculate(&block, &batches))))
+            }
+            Assignment::Final(block) | Assignment::Confirm(block) => self.commit(block, &batches),
+        }
+    }
+
+    /// A block too large to have been prepared whole is left until its commit, to bound memory.
+    fn speculate(&mut self, block: &Block, prepared: &[Vec<Instruction>]) -> Option<BlockResults> {
+        let parent = block.header().parent;
+        if parent == self.shared.ledger.read().head().block {
+            self.roll_back();
+        }
+        let can_run = parent == self.shared.ledger.read().tip().block
+            && prepared.len() == block.certificates().len();
+        can_run.then(|| self.run(block, prepared).ok()).flatten()
+    }
+
+    fn commit(
+        &mut self,
+        block: Arc<Block>,
+        prepared: &[Vec<Instruction>],
+    ) -> Result<Option<Execution>, Error> {
         let height = block.height();
         if height != self.shared.executed_height().next() {
             return Ok(None);
         }
-        let mut progress = self.interrupted.take().unwrap_or_else(|| self.begin(&block));
-        if let Some(lost) = self.apply_batches(&block, &prepared, &mut progress) {
-            self.interrupted = Some(progress);
-            return Ok(Some(Execution::Blocked { height, lost }));
+        if self.tentative.front().is_none_or(|it| it.executed.results().block != block.digest()) {
+            self.roll_back();
+            if let Err(lost) = self.run(&block, prepared) {
+                return Ok(Some(Execution::Blocked { height, lost }));
+            }
         }
-        let batches = std::mem::take(&mut progress.executed);
-        let executed = ExecutedBlock::new(&block, progress.first_position, batches);
-        let Some(record) = unless_fatal(self.store(&block, &executed, &progress.records))? else {
-            self.interrupted = Some(Progress { executed: executed.into_batches(), ..progress });
+        let Some(record) = unless_fatal(self.store(&block, &self.tentative[0]))? else {
             return Ok(Some(Execution::Blocked { height, lost: Vec::new() }));
         };
         self.last_record = record;
-        Ok(Some(Execution::Done(self.finish(block, executed))))
+        Ok(Some(Execution::Done(self.finalize(block))))
     }
 
-    fn begin(&self, block: &Block) -> Progress {
-        let mut ledger = self.shared.ledger.write();
-        ledger.begin_block(block);
-        let first_position = ledger.head().next_position();
-        Progress {
-            first_position,
-            next_position: first_position,
-            executed: vec![],
-            records: vec![],
-        }
-    }
-
-    /// Applies the batches that are still to do. If it has to stop, it says which are lost.
-    fn apply_batches(
-        &self,
+    /// Executes a child of the ledger's tip. If it has to stop, it says which batches are lost.
+    fn run(
+        &mut self,
         block: &Block,
         prepared: &[Vec<Instruction>],
-        progress: &mut Progress,
-    ) -> Option<Vec<Certificate>> {
-        let certificates = block.certificates();
-        for index in progress.records.len()..certificates.len() {
-            if let Some(instructions) = prepared.get(index) {
-                self.apply(instructions, progress);
-            } else if let Some(instructions) = self.shared.instructions(&certificates[index]) {
-                self.apply(&instructions, progress);
-            } else {
-                return Some(self.lost_among(&certificates[index..]));
-            }
+    ) -> Result<BlockResults, Vec<Certificate>> {
+        self.shared.ledger.write().begin_block(block);
+        let first_position = self.shared.ledger.read().tip().next_position();
+        let (mut position, mut batches, mut records) = (first_position, Vec::new(), Vec::new());
+        for (index, certificate) in block.certificates().iter().enumerate() {
+            let Some(instructions) = (prepared.get(index).map(Cow::from))
+                .or_else(|| self.shared.instructions(certificate).map(Cow::from))
+            else {
+                self.roll_back();
+                return Err(self.lost_among(&block.certificates()[index..]));
+            };
+            let lines = self.shared.ledger.write().apply(&instructions);
+            let batch = ExecutedBatch::new(position, instructions.iter().map(|it| it.id), &lines);
+            position = position + batch.entries().len() as u64;
+            records.push(BatchRecord::new(&batch, &lines));
+            batches.push(batch);
         }
-        None
+        let executed = ExecutedBlock::new(block, first_position, batches);
+        let results = *executed.results();
+        self.shared.ledger.write().finish_block(results);
+        self.tentative.push_back(Tentative { executed, records });
+        Ok(results)
+    }
+
+    fn roll_back(&mut self) {
+        self.tentative.clear();
+        self.shared.ledger.write().roll_back();
     }
 
     fn lost_among(&self, certificates: &[Certificate]) -> Vec<Certificate> {
@@ -100,39 +125,27 @@ impl Executor {
         certificates.iter().filter(is_lost).cloned().collect()
     }
 
-    fn apply(&self, instructions: &[Instruction], progress: &mut Progress) {
-        let lines = self.shared.ledger.write().apply(instructions);
-        let ids = instructions.iter().map(|instruction| instruction.id);
-        let executed = ExecutedBatch::new(progress.next_position, ids, &lines);
-        progress.next_position = progress.next_position + executed.entries().len() as u64;
-        progress.records.push(BatchRecord::new(&executed, &lines));
-        progress.executed.push(executed);
-    }
-
     /// Stages the runs that the block seals and then its record, whose hash it returns. None of
     /// it needs a sync: what a crash takes away is made again from the last snapshot.
-    fn store(
-        &self,
-        block: &Block,
-        executed: &ExecutedBlock,
-        batches: &[BatchRecord],
-    ) -> Result<Digest, Error> {
+    fn store(&self, block: &Block, outcome: &Tentative) -> Result<Digest, Error> {
         let runs = self.shared.ledger.read().runs_sealed_by(block);
         for run in &runs {
             self.shared.store.put_ids(run.bucket.0, &run.entries)?;
         }
         let record_bytes = codec::encode(&Record {
-            results: *executed.results(),
+            results: *outcome.executed.results(),
             previous: self.last_record,
             sealed: runs.iter().map(SealedRun::of).collect(),
-            batches: batches.to_vec(),
+            batches: outcome.records.clone(),
         });
         let digest = Digest::blake3(&record_bytes);
         self.shared.store.put_execution(block.height(), record_bytes)?;
         Ok(digest)
     }
 
-    fn finish(&mut self, block: Arc<Block>, executed: ExecutedBlock) -> Executed {
+    /// Shows the oldest tentative block to readers.
+    fn finalize(&mut self, block: Arc<Block>) -> Executed {
+        let executed = self.tentative.pop_front().expect("the block has been executed").executed;
         let (results, is_snapshot_due) = (*executed.results(), self.schedule.count(&block));
         let certified = self.shared.found(self.shared.store.results(results.height));
         {
@@ -148,7 +161,6 @@ impl Executor {
         }
 
         let mut ledger = self.shared.ledger.write();
-        ledger.finish_block(results);
         ledger.finalize();
         if is_snapshot_due && let Some(capture) = ledger.pin() {
             *self.shared.pinned.lock() = Some(Pinned { capture, record: self.last_record });

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use tidewater_ledger::Instruction;
 use tidewater_protocol::Block;
+use tidewater_validator::Assignment;
 
 use crate::shared::Shared;
 
@@ -14,14 +15,18 @@ const MAX_INSTRUCTIONS: usize = 250_000;
 
 /// A block, with the instructions of as many of its first batches as were at hand.
 pub struct Prepared {
-    pub(crate) block: Arc<Block>,
+    pub(crate) assignment: Assignment,
     pub(crate) batches: Vec<Vec<Instruction>>,
 }
 
 impl Prepared {
-    pub(crate) fn read(shared: &Shared, block: Arc<Block>) -> Self {
+    pub(crate) fn read(shared: &Shared, assignment: Assignment) -> Self {
+        let unread = match &assignment {
+            Assignment::Final(block) | Assignment::Tentative(block) => block.certificates(),
+            Assignment::Confirm(_) => &[],
+        };
         let (mut batches, mut count) = (Vec::new(), 0);
-        for certificate in block.certificates() {
+        for certificate in unread {
             count += certificate.statement.transfer_count as usize;
             if count > MAX_INSTRUCTIONS {
                 break;
@@ -29,13 +34,13 @@ impl Prepared {
             let Some(instructions) = shared.instructions(certificate) else { break };
             batches.push(instructions);
         }
-        Self { block, batches }
+        Self { assignment, batches }
     }
 }
 
-/// A block that the executor has to read all by itself.
+/// A committed block that the executor has to read all by itself.
 impl From<Arc<Block>> for Prepared {
     fn from(block: Arc<Block>) -> Self {
-        Self { block, batches: Vec::new() }
+        Self { assignment: Assignment::Final(block), batches: Vec::new() }
     }
 }

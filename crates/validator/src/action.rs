@@ -7,7 +7,7 @@ use tidewater_protocol::{
     BatchHeader, Block, CertifiedResults, Recipients, ValidatorIndex, Verified,
 };
 
-use crate::{Evidence, Job, Message, Read, Readiness, VotingRecord, Write};
+use crate::{Assignment, Evidence, Job, Message, Read, Readiness, VotingRecord, Write};
 
 /// One thing to do. Only a `Send` may be dropped; the validator itself bounds
 /// how many of the others are outstanding.
@@ -28,8 +28,8 @@ pub enum Action {
     Write(Write),
     /// Read from the main log.
     Read(Read),
-    /// Execute a committed block, all of whose batches are on the disk.
-    Execute(Arc<Block>),
+    /// Execute a block, all of whose batches are on the disk.
+    Execute(Assignment),
     /// Tell clients and operators.
     Report(Event),
     /// Stop, open the disk again and start a new validator from it: it now holds

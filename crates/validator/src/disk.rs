@@ -132,14 +132,35 @@ pub enum Loaded {
     },
 }
 
-/// What came of asking for a block to be executed.
+/// A block for the executor.
+#[derive(Clone, Debug)]
+pub enum Assignment {
+    /// It is committed.
+    Final(Arc<Block>),
+    /// It is not committed yet. Nothing of it may be stored or shown to a reader.
+    Tentative(Arc<Block>),
+    /// It is committed, and was given as tentative before, so its work is probably done.
+    Confirm(Arc<Block>),
+}
+
+impl Assignment {
+    /// The block.
+    pub fn block(&self) -> &Arc<Block> {
+        let (Self::Final(block) | Self::Tentative(block) | Self::Confirm(block)) = self;
+        block
+    }
+}
+
+/// What came of an [`Assignment`].
 ///
-/// The executor ignores any block but the one after the last that it executed.
+/// The executor ignores any committed block but the one after the last that it executed.
 /// It may be given a block before that block's commit has been written.
 #[derive(Clone, Debug)]
 pub enum Execution {
     /// It was executed.
     Done(Executed),
+    /// A tentative block has these results. It has none if its parent or a batch was not at hand.
+    Tentative(Option<BlockResults>),
     /// It must be given again: after its lost batches are back or, if none is
     /// lost, after a pause, because the disk is full or cannot answer.
     Blocked {

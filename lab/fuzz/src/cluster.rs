@@ -81,8 +81,8 @@ impl Member {
                 writer.write(vec![write])?.into_iter().map(Input::Written).collect()
             }
             Action::Read(read) => vec![Input::Loaded(reader.read(read))],
-            Action::Execute(block) => {
-                Vec::from_iter(executor.execute(block)?.map(Input::Execution))
+            Action::Execute(assignment) => {
+                Vec::from_iter(executor.execute(reader.prepare(assignment))?.map(Input::Execution))
             }
             Action::Send { .. } | Action::Report(_) | Action::Restart => Vec::new(),
         })

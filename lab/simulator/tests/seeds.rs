@@ -75,8 +75,12 @@ fn a_seed_always_takes_the_same_course_even_when_traced() {
 #[test]
 fn more_than_f_equivocators_fork_the_log_and_are_found_out() {
     let faults = "[[fault]]\nat_s = 1\nkind = 'equivocate'\nwho = 'next-leaders:2'";
-    let run = simulate(&with_faults(4, faults), None);
-    assert_eq!(run.violations.first().map(|first| first.promise), Some(Promise::OneLog));
+    // They manage a fork in about three seeds of four.
+    let faults = FaultPlan::parse_for(faults, 4).unwrap();
+    let run = |seed| simulate(&Scenario::calm(4, seed).with_faults(faults.clone()), None);
+    let failures = run_seeds(0..20, run, |_| {}).violations;
+    let forks = failures.iter().filter(|failure| failure.promise == Promise::OneLog);
+    assert!(forks.count() >= 10, "{failures:#?}");
 }
 
 #[test]

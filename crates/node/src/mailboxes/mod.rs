@@ -3,11 +3,10 @@
 mod inbox;
 mod pools;
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_protocol::{Block, CertifiedResults, Verified};
-use tidewater_validator::{Input, Read, VotingRecord, Write};
+use tidewater_protocol::{CertifiedResults, Verified};
+use tidewater_validator::{Assignment, Input, Read, VotingRecord, Write};
 
 use self::inbox::Inbox;
 pub(crate) use self::inbox::{Arrival, Hold};
@@ -23,7 +22,7 @@ pub(crate) struct Mailboxes {
     pub(crate) receipts: Fifo<Verified<CertifiedResults>>,
     pub(crate) votes: Fifo<VotingRecord>,
     pub(crate) writes: Fifo<(Write, Hold)>,
-    pub(crate) executions: Fifo<Arc<Block>>,
+    pub(crate) executions: Fifo<Assignment>,
     pub(crate) reads: Fifo<Read>,
     /// Never filled: threads that work by the clock sleep on it, to be woken by a stop.
     rest: Fifo<()>,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewater_protocol::{
     Batch, BatchHeader, Block, Height, Reference, Timestamp, Transfer, ValidatorIndex, WalletId,
 };
-use tidewater_validator::{Action, Event, Write};
+use tidewater_validator::{Action, Assignment, Event, Write};
 
 use super::Metrics;
 
@@ -32,7 +32,7 @@ pub(crate) enum Stage {
     Fetch,
     /// Until the block is executed.
     Execute,
-    /// Until f+1 validators' signatures on the results are here.
+    /// Until enough validators' signatures on the results are here.
     Sign,
 }
 
@@ -99,7 +99,9 @@ impl Tracer {
                     trace.finish(Stage::Commit, now, metrics);
                 }
             }
-            Action::Execute(block) => self.on_block(Stage::Fetch, block.height(), now, metrics),
+            Action::Execute(Assignment::Final(block) | Assignment::Confirm(block)) => {
+                self.on_block(Stage::Fetch, block.height(), now, metrics)
+            }
             Action::Report(Event::ResultsCertified(results)) => {
                 self.on_block(Stage::Sign, results.statement.height, now, metrics);
                 self.batched.retain(|trace| trace.finished != Stage::Sign);

@@ -110,7 +110,7 @@ impl<'a> Core<'a> {
             Action::Write(write @ Write::Batch(_)) => mailboxes.writes.push((write, hold.clone())),
             Action::Write(write) => mailboxes.writes.push((write, None)),
             Action::Read(read) => mailboxes.reads.push(read),
-            Action::Execute(block) => mailboxes.executions.push(block),
+            Action::Execute(assignment) => mailboxes.executions.push(assignment),
             Action::Report(event) => self.report(event),
             Action::Restart => self.must_restart = true,
         }

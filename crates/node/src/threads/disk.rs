@@ -50,8 +50,8 @@ type Ready = (Prepared, Instant);
 
 pub(crate) fn prepare(parts: &Parts, ready: SyncSender<Ready>) -> Result<(), Stop> {
     loop {
-        let (block, queued) = parts.mailboxes.executions.pop()?;
-        ready.send((parts.queries.reader.prepare(block), queued)).map_err(|_| Stop::Asked)?;
+        let (assignment, queued) = parts.mailboxes.executions.pop()?;
+        ready.send((parts.queries.reader.prepare(assignment), queued)).map_err(|_| Stop::Asked)?;
     }
 }
 

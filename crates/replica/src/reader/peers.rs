@@ -1,11 +1,10 @@
 //! The reads that the validator asks for, nearly all on behalf of its peers.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
-use tidewater_protocol::{Batch, BatchDigest, Block, Commit, Height, ValidatorIndex};
+use tidewater_protocol::{Batch, BatchDigest, Commit, Height, ValidatorIndex};
 use tidewater_storage::Error;
-use tidewater_validator::{Description, HistoryReply, HistoryRequest, Loaded, Read};
+use tidewater_validator::{Assignment, Description, HistoryReply, HistoryRequest, Loaded, Read};
 
 use super::Reader;
 use crate::{Prepared, snapshot};
@@ -31,8 +30,8 @@ impl Reader {
     }
 
     /// Reads a block's batches ahead of the executor, which does without if this is not called.
-    pub fn prepare(&self, block: Arc<Block>) -> Prepared {
-        Prepared::read(&self.shared, block)
+    pub fn prepare(&self, assignment: Assignment) -> Prepared {
+        Prepared::read(&self.shared, assignment)
     }
 
     fn batch(&self, digest: BatchDigest) -> Option<Batch> {

@@ -47,7 +47,7 @@ fn a_damaged_snapshot_gives_way_to_the_one_before_and_then_to_genesis() {
 }
 
 #[test]
-fn p4_a_block_stops_at_a_missing_batch_and_goes_on_from_there() {
+fn p4_a_block_stops_at_a_missing_batch_until_it_is_there() {
     let history = History::new();
     let (peer, mut rig) = (Rig::at(&history, 1), Rig::open(&history, MemoryDisk::new(0)));
     let block = history.block(Height(1));

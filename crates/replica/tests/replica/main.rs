@@ -7,3 +7,4 @@ mod joining;
 mod reading;
 mod restarts;
 mod rig;
+mod speculation;

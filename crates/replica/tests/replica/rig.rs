@@ -7,7 +7,7 @@ use tidewater_protocol::{Basis, Height, Position, ValidatorIndex};
 use tidewater_replica::{Config, Entry, Lookup, ReadError, Reader, Replica};
 use tidewater_storage::{Identity, Options, Store};
 use tidewater_validator::{
-    Executed, Execution, HistoryReply, HistoryRequest, Loaded, Missing, Read, Write,
+    Assignment, Executed, Execution, HistoryReply, HistoryRequest, Loaded, Missing, Read, Write,
 };
 
 use crate::history::{BLOCKS, History};
@@ -65,7 +65,11 @@ impl<'a> Rig<'a> {
     pub fn execute(&mut self, height: Height) -> Option<Execution> {
         let block = self.history.block(height);
         let is_prepared = height.0 % 2 == 1;
-        let block = if is_prepared { self.reader().prepare(block) } else { block.into() };
+        let block = if is_prepared {
+            self.reader().prepare(Assignment::Final(block))
+        } else {
+            block.into()
+        };
         self.replica.executor.execute(block).unwrap()
     }
 

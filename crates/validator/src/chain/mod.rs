@@ -4,13 +4,16 @@
 //! (C1, P4). Commits reach the disk in order: a group is written only after the one
 //! before it is synced, and is written again if the disk was full.
 
+mod speculation;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{BatchDigest, Block, Commit, Height, Timestamp, Verified};
 
-use crate::{Action, Restored, Write, Written};
+use self::speculation::Speculation;
+use crate::{Action, Assignment, Restored, Write, Written};
 
 /// Enough to keep the executor busy while its answers travel back.
 const MAX_EXECUTING: usize = 8;
@@ -39,12 +42,19 @@ struct Unexecuted {
     block: Arc<Block>,
     /// Its batches that were not yet seen to be held.
     awaited: Vec<BatchDigest>,
+    /// Whether the executor was given it before its commit.
+    is_speculated: bool,
 }
 
 impl Unexecuted {
     fn new(block: Arc<Block>) -> Self {
         let awaited = block.certificates().iter().map(|it| it.statement.digest()).collect();
-        Self { block, awaited }
+        Self { block, awaited, is_speculated: false }
+    }
+
+    fn is_complete(&mut self, holds: impl Fn(&BatchDigest) -> bool) -> bool {
+        while self.awaited.pop_if(|digest| holds(digest)).is_some() {}
+        self.awaited.is_empty()
     }
 }
 
@@ -55,6 +65,7 @@ pub(crate) struct Chain {
     unexecuted: VecDeque<Unexecuted>,
     /// How many at the front of `unexecuted` the executor has been given.
     executing: usize,
+    speculation: Speculation,
     unwritten: VecDeque<Verified<Commit>>,
     /// How many at the front of `unwritten` the disk has been given.
     writing: usize,
@@ -81,6 +92,7 @@ impl Chain {
             executed,
             unexecuted: VecDeque::new(),
             executing: 0,
+            speculation: Speculation::default(),
             unwritten: VecDeque::new(),
             writing: 0,
             paused_until: None,
@@ -119,7 +131,17 @@ impl Chain {
         assert_eq!(block.height(), self.committed.height.next(), "commits must be consecutive");
         self.committed = Tip::of(&block);
         self.backlog += weight(&block);
-        self.unexecuted.push_back(Unexecuted::new(block));
+        let is_speculated = self.speculation.on_committed(&block);
+        self.unexecuted.push_back(Unexecuted { is_speculated, ..Unexecuted::new(block) });
+    }
+
+    pub fn on_voted(&mut self, block: Arc<Block>) {
+        self.speculation.on_voted(block);
+    }
+
+    /// The executor could not execute a block ahead of its commit, nor can it any that follow.
+    pub fn on_speculation_failed(&mut self) {
+        self.speculation.restart();
     }
 
     /// Starts whatever writes and executions can start.
@@ -138,12 +160,15 @@ impl Chain {
             actions.extend(self.unwritten.iter().cloned().map(Write::Commit).map(Action::Write));
         }
         for next in self.unexecuted.iter_mut().take(MAX_EXECUTING).skip(self.executing) {
-            while next.awaited.pop_if(|digest| holds(digest)).is_some() {}
-            if !next.awaited.is_empty() {
+            if !next.is_complete(&holds) {
                 break;
             }
-            actions.push(Action::Execute(next.block.clone()));
+            let assign = if next.is_speculated { Assignment::Confirm } else { Assignment::Final };
+            actions.push(Action::Execute(assign(next.block.clone())));
             self.executing += 1;
+        }
+        if self.executing == self.unexecuted.len() {
+            self.speculation.advance(self.committed.height, holds, actions);
         }
     }
 

@@ -23,7 +23,9 @@ fn advance(chain: &mut Chain, now: Timestamp, held: &[Batch]) -> Vec<String> {
     chain.advance(now, |digest| held.iter().any(|batch| batch.digest() == *digest), &mut actions);
     let describe = |action| match action {
         Action::Write(Write::Commit(commit)) => format!("write {}", commit.tip().height),
-        Action::Execute(block) => format!("execute {}", block.height()),
+        Action::Execute(Assignment::Final(block)) => format!("execute {}", block.height()),
+        Action::Execute(Assignment::Tentative(block)) => format!("try {}", block.height()),
+        Action::Execute(Assignment::Confirm(block)) => format!("confirm {}", block.height()),
         other => panic!("unexpected {other:?}"),
     };
     actions.into_iter().map(describe).collect()
@@ -66,4 +68,55 @@ fn commits_are_written_again_from_the_first_that_failed() {
     assert!(advance(&mut chain, START, &[]).is_empty());
     let later = chain.next_wake();
     assert_eq!(advance(&mut chain, later, &[]), ["write 2", "write 3"]);
+}
+
+/// `count` blocks in a row from genesis, each with a batch of its own that `salt` tells apart.
+fn branch(network: &TestNetwork, count: u64, salt: u64) -> (Vec<Arc<Block>>, Vec<Batch>) {
+    let batch = |n| network.batch(0, START, &[network.transfer(0, 1, 100 * salt + n)]);
+    let batches: Vec<_> = (1..=count).map(batch).collect();
+    let mut parent = network.committee.genesis_block();
+    let next = |batch| {
+        let block = network.block(parent, START, batch);
+        parent = block.reference();
+        block
+    };
+    (batches.chunks(1).map(next).collect(), batches)
+}
+
+#[test]
+fn c6_voted_blocks_execute_ahead_of_their_commit_but_never_past_a_missing_batch() {
+    let (network, mut chain) = (TestNetwork::new(4), Chain::new(&Restored::default()));
+    let (blocks, batches) = branch(&network, 3, 0);
+    blocks.iter().for_each(|block| chain.on_voted(block.clone()));
+    assert_eq!(advance(&mut chain, START, &[batches[0].clone(), batches[2].clone()]), ["try 1"]);
+
+    chain.extend(network.commit(&blocks[..2]));
+    assert_eq!(
+        advance(&mut chain, START, &batches),
+        ["write 2", "confirm 1", "execute 2", "try 3"]
+    );
+}
+
+#[test]
+fn c6_an_abandoned_block_is_not_confirmed_and_nothing_more_is_built_on_it() {
+    let (network, mut chain) = (TestNetwork::new(4), Chain::new(&Restored::default()));
+    let ((lost, lost_batches), (won, batches)) = (branch(&network, 2, 0), branch(&network, 2, 1));
+    lost.iter().for_each(|block| chain.on_voted(block.clone()));
+    assert_eq!(advance(&mut chain, START, &lost_batches[..1]), ["try 1"]);
+
+    chain.extend(network.commit(&won[..1]));
+    let all = [lost_batches, batches].concat();
+    assert_eq!(advance(&mut chain, START, &all), ["write 1", "execute 1"]);
+    chain.on_voted(won[1].clone());
+    assert_eq!(advance(&mut chain, START, &all), ["try 2"]);
+}
+
+#[test]
+fn c6_after_a_block_that_we_did_not_vote_for_speculation_waits_for_its_commit() {
+    let (network, mut chain) = (TestNetwork::new(4), Chain::new(&Restored::default()));
+    let (blocks, batches) = branch(&network, 2, 0);
+    chain.on_voted(blocks[1].clone());
+    assert!(advance(&mut chain, START, &batches).is_empty());
+    chain.extend(network.commit(&blocks[..1]));
+    assert_eq!(advance(&mut chain, START, &batches), ["write 1", "execute 1", "try 2"]);
 }

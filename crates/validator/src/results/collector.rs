@@ -5,15 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Basis, BlockResults, CertifiedResults, Committee, Height, PeerPicker, Recipients, ResultsVote,
-    Signed, Signer, SignerSet, Tally, Timestamp, ValidatorIndex, Verified,
+    Basis, BlockDigest, BlockRef, BlockResults, CertifiedResults, Committee, Height, PeerPicker,
+    Recipients, ResultsVote, Signed, Signer, SignerSet, Timestamp, ValidatorIndex, Verified,
 };
 
 use super::race::Race;
+use super::shares::Shares;
 use super::{CheckedResults, MAX_HEIGHTS, ResultsCheck, ResultsMessage};
 use crate::evidence::contradicts;
 use crate::{Action, Event, Evidence, Executed, Job, Write};
 
+/// In the order in which a validator can sign on them.
+const BASES: [Basis; 2] = [Basis::CommitVoted, Basis::Committed];
 /// How far ahead of our own execution peers' shares are kept.
 const LOOKAHEAD_BLOCKS: u64 = 256;
 /// How long a certificate is kept at hand, to convict late liars with.
@@ -23,13 +26,19 @@ const MAX_UNCERTIFIED: usize = 16_384;
 /// Longer than honest shares take to arrive, even with a third of them absent.
 const PATIENCE: Duration = Duration::from_millis(400);
 
-/// At most one from each validator.
-type Shares = BTreeMap<ValidatorIndex, Signed<ResultsVote>>;
+/// A height whose final block we have not executed yet.
+#[derive(Debug, Default)]
+struct Upcoming {
+    /// The results of the block that we executed there ahead of its commit.
+    speculated: Option<BlockResults>,
+    /// The block that we voted to commit there.
+    commit_voted: Option<BlockDigest>,
+    shares: Shares,
+}
 
 #[derive(Debug)]
 struct Uncertified {
-    own: Signed<ResultsVote>,
-    /// Our own among them.
+    results: BlockResults,
     shares: Shares,
     is_being_checked: bool,
     overdue_at: Timestamp,
@@ -39,7 +48,7 @@ pub(crate) struct Collector {
     committee: Arc<Committee>,
     signer: Arc<dyn Signer>,
     executed: Height,
-    early: BTreeMap<Height, Shares>,
+    upcoming: BTreeMap<Height, Upcoming>,
     uncertified: BTreeMap<Height, Uncertified>,
     recent: BTreeMap<Height, CertifiedResults>,
     liars: SignerSet,
@@ -56,7 +65,7 @@ impl Collector {
             committee,
             signer,
             executed,
-            early: BTreeMap::new(),
+            upcoming: BTreeMap::new(),
             uncertified: BTreeMap::new(),
             recent: BTreeMap::new(),
             liars: SignerSet::default(),
@@ -68,39 +77,95 @@ impl Collector {
         self.uncertified.len()
     }
 
+    pub fn on_speculated(&mut self, results: BlockResults, actions: &mut Vec<Action>) {
+        self.race.on_executed(results.height);
+        self.prepare(results.height, actions, |it| it.speculated = Some(results));
+    }
+
+    /// Our commit vote for `block` is synced, and is leaving now.
+    pub fn on_commit_voted(&mut self, block: BlockRef, actions: &mut Vec<Action>) {
+        self.prepare(block.height, actions, |it| it.commit_voted = Some(block.digest));
+    }
+
+    /// R1: signs once the block that we have executed is the one that we have voted to commit.
+    fn prepare(
+        &mut self,
+        height: Height,
+        actions: &mut Vec<Action>,
+        note: impl FnOnce(&mut Upcoming),
+    ) {
+        let me = self.signer.index();
+        let Some(upcoming) = self.upcoming(height) else { return };
+        note(upcoming);
+        let is_due =
+            |it: &BlockResults| it.entry_count > 0 && upcoming.commit_voted == Some(it.block);
+        if let Some(results) = upcoming.speculated.filter(is_due)
+            && let vote = results.vote(Basis::CommitVoted)
+            && upcoming.shares.get(me, vote).is_none()
+        {
+            let own = self.signer.sign(&self.committee, vote);
+            self.on_share(own, actions);
+            actions.push(Action::send(Recipients::All, ResultsMessage::Shares(vec![own])));
+        }
+    }
+
+    fn upcoming(&mut self, height: Height) -> Option<&mut Upcoming> {
+        let kept = self.executed.next()..=self.executed + LOOKAHEAD_BLOCKS;
+        kept.contains(&height).then(|| self.upcoming.entry(height).or_default())
+    }
+
     pub fn on_executed(&mut self, now: Timestamp, executed: Executed, actions: &mut Vec<Action>) {
         let Executed { results, is_certified } = executed;
         self.executed = results.height;
         self.race.on_executed(results.height);
-        let early = self.early.remove(&results.height).unwrap_or_default();
+        let mut shares = self.upcoming.remove(&results.height).unwrap_or_default().shares;
         if is_certified || results.entry_count == 0 {
             return;
         }
-        let own = self.sign(now, results, actions);
-        actions.push(Action::send(Recipients::All, ResultsMessage::Shares(vec![own])));
-        early.into_values().for_each(|share| self.on_share(share, actions));
+        // Our share on the weaker basis is owed even now: a peer may be one short of a quorum.
+        let mut unsent = Vec::new();
+        for vote in BASES.map(|basis| results.vote(basis)) {
+            if shares.get(self.signer.index(), vote).is_none() {
+                let own = self.signer.sign(&self.committee, vote);
+                shares.add(own);
+                unsent.push(own);
+            }
+            if shares.full_tally(vote, &self.liars, &self.committee).is_some() {
+                break;
+            }
+        }
+        if !unsent.is_empty() {
+            actions.push(Action::send(Recipients::All, ResultsMessage::Shares(unsent)));
+        }
+        self.seek(now, results, shares);
+        self.check_if_full(results.height, actions);
     }
 
-    /// Our share for a block that we executed, whose certificate we then seek too.
+    /// Our share for a final block that we executed, whose certificate we then seek too.
     pub fn sign(
         &mut self,
         now: Timestamp,
         results: BlockResults,
         actions: &mut Vec<Action>,
     ) -> Signed<ResultsVote> {
-        if let Some(block) = self.uncertified.get(&results.height) {
-            return block.own;
+        if !self.uncertified.contains_key(&results.height) {
+            self.seek(now, results, Shares::default());
         }
+        let vote = results.vote(Basis::Committed);
+        let known = self.uncertified[&results.height].shares.get(self.signer.index(), vote);
+        let own = known.unwrap_or_else(|| self.signer.sign(&self.committee, vote));
+        self.on_share(own, actions);
+        own
+    }
+
+    fn seek(&mut self, now: Timestamp, results: BlockResults, shares: Shares) {
         if self.uncertified.len() == MAX_UNCERTIFIED {
             self.uncertified.pop_first();
         }
-        let own = self.signer.sign(&self.committee, results.vote(Basis::Committed));
-        let (shares, overdue_at) = (Shares::from([(own.share.signer, own)]), now + PATIENCE);
-        let block = Uncertified { own, shares, is_being_checked: false, overdue_at };
+        let overdue_at = now + PATIENCE;
+        let block = Uncertified { results, shares, is_being_checked: false, overdue_at };
         self.uncertified.insert(results.height, block);
         self.next_request = self.next_request.min(overdue_at);
-        self.check_if_full(results.height, actions);
-        own
     }
 
     pub fn on_shares(
@@ -114,9 +179,9 @@ impl Collector {
         for share in own {
             self.on_share(share, actions);
             let height = share.statement.height;
+            let unexecuted = self.upcoming.get(&height).filter(|it| it.speculated.is_none());
             // More than half, so that liars alone cannot make us turn clients away.
-            if self.early.get(&height).is_some_and(|early| early.len() > self.committee.size() / 2)
-            {
+            if unexecuted.is_some_and(|it| it.shares.signers().len() > self.committee.size() / 2) {
                 self.race.on_most_executed(now, height);
             }
         }
@@ -128,10 +193,10 @@ impl Collector {
             return;
         }
         if let Some(block) = self.uncertified.get_mut(&height) {
-            block.shares.entry(signer).or_insert(signed);
+            block.shares.add(signed);
             self.check_if_full(height, actions);
-        } else if (self.executed.next()..=self.executed + LOOKAHEAD_BLOCKS).contains(&height) {
-            self.early.entry(height).or_default().entry(signer).or_insert(signed);
+        } else if let Some(upcoming) = self.upcoming(height) {
+            upcoming.shares.add(signed);
         } else if let Some(certified) = self.recent.get(&height)
             && contradicts(&signed.statement, certified)
         {
@@ -145,16 +210,12 @@ impl Collector {
 
     fn check_if_full(&mut self, height: Height, actions: &mut Vec<Action>) {
         let Some(block) = self.uncertified.get_mut(&height) else { return };
-        if block.is_being_checked || block.shares.len() < self.committee.one_honest() {
-            return;
-        }
-        let mut tally = Tally::new(block.own.statement);
-        for (&signer, signed) in &block.shares {
-            if signed.statement == block.own.statement && !self.liars.contains(signer) {
-                tally.add(signed.share);
-            }
-        }
-        if tally.is_full(&self.committee) {
+        let full = |basis| {
+            block.shares.full_tally(block.results.vote(basis), &self.liars, &self.committee)
+        };
+        if !block.is_being_checked
+            && let Some(tally) = BASES.into_iter().find_map(full)
+        {
             block.is_being_checked = true;
             actions.push(Action::Run(Job::Results(ResultsCheck::Shares(tally))));
         }
@@ -203,7 +264,7 @@ impl Collector {
         let height = certified.statement.height;
         let Some(block) = self.uncertified.remove(&height) else { return };
         assert_eq!(
-            block.own.statement.results, certified.statement.results,
+            block.results, certified.statement.results,
             "this validator's ledger has diverged from an honest validator's"
         );
         self.recent.insert(height, (*certified).clone());

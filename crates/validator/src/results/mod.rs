@@ -1,13 +1,18 @@
-//! Gathering the f+1 signatures that turn a block's results into receipts (R1 to R4).
+//! Gathering the signatures that turn a block's results into receipts (R1 to R4).
 //!
-//! Each validator broadcasts its share as soon as it has executed a block. One
-//! that still lacks signatures a little later, because it was slow, cut off or
+//! A validator usually knows a block's results before it votes to commit the block. Its signature
+//! on them then travels with that vote, so the receipts are ready as soon as the block is final.
+//! If those signatures are short of a quorum by then, it signs again as having committed the block,
+//! and f+1 of these are enough.
+//!
+//! One that still lacks signatures a little later, because it was slow, cut off or
 //! restarted, asks: a peer answers with the certificate if it has one, and with
 //! its own share if it has not. So a restart never strands a receipt.
 
 mod collector;
 mod race;
 mod server;
+mod shares;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{

@@ -1,4 +1,4 @@
-use tidewater_protocol::{Basis, BlockDigest, BlockResults, Digest, Position};
+use tidewater_protocol::{Basis, BlockDigest, BlockRef, BlockResults, Digest, Position, Round};
 use tidewater_testkit::{START, TestNetwork};
 
 use super::*;
@@ -13,8 +13,10 @@ const TRUE: BlockResults = BlockResults {
     root: Digest([2; 32]),
 };
 const FALSE: BlockResults = BlockResults { root: Digest([9; 32]), ..TRUE };
+/// The results of a block at the same height that was never committed.
+const ABANDONED: BlockResults = BlockResults { block: BlockDigest([8; 32]), ..FALSE };
 
-/// Validator 0 of 7, which needs three signatures.
+/// Validator 0 of 7, which needs five signatures of commit voters, or three made after the commit.
 struct Script {
     network: TestNetwork,
     collector: Collector,
@@ -57,6 +59,30 @@ impl Script {
         self.network
             .signer(ValidatorIndex(signer))
             .sign(&self.network.committee, results.vote(Basis::Committed))
+    }
+
+    fn speculates(&mut self, results: BlockResults) {
+        self.step(|collector, actions| collector.on_speculated(results, actions));
+    }
+
+    fn commit_votes(&mut self, BlockResults { height, block: digest, .. }: BlockResults) {
+        let block = BlockRef { round: Round(1), height, digest };
+        self.step(|collector, actions| collector.on_commit_voted(block, actions));
+    }
+
+    fn hears_early(&mut self, peer: u16, results: BlockResults) {
+        let (signer, vote) =
+            (self.network.signer(ValidatorIndex(peer)), results.vote(Basis::CommitVoted));
+        self.hears(peer, signer.sign(&self.network.committee, vote));
+    }
+
+    /// What it has signed since it was last asked.
+    fn take_signed(&mut self) -> Vec<ResultsVote> {
+        let shares = self.sent.drain(..).flat_map(|message| match message {
+            ResultsMessage::Shares(shares) => shares,
+            other => panic!("unexpected {other:?}"),
+        });
+        shares.map(|share| share.statement).collect()
     }
 
     fn hears(&mut self, peer: u16, share: Signed<ResultsVote>) {
@@ -138,4 +164,53 @@ fn a_validator_whose_ledger_has_diverged_stops() {
     let mut script = Script::new();
     script.executes();
     script.is_sent(1, script.network.certify(FALSE.vote(Basis::Committed)).into_inner());
+}
+
+#[test]
+fn r1_results_are_signed_early_only_with_a_commit_vote_for_the_same_block() {
+    let mut script = Script::new();
+    script.speculates(ABANDONED);
+    assert_eq!(script.take_signed(), []);
+    script.commit_votes(TRUE);
+    assert_eq!(script.take_signed(), []);
+    script.speculates(TRUE);
+    script.commit_votes(TRUE);
+    assert_eq!(script.take_signed(), [TRUE.vote(Basis::CommitVoted)]);
+}
+
+#[test]
+fn r2_a_quorum_of_early_signatures_spares_the_second_one() {
+    let mut script = Script::new();
+    script.commit_votes(TRUE);
+    script.speculates(TRUE);
+    (1..5).for_each(|peer| script.hears_early(peer, TRUE));
+    assert!(script.certified.is_empty(), "the block is not final here yet");
+    script.executes();
+    assert_eq!(script.take_signed(), [TRUE.vote(Basis::CommitVoted)]);
+    assert_eq!(script.certified[0].statement, TRUE.vote(Basis::CommitVoted));
+    assert_eq!(script.certified[0].check(&script.network.committee), Ok(()));
+}
+
+#[test]
+fn r2_early_signatures_short_of_a_quorum_fall_back_on_those_made_after_the_commit() {
+    let mut script = Script::new();
+    (1..4).for_each(|peer| script.hears_early(peer, TRUE));
+    script.executes();
+    assert_eq!(
+        script.take_signed(),
+        [Basis::CommitVoted, Basis::Committed].map(|it| TRUE.vote(it))
+    );
+    assert!(script.certified.is_empty());
+    (1..3).for_each(|peer| script.hears(peer, script.signed(peer, TRUE)));
+    assert_eq!(script.certified[0].statement, TRUE.vote(Basis::Committed));
+}
+
+#[test]
+fn r4_an_early_signature_on_an_abandoned_block_is_no_lie_and_can_be_replaced() {
+    let mut script = Script::new();
+    (1..7).for_each(|peer| script.hears_early(peer, ABANDONED));
+    script.executes();
+    (1..5).for_each(|peer| script.hears_early(peer, TRUE));
+    assert_eq!(script.certified.len(), 1);
+    assert!(script.evidence.is_empty());
 }

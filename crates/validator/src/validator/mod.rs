@@ -223,6 +223,8 @@ impl Validator {
                 self.dissemination.on_executed(now, &block, &mut self.from_dissemination);
                 self.results.on_executed(now, executed, actions);
             }
+            Execution::Tentative(Some(results)) => self.results.on_speculated(results, actions),
+            Execution::Tentative(None) => self.chain.on_speculation_failed(),
             Execution::Blocked { lost, .. } => {
                 self.chain.on_blocked(now);
                 lost.into_iter().for_each(|it| self.on_missing(now, Missing::Batch(it), actions));

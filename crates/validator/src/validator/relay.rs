@@ -68,7 +68,14 @@ impl Validator {
         use ordering::Action as Asked;
         match action {
             Asked::Send { to, message } => {
+                let commit_voted = match &message {
+                    ordering::Message::CommitVote(vote) => Some(vote.statement.0),
+                    _ => None,
+                };
                 actions.push(Action::send(to, Message::Ordering(message)));
+                if let Some(block) = commit_voted {
+                    self.results.on_commit_voted(block, actions);
+                }
             }
             Asked::Run(job) => actions.push(Action::Run(Job::Ordering(job))),
             Asked::Persist(record) => actions.push(Action::Persist(VotingRecord {
@@ -77,7 +84,7 @@ impl Validator {
                 body: codec::encode(&record),
             })),
             Asked::Seen(block) => actions.push(Action::Report(Event::Proposed(block))),
-            Asked::Voted(_) => {}
+            Asked::Voted(block) => self.chain.on_voted(block),
             Asked::Named(certificates) => {
                 self.dissemination.on_seen(now, &certificates, &mut self.from_dissemination);
             }

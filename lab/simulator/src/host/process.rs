@@ -176,7 +176,7 @@ impl Process {
 
     fn execute(&mut self, world: &mut Surroundings<'_>) -> Result<(), Error> {
         let block = self.workers.blocks.pop_front().expect("there is a task for each block");
-        if let Some(execution) = self.workers.executor.execute(block)? {
+        if let Some(execution) = self.workers.executor.execute(self.reader.prepare(block))? {
             if let Execution::Done(executed) = &execution {
                 world.watch.on_executed(self.id.validator, &executed.results);
             }

@@ -1,11 +1,9 @@
 //! The replica's workers, each with the queue that a thread of the node would have.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
-use tidewater_protocol::Block;
 use tidewater_replica::{Executor, Keeper, LogWriter, VoteWriter};
-use tidewater_validator::{VotingRecord, Write};
+use tidewater_validator::{Assignment, VotingRecord, Write};
 
 /// Group commit: whatever arrives during one sync waits for the next.
 pub struct Stream<T> {
@@ -44,7 +42,7 @@ pub struct Workers {
     pub log_writer: LogWriter,
     pub writes: Stream<Write>,
     pub executor: Executor,
-    pub blocks: VecDeque<Arc<Block>>,
+    pub blocks: VecDeque<Assignment>,
     pub keeper: Keeper,
 }
 

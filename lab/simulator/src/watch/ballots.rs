@@ -61,6 +61,10 @@ impl Ballots {
         }
     }
 
+    pub fn has_commit_voted(&self, block: BlockDigest) -> bool {
+        self.commit_votes.values().rev().any(|voted| *voted == block)
+    }
+
     /// A validator that no longer `remembers` may report less than it once knew.
     pub fn on_send(&mut self, message: &Message, remembers: bool) -> Result<(), String> {
         let needed = match message {

@@ -13,10 +13,11 @@ use std::time::Duration;
 use tidewater_checker::{Promise, Violation};
 use tidewater_ordering as ordering;
 use tidewater_protocol::{
-    Block, BlockDigest, BlockResults, Committee, Height, SignerSet, ValidatorIndex,
+    Basis, Block, BlockDigest, BlockResults, Committee, Height, ResultsVote, SignerSet,
+    ValidatorIndex,
 };
 use tidewater_storage::Store;
-use tidewater_validator::{Evidence, Message, Restored, Status};
+use tidewater_validator::{Evidence, Message, Restored, ResultsMessage, Status};
 
 use self::ballots::Ballots;
 use self::pledges::Pledges;
@@ -139,11 +140,28 @@ impl Watch {
                 let check = self.ballots[sender.as_usize()].on_send(message, remembers);
                 self.require(sender, Promise::OneLog, check);
             }
+            Message::Results(ResultsMessage::Shares(shares)) if is_honest => {
+                for vote in shares.iter().map(|share| &share.statement) {
+                    self.require(sender, Promise::OneLog, self.may_sign(sender, vote));
+                }
+            }
             Message::Dissemination(message) => {
                 let check = self.pledges.on_send(sender, message, store);
                 self.require(sender, Promise::AckedIsSaved, if remembers { check } else { Ok(()) });
             }
             _ => {}
+        }
+    }
+
+    /// R1: results are signed only for a block that is final, or with a commit vote for it.
+    fn may_sign(&self, signer: ValidatorIndex, vote: &ResultsVote) -> Result<(), String> {
+        let committed = self.chain.get(vote.height.0 as usize - 1);
+        let is_final = committed.is_some_and(|block| block.digest() == vote.block);
+        let has_voted = || self.ballots[signer.as_usize()].has_commit_voted(vote.block);
+        if is_final || (vote.basis == Basis::CommitVoted && has_voted()) {
+            Ok(())
+        } else {
+            Err(format!("signed the results at height {} too early", vote.height))
         }
     }
 
@@ -185,6 +203,11 @@ impl Watch {
             let detail = format!("got other results than its peers at height {}", results.height);
             self.accuse(validator, Promise::OneLog, &detail);
         }
+    }
+
+    /// The length of the longest log that an honest validator has executed.
+    pub fn log_length(&self) -> u64 {
+        self.results.last_key_value().map_or(0, |(_, results)| results.next_position().0)
     }
 
     /// The length of the log after the block at `height`, if anyone has executed that.

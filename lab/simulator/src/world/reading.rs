@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_checker::{Log, Lookup, Promise, judge};
+use tidewater_checker::{Log, Lookup, Promise, RECOVERY_LIMIT, judge};
 
 use super::{Load, STEP, World};
 use crate::event::HostId;
@@ -29,6 +29,7 @@ impl World<'_> {
             }
             judged_receipt_count = late_receipt_count;
             let mut record = load.clients.record();
+            self.await_execution(record.acked_length(), load);
             let logs = self.read_back(&mut lookups, load);
             record.lookups.extend(&lookups);
             if self.is_sound() {
@@ -42,6 +43,18 @@ impl World<'_> {
     fn hear_answers_on_their_way(&mut self, load: &mut Load) {
         while self.is_sound() && self.around.now() < self.around.last_answer_at {
             self.advance(self.around.last_answer_at.since(self.around.now()), Some(load));
+        }
+    }
+
+    /// A quorum's commit votes make a block final, and a liar may count them first. Its client then
+    /// holds a receipt while those votes are still on their way to the honest validators.
+    fn await_execution(&mut self, acked_length: u64, load: &mut Load) {
+        let limit = self.around.now() + RECOVERY_LIMIT;
+        while self.is_sound()
+            && self.around.watch.log_length() < acked_length
+            && self.around.now() < limit
+        {
+            self.advance(STEP, Some(load));
         }
     }
 

@@ -1,0 +1,44 @@
+//! The unchecked signatures on the results at one height.
+
+use std::collections::BTreeMap;
+
+use tidewater_protocol::{Basis, Committee, ResultsVote, Signed, SignerSet, Tally, ValidatorIndex};
+
+/// Each validator's latest on each basis. An honest one replaces its share if the block that it
+/// voted to commit is abandoned.
+#[derive(Debug, Default)]
+pub(super) struct Shares(BTreeMap<(ValidatorIndex, Basis), Signed<ResultsVote>>);
+
+impl Shares {
+    pub fn add(&mut self, signed: Signed<ResultsVote>) {
+        self.0.insert((signed.share.signer, signed.statement.basis), signed);
+    }
+
+    pub fn get(&self, signer: ValidatorIndex, vote: ResultsVote) -> Option<Signed<ResultsVote>> {
+        self.0.get(&(signer, vote.basis)).copied().filter(|signed| signed.statement == vote)
+    }
+
+    pub fn signers(&self) -> SignerSet {
+        self.0.keys().map(|&(signer, _)| signer).collect()
+    }
+
+    /// The shares for `vote`, if they are enough without those of `liars`.
+    pub fn full_tally(
+        &self,
+        vote: ResultsVote,
+        liars: &SignerSet,
+        committee: &Committee,
+    ) -> Option<Tally<ResultsVote>> {
+        let mut tally = Tally::new(vote);
+        for signed in self.0.values() {
+            if signed.statement == vote && !liars.contains(signed.share.signer) {
+                tally.add(signed.share);
+            }
+        }
+        tally.is_full(committee).then_some(tally)
+    }
+
+    pub fn into_values(self) -> impl Iterator<Item = Signed<ResultsVote>> {
+        self.0.into_values()
+    }
+}
