@@ -88,7 +88,8 @@ impl Inquiry<'_> {
                 Finding::CommitVotes(*tally.statement(), proof)
             }
             Task::Timeouts { round, timeouts } => {
-                Finding::Timeouts(self.timeouts(round, &timeouts))
+                let liars = &mut self.liars;
+                Finding::Timeouts(TimeoutCertificate::assemble(round, &timeouts, committee, liars))
             }
             Task::Standing { from, standing } => {
                 Finding::Standing(self.or_blame(from, standing.verify(committee).ok()))
@@ -128,21 +129,6 @@ impl Inquiry<'_> {
         let counted = count(&mut liars);
         self.liars.extend(liars.iter().filter(|&liar| !known.contains(liar)));
         counted
-    }
-
-    fn timeouts(
-        &mut self,
-        round: Round,
-        timeouts: &[Signed<Timeout>],
-    ) -> Option<Verified<TimeoutCertificate>> {
-        let committee = self.committee;
-        let sum = TimeoutCertificate::sum(round, timeouts, committee);
-        let certificate = sum.and_then(|sum| sum.verify(committee).ok());
-        if certificate.is_none() {
-            let forged = timeouts.iter().filter(|timeout| timeout.check(committee).is_err());
-            self.liars.extend(forged.map(|timeout| timeout.share.signer));
-        }
-        certificate
     }
 
     fn candidate(&self, proposal: Proposal) -> Option<Verified<Proposal>> {

@@ -33,14 +33,21 @@ pub struct TimeoutCertificate {
 }
 
 impl TimeoutCertificate {
-    /// Sums timeouts of `round` without checking them.
-    pub fn sum(round: Round, timeouts: &[Signed<Timeout>], committee: &Committee) -> Option<Self> {
+    /// Makes a TC of the good ones among `timeouts`, if they are a quorum. The senders of the
+    /// others join `liars`. Both happen in one go, or each liar in turn could spoil a second try.
+    pub(crate) fn assemble(
+        round: Round,
+        timeouts: &[Signed<Timeout>],
+        committee: &Committee,
+        liars: &mut SignerSet,
+    ) -> Option<Verified<Self>> {
         let mut tallies = BTreeMap::new();
         for &Signed { statement, share } in timeouts {
             tallies.entry(statement).or_insert_with(|| Tally::new(statement)).add(share);
         }
-        let groups = tallies.values().map(|tally| tally.sum(committee)).collect::<Option<_>>()?;
-        Some(Self { round, groups })
+        let groups = tallies.values_mut().filter_map(|tally| tally.true_sum(committee, liars));
+        let tc = Self { round, groups: groups.collect() };
+        tc.check_signers(committee).is_ok().then(|| Verified::assume(tc))
     }
 
     /// The highest rank that any signer reported. No block of this round or an
@@ -51,6 +58,20 @@ impl TimeoutCertificate {
 
     /// Checks that a quorum of distinct validators gave up on this very round.
     pub fn verify(self, committee: &Committee) -> Result<Verified<Self>, SignatureError> {
+        self.check_signers(committee)?;
+        let claim = |group: &Certified<Timeout>| Claim {
+            signers: group.signers.clone(),
+            message: committee.message(&group.statement),
+            signature: group.signature,
+        };
+        let claims: Vec<_> = self.groups.iter().map(claim).collect();
+        if !committee.verifier().verify(&claims) {
+            return Err(SignatureError::Invalid);
+        }
+        Ok(Verified::assume(self))
+    }
+
+    fn check_signers(&self, committee: &Committee) -> Result<(), SignatureError> {
         let mut signers = SignerSet::default();
         for group in &self.groups {
             let is_sound = group.statement.round == self.round
@@ -64,15 +85,6 @@ impl TimeoutCertificate {
         if signers < required {
             return Err(SignatureError::TooFewSigners { signers, required });
         }
-        let claim = |group: &Certified<Timeout>| Claim {
-            signers: group.signers.clone(),
-            message: committee.message(&group.statement),
-            signature: group.signature,
-        };
-        let claims: Vec<_> = self.groups.iter().map(claim).collect();
-        if !committee.verifier().verify(&claims) {
-            return Err(SignatureError::Invalid);
-        }
-        Ok(Verified::assume(self))
+        Ok(())
     }
 }

@@ -1,8 +1,8 @@
 //! Certificates with real BLS keys: what must pass, and the forgeries that must not.
 
 use tidewater_protocol::{
-    BlockDigest, BlockRef, Certified, CommitVote, Height, Round, Share, Signature, SignatureError,
-    SignerSet, Tally, Timestamp, ValidatorIndex, Vote, codec,
+    BlockDigest, BlockRef, Certified, Claim, CommitVote, Height, Round, Share, Signature,
+    SignatureError, SignerSet, Tally, Timestamp, ValidatorIndex, Vote, codec,
 };
 use tidewater_testkit::TestNetwork;
 
@@ -126,4 +126,92 @@ fn a_signer_set_has_one_encoding() {
     let set = SignerSet::from_iter(validators([0, 9]));
     assert_eq!(codec::encode(&set), [2, 0, 0, 0, 0b1, 0b10]);
     assert!(codec::decode::<SignerSet>(&[3, 0, 0, 0, 0b1, 0b10, 0]).is_err());
+}
+
+/// A check has one path for a single claim and another for several. Each must refuse each forgery.
+#[test]
+fn every_forgery_is_refused_alone_and_at_every_place_in_a_joint_check() {
+    let network = TestNetwork::with_real_keys(7).with_cancelling_keys(&[5, 6]);
+    let claim = |tag, signers: &[u16]| {
+        let signers = signers.iter().copied().map(ValidatorIndex);
+        let Certified { statement, signers, signature } =
+            network.signed_by(vote(block(tag)), signers);
+        Claim { signers, message: network.committee.message(&statement), signature }
+    };
+    let truth = claim(1, &[0, 1, 2]);
+    let with_signers = |signers| Claim { signers, ..truth.clone() };
+    let with_signature = |signature| Claim { signature, ..truth.clone() };
+    let mut flagged = truth.signature;
+    flagged.0[0] |= 0x20;
+    let forgeries = [
+        Claim { message: claim(2, &[0]).message, ..truth.clone() },
+        with_signers(SignerSet::from_iter(validators([0, 1, 3]))),
+        with_signers(SignerSet::from_iter(validators([0, 1, 2, 7]))),
+        with_signers(SignerSet::default()),
+        with_signature(Signature([0; 96])),
+        with_signature(flagged),
+        with_signature(plus_point_outside_the_group(&network, truth.signature)),
+        claim(1, &[5, 6]),
+    ];
+    let verify = |claims: &[Claim]| network.committee.verifier().verify(claims);
+    let sound = [claim(3, &[0, 1]), claim(4, &[2]), truth.clone()];
+    assert!(verify(&sound) && verify(&sound[2..]));
+    for (number, forgery) in forgeries.into_iter().enumerate() {
+        assert!(!verify(std::slice::from_ref(&forgery)), "forgery {number} alone");
+        for place in 0..=sound.len() {
+            let mut claims = sound.to_vec();
+            claims.insert(place, forgery.clone());
+            assert!(!verify(&claims), "forgery {number} at place {place}");
+        }
+    }
+}
+
+/// Adds a point of the curve that a pairing does not notice: any point outside the group, times
+/// the group's order. Without a check of the group, a signature would have several spellings.
+fn plus_point_outside_the_group(network: &TestNetwork, signature: Signature) -> Signature {
+    use blst::min_sig::{AggregateSignature, Signature as Point};
+    let stray = (1..=u8::MAX).find_map(|x| {
+        let mut compressed = [0; 48];
+        (compressed[0], compressed[47]) = (0x80, x);
+        Point::uncompress(&compressed).ok().filter(|point| !point.subgroup_check())
+    });
+    let stray = AggregateSignature::from_signature(&stray.unwrap());
+    let order = "73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001";
+    let digits = order.chars().map(|digit| digit.to_digit(16).unwrap());
+    let bits = digits.flat_map(|digit| (0..4).rev().map(move |bit| digit >> bit & 1 == 1));
+    let mut multiple = stray;
+    for is_set in bits.skip_while(|is_set| !is_set).skip(1) {
+        multiple.add_aggregate(&{ multiple });
+        if is_set {
+            multiple.add_aggregate(&stray);
+        }
+    }
+    let outsider = Signature(multiple.to_signature().serialize());
+    network.committee.verifier().aggregate(&[signature, outsider]).unwrap()
+}
+
+#[test]
+fn too_few_signers_are_refused_at_every_place_in_a_joint_check() {
+    let network = TestNetwork::with_real_keys(4);
+    for place in 0..3 {
+        let mut all = [1, 2, 3].map(|tag| network.certify(vote(block(tag))).into_inner());
+        all[place] = network.signed_by(vote(block(9)), validators([0, 1]));
+        assert!(Certified::check_all(&all, &network.committee).is_err());
+    }
+}
+
+/// Halving a bad sum can put liars whose keys cancel in a half of their own.
+#[test]
+fn keys_that_cancel_spoil_no_certificate_and_get_no_honest_validator_blamed() {
+    let network = TestNetwork::with_real_keys(10).with_cancelling_keys(&[0, 1]);
+    let (committee, truth) = (&network.committee, vote(block(1)));
+    for first in 0..10 {
+        let (mut tally, mut liars) = (Tally::new(truth), SignerSet::default());
+        for signer in (0..10).cycle().skip(first).take(10).map(ValidatorIndex) {
+            let statement = if signer.0 == 2 { vote(block(9)) } else { truth };
+            tally.add(network.signer(signer).share(committee, &statement));
+        }
+        assert_eq!(tally.certify(committee, &mut liars).unwrap().check(committee), Ok(()));
+        assert_eq!(liars, SignerSet::from_iter(validators([2])));
+    }
 }

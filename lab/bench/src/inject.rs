@@ -83,6 +83,10 @@ impl<'a> Injector<'a> {
             "partition, loss, power-loss and equivocate need the relays of `bench`; on real hosts, \
              cause them from outside and describe them with --outside-faults"
         );
+        ensure!(
+            plan.faults.iter().all(|fault| fault.kind != FaultKind::CancelKeys),
+            "cancel-keys needs keys that the liars chose at genesis, which only `sim` makes"
+        );
         let hooked = needs_hooks(plan, self.layout.validators(), self.layout.seed);
         let lacking = hooked.iter().find(|validator| !self.layout.hooked.contains(validator));
         ensure!(lacking.is_none(), "give these faults to `prepare` too, for the hooks they need");

@@ -91,6 +91,14 @@ pub enum FaultKind {
     Stall,
     /// The same, timed for leaders that get no overtime, and with each ticket shown late.
     StallClosely,
+    /// The same, but ends each round by showing one voter an invalid block.
+    MisleadOne,
+    /// Has keys that add up to zero, and sends true timeouts whose sum therefore never verifies.
+    CancelKeys,
+    /// Never proposes, and sends badly signed timeouts, one liar after another.
+    ForgeTimeouts,
+    /// As leader, keeps up a stream of empty blocks whose timestamps hardly rise.
+    FreezeTime,
     /// Shows proposals and certificates to a chosen few and withholds its votes, to spoil rounds.
     SplitVotes,
     /// Runs as two copies with one key, each seen by half of the network.
@@ -157,6 +165,9 @@ impl Fault {
         })?;
         require(!self.one_way || kind == FaultKind::Partition, || {
             format!("{kind}: only a partition can be one_way")
+        })?;
+        require(kind != FaultKind::CancelKeys || !matches!(self.who, Who::NextLeaders(_)), || {
+            format!("{kind}: keys are chosen at genesis, when the next leaders are not known")
         })?;
         match (kind.amount_unit(), self.amount) {
             (None, None) => Ok(()),

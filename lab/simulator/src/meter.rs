@@ -10,7 +10,7 @@ use tidewater_protocol::{
     Transfer, ValidatorIndex, Verifier,
 };
 use tidewater_scenario::FaultKind;
-use tidewater_testkit::stand_in::{self, StandInVerifier};
+use tidewater_testkit::stand_in::StandInVerifier;
 use tidewater_validator::Message;
 
 /// For each kind of fault, what it did and how often.
@@ -76,12 +76,12 @@ impl Meter {
     }
 
     pub fn committee(&self, genesis: &Genesis) -> Arc<Committee> {
-        let verifier = Counted(StandInVerifier(genesis.validators.len()), self.work.clone());
+        let verifier = Counted(StandInVerifier::new(genesis), self.work.clone());
         Arc::new(Committee::new(genesis, Box::new(verifier)))
     }
 
-    pub fn signer(&self, validator: ValidatorIndex) -> Arc<dyn Signer> {
-        Arc::new(Counted(stand_in::signer(validator), self.work.clone()))
+    pub fn signer(&self, signer: Arc<dyn Signer>) -> Arc<dyn Signer> {
+        Arc::new(Counted(signer, self.work.clone()))
     }
 
     pub fn effect(&mut self, kind: FaultKind, name: &'static str, count: u64) {

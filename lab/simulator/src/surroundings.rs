@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewater_checker::Promise;
 use tidewater_protocol::{Committee, Recipients, Timestamp, ValidatorIndex, codec};
 use tidewater_scenario::FaultKind;
+use tidewater_scenario::FaultKind::CancelKeys;
 use tidewater_testkit::{START, TestNetwork};
 use tidewater_validator::Message;
 
@@ -64,6 +65,9 @@ impl<'a> Surroundings<'a> {
         let size = scenario.validators;
         let wallets = scenario.workload.wallets.into();
         let mut keys = TestNetwork::with(size, wallets, scenario.parameters.clone());
+        if let Some(fault) = scenario.faults.faults.iter().find(|it| it.kind == CancelKeys) {
+            keys = keys.with_cancelling_keys(&fault.who.resolve(size, scenario.seed, &[]));
+        }
         // Tickets are signatures on the network's name, so each run needs a name of its own.
         keys.genesis.name = format!("run {}", scenario.seed);
         keys.committee = Meter::new(size).committee(&keys.genesis);

@@ -3,6 +3,7 @@
 //! A [`TestNetwork`] signs either with real keys or with [`stand_in`]s that
 //! cost next to nothing. The shipped binary does not depend on this crate.
 
+mod chosen_key;
 mod network;
 mod ports;
 mod s3;

@@ -10,6 +10,7 @@ use tidewater_protocol::{
     ValidatorIndex, ValidatorKey, ValidatorPublicKey, Verified, WalletId, WalletKey,
 };
 
+use crate::chosen_key;
 use crate::stand_in::{self, StandInVerifier};
 
 /// A convenient "now" for tests.
@@ -45,6 +46,15 @@ impl Keys {
         match self {
             Self::Real => wallet_key(number).id(),
             Self::StandIn => stand_in::wallet(number),
+        }
+    }
+
+    fn committee(self, genesis: &Genesis) -> Arc<Committee> {
+        match self {
+            Self::Real => genesis.committee().expect("the genesis is sound"),
+            Self::StandIn => {
+                Arc::new(Committee::new(genesis, Box::new(StandInVerifier::new(genesis))))
+            }
         }
     }
 
@@ -94,6 +104,23 @@ impl TestNetwork {
         Self::build(Keys::Real, size, DEFAULT_WALLETS, Parameters::for_committee_of(size))
     }
 
+    /// Gives `liars` keys that add up to zero: 1, 2, 3 and so on, and minus their sum. Each liar
+    /// knows its own secret, so genesis accepts them. One liar alone keeps its key.
+    pub fn with_cancelling_keys(mut self, liars: &[u16]) -> Self {
+        let count = liars.len() as i64;
+        let secrets = (1..count).chain([-count * (count - 1) / 2]).filter(|&secret| secret != 0);
+        for (index, secret) in liars.iter().copied().map(ValidatorIndex).zip(secrets) {
+            let member = &mut self.genesis.validators[index.as_usize()];
+            let signer = &mut self.signers[index.as_usize()];
+            match self.keys {
+                Keys::Real => *signer = chosen_key::register(index, secret, member),
+                Keys::StandIn => (*signer, member.public_key) = stand_in::chosen(index, secret),
+            }
+        }
+        self.committee = self.keys.committee(&self.genesis);
+        self
+    }
+
     fn build(keys: Keys, size: usize, wallets: u64, parameters: Parameters) -> Self {
         let currency = Currency::USD;
         let fund = |wallet| OpeningBalance { wallet, currency, amount: OPENING_BALANCE };
@@ -109,10 +136,7 @@ impl TestNetwork {
             opening_balances: opening_balances.digest(),
             validators,
         };
-        let committee = match keys {
-            Keys::Real => genesis.committee().expect("the genesis is sound"),
-            Keys::StandIn => Arc::new(Committee::new(&genesis, Box::new(StandInVerifier(size)))),
-        };
+        let committee = keys.committee(&genesis);
         Self { genesis, opening_balances, committee, signers, keys }
     }
 

@@ -6,12 +6,19 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Claim, Digest, Signature, Signer, Transfer, TransferOrder, ValidatorIndex, Verifier, WalletId,
+    Claim, Digest, Genesis, Signature, Signer, Transfer, TransferOrder, ValidatorIndex,
+    ValidatorPublicKey, Verifier, WalletId,
 };
 
 /// The signer for one validator.
 pub fn signer(index: ValidatorIndex) -> Arc<dyn Signer> {
-    Arc::new(StandInSigner(index))
+    Arc::new(StandInSigner { index, key: usual_key(index) })
+}
+
+/// The signer and the public key of a validator that has chosen its key, which must not be zero.
+pub(crate) fn chosen(index: ValidatorIndex, key: i64) -> (Arc<dyn Signer>, ValidatorPublicKey) {
+    let key = key.cast_unsigned();
+    (Arc::new(StandInSigner { index, key }), ValidatorPublicKey(to_signature(key).0))
 }
 
 /// Signs a transfer as `sender`.
@@ -21,21 +28,43 @@ pub fn sign_transfer(sender: WalletId, order: &TransferOrder) -> Transfer {
     Transfer::assemble(signed_bytes, &signature).expect("the layout is sound")
 }
 
-struct StandInSigner(ValidatorIndex);
+struct StandInSigner {
+    index: ValidatorIndex,
+    key: u64,
+}
 
 impl Signer for StandInSigner {
     fn index(&self) -> ValidatorIndex {
-        self.0
+        self.index
     }
 
     fn sign_message(&self, message: &[u8]) -> Signature {
-        to_signature(checksum(message).wrapping_mul(key(self.0)))
+        to_signature(checksum(message).wrapping_mul(self.key))
     }
 }
 
-/// Checks stand-in signatures for a committee of the given size.
-#[derive(Clone, Copy, Debug)]
-pub struct StandInVerifier(pub usize);
+/// Checks stand-in signatures.
+#[derive(Clone, Debug)]
+pub struct StandInVerifier {
+    keys: Vec<u64>,
+}
+
+impl StandInVerifier {
+    /// For the validators of `genesis`. One whose public key is all zeros has the usual key.
+    pub fn new(genesis: &Genesis) -> Self {
+        let keys = (0..).map(ValidatorIndex).zip(&genesis.validators).map(|(index, member)| {
+            let chosen = from_signature(&Signature(member.public_key.0));
+            chosen.filter(|&key| key != 0).unwrap_or_else(|| usual_key(index))
+        });
+        Self { keys: keys.collect() }
+    }
+
+    /// Like BLS, it refuses keys that add up to zero.
+    fn joint_key(&self, claim: &Claim) -> Option<u64> {
+        let mut keys = claim.signers.iter().map(|signer| self.keys.get(signer.as_usize()));
+        keys.try_fold(0, |sum: u64, key| Some(sum.wrapping_add(*key?))).filter(|&sum| sum != 0)
+    }
+}
 
 impl Verifier for StandInVerifier {
     fn aggregate(&self, signatures: &[Signature]) -> Option<Signature> {
@@ -46,9 +75,8 @@ impl Verifier for StandInVerifier {
 
     fn verify(&self, claims: &[Claim]) -> bool {
         claims.iter().all(|claim| {
-            let joint_key = claim.signers.iter().map(key).fold(0, u64::wrapping_add);
-            claim.signers.last().is_some_and(|last| last.as_usize() < self.0)
-                && claim.signature == to_signature(checksum(&claim.message).wrapping_mul(joint_key))
+            let sign = |key| to_signature(checksum(&claim.message).wrapping_mul(key));
+            self.joint_key(claim).map(sign) == Some(claim.signature)
         })
     }
 
@@ -69,7 +97,7 @@ fn transfer_signature(signed_bytes: &[u8]) -> [u8; 64] {
     signature
 }
 
-fn key(validator: ValidatorIndex) -> u64 {
+fn usual_key(validator: ValidatorIndex) -> u64 {
     scramble(u64::from(validator.0) + 1) | 1
 }
 

@@ -137,7 +137,10 @@ fn e8_currencies_do_not_mix() {
     let rules =
         CurrencyRules { currency: euro, issuer: network.wallet(5), minimum_first_credit: 9 };
     network.genesis.currencies.push(rules);
-    network.committee = Arc::new(Committee::new(&network.genesis, Box::new(StandInVerifier(4))));
+    network.committee = Arc::new(Committee::new(
+        &network.genesis,
+        Box::new(StandInVerifier::new(&network.genesis)),
+    ));
     let in_euros = [(0, 1, 9), (BANK, 1, 9), (5, 0, 8), (5, 0, 20), (0, BANK, 9)].map(|step| {
         network.sign(step.0, &TransferOrder { currency: euro, ..network.order(step.1, step.2) })
     });

@@ -131,7 +131,7 @@ impl Ordering {
         self.is_due(since + 2 * self.ping_interval() + patience)
     }
 
-    /// When a block that we voted for should be final, or else when the next should have come.
+    /// When a block that we voted for should be final, or the next should have come, if that is sooner.
     fn stall_deadline(&self, patience: Duration) -> Timestamp {
         let Turn { progressed_at, led_since, .. } = self.turn;
         let awaited_since = self.turn.awaiting_commit.front().map(|&(_, voted_at)| voted_at);
@@ -143,10 +143,7 @@ impl Ordering {
         }
         let is_unopened = self.tip().block.round < self.turn.round;
         let pause = if is_unopened { Duration::ZERO } else { self.timing.idle_interval() };
-        match awaited_since {
-            Some(voted_at) => voted_at + patience,
-            None => progressed_at + pause + patience,
-        }
+        awaited_since.unwrap_or(Timestamp::NEVER).min(progressed_at + pause) + patience
     }
 
     /// Whether this is a recovery round, and none of its blocks is proven final yet.

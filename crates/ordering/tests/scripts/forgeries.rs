@@ -211,3 +211,67 @@ fn two_votes_for_one_rank_become_evidence_that_anyone_can_check() {
         (ValidatorIndex(1), ValidatorIndex(1));
     assert!(matches!(framed.verify(&committee), Err(DoubleVoteError::Signature(_))));
 }
+
+fn timeout_of(keys: &TestNetwork, signer: u16, round: Round, highest: Rank) -> Signed<Timeout> {
+    keys.signer(ValidatorIndex(signer)).sign(&keys.committee, Timeout { round, highest })
+}
+
+/// A liar that shows a TC decides the order of its groups. Heights are the reverse of rounds here.
+#[test]
+fn s1_a_timeout_certificate_reports_its_highest_rank_wherever_that_stands() {
+    let keys = TestNetwork::new(4);
+    let rank = |round, height| Rank { round: Round(round), height: Height(height) };
+    for ranks in [[rank(1, 9), rank(2, 5), rank(3, 1)], [rank(2, 1), rank(2, 2), rank(2, 3)]] {
+        for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+            // The lowest rank has the most signers.
+            let group = |index: usize| {
+                let signers = [&[0, 3][..], &[1], &[2]][index].iter().map(|&it| ValidatorIndex(it));
+                keys.signed_by(Timeout { round: Round(5), highest: ranks[index] }, signers)
+            };
+            let tc = TimeoutCertificate { round: Round(5), groups: order.map(group).into() };
+            assert_eq!(tc.verify(&keys.committee).unwrap().highest(), ranks[2]);
+        }
+    }
+}
+
+/// Both liars report a rank that nobody else does, so their timeouts are summed apart.
+#[test]
+fn p6_two_liars_whose_keys_cancel_do_not_stop_the_timeout_certificate() {
+    for keys in [TestNetwork::new(7), TestNetwork::with_real_keys(7)] {
+        let liars = [5, 6];
+        let mut network = Network::unstarted(keys.with_cancelling_keys(&liars)).started();
+        let round = network.machine(0).status().round;
+        for liar in liars {
+            let timeout = timeout_of(&network.keys, liar, round, Rank::default());
+            assert_eq!(timeout.check(&network.keys.committee), Ok(()));
+            network.crash(liar);
+            let standing = network.standing(liar);
+            network.inject_everywhere(liar, Message::Timeout { timeout, standing });
+        }
+        for from in 0..3 {
+            network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+        }
+        network.within(ms(100), |network| network.machine(0).status().round > round);
+        network.order_within(ms(2_000), 0);
+    }
+}
+
+/// A check takes 200 ms, and each one finds a forgery that came while the last was running.
+#[test]
+fn p6_forged_timeouts_one_after_another_do_not_put_off_the_timeout_certificate() {
+    let mut network = Network::local(31);
+    let (round, leaders) = (network.machine(0).status().round, network.leaders());
+    let (liars, honest) = (&leaders[21..], &leaders[..21]);
+    liars.iter().for_each(|&liar| network.crash(liar));
+    network.nodes.iter_mut().for_each(|node| node.slowness = ms(200));
+    for &from in honest {
+        network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+    }
+    for &liar in &liars[..3] {
+        let mut timeout = timeout_of(&network.keys, liar, round, Rank::default());
+        timeout.share.signature.0[0] ^= 1;
+        network.inject_everywhere(liar, Message::Timeout { timeout, standing: Default::default() });
+        network.run(ms(225));
+    }
+    assert!(honest.iter().all(|&index| network.machine(index).status().round > round));
+}

@@ -202,3 +202,24 @@ fn l6_a_recovery_round_cannot_be_closed_before_a_commit() {
 fn has_a_leader(network: &Network) -> bool {
     network.running().into_iter().all(|index| network.machine(index).status().leader.is_some())
 }
+
+/// The voters always wait for a commit, and each commit comes in time.
+#[test]
+fn l4_a_leader_that_stops_block_time_is_deposed_however_many_blocks_it_makes() {
+    let (mut network, leader) = with_leader_taken_over();
+    let (follower, mut parent) = (network.running()[0], network.log.last().unwrap().clone());
+    for _ in 0..2_000 {
+        let timestamp = parent.timestamp() + std::time::Duration::from_micros(1);
+        let height = parent.height().next();
+        let header = BlockHeader { height, timestamp, parent: parent.digest(), ..*parent.header() };
+        parent = Arc::new(Block::new(header, Vec::new()));
+        let (block, standing) = (parent.clone(), network.standing(follower));
+        if standing.round() == header.round {
+            let proposal = Proposal { block, standing, ticket: None };
+            network.inject_everywhere(leader, Message::Proposal(proposal));
+        }
+        network.run(ms(5));
+        let lag = network.now.since(network.log.last().unwrap().timestamp());
+        assert!(lag < ms(5_000), "block time is {lag:?} behind");
+    }
+}

@@ -75,14 +75,33 @@ impl<S: Statement + Clone> Tally<S> {
         if !self.is_full_without(committee, liars) {
             return None;
         }
-        if let Some(Ok(certificate)) = self.sum(committee).map(|sum| sum.verify(committee)) {
-            return Some(certificate);
-        }
-        self.find_liars(committee, &self.shares, liars);
-        if !self.is_full_without(committee, liars) {
+        let sum = self.true_sum(committee, liars)?;
+        self.is_full(committee).then(|| Verified::assume(sum))
+    }
+
+    /// Drops the bad shares, and returns the checked sum of the others, however few they are.
+    /// Whoever spoils the sum joins `liars`, so the same shares never spoil it twice.
+    pub fn true_sum(
+        &mut self,
+        committee: &Committee,
+        liars: &mut SignerSet,
+    ) -> Option<Certified<S>> {
+        if self.shares.is_empty() {
             return None;
         }
-        self.sum(committee)?.verify(committee).ok()
+        if let Some(sum) = self.checked_sum(committee, &self.shares) {
+            return Some(sum);
+        }
+        self.find_liars(committee, &self.shares, liars);
+        self.remove(liars);
+        let sum = self.checked_sum(committee, &self.shares);
+        // Good shares make a bad sum only if their keys add up to zero. An honest key is in no
+        // such sum, since every signer has proven that it knows its own secret.
+        if sum.is_none() {
+            liars.extend(self.signers.iter());
+            self.remove(liars);
+        }
+        sum
     }
 
     fn is_full_without(&mut self, committee: &Committee, liars: &SignerSet) -> bool {
@@ -99,11 +118,17 @@ impl<S: Statement + Clone> Tally<S> {
             return;
         }
         for half in bad.chunks(bad.len().div_ceil(2)) {
-            let claim = self.claim(committee, half);
-            if !claim.is_some_and(|claim| committee.verifier().verify(&[claim])) {
+            if self.checked_sum(committee, half).is_none() {
                 self.find_liars(committee, half, liars);
             }
         }
+    }
+
+    fn checked_sum(&self, committee: &Committee, shares: &[Share]) -> Option<Certified<S>> {
+        let claim = self.claim(committee, shares)?;
+        committee.verifier().verify(std::slice::from_ref(&claim)).then_some(())?;
+        let Claim { signers, signature, .. } = claim;
+        Some(Certified { statement: self.statement.clone(), signers, signature })
     }
 
     fn claim(&self, committee: &Committee, shares: &[Share]) -> Option<Claim> {

@@ -1,10 +1,13 @@
 //! The ways to lie, one for each malicious kind of fault.
 
+mod cancel_keys;
 mod censor;
 mod equivocate;
 mod flood;
 mod flood_within_cap;
 mod forge;
+mod forge_timeouts;
+mod freeze_time;
 mod junk_parcels;
 mod lie_to_clients;
 mod regent;
@@ -82,6 +85,10 @@ pub(crate) fn for_kind(kind: FaultKind) -> Box<dyn Tactic> {
         FaultKind::StretchPatience => Box::<stretch_patience::StretchPatience>::default(),
         FaultKind::Stall => Box::new(stall::Stall::new(stall::BOLD)),
         FaultKind::StallClosely => Box::new(stall::Stall::new(stall::CLOSE)),
+        FaultKind::MisleadOne => Box::new(stall::Stall::new(stall::MISLEADING)),
+        FaultKind::CancelKeys => Box::new(cancel_keys::CancelKeys),
+        FaultKind::ForgeTimeouts => Box::<forge_timeouts::ForgeTimeouts>::default(),
+        FaultKind::FreezeTime => Box::<freeze_time::FreezeTime>::default(),
         FaultKind::SplitVotes => Box::<split_votes::SplitVotes>::default(),
         FaultKind::Equivocate => Box::<equivocate::Equivocate>::default(),
         FaultKind::LieToClients => Box::new(lie_to_clients::LieToClients),

@@ -106,15 +106,25 @@ impl Regent {
 
     /// The next block, with the certificates that have waited for `least_wait`, if it reigns.
     pub fn propose(&mut self, agent: &Agent, least_wait: Duration) -> Option<Proposal> {
-        let (next, standing) = self.next.as_mut()?;
-        let timestamp = next.timestamp.max(agent.now);
+        let timestamp = self.next.as_ref()?.0.timestamp.max(agent.now);
         let capacity = agent.committee().parameters().max_block_certificates as usize;
         let is_due = |(since, _): &mut (Timestamp, _)| agent.now.since(*since) >= least_wait;
         let certificates = std::iter::from_fn(|| self.waiting.pop_front_if(is_due))
             .map(|(_, certificate)| certificate)
             .filter(|certificate| certificate.statement.is_in_force_at(timestamp))
-            .take(capacity.min(MOST_CERTIFICATES));
-        let block = Block::new(BlockHeader { timestamp, ..*next }, certificates.collect());
+            .take(capacity.min(MOST_CERTIFICATES))
+            .collect();
+        self.extend(timestamp, certificates)
+    }
+
+    /// An empty block with the earliest timestamp that is valid, if it reigns.
+    pub fn propose_backdated(&mut self) -> Option<Proposal> {
+        self.extend(self.next.as_ref()?.0.timestamp, Vec::new())
+    }
+
+    fn extend(&mut self, timestamp: Timestamp, certificates: Vec<Certificate>) -> Option<Proposal> {
+        let (next, standing) = self.next.as_mut()?;
+        let block = Block::new(BlockHeader { timestamp, ..*next }, certificates);
         (next.height, next.parent) = (block.height().next(), block.digest());
         next.timestamp = timestamp + Duration::from_micros(1);
         Some(Proposal { block: Arc::new(block), standing: standing.clone(), ticket: None })

@@ -41,6 +41,8 @@ pub const CLOSE: Daring = Daring {
     first_hold: Duration::from_millis(1_300),
     ticket_delay: Duration::from_millis(220),
 };
+/// The same, but the one voter's block is invalid, so that it casts no vote which others could see.
+pub const MISLEADING: Daring = Daring { kind: FaultKind::MisleadOne, ..CLOSE };
 /// In a smaller committee, ignoring pings earns no longer patience.
 const LEAST_SIZE_FOR_LONGER_HOLD: usize = 29;
 
@@ -100,7 +102,8 @@ impl Stall {
         let Some(proposal) = self.regent.propose(agent, Duration::ZERO) else { return };
         let header = *proposal.block.header();
         let timestamp = header.timestamp + Duration::from_micros(1);
-        let block = Arc::new(Block::new(BlockHeader { timestamp, ..header }, Vec::new()));
+        let draw = header.draw + u64::from(self.daring.kind == FaultKind::MisleadOne);
+        let block = Arc::new(Block::new(BlockHeader { timestamp, draw, ..header }, Vec::new()));
         let rival = tidewater_ordering::Proposal { block, ..proposal.clone() };
         let misled_count = (agent.honest_count() + 1).saturating_sub(agent.committee().quorum());
         let mut outgoing =

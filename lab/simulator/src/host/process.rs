@@ -293,7 +293,7 @@ fn kit(host: &Host, world: &Surroundings<'_>) -> Kit {
     let wallet = stand_in::wallet(1 << 40 | u64::from(host.id.validator.0));
     Kit {
         committee: world.keys.committee.clone(),
-        signer: world.meter.signer(host.id.validator),
+        signer: world.meter.signer(world.keys.signer(host.id.validator)),
         sign_transfer: Arc::new(move |order: &TransferOrder| {
             stand_in::sign_transfer(wallet, order)
         }),

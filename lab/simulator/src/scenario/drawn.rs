@@ -22,7 +22,7 @@ const ACCIDENTS: [FaultKind; 11] = [
     ClockSkew,
 ];
 const LOST_MEMORY: [FaultKind; 3] = [Wipe, Rollback, CorruptDisk];
-const LIES: [FaultKind; 19] = [
+const LIES: [FaultKind; 23] = [
     Withhold,
     SwapData,
     SwapData,
@@ -37,6 +37,10 @@ const LIES: [FaultKind; 19] = [
     StretchPatience,
     Stall,
     StallClosely,
+    MisleadOne,
+    CancelKeys,
+    ForgeTimeouts,
+    FreezeTime,
     SplitVotes,
     SplitVotes,
     Equivocate,
@@ -196,6 +200,10 @@ impl Draw {
             if self.random.random_ratio(3, 4) { most } else { self.random.random_range(1..=most) };
         let who = if ambush_at_s.is_some() { Who::NextLeaders(count) } else { Who::Random(count) };
         let mut fault = self.fault(kinds, who);
+        // Keys are chosen at genesis, when the next leaders are not known.
+        if fault.kind == CancelKeys && ambush_at_s.is_some() {
+            fault.kind = ForgeTimeouts;
+        }
         fault.at_s = ambush_at_s.unwrap_or(fault.at_s);
         fault.for_s = fault.for_s.filter(|_| !self.random.random_bool(endless_share));
         fault

@@ -30,7 +30,7 @@ const fn situation(
 
 impl Situation {
     /// Every situation. `docs/simulator.md` describes them.
-    pub const ALL: [Self; 26] = [
+    pub const ALL: [Self; 30] = [
         situation("leaders-crash", |it| next_leaders(it, Crash), all_acked),
         situation("leaders-silent", |it| next_leaders(it, SilentLeader), all_acked),
         situation("leaders-drag", |it| next_leaders(it, SlowLeader), all_acked),
@@ -40,6 +40,10 @@ impl Situation {
         situation("leaders-stretch-patience", stretch_patience, stayed_bearable),
         situation("leaders-stall", |it| next_leaders(it, Stall), all_acked),
         situation("leaders-stall-closely", |it| next_leaders(it, StallClosely), all_acked),
+        situation("leaders-mislead-one", |it| next_leaders(it, MisleadOne), all_acked),
+        situation("leaders-forge-timeouts", |it| next_leaders(it, ForgeTimeouts), all_acked),
+        situation("leaders-freeze-time", |it| next_leaders(it, FreezeTime), all_acked),
+        situation("cancel-keys", |it| authors(it, CancelKeys), all_acked),
         situation("withhold", |it| authors(it, Withhold), fetched_all),
         situation("swap-data", |it| authors(it, SwapData), fetched_all),
         situation("heal", heal_most, fetched_much_fairly),

@@ -1,0 +1,44 @@
+//! Sends timeouts that are each well signed, and whose sum never verifies.
+//!
+//! The colluders chose keys that add up to zero. They all report a rank that no honest validator
+//! reports, so their timeouts are summed apart from the others, and that sum is no signature.
+//! They take the lead and give it up, so that a timeout certificate is needed.
+
+use std::time::Duration;
+
+use tidewater_ordering::{self as ordering, Timeout};
+use tidewater_protocol::{Rank, ValidatorIndex};
+use tidewater_scenario::FaultKind::CancelKeys as KIND;
+use tidewater_validator::{Machine, Message};
+
+use super::{Heed, Outgoing, Tactic, canvass};
+use crate::agent::Agent;
+
+pub struct CancelKeys;
+
+impl Tactic for CancelKeys {
+    fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
+        canvass(agent, from, message);
+        Heed::Pass
+    }
+
+    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
+        canvass(agent, agent.me(), &mut outgoing.message);
+        match outgoing.message {
+            Message::Ordering(ordering::Message::Timeout { .. }) => outgoing.to.clear(),
+            Message::Ordering(ordering::Message::Pong(_)) => agent.count(KIND, "bids for the lead"),
+            _ => {}
+        }
+    }
+
+    fn strike(&mut self, agent: &mut Agent, honest: &dyn Machine) -> Option<Duration> {
+        let status = honest.status().ordering;
+        if status.leader.is_some_and(|leader| agent.colludes_with(leader)) {
+            let timeout = agent.sign(Timeout { round: status.round, highest: Rank::default() });
+            let message = ordering::Message::Timeout { timeout, standing: Default::default() };
+            agent.send(agent.everyone(), Message::Ordering(message));
+            agent.count(KIND, "timeouts that cancel");
+        }
+        Some(Duration::from_millis(100))
+    }
+}

@@ -1,0 +1,49 @@
+//! Never proposes, and then tries to spoil every check of the timeouts that would depose it.
+//!
+//! The colluders send their badly signed timeouts one after another, so that each check finds
+//! a liar that the one before did not know of.
+
+use std::time::Duration;
+
+use tidewater_ordering::Message::{Pong, Proposal, Timeout};
+use tidewater_protocol::{Round, ValidatorIndex};
+use tidewater_scenario::FaultKind::ForgeTimeouts as KIND;
+use tidewater_validator::Message;
+
+use super::{Heed, Outgoing, Tactic, canvass};
+use crate::agent::Agent;
+
+/// The time from one colluder's forgery to the next: their guess at how long a check takes.
+const GAPS_MS: [u64; 4] = [2, 15, 70, 260];
+
+#[derive(Default)]
+pub struct ForgeTimeouts {
+    /// The last round for which it has forged.
+    forged: Round,
+}
+
+impl Tactic for ForgeTimeouts {
+    fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
+        canvass(agent, from, message);
+        Heed::Pass
+    }
+
+    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
+        canvass(agent, agent.me(), &mut outgoing.message);
+        match &mut outgoing.message {
+            Message::Ordering(Proposal(_)) => outgoing.to.clear(),
+            Message::Ordering(Pong(_)) => agent.count(KIND, "bids for the lead"),
+            Message::Ordering(Timeout { timeout, .. }) => {
+                let (to, round) = (std::mem::take(&mut outgoing.to), timeout.statement.round);
+                if std::mem::replace(&mut self.forged, round) < round {
+                    timeout.share.signature = agent.kit.signer.sign_message(b"something else");
+                    let turn = agent.circle(0, 0).iter().filter(|&it| it < agent.me()).count();
+                    let gap = Duration::from_millis(GAPS_MS[agent.agreed_choice(0, GAPS_MS.len())]);
+                    agent.send_after(gap * turn as u32, to, outgoing.message.clone());
+                    agent.count(KIND, "timeouts forged");
+                }
+            }
+            _ => {}
+        }
+    }
+}
