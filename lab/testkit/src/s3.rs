@@ -1,7 +1,7 @@
 //! A real S3-compatible server, as a process of its own.
 
 use std::net::TcpStream;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ impl S3Server {
     /// Serves the folder `bucket` under `root` on loopback, and returns once it listens.
     pub fn start(root: &Path, port: u16) -> Self {
         std::fs::create_dir_all(root.join("bucket")).unwrap();
-        let server = Command::new("s3s-fs")
+        let server = Command::new(program())
             .args(["--host", "127.0.0.1", "--port", &port.to_string()])
             .args(["--access-key", "tester", "--secret-key", "not-a-secret"])
             .arg(root)
@@ -35,6 +35,12 @@ impl S3Server {
     pub fn id(&self) -> u32 {
         self.0.id()
     }
+}
+
+/// The copy that `scripts/install-test-tools` made, or else the one on the `PATH`.
+fn program() -> PathBuf {
+    let installed = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/tools/bin/s3s-fs");
+    if installed.exists() { installed } else { "s3s-fs".into() }
 }
 
 impl Drop for S3Server {
