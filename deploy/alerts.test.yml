@@ -14,6 +14,10 @@ tests:
         values: 1x20 60+60x20
       - series: tidewater_quorum_size
         values: 3x41
+      - series: tidewater_whole_members
+        values: 4x10 3x9 2x20
+      - series: tidewater_history_whole
+        values: 1x20 0x20
       - series: tidewater_peer_up{peer="1"}
         values: 1x41
       - series: tidewater_peer_up{peer="2"}
@@ -69,6 +73,8 @@ tests:
           - { labels: '{alertname="TidewaterNotReady"}', value: 1 }
           - { labels: '{alertname="TidewaterNoCommits"}', value: 1 }
           - { labels: '{alertname="TidewaterQuorumAtRisk"}', value: 1 }
+          - { labels: '{alertname="TidewaterHistoryAtRisk"}', value: 1 }
+          - { labels: '{alertname="TidewaterHistoryIncomplete"}', value: 1 }
           - { labels: '{alertname="TidewaterEvidence"}', value: 1 }
           - { labels: '{alertname="TidewaterDiskFull"}', value: 1 }
           - { labels: '{alertname="TidewaterDiskFilling"}', value: 1 }

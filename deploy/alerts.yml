@@ -32,6 +32,14 @@ groups:
         annotations:
           summary: "One more lost peer would leave this validator without a quorum, or it has none."
 
+      - alert: TidewaterHistoryAtRisk
+        # Data can be lost once only f members are whole. This fires at 2f.
+        expr: tidewater_whole_members < tidewater_quorum_size
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "Fewer than a quorum of members hold the whole history. Stop all maintenance."
+
       - alert: TidewaterEvidence
         expr: tidewater_evidence_total > 0
         labels: { severity: page }
@@ -63,6 +71,13 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Data on the disk was damaged or missing, and is being fetched from peers."
+
+      - alert: TidewaterHistoryIncomplete
+        expr: tidewater_history_whole == 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "This validator does not hold the whole history."
 
       - alert: TidewaterArchiveFailing
         expr: increase(tidewater_archive_failures_total[5m]) > 0

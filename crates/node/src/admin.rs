@@ -29,6 +29,8 @@ pub(crate) fn routes(parts: Arc<Parts>) -> Router {
         .route("/metrics", get(metrics))
         .route("/health", get(health))
         .route("/ready", get(ready))
+        .route("/whole", get(whole))
+        .route("/safe-to-stop", get(safe_to_stop))
         .route("/status", get(status))
         .route("/evidence", get(evidence))
         .with_state(Arc::new(Admin { parts: parts.clone(), registry }))
@@ -68,6 +70,28 @@ async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
         Readiness::Ready => return (StatusCode::OK, "ready\n"),
     };
     (StatusCode::SERVICE_UNAVAILABLE, obstacle)
+}
+
+/// Succeeds while this validator is a complete copy of the log. A ready one may not be.
+async fn whole(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
+    let history = admin.parts.history();
+    let obstacle = match history.refill_blocks {
+        _ if history.is_whole => return (StatusCode::OK, "whole\n".into()),
+        0 => "catching up\n".into(),
+        blocks => format!("refilling: {blocks} blocks left\n"),
+    };
+    (StatusCode::SERVICE_UNAVAILABLE, obstacle)
+}
+
+/// Succeeds while a quorum of other members is whole. Even if f of them lie, f+1 copies remain.
+async fn safe_to_stop(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
+    let whole = admin.parts.history().whole_peers.len();
+    let quorum = admin.parts.identity.committee.quorum();
+    let (code, verdict) = match whole >= quorum {
+        true => (StatusCode::OK, "safe"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "not safe"),
+    };
+    (code, format!("{verdict}: {whole} other members are whole, and {quorum} are needed\n"))
 }
 
 async fn status(State(admin): State<Arc<Admin>>) -> Json<NodeStatus> {

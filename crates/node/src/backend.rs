@@ -90,7 +90,7 @@ impl Backend for NodeBackend {
     fn status(&self) -> NodeStatus {
         let connected = self.0.links.statistics().filter(|(_, peer)| peer.is_connected()).count();
         let status = self.0.queries.progress.borrow().status.clone();
-        let head = self.0.queries.reader.head();
+        let (head, history) = (self.0.queries.reader.head(), self.0.history());
         NodeStatus {
             network: self.0.identity.committee.network(),
             validator: self.0.identity.signer.index(),
@@ -102,6 +102,9 @@ impl Backend for NodeBackend {
             log_length: head.next_position(),
             connected_peers: connected as u32,
             leaders: status.upcoming_leaders,
+            history_whole: history.is_whole,
+            refill_blocks: history.refill_blocks,
+            whole_members: history.whole_members() as u32,
         }
     }
 }

@@ -27,12 +27,14 @@ pub struct Keeper {
     rebuild: Option<Sweep>,
     /// Over blocks that nobody has asked for yet.
     scrub: Option<Sweep>,
+    /// What [`Self::take_refill`] last said.
+    reported_refill: Option<u64>,
 }
 
 impl Keeper {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         let fill = Some(Sweep::over(shared.unfilled.lock().clone())).filter(|it| !it.is_done());
-        Self { shared, taking: None, fill, rebuild: None, scrub: None }
+        Self { shared, taking: None, fill, rebuild: None, scrub: None, reported_refill: None }
     }
 
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
@@ -52,6 +54,16 @@ impl Keeper {
     /// told of each, after every [`Self::step`].
     pub fn take_missing(&mut self) -> Vec<Missing> {
         std::mem::take(&mut self.shared.trouble.lock().missing)
+    }
+
+    /// How many old blocks must still be fetched after a join, or checked after damage, if that has
+    /// changed since the last call. The validator must be told, after every [`Self::step`].
+    pub fn take_refill(&mut self) -> Option<u64> {
+        let left = [&self.fill, &self.scrub].into_iter().flatten().map(Sweep::remaining);
+        let blocks: u64 = left.map(|heights| heights.end.0.saturating_sub(heights.start.0)).sum();
+        // Damage that no scrub has begun to look for counts too.
+        let blocks = blocks.max(self.shared.trouble.lock().is_damaged.into());
+        (self.reported_refill.replace(blocks) != Some(blocks)).then_some(blocks)
     }
 
     fn start_sweeps(&mut self) {

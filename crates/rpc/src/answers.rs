@@ -187,4 +187,10 @@ pub struct NodeStatus {
     pub connected_peers: u32,
     /// The leader, then those most likely to follow it.
     pub leaders: Vec<ValidatorIndex>,
+    /// Whether it has caught up and holds every block since genesis.
+    pub history_whole: bool,
+    /// How many old blocks it must still fetch or check.
+    pub refill_blocks: u64,
+    /// How many members say that their history is whole, itself included.
+    pub whole_members: u32,
 }

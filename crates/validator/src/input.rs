@@ -44,6 +44,8 @@ pub enum Input {
     Execution(Execution),
     /// Something on the disk needs repair.
     Missing(Missing),
+    /// So many old blocks must still be fetched or checked. Said at the start, and on each change.
+    Refill(u64),
     /// The time given by [`Machine::next_wake`](crate::Machine::next_wake) has come.
     Tick,
 }

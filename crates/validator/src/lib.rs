@@ -38,8 +38,8 @@ pub use disk::{
 };
 pub use evidence::{Evidence, EvidenceError};
 pub use history::{
-    Description, HistoryMessage, HistoryReply, HistoryRequest, Manifest, Offer, RecordsWanted,
-    SnapshotWrite,
+    Description, HistoryMessage, HistoryReply, HistoryRequest, HistoryStatus, Manifest, Offer,
+    RecordsWanted, SnapshotWrite,
 };
 pub use input::Input;
 pub use job::{Job, JobOutcome};

@@ -6,7 +6,7 @@ use tidewater_dissemination as dissemination;
 use tidewater_ordering as ordering;
 use tidewater_protocol::{Timestamp, ValidatorIndex};
 
-use crate::{Action, Input, Readiness, Tip};
+use crate::{Action, HistoryStatus, Input, Readiness, Tip};
 
 /// Something that behaves, to its driver, like a validator.
 pub trait Machine: Send {
@@ -52,6 +52,8 @@ pub struct Status {
     pub committed: Tip,
     /// The newest executed block.
     pub executed: Tip,
+    /// Whether it and its peers hold the whole history.
+    pub history: HistoryStatus,
     /// How many executed blocks still lack the signatures for their receipts.
     pub uncertified_blocks: usize,
     /// Every validator, in the order in which it is expected to lead.

@@ -36,7 +36,7 @@ impl Message {
             }
             Self::CatchUp(CatchUpMessage::Request(_))
             | Self::Results(_)
-            | Self::History(HistoryMessage::Request(_)) => Lane::Control,
+            | Self::History(HistoryMessage::Request(_) | HistoryMessage::Whole(_)) => Lane::Control,
         }
     }
 
@@ -69,6 +69,7 @@ impl Message {
             Self::Results(ResultsMessage::Request(_)) => "results-request",
             Self::Results(ResultsMessage::Certificates(_)) => "results",
             Self::History(HistoryMessage::Request(_)) => "history-request",
+            Self::History(HistoryMessage::Whole(_)) => "history-whole",
             Self::History(HistoryMessage::Reply(HistoryReply::Records(_))) => "records",
             Self::History(HistoryMessage::Reply(_)) => "snapshot",
         }

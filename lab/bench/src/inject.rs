@@ -3,12 +3,13 @@
 //! | kinds | done by | how |
 //! |---|---|---|
 //! | crash, wipe, rollback, pause, corrupt-disk | this module | signals, and the files of the data folder |
+//! | wipe-in-turn | this module | as wipe, when the [operator's test](crate::turns) allows |
 //! | partition, loss | the [relays](crate::relay) | bytes are held; packets are dropped |
 //! | slow-disk, full-disk, clock-skew, the lies | a [lab validator](crate::validator) | the node's hooks |
 //! | power-loss | all three | unsynced writes stay in the process, which is killed behind a silent relay |
 //! | equivocate | this module and the relays | a second process with a copy of the disk |
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -20,6 +21,7 @@ use tidewater_scenario::{Fault, FaultKind, FaultPlan, Who};
 
 use crate::process::{self, Launcher};
 use crate::strike::Effects;
+use crate::turns::{self, Move, Turns};
 use crate::{Instance, Layout, Strike, clock, files, network};
 
 /// How long before it begins a strike is published, so that every process knows of it in time.
@@ -34,11 +36,21 @@ pub fn needs_relays(plan: &FaultPlan) -> bool {
 /// The validators that a plan may need to run with the lab's hooks. All others are the shipped
 /// program.
 pub fn needs_hooks(plan: &FaultPlan, validators: usize, seed: u64) -> BTreeSet<u16> {
-    use FaultKind::{CorruptDisk, Crash, Equivocate, Loss, Partition, Pause, Rollback, Wipe};
+    use FaultKind::{
+        CorruptDisk, Crash, Equivocate, Loss, Partition, Pause, Rollback, Wipe, WipeInTurn,
+    };
     let is_outside = |kind| {
         matches!(
             kind,
-            Crash | Wipe | Rollback | Pause | Partition | Loss | CorruptDisk | Equivocate
+            Crash
+                | Wipe
+                | WipeInTurn
+                | Rollback
+                | Pause
+                | Partition
+                | Loss
+                | CorruptDisk
+                | Equivocate
         )
     };
     let possible_victims = |fault: &Fault| match &fault.who {
@@ -52,6 +64,8 @@ pub fn needs_hooks(plan: &FaultPlan, validators: usize, seed: u64) -> BTreeSet<u
 enum Step {
     Announce,
     Begin,
+    /// Looks whether a wipe in turn can go on.
+    Turn,
     End,
 }
 
@@ -63,6 +77,8 @@ pub(crate) struct Injector<'a> {
     start_us: u64,
     strikes: Vec<Strike>,
     effects: Effects,
+    /// The wipes in turn that are under way, by their strike.
+    turns: BTreeMap<usize, Turns>,
 }
 
 impl<'a> Injector<'a> {
@@ -72,7 +88,8 @@ impl<'a> Injector<'a> {
         local: &'a [u16],
         start_us: u64,
     ) -> Self {
-        Self { layout, launcher, local, start_us, strikes: Vec::new(), effects: Effects::default() }
+        let (strikes, effects, turns) = Default::default();
+        Self { layout, launcher, local, start_us, strikes, effects, turns }
     }
 
     /// Refuses a plan that this network could not really suffer.
@@ -86,6 +103,11 @@ impl<'a> Injector<'a> {
         ensure!(
             plan.faults.iter().all(|fault| fault.kind != FaultKind::CancelKeys),
             "cancel-keys needs keys that the liars chose at genesis, which only `sim` makes"
+        );
+        ensure!(
+            self.local.len() == self.layout.validators()
+                || plan.faults.iter().all(|fault| fault.kind != FaultKind::WipeInTurn),
+            "wipe-in-turn needs all validators on one host, so that one process can keep the order"
         );
         let hooked = needs_hooks(plan, self.layout.validators(), self.layout.seed);
         let lacking = hooked.iter().find(|validator| !self.layout.hooked.contains(validator));
@@ -103,22 +125,29 @@ impl<'a> Injector<'a> {
             let notice = if is_rollback { Fault::ROLLBACK_AGE } else { NOTICE };
             let begin_us = self.start_us + clock::micros(fault.start());
             steps.push((begin_us - clock::micros(notice), Step::Announce, index));
-            if is_ours {
+            if is_ours && fault.kind == FaultKind::WipeInTurn {
+                steps.push((begin_us, Step::Turn, index));
+            } else if is_ours {
                 steps.push((begin_us, Step::Begin, index));
                 steps.extend(
                     fault.end().map(|t| (self.start_us + clock::micros(t), Step::End, index)),
                 );
             }
         }
-        steps.sort();
+        let mut steps = BTreeSet::from_iter(steps);
         Strike::publish(self.layout, &[])?;
-        for (due_us, step, index) in steps {
+        while let Some((due_us, step, index)) = steps.pop_first() {
             tokio::time::sleep(clock::until(due_us)).await;
             match step {
                 Step::Announce => {
                     self.announce(index, faults[index], index >= plan.faults.len()).await?
                 }
                 Step::Begin => self.begin(&self.strike(index)).await?,
+                Step::Turn => {
+                    let pause = self.take_turn(&self.strike(index)).await?;
+                    steps
+                        .extend(pause.map(|it| (clock::now_us() + clock::micros(it), step, index)));
+                }
                 Step::End => self.end(&self.strike(index), due_us).await?,
             }
             self.effects.publish(self.layout)?;
@@ -153,19 +182,47 @@ impl<'a> Injector<'a> {
         self.effects.add(strike.index, effect, count);
         if matches!(strike.kind(), FaultKind::Wipe | FaultKind::Rollback) {
             for validator in self.victims(strike) {
-                let disk = self.layout.data_folder(validator.into());
-                let before = files::allocated_bytes(&disk);
-                fs::remove_dir_all(&disk)?;
-                if strike.kind() == FaultKind::Rollback {
-                    fs::rename(self.old_disk(strike.index, validator), &disk)?;
-                }
-                // An empty disk is still a disk, for an overlapping fault to copy or damage.
-                fs::create_dir_all(&disk)?;
-                let lost = before.saturating_sub(files::allocated_bytes(&disk));
-                self.effects.add(strike.index, "disk_bytes_lost", lost);
+                self.replace_disk(strike, validator)?;
             }
         }
         Ok(())
+    }
+
+    fn replace_disk(&mut self, strike: &Strike, validator: u16) -> Result<()> {
+        let disk = self.layout.data_folder(validator.into());
+        let before = files::allocated_bytes(&disk);
+        fs::remove_dir_all(&disk)?;
+        if strike.kind() == FaultKind::Rollback {
+            fs::rename(self.old_disk(strike.index, validator), &disk)?;
+        }
+        // An empty disk is still a disk, for an overlapping fault to copy or damage.
+        fs::create_dir_all(&disk)?;
+        let lost = before.saturating_sub(files::allocated_bytes(&disk));
+        self.effects.add(strike.index, "disk_bytes_lost", lost);
+        Ok(())
+    }
+
+    /// Makes the next move of a wipe in turn, and says when to come back unless it is over.
+    async fn take_turn(&mut self, strike: &Strike) -> Result<Option<Duration>> {
+        let turns = self.turns.entry(strike.index).or_insert_with(|| Turns::of(&strike.victims));
+        match tokio::task::block_in_place(|| turns.next_move(self.layout))? {
+            Move::Wait => {}
+            Move::Wipe(validator) => {
+                let killed = process::kill(&[self.layout.home(validator.into())]).await?;
+                self.effects.add(strike.index, "processes_killed", killed);
+                self.replace_disk(strike, validator)?;
+                return Ok(Some(Duration::from_secs_f64(strike.fault.for_s.unwrap_or(0.0))));
+            }
+            // If another fault keeps it down, the end of that fault starts it.
+            Move::Start(validator)
+                if self.suffers(validator, clock::now_us(), FaultKind::kills) => {}
+            Move::Start(validator) => {
+                self.launcher.validator(self.layout, validator.into())?;
+                self.effects.add(strike.index, "processes_restarted", 1);
+            }
+            Move::Finish => return Ok(None),
+        }
+        Ok(Some(turns::POLL_INTERVAL))
     }
 
     async fn end(&mut self, strike: &Strike, now_us: u64) -> Result<()> {

@@ -30,6 +30,7 @@ pub mod relay;
 mod report;
 mod strike;
 mod summary;
+mod turns;
 mod usage;
 pub mod validator;
 

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, value_parser};
 use indicatif::ProgressBar;
-use tidewater_scenario::{FaultPlan, Wan};
+use tidewater_scenario::{FaultKind, FaultPlan, Wan};
 use tidewater_simulator::{Run, Scenario, Situation, Trace, run_seeds, simulate};
 
 use crate::Verdict;
@@ -79,6 +79,10 @@ impl Sim {
         let wan = self.wan.as_deref().map(Wan::load).transpose()?;
         let load = |path| FaultPlan::load(path, self.validators.into());
         let faults = self.faults.as_deref().map(load).transpose()?;
+        ensure!(
+            faults.iter().flat_map(|plan| &plan.faults).all(|it| it.kind != FaultKind::WipeInTurn),
+            "wipe-in-turn asks the admin port as an operator does, so only `bench` can inject it"
+        );
         let from = Duration::from_secs(self.trace_from);
         let trace = self.trace.clone().map(|validators| Trace { validators, from });
 

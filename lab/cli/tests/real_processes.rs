@@ -132,6 +132,12 @@ fn acks_survive_a_power_loss_everywhere_and_disks_that_forget() {
 }
 
 #[test]
+fn acks_survive_when_every_validator_is_wiped_in_turn() {
+    let report = assert_survives(12, &["wipe-in-turn all 2"]);
+    assert_eq!(report.faults[0].effects["processes_restarted"], 4, "{report}");
+}
+
+#[test]
 fn receipts_resume_when_leaders_stop_and_the_network_splits() {
     let faults = [
         "pause next-leaders:1 1 3",

@@ -51,6 +51,9 @@ pub enum FaultKind {
     Wipe,
     /// As a crash, but back with its disk as it was [`Fault::ROLLBACK_AGE`] before the fault.
     Rollback,
+    /// Wiped one after another, each once the operator's guide says that it is safe. Each stays
+    /// down for `for_s`, or not at all without it.
+    WipeInTurn,
     /// Frozen.
     Pause,
     /// Cut off from the rest, together with its clients and the other victims.

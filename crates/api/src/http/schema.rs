@@ -107,6 +107,12 @@ pub struct NodeStatus {
     connected_peers: u32,
     /// The leader, then those most likely to follow it.
     leaders: Vec<u16>,
+    /// Whether it has caught up and holds every block since genesis.
+    history_whole: bool,
+    /// How many old blocks it must still fetch or check.
+    refill_blocks: u64,
+    /// How many members say that their history is whole, itself included.
+    whole_members: u32,
 }
 
 #[cfg(test)]
@@ -144,6 +150,9 @@ mod tests {
             log_length: Default::default(),
             connected_peers: 0,
             leaders: vec![validator],
+            history_whole: true,
+            refill_blocks: 0,
+            whole_members: 1,
         });
     }
 }

@@ -171,6 +171,9 @@ fn row(index: usize, name: &str, answer: &Result<NodeStatus, ReadError>) -> [Str
     };
     let state = match answer {
         Ok(status) if !status.caught_up => "behind".into(),
+        Ok(status) if !status.history_whole => {
+            format!("ready, {} blocks to refill", status.refill_blocks)
+        }
         Ok(status) if status.leaders.first() == Some(&status.validator) => "ready, leading".into(),
         Ok(_) => "ready".into(),
         Err(error) => format!("no answer: {}", error.to_string().escape_debug()),

@@ -21,6 +21,8 @@ pub(super) struct Row<'a> {
     name: &'a str,
     region: &'a str,
     health: Health,
+    /// Whether it says that it holds every block.
+    is_whole: bool,
     /// `None` until it has told us anything.
     lag_blocks: Option<u64>,
     round_trip_ms: Option<f64>,
@@ -44,6 +46,7 @@ pub(super) fn rows<'a>(parts: &'a Parts, status: &Status, traffic: &Traffic) -> 
     let (me, genesis) = (parts.identity.signer.index(), &parts.identity.genesis);
     let links: BTreeMap<_, _> = parts.links.statistics().collect();
     let charges = parts.evidence.charges();
+    let history = parts.history();
     let row = |(index, member): (ValidatorIndex, &'a Member)| {
         let link = links.get(&index).filter(|link| link.is_connected());
         let (health, lag_blocks) = if index == me {
@@ -61,6 +64,11 @@ pub(super) fn rows<'a>(parts: &'a Parts, status: &Status, traffic: &Traffic) -> 
             name: &member.name,
             region: &member.region,
             health,
+            is_whole: if index == me {
+                history.is_whole
+            } else {
+                history.whole_peers.contains(index)
+            },
             lag_blocks,
             round_trip_ms: link.and_then(|link| link.round_trip).map(milliseconds),
             share: traffic.share(index),

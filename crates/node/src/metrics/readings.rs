@@ -35,6 +35,7 @@ impl Collector for Readings {
         let mut page = Page(encoder);
         let status = self.0.queries.progress.borrow().status.clone();
         self.write_chain(&mut page, &status)?;
+        self.write_history(&mut page)?;
         self.write_queues(&mut page, &status)?;
         self.write_peers(&mut page, &status)?;
         self.write_machine(&mut page)
@@ -59,6 +60,17 @@ impl Readings {
         page.gauge("quorum_size", "How many validators a decision takes.", quorum)?;
         let failed_rounds = (Counter, "failed_rounds", "Rounds that timed out.");
         page.write(failed_rounds, [(None::<NoLabelSet>, ordering.failed_rounds as f64)])
+    }
+
+    fn write_history(&self, page: &mut Page) -> fmt::Result {
+        let history = self.0.history();
+        page.gauge("history_whole", "1 while every block is held here.", history.is_whole)?;
+        page.gauge("refill_blocks", "Old blocks to fetch or check.", history.refill_blocks as f64)?;
+        page.gauge(
+            "whole_members",
+            "Members that hold every block.",
+            history.whole_members() as f64,
+        )
     }
 
     fn write_queues(&self, page: &mut Page, status: &Status) -> fmt::Result {

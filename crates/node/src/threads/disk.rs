@@ -89,6 +89,9 @@ pub(crate) fn keep(parts: &Parts, mut keeper: Keeper) -> Result<(), Stop> {
             metrics.repairs.inc();
             mailboxes.tell_core(Input::Missing(missing), None);
         }
+        if let Some(blocks_left) = keeper.take_refill() {
+            mailboxes.tell_core(Input::Refill(blocks_left), None);
+        }
         evidence.save();
         mailboxes.rest(if has_more { Duration::ZERO } else { UPKEEP_INTERVAL })?;
     }

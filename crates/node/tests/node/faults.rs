@@ -40,11 +40,11 @@ impl Machine for Edited {
     }
 }
 
-fn editing(edit: Edit) -> Hooks {
+pub fn editing(edit: Edit) -> Hooks {
     hearing_and_editing(|_| (), edit)
 }
 
-fn hearing_and_editing(hear: fn(&Input), edit: Edit) -> Hooks {
+pub fn hearing_and_editing(hear: fn(&Input), edit: Edit) -> Hooks {
     Hooks {
         machine: Box::new(move |honest, committee, signer| {
             let (committee, signer) = (committee.clone(), signer.clone());

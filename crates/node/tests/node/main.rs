@@ -3,4 +3,5 @@
 mod admission;
 mod faults;
 mod harness;
+mod history;
 mod starting;

@@ -187,6 +187,9 @@ impl From<NodeStatus> for proto::NodeStatus {
             executed_timestamp_us: status.executed_timestamp.0,
             log_length: status.log_length.0,
             connected_peers: status.connected_peers,
+            history_whole: status.history_whole,
+            refill_blocks: status.refill_blocks,
+            whole_members: status.whole_members,
             leaders: status.leaders.iter().map(|leader| leader.0.into()).collect(),
         }
     }
@@ -206,6 +209,9 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
             executed_timestamp: Timestamp(message.executed_timestamp_us),
             log_length: Position(message.log_length),
             connected_peers: message.connected_peers,
+            history_whole: message.history_whole,
+            refill_blocks: message.refill_blocks,
+            whole_members: message.whole_members,
             leaders: message.leaders.into_iter().map(validator).collect::<Result<_, _>>()?,
         })
     }

@@ -15,6 +15,7 @@ mod records;
 mod server;
 #[cfg(test)]
 mod tests;
+mod wholeness;
 
 use std::ops::RangeInclusive;
 
@@ -24,6 +25,8 @@ use tidewater_protocol::{BlockResults, Commit, Digest, Height, Timestamp};
 pub(crate) use joiner::Joiner;
 pub(crate) use records::RecordFetcher;
 pub(crate) use server::Server;
+pub use wholeness::HistoryStatus;
+pub(crate) use wholeness::Wholeness;
 
 /// What validators say about their past.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -32,6 +35,8 @@ pub enum HistoryMessage {
     Request(HistoryRequest),
     /// An answer.
     Reply(HistoryReply),
+    /// Whether I hold the whole history.
+    Whole(bool),
 }
 
 /// A question about a validator's past.

@@ -28,6 +28,7 @@ pub struct Validator {
     joiner: history::Joiner,
     records: history::RecordFetcher,
     history_server: history::Server,
+    wholeness: history::Wholeness,
     vitals: Vitals,
     /// What the two inner machines have asked for, until it is relayed.
     from_dissemination: Vec<dissemination::Action>,
@@ -49,6 +50,7 @@ impl Machine for Validator {
                 self.dissemination.on_connected(now, peer, &mut self.from_dissemination);
                 self.ordering.on_connected(now, peer, &mut self.from_ordering);
                 self.joiner.poll(now, Recipients::One(peer), actions);
+                self.wholeness.on_connected(peer, actions);
             }
             Input::Done(outcome) => self.on_done(now, outcome, actions),
             Input::Persisted(sequence) => {
@@ -58,6 +60,7 @@ impl Machine for Validator {
             Input::Loaded(loaded) => self.on_loaded(now, loaded, actions),
             Input::Execution(execution) => self.on_execution(now, execution, actions),
             Input::Missing(missing) => self.on_missing(now, missing, actions),
+            Input::Refill(blocks_left) => self.wholeness.on_refill(blocks_left),
             Input::Tick => self.tick(now, actions),
         }
         self.settle(now, actions);
@@ -76,6 +79,7 @@ impl Machine for Validator {
             .min(self.results_server.next_wake())
             .min(self.joiner.next_wake())
             .min(self.history_server.next_wake())
+            .min(self.wholeness.next_wake())
             .min(self.vitals.next_wake())
     }
 
@@ -84,6 +88,7 @@ impl Machine for Validator {
             readiness: self.vitals.readiness(),
             committed: self.chain.committed(),
             executed: self.chain.executed(),
+            history: self.wholeness.status(),
             uncertified_blocks: self.results.uncertified_blocks(),
             upcoming_leaders: self.ordering.upcoming_leaders(),
             dissemination: self.dissemination.status(),
@@ -144,6 +149,9 @@ impl Validator {
             }
             Message::Results(ResultsMessage::Certificates(certificates)) => {
                 self.results.on_certificates(peer, certificates, actions);
+            }
+            Message::History(HistoryMessage::Whole(is_whole)) => {
+                self.wholeness.on_claim(now, peer, is_whole);
             }
             Message::History(HistoryMessage::Request(request)) => {
                 self.history_server.on_request(peer, request, actions);

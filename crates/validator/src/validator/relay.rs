@@ -27,7 +27,9 @@ impl Validator {
         }
         let change = self.vitals.review(now, &self.chain, self.catch_up.target());
         actions.extend(change.map(Event::Readiness).map(Action::Report));
-        self.joiner.observe(self.chain.executed(), self.vitals.readiness().is_caught_up());
+        let is_caught_up = self.vitals.readiness().is_caught_up();
+        self.joiner.observe(self.chain.executed(), is_caught_up);
+        self.wholeness.review(now, is_caught_up, actions);
     }
 
     fn relay_from_dissemination(

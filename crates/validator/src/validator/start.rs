@@ -54,6 +54,7 @@ impl Validator {
             history_server: history::Server::new(&committee),
             results: results::Collector::new(committee, signer, restored.executed_height),
             results_server: results::Server::new(),
+            wholeness: history::Wholeness::default(),
             vitals: Vitals::default(),
             from_dissemination,
             from_ordering: Vec::new(),

@@ -203,7 +203,7 @@ impl FaultReport {
         let saw = |name: &str| effects.get(name).is_some_and(|&count| count > 0);
         let proven = match strike.kind() {
             FaultKind::PowerLoss => saw("processes_killed") && saw("writes_held_until_sync"),
-            FaultKind::Wipe | FaultKind::Rollback => {
+            FaultKind::Wipe | FaultKind::WipeInTurn | FaultKind::Rollback => {
                 saw("processes_killed") && saw("disk_bytes_lost")
             }
             FaultKind::Equivocate => saw("connections_with_twins"),

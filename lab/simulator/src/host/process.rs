@@ -190,6 +190,9 @@ impl Process {
         for missing in self.workers.keeper.take_missing() {
             self.feed(Input::Missing(missing), world);
         }
+        if let Some(blocks_left) = self.workers.keeper.take_refill() {
+            self.feed(Input::Refill(blocks_left), world);
+        }
         self.door.forget_until(world.now());
         self.schedule(Task::Keep, pause_us..=pause_us, world);
         Ok(())

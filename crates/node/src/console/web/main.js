@@ -44,6 +44,16 @@ function committeeFigure({ validators, quorum }) {
   return figure("healthy", "Healthy validators", `${sound} / ${validators.length}`, note, tone);
 }
 
+function historyFigure({ validators, me, quorum, refill_blocks }) {
+  const whole = validators.filter((it) => it.is_whole).length;
+  const note =
+    validators[me].is_whole ? "whole here"
+    : refill_blocks ? `${format.plural(refill_blocks, "block")} to refill here`
+    : "catching up here";
+  const tone = whole < quorum ? "bad" : whole === quorum && whole < validators.length ? "warning" : "";
+  return figure("whole", "Whole histories", `${whole} / ${validators.length}`, note, tone);
+}
+
 function showFigures(overview) {
   const { traffic, height, round, now, committed_at, log_length, waiting_transfers } = overview;
   const [p50, p99] = [traffic.latency?.p50_ms, traffic.latency?.p99_ms].map(format.duration);
@@ -55,6 +65,7 @@ function showFigures(overview) {
     figure("throughput", "Transfers a second", format.rate(traffic.transfers_per_s), `peak ${peak}`),
     figure("median", "Median latency", p50, `p99 ${p99}, last minute`),
     committeeFigure(overview),
+    historyFigure(overview),
     figure("height", "Last final block", format.count(height), `${age}, round ${format.count(round)}`),
     figure("log-length", "Transfers in the log", format.count(log_length), waiting),
   );

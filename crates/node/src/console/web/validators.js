@@ -45,6 +45,7 @@ function columns({ validators, me, leader }, isWide) {
     ["Name", "name", (it) => element("div", {}, foreign(it.name), ...tags(it))],
     ...wide("Region", "region", (it) => foreign(it.region)),
     ...wide("Health", "health", (it) => CONDITIONS[conditionOf(it)].word),
+    ...wide("History", "history", (it) => (it.is_whole ? "Whole" : "Not whole")),
     ...wide("Round trip", "number trip", (it) => format.duration(it.round_trip_ms)),
     ["Lag", "number lag", (it) => (it.lag_blocks == null ? format.NONE : format.compact(it.lag_blocks))],
     [isWide ? "Share of data" : "Data", "meter share", (it) =>

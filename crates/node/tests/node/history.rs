@@ -1,0 +1,74 @@
+//! What an operator sees while a wiped validator refills its history.
+
+use std::fs;
+use std::num::NonZeroU32;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use tidewater_client::Lookup;
+use tidewater_node::NodeError;
+use tidewater_protocol::{Committee, Recipients, Signer};
+use tidewater_validator::{Action, HistoryMessage, HistoryRequest, Message};
+
+use crate::faults::editing;
+use crate::harness::{Testnet, wait_until};
+
+static MAY_REFILL: AtomicBool = AtomicBool::new(false);
+
+fn hold_the_refill(action: &mut Action, _: &Committee, _: &dyn Signer) {
+    if let Action::Send { to, message: Message::History(HistoryMessage::Request(request)) } = action
+        && matches!(request, HistoryRequest::Records(_))
+        && !MAY_REFILL.load(Relaxed)
+    {
+        *to = Recipients::Some(Vec::new());
+    }
+}
+
+/// Keeps a validator from replaying the chain, so that it must join from a snapshot.
+fn hold_the_catch_up(action: &mut Action, _: &Committee, _: &dyn Signer) {
+    if let Action::Send { to, message: Message::CatchUp(_) | Message::Ordering(_) } = action {
+        *to = Recipients::Some(Vec::new());
+    }
+}
+
+#[test]
+fn a_validator_that_joined_from_a_snapshot_is_ready_but_not_whole_until_it_has_refilled() {
+    let mut testnet = Testnet::write(4);
+    for config in &mut testnet.configs {
+        config.snapshots.interval_mb = NonZeroU32::MIN;
+        config.snapshots.join_lead_s = 1;
+    }
+    testnet.start_the_rest();
+    let early = testnet.transfer();
+    let receipt = testnet.pay(0, &early).unwrap();
+    wait_until("all are whole", || testnet.admin(0, "/safe-to-stop").0 == 200);
+    let paid_at = receipt.results.statement.results.height;
+    wait_until("snapshots have passed the transfer", || {
+        testnet.pay(0, &testnet.transfer()).unwrap().results.statement.results.height > paid_at + 20
+    });
+
+    testnet.stop(3);
+    wait_until("a member that is down does not count", || {
+        testnet.metric(0, "tidewater_whole_members") == Some(3.0)
+    });
+    fs::remove_dir_all(&testnet.configs[3].data).unwrap();
+    testnet.start(3, editing(hold_the_catch_up));
+    let ending = testnet.nodes[3].take().unwrap().run_until(std::future::pending());
+    assert!(matches!(ending, Err(NodeError::Restart)));
+    // With so short a lead it could choose to join again, and here no process would restart it.
+    testnet.configs[3].snapshots.join_lead_s = 3600;
+    testnet.start(3, editing(hold_the_refill));
+    testnet.wait_for_readiness(3, "ready");
+
+    let (code, reason) = testnet.admin(3, "/whole");
+    assert!(code == 503 && reason.starts_with("refilling: "), "{reason}");
+    let status = testnet.ask(3, async |it| it.status().await.unwrap());
+    assert!(status.caught_up && !status.history_whole && status.refill_blocks > 0, "{status:?}");
+    assert_eq!(testnet.admin(0, "/safe-to-stop").0, 503);
+
+    MAY_REFILL.store(true, Relaxed);
+    wait_until("the next may stop", || testnet.admin(0, "/safe-to-stop").0 == 200);
+    wait_until("it says so itself", || testnet.admin(3, "/whole").0 == 200);
+    (0..3).for_each(|index| testnet.stop(index));
+    let lookup = testnet.ask(3, async |it| it.transfer(early.id()).await.unwrap());
+    assert!(matches!(lookup, Lookup::Settled(..)), "{lookup:?}");
+}

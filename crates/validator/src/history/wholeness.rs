@@ -1,0 +1,119 @@
+//! Whether this validator holds the whole history, and which peers say that they do (C7).
+//!
+//! A validator that joins from a snapshot is ready long before it holds the blocks below that
+//! snapshot. Until it does, it is no copy of them, and operators must not count it as one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_protocol::{Recipients, SignerSet, Timestamp, ValidatorIndex};
+
+use super::HistoryMessage;
+use crate::Action;
+
+/// Messages can be lost, so a validator repeats its state this often.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
+/// A peer's claim lapses if it is not repeated. One lost announcement does not end it.
+const CLAIM_LIFETIME: Duration = Duration::from_secs(12);
+
+/// Who holds the whole history.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct HistoryStatus {
+    /// Whether this validator has caught up, and holds every block and batch since genesis.
+    pub is_whole: bool,
+    /// How many old blocks it must still fetch, or check after damage.
+    pub refill_blocks: u64,
+    /// The peers that have lately said that their history is whole. Up to f of them may lie.
+    pub whole_peers: SignerSet,
+}
+
+impl HistoryStatus {
+    /// How many members are whole, this validator included.
+    pub fn whole_members(&self) -> usize {
+        self.whole_peers.len() + usize::from(self.is_whole)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Wholeness {
+    /// `None` until the disk has been heard from.
+    refill_blocks: Option<u64>,
+    is_whole: bool,
+    next_announcement: Timestamp,
+    /// When each peer's claim lapses.
+    claims: BTreeMap<ValidatorIndex, Timestamp>,
+}
+
+impl Wholeness {
+    pub fn is_whole(&self) -> bool {
+        self.is_whole
+    }
+
+    pub fn on_refill(&mut self, blocks_left: u64) {
+        self.refill_blocks = Some(blocks_left);
+    }
+
+    pub fn on_claim(&mut self, now: Timestamp, peer: ValidatorIndex, is_whole: bool) {
+        if is_whole {
+            self.claims.insert(peer, now + CLAIM_LIFETIME);
+        } else {
+            self.claims.remove(&peer);
+        }
+    }
+
+    /// The peer may remember what we said before our disk was wiped.
+    pub fn on_connected(&self, peer: ValidatorIndex, actions: &mut Vec<Action>) {
+        actions.push(Action::send_to(peer, HistoryMessage::Whole(self.is_whole)));
+    }
+
+    /// Judges anew, and tells the peers of a change or when it is time to repeat.
+    pub fn review(&mut self, now: Timestamp, is_caught_up: bool, actions: &mut Vec<Action>) {
+        let is_whole = is_caught_up && self.refill_blocks == Some(0);
+        if is_whole != self.is_whole || self.next_announcement <= now {
+            (self.is_whole, self.next_announcement) = (is_whole, now + ANNOUNCEMENT_INTERVAL);
+            self.claims.retain(|_, lapses_at| now < *lapses_at);
+            actions.push(Action::send(Recipients::All, HistoryMessage::Whole(is_whole)));
+        }
+    }
+
+    pub fn next_wake(&self) -> Timestamp {
+        self.next_announcement
+    }
+
+    pub fn status(&self) -> HistoryStatus {
+        HistoryStatus {
+            is_whole: self.is_whole(),
+            refill_blocks: self.refill_blocks.unwrap_or(0),
+            whole_peers: self.claims.keys().copied().collect(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn history_is_whole_only_once_caught_up_with_nothing_left_to_refill() {
+        let cases = [(None, true, false), (Some(1), true, false), (Some(0), false, false)];
+        for (refill_blocks, is_caught_up, expected) in [(Some(0), true, true)].iter().chain(&cases)
+        {
+            let mut wholeness = Wholeness { refill_blocks: *refill_blocks, ..Default::default() };
+            wholeness.review(Timestamp(0), *is_caught_up, &mut Vec::new());
+            assert_eq!(wholeness.is_whole(), *expected, "{refill_blocks:?} {is_caught_up}");
+        }
+    }
+
+    #[test]
+    fn a_peer_counts_until_it_withdraws_its_claim_or_stops_repeating_it() {
+        let (mut wholeness, start) = (Wholeness::default(), Timestamp(0));
+        let [steady, silent, wiped] = [1, 2, 3].map(ValidatorIndex);
+        [steady, silent, wiped].into_iter().for_each(|peer| wholeness.on_claim(start, peer, true));
+        wholeness.on_claim(start, wiped, false);
+        assert_eq!(wholeness.status().whole_peers, [steady, silent].into_iter().collect());
+
+        wholeness.on_claim(start + ANNOUNCEMENT_INTERVAL, steady, true);
+        wholeness.review(start + CLAIM_LIFETIME, true, &mut Vec::new());
+        assert_eq!(wholeness.status().whole_peers, [steady].into_iter().collect());
+    }
+}
