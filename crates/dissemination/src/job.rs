@@ -31,8 +31,8 @@ pub(crate) enum Work {
     Sign { header: BatchHeader, signer: Arc<dyn Signer> },
     /// Turn full tallies into certificates.
     Assemble(Vec<Tally<BatchHeader>>),
-    /// Check transfers that a peer handed to us. An urgent one holds up everyone's batch (D21).
-    CheckParcel { from: ValidatorIndex, parcel: Parcel, is_urgent: bool },
+    /// Check transfers that a peer handed to us.
+    CheckParcel { from: ValidatorIndex, parcel: Parcel },
     /// Name the transfers in a batch that may hold some that we handed off.
     List(Batch),
 }
@@ -72,7 +72,7 @@ impl Job {
                 signature: signer.share(committee, &header).signature,
             },
             Work::Assemble(tallies) => Finding::Assembled(assemble(tallies, committee)),
-            Work::CheckParcel { from, parcel, .. } => Finding::ParcelChecked {
+            Work::CheckParcel { from, parcel } => Finding::ParcelChecked {
                 from,
                 size_bytes: parcel.size_bytes(),
                 transfers: check_parcel(parcel.transfers, committee),
@@ -89,7 +89,7 @@ impl Job {
     pub fn origin(&self) -> Option<ValidatorIndex> {
         match &self.0 {
             Work::Check { header, .. } => Some(header.author),
-            Work::CheckParcel { from, is_urgent, .. } => (!is_urgent).then_some(*from),
+            Work::CheckParcel { from, .. } => Some(*from),
             Work::Sign { .. } | Work::Assemble(_) | Work::List(_) => None,
         }
     }

@@ -13,8 +13,6 @@ const NETWORK_BATCH_INTERVAL: Duration = Duration::from_millis(1);
 pub(crate) struct Limits {
     pub config: Config,
     pub pace: Pace,
-    /// How long a turn lasts, while the committee pools its transfers (D21).
-    pub turn: Option<Duration>,
     /// The round trip to a quorum from here, and from the middle validator.
     pub own_reach: Duration,
     pub median_reach: Duration,
@@ -33,7 +31,6 @@ impl Limits {
         Self {
             config,
             pace: Pace::stretched_by(parameters.slowdown(committee.size())),
-            turn: None,
             own_reach: Duration::ZERO,
             median_reach: Duration::ZERO,
             me,
@@ -76,15 +73,6 @@ impl Limits {
         let usual = self.batch_interval();
         let levelled = (usual + self.median_reach).saturating_sub(self.own_reach);
         levelled.clamp(usual * 11 / 20, usual * 3 / 2)
-    }
-
-    /// A helper's time limit at this pace. While pooling, every transfer depends on a helper, and
-    /// none waits for a batch interval, so the limit grows by less.
-    pub fn allowing_for_pace(&self, limit: Duration) -> Duration {
-        match self.turn {
-            Some(_) => limit + 4 * self.batch_interval(),
-            None => self.pace.stretch(limit),
-        }
     }
 
     /// The most that we have on its way to a quorum (D4): what the rate cap sends in a round trip

@@ -38,16 +38,13 @@ pub(crate) struct Allowance {
     /// The payload that we, and the mean live validator, have lately authored.
     own_bytes: f64,
     mean_bytes: f64,
-    /// The same for all validators together.
-    committee_bytes: f64,
     updated_at: Timestamp,
 }
 
 impl Allowance {
     pub fn new(now: Timestamp, limits: &Limits) -> Self {
         let balance_bytes = OPENING_BYTES * limits.peer_count() as f64;
-        let (own_bytes, mean_bytes, committee_bytes) = Default::default();
-        Self { balance_bytes, own_bytes, mean_bytes, committee_bytes, updated_at: now }
+        Self { balance_bytes, own_bytes: 0.0, mean_bytes: 0.0, updated_at: now }
     }
 
     /// The payload that we may author now.
@@ -60,10 +57,6 @@ impl Allowance {
         self.own_bytes > CLEARLY_MORE * self.mean_bytes
     }
 
-    pub fn committee_bytes_per_s(&self) -> f64 {
-        self.committee_bytes / MEMORY.as_secs_f64()
-    }
-
     pub fn pass_time(&mut self, now: Timestamp, limits: &Limits) {
         let time = now.since(self.updated_at);
         self.updated_at = now;
@@ -71,7 +64,6 @@ impl Allowance {
         let remembered = MEMORY.div_duration_f64(MEMORY + time);
         self.own_bytes *= remembered;
         self.mean_bytes *= remembered;
-        self.committee_bytes *= remembered;
     }
 
     /// Somebody, perhaps we, sent a batch to everyone.
@@ -79,7 +71,6 @@ impl Allowance {
         let (bytes, copies) = (f64::from(header.size_bytes), limits.peer_count() as f64);
         let mean_bytes = bytes / live_validators as f64;
         self.mean_bytes += mean_bytes;
-        self.committee_bytes += bytes;
         self.add(limits, TIMES_THE_MEAN * mean_bytes * copies);
         if header.author == limits.me {
             self.own_bytes += bytes;

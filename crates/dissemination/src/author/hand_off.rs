@@ -22,11 +22,6 @@ const SEEN_WITHIN: Duration = Duration::from_secs(1);
 /// Measured by block timestamps, so that nobody is blamed while nothing commits.
 const EXECUTED_WITHIN: Duration = Duration::from_secs(4);
 
-/// Fewer parcels than this say little about how long one should take.
-const LEAST_OVERTAKERS: usize = 3;
-/// Pooling leaves fewer than this waiting. A hot spot may have thousands, and needs no count.
-const MOST_OVERTAKEN: usize = 64;
-
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct HandOff {
@@ -48,31 +43,6 @@ struct Watched {
     handed_at: Timestamp,
     /// Each with whether it was seen in a batch. Executed ones are gone.
     transfers: Vec<Option<(Pending, bool)>>,
-    unseen: usize,
-    unexecuted: usize,
-    /// How many parcels were handed off after this one, and are executed.
-    later_executed: usize,
-}
-
-impl Watched {
-    /// Whether most of the later parcels have come further than this one. That singles out its
-    /// helper, however slow all of them are just now.
-    fn is_left_behind(&self, step: &Step, later: Backlog) -> bool {
-        let (limits, Some(turn)) = (&step.limits, step.limits.turn) else { return false };
-        // An honest author may have to wait out its batch interval.
-        let seen_within = SEEN_WITHIN.max(limits.batch_interval() + 2 * turn);
-        let (fellows, least_wait) = match self.unseen {
-            0 => (later.unexecuted, seen_within + SEEN_WITHIN),
-            _ => (later.unseen, seen_within),
-        };
-        let overtakers = self.later_executed + later.unexecuted - fellows;
-        self.handed_at + least_wait < step.now && overtakers >= LEAST_OVERTAKERS.max(fellows + 1)
-    }
-}
-
-/// A count of parcels.
-#[derive(Clone, Copy, Default)]
-struct Backlog {
     unseen: usize,
     unexecuted: usize,
 }
@@ -122,7 +92,7 @@ impl HandOff {
         turns.find(|&peer| self.can_help(step, presence, peer))
     }
 
-    pub fn can_help(&self, step: &Step, presence: &Presence, peer: ValidatorIndex) -> bool {
+    fn can_help(&self, step: &Step, presence: &Presence, peer: ValidatorIndex) -> bool {
         let Helper { standing, unseen, .. } = self.helpers[peer.as_usize()];
         // One that has failed us gets a single parcel, as a trial.
         let most_unseen =
@@ -149,8 +119,7 @@ impl HandOff {
         self.helpers[helper.as_usize()].unseen += count;
         let transfers = transfers.into_iter().map(|pending| Some((pending, false))).collect();
         let (handed_at, unseen, unexecuted) = (step.now, count, count);
-        let watched =
-            Watched { helper, handed_at, transfers, unseen, unexecuted, later_executed: 0 };
+        let watched = Watched { helper, handed_at, transfers, unseen, unexecuted };
         self.parcels.insert(number, watched);
     }
 
@@ -186,8 +155,6 @@ impl HandOff {
                 helper.standing.delivered();
                 helper.parcels -= 1;
                 self.parcels.remove(&number);
-                let earlier = self.parcels.range_mut(..number).take(MOST_OVERTAKEN);
-                earlier.for_each(|(_, parcel)| parcel.later_executed += 1);
             }
         }
     }
@@ -214,25 +181,23 @@ impl HandOff {
         if self.parcels.is_empty() { Timestamp::NEVER } else { self.watched_at + WATCH_INTERVAL }
     }
 
-    /// Takes back what has vanished or been left behind, and remembers with whom.
+    /// Takes back what has vanished, and remembers with whom.
     pub fn take_overdue(&mut self, step: &Step) -> Vec<Pending> {
         if step.now < self.watched_at + WATCH_INTERVAL {
             return Vec::new();
         }
         self.watched_at = step.now;
-        let unseen_since = step.now - step.limits.allowing_for_pace(SEEN_WITHIN);
-        let unexecuted_since = self.executed_at - step.limits.allowing_for_pace(EXECUTED_WITHIN);
-        let (mut overdue, mut later) = (Vec::new(), Backlog::default());
-        for (&number, parcel) in self.parcels.iter().rev() {
+        let unseen_since = step.now - step.limits.pace.stretch(SEEN_WITHIN);
+        let unexecuted_since = self.executed_at - step.limits.pace.stretch(EXECUTED_WITHIN);
+        let mut overdue = Vec::new();
+        for (&number, parcel) in &self.parcels {
             let since = if parcel.unseen > 0 { unseen_since } else { unexecuted_since };
-            if parcel.handed_at < since || parcel.is_left_behind(step, later) {
+            if parcel.handed_at < since {
                 self.helpers[parcel.helper.as_usize()].standing.stalled(step.now);
                 overdue.push(number);
             }
-            later.unseen += usize::from(parcel.unseen > 0);
-            later.unexecuted += 1;
         }
-        overdue.into_iter().rev().flat_map(|number| self.take_back(number)).collect()
+        overdue.into_iter().flat_map(|number| self.take_back(number)).collect()
     }
 
     fn take_back(&mut self, number: u64) -> Vec<Pending> {

@@ -7,7 +7,6 @@ mod checkers;
 mod hand_off;
 mod own_batches;
 mod parcel_checks;
-mod pooling;
 mod sealing;
 mod spare;
 mod stall;
@@ -26,7 +25,6 @@ use self::checkers::Checkers;
 use self::hand_off::HandOff;
 pub(crate) use self::own_batches::OwnBatches;
 use self::parcel_checks::ParcelChecks;
-use self::pooling::Pooling;
 use self::spare::Spare;
 use self::stall::Stall;
 use self::window::Window;
@@ -49,7 +47,6 @@ pub(crate) struct Author {
     pub allowance: Allowance,
     pub checkers: Checkers,
     pub stall: Stall,
-    pub pooling: Pooling,
     /// What we hold uncommitted of our own. That includes batches which we have given up.
     pub held: Usage,
     /// Our own clients' transfers. Those from an expired batch are no client's any more.
@@ -67,8 +64,6 @@ pub(crate) struct Author {
     spare: Spare,
     started_at: Timestamp,
     sealed_at: Timestamp,
-    /// The date of the batch before the last.
-    sealed_before_at: Timestamp,
 }
 
 impl Author {
@@ -90,10 +85,8 @@ impl Author {
             quorum_window: Window::default(),
             rate: RateCap::for_sealing(now, limits),
             spare: Spare::new(limits),
-            pooling: Pooling::default(),
             started_at: now,
             sealed_at: Timestamp(0),
-            sealed_before_at: Timestamp(0),
         }
     }
 
@@ -103,11 +96,6 @@ impl Author {
 
     pub fn in_flight_bytes(&self) -> u64 {
         self.window.in_flight_bytes()
-    }
-
-    /// How long a turn lasts, if the committee is better off pooling its transfers (D21).
-    pub fn turn(&self, limits: &Limits) -> Option<Duration> {
-        pooling::turn(limits, self.allowance.committee_bytes_per_s())
     }
 
     /// Queues what there is room for (D1, D2).
@@ -126,13 +114,12 @@ impl Author {
         let retry_after = retry_after.clamp(LONGEST_WAIT / 10, LONGEST_WAIT / 2);
         let most_bytes =
             self.usual_queue_bytes(&step.limits) as f64 * self.appetites.tolerance(client);
-        let (mut offered_bytes, mut accepted_bytes) = (0, 0);
+        let mut accepted_bytes = 0;
         let admit = |transfer| {
             let pending = Pending { accepted: Some((client, step.now)), ..Pending::new(transfer) };
             if self.in_flight.contains(&pending.id) || self.hand_off.contains(&pending.id) {
                 return Admission::Accepted;
             }
-            offered_bytes += pending.size_bytes();
             if is_backed_up
                 || self.local.bytes() > most_bytes as u64
                 || !self.local.has_room_for(source)
@@ -146,7 +133,6 @@ impl Author {
         };
         let admissions: Vec<_> = transfers.into_iter().map(admit).collect();
         let was_refused = admissions.iter().any(|&answer| answer != Admission::Accepted);
-        self.pooling.offered.widen(step.now, offered_bytes);
         self.appetites.note(step.now, client, accepted_bytes, was_refused);
         admissions
     }
@@ -161,7 +147,7 @@ impl Author {
     ) -> bool {
         let limits = &step.limits;
         let has_room = self.spare.is_left(step.now)
-            && self.queued_bytes() < limits.spare_bytes().min(self.room_bytes_for(limits, true))
+            && self.queued_bytes() < limits.spare_bytes().min(self.room_bytes(limits))
             && self.parcel_checks.has_room(limits, from, size_bytes);
         if has_room {
             self.parcel_checks.started(from, size_bytes);
@@ -181,7 +167,6 @@ impl Author {
         for pending in transfers.into_iter().filter(|pending| self.in_flight.insert(pending.id)) {
             let size_bytes = pending.size_bytes();
             self.handed_in.push(now, from, pending, size_bytes);
-            self.pooling.gather(now);
         }
     }
 
@@ -198,7 +183,6 @@ impl Author {
     pub fn adopt(&mut self, batch: Batch, ids: Vec<TransferId>) {
         self.in_flight.extend(&ids);
         self.window.sent(batch.payload().len() as u64);
-        self.sealed_before_at = self.sealed_at;
         self.sealed_at = self.sealed_at.max(batch.header().not_before);
         self.batches.insert(batch, ids);
     }
@@ -249,9 +233,7 @@ impl Author {
     fn usual_queue_bytes(&self, limits: &Limits) -> u64 {
         let completed_bytes =
             self.window.completed_bytes() + self.hand_off.window.completed_bytes();
-        // A pooled queue waits for no batch of ours, only for the next block to make room.
-        let half_intervals = if limits.turn.is_some() { 1 } else { 3 };
-        let wait = USUAL_WAIT + limits.batch_interval() * half_intervals / 2;
+        let wait = USUAL_WAIT + limits.batch_interval() * 3 / 2;
         let part = wait.div_duration_f64(limits.target_delay());
         ((completed_bytes as f64 * part) as u64).max(limits.initial_window_bytes() / 3)
     }

@@ -1,4 +1,4 @@
-//! When the queues are emptied, and into what: our own batch or a parcel (D3, D4, D16, D21).
+//! When the queues are emptied, and into what: our own batch or a parcel (D3, D4, D16).
 
 use std::time::Duration;
 
@@ -14,11 +14,11 @@ pub(super) const PARCELS_PER_BATCH: u64 = 16;
 
 impl Author {
     pub fn next_wake(&self, limits: &Limits) -> Timestamp {
-        self.seal_at(limits).min(self.hand_off.next_wake()).min(self.pooling.next_wake())
+        self.seal_at(limits).min(self.hand_off.next_wake())
     }
 
     /// When the next batch is due.
-    pub(super) fn seal_at(&self, limits: &Limits) -> Timestamp {
+    fn seal_at(&self, limits: &Limits) -> Timestamp {
         let is_empty = self.local.is_empty() && self.handed_in.is_empty();
         if is_empty || self.room_bytes(limits) == 0 || self.is_congested(limits) {
             return Timestamp::NEVER;
@@ -32,13 +32,7 @@ impl Author {
         if size_bytes == limits.max_batch_bytes {
             return earliest;
         }
-        let usual = self.sealed_at + self.interval(limits);
-        let Some(turn) = limits.turn else { return usual.max(earliest) };
-        // A second batch takes the late parcels. More, and liars could have us make one for each.
-        let gathered = (self.pooling.gathered_at(turn, !self.parcel_checks.is_empty()))
-            .max(self.sealed_before_at + self.interval(limits));
-        let is_keeping = !self.local.is_empty() && !self.is_pooling(limits);
-        gathered.min(if is_keeping { usual } else { Timestamp::NEVER }).max(earliest)
+        earliest.max(self.sealed_at + self.interval(limits))
     }
 
     /// Hands off what is more than our share, and seals a batch if one is due.
@@ -52,19 +46,12 @@ impl Author {
         self.window.forget_before(step.now - limits.target_delay());
         self.quorum_window.forget_before(step.now - limits.target_travel());
         self.hand_off.window.forget_before(step.now - limits.target_delay());
-        self.pooling.offered.forget_before(step.now - limits.batch_interval());
         self.stall.review(step.now, &limits);
         let overdue = self.hand_off.take_overdue(step);
-        self.pooling.is_let_down |= !overdue.is_empty();
         self.retry(step.now, overdue);
         self.allowance.pass_time(step.now, &limits);
-        self.pool(step, presence);
         let is_due = self.seal_at(&limits) <= step.now;
-        // A turn of our own takes all that our clients have brought, which may be more than our share.
-        let is_beyond_allowance = self.local.bytes() > self.allowance.payload_bytes(&limits);
-        if !self.is_queue_slight(&limits) || (is_due && is_beyond_allowance) {
-            self.hand_off_excess(step, presence, is_due);
-        }
+        self.hand_off_excess(step, presence, is_due);
         let batch = is_due.then(|| self.seal(step, committee, presence))??;
         self.rate.spend(step.now, batch.header());
         self.spare.spend(step.now, batch.header());
@@ -75,34 +62,25 @@ impl Author {
     /// What more we may have in flight. We keep to half of the window that
     /// genesis gives us, because a peer may commit later than we do. Batches that we have
     /// given up may use the other half, and no more: they stay on every disk until they expire.
-    fn room_bytes(&self, limits: &Limits) -> u64 {
-        self.room_bytes_for(limits, self.pooling.is_gathering())
-    }
-
-    pub(super) fn room_bytes_for(&self, limits: &Limits, are_parcels: bool) -> u64 {
+    pub(super) fn room_bytes(&self, limits: &Limits) -> u64 {
         if self.batches.len() >= limits.window_batches.div_ceil(2)
             || self.held.batches >= limits.window_batches
             || self.held.bytes + limits.max_batch_bytes > limits.window_bytes
         {
             return 0;
         }
-        // One turn may bring us a whole batch, however little we have authored of late.
-        let is_pooled = are_parcels && limits.turn.is_some();
-        let least_bytes = if is_pooled { 2 * limits.max_batch_bytes } else { 1 };
-        let initial_bytes = limits.initial_window_bytes().max(least_bytes);
+        let initial_bytes = limits.initial_window_bytes().max(1);
         let excused_bytes = if self.stall.is_on() { self.batches.certified_bytes() } else { 0 };
         let size_bytes = self.window.size_bytes(initial_bytes) + excused_bytes;
         let most_bytes = limits.config.in_flight_bytes.min(limits.window_bytes / 2);
         size_bytes.min(most_bytes).saturating_sub(self.window.in_flight_bytes())
     }
 
-    /// Whether another batch would only queue, in the network or for peers' checks. What a turn
-    /// has pooled is no backlog, however little we have authored of late.
+    /// Whether another batch would only queue, in the network or for peers' checks.
     fn is_congested(&self, limits: &Limits) -> bool {
         let travelling_bytes = self.batches.travelling_bytes();
         let checkable_bytes = self.quorum_window.size_bytes(limits.initial_window_bytes().max(1));
-        travelling_bytes >= limits.travelling_bytes()
-            || (travelling_bytes >= checkable_bytes && !self.is_queue_slight(limits))
+        travelling_bytes >= limits.travelling_bytes().min(checkable_bytes)
     }
 
     /// The batch interval, doubling as the last half of our count is used up, so
@@ -123,10 +101,6 @@ impl Author {
         self.local.take(&mut room_bytes, &mut taken);
         if taken.is_empty() {
             taken.extend(self.handed_in.pop().or_else(|| self.local.pop()));
-        }
-        self.pooling.is_let_down = false;
-        if self.handed_in.is_empty() {
-            self.pooling.stop_gathering();
         }
         for late in taken.extract_if(.., |pending| pending.id.deadline() < step.now) {
             self.in_flight.remove(&late.id);
@@ -153,12 +127,7 @@ impl Author {
         }
     }
 
-    pub(super) fn send_parcel(
-        &mut self,
-        step: &mut Step,
-        helper: ValidatorIndex,
-        mut room_bytes: u64,
-    ) {
+    fn send_parcel(&mut self, step: &mut Step, helper: ValidatorIndex, mut room_bytes: u64) {
         let mut taken = Vec::new();
         self.local.take(&mut room_bytes, &mut taken);
         if taken.is_empty() {

@@ -45,11 +45,6 @@ impl Dissemination {
                 }
             }
             this.author.stall.block_committed(now, block);
-            // Our turns are too far apart for our own last batch to tell who is prompt.
-            if let Some(newest) = block.certificates().last().filter(|_| step.limits.turn.is_some())
-            {
-                this.author.checkers.answered(step, &newest.signers);
-            }
             this.intake.set_lag(now.since(block.timestamp()));
             this.expire(step, block.timestamp());
         });

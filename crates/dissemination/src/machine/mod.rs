@@ -263,8 +263,7 @@ impl Dissemination {
             && !self.intake.is_shunned(step.now, from)
             && self.author.reserve_for_parcel(step, from, size_bytes);
         if is_welcome {
-            let is_urgent = self.author.pooling.may_hurry(step, from, size_bytes);
-            step.run(Work::CheckParcel { from, parcel, is_urgent });
+            step.run(Work::CheckParcel { from, parcel });
         } else {
             step.send(from, Message::Decline(parcel.number));
         }
@@ -289,7 +288,6 @@ impl Dissemination {
         out: &mut Vec<Action>,
         handle: impl FnOnce(&mut Self, &mut Step) -> T,
     ) -> T {
-        self.limits.turn = self.author.turn(&self.limits);
         let step = &mut Step { now, limits: self.limits, out };
         let answer = handle(self, step);
         self.writes.retry(step);

@@ -142,3 +142,34 @@ fn d18_a_liars_repeats_leave_room_for_other_forwarders_parcels() {
     assert!(cluster.sent_of("decline").all(|sent| sent.to != 34));
     assert!(cluster.waiting_jobs.unwrap().len() <= 33 + 11);
 }
+
+#[test]
+fn d6_a_muted_flooder_that_reconnects_is_given_no_parcel() {
+    let mut cluster = Cluster::new(31);
+    let transfers = cluster.transfers(2_000, 500);
+    cluster.wait(ms(100));
+    for age_ms in (0..10).rev() {
+        let batch = cluster.network.batch(3, cluster.now - ms(age_ms), &transfers);
+        cluster.deliver(3, 0, Message::Push(batch));
+    }
+    assert_eq!(cluster.nodes[0].muted, [3]);
+    for _ in 0..4 {
+        cluster.connect_all();
+        offer_load(&mut cluster, &[0], 1);
+    }
+    let helpers: BTreeSet<_> = cluster.sent_of("hand-off").map(|sent| sent.to).collect();
+    assert_eq!(helpers, (1..31).filter(|&peer| peer != 3).collect());
+}
+
+/// Repeats are dropped after their check, so no quota on what we author holds them back.
+#[test]
+fn d18_a_liars_parcels_do_not_queue_ahead_of_votes() {
+    let mut cluster = Cluster::new(31);
+    cluster.waiting_jobs = Some(VecDeque::new());
+    let transfers = cluster.transfers(1, 200);
+    for number in 0..1_000 {
+        cluster.deliver(1, 0, Message::HandOff(Parcel { number, transfers: transfers.clone() }));
+    }
+    let jobs = cluster.waiting_jobs.unwrap();
+    assert!(jobs.len() == 1_000 && jobs.iter().all(|(_, job)| job.origin().is_some()));
+}

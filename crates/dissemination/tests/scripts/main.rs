@@ -6,5 +6,4 @@ mod cluster;
 mod expiry;
 mod fetching;
 mod hand_off;
-mod pooling;
 mod quotas;
