@@ -28,7 +28,6 @@ mod bucket;
 mod collector;
 mod config;
 mod fetch;
-mod hogs;
 mod holdings;
 mod intake;
 mod job;

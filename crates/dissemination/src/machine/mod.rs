@@ -17,7 +17,6 @@ use crate::action::Step;
 use crate::author::Author;
 use crate::collector::Collector;
 use crate::fetch::{Fetcher, Server};
-use crate::hogs::Hogs;
 use crate::holdings::{Holding, Holdings, Payload, Stage, Usage};
 use crate::intake::Intake;
 use crate::job::{Finding, Work};
@@ -66,7 +65,6 @@ pub struct Dissemination {
     author: Author,
     holdings: Holdings,
     intake: Intake,
-    hogs: Hogs,
     writes: Writes,
     collector: Collector,
     short_cut: ShortCut,
@@ -109,7 +107,6 @@ impl Dissemination {
             author,
             holdings,
             intake: Intake::new(&limits),
-            hogs: Hogs::new(limits.size, committee.max_faulty()),
             writes: Writes::new(limits.config.unsynced_bytes),
             collector: Collector::default(),
             short_cut: ShortCut::default(),

@@ -282,19 +282,3 @@ fn d19_a_date_far_ahead_does_not_hide_a_flood() {
     }
     assert_eq!(cluster.nodes[0].muted, [1]);
 }
-
-#[test]
-fn d20_a_hog_within_its_cap_is_slowed_only_when_cpu_is_short() {
-    for (pace, slowed) in [(1.0, vec![]), (2.0, vec![1])] {
-        let mut cluster = Cluster::with(4, |limits| limits.author_rate_bytes_per_s = 100_000);
-        cluster.input(0, |machine, _, _| machine.set_pace(Pace::stretched_by(pace)));
-        for _ in 0..30 {
-            for (author, transfers) in [(1, 190), (2, 40), (3, 15)] {
-                flood(&mut cluster, author, 1, transfers);
-            }
-            cluster.wait(ms(1_000));
-        }
-        cluster.nodes[0].muted.dedup();
-        assert_eq!(cluster.nodes[0].muted, slowed);
-    }
-}
