@@ -1,21 +1,19 @@
-//! The bounds and timings, worked out from genesis, the committee's size and the pace.
+//! The bounds and timings, worked out from genesis and the committee's size.
 
 use std::time::Duration;
 
-use tidewater_protocol::{CAP_BYTES_PER_TRANSFER, Committee, Pace, ValidatorIndex};
+use tidewater_protocol::{CAP_BYTES_PER_TRANSFER, Committee, Parameters, ValidatorIndex};
 
 use crate::Config;
-
-/// The committee as a whole seals at most one batch in this time.
-const NETWORK_BATCH_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
     pub config: Config,
-    pub pace: Pace,
-    /// The round trip to a quorum from here, and from the middle validator.
-    pub own_reach: Duration,
-    pub median_reach: Duration,
+    /// The time between one author's batches (D3).
+    pub batch_interval: Duration,
+    /// See [`Parameters::slowdown`].
+    slowdown: f64,
+    pub quorum_round_trip: Duration,
     pub me: ValidatorIndex,
     pub size: usize,
     pub rate_bytes_per_s: u64,
@@ -30,9 +28,9 @@ impl Limits {
         let parameters = committee.parameters();
         Self {
             config,
-            pace: Pace::stretched_by(parameters.slowdown(committee.size())),
-            own_reach: Duration::ZERO,
-            median_reach: Duration::ZERO,
+            batch_interval: parameters.batch_interval(),
+            slowdown: parameters.slowdown(committee.size()),
+            quorum_round_trip: Duration::ZERO,
             me,
             size: committee.size(),
             rate_bytes_per_s: parameters.author_rate_bytes_per_s,
@@ -62,24 +60,16 @@ impl Limits {
         (self.bytes_in(time) / CAP_BYTES_PER_TRANSFER) as usize
     }
 
-    /// The time between one author's batches (D3).
-    pub fn batch_interval(&self) -> Duration {
-        self.pace.stretch(NETWORK_BATCH_INTERVAL * self.size as u32)
-    }
-
-    /// The time between our own batches (D3). The slowest receipts are those of remote authors, so
-    /// they make up for their distance with more batches, and central ones pay with fewer.
-    pub fn own_interval(&self) -> Duration {
-        let usual = self.batch_interval();
-        let levelled = (usual + self.median_reach).saturating_sub(self.own_reach);
-        levelled.clamp(usual * 11 / 20, usual * 3 / 2)
+    /// A timeout, made longer in a network of slow machines.
+    pub fn scaled(&self, timeout: Duration) -> Duration {
+        timeout.mul_f64(self.slowdown)
     }
 
     /// The most that we have on its way to a quorum (D4): what the rate cap sends in a round trip
     /// and a little more. Beyond that, batches only queue in the network, and votes behind them.
     pub fn travelling_bytes(&self) -> u64 {
-        let usual = self.pace.stretch(Duration::from_millis(300));
-        self.bytes_in(usual.max(self.own_reach + self.batch_interval()))
+        let usual = self.scaled(Duration::from_millis(300));
+        self.bytes_in(usual.max(self.quorum_round_trip + self.batch_interval))
     }
 
     /// The largest batch that we seal after waiting `interval`. Each goes out
@@ -89,10 +79,10 @@ impl Limits {
     }
 
     /// How long after an author's previous batch one of several transfers and this size may be
-    /// dated (D19). What [`Self::batch_bytes`] allows at the full pace needs no wait at all.
+    /// dated (D19). What [`Self::batch_bytes`] allows at the shortest interval needs no wait at all.
     pub fn spacing_for(&self, size_bytes: u64) -> Duration {
         let earning = Duration::from_micros(size_bytes * 1_000_000 / 2 / self.rate_bytes_per_s);
-        earning.saturating_sub(NETWORK_BATCH_INTERVAL * self.size as u32)
+        earning.saturating_sub(Parameters::shortest_batch_interval(self.size))
     }
 
     /// What fetching peers may take of us, all together (D14). In a small committee each peer
@@ -108,27 +98,27 @@ impl Limits {
 
     /// A queue shorter than this is gone soon, and so is no backlog.
     pub fn spare_bytes(&self) -> u64 {
-        2 * self.bytes_in(self.batch_interval().max(Duration::from_millis(50)))
+        2 * self.bytes_in(self.batch_interval.max(Duration::from_millis(50)))
     }
 
     /// The most batches that one author may send in a second: twice the usual.
     pub fn batches_per_s(&self) -> u64 {
-        (2.0 / (NETWORK_BATCH_INTERVAL * self.size as u32).as_secs_f64()).ceil() as u64
+        (2.0 / (Parameters::shortest_batch_interval(self.size)).as_secs_f64()).ceil() as u64
     }
 
     /// The delay from sealing to execution that an author aims for under overload (D4).
     pub fn target_delay(&self) -> Duration {
-        self.config.target_delay + 2 * self.batch_interval()
+        self.config.target_delay + 2 * self.batch_interval
     }
 
     /// The part of that delay which may be spent on the way to a certificate.
     pub fn target_travel(&self) -> Duration {
-        self.own_reach + self.batch_interval()
+        self.quorum_round_trip + self.batch_interval
     }
 
     /// What an author may have in flight before anything of its own has executed (D4): enough
     /// for half its cap over a wide-area network, so that a sudden load is not refused.
     pub fn initial_window_bytes(&self) -> u64 {
-        self.bytes_in(Duration::from_millis(750).div_f64(self.pace.factor()))
+        self.bytes_in(Duration::from_millis(750).div_f64(self.slowdown))
     }
 }

@@ -38,7 +38,7 @@ impl ShortCut {
         if step.now < self.next_wake() {
             return;
         }
-        self.send_at = step.now + step.limits.batch_interval() / SENDS_PER_INTERVAL;
+        self.send_at = step.now + step.limits.batch_interval / SENDS_PER_INTERVAL;
         if let Some(leader) = self.leader.filter(|&leader| leader != step.limits.me) {
             for shares in self.unsent.chunks(MOST_IN_A_MESSAGE) {
                 step.send(leader, Message::Shares(shares.to_vec()));

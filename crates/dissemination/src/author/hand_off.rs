@@ -187,8 +187,8 @@ impl HandOff {
             return Vec::new();
         }
         self.watched_at = step.now;
-        let unseen_since = step.now - step.limits.pace.stretch(SEEN_WITHIN);
-        let unexecuted_since = self.executed_at - step.limits.pace.stretch(EXECUTED_WITHIN);
+        let unseen_since = step.now - step.limits.scaled(SEEN_WITHIN);
+        let unexecuted_since = self.executed_at - step.limits.scaled(EXECUTED_WITHIN);
         let mut overdue = Vec::new();
         for (&number, parcel) in &self.parcels {
             let since = if parcel.unseen > 0 { unseen_since } else { unexecuted_since };

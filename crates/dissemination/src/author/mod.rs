@@ -107,10 +107,10 @@ impl Author {
     ) -> Vec<Admission> {
         let source = Some(client);
         let wait = self.local.wait_of(source, step.now);
-        let is_backed_up = wait > LONGEST_WAIT + step.limits.batch_interval();
+        let is_backed_up = wait > LONGEST_WAIT + step.limits.batch_interval;
         // The client is to come back before what it has queued runs out. But only a batch makes
         // room, and each try in vain costs the check of its signatures.
-        let retry_after = (wait / 3).max(step.limits.batch_interval() / 2);
+        let retry_after = (wait / 3).max(step.limits.batch_interval / 2);
         let retry_after = retry_after.clamp(LONGEST_WAIT / 10, LONGEST_WAIT / 2);
         let most_bytes =
             self.usual_queue_bytes(&step.limits) as f64 * self.appetites.tolerance(client);
@@ -233,7 +233,7 @@ impl Author {
     fn usual_queue_bytes(&self, limits: &Limits) -> u64 {
         let completed_bytes =
             self.window.completed_bytes() + self.hand_off.window.completed_bytes();
-        let wait = USUAL_WAIT + limits.batch_interval() * 3 / 2;
+        let wait = USUAL_WAIT + limits.batch_interval * 3 / 2;
         let part = wait.div_duration_f64(limits.target_delay());
         ((completed_bytes as f64 * part) as u64).max(limits.initial_window_bytes() / 3)
     }

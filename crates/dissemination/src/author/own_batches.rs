@@ -68,7 +68,7 @@ impl OwnBatches {
     }
 
     pub fn next_wake(&self, limits: &Limits) -> Timestamp {
-        let interval = limits.pace.stretch(OFFER_INTERVAL);
+        let interval = limits.scaled(OFFER_INTERVAL);
         let oldest = self.uncertified.first_key_value();
         oldest.map_or(Timestamp::NEVER, |(&sealed_at, _)| sealed_at.max(self.offered_at) + interval)
     }
@@ -79,7 +79,7 @@ impl OwnBatches {
             return None;
         }
         self.offered_at = step.now;
-        self.overdue_until = step.now - step.limits.pace.stretch(OFFER_INTERVAL);
+        self.overdue_until = step.now - step.limits.scaled(OFFER_INTERVAL);
         Some(self.uncertified.range(..=self.overdue_until).map(|(_, &digest)| digest).collect())
     }
 

@@ -87,7 +87,7 @@ impl Author {
     /// that slow commits make batches larger before they make clients wait.
     fn interval(&self, limits: &Limits) -> Duration {
         let eighths_used = 16 * self.batches.len() / limits.window_batches;
-        limits.own_interval() * (1 << eighths_used.saturating_sub(3).min(4))
+        limits.batch_interval * (1 << eighths_used.saturating_sub(3).min(4))
     }
 
     fn seal(&mut self, step: &Step, committee: &Committee, presence: &Presence) -> Option<Batch> {
@@ -119,7 +119,7 @@ impl Author {
     /// Sends whole parcels at any time, and a last small one when a batch is due.
     fn hand_off_excess(&mut self, step: &mut Step, presence: &Presence, is_due: bool) {
         let limits = step.limits;
-        let parcel_bytes = (limits.batch_bytes(limits.batch_interval()) / PARCELS_PER_BATCH).max(1);
+        let parcel_bytes = (limits.batch_bytes(limits.batch_interval) / PARCELS_PER_BATCH).max(1);
         let least_bytes = if is_due { 1 } else { parcel_bytes };
         while self.excess_bytes(step) >= least_bytes && self.hand_off.has_room(&limits) {
             let Some(helper) = self.hand_off.next_helper(step, presence) else { return };
@@ -146,7 +146,7 @@ impl Author {
         let limits = &step.limits;
         let mut kept_bytes = self.allowance.payload_bytes(limits);
         if self.allowance.is_busier_than_others() {
-            let soon = step.now + 2 * limits.batch_interval();
+            let soon = step.now + 2 * limits.batch_interval;
             let by_rate = limits.bytes_in(soon.since(self.rate.opens_at()));
             kept_bytes =
                 kept_bytes.min(by_rate).min(self.room_bytes(limits)).min(limits.spare_bytes());

@@ -39,7 +39,7 @@ impl Stall {
 
     /// While execution has work left, it is what our batches wait for.
     pub fn review(&mut self, now: Timestamp, limits: &Limits) {
-        let silence = LEAST_SILENCE.max(3 * limits.batch_interval());
+        let silence = LEAST_SILENCE.max(3 * limits.batch_interval);
         self.is_on = self.committed <= self.executed && now.since(self.heard_at) > silence;
     }
 }

@@ -65,16 +65,16 @@ impl Pushes {
         header: &BatchHeader,
         wanted_at: Timestamp,
     ) -> Timestamp {
-        let (author, pace) = (self.authors[header.author.as_usize()], step.limits.pace);
+        let (author, limits) = (self.authors[header.author.as_usize()], &step.limits);
         if author.is_withholding || author.reached >= header.not_before {
             return wanted_at;
         }
-        let expected_at = author.pushed_at + pace.stretch(BACKLOG_GAP);
-        let late_at = wanted_at + pace.stretch(BACKLOG_GAP);
+        let expected_at = author.pushed_at + limits.scaled(BACKLOG_GAP);
+        let late_at = wanted_at + limits.scaled(BACKLOG_GAP);
         let is_late = (late_at..expected_at).contains(&step.now);
         let may_wait_long = is_late && self.may_wait_long(step, header.author);
         let longest = if may_wait_long { LONGEST_WAIT_FOR_BACKLOG } else { BACKLOG_GAP };
-        expected_at.clamp(wanted_at + pace.stretch(GRACE), wanted_at + pace.stretch(longest))
+        expected_at.clamp(wanted_at + limits.scaled(GRACE), wanted_at + limits.scaled(longest))
     }
 
     fn may_wait_long(&mut self, step: &Step, author: ValidatorIndex) -> bool {
@@ -82,7 +82,7 @@ impl Pushes {
         if self.spell_began_at + SPELL_INTERVAL <= step.now {
             self.spell_began_at = step.now;
         }
-        let lately = step.now - step.limits.pace.stretch(LONGEST_WAIT_FOR_BACKLOG);
+        let lately = step.now - step.limits.scaled(LONGEST_WAIT_FOR_BACKLOG);
         let late_count = self.authors.iter().filter(|author| lately < author.late_at).count();
         step.now < self.spell_began_at + SPELL || 2 * late_count >= self.authors.len()
     }

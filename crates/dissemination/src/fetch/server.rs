@@ -82,8 +82,8 @@ impl Server {
 
     /// Notes that a batch of ours from `sealed_at` has just got its certificate.
     pub fn own_batch_certified(&mut self, step: &Step, sealed_at: Timestamp) {
-        let Limits { own_reach, pace, .. } = step.limits;
-        if step.now.since(sealed_at) > own_reach + pace.stretch(USUAL_CERTIFYING) {
+        let usual = step.limits.quorum_round_trip + step.limits.scaled(USUAL_CERTIFYING);
+        if step.now.since(sealed_at) > usual {
             self.yields_until = step.now + YIELD_FOR;
         }
     }

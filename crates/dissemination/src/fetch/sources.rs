@@ -162,13 +162,12 @@ impl Sources {
 
     fn patience(&self, step: &Step, source: &Source, asked_at: Timestamp) -> Duration {
         let queueing = Duration::from_secs_f64(self.asked_bytes as f64 / POOR_RATE_BYTES_PER_S);
-        let longest = step.limits.pace.stretch(LONGEST_PATIENCE) + queueing;
+        let longest = step.limits.scaled(LONGEST_PATIENCE) + queueing;
         let Some(round_trip) = source.round_trip else { return longest };
         let sending = Duration::from_secs_f64(source.asked_bytes as f64 / POOR_LINK_BYTES_PER_S);
         // While nothing at all arrives, it may be our own link that is slow.
         let receiving = if self.delivered_at > asked_at { Duration::ZERO } else { queueing };
-        let margin =
-            step.limits.pace.stretch(LEAST_PATIENCE) + self.usual_lateness * LATENESS_TOLERANCE;
+        let margin = step.limits.scaled(LEAST_PATIENCE) + self.usual_lateness * LATENESS_TOLERANCE;
         longest.min(round_trip * 2 + margin + sending.max(receiving))
     }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Committee, Pace, Recipients, Signer, Timestamp, Transfer,
+    Batch, BatchDigest, BatchHeader, Committee, Recipients, Signer, Timestamp, Transfer,
     ValidatorIndex, Verified,
 };
 
@@ -207,14 +207,9 @@ impl Dissemination {
         self.next_wake
     }
 
-    /// Stretches the batch interval and the timeouts, from the next input on.
-    pub fn set_pace(&mut self, pace: Pace) {
-        self.limits.pace = pace;
-    }
-
-    /// Says how long a round trip to a quorum takes from here, and from the middle validator.
-    pub fn set_reach(&mut self, own: Duration, median: Duration) {
-        (self.limits.own_reach, self.limits.median_reach) = (own, median);
+    /// Says how long a round trip to a quorum takes from here (D14).
+    pub fn set_quorum_round_trip(&mut self, round_trip: Duration) {
+        self.limits.quorum_round_trip = round_trip;
     }
 
     /// Says how long a round trip usually takes to each peer that has answered of late (D13).

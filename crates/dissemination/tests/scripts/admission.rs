@@ -1,7 +1,7 @@
 //! From the door into a batch.
 
 use tidewater_dissemination::Admission;
-use tidewater_protocol::{Pace, TransferOrder};
+use tidewater_protocol::TransferOrder;
 
 use crate::cluster::{Cluster, Disk, ms};
 
@@ -56,9 +56,8 @@ fn d2_when_nothing_executes_clients_are_soon_refused_and_nothing_accepted_is_los
 
 #[test]
 fn d3_a_lone_transfer_is_sealed_at_once_and_the_next_ones_share_a_batch() {
-    for (pace, interval_ms) in [(Pace::FULL, 10), (Pace::stretched_by(3.0), 30)] {
-        let mut cluster = Cluster::new(10);
-        cluster.input(0, |machine, _, _| machine.set_pace(pace));
+    for interval_ms in [10, 30] {
+        let mut cluster = Cluster::with(10, |limits| limits.batch_interval_ms = interval_ms as u32);
         cluster.submit_one(0);
         assert_eq!(cluster.batches_by(0).len(), 1);
 
@@ -120,9 +119,10 @@ fn d4_while_nothing_commits_an_author_goes_on_to_half_of_its_window_and_then_ref
 }
 
 #[test]
-fn d4_at_a_slow_pace_little_waits_for_checks_however_much_was_executed_before() {
-    let mut cluster = Cluster::with(4, |limits| limits.author_rate_bytes_per_s = 1_000_000);
-    cluster.input(0, |machine, _, _| machine.set_pace(Pace::stretched_by(3.5)));
+fn d4_on_slow_machines_little_waits_for_checks_however_much_was_executed_before() {
+    let mut cluster = Cluster::with(4, |limits| {
+        (limits.author_rate_bytes_per_s, limits.batch_interval_ms) = (1_000_000, 14);
+    });
     let offer = |cluster: &mut Cluster, steps| {
         for _ in 0..steps {
             for at in 0..4 {

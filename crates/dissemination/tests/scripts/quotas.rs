@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tidewater_dissemination::{Message, Parcel};
-use tidewater_protocol::{Pace, ValidatorIndex};
+use tidewater_protocol::ValidatorIndex;
 
 use crate::cluster::{Cluster, Sent, ms};
 
@@ -194,7 +194,9 @@ fn d19_a_header_convicts_its_own_author_before_the_payload_has_come() {
 #[test]
 fn d19_an_honest_burst_right_after_a_batch_or_a_restart_fills_the_largest_batch_unmuted() {
     for is_restarted in [false, true] {
-        let mut cluster = Cluster::with(4, |limits| limits.author_rate_bytes_per_s = 20_000_000);
+        let mut cluster = Cluster::with(4, |limits| {
+            (limits.author_rate_bytes_per_s, limits.batch_interval_ms) = (20_000_000, 28);
+        });
         cluster.run(ms(1_000));
         cluster.submit_one(1);
         cluster.commit();
@@ -202,7 +204,6 @@ fn d19_an_honest_burst_right_after_a_batch_or_a_restart_fills_the_largest_batch_
         if is_restarted {
             cluster.restart(1);
         }
-        cluster.input(1, |machine, _, _| machine.set_pace(Pace::stretched_by(7.0)));
         let transfers = cluster.transfers(2_048, 512);
         cluster.deliver(2, 1, Message::HandOff(Parcel { number: 0, transfers }));
         cluster.run(ms(100));
@@ -215,9 +216,8 @@ fn d19_an_honest_burst_right_after_a_batch_or_a_restart_fills_the_largest_batch_
 #[test]
 fn d19_a_restarted_author_keeps_to_what_its_last_batch_owes_even_if_its_clock_went_back() {
     for (before, back_ms, after) in [(1, 100, 3_900), (3_900, 0, 1)] {
-        let mut cluster = Cluster::new(100);
+        let mut cluster = Cluster::with(100, |limits| limits.batch_interval_ms = 400);
         let author = |cluster: &mut Cluster, count| {
-            cluster.input(1, |machine, _, _| machine.set_pace(Pace::stretched_by(4.0)));
             let transfers = cluster.transfers(count, 200);
             cluster.deliver(2, 1, Message::HandOff(Parcel { number: 0, transfers }));
         };

@@ -106,8 +106,8 @@ impl Validator {
         }
         self.chain.extend(commit);
         self.vitals.on_committed(now);
-        if let Some((own, median)) = self.ordering.own_and_median_reach() {
-            self.dissemination.set_reach(own, median);
+        if let Some((own, _)) = self.ordering.own_and_median_reach() {
+            self.dissemination.set_quorum_round_trip(own);
         }
         self.dissemination.set_round_trips(|peer| self.ordering.round_trip_to(peer));
     }
