@@ -6,6 +6,10 @@ use tidewater_protocol::{CAP_BYTES_PER_TRANSFER, Committee, Parameters, Validato
 
 use crate::Config;
 
+/// Of the rate cap. It carries half the cap as far as execution over a wide-area network, so a sudden
+/// load is not refused, and all of it as far as a certificate when the farthest validators must sign.
+const INITIAL_WINDOW: Duration = Duration::from_millis(750);
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
     pub config: Config,
@@ -65,13 +69,6 @@ impl Limits {
         timeout.mul_f64(self.slowdown)
     }
 
-    /// The most that we have on its way to a quorum (D4): what the rate cap sends in a round trip
-    /// and a little more. Beyond that, batches only queue in the network, and votes behind them.
-    pub fn travelling_bytes(&self) -> u64 {
-        let usual = self.scaled(Duration::from_millis(300));
-        self.bytes_in(usual.max(self.quorum_round_trip + self.batch_interval))
-    }
-
     /// The largest batch that we seal after waiting `interval`. Each goes out
     /// n-1 times at once, so a backlog leaves in several and not in one burst.
     pub fn batch_bytes(&self, interval: Duration) -> u64 {
@@ -111,14 +108,9 @@ impl Limits {
         self.config.target_delay + 2 * self.batch_interval
     }
 
-    /// The part of that delay which may be spent on the way to a certificate.
-    pub fn target_travel(&self) -> Duration {
-        self.quorum_round_trip + self.batch_interval
-    }
-
-    /// What an author may have in flight before anything of its own has executed (D4): enough
-    /// for half its cap over a wide-area network, so that a sudden load is not refused.
+    /// What an author may have in flight before anything of its own has executed, and the most that
+    /// it ever has uncertified (D4).
     pub fn initial_window_bytes(&self) -> u64 {
-        self.bytes_in(Duration::from_millis(750).div_f64(self.slowdown))
+        self.bytes_in(INITIAL_WINDOW.div_f64(self.slowdown)).max(1)
     }
 }

@@ -58,8 +58,6 @@ pub(crate) struct Author {
     /// What is in either queue or in an unexecuted batch of ours. Never iterated.
     in_flight: HashSet<TransferId>,
     window: Window,
-    /// The same for the first part of the way, as far as the certificate.
-    quorum_window: Window,
     rate: RateCap,
     spare: Spare,
     started_at: Timestamp,
@@ -82,7 +80,6 @@ impl Author {
             parcel_checks: ParcelChecks::new(limits.size),
             in_flight: HashSet::new(),
             window: Window::default(),
-            quorum_window: Window::default(),
             rate: RateCap::for_sealing(now, limits),
             spare: Spare::new(limits),
             started_at: now,
@@ -193,12 +190,6 @@ impl Author {
             self.sealed_at = header.not_before;
             self.rate.recall(header);
         }
-    }
-
-    pub fn batch_certified(&mut self, now: Timestamp, digest: &BatchDigest) {
-        let before_bytes = self.batches.certified_bytes();
-        self.batches.certified(digest);
-        self.quorum_window.widen(now, self.batches.certified_bytes() - before_bytes);
     }
 
     pub fn batch_executed(&mut self, now: Timestamp, digest: &BatchDigest) {

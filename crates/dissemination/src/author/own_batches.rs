@@ -85,9 +85,9 @@ impl OwnBatches {
 
     /// What may still be on its way to a quorum. An overdue batch may never get its certificate,
     /// and must not hold up the others for good.
-    pub fn travelling_bytes(&self) -> u64 {
-        let travelling = self.uncertified.range(self.overdue_until + Duration::from_micros(1)..);
-        travelling.map(|(_, it)| u64::from(self.batches[it].batch.header().size_bytes)).sum()
+    pub fn uncertified_bytes(&self) -> u64 {
+        let recent = self.uncertified.range(self.overdue_until + Duration::from_micros(1)..);
+        recent.map(|(_, it)| u64::from(self.batches[it].batch.header().size_bytes)).sum()
     }
 
     pub fn uncertified(&self) -> Vec<BatchDigest> {

@@ -44,7 +44,6 @@ impl Author {
     ) -> Option<Batch> {
         let limits = step.limits;
         self.window.forget_before(step.now - limits.target_delay());
-        self.quorum_window.forget_before(step.now - limits.target_travel());
         self.hand_off.window.forget_before(step.now - limits.target_delay());
         self.stall.review(step.now, &limits);
         let overdue = self.hand_off.take_overdue(step);
@@ -69,7 +68,7 @@ impl Author {
         {
             return 0;
         }
-        let initial_bytes = limits.initial_window_bytes().max(1);
+        let initial_bytes = limits.initial_window_bytes();
         let excused_bytes = if self.stall.is_on() { self.batches.certified_bytes() } else { 0 };
         let size_bytes = self.window.size_bytes(initial_bytes) + excused_bytes;
         let most_bytes = limits.config.in_flight_bytes.min(limits.window_bytes / 2);
@@ -78,9 +77,7 @@ impl Author {
 
     /// Whether another batch would only queue, in the network or for peers' checks.
     fn is_congested(&self, limits: &Limits) -> bool {
-        let travelling_bytes = self.batches.travelling_bytes();
-        let checkable_bytes = self.quorum_window.size_bytes(limits.initial_window_bytes().max(1));
-        travelling_bytes >= limits.travelling_bytes().min(checkable_bytes)
+        self.batches.uncertified_bytes() >= limits.initial_window_bytes()
     }
 
     /// The batch interval, doubling as the last half of our count is used up, so

@@ -42,11 +42,6 @@ impl Window {
 
     pub fn completed(&mut self, now: Timestamp, bytes: u64) {
         self.in_flight_bytes -= bytes;
-        self.widen(now, bytes);
-    }
-
-    /// Counts bytes that have come through, for one who keeps track of what is in flight itself.
-    pub fn widen(&mut self, now: Timestamp, bytes: u64) {
         self.completed_bytes += bytes;
         match self.completed.back_mut() {
             Some((at, sum)) if now.since(*at) < GRAIN => *sum += bytes,

@@ -76,7 +76,7 @@ impl Dissemination {
         if self.author.batches.is_uncertified(&digest) {
             self.server.own_batch_certified(step, header.not_before);
         }
-        self.author.batch_certified(step.now, &digest);
+        self.author.batches.certified(&digest);
         if let Payload::Unchecked(batch) = &self.holdings.raise(digest, header, stage).payload {
             let batch = Batch::clone(batch);
             self.store(step, batch);
