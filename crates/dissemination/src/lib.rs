@@ -39,7 +39,6 @@ mod presence;
 mod queue;
 mod rate_cap;
 mod short_cut;
-mod standing;
 mod writes;
 
 pub use action::{Action, Admission};

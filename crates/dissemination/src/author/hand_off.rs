@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use tidewater_protocol::{BatchDigest, Timestamp, TransferId, ValidatorIndex};
 
+use super::backoff::Backoff;
 use super::window::Window;
 use crate::action::Step;
 use crate::limits::Limits;
 use crate::presence::Presence;
 use crate::queue::Pending;
-use crate::standing::Standing;
 use crate::{Message, Parcel};
 
 /// The slowest round trip and a wait for the next batch fit in this twice.
@@ -49,7 +49,7 @@ struct Watched {
 
 #[derive(Clone, Copy, Default)]
 struct Helper {
-    standing: Standing,
+    backoff: Backoff,
     parcels: usize,
     unseen: usize,
 }
@@ -93,11 +93,11 @@ impl HandOff {
     }
 
     fn can_help(&self, step: &Step, presence: &Presence, peer: ValidatorIndex) -> bool {
-        let Helper { standing, unseen, .. } = self.helpers[peer.as_usize()];
+        let Helper { backoff, unseen, .. } = self.helpers[peer.as_usize()];
         // One that has failed us gets a single parcel, as a trial.
         let most_unseen =
-            if standing.is_clean() { step.limits.transfers_in(SEEN_WITHIN / 2) } else { 0 };
-        presence.is_live(step.now, peer) && !standing.is_resting(step.now) && unseen <= most_unseen
+            if backoff.is_clean() { step.limits.transfers_in(SEEN_WITHIN / 2) } else { 0 };
+        presence.is_live(step.now, peer) && !backoff.is_on(step.now) && unseen <= most_unseen
     }
 
     pub fn hand(&mut self, step: &mut Step, helper: ValidatorIndex, mut transfers: Vec<Pending>) {
@@ -152,7 +152,7 @@ impl HandOff {
             helper.unseen -= usize::from(!is_seen);
             parcel.unexecuted -= 1;
             if parcel.unexecuted == 0 {
-                helper.standing.delivered();
+                helper.backoff.delivered();
                 helper.parcels -= 1;
                 self.parcels.remove(&number);
             }
@@ -173,7 +173,7 @@ impl HandOff {
         if self.parcels.get(&number).is_none_or(|parcel| parcel.helper != peer) {
             return Vec::new();
         }
-        self.helpers[peer.as_usize()].standing.declined(now);
+        self.helpers[peer.as_usize()].backoff.declined(now);
         self.take_back(number)
     }
 
@@ -193,7 +193,7 @@ impl HandOff {
         for (&number, parcel) in &self.parcels {
             let since = if parcel.unseen > 0 { unseen_since } else { unexecuted_since };
             if parcel.handed_at < since {
-                self.helpers[parcel.helper.as_usize()].standing.stalled(step.now);
+                self.helpers[parcel.helper.as_usize()].backoff.timed_out(step.now);
                 overdue.push(number);
             }
         }

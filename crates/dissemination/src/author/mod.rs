@@ -3,6 +3,7 @@
 
 mod allowance;
 mod appetites;
+mod backoff;
 mod checkers;
 mod hand_off;
 mod own_batches;

@@ -11,6 +11,7 @@ use super::pushes::Pushes;
 use super::sources::{Choice, Sources};
 use crate::Message;
 use crate::action::Step;
+use crate::limits::Limits;
 use crate::presence::Presence;
 
 /// Wants gather for this long, so that one request names many.
@@ -71,14 +72,14 @@ pub(crate) struct Fetcher {
 }
 
 impl Fetcher {
-    pub fn new(committee_size: usize) -> Self {
+    pub fn new(limits: &Limits) -> Self {
         Self {
             wants: BTreeMap::new(),
             waiting: BTreeSet::new(),
             ready: BTreeMap::new(),
             asked: BTreeMap::new(),
-            sources: Sources::new(committee_size),
-            pushes: Pushes::new(committee_size),
+            sources: Sources::new(limits),
+            pushes: Pushes::new(limits.size),
             wants_made: 0,
             ask_at: Timestamp(0),
             watch_at: Timestamp(0),
@@ -152,7 +153,7 @@ impl Fetcher {
 
     pub fn lacking(&mut self, now: Timestamp, peer: ValidatorIndex, digest: &BatchDigest) {
         if self.when_asked_of(peer, digest).is_some() {
-            self.sources.declined(now, peer, self.wants[digest].certificate.signers.contains(peer));
+            self.sources.picker.failed(now, peer);
             self.ask_another(digest);
         }
     }
@@ -204,7 +205,7 @@ impl Fetcher {
         let mut stalled = SignerSet::default();
         for &Asked { peer, asked_at, turn_at } in self.asked.values() {
             if self.sources.is_overdue(step, peer, turn_at) && stalled.insert(peer) {
-                self.sources.stalled(step.now, peer, asked_at);
+                self.sources.timed_out(step.now, peer, asked_at);
             }
         }
         let is_stalled =
@@ -223,8 +224,12 @@ impl Fetcher {
         {
             let want = self.wants.get_mut(&digest).expect("what is ready is wanted");
             let header = want.certificate.statement;
-            let (hints, batch) = ((presence, &self.pushes), (&digest, &want.certificate));
-            match self.sources.choose(step, hints, batch, &want.tried) {
+            match self.sources.choose(
+                step,
+                (presence, &self.pushes),
+                &want.certificate,
+                &want.tried,
+            ) {
                 Choice::Ask(peer) => {
                     want.tried.insert(peer);
                     self.sources.asked(peer, header.size_bytes.into());

@@ -1,8 +1,8 @@
 //! Whether a missing batch may still come from its author, so that a fetch would bring a second
 //! copy (D12).
 //!
-//! Execution waits while we do, and a liar can keep its pushes late for good. So long waits are
-//! rationed, unless more authors are late than could be lying: then it is our own link that is slow.
+//! Execution waits while we do, and a liar can keep its pushes late for good. So we wait long only
+//! if more authors are late than could be lying: then it is our own link that is slow.
 
 use std::time::Duration;
 
@@ -17,10 +17,6 @@ const GRACE: Duration = Duration::from_millis(100);
 const BACKLOG_GAP: Duration = Duration::from_millis(300);
 const LONGEST_WAIT_FOR_BACKLOG: Duration = Duration::from_millis(1_500);
 
-/// Waits beyond [`BACKLOG_GAP`] are granted for this long, once in the interval.
-const SPELL: Duration = Duration::from_secs(3);
-const SPELL_INTERVAL: Duration = Duration::from_secs(300);
-
 #[derive(Clone, Copy, Default)]
 struct Author {
     pushed_at: Timestamp,
@@ -34,12 +30,11 @@ struct Author {
 
 pub(super) struct Pushes {
     authors: Vec<Author>,
-    spell_began_at: Timestamp,
 }
 
 impl Pushes {
     pub fn new(committee_size: usize) -> Self {
-        Self { authors: vec![Author::default(); committee_size], spell_began_at: Timestamp(0) }
+        Self { authors: vec![Author::default(); committee_size] }
     }
 
     pub fn pushed(&mut self, now: Timestamp, author: ValidatorIndex, reached: Timestamp) {
@@ -79,11 +74,8 @@ impl Pushes {
 
     fn may_wait_long(&mut self, step: &Step, author: ValidatorIndex) -> bool {
         self.authors[author.as_usize()].late_at = step.now;
-        if self.spell_began_at + SPELL_INTERVAL <= step.now {
-            self.spell_began_at = step.now;
-        }
         let lately = step.now - step.limits.scaled(LONGEST_WAIT_FOR_BACKLOG);
         let late_count = self.authors.iter().filter(|author| lately < author.late_at).count();
-        step.now < self.spell_began_at + SPELL || 2 * late_count >= self.authors.len()
+        2 * late_count >= self.authors.len()
     }
 }

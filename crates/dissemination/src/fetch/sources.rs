@@ -1,35 +1,24 @@
-//! Whom to ask for a batch, how long to wait, and how each peer has served us (D13).
-//!
-//! Execution waits for the slowest fetch, so one request to one liar delays everything. Each
-//! failure therefore makes a peer eight times less likely to be asked. A liar that serves now and
-//! then gets its turn only for as long as it fails no more often than honest peers do.
+//! Whom to ask for a batch, and how long to wait for the answer (D13).
 
 use std::time::Duration;
 
-use tidewater_protocol::{BatchDigest, Certificate, SignerSet, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Certificate, PeerPicker, SignerSet, Timestamp, ValidatorIndex};
 
 use super::BACKLOG_AFTER;
 use super::pushes::Pushes;
 use crate::action::Step;
+use crate::limits::Limits;
 use crate::presence::Presence;
-use crate::standing::Standing;
 
 /// By this age everyone who is up has the batch, by push or by fetch.
 const WIDESPREAD_AFTER: Duration = Duration::from_secs(10);
 
-/// Each miss multiplies a peer's lots by two to the power of this.
-const BITS_PER_MISS: u32 = 3;
-const MOST_MISSES: u32 = 7;
-/// An author whose own batches have to be fetched is drawn as if it had missed this often.
-const MISSES_FOR_WITHHOLDING: u32 = 3;
-const MISS_FORGIVEN_AFTER: Duration = Duration::from_secs(60);
-
 /// The most that a peer gets to answer, besides the time that all our requests would take at a
 /// poor rate. Nothing that a peer does can lengthen it.
-const LONGEST_PATIENCE: Duration = Duration::from_millis(700);
+const LONGEST_TIMEOUT: Duration = Duration::from_millis(700);
 const POOR_RATE_BYTES_PER_S: f64 = 16_000_000.0;
 /// The least that it gets beyond two round trips, besides the time that its own share would take.
-const LEAST_PATIENCE: Duration = Duration::from_millis(80);
+const LEAST_MARGIN: Duration = Duration::from_millis(80);
 const POOR_LINK_BYTES_PER_S: f64 = 2_000_000.0;
 /// A peer may be this many times as late as the middle one.
 const LATENESS_TOLERANCE: u32 = 3;
@@ -37,7 +26,6 @@ const LATENESS_MEMORY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default)]
 struct Source {
-    standing: Standing,
     asked_bytes: u64,
     round_trip: Option<Duration>,
     delivered_at: Timestamp,
@@ -45,16 +33,6 @@ struct Source {
     lateness: Duration,
     /// When it was given the request that it let time out, if it has served nothing since.
     silent_since: Option<Timestamp>,
-    misses: u32,
-}
-
-impl Source {
-    /// One outage fails many requests, and counts once.
-    fn miss(&mut self, now: Timestamp) {
-        if !self.standing.is_resting(now) {
-            self.misses = (self.misses + 1).min(MOST_MISSES);
-        }
-    }
 }
 
 pub(super) enum Choice {
@@ -65,22 +43,22 @@ pub(super) enum Choice {
 }
 
 pub(super) struct Sources {
+    pub picker: PeerPicker,
     peers: Vec<Source>,
     asked_bytes: u64,
     delivered_at: Timestamp,
     /// That of the middle peer among those that have lately served.
     usual_lateness: Duration,
-    forgive_at: Timestamp,
 }
 
 impl Sources {
-    pub fn new(committee_size: usize) -> Self {
+    pub fn new(limits: &Limits) -> Self {
         Self {
-            peers: vec![Source::default(); committee_size],
+            picker: PeerPicker::new(limits.size, limits.me),
+            peers: vec![Source::default(); limits.size],
             asked_bytes: 0,
             delivered_at: Timestamp(0),
             usual_lateness: Duration::ZERO,
-            forgive_at: Timestamp(0),
         }
     }
 
@@ -103,41 +81,28 @@ impl Sources {
     }
 
     /// It sent a batch, which it was asked for at `asked_at` if we still wait for that. A late
-    /// answer ends its rest, and tells the more about how long answers take.
+    /// answer counts too, since it tells the most about how long answers take.
     pub fn delivered(&mut self, now: Timestamp, peer: ValidatorIndex, asked_at: Option<Timestamp>) {
         let source = &mut self.peers[peer.as_usize()];
         let Some(asked_at) = source.silent_since.take().or(asked_at) else { return };
         let lateness = now.since(asked_at).saturating_sub(source.round_trip.unwrap_or_default());
         source.lateness = lateness.max((source.lateness * 3 + lateness) / 4);
-        (source.standing, source.delivered_at, self.delivered_at) = (Standing::default(), now, now);
+        (source.delivered_at, self.delivered_at) = (now, now);
+        self.picker.answered(now, peer);
     }
 
-    pub fn declined(&mut self, now: Timestamp, peer: ValidatorIndex, has_signed: bool) {
-        let source = &mut self.peers[peer.as_usize()];
-        if has_signed {
-            source.miss(now);
-        }
-        source.standing.declined(now);
+    pub fn timed_out(&mut self, now: Timestamp, peer: ValidatorIndex, asked_at: Timestamp) {
+        self.peers[peer.as_usize()].silent_since = Some(asked_at);
+        self.picker.failed(now, peer);
     }
 
-    pub fn stalled(&mut self, now: Timestamp, peer: ValidatorIndex, asked_at: Timestamp) {
-        let source = &mut self.peers[peer.as_usize()];
-        source.miss(now);
-        source.standing.stalled(now);
-        source.silent_since = Some(asked_at);
-    }
-
-    /// Works out afresh what is usual, and forgives what is old.
+    /// Works out afresh how late answers usually are.
     pub fn review(&mut self, now: Timestamp) {
         let serving = self.peers.iter().filter(|it| now < it.delivered_at + LATENESS_MEMORY);
         let mut latenesses: Vec<_> = serving.map(|source| source.lateness).collect();
         latenesses.sort_unstable();
         let middle = latenesses.len().saturating_sub(1) / 2;
         self.usual_lateness = latenesses.get(middle).copied().unwrap_or_default();
-        if self.forgive_at <= now {
-            self.forgive_at = now + MISS_FORGIVEN_AFTER;
-            self.peers.iter_mut().for_each(|it| it.misses = it.misses.saturating_sub(1));
-        }
     }
 
     /// When a request that has just been made has its turn at the latest. A server may hold a
@@ -156,65 +121,51 @@ impl Sources {
     /// but only up to double.
     pub fn is_overdue(&self, step: &Step, peer: ValidatorIndex, asked_at: Timestamp) -> bool {
         let source = &self.peers[peer.as_usize()];
-        let patience = self.patience(step, source, asked_at);
-        source.delivered_at.clamp(asked_at, asked_at + patience) + patience <= step.now
+        let timeout = self.timeout(step, source, asked_at);
+        source.delivered_at.clamp(asked_at, asked_at + timeout) + timeout <= step.now
     }
 
-    fn patience(&self, step: &Step, source: &Source, asked_at: Timestamp) -> Duration {
+    fn timeout(&self, step: &Step, source: &Source, asked_at: Timestamp) -> Duration {
         let queueing = Duration::from_secs_f64(self.asked_bytes as f64 / POOR_RATE_BYTES_PER_S);
-        let longest = step.limits.scaled(LONGEST_PATIENCE) + queueing;
+        let longest = step.limits.scaled(LONGEST_TIMEOUT) + queueing;
         let Some(round_trip) = source.round_trip else { return longest };
         let sending = Duration::from_secs_f64(source.asked_bytes as f64 / POOR_LINK_BYTES_PER_S);
         // While nothing at all arrives, it may be our own link that is slow.
         let receiving = if self.delivered_at > asked_at { Duration::ZERO } else { queueing };
-        let margin = step.limits.scaled(LEAST_PATIENCE) + self.usual_lateness * LATENESS_TOLERANCE;
+        let margin = step.limits.scaled(LEAST_MARGIN) + self.usual_lateness * LATENESS_TOLERANCE;
         longest.min(round_trip * 2 + margin + sending.max(receiving))
     }
 
-    /// Draws one of the most promising peers. The draw depends on both the
-    /// batch and the asker, so those who lack the same batch ask different peers.
+    /// Draws one of the peers that are most likely to serve a batch soon.
     pub fn choose(
-        &self,
+        &mut self,
         step: &Step,
         (presence, pushes): (&Presence, &Pushes),
-        (digest, certificate): (&BatchDigest, &Certificate),
+        certificate: &Certificate,
         tried: &SignerSet,
     ) -> Choice {
-        let is_widespread = certificate.statement.not_before + WIDESPREAD_AFTER < step.now;
-        // A backlog arrives soonest if all who can serve do so evenly.
-        let is_urgent = step.now < certificate.statement.not_before + BACKLOG_AFTER;
-        let bits_per_miss = if is_urgent { BITS_PER_MISS } else { 0 };
-        // Its servers may be slow (D14), and a third of them must not tie up all that we may ask for.
+        let age = step.now.since(certificate.statement.not_before);
+        let is_fresh = age < BACKLOG_AFTER;
+        // A backlog's servers may be slow (D14), and a third must not hold all that we may ask for.
         let most_bytes = step.limits.config.most_asked_bytes(step.limits.peer_count());
-        let most_bytes = if is_urgent { most_bytes } else { most_bytes.div_ceil(2) };
+        let most_bytes = if is_fresh { most_bytes } else { most_bytes.div_ceil(2) };
+        let is_busy = |peer: ValidatorIndex| self.peers[peer.as_usize()].asked_bytes >= most_bytes;
         let drawbacks = |peer: ValidatorIndex| {
             let source = &self.peers[peer.as_usize()];
-            let suspicion = u32::from(pushes.is_withholding(peer)) * MISSES_FOR_WITHHOLDING;
-            (
-                source.standing.is_resting(step.now),
-                !is_widespread && !certificate.signers.contains(peer),
-                // Half of the signers may be liars, and one timeout is enough for one batch.
+            [
+                age <= WIDESPREAD_AFTER && !certificate.signers.contains(peer),
+                // Half of the signers may be faulty, and one timeout is enough for one batch.
                 !tried.is_empty() && source.delivered_at == Timestamp(0),
                 !presence.is_live(step.now, peer),
-                source.asked_bytes >= most_bytes,
+                is_busy(peer),
                 source.silent_since.is_some(),
-                lot(digest, step.limits.me, peer) << ((source.misses + suspicion) * bits_per_miss),
-            )
+                is_fresh && pushes.is_withholding(peer),
+            ]
         };
-        let untried = step.limits.peers().filter(|&peer| !tried.contains(peer));
-        match untried.min_by_key(|&peer| drawbacks(peer)) {
+        match self.picker.pick(step.now, |peer| (!tried.contains(peer)).then(|| drawbacks(peer))) {
             None => Choice::AllTried,
-            Some(peer) if self.peers[peer.as_usize()].asked_bytes >= most_bytes => Choice::AllBusy,
+            Some(peer) if is_busy(peer) => Choice::AllBusy,
             Some(peer) => Choice::Ask(peer),
         }
     }
-}
-
-/// Mixes as SplitMix64 does, down to 32 bits. It spreads load, and need not resist an attacker.
-fn lot(digest: &BatchDigest, asker: ValidatorIndex, peer: ValidatorIndex) -> u64 {
-    let seed = u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"));
-    let pair = u64::from(asker.0) << 16 | u64::from(peer.0);
-    let mixed = seed.wrapping_add(pair.wrapping_mul(0x9e37_79b9_7f4a_7c15));
-    let mixed = (mixed ^ (mixed >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb) >> 32
 }

@@ -111,7 +111,7 @@ impl Dissemination {
             collector: Collector::default(),
             short_cut: ShortCut::default(),
             early_shares: EarlyShares::new(limits.size),
-            fetcher: Fetcher::new(limits.size),
+            fetcher: Fetcher::new(&limits),
             server: Server::new(&limits),
             presence: Presence::new(limits.size),
             next_wake: Timestamp::NEVER,

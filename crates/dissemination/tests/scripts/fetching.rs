@@ -42,10 +42,10 @@ fn d12_a_proposed_batch_is_fetched_after_a_grace() {
 }
 
 #[test]
-fn d12_nothing_is_fetched_while_its_authors_backlog_is_arriving() {
+fn d12_the_grace_is_longer_while_its_authors_older_batches_are_arriving() {
     let mut cluster = Cluster::new(4);
     let mut backlog = Vec::new();
-    for _ in 0..10 {
+    for _ in 0..3 {
         backlog.extend(certify_among(&mut cluster, 0..3, 1));
         cluster.wait(ms(1));
     }
@@ -54,7 +54,7 @@ fn d12_nothing_is_fetched_while_its_authors_backlog_is_arriving() {
         cluster.wait(ms(90));
         cluster.deliver(0, 3, Message::Push(batch));
     }
-    assert_eq!(cluster.nodes[3].log.len(), 40);
+    assert_eq!(cluster.nodes[3].log.len(), 12);
     assert_eq!(cluster.sent_of("fetch").count(), 0);
 }
 
