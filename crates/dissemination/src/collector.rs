@@ -45,6 +45,11 @@ impl Collector {
         makes_quorum
     }
 
+    /// Those that have sent us a bad share. Their shares are ignored until we restart.
+    pub fn liars(&self) -> &SignerSet {
+        &self.liars
+    }
+
     /// Those whose share we have for a batch, or do not want.
     pub fn heard_from(&self, digest: &BatchDigest) -> SignerSet {
         let mut heard = self.liars.clone();

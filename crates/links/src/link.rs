@@ -71,9 +71,13 @@ impl PeerLinks {
         self.lanes.iter().all(|link| link.outbox.is_open())
     }
 
+    pub(crate) fn live_round_trip(&self) -> Option<Duration> {
+        self.round_trip.lock().filter(|_| self.is_connected())
+    }
+
     pub(crate) fn statistics(&self) -> PeerStatistics {
         PeerStatistics {
-            round_trip: self.round_trip.lock().filter(|_| self.is_connected()),
+            round_trip: self.live_round_trip(),
             lanes: self.lanes.each_ref().map(Link::statistics),
         }
     }

@@ -73,9 +73,19 @@ impl Links {
 
     /// Queues `frame` for every peer, and returns for how many it was not dropped.
     pub fn broadcast(&self, lane: Lane, frame: &Frame) -> usize {
-        let mut peers: Vec<_> = self.others().collect();
+        self.multicast(lane, frame, |_| true)
+    }
+
+    /// The same, for only some peers.
+    pub fn multicast(
+        &self,
+        lane: Lane,
+        frame: &Frame,
+        is_recipient: impl Fn(ValidatorIndex) -> bool,
+    ) -> usize {
+        let mut peers: Vec<_> = self.others().filter(|peer| is_recipient(peer.id)).collect();
         if lane == Lane::Batches {
-            most_urgent_first(&mut peers, |peer| *peer.round_trip.lock());
+            most_urgent_first(&mut peers, self.peers.len(), |peer| peer.live_round_trip());
         }
         peers.into_iter().filter(|peer| peer.lane(lane).send(frame)).count()
     }
@@ -148,10 +158,15 @@ impl Links {
 }
 
 /// The copies of a batch take tens of milliseconds to leave. Its certificate waits for the farthest
-/// of the nearer peers, so those go first, and the farthest fifth, who sign too late anyway, last.
-fn most_urgent_first<Peer>(peers: &mut [Peer], round_trip: impl Fn(&Peer) -> Option<Duration>) {
+/// of the nearer peers, so those go first. Peers beyond the nearest four fifths of the committee sign
+/// too late anyway, and go last.
+fn most_urgent_first<Peer>(
+    peers: &mut [Peer],
+    committee_size: usize,
+    round_trip: impl Fn(&Peer) -> Option<Duration>,
+) {
     peers.sort_by_cached_key(|peer| round_trip(peer).unwrap_or(Duration::MAX));
-    let needed = peers.len() - peers.len() / 5;
+    let needed = peers.len().min(committee_size * 4 / 5);
     peers[..needed].reverse();
 }
 
@@ -183,7 +198,12 @@ mod tests {
     #[test]
     fn the_farthest_that_a_quorum_needs_are_sent_to_first() {
         let mut round_trips_ms = [2, 300, 80, 0, 160, 120, 40, 200, 20, 100];
-        most_urgent_first(&mut round_trips_ms, |&ms| (ms > 0).then(|| Duration::from_millis(ms)));
+        let round_trip = |&ms: &u64| (ms > 0).then(|| Duration::from_millis(ms));
+        most_urgent_first(&mut round_trips_ms, 11, round_trip);
         assert_eq!(round_trips_ms, [200, 160, 120, 100, 80, 40, 20, 2, 300, 0]);
+
+        let mut bare_quorum_ms = [2, 300, 80, 160, 120, 40, 200];
+        most_urgent_first(&mut bare_quorum_ms, 11, round_trip);
+        assert_eq!(bare_quorum_ms, [300, 200, 160, 120, 80, 40, 2]);
     }
 }

@@ -44,6 +44,8 @@ pub(crate) struct Server {
     budget: Bucket,
     /// The part of the budget that the backlog is sure of.
     floor: Bucket,
+    /// The most of it that those who get no pushes (D9) may have, all together.
+    liars_budget: Bucket,
     yields_until: Timestamp,
     reads: usize,
 }
@@ -55,6 +57,7 @@ impl Server {
             backlog: FairQueue::new(MOST_REQUESTED_BYTES),
             budget: Bucket::new(limits.serve_bytes_per_s(), BURST),
             floor: Bucket::new(limits.backlog_floor_bytes_per_s(), BURST),
+            liars_budget: Bucket::new(limits.rate_bytes_per_s, BURST),
             yields_until: Timestamp(0),
             reads: 0,
         }
@@ -78,6 +81,17 @@ impl Server {
         });
         enqueue(&mut self.fresh, step, peer, &fresh);
         enqueue(&mut self.backlog, step, peer, &backlog);
+    }
+
+    /// Pays for a proven liar's request, if it can. One rate cap from every server is enough for one
+    /// broken validator to keep up, and so to be of use once it is repaired.
+    pub fn has_room_for_liar(&mut self, step: &Step, headers: &[BatchHeader]) -> bool {
+        let has_room = self.liars_budget.opens_at() <= step.now;
+        if has_room {
+            let headers = headers.iter().take(super::request_length(headers));
+            self.liars_budget.spend(step.now, headers.map(|it| cost_bytes(step, it)).sum());
+        }
+        has_room
     }
 
     /// Notes that a batch of ours from `sealed_at` has just got its certificate.
@@ -144,12 +158,13 @@ fn enqueue(
     if !queue.has_room_for(peer) {
         return step.send(peer, Message::Served { batches: Vec::new(), lacking: digests });
     }
-    // A made-up size must not spend the budget that others are waiting for.
-    let cost = |(_, header): &(_, &BatchHeader)| {
-        let size_bytes = u64::from(header.size_bytes).min(step.limits.max_batch_bytes);
-        size_bytes.max(step.limits.config.least_read_bytes)
-    };
-    let cost_bytes = named.iter().map(cost).sum();
+    let cost_bytes = named.iter().map(|(_, header)| cost_bytes(step, header)).sum();
     let request = Request { peer, digests, cost_bytes, asked_at: step.now };
     queue.push(step.now, peer, request, cost_bytes);
+}
+
+/// A made-up size must not spend the budget that others are waiting for.
+fn cost_bytes(step: &Step, header: &BatchHeader) -> u64 {
+    let size_bytes = u64::from(header.size_bytes).min(step.limits.max_batch_bytes);
+    size_bytes.max(step.limits.config.least_read_bytes)
 }

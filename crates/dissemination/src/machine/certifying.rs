@@ -59,6 +59,11 @@ impl Dissemination {
 
     pub(super) fn on_assembled(&mut self, step: &mut Step, assembled: Assembled) {
         self.collector.job_finished(&self.committee, &assembled);
+        for liar in assembled.liars.iter() {
+            self.presence.forget(liar);
+            // It may be a checker of batches that are on their way.
+            self.author.checkers.failed(step);
+        }
         for certificate in assembled.certificates {
             let digest = certificate.statement.digest();
             if self.holdings.get(&digest).is_some_and(|held| held.stage() < Stage::Committed) {

@@ -150,7 +150,7 @@ impl Dissemination {
             Message::Shares(shares) => this.on_shares(step, from, &shares),
             Message::Offer(headers) => this.on_offer(step, from, &headers),
             Message::Credit(digests) => this.author.batches.on_credit(step, from, &digests),
-            Message::Fetch(headers) => this.server.on_fetch(step, &this.holdings, from, &headers),
+            Message::Fetch(headers) => this.on_fetch(step, from, &headers),
             Message::Served { batches, lacking } => this.on_reply(step, from, batches, &lacking),
             Message::HandOff(parcel) => this.on_parcel(step, from, parcel),
             Message::Decline(number) => {
@@ -163,7 +163,7 @@ impl Dissemination {
     /// Notes a sign of life from a peer, which may have no batch to send or sign for a while.
     pub fn on_heard(&mut self, now: Timestamp, peer: ValidatorIndex) {
         // A known liar is no use as a helper, and little as a source.
-        if !self.intake.is_shunned(now, peer) {
+        if !self.intake.is_shunned(now, peer) && !self.collector.liars().contains(peer) {
             self.presence.heard(now, peer);
         }
     }
@@ -261,11 +261,14 @@ impl Dissemination {
         }
     }
 
-    /// Our own batch goes to our peers and to our disk at the same time.
+    /// Our own batch goes to our peers and to our disk at the same time. A push asks for a share, so
+    /// those whose shares we ignore get none: a third of them would take a third of our uplink (D9).
     fn publish(&mut self, step: &mut Step, batch: Batch) {
-        if self.limits.size > 1 {
-            step.out
-                .push(Action::Send { to: Recipients::All, message: Message::Push(batch.clone()) });
+        let liars = self.collector.liars();
+        let peers: Vec<_> = self.limits.peers().filter(|&peer| !liars.contains(peer)).collect();
+        if !peers.is_empty() {
+            let (to, message) = (Recipients::Some(peers), Message::Push(batch.clone()));
+            step.out.push(Action::Send { to, message });
         }
         let digest = batch.digest();
         self.holdings.raise(digest, batch.header(), Stage::Uncertified);

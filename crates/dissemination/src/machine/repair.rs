@@ -1,6 +1,6 @@
 //! Fetching and serving, as the rest of the machine sees them (D12 to D14).
 
-use tidewater_protocol::{Batch, BatchDigest, Certificate, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Certificate, Timestamp, ValidatorIndex};
 
 use super::Dissemination;
 use crate::action::Step;
@@ -43,6 +43,17 @@ impl Dissemination {
             digests.retain(|&digest| batches.iter().all(|batch| batch.digest() != digest));
             step.send(peer, Message::Served { batches, lacking: digests });
         });
+    }
+
+    pub(super) fn on_fetch(
+        &mut self,
+        step: &mut Step,
+        from: ValidatorIndex,
+        headers: &[BatchHeader],
+    ) {
+        if !self.collector.liars().contains(from) || self.server.has_room_for_liar(step, headers) {
+            self.server.on_fetch(step, &self.holdings, from, headers);
+        }
     }
 
     pub(super) fn want(

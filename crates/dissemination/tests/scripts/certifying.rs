@@ -120,6 +120,33 @@ fn d9_a_bad_share_is_found_and_its_sender_is_ignored_from_then_on() {
 }
 
 #[test]
+fn d9_the_sender_of_a_bad_share_gets_batches_only_on_request_and_at_one_rate_cap() {
+    let mut cluster = Cluster::with(4, |limits| limits.author_rate_bytes_per_s = 100_000);
+    cluster.lose(|sent| sent.from > 1);
+    cluster.submit_one(0);
+    let digest = cluster.batches_by(0)[0].digest();
+    let signature = cluster.network.signer(ValidatorIndex(2)).sign_message(b"something else");
+    cluster.deliver(2, 0, Message::Shares(vec![BatchShare { digest, signature }]));
+    cluster.heal();
+    cluster.run(ms(1_000));
+    cluster.sent.clear();
+    cluster.submit_one(0);
+    cluster.run(ms(1_000));
+    assert_eq!(cluster.sent_of("push").map(|sent| sent.to).collect::<Vec<_>>(), [1, 3]);
+    assert_eq!(cluster.nodes[2].log.len(), 2, "it has fetched the batch");
+
+    let large = cluster.batch(1, 20);
+    cluster.deliver(1, 0, Message::Push(large.clone()));
+    cluster.sent.clear();
+    for peer in [2, 3].repeat(100) {
+        cluster.deliver(peer, 0, Message::Fetch(vec![*large.header()]));
+        cluster.wait(ms(5));
+    }
+    let served = |peer| cluster.sent_of("served").filter(|sent| sent.to == peer).count();
+    assert_eq!([served(2), served(3)], [11, 100]);
+}
+
+#[test]
 fn d10_a_lost_push_is_sent_again_and_a_lost_share_costs_no_second_copy() {
     let mut cluster = Cluster::new(4);
     cluster.lose(|sent| sent.to == 1 || sent.from == 2 || sent.to == 3);

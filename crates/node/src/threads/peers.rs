@@ -87,7 +87,7 @@ pub(super) fn send(parts: &Parts, to: &Recipients, message: &Message) {
     let copies = match to {
         Recipients::All => links.broadcast(lane, &frame),
         Recipients::One(peer) => links.send(*peer, lane, &frame).into(),
-        Recipients::Some(peers) => peers.iter().filter(|it| links.send(**it, lane, &frame)).count(),
+        Recipients::Some(peers) => links.multicast(lane, &frame, |peer| peers.contains(&peer)),
     };
     metrics.sent.count(message, copies, frame.size_bytes());
 }
