@@ -148,6 +148,7 @@ impl<C: Clone> Admission<C> {
                 Screening::NoWallet => {
                     self.withdraw(id, ticket, unless_behind(Reason::UnknownSender));
                 }
+                Screening::WrongKey => self.withdraw(id, ticket, unless_behind(Reason::WrongKey)),
                 Screening::New => {
                     ids.push(id);
                     transfers.push(transfer);

@@ -28,7 +28,9 @@ pub struct Checked<C> {
 impl<C> Check<C> {
     /// How many signatures are verified together, for each call of the verifier.
     pub fn group_sizes(&self) -> impl Iterator<Item = usize> {
-        self.groups().map(|group| group.iter().map(|it| it.transfers.len()).sum())
+        self.groups().map(|group| {
+            group.iter().flat_map(|it| &it.transfers).map(|(_, it)| it.signers().len()).sum()
+        })
     }
 
     /// Does the work.
@@ -64,7 +66,7 @@ pub struct Screened<C> {
 impl<C> Screen<C> {
     /// Does the work.
     pub fn run(self, reader: &Reader) -> Screened<C> {
-        let screenings = reader.screen(self.transfers.iter().map(|(id, it)| (*id, it.sender())));
+        let screenings = reader.screen(self.transfers.iter().map(|(id, it)| (*id, &**it)));
         Screened { screen: self, screenings }
     }
 }

@@ -3,8 +3,8 @@
 use async_trait::async_trait;
 use tidewater_protocol::{Batch, BatchDigest, Genesis, Height, Position, Transfer, TransferId};
 use tidewater_rpc::{
-    BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus, StatementPage,
-    StatementQuery,
+    BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
+    SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
 };
 
 use crate::Answers;
@@ -22,11 +22,11 @@ pub enum Unavailable {
     /// It has too many reads waiting.
     #[error("this validator is busy; ask again shortly, or ask another")]
     Busy,
-    /// It keeps balances for recent heights only.
-    #[error("balances at that height are no longer kept; ask for a recent one")]
+    /// The height is not recent.
+    #[error("that height is no longer recent; ask for a later one, or give a balance's `next`")]
     HeightTooOld,
-    /// The cursor does not come from this statement.
-    #[error("the cursor does not belong to this wallet and currency; start again without one")]
+    /// The cursor or `next` does not come from this account's statement.
+    #[error("the position is not the right one in this account's statement; read that again")]
     BadCursor,
     /// Its disk or its archive let it down.
     #[error("this validator cannot read its data ({0}); ask another")]
@@ -53,6 +53,9 @@ pub trait Backend: Send + Sync + 'static {
     /// A wallet's balance.
     async fn balance(&self, query: BalanceQuery) -> Result<BalanceAnswer, Unavailable>;
 
+    /// A wallet's settings.
+    async fn settings(&self, query: SettingsQuery) -> Result<SettingsAnswer, Unavailable>;
+
     /// Consecutive records from `query.from`. There may be fewer than asked
     /// for, but none only at the end of the log.
     async fn log(&self, query: LogQuery) -> Result<Vec<LogRecord>, Unavailable>;
@@ -60,7 +63,7 @@ pub trait Backend: Send + Sync + 'static {
     /// Resolves once the log has an entry at `position`.
     async fn wait_for_position(&self, position: Position);
 
-    /// A page of a wallet's statement.
+    /// A page of a wallet's statement. The API applies `since` and `until` itself.
     async fn statement(&self, query: StatementQuery) -> Result<StatementPage, Unavailable>;
 
     /// Committed blocks from `from` on: at least one.

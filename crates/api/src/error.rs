@@ -6,6 +6,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::http::header::RETRY_AFTER;
 use axum::response::{IntoResponse, Response};
+use tidewater_protocol::Currency;
 use tidewater_rpc::{MAX_TRANSFERS_PER_REQUEST, Malformed};
 use tonic::Code;
 
@@ -21,6 +22,10 @@ pub(crate) enum CallError {
         "the request is too large; send at most {MAX_TRANSFERS_PER_REQUEST} transfers and 1 MiB"
     )]
     TooLarge,
+    #[error("this network does not carry {0}; genesis lists the currencies that it does")]
+    UnknownCurrency(Currency),
+    #[error("this call does not take that method; the allow header lists those that it does")]
+    WrongMethod,
     #[error("there is no such call; /v1/openapi.json lists them all")]
     UnknownCall,
     #[error("this validator does not know the bearer token; correct it, or send none")]
@@ -39,6 +44,12 @@ impl CallError {
                 ("malformed", StatusCode::BAD_REQUEST, Code::InvalidArgument)
             }
             Self::TooLarge => ("too_large", StatusCode::PAYLOAD_TOO_LARGE, Code::InvalidArgument),
+            Self::UnknownCurrency(_) => {
+                ("unknown_currency", StatusCode::BAD_REQUEST, Code::InvalidArgument)
+            }
+            Self::WrongMethod => {
+                ("wrong_method", StatusCode::METHOD_NOT_ALLOWED, Code::Unimplemented)
+            }
             Self::UnknownCall => ("unknown_call", StatusCode::NOT_FOUND, Code::Unimplemented),
             Self::UnknownCredential => {
                 ("unknown_credential", StatusCode::UNAUTHORIZED, Code::Unauthenticated)

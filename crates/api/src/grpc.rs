@@ -59,11 +59,16 @@ impl Tidewater for Grpc {
     ) -> Reply<proto::GetBalanceResponse> {
         let (service, message) = open(request);
         let answer = service.balance(message.try_into().map_err(CallError::from)?).await?;
-        Ok(Response::new(proto::GetBalanceResponse {
-            amount: answer.balance.amount,
-            height: answer.balance.height.0,
-            share: answer.share.map(Into::into),
-        }))
+        Ok(Response::new(answer.into()))
+    }
+
+    async fn get_settings(
+        &self,
+        request: Request<proto::GetSettingsRequest>,
+    ) -> Reply<proto::GetSettingsResponse> {
+        let (service, message) = open(request);
+        let answer = service.settings(message.try_into().map_err(CallError::from)?).await?;
+        Ok(Response::new(answer.into()))
     }
 
     async fn get_log(&self, request: Request<proto::GetLogRequest>) -> Reply<proto::LogPage> {

@@ -23,5 +23,5 @@ pub use server::{BindError, Server};
 pub use session::Answers;
 pub use tidewater_rpc::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
-    Reason, Refusal, StatementPage, StatementQuery,
+    Reason, Refusal, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
 };

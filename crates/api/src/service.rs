@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{Stream, stream};
-use tidewater_protocol::{Batch, BatchDigest, Genesis, Height, Position, TransferId};
+use tidewater_protocol::{Batch, BatchDigest, Currency, Genesis, Height, Position, TransferId};
 use tidewater_rpc::{
     BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, MAX_PAGE_RECORDS,
-    NodeStatus, StatementPage, StatementQuery,
+    NodeStatus, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
 };
 
 use crate::Backend;
@@ -58,14 +58,32 @@ impl Service {
 
     pub async fn balance(&self, query: BalanceQuery) -> Result<BalanceAnswer, CallError> {
         self.call.pay_for_reads(1)?;
+        self.check_currency(query.currency)?;
+        if query.next.is_some() && query.height.is_none() {
+            return Err(CallError::Malformed("`next` needs a height".into()));
+        }
         Ok(self.backend.balance(query).await?)
+    }
+
+    pub async fn settings(&self, query: SettingsQuery) -> Result<SettingsAnswer, CallError> {
+        self.call.pay_for_reads(1)?;
+        self.check_currency(query.currency)?;
+        Ok(self.backend.settings(query).await?)
+    }
+
+    /// A signed 0 in a mistyped currency would look like an empty account.
+    fn check_currency(&self, currency: Currency) -> Result<(), CallError> {
+        let is_carried = self.backend.genesis().currencies.iter().any(|it| it.currency == currency);
+        if is_carried { Ok(()) } else { Err(CallError::UnknownCurrency(currency)) }
     }
 
     pub async fn statement(&self, query: StatementQuery) -> Result<StatementPage, CallError> {
         let limit = page_limit(query.limit, MAX_STATEMENT_RECORDS);
         self.call.pay_for_reads(1)?;
-        let page = self.backend.statement(StatementQuery { limit, ..query }).await?;
+        self.check_currency(query.currency)?;
+        let mut page = self.backend.statement(StatementQuery { limit, ..query }).await?;
         self.call.charge_reads(page.records.len());
+        keep_period(&mut page, &query);
         Ok(page)
     }
 
@@ -124,6 +142,14 @@ impl Service {
             tokio::time::sleep(wait).await;
         }
     }
+}
+
+fn keep_period(page: &mut StatementPage, StatementQuery { since, until, .. }: &StatementQuery) {
+    let is_too_old = |record: &LogRecord| since.is_some_and(|since| record.timestamp < since);
+    if page.records.last().is_some_and(is_too_old) {
+        page.next_cursor = None;
+    }
+    page.records.retain(|it| !is_too_old(it) && until.is_none_or(|until| it.timestamp < until));
 }
 
 fn page_limit(asked: usize, most: usize) -> usize {

@@ -175,7 +175,7 @@ impl Summary {
         for entry in executed.entries() {
             match entry.outcome {
                 Outcome::Applied => self.applied += 1,
-                Outcome::Rejected(_) => self.rejected += 1,
+                Outcome::Rejected { .. } => self.rejected += 1,
             }
         }
         self.results_confirmed += u64::from(is_signed);

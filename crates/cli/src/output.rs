@@ -79,7 +79,7 @@ pub fn date(timestamp: Timestamp) -> impl Display {
 pub fn outcome(outcome: Outcome) -> String {
     match outcome {
         Outcome::Applied => "applied".into(),
-        Outcome::Rejected(why) => format!("rejected: {why}"),
+        Outcome::Rejected { .. } => outcome.to_string(),
     }
 }
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
 use tidewater_protocol::{
-    Balance, Batch, BatchDigest, Expired, Height, Outcome, Position, Receipt, Share, Signed,
-    Statement, Transfer, TransferId, ValidatorIndex,
+    Batch, BatchDigest, Expired, Height, Outcome, Position, Receipt, Share, Signed, Statement,
+    Transfer, TransferId, ValidatorIndex,
 };
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
 use tidewater_rpc::{
@@ -110,12 +110,12 @@ impl Validator {
     /// What it says that a wallet holds.
     pub async fn balance(&self, query: BalanceQuery) -> Result<BalanceAnswer, ReadError> {
         let message = self.call(self.stub().get_balance(self.request(query.into()))).await?;
-        let (amount, height) = (message.amount, Height(message.height));
-        let balance = Balance { wallet: query.wallet, currency: query.currency, amount, height };
+        let answer = BalanceAnswer::decode(&query, message)?;
+        let height = answer.balance.height;
         expect(query.height.is_none_or(|asked| asked == height), "it is for another height")?;
-        expect(message.share.is_some() == query.signed, "its signature is missing")?;
-        let share = message.share.map(|share| self.signed(balance, share.try_into()?));
-        Ok(BalanceAnswer { balance, share: share.transpose()? })
+        expect(answer.share.is_some() == query.signed, "its signature is missing")?;
+        answer.share.map(|share| self.signed(answer.balance, share)).transpose()?;
+        Ok(answer)
     }
 
     /// A page of its log.
@@ -145,10 +145,8 @@ impl Validator {
     pub async fn statement(&self, query: StatementQuery) -> Result<StatementPage, ReadError> {
         let message = self.call(self.stub().get_statement(self.request(query.into()))).await?;
         let mut page = StatementPage::try_from(message)?;
-        let concerns_wallet = |LogRecord { transfer, .. }: &LogRecord| {
-            transfer.currency() == query.currency
-                && [transfer.sender(), transfer.payee()].contains(&query.wallet)
-        };
+        let concerns_wallet =
+            |LogRecord { transfer, .. }: &LogRecord| transfer.touches(query.wallet, query.currency);
         expect(page.records.iter().all(concerns_wallet), "a record is another wallet's")?;
         let is_applied = |record: &LogRecord| record.outcome == Outcome::Applied;
         expect(page.records.iter().all(is_applied), "a record was rejected, and moved nothing")?;

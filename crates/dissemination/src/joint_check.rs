@@ -12,13 +12,13 @@ use crate::Job;
 use crate::job::Work;
 
 impl Job {
-    /// How many client signatures [`Self::check_jointly`] could take off this job.
+    /// At most how many client signatures [`Self::check_jointly`] could take off this job.
     pub fn unchecked_signatures(&self) -> usize {
         match &self.0 {
             Work::Check { header, signer, is_well_signed: false, .. }
                 if !header.excused.contains(signer.index()) =>
             {
-                header.transfer_count as usize
+                header.weight as usize
             }
             _ => 0,
         }

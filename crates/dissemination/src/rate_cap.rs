@@ -15,6 +15,7 @@ const SAVINGS: Duration = Duration::from_millis(250);
 const BUNCHING: Duration = Duration::from_secs(4);
 
 /// A transfer or a batch costs its checks however small it is, so each has a cap of its own.
+/// Transfers count by weight.
 #[derive(Clone)]
 pub(crate) struct RateCap {
     bytes: Bucket,
@@ -58,14 +59,14 @@ impl RateCap {
 
     pub fn spend(&mut self, now: Timestamp, header: &BatchHeader) {
         self.bytes.spend(now, header.size_bytes.into());
-        self.transfers.spend(now, header.transfer_count.into());
+        self.transfers.spend(now, header.weight.into());
         self.batches.spend(now, 1);
     }
 
     /// Pays what may still be owed for a batch that we sealed before a restart.
     pub fn recall(&mut self, header: &BatchHeader) {
         self.bytes.recall(header.not_before, header.size_bytes.into());
-        self.transfers.recall(header.not_before, header.transfer_count.into());
+        self.transfers.recall(header.not_before, header.weight.into());
         self.batches.recall(header.not_before, 1);
     }
 }

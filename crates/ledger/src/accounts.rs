@@ -9,10 +9,10 @@ use std::hint::black_box;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
-    Currency, CurrencyRules, OpeningBalance, OpeningBalances, Position, Rejection, WalletId,
+    Currency, CurrencyRules, OpeningBalance, OpeningBalances, Position, WalletId,
 };
 
-use crate::Instruction;
+use crate::controls::Control;
 use crate::table::{Key, Row, RowNumber, Table};
 
 /// Accounts are numbered in the order in which they were opened, the issuers' first.
@@ -24,6 +24,8 @@ pub(crate) struct Standing {
     pub balance: u64,
     /// One past the position of the account's latest movement, or zero if there was none.
     pub statement_end: Position,
+    /// How many positions have moved it (E19).
+    pub count: u64,
 }
 
 #[derive(Clone)]
@@ -35,7 +37,7 @@ pub(crate) struct Account {
 
 impl Account {
     fn new(wallet: WalletId, currency: Currency, balance: u64) -> Self {
-        Self { wallet, currency, standing: Standing { balance, statement_end: Position(0) } }
+        Self { wallet, currency, standing: Standing { balance, ..Standing::default() } }
     }
 }
 
@@ -52,15 +54,6 @@ impl Row for Account {
     fn key(&self) -> &WalletId {
         &self.wallet
     }
-}
-
-/// How the two accounts of an applied transfer stood before it.
-#[derive(Clone, Copy)]
-pub(crate) struct Movement {
-    pub sender: AccountNumber,
-    pub payee: AccountNumber,
-    pub sender_before: Standing,
-    pub payee_before: Standing,
 }
 
 #[derive(Clone)]
@@ -106,55 +99,29 @@ impl Accounts {
         (account as usize) < self.currencies.len()
     }
 
-    /// Brings the accounts that `instructions` name into the cache.
-    pub fn warm(&self, instructions: &[Instruction]) {
-        let wallets = instructions.iter().flat_map(|it| [&it.sender, &it.payee]);
+    /// What an account in this currency must keep, if the network carries it.
+    pub fn reserve(&self, currency: Currency) -> Option<u64> {
+        self.currencies.iter().find(|rules| rules.currency == currency).map(|rules| rules.reserve)
+    }
+
+    /// The part of the account's balance that cannot be spent (E7).
+    pub fn locked(&self, account: AccountNumber, control: Option<&Control>) -> u64 {
+        let currency = self.table[account].currency;
+        let for_itself = account >= self.opening_count;
+        let for_settings = control.is_some_and(|it| it.reserve_currency == Some(currency));
+        match u64::from(for_itself) + u64::from(for_settings) {
+            0 => 0,
+            reserves => reserves * self.reserve(currency).expect("it has accounts"),
+        }
+    }
+
+    /// The balance as clients see it: an issuer's reads 0.
+    pub fn shown(&self, account: AccountNumber, balance: u64) -> u64 {
+        if self.is_issuer(account) { 0 } else { balance }
+    }
+
+    /// Brings the accounts of these wallets into the cache.
+    pub fn warm<'a>(&self, wallets: impl Iterator<Item = &'a WalletId>) {
         self.table.warm(wallets, |account| _ = black_box(account.clone()));
-    }
-
-    /// Moves the money, or changes nothing (E5 to E7).
-    pub fn transfer(
-        &mut self,
-        instruction: &Instruction,
-        position: Position,
-    ) -> Result<Movement, Rejection> {
-        let Instruction { currency, amount, .. } = *instruction;
-        let sender = self.check_funds(self.find(&instruction.sender, currency), amount)?;
-        let payee = self.find(&instruction.payee, currency);
-        let payee = payee.map_or_else(|| self.open_by_first_credit(instruction), Ok)?;
-        let (sender_before, payee_before) =
-            (self.table[sender].standing, self.table[payee].standing);
-        self.table[sender].standing.balance -= amount;
-        self.table[payee].standing.balance += amount;
-        for account in [sender, payee] {
-            self.table[account].standing.statement_end = position.next();
-        }
-        Ok(Movement { sender, payee, sender_before, payee_before })
-    }
-
-    /// Takes back the latest movement.
-    pub fn undo(&mut self, movement: &Movement) {
-        self.table[movement.sender].standing = movement.sender_before;
-        self.table[movement.payee].standing = movement.payee_before;
-    }
-
-    fn check_funds(
-        &self,
-        sender: Option<AccountNumber>,
-        amount: u64,
-    ) -> Result<AccountNumber, Rejection> {
-        match sender {
-            Some(sender) if self.table[sender].standing.balance >= amount => Ok(sender),
-            Some(sender) if self.is_issuer(sender) => Err(Rejection::Overflow),
-            _ => Err(Rejection::InsufficientFunds),
-        }
-    }
-
-    fn open_by_first_credit(&mut self, credit: &Instruction) -> Result<AccountNumber, Rejection> {
-        let rules = self.currencies.iter().find(|rules| rules.currency == credit.currency);
-        if credit.amount < rules.expect("the sender holds this currency").minimum_first_credit {
-            return Err(Rejection::BelowMinimumFirstCredit);
-        }
-        Ok(self.open(credit.payee, credit.currency))
     }
 }

@@ -1,16 +1,20 @@
-//! The ledger itself: blocks go in, and questions about the last final block are answered.
+//! The ledger itself: blocks go in, and are made final or rolled back.
 
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Block, BlockResults, Committee, Currency, Digest, Height, OpeningBalances, Position, Timestamp,
-    TransferId, WalletId,
+    Block, BlockResults, Committee, Digest, Height, OpeningBalances, Outcome, Position, Signatory,
+    Timestamp,
 };
 
-use crate::accounts::{AccountNumber, Accounts, Movement, Standing};
+use crate::accounts::Accounts;
+use crate::controls::Controls;
+use crate::instruction::Body;
+use crate::journal::{Journal, Lengths, Movement};
 use crate::recent::{RecentBlock, RecentBlocks};
+use crate::rules::Entry;
 use crate::seen::SeenIds;
-use crate::{Bucket, IdRun, Instruction, Line};
+use crate::{Bucket, IdRun, Instruction, Line, Link, Opening};
 
 /// For how long, in block time, balances can be asked for at an earlier height. A client needs
 /// that long to put one question to f+1 validators.
@@ -19,10 +23,11 @@ const RECENT_FOR: Duration = Duration::from_secs(5);
 /// Accounts are fetched from memory for this many instructions at once, which fit in the cache.
 const LOOK_AHEAD: usize = 64;
 
-/// Balances and seen ids, as the committed log leaves them.
+/// Balances, keys and seen ids, as the committed log leaves them.
 #[derive(Clone)]
 pub struct Ledger {
     pub(crate) accounts: Accounts,
+    pub(crate) controls: Controls,
     pub(crate) seen: SeenIds,
     pub(crate) recent: RecentBlocks,
     /// The last final block.
@@ -33,19 +38,6 @@ pub struct Ledger {
     pub(crate) horizon: (Height, Timestamp),
     /// The horizon stays at or below this height while a snapshot is being read.
     pub(crate) pinned: Option<Height>,
-}
-
-/// What the ledger knows about an id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Sighting {
-    /// The entry here has the id's fingerprint.
-    At(Position),
-    /// It is not in the log, but a later block may still put it there.
-    NotYet,
-    /// It is not in the log, and its deadline has passed.
-    Never,
-    /// Its bucket has left memory. The bucket's [`IdRun`] knows.
-    Archived(Bucket),
 }
 
 impl Ledger {
@@ -61,6 +53,7 @@ impl Ledger {
         };
         Self {
             accounts: Accounts::new(committee.currencies(), opening),
+            controls: Controls::new(committee.currencies()),
             seen: SeenIds::default(),
             recent: RecentBlocks::default(),
             head,
@@ -79,7 +72,9 @@ impl Ledger {
         assert!(block.timestamp() > self.tip.timestamp, "block time never goes back");
         let headers = block.certificates().iter().map(|certificate| &certificate.statement);
         let transfers = headers.map(|header| header.transfer_count as usize).sum();
-        self.recent.begin(block.header(), self.tip, self.accounts.table.len(), transfers);
+        let journal = Journal::new(self.tip.next_position(), self.lengths(), transfers);
+        let (height, timestamp) = (block.height(), block.timestamp());
+        self.recent.push(RecentBlock { height, timestamp, parent: self.tip, journal });
     }
 
     fn advance_horizon(&mut self) {
@@ -97,7 +92,9 @@ impl Ledger {
     pub fn apply(&mut self, instructions: &[Instruction]) -> Vec<Line> {
         let mut lines = Vec::with_capacity(instructions.len());
         for group in instructions.chunks(LOOK_AHEAD) {
-            self.accounts.warm(group);
+            let parties: Vec<_> = group.iter().flat_map(Instruction::parties).collect();
+            self.accounts.warm(parties.iter().copied());
+            self.controls.warm(parties.into_iter());
             self.seen.warm(group.iter().map(|instruction| &instruction.id));
             lines.extend(group.iter().map(|instruction| self.apply_one(instruction)));
         }
@@ -105,21 +102,38 @@ impl Ledger {
     }
 
     fn apply_one(&mut self, instruction: &Instruction) -> Line {
-        let block = self.recent.newest().expect("a block has begun");
-        let position = block.next_position();
-        let is_late = instruction.id.deadline() < block.timestamp;
-        // The id is used up before the funds are looked at, so a rejection is final (E4).
-        if is_late || !self.seen.claim(&instruction.id, position) {
+        let RecentBlock { timestamp, journal, .. } =
+            self.recent.newest().expect("a block has begun");
+        let position = journal.next_position();
+        let is_void =
+            instruction.id.deadline() < *timestamp || matches!(instruction.body, Body::Unreadable);
+        // The id is used up before the rules are looked at, so a rejection is final (E4).
+        if is_void || !self.seen.claim(&instruction.id, position) {
             return Line::Skipped;
         }
-        let result = self.accounts.transfer(instruction, position);
-        block.movements.push(result.ok());
-        result.map_or_else(Line::Rejected, |Movement { sender_before, payee_before, .. }| {
-            Line::Applied {
-                sender_gap: position.0 - sender_before.statement_end.0,
-                payee_gap: position.0 - payee_before.statement_end.0,
+        journal.begin_entry();
+        let mut entry =
+            Entry { accounts: &mut self.accounts, controls: &mut self.controls, journal };
+        let outcome = match &instruction.body {
+            Body::Plain(leg) => {
+                entry.pay(&[Signatory::first_key_of(leg.from)], std::slice::from_ref(leg))
             }
-        })
+            Body::Order { signers, action } => entry.perform(signers, action),
+            Body::Unreadable => unreachable!("it was skipped"),
+        };
+        let link = |&Movement { account, balance, statement_end }| Link {
+            gap: position.0 - statement_end.0,
+            opening: (statement_end <= journal.first_position).then(|| Opening {
+                amount: self.accounts.shown(account, balance),
+                count: self.accounts.table[account].standing.count - 1,
+            }),
+        };
+        match outcome {
+            Outcome::Applied => {
+                Line::Applied(journal.latest_movements().iter().map(link).collect())
+            }
+            Outcome::Rejected { reason, leg } => Line::Rejected { reason, leg },
+        }
     }
 
     /// The runs that `block` seals, once its batches are applied. They must be stored before it
@@ -132,7 +146,7 @@ impl Ledger {
     /// Ends the begun block. It stays tentative until [`Self::finalize`].
     pub fn finish_block(&mut self, results: BlockResults) {
         let block = self.recent.newest().expect("a block has begun");
-        let finished = (block.height, block.next_position());
+        let finished = (block.height, block.journal.next_position());
         assert_eq!((results.height, results.next_position()), finished, "another block's results");
         self.tip = results;
     }
@@ -151,8 +165,7 @@ impl Ledger {
     /// Undoes every tentative block, and one that is half done (E15).
     pub fn roll_back(&mut self) {
         while let Some(block) = self.recent.pop_above(self.head.height) {
-            block.movements.iter().rev().flatten().for_each(|it| self.accounts.undo(it));
-            self.accounts.table.pop_while(|number, _| number >= block.accounts_before);
+            block.journal.undo(&mut self.accounts, &mut self.controls);
         }
         self.seen.truncate(self.head.next_position());
         self.tip = self.head;
@@ -163,51 +176,18 @@ impl Ledger {
         &self.tip
     }
 
-    /// How many accounts the final blocks have left.
-    pub(crate) fn final_account_count(&self) -> AccountNumber {
-        let tentative = self.recent.at(self.head.height.next());
-        tentative.map_or(self.accounts.table.len(), |block| block.accounts_before)
-    }
-
     /// The results of the last final block.
     pub fn head(&self) -> &BlockResults {
         &self.head
     }
 
-    /// Whether the wallet has ever been credited, or issues a currency.
-    pub fn has_wallet(&self, wallet: &WalletId) -> bool {
-        self.accounts.has_wallet(wallet, self.final_account_count())
+    fn lengths(&self) -> Lengths {
+        Lengths { accounts: self.accounts.table.len(), controls: self.controls.table.len() }
     }
 
-    /// What the wallet held after the block at `height`, if that is final and recent (E11).
-    pub fn balance(&self, wallet: &WalletId, currency: Currency, height: Height) -> Option<u64> {
-        let account = self.accounts.find(wallet, currency);
-        let holder = account.filter(|&account| !self.accounts.is_issuer(account));
-        (self.horizon.0..=self.head.height)
-            .contains(&height)
-            .then(|| holder.map_or(0, |account| self.standing(account, height).balance))
-    }
-
-    /// The position of the latest transfer that moved the wallet's money in this currency.
-    pub fn latest_movement(&self, wallet: &WalletId, currency: Currency) -> Option<Position> {
-        let account = self.accounts.find(wallet, currency)?;
-        self.standing(account, self.head.height).statement_end.0.checked_sub(1).map(Position)
-    }
-
-    pub(crate) fn standing(&self, account: AccountNumber, height: Height) -> Standing {
-        self.recent.wind_back(account, self.accounts.table[account].standing, height)
-    }
-
-    /// Looks for an id among the final blocks.
-    pub fn sight(&self, id: &TransferId) -> Sighting {
-        let bucket = Bucket::at(id.deadline());
-        if bucket < Bucket::at(self.horizon.1) {
-            return Sighting::Archived(bucket);
-        }
-        match self.seen.find(id) {
-            Some(position) if position < self.head.next_position() => Sighting::At(position),
-            _ if id.deadline() < self.head.timestamp => Sighting::Never,
-            _ => Sighting::NotYet,
-        }
+    /// How many rows the final blocks have left.
+    pub(crate) fn final_lengths(&self) -> Lengths {
+        let tentative = self.recent.at(self.head.height.next());
+        tentative.map_or(self.lengths(), |block| block.journal.lengths_before)
     }
 }

@@ -1,7 +1,7 @@
 //! Executes committed transfers: balances, seen ids and results.
 //!
 //! The [`Ledger`] is a function of the committed log and of nothing else: it has no clock, no
-//! disk and no threads. The rules that it keeps are numbered E1 to E14 in `docs/ledger.md`.
+//! disk and no threads. The rules that it keeps are numbered E1 to E19 in `docs/ledger.md`.
 //!
 //! A block is executed in steps, so that whoever shares the ledger with readers can let them in
 //! between two batches, and can hash outside the lock:
@@ -15,20 +15,25 @@
 //! them all. Readers see final blocks only.
 
 mod accounts;
-mod gap;
+mod controls;
 mod instruction;
+mod journal;
 mod ledger;
 mod line;
+mod reads;
 mod recent;
 mod results;
+mod rules;
 mod seen;
 mod shard;
 mod snapshot;
 mod table;
+mod varint;
 
 pub use instruction::Instruction;
-pub use ledger::{Ledger, Sighting};
-pub use line::Line;
+pub use ledger::Ledger;
+pub use line::{Line, Link, Opening};
+pub use reads::Sighting;
 pub use results::{ExecutedBatch, ExecutedBlock};
 pub use seen::{Bucket, Fingerprint, IdRun, fingerprint};
 pub use snapshot::{Capture, Chunk, ChunkError};

@@ -1,60 +1,26 @@
-//! The latest blocks' movements, by which any account can be wound back to a recent height.
-//!
-//! An account names its latest movement, and each movement says how the account stood before
-//! it. That one chain answers "the balance at height h" for clients, and lets a snapshot read
-//! the ledger as it was at one height while execution goes on. The same movements, taken back
-//! from the newest, undo a tentative block.
+//! The latest blocks' journals, by which any account or control is wound back to a recent height.
 
 use std::collections::VecDeque;
 
-use tidewater_protocol::{BlockHeader, BlockResults, Height, Position, Timestamp};
+use tidewater_protocol::{BlockResults, Height, Position, Timestamp};
 
-use crate::accounts::{AccountNumber, Movement, Standing};
+use crate::journal::Journal;
 
 #[derive(Clone)]
 pub(crate) struct RecentBlock {
     pub height: Height,
     pub timestamp: Timestamp,
     pub parent: BlockResults,
-    /// How many accounts there were before it.
-    pub accounts_before: AccountNumber,
-    /// One for each position. A rejected transfer has none.
-    pub movements: Vec<Option<Movement>>,
+    pub journal: Journal,
 }
 
-impl RecentBlock {
-    pub fn next_position(&self) -> Position {
-        self.parent.next_position() + self.movements.len() as u64
-    }
-
-    /// How `account` stood before this block.
-    fn undo(&self, account: AccountNumber, mut standing: Standing) -> Standing {
-        let first_position = self.parent.next_position();
-        while standing.statement_end > first_position {
-            let offset = standing.statement_end.0 - 1 - first_position.0;
-            let Movement { sender, sender_before, payee_before, .. } =
-                self.movements[offset as usize].expect("accounts name applied transfers only");
-            standing = if account == sender { sender_before } else { payee_before };
-        }
-        standing
-    }
-}
-
-/// Consecutive blocks, oldest first. The last may still be executing.
+/// Consecutive blocks, oldest first. The newest may be tentative, and the last still executing.
 #[derive(Clone, Default)]
 pub(crate) struct RecentBlocks(VecDeque<RecentBlock>);
 
 impl RecentBlocks {
-    pub fn begin(
-        &mut self,
-        header: &BlockHeader,
-        parent: BlockResults,
-        accounts_before: AccountNumber,
-        transfers: usize,
-    ) {
-        let BlockHeader { height, timestamp, .. } = *header;
-        let movements = Vec::with_capacity(transfers);
-        self.0.push_back(RecentBlock { height, timestamp, parent, accounts_before, movements });
+    pub fn push(&mut self, block: RecentBlock) {
+        self.0.push_back(block);
     }
 
     pub fn newest(&mut self) -> Option<&mut RecentBlock> {
@@ -79,12 +45,13 @@ impl RecentBlocks {
         self.0.pop_front_if(|block| is_stale(block))
     }
 
-    /// How `account` stood after the block at `height`. Every later block must still be here.
-    pub fn wind_back(&self, account: AccountNumber, now: Standing, height: Height) -> Standing {
-        let later = self.0.partition_point(|block| block.height <= height);
-        if self.0.get(later).is_none_or(|block| now.statement_end <= block.parent.next_position()) {
-            return now;
-        }
-        self.0.range(later..).rev().fold(now, |standing, block| block.undo(account, standing))
+    /// The journals that wind a row back to `height`, newest first, if its latest change was just
+    /// before the position `end`. Every block above `height` must still be here.
+    pub fn journals_above(&self, height: Height, end: Position) -> impl Iterator<Item = &Journal> {
+        let first = self.0.front().map_or(0, |oldest| height.next().0 - oldest.height.0) as usize;
+        // Nearly all rows have not changed since, and this spares them the walk.
+        let has_changed = self.0.get(first).is_some_and(|it| it.journal.first_position < end);
+        let blocks = if has_changed { first..self.0.len() } else { 0..0 };
+        self.0.range(blocks).rev().map(|block| &block.journal)
     }
 }

@@ -1,20 +1,24 @@
 //! The ledger at one height, as a list of chunks that is the same on every validator (E13).
 //!
 //! Taking a snapshot copies nothing up front. It pins the height, and each chunk is then read
-//! through the recent movements while later blocks execute. Chunks hold only what differs from
+//! through the recent journals while later blocks execute. Chunks hold only what differs from
 //! the opening balances, so restoring starts from those, or from any earlier state of the ledger.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{BlockResults, Currency, Position, WalletId};
 
 use crate::accounts::{AccountNumber, Standing};
+use crate::controls::Control;
+use crate::journal::Lengths;
 use crate::recent::RecentBlocks;
 use crate::seen::SeenIds;
 use crate::table::RowNumber;
-use crate::{Bucket, Fingerprint, Ledger, gap};
+use crate::{Bucket, Fingerprint, Ledger, varint};
 
 /// Keeps a chunk under 1 MB, and the time to read one near a millisecond.
-const CHUNK_ROWS: RowNumber = 1 << 14;
+const CHUNK_ROWS: RowNumber = 14_000;
+/// The same for controls, whose rows are longer.
+const CHUNK_CONTROLS: RowNumber = 2_000;
 
 /// One piece of a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -29,6 +33,8 @@ enum Contents {
         moved: Vec<(AccountNumber, Standing)>,
     },
     Ids(Bucket, Vec<PackedId>),
+    /// Those that have changed since genesis.
+    Controls(Vec<(RowNumber, Control)>),
 }
 
 /// Ids are most of a busy ledger's snapshot, so their positions are kept short.
@@ -36,11 +42,11 @@ enum Contents {
 struct PackedId {
     fingerprint: Fingerprint,
     /// From the position of the id before it in the chunk, or from 0.
-    #[borsh(serialize_with = "gap::write", deserialize_with = "gap::read")]
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
     gap: u64,
 }
 
-/// A chunk names an account that neither genesis nor an earlier chunk opened.
+/// A chunk names a row that neither genesis nor an earlier chunk opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the snapshot does not continue this ledger")]
 pub struct ChunkError;
@@ -49,8 +55,9 @@ pub struct ChunkError;
 #[derive(Debug)]
 pub struct Capture {
     head: BlockResults,
-    account_count: AccountNumber,
+    lengths: Lengths,
     next_account: AccountNumber,
+    next_control: RowNumber,
     next_id: (Bucket, RowNumber),
 }
 
@@ -63,23 +70,32 @@ impl Capture {
     /// The next chunk of the ledger that was pinned, until there are no more.
     pub fn next_chunk(&mut self, ledger: &Ledger) -> Option<Chunk> {
         assert_eq!(ledger.pinned, Some(self.head.height), "the ledger is pinned for this capture");
-        self.next_accounts(ledger).or_else(|| self.next_ids(ledger)).map(Chunk)
+        self.next_accounts(ledger)
+            .or_else(|| self.next_controls(ledger))
+            .or_else(|| self.next_ids(ledger))
+            .map(Chunk)
     }
 
     fn next_accounts(&mut self, ledger: &Ledger) -> Option<Contents> {
         let (accounts, first) = (&ledger.accounts, self.next_account);
-        self.next_account = self.account_count.min(first.saturating_add(CHUNK_ROWS));
+        self.next_account = self.lengths.accounts.min(first.saturating_add(CHUNK_ROWS));
         let opened = (first.max(accounts.opening_count)..self.next_account)
             .map(|number| (number, accounts.table[number].wallet, accounts.table[number].currency));
         let moved = (first..self.next_account)
-            .map(|number| match accounts.table[number].standing {
-                // Nearly all have not moved since, and this spares them the search for our block.
-                now if now.statement_end <= self.head.next_position() => (number, now),
-                _ => (number, ledger.standing(number, self.head.height)),
-            })
+            .map(|number| (number, ledger.standing(number, self.head.height)))
             .filter(|(_, standing)| standing.statement_end > Position(0));
         (first < self.next_account)
             .then(|| Contents::Accounts { opened: opened.collect(), moved: moved.collect() })
+    }
+
+    fn next_controls(&mut self, ledger: &Ledger) -> Option<Contents> {
+        let rows = (self.next_control..self.lengths.controls)
+            .map(|row| (row, ledger.control(row, self.head.height)));
+        let changed = rows.filter(|(_, control)| control.changes_end > Position(0));
+        let changed: Vec<_> =
+            changed.take(CHUNK_CONTROLS as usize).map(|(row, it)| (row, it.clone())).collect();
+        self.next_control = changed.last().map_or(self.lengths.controls, |(last, _)| last + 1);
+        (!changed.is_empty()).then_some(Contents::Controls(changed))
     }
 
     fn next_ids(&mut self, ledger: &Ledger) -> Option<Contents> {
@@ -111,7 +127,8 @@ impl Ledger {
         self.pinned = Some(self.head.height);
         Some(Capture {
             head: self.head,
-            account_count: self.final_account_count(),
+            lengths: self.final_lengths(),
+            next_control: 0,
             next_account: 0,
             next_id: (Bucket::at(self.head.timestamp), 0),
         })
@@ -152,6 +169,14 @@ impl Ledger {
                         return Err(ChunkError);
                     }
                     self.accounts.table[number].standing = standing;
+                }
+            }
+            Contents::Controls(changed) => {
+                for (number, control) in changed {
+                    if self.controls.find_or_add(control.wallet) != number {
+                        return Err(ChunkError);
+                    }
+                    self.controls.table[number] = control;
                 }
             }
             Contents::Ids(bucket, entries) => {

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use tidewater_api::{
     Answers, Backend, BalanceAnswer, BalanceQuery, BlockPage, ClientId, LogQuery, LogRecord,
-    Lookup, NodeStatus, StatementPage, StatementQuery, Unavailable, async_trait,
+    Lookup, NodeStatus, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery, Unavailable,
+    async_trait,
 };
 use tidewater_protocol::{Batch, BatchDigest, Genesis, Height, Position, Transfer, TransferId};
 use tidewater_replica::{self as replica, Entry, ReadError, Reader};
@@ -40,9 +41,23 @@ impl Backend for NodeBackend {
     async fn balance(&self, query: BalanceQuery) -> Result<BalanceAnswer, Unavailable> {
         self.require_caught_up(query.height.is_none())?;
         self.read(move |reader, Identity { signer, committee, .. }| {
-            let balance = reader.balance(query.wallet, query.currency, query.height)?;
+            let BalanceQuery { wallet, currency, height, next, .. } = query;
+            let (balance, cursor) = match height.zip(next) {
+                Some((height, next)) => reader.balance_before(wallet, currency, height, next)?,
+                None => reader.balance(wallet, currency, height)?,
+            };
             let share = query.signed.then(|| signer.share(committee, &balance));
-            Ok(BalanceAnswer { balance, share })
+            Ok(BalanceAnswer { balance, cursor, share })
+        })
+        .await
+    }
+
+    async fn settings(&self, query: SettingsQuery) -> Result<SettingsAnswer, Unavailable> {
+        self.require_caught_up(query.height.is_none())?;
+        self.read(move |reader, Identity { signer, committee, .. }| {
+            let settings = reader.settings(query.wallet, query.currency, query.height)?;
+            let share = query.signed.then(|| signer.share(committee, &settings));
+            Ok(SettingsAnswer { settings, share })
         })
         .await
     }

@@ -3,7 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Currency, Height, Kind, Statement, Threshold, TransferId, WalletId};
+use crate::{
+    Currency, Height, Kind, PublicKey, Statement, Threshold, Timestamp, TransferId, WalletId,
+    amount,
+};
 
 /// "I have executed past this transfer's deadline, I know every transfer in
 /// the log over its whole lifetime, and it is not among them."
@@ -27,13 +30,55 @@ pub struct Balance {
     pub wallet: WalletId,
     /// In what.
     pub currency: Currency,
-    /// In minor units.
+    /// In minor units, reserves included.
+    #[serde(with = "amount")]
     pub amount: u64,
-    /// As of when.
+    /// How many applied transfers have had a leg from or to the account. Two counts prove a
+    /// statement complete.
+    pub count: u64,
+    /// As of which block.
     pub height: Height,
+    /// That block's time.
+    pub timestamp: Timestamp,
 }
 
 impl Statement for Balance {
     const KIND: Kind = Kind::Balance;
+    const THRESHOLD: Threshold = Threshold::OneHonest;
+}
+
+/// "After the block at this height, this wallet had these settings."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Settings {
+    /// Whose.
+    pub wallet: WalletId,
+    /// Which of its accounts `locked`, `frozen` and `freeze_sequence` are about.
+    pub currency: Currency,
+    /// The key that signs its payments.
+    pub signing_key: PublicKey,
+    /// The key that can change any setting.
+    pub recovery_key: Option<PublicKey>,
+    /// Whether it must sign the payments that credit it.
+    pub consent: bool,
+    /// How many changes its signing keys have made.
+    pub sequence: u64,
+    /// How many changes its recovery keys have made.
+    pub recovery_sequence: u64,
+    /// The part of the balance that is reserves, and cannot be spent.
+    #[serde(with = "amount")]
+    pub locked: u64,
+    /// Whether the issuer has frozen the account.
+    pub frozen: bool,
+    /// How many freezes and thaws the account has had.
+    pub freeze_sequence: u64,
+    /// As of which block.
+    pub height: Height,
+    /// That block's time.
+    pub timestamp: Timestamp,
+}
+
+impl Statement for Settings {
+    const KIND: Kind = Kind::Settings;
     const THRESHOLD: Threshold = Threshold::OneHonest;
 }

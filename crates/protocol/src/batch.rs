@@ -34,6 +34,8 @@ pub struct BatchHeader {
     pub expiry: Timestamp,
     /// How many transfers the payload holds.
     pub transfer_count: u32,
+    /// The sum of their [weights](Transfer::weight), which is what quotas count.
+    pub weight: u32,
     /// The payload's size.
     pub size_bytes: u32,
     /// The payload's BLAKE3 hash.
@@ -152,12 +154,14 @@ impl Batch {
         transfers: impl IntoIterator<Item = &'a Transfer>,
     ) -> Self {
         let parts: Vec<&[u8]> = transfers.into_iter().map(|transfer| &**transfer.bytes()).collect();
+        let weight: usize = parts.iter().map(|part| Transfer::weigh(part)).sum();
         let payload = Bytes::from(parts.concat());
         let header = BatchHeader {
             author,
             not_before,
             expiry,
             transfer_count: parts.len().try_into().expect("batches are small"),
+            weight: weight.try_into().expect("batches are small"),
             size_bytes: payload.len().try_into().expect("batches are small"),
             payload_digest: Digest::blake3(&payload),
             excused: Excused::default(),
@@ -175,7 +179,7 @@ impl Batch {
     pub fn from_parts(header: BatchHeader, payload: Bytes) -> Result<Self, BatchError> {
         let matches = payload.len() == header.size_bytes as usize
             && Digest::blake3(&payload) == header.payload_digest
-            && count_transfers(&payload)? == header.transfer_count;
+            && count_transfers(&payload)? == (header.transfer_count, header.weight);
         if !matches {
             return Err(BatchError::PayloadMismatch);
         }
@@ -233,13 +237,14 @@ impl Batch {
     }
 }
 
-fn count_transfers(mut payload: &[u8]) -> Result<u32, TransferError> {
-    let mut count = 0;
+/// How many there are, and their weight.
+fn count_transfers(mut payload: &[u8]) -> Result<(u32, u32), TransferError> {
+    let (mut count, mut weight) = (0, 0);
     while !payload.is_empty() {
-        payload = &payload[Transfer::measure(payload)?..];
-        count += 1;
+        let (transfer, rest) = payload.split_at(Transfer::measure(payload)?);
+        (count, weight, payload) = (count + 1, weight + Transfer::weigh(transfer) as u32, rest);
     }
-    Ok(count)
+    Ok((count, weight))
 }
 
 impl BorshSerialize for Batch {

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, byte_string};
 use crate::{
-    Committee, Currency, Digest, Parameters, ProductionVerifier, Signature, ValidatorPublicKey,
-    WalletId,
+    Committee, Currency, Digest, Parameters, ProductionVerifier, PublicKey, Signature,
+    ValidatorPublicKey, WalletId, amount,
 };
 
 byte_string! {
@@ -45,10 +45,37 @@ pub struct Genesis {
 pub struct CurrencyRules {
     /// Which currency.
     pub currency: Currency,
+    /// How many digits people see after the decimal point.
+    pub exponent: u8,
     /// A transfer from this wallet mints, and one to it redeems.
     pub issuer: WalletId,
-    /// The least that opens a wallet, so that filling memory with wallets costs money.
-    pub minimum_first_credit: u64,
+    /// The issuer's recovery key, so that a stolen key cannot mint for ever.
+    pub recovery_key: PublicKey,
+    /// What an account opened after genesis must keep, so that filling memory costs money.
+    #[serde(with = "amount")]
+    pub reserve: u64,
+}
+
+impl CurrencyRules {
+    /// The largest exponent at which one whole unit is still a small part of 2^64.
+    const MAX_EXPONENT: u8 = 18;
+
+    fn broken_rule(&self, all: &[Self]) -> Option<String> {
+        let disagrees =
+            |it: &Self| it.issuer == self.issuer && it.recovery_key != self.recovery_key;
+        let rule = if self.issuer.is_weak() || self.recovery_key.is_weak() {
+            "anyone could sign as the issuer"
+        } else if self.recovery_key == self.issuer || all.iter().any(disagrees) {
+            "an issuer has one recovery key, which is not its own key"
+        } else if self.reserve == 0 {
+            "the reserve must be at least 1"
+        } else if self.exponent > Self::MAX_EXPONENT {
+            "the exponent must be at most 18"
+        } else {
+            return None;
+        };
+        Some(format!("{}: {rule}", self.currency))
+    }
 }
 
 /// One validator's entry.
@@ -122,8 +149,10 @@ impl Genesis {
             "two validators share a key".into()
         } else if !distinct(currencies.clone().map(|rules| rules.currency)) {
             "a currency is listed twice".into()
-        } else if let Some(rules) = currencies.clone().find(|rules| rules.issuer.is_weak()) {
-            format!("anyone could sign as the issuer of {}", rules.currency)
+        } else if let Some(rule) =
+            currencies.clone().find_map(|it| it.broken_rule(&self.currencies))
+        {
+            rule
         } else {
             return Ok(());
         };

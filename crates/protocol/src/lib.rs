@@ -10,6 +10,9 @@
 //! Decoding never checks a signature. Checking does, and changes the type to
 //! [`Verified`], so that unchecked bytes cannot reach code that trusts them.
 
+mod action;
+mod address;
+pub mod amount;
 mod attestation;
 mod batch;
 mod block;
@@ -20,6 +23,8 @@ mod genesis;
 mod merkle;
 mod numbers;
 mod opening_balances;
+mod order;
+mod outcome;
 mod parameters;
 mod peer_picker;
 mod receipt;
@@ -29,7 +34,9 @@ mod time;
 mod transfer;
 mod wallet;
 
-pub use attestation::{Balance, Expired};
+pub use action::{Action, Leg, Setting, Signatory};
+pub use address::{AddressError, PublicKey, WalletId};
+pub use attestation::{Balance, Expired, Settings};
 pub use batch::{Batch, BatchDigest, BatchError, BatchHeader, Certificate, Excused};
 pub use block::{
     Block, BlockDigest, BlockHeader, BlockRef, Commit, CommitCertificate, CommitError, CommitVote,
@@ -41,11 +48,12 @@ pub use genesis::{CurrencyRules, Genesis, GenesisError, LinkKey, Member, Network
 pub use merkle::{MerklePath, MerkleTree};
 pub use numbers::{Epoch, Height, Position, Round, ValidatorIndex};
 pub use opening_balances::{OpeningBalance, OpeningBalances, OpeningBalancesError};
+pub use order::Order;
+pub use outcome::{Outcome, Rejection};
 pub use parameters::{CAP_BYTES_PER_TRANSFER, Parameters};
 pub use peer_picker::PeerPicker;
 pub use receipt::{
-    Basis, BlockResults, CertifiedResults, Inclusion, LogEntry, Outcome, Receipt, ReceiptError,
-    Rejection, ResultsVote,
+    Basis, BlockResults, CertifiedResults, Inclusion, LogEntry, Receipt, ReceiptError, ResultsVote,
 };
 pub use routing::{Lane, Recipients};
 pub use signing::{
@@ -54,4 +62,4 @@ pub use signing::{
 };
 pub use time::{Pace, Timestamp};
 pub use transfer::{Reference, Transfer, TransferError, TransferId, TransferOrder};
-pub use wallet::{Currency, CurrencyError, WalletId, WalletKey};
+pub use wallet::{Currency, CurrencyError, WalletKey};

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{GenesisError, Lane, Transfer};
 
-/// An author's rate cap also allows only one transfer for each so many bytes of it.
+/// An author's rate cap also allows only one unit of [weight](Transfer::weight) for each so many
+/// bytes of it.
 pub const CAP_BYTES_PER_TRANSFER: u64 = 400;
 
 /// Every batch and every block costs each validator a signature and a check, however little it

@@ -7,67 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::merkle::LEAF_PREFIX;
 use crate::{
-    BlockDigest, Certified, Committee, Digest, Height, Kind, MerklePath, Position, SignatureError,
-    Statement, Threshold, Timestamp, TransferId, Verified, codec,
+    BlockDigest, Certified, Committee, Digest, Height, Kind, MerklePath, Outcome, Position,
+    SignatureError, Statement, Threshold, Timestamp, TransferId, Verified,
 };
-
-/// Why a transfer in the log moved nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
-#[serde(rename_all = "snake_case")]
-pub enum Rejection {
-    /// The sender held less than the amount.
-    #[error("insufficient funds")]
-    InsufficientFunds,
-    /// A balance or the currency's total would pass 2^64 - 1.
-    #[error("the amount would overflow a balance")]
-    Overflow,
-    /// The payee has no wallet yet, and the amount is too small to open one.
-    #[error("below the minimum first credit")]
-    BelowMinimumFirstCredit,
-}
-
-/// A transfer's final outcome.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Outcome {
-    /// The money moved.
-    Applied,
-    /// Nothing moved, and this transfer never will move anything.
-    Rejected(Rejection),
-}
-
-impl Outcome {
-    /// Every outcome, in the order of their codes.
-    pub const ALL: [Self; 4] = [
-        Self::Applied,
-        Self::Rejected(Rejection::InsufficientFunds),
-        Self::Rejected(Rejection::Overflow),
-        Self::Rejected(Rejection::BelowMinimumFirstCredit),
-    ];
-
-    /// The byte that stands for this outcome.
-    pub fn code(self) -> u8 {
-        (0..).zip(Self::ALL).find(|&(_, outcome)| outcome == self).expect("all are listed").0
-    }
-
-    /// The outcome that a byte stands for.
-    pub fn from_code(code: u8) -> Option<Self> {
-        Self::ALL.get(usize::from(code)).copied()
-    }
-}
-
-impl BorshSerialize for Outcome {
-    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        writer.write_all(&[self.code()])
-    }
-}
-
-impl BorshDeserialize for Outcome {
-    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-        Self::from_code(u8::deserialize_reader(reader)?)
-            .ok_or_else(|| codec::invalid(ReceiptError::UnknownOutcome))
-    }
-}
 
 /// One line of the log, and a leaf of its block's results tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -1,14 +1,15 @@
-//! A signed order to move money.
+//! Whatever a client signs and submits. Each transfer takes one position in the log.
 //!
-//! A transfer stays in the bytes that its sender signed, from the door to the
-//! disk, and its fields are read from them in place:
+//! A transfer stays in the bytes that were signed, from the door to the disk, and its fields are
+//! read from them in place. It is either an [`Order`](crate::Order), or a *plain transfer*: the
+//! short form of a payment of one leg, signed by the sender's first key.
 //!
 //! ```text
 //! offset  0       2        18      50     82        85      93         109       117        119
 //!         | tag   | network | sender | payee | currency | amount | reference | deadline | memo size | memo | signature
 //! ```
 //!
-//! The signature is plain Ed25519 over everything before it, judged by ZIP-215.
+//! Every signature is plain Ed25519 over everything before the signatures, judged by ZIP-215.
 
 use std::fmt;
 
@@ -16,7 +17,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::codec::{self, byte_string};
-use crate::{Committee, Currency, Digest, NetworkId, Timestamp, WalletId};
+use crate::order::{self, Layout};
+use crate::{
+    Action, Committee, Currency, Digest, Leg, NetworkId, PublicKey, Signatory, Timestamp, WalletId,
+};
 
 /// The length of the format letter and network id together, then that letter.
 /// Read this way the signed bytes begin with a length-prefixed namespace,
@@ -24,14 +28,12 @@ use crate::{Committee, Currency, Digest, NetworkId, Timestamp, WalletId};
 const TAG: [u8; 2] = [17, b'T'];
 const NETWORK_AT: usize = 2;
 const SENDER_AT: usize = 18;
-const PAYEE_AT: usize = 50;
 const CURRENCY_AT: usize = 82;
-const AMOUNT_AT: usize = 85;
 const REFERENCE_AT: usize = 93;
 const DEADLINE_AT: usize = 109;
 const MEMO_SIZE_AT: usize = 117;
 const MEMO_AT: usize = 119;
-const SIGNATURE_BYTES: usize = 64;
+pub(crate) const SIGNATURE_BYTES: usize = 64;
 
 byte_string! {
     /// Chosen by the sender to tell its transfers apart. An ISO 20022 UETR fits.
@@ -40,7 +42,7 @@ byte_string! {
 
 byte_string! {
     /// A transfer's name: its deadline, big-endian so that ids sort by time,
-    /// then 24 bytes of the SHA-256 of its signed bytes. The signature is left
+    /// then 24 bytes of the SHA-256 of its signed bytes. Signatures are left
     /// out, so signing the same order twice gives one transfer.
     TransferId, 32
 }
@@ -75,15 +77,24 @@ pub enum TransferError {
     /// It would move nothing.
     #[error("the amount is zero")]
     ZeroAmount,
-    /// Anyone could spend from the sender's or the payee's wallet.
-    #[error("the sender or payee is a small-order key, which cannot be a wallet")]
+    /// It names a wallet or a key for which anyone could sign.
+    #[error("a wallet or key is a point of small order, for which anyone can sign")]
     WeakKey,
-    /// The sender did not sign these bytes.
-    #[error("the signature is not the sender's")]
+    /// A signer did not sign these bytes.
+    #[error("a signature is not its signer's")]
     BadSignature,
+    /// The payment is over the limit.
+    #[error("a payment has at most {} legs", Action::MAX_LEGS)]
+    TooManyLegs,
+    /// A signer has not signed yet, or the action needs one that is not listed.
+    #[error("a signature is missing")]
+    MissingSignature,
+    /// There is a signature or a signer that the action has no place for.
+    #[error("a signature or a signer is surplus")]
+    SurplusSignature,
 }
 
-/// A transfer before it is signed.
+/// A plain transfer before it is signed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TransferOrder {
     /// The only network on which it is valid.
@@ -124,17 +135,17 @@ pub struct Transfer(Bytes);
 impl Transfer {
     /// The longest memo.
     pub const MAX_MEMO_BYTES: usize = 4096;
-    /// The size of a transfer without a memo.
+    /// The size of the smallest transfer: a plain one without a memo.
     pub const MIN_BYTES: usize = MEMO_AT + SIGNATURE_BYTES;
-    /// The size of a transfer with the longest memo.
-    pub const MAX_BYTES: usize = Self::MIN_BYTES + Self::MAX_MEMO_BYTES;
+    /// The size of the largest: a payment with the most legs and signers, and the longest memo.
+    pub const MAX_BYTES: usize = order::MAX_BYTES_WITHOUT_MEMO + Self::MAX_MEMO_BYTES;
 
     /// Reads a transfer that fills `bytes` exactly.
     pub fn parse(bytes: Bytes) -> Result<Self, TransferError> {
-        if Self::measure(&bytes)? == bytes.len() {
-            Ok(Self(bytes))
-        } else {
-            Err(TransferError::Malformed("bytes follow the signature"))
+        match bytes.len() - Self::measure(&bytes)? {
+            0 => Ok(Self(bytes)),
+            extra if extra % SIGNATURE_BYTES == 0 => Err(TransferError::SurplusSignature),
+            _ => Err(TransferError::Malformed("bytes follow the signature")),
         }
     }
 
@@ -144,6 +155,20 @@ impl Transfer {
         Self::parse(signed_bytes.into())
     }
 
+    /// The same transfer with `signature` in the place of every signer that has this key.
+    pub fn with_signature(
+        &self,
+        key: PublicKey,
+        signature: &[u8; SIGNATURE_BYTES],
+    ) -> Result<Self, TransferError> {
+        if self.signers().all(|signer| signer.key != key) {
+            return Err(TransferError::SurplusSignature);
+        }
+        let fill = |(signer, old): (Signatory, _)| if signer.key == key { *signature } else { old };
+        let signatures: Vec<_> = self.signatures().map(fill).collect();
+        Self::assemble(self.signed_bytes().to_vec(), signatures.as_flattened())
+    }
+
     /// Takes the first transfer off the front of `bytes`.
     pub(crate) fn split_from(bytes: &mut Bytes) -> Result<Self, TransferError> {
         Ok(Self(bytes.split_to(Self::measure(bytes)?)))
@@ -151,6 +176,9 @@ impl Transfer {
 
     /// Checks the layout of the transfer that `bytes` begins with, and gives its size.
     pub(crate) fn measure(bytes: &[u8]) -> Result<usize, TransferError> {
+        if bytes.starts_with(&order::TAG) {
+            return Layout::measure(bytes);
+        }
         if bytes.len() < Self::MIN_BYTES {
             return Err(TransferError::Malformed("too short"));
         }
@@ -161,7 +189,7 @@ impl Transfer {
             return Err(TransferError::Malformed("the currency is not three capital letters"));
         }
         let size = Self::MIN_BYTES + usize::from(u16::from_le_bytes(field(bytes, MEMO_SIZE_AT)));
-        if size > Self::MAX_BYTES {
+        if size > Self::MIN_BYTES + Self::MAX_MEMO_BYTES {
             return Err(TransferError::MemoTooLong);
         }
         if size > bytes.len() {
@@ -179,16 +207,13 @@ impl Transfer {
     /// Checks all that needs neither a signature, nor a clock, nor the ledger.
     pub fn check_fields(&self, committee: &Committee) -> Result<(), TransferError> {
         if self.network() != committee.network() {
-            Err(TransferError::WrongNetwork)
-        } else if committee.currency(self.currency()).is_none() {
-            Err(TransferError::UnknownCurrency(self.currency()))
-        } else if self.amount() == 0 {
-            Err(TransferError::ZeroAmount)
-        } else if self.sender().is_weak() || self.payee().is_weak() {
-            Err(TransferError::WeakKey)
-        } else {
-            Ok(())
+            return Err(TransferError::WrongNetwork);
         }
+        if let Some(leg) = self.plain_leg() {
+            return leg.check(committee);
+        }
+        self.action()?.check(&self.signers().collect::<Vec<_>>(), committee)?;
+        self.missing_signers().next().map_or(Ok(()), |_| Err(TransferError::MissingSignature))
     }
 
     /// The transfer's name. Each call hashes the transfer.
@@ -204,49 +229,96 @@ impl Transfer {
         NetworkId(field(&self.0, NETWORK_AT))
     }
 
-    /// Who pays.
+    /// What it does. This fails if the action is malformed, or of a kind that came after this code.
+    pub fn action(&self) -> Result<Action, TransferError> {
+        let Some(order) = self.order() else {
+            return Ok(Action::Pay { legs: self.legs().collect() });
+        };
+        codec::decode(&self.0[order.action])
+            .map_err(|_| TransferError::Malformed("unknown or malformed action"))
+    }
+
+    /// The one leg of a plain transfer, or `None` for an order.
+    pub fn plain_leg(&self) -> Option<Leg> {
+        self.order().is_none().then(|| leg(&field(&self.0, SENDER_AT)))?
+    }
+
+    /// The money that it moves, in order. Only payments and plain transfers have legs.
+    pub fn legs(&self) -> impl Iterator<Item = Leg> + Clone {
+        let plain = || self.0[SENDER_AT..REFERENCE_AT].as_chunks().0;
+        self.order().map_or_else(plain, |order| order.legs(&self.0)).iter().map_while(leg)
+    }
+
+    /// Whether it has a leg from or to this account.
+    pub fn touches(&self, wallet: WalletId, currency: Currency) -> bool {
+        self.legs().any(|leg| leg.touches(wallet, currency))
+    }
+
+    /// How many plain transfers it counts as in quotas and limits.
+    pub fn weight(&self) -> usize {
+        Self::weigh(&self.0)
+    }
+
+    /// The weight of the transfer that `bytes` begins with, whose layout has been checked.
+    pub(crate) fn weigh(bytes: &[u8]) -> usize {
+        layout_of(bytes).map_or(1, |order| order.signer_count().max(order.legs(bytes).len()))
+    }
+
+    /// Who must sign. There is at least one.
+    pub fn signers(&self) -> impl ExactSizeIterator<Item = Signatory> + Clone {
+        // In a plain transfer the sender's 32 bytes are both the wallet and the key.
+        let (place, size) = self
+            .order()
+            .map_or((SENDER_AT..SENDER_AT + 32, 32), |order| (order.signers, order::SIGNER_BYTES));
+        self.0[place].chunks_exact(size).map(move |signer| Signatory {
+            wallet: WalletId(field(signer, 0)),
+            key: WalletId(field(signer, size - 32)),
+        })
+    }
+
+    /// Each signer with its Ed25519 signature.
+    pub fn signatures(&self) -> impl Iterator<Item = (Signatory, [u8; SIGNATURE_BYTES])> {
+        self.signers().zip(self.0[self.signed_bytes().len()..].as_chunks().0.iter().copied())
+    }
+
+    /// The signers whose places are still all zero.
+    pub fn missing_signers(&self) -> impl Iterator<Item = Signatory> {
+        self.signatures().filter(|(_, it)| *it == [0; SIGNATURE_BYTES]).map(|(signer, _)| signer)
+    }
+
+    /// The first signer's wallet. In a plain transfer, that is who pays.
     pub fn sender(&self) -> WalletId {
-        WalletId(field(&self.0, SENDER_AT))
+        WalletId(field(&self.0, self.order().map_or(SENDER_AT, |order| order.signers.start)))
     }
 
-    /// Who is paid.
-    pub fn payee(&self) -> WalletId {
-        WalletId(field(&self.0, PAYEE_AT))
-    }
-
-    /// In what.
-    pub fn currency(&self) -> Currency {
-        Currency::new(field(&self.0, CURRENCY_AT)).expect("checked with the layout")
-    }
-
-    /// How much, in the currency's minor units.
-    pub fn amount(&self) -> u64 {
-        u64::from_le_bytes(field(&self.0, AMOUNT_AT))
+    /// The first signer's signature.
+    pub fn signature(&self) -> [u8; SIGNATURE_BYTES] {
+        field(&self.0, self.signed_bytes().len())
     }
 
     /// What tells it from an otherwise equal transfer.
     pub fn reference(&self) -> Reference {
-        Reference(field(&self.0, REFERENCE_AT))
+        Reference(field(&self.0, self.order().map_or(REFERENCE_AT, |_| order::REFERENCE_AT)))
     }
 
     /// The latest block timestamp at which it can take effect.
     pub fn deadline(&self) -> Timestamp {
-        Timestamp(u64::from_le_bytes(field(&self.0, DEADLINE_AT)))
+        let offset = self.order().map_or(DEADLINE_AT, |_| order::DEADLINE_AT);
+        Timestamp(u64::from_le_bytes(field(&self.0, offset)))
     }
 
-    /// The sender's free text.
+    /// The signers' free text.
     pub fn memo(&self) -> &[u8] {
-        &self.signed_bytes()[MEMO_AT..]
+        &self.signed_bytes()[self.order().map_or(MEMO_AT, |order| order.memo.start)..]
     }
 
-    /// Everything but the signature.
+    /// Everything but the signatures.
     pub fn signed_bytes(&self) -> &[u8] {
-        &self.0[..self.0.len() - SIGNATURE_BYTES]
+        &self.0[..self.order().map_or(self.0.len() - SIGNATURE_BYTES, |order| order.memo.end)]
     }
 
-    /// The sender's Ed25519 signature.
-    pub fn signature(&self) -> [u8; SIGNATURE_BYTES] {
-        field(&self.0, self.0.len() - SIGNATURE_BYTES)
+    fn order(&self) -> Option<Layout> {
+        layout_of(&self.0)
     }
 
     /// The whole transfer.
@@ -255,7 +327,21 @@ impl Transfer {
     }
 }
 
-fn field<const SIZE: usize>(bytes: &[u8], offset: usize) -> [u8; SIZE] {
+fn layout_of(bytes: &[u8]) -> Option<Layout> {
+    bytes.starts_with(&order::TAG).then(|| Layout::of(bytes))?
+}
+
+/// `None` if the currency is not a code. A plain transfer holds its leg in these same bytes.
+fn leg(bytes: &[u8; Leg::BYTES]) -> Option<Leg> {
+    Some(Leg {
+        from: WalletId(field(bytes, 0)),
+        to: WalletId(field(bytes, 32)),
+        currency: Currency::new(field(bytes, 64)).ok()?,
+        amount: u64::from_le_bytes(field(bytes, 67)),
+    })
+}
+
+pub(crate) fn field<const SIZE: usize>(bytes: &[u8], offset: usize) -> [u8; SIZE] {
     *bytes[offset..].first_chunk().expect("the length was checked first")
 }
 

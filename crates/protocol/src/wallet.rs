@@ -8,13 +8,7 @@ use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography_curve25519::signing::SigningKey;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{self, byte_string};
-use crate::{Transfer, TransferError, TransferOrder};
-
-byte_string! {
-    /// A wallet's name: its Ed25519 public key.
-    WalletId, 32
-}
+use crate::{Transfer, TransferError, TransferOrder, WalletId, codec};
 
 impl WalletId {
     /// Whether this is a point of small order, for which anyone can sign.
@@ -55,7 +49,7 @@ impl WalletKey {
         Self(SigningKey::decode(Copying(seed)).expect("any 32 bytes are a seed"))
     }
 
-    /// The wallet that this key spends from.
+    /// The public key, which is also the id of the wallet whose first key this is.
     pub fn id(&self) -> WalletId {
         WalletId::try_from(self.0.verifying_key().as_ref()).expect("a public key has 32 bytes")
     }
@@ -63,9 +57,18 @@ impl WalletKey {
     /// Signs an order to pay from this wallet.
     pub fn sign(&self, order: &TransferOrder) -> Result<Transfer, TransferError> {
         let signed_bytes = order.signed_bytes(self.id())?;
-        let (namespace, message) = Transfer::split_namespace(&signed_bytes);
-        let signature = self.0.sign(namespace, message);
-        Transfer::assemble(signed_bytes, signature.as_ref())
+        let signature = self.signature(&signed_bytes);
+        Transfer::assemble(signed_bytes, &signature)
+    }
+
+    /// Adds this key's signature to a partly signed [`Order`](crate::Order).
+    pub fn cosign(&self, transfer: &Transfer) -> Result<Transfer, TransferError> {
+        transfer.with_signature(self.id(), &self.signature(transfer.signed_bytes()))
+    }
+
+    fn signature(&self, signed_bytes: &[u8]) -> [u8; 64] {
+        let (namespace, message) = Transfer::split_namespace(signed_bytes);
+        self.0.sign(namespace, message).as_ref().try_into().expect("a signature has 64 bytes")
     }
 }
 
@@ -89,6 +92,8 @@ pub struct CurrencyError;
 impl Currency {
     /// The United States dollar, which examples and test networks use.
     pub const USD: Self = Self(*b"USD");
+    /// The Mexican peso, which they use as a second currency.
+    pub const MXN: Self = Self(*b"MXN");
 
     /// The currency with this code.
     pub fn new(code: [u8; 3]) -> Result<Self, CurrencyError> {

@@ -45,7 +45,7 @@ fn no_part_of_a_receipt_can_be_changed() {
     let honest = receipts(&network, 5);
     let id = honest[2].entry().id;
     let forgeries: [fn(&mut Receipt); 6] = [
-        |receipt| receipt.inclusion.entry.outcome = Outcome::Rejected(Rejection::Overflow),
+        |receipt| receipt.inclusion.entry.outcome = Outcome::rejected(Rejection::Overflow),
         |receipt| receipt.inclusion.entry.position = Position(43),
         |receipt| receipt.inclusion.path.left_sides ^= 1,
         |receipt| receipt.inclusion.path.siblings.resize(70, Default::default()),

@@ -18,7 +18,7 @@ const SMALL_ORDER: [&str; 7] = [
 
 fn small_order_points() -> impl Iterator<Item = WalletId> + Clone {
     SMALL_ORDER.into_iter().flat_map(|text| {
-        let positive: WalletId = text.parse().unwrap();
+        let positive = WalletId::try_from(&hex::decode(text).unwrap()[..]).unwrap();
         let mut negative = positive;
         negative.0[31] |= 0x80;
         [positive, negative]

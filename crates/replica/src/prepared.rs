@@ -10,7 +10,7 @@ use tidewater_validator::Assignment;
 
 use crate::shared::Shared;
 
-/// About 28 MB. The executor reads the rest of a larger block by itself.
+/// By weight, and about 30 MB. The executor reads the rest of a larger block by itself.
 const MAX_INSTRUCTIONS: usize = 250_000;
 
 /// A block, with the instructions of as many of its first batches as were at hand.
@@ -27,7 +27,7 @@ impl Prepared {
         };
         let (mut batches, mut count) = (Vec::new(), 0);
         for certificate in unread {
-            count += certificate.statement.transfer_count as usize;
+            count += certificate.statement.weight as usize;
             if count > MAX_INSTRUCTIONS {
                 break;
             }

@@ -22,8 +22,8 @@ struct Held {
     used_bytes: usize,
 }
 
-fn cost_bytes(instruction_count: usize) -> usize {
-    instruction_count * size_of::<Instruction>() + OVERHEAD_BYTES
+fn cost_bytes(instructions: &[Instruction]) -> usize {
+    instructions.iter().map(Instruction::size_bytes).sum::<usize>() + OVERHEAD_BYTES
 }
 
 impl Upcoming {
@@ -35,11 +35,11 @@ impl Upcoming {
     /// Takes note of a batch that has just been synced. The oldest make way, since some are never
     /// asked for: those fetched to mend the past, for one.
     pub fn add(&self, batch: &Batch) {
-        let needed_bytes = cost_bytes(batch.transfers().len());
+        let instructions = Instruction::all_of(batch);
+        let needed_bytes = cost_bytes(&instructions);
         if needed_bytes > self.budget_bytes {
             return;
         }
-        let instructions = Instruction::all_of(batch);
         let mut held = self.held.lock();
         if held.batches.put(batch.digest(), instructions).is_none() {
             held.used_bytes += needed_bytes;
@@ -47,7 +47,7 @@ impl Upcoming {
         while held.used_bytes > self.budget_bytes
             && let Some((_, oldest)) = held.batches.pop_lru()
         {
-            held.used_bytes -= cost_bytes(oldest.len());
+            held.used_bytes -= cost_bytes(&oldest);
         }
     }
 
@@ -55,7 +55,7 @@ impl Upcoming {
     pub fn take(&self, digest: &BatchDigest) -> Option<Vec<Instruction>> {
         let mut held = self.held.lock();
         let instructions = held.batches.pop(digest)?;
-        held.used_bytes -= cost_bytes(instructions.len());
+        held.used_bytes -= cost_bytes(&instructions);
         Some(instructions)
     }
 }
@@ -71,7 +71,7 @@ mod tests {
         let network = TestNetwork::new(4);
         let batch =
             |amount, count| network.batch(0, START, &vec![network.transfer(0, 1, amount); count]);
-        let upcoming = Upcoming::new(2 * cost_bytes(3));
+        let upcoming = Upcoming::new(2 * cost_bytes(&Instruction::all_of(&batch(1, 3))));
         let [first, second, third, too_large] =
             [batch(1, 3), batch(2, 3), batch(3, 3), batch(4, 9)];
         [&first, &second, &third, &third, &too_large].into_iter().for_each(|it| upcoming.add(it));

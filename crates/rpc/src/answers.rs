@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
     Balance, CertifiedResults, Commit, Currency, Height, NetworkId, Outcome, Position, Receipt,
-    Round, Share, Timestamp, Transfer, TransferId, ValidatorIndex, WalletId,
+    Round, Settings, Share, Timestamp, Transfer, TransferId, ValidatorIndex, WalletId,
 };
 
 use crate::Refusal;
@@ -98,8 +98,10 @@ pub struct BalanceQuery {
     pub wallet: WalletId,
     /// In what.
     pub currency: Currency,
-    /// A recent height, or `None` for the latest.
+    /// A height, or `None` for the latest.
     pub height: Option<Height>,
+    /// For a height that is not recent: the account's first transfer after that height.
+    pub next: Option<Position>,
     /// Whether the validator is to sign its answer.
     pub signed: bool,
 }
@@ -107,7 +109,7 @@ pub struct BalanceQuery {
 impl BalanceQuery {
     /// The latest balance, unsigned.
     pub fn latest(wallet: WalletId, currency: Currency) -> Self {
-        Self { wallet, currency, height: None, signed: false }
+        Self { wallet, currency, height: None, next: None, signed: false }
     }
 }
 
@@ -116,7 +118,31 @@ impl BalanceQuery {
 pub struct BalanceAnswer {
     /// The balance and its height.
     pub balance: Balance,
-    /// The validator's signature on it, if that was asked for.
+    /// The account's latest transfer at that height, where its statement begins. It is not signed.
+    pub cursor: Option<Position>,
+    /// The validator's signature on the balance, if that was asked for.
+    pub share: Option<Share>,
+}
+
+/// Asks for a wallet's settings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SettingsQuery {
+    /// Whose.
+    pub wallet: WalletId,
+    /// Which of its accounts to report the reserves and the freeze of.
+    pub currency: Currency,
+    /// A recent height, or `None` for the latest.
+    pub height: Option<Height>,
+    /// Whether the validator is to sign its answer.
+    pub signed: bool,
+}
+
+/// One validator's word on a wallet's settings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SettingsAnswer {
+    /// The settings and their height.
+    pub settings: Settings,
+    /// The validator's signature on them, if that was asked for.
     pub share: Option<Share>,
 }
 
@@ -144,6 +170,17 @@ pub struct StatementQuery {
     pub limit: usize,
     /// Whether each is to come with its receipt.
     pub proofs: bool,
+    /// Leaves out the records before this time.
+    pub since: Option<Timestamp>,
+    /// Leaves out the records at this time and after it. They still count towards the limit.
+    pub until: Option<Timestamp>,
+}
+
+impl StatementQuery {
+    /// The newest `limit` records, without proofs.
+    pub fn newest(wallet: WalletId, currency: Currency, limit: usize) -> Self {
+        Self { wallet, currency, cursor: None, limit, proofs: false, since: None, until: None }
+    }
 }
 
 /// A page of a wallet's statement.

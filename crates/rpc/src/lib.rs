@@ -9,7 +9,7 @@ mod refusal;
 
 pub use answers::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
-    StatementPage, StatementQuery, Subject,
+    SettingsAnswer, SettingsQuery, StatementPage, StatementQuery, Subject,
 };
 pub use convert::{Malformed, Replies};
 pub use refusal::{Reason, Refusal};

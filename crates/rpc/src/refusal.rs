@@ -54,16 +54,28 @@ pub enum Reason {
     UnknownCurrency,
     #[error("the amount is zero; send at least one minor unit")]
     ZeroAmount,
-    #[error("the sender or payee is a small-order key; use a properly generated Ed25519 key")]
+    #[error("a wallet or key is of small order; use a properly generated Ed25519 key")]
     WeakKey,
-    #[error("the signature is not the sender's; sign every byte before it with plain Ed25519")]
+    #[error(
+        "a signature is not its signer's; sign every byte before the signatures with plain Ed25519"
+    )]
     BadSignature,
-    #[error("the sender has no wallet yet; it must be credited before it can pay")]
+    #[error("no signer has a wallet yet; one must be credited first")]
     UnknownSender,
     #[error("the deadline has passed; look the transfer up by its id before signing anew")]
     DeadlinePassed,
     #[error("the deadline is further ahead than genesis allows; check the sender's clock")]
     DeadlineTooFar,
+    #[error("a payment has at most eight legs; split it and sign again")]
+    TooManyLegs,
+    #[error("a signature is missing; every signer that the action needs must be listed, and sign")]
+    MissingSignature,
+    #[error("a signature or a signer is surplus; list each party to the action at most once")]
+    SurplusSignature,
+    #[error(
+        "a signer's key may not do this for its wallet; keys can change, so wait until the transfer has expired before signing anew"
+    )]
+    WrongKey,
 }
 
 impl Reason {
@@ -94,6 +106,9 @@ impl From<TransferError> for Refusal {
             TransferError::ZeroAmount => Reason::ZeroAmount,
             TransferError::WeakKey => Reason::WeakKey,
             TransferError::BadSignature => Reason::BadSignature,
+            TransferError::TooManyLegs => Reason::TooManyLegs,
+            TransferError::MissingSignature => Reason::MissingSignature,
+            TransferError::SurplusSignature => Reason::SurplusSignature,
         })
     }
 }

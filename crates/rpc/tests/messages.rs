@@ -11,14 +11,14 @@ use tidewater_protocol::{
 use tidewater_rpc::*;
 use tidewater_testkit::{START, TestNetwork};
 
-/// A block with one transfer for each outcome.
+/// A block of four transfers, each with another outcome.
 fn block(network: &TestNetwork, height: u64) -> Vec<LogRecord> {
     let first_position = Position(4 * height);
     let transfers: Vec<_> = (0..4).map(|payee| network.transfer(height, payee, 5)).collect();
     let entry = |leaf: usize| LogEntry {
         id: transfers[leaf].id(),
         position: first_position + leaf as u64,
-        outcome: Outcome::ALL[leaf],
+        outcome: Outcome::from_code([0, 1, 2 + 32, 3 + 7 * 32][leaf]).unwrap(),
     };
     let tree = MerkleTree::new((0..4).map(|leaf| entry(leaf).leaf()).collect());
     let results = BlockResults {
@@ -87,13 +87,23 @@ fn every_reason_has_the_same_name_in_grpc_and_in_json() {
 }
 
 #[test]
+fn every_rejection_has_the_same_name_in_grpc_and_in_json() {
+    for reason in tidewater_protocol::Rejection::ALL {
+        let record = LogRecord { outcome: Outcome::rejected(reason), ..two_blocks().remove(0) };
+        let wire = proto::LogPage::from(vec![record]).records[0].outcome().as_str_name();
+        let name = serde_json::to_value(reason).unwrap();
+        assert_eq!(format!("OUTCOME_{}", name.as_str().unwrap().to_uppercase()), wire);
+    }
+}
+
+#[test]
 fn pages_survive_with_and_without_proofs() {
     let mut records = two_blocks();
     for results in [2, 0] {
         let page = over_the_wire(proto::LogPage::from(records.clone()));
         assert_eq!(page.results.len(), results);
         let outcomes = page.records.iter().map(|record| record.outcome().as_str_name());
-        let names = ["APPLIED", "INSUFFICIENT_FUNDS", "OVERFLOW", "BELOW_MINIMUM_FIRST_CREDIT"];
+        let names = ["APPLIED", "INSUFFICIENT_FUNDS", "OVERFLOW", "BELOW_RESERVE"];
         assert!(outcomes.zip(names).all(|(wire, name)| wire == format!("OUTCOME_{name}")));
         assert_eq!(Vec::try_from(page), Ok(records.clone()));
         records.iter_mut().for_each(|record| record.receipt = None);
@@ -130,6 +140,7 @@ proptest! {
             decode::<proto::GetTransferResponse, Lookup>(&bytes);
             decode::<proto::GetStatementResponse, StatementPage>(&bytes);
             decode::<proto::GetBalanceRequest, BalanceQuery>(&bytes);
+            decode::<proto::GetSettingsRequest, SettingsQuery>(&bytes);
             decode::<proto::GetStatementRequest, StatementQuery>(&bytes);
             decode::<proto::NodeStatus, NodeStatus>(&bytes);
         }

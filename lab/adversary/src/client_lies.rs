@@ -44,8 +44,8 @@ impl ClientLies {
         let entry = &mut receipt.inclusion.entry;
         entry.id = id;
         entry.outcome = match entry.outcome {
-            Outcome::Applied => Outcome::Rejected(Rejection::InsufficientFunds),
-            Outcome::Rejected(_) => Outcome::Applied,
+            Outcome::Applied => Outcome::rejected(Rejection::InsufficientFunds),
+            Outcome::Rejected { .. } => Outcome::Applied,
         };
         if make >= 2 {
             // A path that leads to its root, under our signature alone or with borrowed names.

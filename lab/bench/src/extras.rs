@@ -144,7 +144,15 @@ async fn read_statements(validator: Arc<Validator>) -> Result<Infallible> {
         for record in patiently(|| validator.log(query())).await? {
             let (wallet, currency) = (record.transfer.sender(), Currency::USD);
             let limit = STATEMENT_RECORDS;
-            let query = || StatementQuery { wallet, currency, cursor: None, limit, proofs: true };
+            let query = || StatementQuery {
+                wallet,
+                currency,
+                cursor: None,
+                limit,
+                proofs: true,
+                since: None,
+                until: None,
+            };
             patiently(|| validator.statement(query())).await?;
         }
     }

@@ -30,7 +30,10 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// Writes the common files of a network, and the folders of a shard's validators.
 pub fn prepare(layout: &Layout, parameters: Parameters, shard: Shard) -> Result<()> {
     let seed = |purpose: &str| Sha256::digest(format!("lab {purpose} {}", layout.seed)).into();
-    let issuer = WalletKey::from_seed(&seed("issuer")).id();
+    let [issuer, recovery_key] =
+        ["issuer", "recovery"].map(|it| WalletKey::from_seed(&seed(it)).id());
+    let rules =
+        |currency| CurrencyRules { currency, exponent: 2, issuer, recovery_key, reserve: 1 };
     let site = |validator: u16| tidewater_node::Site {
         region: layout.placement.regions()[layout.placement.region(validator)].clone(),
         host: layout.site(validator).host.clone(),
@@ -42,11 +45,7 @@ pub fn prepare(layout: &Layout, parameters: Parameters, shard: Shard) -> Result<
         name: format!("lab-{}", layout.seed),
         seed: seed("validators"),
         parameters,
-        currencies: vec![CurrencyRules {
-            currency: Currency::USD,
-            issuer,
-            minimum_first_credit: 1,
-        }],
+        currencies: [Currency::USD, Currency::MXN].map(rules).into(),
         opening_balances: opening_balances(layout)?,
         sites: layout.everyone().map(site).collect(),
     });

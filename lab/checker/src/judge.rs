@@ -1,11 +1,13 @@
 //! Holds one honest log against what clients were told, and against the rules of money.
 
 use std::cmp::Reverse;
+use std::fmt::Debug;
 
 use hashbrown::HashSet;
 use rayon::prelude::*;
 use tidewater_protocol::{
-    Balance, Committee, Height, OpeningBalances, Outcome, Position, Timestamp, Transfer, TransferId,
+    Balance, Committee, Height, OpeningBalances, Outcome, Position, Settings, Timestamp, Transfer,
+    TransferId,
 };
 
 use crate::Promise::{AckedIsSaved, AtMostOnce, HonestMoney, NoSilentLoss, NoSkipping, OneLog};
@@ -27,10 +29,11 @@ struct Claim {
 /// Reads a log from position 0, a page at a time.
 pub struct Judge<'a> {
     committee: &'a Committee,
-    replay: Replay,
+    replay: Replay<'a>,
     /// Claims and balances that the log has not reached yet, the next one last.
     claims: Vec<Claim>,
     balances: Vec<(u16, Balance)>,
+    settings: Vec<(u16, Settings)>,
     expired: HashSet<TransferId>,
     seen: HashSet<TransferId>,
     next_position: Position,
@@ -58,9 +61,12 @@ impl<'a> Judge<'a> {
         claims.sort_unstable_by_key(|claim| Reverse(claim.position));
         let mut balances = record.balances.clone();
         balances.sort_by_key(|(_, balance)| Reverse(balance.height));
+        let mut settings = record.settings.clone();
+        settings.sort_by_key(|(_, settings)| Reverse(settings.height));
         Self {
             committee,
-            replay: Replay::new(opening),
+            settings,
+            replay: Replay::new(committee, opening),
             seen: HashSet::with_capacity(claims.len()),
             claims,
             balances,
@@ -141,10 +147,12 @@ impl<'a> Judge<'a> {
 
     fn check_money(&mut self, entry: &Entry) {
         let Entry { position, transfer, outcome, .. } = entry;
-        let is_valid = transfer.network() == self.committee.network() && transfer.amount() > 0;
-        match self.committee.currency(transfer.currency()).filter(|_| is_valid) {
-            Some(rules) if self.replay.step(transfer, rules, *outcome) => {}
-            Some(_) => {
+        let signers: Vec<_> = transfer.signers().collect();
+        let action =
+            transfer.action().ok().filter(|_| transfer.network() == self.committee.network());
+        match action.and_then(|action| self.replay.step(&signers, &action, *outcome)) {
+            Some(true) => {}
+            Some(false) => {
                 let detail = format_args!("position {position} is {outcome:?}, unlike the replay");
                 self.findings.add(HonestMoney, detail);
             }
@@ -174,11 +182,31 @@ impl<'a> Judge<'a> {
 
     fn check_balances_below(&mut self, height: Height) {
         while let Some((validator, said)) = self.balances.pop_if(|(_, said)| said.height < height) {
-            let replayed = self.replay.balance(said.wallet, said.currency);
-            if replayed != said.amount {
-                let detail = format_args!("validator {validator}: {said:?}, replayed {replayed}");
-                self.findings.add(HonestMoney, detail);
-            }
+            let replayed = self.replay.balance(&said);
+            self.compare(validator, said, replayed);
+            self.check_time(validator, said.height, said.timestamp);
+        }
+        while let Some((validator, said)) = self.settings.pop_if(|(_, said)| said.height < height) {
+            let replayed = self.replay.settings(&said);
+            self.compare(validator, said, replayed);
+            self.check_time(validator, said.height, said.timestamp);
+        }
+    }
+
+    fn compare<T: PartialEq + Debug>(&mut self, validator: u16, said: T, replayed: T) {
+        if said != replayed {
+            let detail = format_args!("validator {validator}: {said:?}, replayed {replayed:?}");
+            self.findings.add(HonestMoney, detail);
+        }
+    }
+
+    /// The log shows only blocks that have entries, so the time of another is known only roughly.
+    fn check_time(&mut self, validator: u16, height: Height, timestamp: Timestamp) {
+        let (last_height, last_time) = self.last_block;
+        if timestamp.cmp(&last_time) != height.cmp(&last_height) {
+            let detail =
+                format_args!("validator {validator} dates block {height} at {timestamp:?}");
+            self.findings.add(OneLog, detail);
         }
     }
 

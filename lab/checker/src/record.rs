@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
-    Balance, Height, LogEntry, Outcome, Position, Timestamp, Transfer, TransferId,
+    Balance, Height, LogEntry, Outcome, Position, Settings, Timestamp, Transfer, TransferId,
 };
 
 /// What clients sent, got back, and asked honest validators afterwards.
@@ -14,6 +14,8 @@ pub struct Record {
     pub lookups: Vec<Lookup>,
     /// Balances, each from the honest validator named beside it.
     pub balances: Vec<(u16, Balance)>,
+    /// Wallets' settings, in the same way.
+    pub settings: Vec<(u16, Settings)>,
 }
 
 /// A transfer that its sender really signed, and how that ended for the client.

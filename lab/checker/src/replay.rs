@@ -1,64 +1,283 @@
-//! The rules of money, one transfer at a time, as plainly as they can be put.
+//! The rules of money and of authority, one transfer at a time, as plainly as they can be put.
 
 use hashbrown::HashMap;
+use tidewater_protocol::Rejection::*;
 use tidewater_protocol::{
-    Currency, CurrencyRules, OpeningBalances, Outcome, Rejection, Transfer, WalletId,
+    Action, Balance, Committee, Currency, CurrencyRules, Leg, OpeningBalances, Outcome, PublicKey,
+    Rejection, Setting, Settings, Signatory, WalletId,
 };
 
-/// Who holds what. An issuer holds none of its own currency: it mints and redeems.
-pub(crate) struct Replay {
-    balances: HashMap<(WalletId, Currency), u64>,
-    /// Wider than a balance, so that an overflow can be seen and not suffered.
+type AccountId = (WalletId, Currency);
+
+#[derive(Clone, Copy, Default)]
+struct Account {
+    /// Always 0 for an issuer: it mints and redeems.
+    balance: u64,
+    locked: u64,
+    count: u64,
+    is_frozen: bool,
+    freezes: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Wallet {
+    signing_key: PublicKey,
+    recovery_key: Option<PublicKey>,
+    consent: bool,
+    sequence: u64,
+    recovery_sequence: u64,
+}
+
+/// Who holds what, and who may spend it.
+pub(crate) struct Replay<'a> {
+    committee: &'a Committee,
+    accounts: HashMap<AccountId, Account>,
+    /// Those that have had a setting.
+    wallets: HashMap<WalletId, Wallet>,
+    /// All that has been issued. Wider than a balance, so that an overflow can be seen.
     totals: HashMap<Currency, u128>,
 }
 
-impl Replay {
-    pub fn new(opening: &OpeningBalances) -> Self {
-        let mut balances = HashMap::with_capacity(opening.iter().len());
-        let mut totals = HashMap::new();
-        for balance in opening.iter() {
-            balances.insert((balance.wallet, balance.currency), balance.amount);
-            *totals.entry(balance.currency).or_default() += u128::from(balance.amount);
+/// What a payment has done so far. It is kept only if every leg passes.
+#[derive(Default)]
+struct Draft {
+    accounts: Vec<(AccountId, Account)>,
+    issued: Vec<(Currency, i128)>,
+}
+
+/// The leg that fails, and every reason that is true of it.
+type Failure = (u8, Vec<Rejection>);
+
+fn unless_any<const N: usize>(leg: u8, faults: [(bool, Rejection); N]) -> Result<(), Failure> {
+    let reasons: Vec<_> = faults.into_iter().filter(|it| it.0).map(|it| it.1).collect();
+    if reasons.is_empty() { Ok(()) } else { Err((leg, reasons)) }
+}
+
+impl<'a> Replay<'a> {
+    pub fn new(committee: &'a Committee, opening: &OpeningBalances) -> Self {
+        let accounts = HashMap::with_capacity(opening.iter().len());
+        let mut replay =
+            Self { committee, accounts, wallets: HashMap::new(), totals: HashMap::new() };
+        for it in opening.iter() {
+            replay.accounts.insert(
+                (it.wallet, it.currency),
+                Account { balance: it.amount, ..Account::default() },
+            );
+            *replay.totals.entry(it.currency).or_default() += u128::from(it.amount);
         }
-        Self { balances, totals }
+        for rules in committee.currencies() {
+            replay.accounts.insert((rules.issuer, rules.currency), Account::default());
+            let issuer =
+                Wallet { recovery_key: Some(rules.recovery_key), ..replay.wallet(rules.issuer) };
+            replay.wallets.insert(rules.issuer, issuer);
+        }
+        replay
     }
 
-    pub fn balance(&self, wallet: WalletId, currency: Currency) -> u64 {
-        self.balances.get(&(wallet, currency)).copied().unwrap_or(0)
+    /// What a validator should have said in place of `said`, if the replay is at its height.
+    pub fn balance(&self, said: &Balance) -> Balance {
+        let Account { balance, count, .. } = self.account((said.wallet, said.currency));
+        Balance { amount: balance, count, ..*said }
     }
 
-    /// Carries out a transfer if the rules allow it, and says whether they lead to `claimed`.
-    /// Where several reasons for a rejection are true, any of them will do.
-    pub fn step(&mut self, transfer: &Transfer, rules: &CurrencyRules, claimed: Outcome) -> bool {
-        let (sender, payee, amount) = (transfer.sender(), transfer.payee(), transfer.amount());
-        let (mints, redeems) = (sender == rules.issuer, payee == rules.issuer);
-        let currency = rules.currency;
-
-        let total = self.totals.get(&currency).copied().unwrap_or(0);
-        let overflows = mints && !redeems && total + u128::from(amount) > u128::from(u64::MAX);
-        let is_short = !mints && self.balance(sender, currency) < amount;
-        let is_dust = amount < rules.minimum_first_credit
-            && !redeems
-            && !self.balances.contains_key(&(payee, currency));
-        let applies = !(overflows || is_short || is_dust);
-
-        if applies && sender != payee {
-            if mints {
-                self.totals.insert(currency, total + u128::from(amount));
-            } else {
-                *self.balances.entry((sender, currency)).or_default() -= amount;
-            }
-            if redeems {
-                self.totals.insert(currency, total - u128::from(amount));
-            } else {
-                *self.balances.entry((payee, currency)).or_default() += amount;
-            }
+    /// The same for settings.
+    pub fn settings(&self, said: &Settings) -> Settings {
+        let Wallet { signing_key, recovery_key, consent, sequence, recovery_sequence } =
+            self.wallet(said.wallet);
+        let Account { locked, is_frozen: frozen, freezes: freeze_sequence, .. } =
+            self.account((said.wallet, said.currency));
+        Settings {
+            signing_key,
+            recovery_key,
+            consent,
+            sequence,
+            recovery_sequence,
+            locked,
+            frozen,
+            freeze_sequence,
+            ..*said
         }
-        match claimed {
-            Outcome::Applied => applies,
-            Outcome::Rejected(Rejection::InsufficientFunds) => is_short,
-            Outcome::Rejected(Rejection::Overflow) => overflows,
-            Outcome::Rejected(Rejection::BelowMinimumFirstCredit) => is_dust,
+    }
+
+    /// Carries out an action if the rules allow it, and says whether they lead to `claimed`.
+    /// Where several reasons for a rejection are true, any of them will do. `None` if no network
+    /// should have taken it at all.
+    pub fn step(
+        &mut self,
+        signers: &[Signatory],
+        action: &Action,
+        claimed: Outcome,
+    ) -> Option<bool> {
+        let result = match *action {
+            Action::Pay { ref legs } => {
+                let is_sound =
+                    |leg: &Leg| leg.amount > 0 && self.committee.currency(leg.currency).is_some();
+                ((1..=8).contains(&legs.len()) && legs.iter().all(is_sound)).then_some(())?;
+                self.pay(signers, legs)
+            }
+            Action::Change { wallet, currency, sequence, setting } => {
+                let has_signed = |key| signers[1..].contains(&Signatory { wallet, key });
+                (signers[0].wallet == wallet && setting.new_key().is_none_or(has_signed))
+                    .then_some(())?;
+                self.change(signers[0], self.committee.currency(currency)?, sequence, setting)
+            }
+            Action::Freeze { wallet, currency, sequence, frozen } => {
+                let issuer = self.committee.currency(currency)?.issuer;
+                self.freeze(
+                    self.is_signed_by(issuer, signers),
+                    (wallet, currency),
+                    sequence,
+                    frozen,
+                )
+            }
+        };
+        Some(match (result, claimed) {
+            (Ok(()), Outcome::Applied) => true,
+            (Err((failed, reasons)), Outcome::Rejected { reason, leg }) => {
+                leg == failed && reasons.contains(&reason)
+            }
+            _ => false,
+        })
+    }
+
+    fn pay(&mut self, signers: &[Signatory], legs: &[Leg]) -> Result<(), Failure> {
+        let mut draft = Draft::default();
+        (0..)
+            .zip(legs)
+            .try_for_each(|(index, leg)| self.try_leg(&mut draft, signers, index, leg))?;
+        for (id, account) in draft.accounts {
+            self.accounts.insert(id, Account { count: account.count + 1, ..account });
         }
+        for (currency, change) in draft.issued {
+            let total = self.totals.entry(currency).or_default();
+            *total = total.strict_add_signed(change);
+        }
+        Ok(())
+    }
+
+    fn try_leg(
+        &self,
+        draft: &mut Draft,
+        signers: &[Signatory],
+        index: u8,
+        leg: &Leg,
+    ) -> Result<(), Failure> {
+        let Leg { from, to, currency, amount } = *leg;
+        let rules = self.committee.currency(currency).expect("it was checked");
+        let (mints, redeems) = (from == rules.issuer, to == rules.issuer);
+        let [payer, payee] = [from, to].map(|wallet| self.drafted(draft, (wallet, currency)));
+        let issued: i128 = draft.issued.iter().filter(|it| it.0 == currency).map(|it| it.1).sum();
+        let total = self.totals.get(&currency).copied().unwrap_or(0).strict_add_signed(issued);
+        let payee_is_listed = signers.iter().any(|signer| signer.wallet == to);
+        let faults = [
+            (!self.is_signed_by(from, signers), WrongKey),
+            (payee_is_listed && !self.is_signed_by(to, signers), WrongKey),
+            ([payer, payee].iter().flatten().any(|account| account.is_frozen), Frozen),
+            (self.wallet(to).consent && !payee_is_listed, ConsentRequired),
+            (mints && total + u128::from(amount) > u128::from(u64::MAX), Overflow),
+            (!mints && payer.map_or(0, |it| it.balance - it.locked) < amount, InsufficientFunds),
+            (payee.is_none() && amount < rules.reserve, BelowReserve),
+        ];
+        unless_any(index, faults)?;
+
+        for (wallet, change, is_issuer) in
+            [(from, -i128::from(amount), mints), (to, amount.into(), redeems)]
+        {
+            let opened = Account { locked: rules.reserve, ..Account::default() };
+            let mut account = self.drafted(draft, (wallet, currency)).unwrap_or(opened);
+            if is_issuer {
+                draft.issued.push((currency, -change));
+            } else {
+                account.balance =
+                    (i128::from(account.balance) + change).try_into().expect("the total fits");
+            }
+            draft.accounts.retain(|(id, _)| *id != (wallet, currency));
+            draft.accounts.push(((wallet, currency), account));
+        }
+        Ok(())
+    }
+
+    fn change(
+        &mut self,
+        signer: Signatory,
+        rules: &CurrencyRules,
+        sequence: u64,
+        setting: Setting,
+    ) -> Result<(), Failure> {
+        let (mut wallet, id) = (self.wallet(signer.wallet), (signer.wallet, rules.currency));
+        let is_first = !self.wallets.contains_key(&signer.wallet);
+        let by_recovery_key = wallet.recovery_key == Some(signer.key);
+        let needs_recovery_key =
+            matches!(setting, Setting::RecoveryKey(_)) && wallet.recovery_key.is_some();
+        let may_sign = by_recovery_key || (wallet.signing_key == signer.key && !needs_recovery_key);
+        let count =
+            if by_recovery_key { &mut wallet.recovery_sequence } else { &mut wallet.sequence };
+        let account = self.account(id);
+        let is_short = is_first && account.balance - account.locked < rules.reserve;
+        unless_any(
+            0,
+            [
+                (!may_sign, WrongKey),
+                (*count != sequence, WrongSequence),
+                (is_short, InsufficientFunds),
+            ],
+        )?;
+
+        *count += 1;
+        match setting {
+            Setting::SigningKey(key) => wallet.signing_key = key,
+            Setting::RecoveryKey(key) => wallet.recovery_key = Some(key),
+            Setting::Consent(consent) => wallet.consent = consent,
+        }
+        if is_first {
+            self.accounts.insert(id, Account { locked: account.locked + rules.reserve, ..account });
+        }
+        self.wallets.insert(signer.wallet, wallet);
+        Ok(())
+    }
+
+    fn freeze(
+        &mut self,
+        is_by_issuer: bool,
+        id: AccountId,
+        sequence: u64,
+        is_frozen: bool,
+    ) -> Result<(), Failure> {
+        let (account, exists) = (self.account(id), self.accounts.contains_key(&id));
+        unless_any(
+            0,
+            [
+                (!is_by_issuer, WrongKey),
+                (!exists, NoAccount),
+                (account.freezes != sequence, WrongSequence),
+            ],
+        )?;
+        self.accounts.insert(id, Account { is_frozen, freezes: sequence + 1, ..account });
+        Ok(())
+    }
+
+    /// Whether the key that controls the wallet just now has signed for it.
+    fn is_signed_by(&self, wallet: WalletId, signers: &[Signatory]) -> bool {
+        signers.contains(&Signatory { wallet, key: self.wallet(wallet).signing_key })
+    }
+
+    fn wallet(&self, id: WalletId) -> Wallet {
+        let unchanged = Wallet {
+            signing_key: id,
+            recovery_key: None,
+            consent: false,
+            sequence: 0,
+            recovery_sequence: 0,
+        };
+        self.wallets.get(&id).copied().unwrap_or(unchanged)
+    }
+
+    fn account(&self, id: AccountId) -> Account {
+        self.accounts.get(&id).copied().unwrap_or_default()
+    }
+
+    fn drafted(&self, draft: &Draft, id: AccountId) -> Option<Account> {
+        let changed = draft.accounts.iter().find(|(it, _)| *it == id).map(|(_, account)| account);
+        changed.or_else(|| self.accounts.get(&id)).copied()
     }
 }

@@ -26,7 +26,7 @@ pub enum Promise {
     /// Receipts resume within 10 s of the network being stable.
     #[serde(rename = "P6")]
     Recovery,
-    /// Money moves only by its owner's signed order, and only if it is there.
+    /// Money moves only by the signed order of whoever controls the wallet, and only if it is there.
     #[serde(rename = "P7")]
     HonestMoney,
 }

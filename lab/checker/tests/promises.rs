@@ -12,7 +12,7 @@ use tidewater_protocol::{
 };
 use tidewater_testkit::{OPENING_BALANCE, START, TestNetwork};
 
-const SHORT: Outcome = Outcome::Rejected(Rejection::InsufficientFunds);
+const SHORT: Outcome = Outcome::rejected(Rejection::InsufficientFunds);
 
 fn at(seconds: u64) -> Timestamp {
     START + Duration::from_secs(seconds)
@@ -50,8 +50,14 @@ impl Run {
     }
 
     fn read_balance(&mut self, wallet: u64, height: u64, amount: u64) {
-        let (wallet, height) = (self.network.wallet(wallet), Height(height));
-        self.record.balances.push((0, Balance { wallet, currency: Currency::USD, amount, height }));
+        let (wallet, timestamp, height) = (self.network.wallet(wallet), at(height), Height(height));
+        let applied =
+            self.logs[0].iter().filter(|it| it.height <= height && it.outcome == Outcome::Applied);
+        let count = applied.filter(|it| it.transfer.touches(wallet, Currency::USD)).count() as u64;
+        self.record.balances.push((
+            0,
+            Balance { wallet, currency: Currency::USD, amount, count, height, timestamp },
+        ));
     }
 
     fn broken(&self) -> Vec<Promise> {
@@ -148,7 +154,7 @@ fn dishonest_money_is_caught() {
     assert_breaks(&[HonestMoney], commit(TestNetwork::ISSUER, u64::MAX, Outcome::Applied));
     assert_breaks(
         &[],
-        commit(TestNetwork::ISSUER, u64::MAX, Outcome::Rejected(Rejection::Overflow)),
+        commit(TestNetwork::ISSUER, u64::MAX, Outcome::rejected(Rejection::Overflow)),
     );
     assert_breaks(&[HonestMoney], |run| run.read_balance(0, 1, 1));
     assert_breaks(&[HonestMoney], |run| {

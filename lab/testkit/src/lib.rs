@@ -5,6 +5,7 @@
 
 mod chosen_key;
 mod network;
+mod orders;
 mod ports;
 mod s3;
 pub mod stand_in;

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Batch, Block, BlockHeader, BlockRef, Certified, Commit, CommitVote, Committee, Currency,
-    CurrencyRules, Digest, Genesis, LinkKey, Member, OpeningBalance, OpeningBalances, Parameters,
-    Reference, Signature, Signer, Statement, Tally, Timestamp, Transfer, TransferOrder,
-    ValidatorIndex, ValidatorKey, ValidatorPublicKey, Verified, WalletId, WalletKey,
+    Action, Batch, Block, BlockHeader, BlockRef, Certified, Commit, CommitVote, Committee,
+    Currency, CurrencyRules, Digest, Genesis, Leg, LinkKey, Member, OpeningBalance,
+    OpeningBalances, Order, Parameters, Reference, Signatory, Signature, Signer, Statement, Tally,
+    Timestamp, Transfer, TransferOrder, ValidatorIndex, ValidatorKey, ValidatorPublicKey, Verified,
+    WalletId, WalletKey,
 };
 
 use crate::chosen_key;
@@ -88,6 +89,14 @@ fn wallet_key(number: u64) -> WalletKey {
 impl TestNetwork {
     /// The number of the wallet that issues USD.
     pub const ISSUER: u64 = u64::MAX;
+    /// The number of the wallet that issues MXN.
+    pub const PESO_ISSUER: u64 = u64::MAX - 1;
+    /// The number of both issuers' recovery key.
+    pub const ISSUERS_RECOVERY_KEY: u64 = u64::MAX - 2;
+    /// So many of the first wallets open with pesos as well as dollars.
+    pub const PROVIDERS: u64 = 4;
+    /// Both currencies' reserve.
+    pub const RESERVE: u64 = 100;
 
     /// A network of `size` validators with stand-in signatures and 16 funded wallets.
     pub fn new(size: usize) -> Self {
@@ -122,17 +131,31 @@ impl TestNetwork {
     }
 
     fn build(keys: Keys, size: usize, wallets: u64, parameters: Parameters) -> Self {
-        let currency = Currency::USD;
-        let fund = |wallet| OpeningBalance { wallet, currency, amount: OPENING_BALANCE };
-        let funded = (0..wallets).map(|number| fund(keys.wallet(number))).collect();
+        let fund = |currency, number| OpeningBalance {
+            wallet: keys.wallet(number),
+            currency,
+            amount: OPENING_BALANCE,
+        };
+        let dollars = (0..wallets).map(|number| fund(Currency::USD, number));
+        let pesos = (0..wallets.min(Self::PROVIDERS)).map(|number| fund(Currency::MXN, number));
+        let funded = dollars.chain(pesos).collect();
         let opening_balances = OpeningBalances::new(funded).expect("the wallets are distinct");
         let (validators, signers) =
             (0..).map(ValidatorIndex).take(size).map(|index| keys.member(index)).unzip();
-        let issuer = keys.wallet(Self::ISSUER);
+        let rules = |currency, issuer| CurrencyRules {
+            currency,
+            exponent: 2,
+            issuer: keys.wallet(issuer),
+            recovery_key: keys.wallet(Self::ISSUERS_RECOVERY_KEY),
+            reserve: Self::RESERVE,
+        };
         let genesis = Genesis {
             name: "test".into(),
             parameters,
-            currencies: vec![CurrencyRules { currency, issuer, minimum_first_credit: 100 }],
+            currencies: vec![
+                rules(Currency::USD, Self::ISSUER),
+                rules(Currency::MXN, Self::PESO_ISSUER),
+            ],
             opening_balances: opening_balances.digest(),
             validators,
         };
@@ -174,6 +197,47 @@ impl TestNetwork {
     /// A signed [`Self::order`]. The same arguments give the same transfer.
     pub fn transfer(&self, from: u64, to: u64, amount: u64) -> Transfer {
         self.sign(from, &self.order(to, amount))
+    }
+
+    /// A leg between two numbered wallets.
+    pub fn leg(&self, from: u64, to: u64, currency: Currency, amount: u64) -> Leg {
+        Leg { from: self.wallet(from), to: self.wallet(to), currency, amount }
+    }
+
+    /// An unsigned order with a deadline 30 s after [`START`]. Each signer is the number of a
+    /// wallet and the number of its key.
+    pub fn draft(&self, signers: &[(u64, u64)], action: Action) -> Order {
+        let signer =
+            |&(wallet, key)| Signatory { wallet: self.wallet(wallet), key: self.wallet(key) };
+        Order {
+            network: self.committee.network(),
+            reference: Reference([0; 16]),
+            deadline: START + Duration::from_secs(30),
+            signers: signers.iter().map(signer).collect(),
+            action,
+            memo: Vec::new(),
+        }
+    }
+
+    /// Signs an order with the keys of these signers, which are given as for [`Self::draft`].
+    pub fn cosign(&self, signers: &[(u64, u64)], order: &Order) -> Transfer {
+        let sign = |transfer: Transfer, &(_, key): &(u64, u64)| match self.keys {
+            Keys::Real => wallet_key(key).cosign(&transfer),
+            Keys::StandIn => {
+                let key = self.wallet(key);
+                transfer.with_signature(
+                    key,
+                    &stand_in::transfer_signature(key, transfer.signed_bytes()),
+                )
+            }
+        };
+        let signed = order.unsigned().and_then(|unsigned| signers.iter().try_fold(unsigned, sign));
+        signed.expect("the order is within the limits, and lists these signers")
+    }
+
+    /// A signed [`Self::draft`]. The same arguments give the same transfer.
+    pub fn signed(&self, signers: &[(u64, u64)], action: Action) -> Transfer {
+        self.cosign(signers, &self.draft(signers, action))
     }
 
     /// A batch that is in force from `not_before` for as long as genesis allows.

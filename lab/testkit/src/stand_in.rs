@@ -24,7 +24,7 @@ pub(crate) fn chosen(index: ValidatorIndex, key: i64) -> (Arc<dyn Signer>, Valid
 /// Signs a transfer as `sender`.
 pub fn sign_transfer(sender: WalletId, order: &TransferOrder) -> Transfer {
     let signed_bytes = order.signed_bytes(sender).expect("the memo fits");
-    let signature = transfer_signature(&signed_bytes);
+    let signature = transfer_signature(sender, &signed_bytes);
     Transfer::assemble(signed_bytes, &signature).expect("the layout is sound")
 }
 
@@ -81,8 +81,12 @@ impl Verifier for StandInVerifier {
     }
 
     fn verify_transfers(&self, transfers: &[Transfer]) -> bool {
-        (transfers.iter())
-            .all(|transfer| transfer.signature() == transfer_signature(transfer.signed_bytes()))
+        transfers.iter().all(|transfer| {
+            let bytes = transfer.signed_bytes();
+            transfer
+                .signatures()
+                .all(|(by, signature)| signature == transfer_signature(by.key, bytes))
+        })
     }
 }
 
@@ -91,9 +95,11 @@ pub fn wallet(number: u64) -> WalletId {
     WalletId(Digest::of("stand-in wallet", &number).0)
 }
 
-fn transfer_signature(signed_bytes: &[u8]) -> [u8; 64] {
+/// The signature of `key` on a transfer's signed bytes.
+pub fn transfer_signature(key: WalletId, signed_bytes: &[u8]) -> [u8; 64] {
     let mut signature = [0; 64];
     signature[..8].copy_from_slice(&checksum(signed_bytes).to_le_bytes());
+    signature[32..].copy_from_slice(&key.0);
     signature
 }
 

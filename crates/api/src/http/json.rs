@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Currency, Height, Outcome, Position, Receipt, Reference, Share, Timestamp, TransferId, WalletId,
+    Action, Height, Outcome, Position, Receipt, Reference, Share, Signatory, Timestamp, TransferId,
 };
 use tidewater_rpc::{self as rpc, Refusal, Subject};
 use utoipa::ToSchema;
@@ -36,9 +36,9 @@ impl From<Refusal> for Problem {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Status {
-    /// Final: the money moved.
+    /// Final: all of it took effect.
     Applied,
-    /// Final: it is in the log and moved nothing.
+    /// Final: it is in the log and changed nothing.
     Rejected,
     /// Final once f+1 validators have signed it: safe to sign anew.
     Expired,
@@ -105,7 +105,7 @@ impl From<rpc::Answer> for Answer {
             rpc::Answer::Settled(receipt) => {
                 let status = match receipt.entry().outcome {
                     Outcome::Applied => Status::Applied,
-                    Outcome::Rejected(_) => Status::Rejected,
+                    Outcome::Rejected { .. } => Status::Rejected,
                 };
                 Self { receipt: Some(receipt), ..Self::bare(id, status) }
             }
@@ -124,24 +124,20 @@ pub struct Transfer {
     /// Its name.
     #[schema(value_type = String)]
     pub id: TransferId,
-    /// Who pays.
-    #[schema(value_type = String)]
-    pub sender: WalletId,
-    /// Who is paid.
-    #[schema(value_type = String)]
-    pub payee: WalletId,
-    /// ISO 4217.
-    #[schema(value_type = String)]
-    pub currency: Currency,
-    /// In minor units.
-    pub amount: u64,
+    /// Who has signed it.
+    #[schema(value_type = Vec<schema::Signatory>)]
+    pub signers: Vec<Signatory>,
+    /// What it does. A plain transfer is a payment of one leg. Null for a kind that is newer than
+    /// the program which wrote this.
+    #[schema(value_type = Option<schema::Action>)]
+    pub action: Option<Action>,
     /// The sender's own name for it.
     #[schema(value_type = String)]
     pub reference: Reference,
     /// The latest block timestamp at which it can take effect.
     #[schema(value_type = u64)]
     pub deadline: Timestamp,
-    /// The whole transfer as it was signed, memo and signature included.
+    /// The whole transfer as it was signed, memo and signatures included.
     pub bytes: String,
 }
 
@@ -149,10 +145,8 @@ impl From<&tidewater_protocol::Transfer> for Transfer {
     fn from(transfer: &tidewater_protocol::Transfer) -> Self {
         Self {
             id: transfer.id(),
-            sender: transfer.sender(),
-            payee: transfer.payee(),
-            currency: transfer.currency(),
-            amount: transfer.amount(),
+            signers: transfer.signers().collect(),
+            action: transfer.action().ok(),
             reference: transfer.reference(),
             deadline: transfer.deadline(),
             bytes: hex::encode(transfer.bytes()),
@@ -210,17 +204,13 @@ impl Page {
 /// One validator's word on a balance.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Balance {
-    /// Whose.
-    #[schema(value_type = String)]
-    pub wallet: WalletId,
-    /// ISO 4217.
-    #[schema(value_type = String)]
-    pub currency: Currency,
-    /// In minor units.
-    pub amount: u64,
-    /// The block after which it was so.
-    #[schema(value_type = u64)]
-    pub height: Height,
+    /// What is signed.
+    #[serde(flatten)]
+    #[schema(value_type = schema::SignedBalance)]
+    pub balance: tidewater_protocol::Balance,
+    /// The account's latest transfer at that height, where its statement begins. It is not signed.
+    #[schema(value_type = Option<u64>)]
+    pub cursor: Option<Position>,
     /// If a signature was asked for.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::Share>)]
@@ -228,8 +218,26 @@ pub struct Balance {
 }
 
 impl From<rpc::BalanceAnswer> for Balance {
-    fn from(rpc::BalanceAnswer { balance, share }: rpc::BalanceAnswer) -> Self {
-        let tidewater_protocol::Balance { wallet, currency, amount, height } = balance;
-        Self { wallet, currency, amount, height, share }
+    fn from(rpc::BalanceAnswer { balance, cursor, share }: rpc::BalanceAnswer) -> Self {
+        Self { balance, cursor, share }
+    }
+}
+
+/// One validator's word on a wallet's settings.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Settings {
+    /// What is signed.
+    #[serde(flatten)]
+    #[schema(value_type = schema::SignedSettings)]
+    pub settings: tidewater_protocol::Settings,
+    /// If a signature was asked for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Share>)]
+    pub share: Option<Share>,
+}
+
+impl From<rpc::SettingsAnswer> for Settings {
+    fn from(rpc::SettingsAnswer { settings, share }: rpc::SettingsAnswer) -> Self {
+        Self { settings, share }
     }
 }

@@ -22,8 +22,9 @@ use crate::error::CallError;
     info(
         title = "Tidewater",
         description = "A validator's client API. Any validator may lie: trust an answer only as \
-                       far as its signatures go. Bytes are hexadecimal, times are microseconds \
-                       since the Unix epoch, and integers need all 64 bits.",
+                       far as its signatures go. Wallets and keys are bech32m addresses, other \
+                       bytes are hexadecimal, amounts are strings of minor units, and times are \
+                       microseconds since the Unix epoch.",
     ),
     security((), ("credential" = [])),
 )]
@@ -35,6 +36,7 @@ fn declared() -> (Router, utoipa::openapi::OpenApi) {
             .routes(routes!(submit::submit))
             .routes(routes!(reads::transfer))
             .routes(routes!(reads::balance))
+            .routes(routes!(reads::settings))
             .routes(routes!(reads::statement))
             .routes(routes!(reads::log))
             .routes(routes!(reads::follow))
@@ -56,6 +58,7 @@ pub(crate) fn routes() -> Router {
     declared()
         .0
         .route("/v1/openapi.json", routing::get(document))
+        .method_not_allowed_fallback(async || CallError::WrongMethod)
         .fallback(async || CallError::UnknownCall)
 }
 

@@ -8,8 +8,8 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use futures_util::TryStreamExt;
 use serde::Deserialize;
-use tidewater_protocol::{Currency, Height, Position, TransferId, WalletId};
-use tidewater_rpc::{BalanceQuery, LogQuery, LogRecord, NodeStatus, StatementQuery};
+use tidewater_protocol::{Currency, Height, Position, Timestamp, TransferId, WalletId};
+use tidewater_rpc::{BalanceQuery, LogQuery, LogRecord, NodeStatus, SettingsQuery, StatementQuery};
 use utoipa::IntoParams;
 
 use super::{json, schema};
@@ -43,7 +43,7 @@ pub(super) async fn transfer(
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
 pub(super) struct Account {
-    /// An Ed25519 public key.
+    /// An address, which begins with `tw1`.
     #[param(value_type = String)]
     wallet: WalletId,
     /// ISO 4217.
@@ -55,8 +55,10 @@ pub(super) struct Account {
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct BalanceOptions {
-    /// A recent height. Left out, the latest.
+    /// Left out, the latest.
     height: Option<u64>,
+    /// With a height of any age: the position of the account's first transfer after that height.
+    next: Option<u64>,
     /// Whether to sign the answer. f+1 equal answers confirm it.
     signed: bool,
 }
@@ -75,16 +77,56 @@ pub(super) async fn balance(
     account: InPath<Account>,
     options: InQuery<BalanceOptions>,
 ) -> Reply<json::Balance> {
-    let (Account { wallet, currency }, BalanceOptions { height, signed }) =
+    let (Account { wallet, currency }, BalanceOptions { height, next, signed }) =
         (account?.0, options?.0);
-    let query = BalanceQuery { wallet, currency, height: height.map(Height), signed };
+    let query = BalanceQuery {
+        wallet,
+        currency,
+        height: height.map(Height),
+        next: next.map(Position),
+        signed,
+    };
     Ok(Json(service.balance(query).await?.into()))
 }
 
 #[derive(Default, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
+pub(super) struct SettingsOptions {
+    /// A recent height. Left out, the latest.
+    height: Option<u64>,
+    /// Whether to sign the answer. f+1 equal answers confirm it.
+    signed: bool,
+}
+
+/// Read a wallet's keys and consent, and its account's reserves and freeze.
+#[utoipa::path(
+    get, path = "/v1/wallets/{wallet}/{currency}/settings", tag = "wallets",
+    params(Account, SettingsOptions),
+    responses(
+        (status = OK, description = "The settings and their height", body = json::Settings),
+        (status = "default", description = "The call failed", body = json::Problem),
+    ),
+)]
+pub(super) async fn settings(
+    Extension(service): Extension<Service>,
+    account: InPath<Account>,
+    options: InQuery<SettingsOptions>,
+) -> Reply<json::Settings> {
+    let (Account { wallet, currency }, SettingsOptions { height, signed }) =
+        (account?.0, options?.0);
+    let query = SettingsQuery { wallet, currency, height: height.map(Height), signed };
+    Ok(Json(service.settings(query).await?.into()))
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub(super) struct StatementOptions {
+    /// Leaves out the records before this time.
+    since: Option<u64>,
+    /// Leaves out the records at this time and after it. They still count towards `limit`.
+    until: Option<u64>,
     /// The `next` of the previous page. Left out, the newest.
     cursor: Option<u64>,
     /// 100 by default, and at most 200.
@@ -108,8 +150,9 @@ pub(super) async fn statement(
     options: InQuery<StatementOptions>,
 ) -> Reply<json::Page> {
     let Account { wallet, currency } = account?.0;
-    let StatementOptions { cursor, limit, proofs } = options?.0;
-    let query = StatementQuery { wallet, currency, cursor: cursor.map(Position), limit, proofs };
+    let StatementOptions { since, until, cursor, limit, proofs } = options?.0;
+    let (cursor, since, until) = (cursor.map(Position), since.map(Timestamp), until.map(Timestamp));
+    let query = StatementQuery { wallet, currency, cursor, limit, proofs, since, until };
     let page = service.statement(query).await?;
     Ok(Json(json::Page::new(page.records, page.next_cursor)))
 }

@@ -30,10 +30,20 @@ pub struct LogEntry {
 }
 
 #[derive(Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
+#[serde(untagged)]
 pub enum Outcome {
+    Applied(Applied),
+    Rejected {
+        rejected: Rejection,
+        /// The first leg that failed, counted from 0.
+        leg: u8,
+    },
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Applied {
     Applied,
-    Rejected(Rejection),
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -41,7 +51,84 @@ pub enum Outcome {
 pub enum Rejection {
     InsufficientFunds,
     Overflow,
-    BelowMinimumFirstCredit,
+    BelowReserve,
+    WrongKey,
+    Frozen,
+    ConsentRequired,
+    WrongSequence,
+    NoAccount,
+}
+
+/// A key that signs, and the wallet for which it does.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Signatory {
+    wallet: String,
+    key: String,
+}
+
+/// What a transfer does. docs/formats.md explains each kind.
+#[derive(Deserialize, ToSchema)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Action {
+    Pay { legs: Vec<Leg> },
+    Change { wallet: String, currency: String, sequence: u64, setting: Setting },
+    Freeze { wallet: String, currency: String, sequence: u64, frozen: bool },
+}
+
+/// One movement of money.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Leg {
+    from: String,
+    to: String,
+    currency: String,
+    /// In minor units.
+    amount: String,
+}
+
+/// One of a wallet's settings, with its new value.
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Setting {
+    SigningKey(String),
+    RecoveryKey(String),
+    Consent(bool),
+}
+
+/// An account after the block at `height`.
+#[derive(Deserialize, ToSchema)]
+pub struct SignedBalance {
+    wallet: String,
+    currency: String,
+    /// In minor units, reserves included.
+    amount: String,
+    /// How many applied transfers have had a leg from or to the account.
+    count: u64,
+    height: u64,
+    timestamp: u64,
+}
+
+/// A wallet's settings after the block at `height`.
+#[derive(Deserialize, ToSchema)]
+pub struct SignedSettings {
+    wallet: String,
+    currency: String,
+    signing_key: String,
+    recovery_key: Option<String>,
+    /// Whether it must sign the payments that credit it.
+    consent: bool,
+    /// How many changes its signing keys have made.
+    sequence: u64,
+    /// How many changes its recovery keys have made.
+    recovery_sequence: u64,
+    /// The part of the balance that is reserves, in minor units.
+    locked: String,
+    frozen: bool,
+    /// How many freezes and thaws the account has had.
+    freeze_sequence: u64,
+    height: u64,
+    timestamp: u64,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -133,7 +220,15 @@ mod tests {
         let vectors: Value =
             serde_json::from_str(include_str!("../../../../docs/vectors.json")).unwrap();
         assert_describes::<Receipt>(&vectors["receipts"][0]["receipt"]);
-        real::Outcome::ALL.iter().for_each(assert_describes::<Outcome>);
+        (0..=255)
+            .filter_map(real::Outcome::from_code)
+            .for_each(|it| assert_describes::<Outcome>(&it));
+        assert_describes::<SignedBalance>(&vectors["balance"]["certified"]["statement"]);
+        assert_describes::<SignedSettings>(&vectors["settings"]["certified"]["statement"]);
+        for order in vectors["orders"].as_array().unwrap() {
+            assert_describes::<Action>(&order["action"]);
+            assert_describes::<Vec<Signatory>>(&order["signers"]);
+        }
         let validator = ValidatorIndex(0);
         assert_describes::<Share>(&real::Share {
             signer: validator,

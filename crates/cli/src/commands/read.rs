@@ -60,7 +60,15 @@ pub struct Statement {
 impl Statement {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let (Account { wallet, currency }, cursor) = (self.account, self.cursor.map(Position));
-        let query = StatementQuery { wallet, currency, cursor, limit: self.limit, proofs: true };
+        let query = StatementQuery {
+            wallet,
+            currency,
+            cursor,
+            limit: self.limit,
+            proofs: true,
+            since: None,
+            until: None,
+        };
         let page = self.connection.client()?.statement(query).await?;
         let mut lines = vec![heading()];
         lines.extend(page.records.iter().map(line));
@@ -115,12 +123,13 @@ fn heading() -> String {
 
 fn line(record: &LogRecord) -> String {
     let transfer = &record.transfer;
+    let leg = transfer.legs().next();
     columns([
         record.position.to_string(),
         output::date(record.timestamp).to_string(),
         format!("{:.12}", transfer.sender()),
-        format!("{:.12}", transfer.payee()),
-        format!("{} {}", transfer.amount(), transfer.currency()),
+        leg.map(|leg| format!("{:.12}", leg.to)).unwrap_or_default(),
+        leg.map(|leg| format!("{} {}", leg.amount, leg.currency)).unwrap_or_default(),
         output::outcome(record.outcome),
     ])
 }

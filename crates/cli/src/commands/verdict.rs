@@ -83,11 +83,14 @@ impl Verdict {
     pub fn text(&self) -> String {
         let mut rows = vec![("outcome", self.headline())];
         rows.extend(self.answer.id.map(|id| ("transfer", id.to_string())));
-        if let Some(transfer) = &self.answer.transfer {
+        if let Some(transfer) = &self.answer.transfer
+            && let Some(tidewater_protocol::Action::Pay { legs }) = &transfer.action
+            && let Some(leg) = legs.first()
+        {
             rows.extend([
-                ("amount", format!("{} minor units of {}", transfer.amount, transfer.currency)),
-                ("from", transfer.sender.to_string()),
-                ("to", transfer.payee.to_string()),
+                ("amount", format!("{} minor units of {}", leg.amount, leg.currency)),
+                ("from", leg.from.to_string()),
+                ("to", leg.to.to_string()),
                 ("reference", transfer.reference.to_string()),
             ]);
         }

@@ -15,7 +15,7 @@ const DEFAULT_VALIDATORS: u16 = 4;
 const FUNDED_WALLETS: [&str; 3] = ["alice", "bob", "carol"];
 /// One million dollars, in cents.
 const OPENING_BALANCE: u64 = 100_000_000;
-const MINIMUM_FIRST_CREDIT: u64 = 100;
+const RESERVE: u64 = 100;
 
 pub fn wallet_path(folder: &Path, name: &str) -> PathBuf {
     folder.join(format!("wallets/{name}.key"))
@@ -50,8 +50,8 @@ fn create(folder: &Path, validators: u16, first_port: u16) -> anyhow::Result<Gen
         let wallet = new_wallet(name)?;
         balances.push(OpeningBalance { wallet, currency, amount: OPENING_BALANCE });
     }
-    let issuer = new_wallet("issuer")?;
-    let rules = CurrencyRules { currency, issuer, minimum_first_credit: MINIMUM_FIRST_CREDIT };
+    let (issuer, recovery_key) = (new_wallet("issuer")?, new_wallet("issuer-recovery")?);
+    let rules = CurrencyRules { currency, issuer, exponent: 2, recovery_key, reserve: RESERVE };
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let network = Network::new(NetworkPlan {
         name: "localnet".into(),

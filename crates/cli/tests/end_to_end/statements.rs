@@ -42,7 +42,15 @@ async fn a_page_with_a_rejected_transfer_or_from_another_place_is_refused() {
     let ask = async |records: &[&LogRecord], cursor, next| {
         let client = preferring_first(&folder, &liar(records, next).await, 1);
         let (wallet, currency) = (bob, Currency::USD);
-        let query = StatementQuery { wallet, currency, cursor, limit: 9, proofs: true };
+        let query = StatementQuery {
+            wallet,
+            currency,
+            cursor,
+            limit: 9,
+            proofs: true,
+            since: None,
+            until: None,
+        };
         client.validator(FIRST).unwrap().statement(query).await
     };
 

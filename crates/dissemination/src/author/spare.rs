@@ -27,7 +27,7 @@ impl Spare {
 
     pub fn spend(&mut self, now: Timestamp, header: &BatchHeader) {
         if self.0.opens_at() <= now + MEMORY {
-            let by_count = u64::from(header.transfer_count) * CAP_BYTES_PER_TRANSFER;
+            let by_count = u64::from(header.weight) * CAP_BYTES_PER_TRANSFER;
             self.0.spend(now, by_count.max(header.size_bytes.into()));
         }
     }

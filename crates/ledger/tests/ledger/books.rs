@@ -2,12 +2,19 @@
 
 use std::time::Duration;
 
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
 use tidewater_ledger::{Chunk, ExecutedBatch, ExecutedBlock, IdRun, Instruction, Ledger, Line};
-use tidewater_protocol::{BlockRef, Currency, Height, Reference, Transfer, TransferOrder, codec};
+use tidewater_protocol::{
+    Balance, BlockRef, Currency, Height, Order, Reference, Settings, Transfer, TransferOrder, codec,
+};
 use tidewater_testkit::{START, TestNetwork};
 
 /// From which wallet, to which, and how much.
 pub type Route = (u64, u64, u64);
+
+/// Two that open with both currencies, two with dollars, and two with nothing.
+pub const ORDER_WALLETS: [u64; 6] = [0, 1, 14, 15, 16, 17];
 
 #[derive(Clone)]
 pub struct Books {
@@ -91,6 +98,35 @@ impl Books {
     }
 
     pub fn balance_at(&self, wallet: u64, height: Height) -> Option<u64> {
-        self.ledger.balance(&self.network.wallet(wallet), Currency::USD, height)
+        Some(self.ledger.balance(self.network.wallet(wallet), Currency::USD, height)?.0.amount)
+    }
+
+    /// A random order among [`ORDER_WALLETS`], by signers who know the last final block.
+    pub fn random_order(&self, deadline_ms: u64, random: &mut ChaCha8Rng) -> Transfer {
+        let head = self.ledger.head().height;
+        let settings = |wallet, currency| self.ledger.settings(wallet, currency, head).unwrap();
+        let (signers, action) = self.network.random_order(&ORDER_WALLETS, &settings, random);
+        let (reference, deadline) =
+            (Reference(random.random()), START + Duration::from_millis(deadline_ms));
+        self.network.cosign(
+            &signers,
+            &Order { reference, deadline, ..self.network.draft(&signers, action) },
+        )
+    }
+
+    /// Every account that a random order can touch, at this height.
+    pub fn read_all(&self, height: Height) -> Vec<(Balance, Settings)> {
+        let wallets =
+            ORDER_WALLETS.into_iter().chain([TestNetwork::ISSUER, TestNetwork::PESO_ISSUER]);
+        let accounts = wallets.flat_map(|it| {
+            [Currency::USD, Currency::MXN].map(|currency| (self.network.wallet(it), currency))
+        });
+        let read = |(wallet, currency)| {
+            Some((
+                self.ledger.balance(wallet, currency, height)?.0,
+                self.ledger.settings(wallet, currency, height)?,
+            ))
+        };
+        accounts.filter_map(read).collect()
     }
 }

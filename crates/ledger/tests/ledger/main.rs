@@ -2,6 +2,8 @@
 
 mod books;
 mod model;
+mod orders;
+mod replay;
 mod rules;
 mod snapshots;
 mod tentative;

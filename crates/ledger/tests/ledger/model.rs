@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::prelude::*;
-use tidewater_ledger::Line;
+use tidewater_ledger::{Line, Link, Opening};
 use tidewater_protocol::{Height, Rejection, TransferId};
 use tidewater_testkit::OPENING_BALANCE;
 
@@ -14,9 +14,18 @@ const WALLETS: std::ops::Range<u64> = 14..18;
 
 #[derive(Clone, Default)]
 struct Model {
-    /// Each wallet's balance, and one past its latest movement.
-    wallets: BTreeMap<u64, (u64, u64)>,
+    wallets: BTreeMap<u64, Wallet>,
     seen: BTreeSet<TransferId>,
+    block_start: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Wallet {
+    balance: u64,
+    locked: u64,
+    /// One past its latest movement.
+    end: u64,
+    count: u64,
 }
 
 impl Model {
@@ -25,21 +34,28 @@ impl Model {
         if is_late || !self.seen.insert(id) {
             return Line::Skipped;
         }
-        if self.balance(from) < amount {
-            return Line::Rejected(Rejection::InsufficientFunds);
+        if self.wallets.get(&from).map_or(0, |it| it.balance - it.locked) < amount {
+            return Line::Rejected { reason: Rejection::InsufficientFunds, leg: 0 };
         }
         if !self.wallets.contains_key(&to) && amount < 100 {
-            return Line::Rejected(Rejection::BelowMinimumFirstCredit);
+            return Line::Rejected { reason: Rejection::BelowReserve, leg: 0 };
         }
-        let [sender_gap, payee_gap] =
-            [from, to].map(|wallet| position - self.wallets.entry(wallet).or_default().1);
-        self.wallets.insert(from, (self.balance(from) - amount, position + 1));
-        self.wallets.insert(to, (self.balance(to) + amount, position + 1));
-        Line::Applied { sender_gap, payee_gap }
+        let link = |wallet| {
+            let wallet =
+                self.wallets.entry(wallet).or_insert(Wallet { locked: 100, ..Wallet::default() });
+            let Wallet { balance, end, count, .. } = *wallet;
+            (wallet.end, wallet.count) = (position + 1, count + 1);
+            let opening = (end <= self.block_start).then_some(Opening { amount: balance, count });
+            Link { gap: position - end, opening }
+        };
+        let links = [from].into_iter().chain((to != from).then_some(to)).map(link).collect();
+        self.wallets.get_mut(&from).unwrap().balance -= amount;
+        self.wallets.get_mut(&to).unwrap().balance += amount;
+        Line::Applied(links)
     }
 
     fn balance(&self, wallet: u64) -> u64 {
-        self.wallets.get(&wallet).map_or(0, |wallet| wallet.0)
+        self.wallets.get(&wallet).map_or(0, |wallet| wallet.balance)
     }
 }
 
@@ -57,12 +73,14 @@ proptest! {
     #[test]
     fn outcomes_gaps_and_earlier_balances_match_the_model(blocks in blocks()) {
         let mut books = Books::new();
-        let wallets = [14, 15].map(|wallet| (wallet, (OPENING_BALANCE, 0))).into();
+        let funded = Wallet { balance: OPENING_BALANCE, ..Wallet::default() };
+        let wallets = [14, 15].map(|wallet| (wallet, funded)).into();
         let mut model = Model { wallets, ..Model::default() };
         let (mut now_ms, mut history) = (0, vec![(0, model.clone())]);
 
         for (gap, orders) in blocks {
             now_ms += gap * 100;
+            model.block_start = model.seen.len() as u64;
             let (mut transfers, mut expected) = (Vec::new(), Vec::new());
             for (route, deadline_s) in orders {
                 let transfer = books.transfer(route, 0, deadline_s * 1_000);

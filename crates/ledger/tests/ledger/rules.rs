@@ -1,14 +1,9 @@
 //! One table or script for each rule.
 
-use std::sync::Arc;
-
-use tidewater_ledger::{Bucket, Line, Sighting, fingerprint};
-use tidewater_protocol::Outcome::{Applied, Rejected};
-use tidewater_protocol::Rejection::{BelowMinimumFirstCredit, InsufficientFunds, Overflow};
-use tidewater_protocol::{
-    Committee, Currency, CurrencyRules, Height, Outcome, Position, TransferOrder, codec,
-};
-use tidewater_testkit::stand_in::StandInVerifier;
+use tidewater_ledger::{Bucket, Line, Link, Opening, Sighting, fingerprint};
+use tidewater_protocol::Outcome::Applied;
+use tidewater_protocol::Rejection::{BelowReserve, InsufficientFunds, Overflow};
+use tidewater_protocol::{Currency, Height, Outcome, Position, TransferOrder, codec};
 use tidewater_testkit::{OPENING_BALANCE as OPEN, START, TestNetwork};
 
 use crate::books::Books;
@@ -78,44 +73,48 @@ fn e4_a_rejected_transfer_stays_rejected_once_the_wallet_is_funded() {
     let too_much = books.transfer((0, 1, OPEN + 1), 0, 30_000);
     let funding = books.transfer((2, 0, 1), 1, 30_000);
     let (_, lines) = books.execute(0, &[&[too_much.clone(), funding, too_much]]);
-    assert_eq!(outcomes(&lines), [Some(Rejected(InsufficientFunds)), Some(Applied), None]);
+    assert_eq!(outcomes(&lines), [Some(Outcome::rejected(InsufficientFunds)), Some(Applied), None]);
 }
 
 #[test]
 fn e5_no_balance_goes_negative() {
     check(&[
         (0, 1, 30, Applied, OPEN - 30, OPEN + 30),
-        (0, 1, OPEN - 29, Rejected(InsufficientFunds), OPEN - 30, OPEN + 30),
-        (0, 1, u64::MAX, Rejected(InsufficientFunds), OPEN - 30, OPEN + 30),
+        (0, 1, OPEN - 29, Outcome::rejected(InsufficientFunds), OPEN - 30, OPEN + 30),
+        (0, 1, u64::MAX, Outcome::rejected(InsufficientFunds), OPEN - 30, OPEN + 30),
         (0, 1, OPEN - 30, Applied, 0, 2 * OPEN),
-        (NEW, 1, 1, Rejected(InsufficientFunds), 0, 2 * OPEN),
+        (NEW, 1, 1, Outcome::rejected(InsufficientFunds), 0, 2 * OPEN),
         (2, 2, OPEN, Applied, OPEN, OPEN),
-        (2, 2, OPEN + 1, Rejected(InsufficientFunds), OPEN, OPEN),
+        (2, 2, OPEN + 1, Outcome::rejected(InsufficientFunds), OPEN, OPEN),
     ]);
 }
 
 #[test]
 fn e6_the_issuer_mints_and_redeems_within_64_bits() {
     check(&[
-        (BANK, 0, UNISSUED + 1, Rejected(Overflow), 0, OPEN),
+        (BANK, 0, UNISSUED + 1, Outcome::rejected(Overflow), 0, OPEN),
         (BANK, 0, UNISSUED, Applied, 0, OPEN + UNISSUED),
-        (BANK, 1, 1, Rejected(Overflow), 0, OPEN),
+        (BANK, 1, 1, Outcome::rejected(Overflow), 0, OPEN),
         (2, BANK, 7, Applied, OPEN - 7, 0),
-        (2, BANK, OPEN, Rejected(InsufficientFunds), OPEN - 7, 0),
+        (2, BANK, OPEN, Outcome::rejected(InsufficientFunds), OPEN - 7, 0),
         (BANK, BANK, 7, Applied, 0, 0),
         (BANK, 1, 7, Applied, 0, OPEN + 7),
     ]);
 }
 
 #[test]
-fn e7_only_the_first_credit_has_a_minimum() {
+fn e7_a_new_account_keeps_its_reserve_and_one_from_genesis_keeps_none() {
     check(&[
-        (0, NEW, 99, Rejected(BelowMinimumFirstCredit), OPEN, 0),
-        (BANK, NEW, 99, Rejected(BelowMinimumFirstCredit), 0, 0),
-        (NEW + 1, NEW, 99, Rejected(InsufficientFunds), 0, 0),
+        (0, NEW, 99, Outcome::rejected(BelowReserve), OPEN, 0),
+        (BANK, NEW, 99, Outcome::rejected(BelowReserve), 0, 0),
+        (NEW + 1, NEW, 99, Outcome::rejected(InsufficientFunds), 0, 0),
         (0, NEW, 100, Applied, OPEN - 100, 100),
-        (NEW, 0, 100, Applied, 0, OPEN),
-        (0, NEW, 1, Applied, OPEN - 1, 1),
+        // The money that opened one account cannot go on to open the next.
+        (NEW, NEW + 1, 100, Outcome::rejected(InsufficientFunds), 100, 0),
+        (NEW, 0, 1, Outcome::rejected(InsufficientFunds), 100, OPEN - 100),
+        (0, NEW, 1, Applied, OPEN - 101, 101),
+        (NEW, 0, 1, Applied, 100, OPEN - 100),
+        (0, 1, OPEN - 100, Applied, 0, 2 * OPEN - 100),
     ]);
 }
 
@@ -132,27 +131,24 @@ fn e7_a_wallet_exists_once_it_is_credited() {
 
 #[test]
 fn e8_currencies_do_not_mix() {
-    let mut network = TestNetwork::new(4);
-    let euro: Currency = "EUR".parse().unwrap();
-    let rules =
-        CurrencyRules { currency: euro, issuer: network.wallet(5), minimum_first_credit: 9 };
-    network.genesis.currencies.push(rules);
-    network.committee = Arc::new(Committee::new(
-        &network.genesis,
-        Box::new(StandInVerifier::new(&network.genesis)),
-    ));
-    let in_euros = [(0, 1, 9), (BANK, 1, 9), (5, 0, 8), (5, 0, 20), (0, BANK, 9)].map(|step| {
-        network.sign(step.0, &TransferOrder { currency: euro, ..network.order(step.1, step.2) })
+    const MINT: u64 = TestNetwork::PESO_ISSUER;
+    let mut books = Books::new();
+    let steps = [(8, 9, 100), (BANK, 9, 100), (MINT, 8, 99), (MINT, 8, 300), (8, BANK, 100)];
+    let in_pesos = steps.map(|(from, to, amount)| {
+        books.network.sign(
+            from,
+            &TransferOrder { currency: Currency::MXN, ..books.network.order(to, amount) },
+        )
     });
 
-    let mut books = Books::on(network);
-    let (_, lines) = books.execute(0, &[&in_euros]);
-    let poor = Rejected(InsufficientFunds);
-    let expected = [poor, poor, Rejected(BelowMinimumFirstCredit), Applied, Applied];
+    let (_, lines) = books.execute(0, &[&in_pesos]);
+    let poor = Outcome::rejected(InsufficientFunds);
+    let expected = [poor, poor, Outcome::rejected(BelowReserve), Applied, Applied];
     assert_eq!(outcomes(&lines), expected.map(Some));
-    let euros = |wallet| books.ledger.balance(&books.network.wallet(wallet), euro, Height(1));
-    assert_eq!([0, BANK, 5].map(euros), [11, 9, 0].map(Some));
-    assert_eq!([0, BANK, 5].map(|wallet| books.balance(wallet)), [OPEN, 0, OPEN]);
+    let pesos =
+        |wallet| books.ledger.balance(books.network.wallet(wallet), Currency::MXN, Height(1));
+    assert_eq!([8, BANK, MINT].map(|wallet| pesos(wallet).unwrap().0.amount), [200, 100, 0]);
+    assert_eq!([8, BANK, MINT].map(|wallet| books.balance(wallet)), [OPEN, 0, 0]);
 }
 
 #[test]
@@ -166,7 +162,7 @@ fn e9_every_entry_and_nothing_else_is_proven() {
     for (position, entry) in (2..).map(Position).zip(block.entries()) {
         let mut inclusion = block.inclusion(position).unwrap();
         assert_eq!((inclusion.entry, inclusion.check(block.results())), (*entry, Ok(())));
-        inclusion.entry.outcome = Rejected(Overflow);
+        inclusion.entry.outcome = Outcome::rejected(Overflow);
         assert!(inclusion.check(block.results()).is_err());
     }
     assert_eq!([1, 12].map(|position| block.inclusion(Position(position))), [None, None]);
@@ -204,14 +200,18 @@ fn e11_a_half_executed_block_is_invisible() {
 
     assert_eq!([0, 1].map(|height| books.balance_at(1, Height(height))), [Some(OPEN), None]);
     assert_eq!(books.ledger.sight(&transfer.id()), Sighting::NotYet);
-    assert_eq!(books.ledger.latest_movement(&transfer.payee(), Currency::USD), None);
+    assert_eq!(books.ledger.latest_movement(&books.network.wallet(1), Currency::USD), None);
 }
 
 #[test]
 fn the_stored_form_of_lines_is_pinned() {
+    let links = [
+        Link { gap: 0, opening: None },
+        Link { gap: 150, opening: Some(Opening { amount: 5, count: 6 }) },
+    ];
     let lines =
-        [Line::Skipped, Line::Rejected(Overflow), Line::Applied { sender_gap: 0, payee_gap: 300 }];
-    let bytes = [0, 1, 2, 2, 0, 0xac, 2];
+        [Line::Skipped, Line::Rejected { reason: Overflow, leg: 1 }, Line::Applied(links.into())];
+    let bytes = [0, 1, 34, 4, 0, 0xad, 2, 5, 6];
     assert_eq!(codec::encode(&lines), bytes);
     assert_eq!(codec::decode::<[Line; 3]>(&bytes).unwrap(), lines);
     assert!(codec::decode::<Line>(&[1, 0]).is_err());

@@ -1,8 +1,10 @@
 //! E15: tentative blocks are invisible, and rolling them back leaves no trace.
 
 use proptest::prelude::*;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 use tidewater_ledger::{Chunk, Sighting};
-use tidewater_protocol::{Currency, Height, Position, Transfer};
+use tidewater_protocol::{Balance, Currency, Height, Position, Settings, Transfer};
 
 use crate::books::{Books, Route};
 
@@ -31,7 +33,8 @@ fn step() -> impl Strategy<Value = Step> {
 #[derive(Debug, PartialEq)]
 struct View {
     wallets: Vec<(bool, Option<Position>, Vec<Option<u64>>)>,
-    sightings: Vec<Sighting>,
+    settings: Vec<(Balance, Settings)>,
+    sightings: Vec<(Sighting, bool)>,
     snapshot: Vec<Chunk>,
 }
 
@@ -43,7 +46,11 @@ fn view(books: &mut Books, transfers: &[Transfer]) -> View {
     };
     View {
         wallets: WALLETS.map(wallet).collect(),
-        sightings: transfers.iter().map(|transfer| books.ledger.sight(&transfer.id())).collect(),
+        settings: (0..40).flat_map(|height| books.read_all(Height(height))).collect(),
+        sightings: transfers
+            .iter()
+            .map(|it| (books.ledger.sight(&it.id()), books.ledger.is_authorized(it)))
+            .collect(),
         snapshot: books.snapshot(|_| {}),
     }
 }
@@ -54,7 +61,9 @@ proptest! {
     #[test]
     fn a_ledger_that_rolls_back_equals_one_that_executed_only_the_final_blocks(
         steps in prop::collection::vec(step(), 1..40),
+        seed: u64,
     ) {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
         let (mut books, mut plain) = (Books::new(), Books::new());
         let (mut tentative, mut all) = (Vec::new(), Vec::new());
         let (mut final_ms, mut tip_ms) = (0, 0);
@@ -63,7 +72,8 @@ proptest! {
                 Step::Execute(gap, orders) => {
                     tip_ms += gap * 100;
                     let sign = |(route, deadline_s)| books.transfer(route, 0, deadline_s * 1_000);
-                    let transfers: Vec<_> = orders.into_iter().map(sign).collect();
+                    let mut transfers: Vec<_> = orders.into_iter().map(sign).collect();
+                    transfers.extend((0..8).map(|_| books.random_order(tip_ms, &mut random)));
                     let (block, lines) = books.execute_tentatively(tip_ms, &[&transfers]);
                     all.extend_from_slice(&transfers);
                     let made = (*block.results(), lines, std::mem::take(&mut books.runs));

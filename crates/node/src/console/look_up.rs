@@ -1,11 +1,11 @@
-//! Finds a transfer or a wallet. Their ids look alike, so one search tries both.
+//! Finds a transfer or a wallet.
 
 use serde::Serialize;
 use tidewater_api::{
     Backend, BalanceQuery, LogQuery, LogRecord, Lookup, StatementQuery, Unavailable,
 };
 use tidewater_protocol::{
-    Currency, Height, Outcome, Position, Reference, Timestamp, TransferId, WalletId,
+    Action, Currency, Height, Outcome, Position, Reference, Timestamp, TransferId, WalletId,
 };
 
 const STATEMENT_LINES: usize = 12;
@@ -13,7 +13,7 @@ const STATEMENT_LINES: usize = 12;
 #[derive(Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub(super) enum Finding {
-    Transfer(Line),
+    Transfer(Box<Line>),
     Wallet { id: WalletId, accounts: Vec<Account> },
     Nothing,
     Malformed,
@@ -28,9 +28,11 @@ pub(super) struct Line {
     timestamp: Timestamp,
     rejection: Option<String>,
     sender: WalletId,
-    payee: WalletId,
-    currency: Currency,
-    amount: String,
+    /// Those of the first leg, if there is one.
+    payee: Option<WalletId>,
+    currency: Option<Currency>,
+    amount: Option<String>,
+    action: Option<Action>,
     reference: Reference,
     /// In hexadecimal, unless it is UTF-8.
     memo: String,
@@ -45,30 +47,36 @@ pub(super) struct Account {
     lines: Vec<Line>,
 }
 
-/// `text` is a transfer's id, a wallet's id or a position in the log.
+/// `text` is a transfer's id, an address or a position in the log.
 pub(super) async fn look_up(backend: &impl Backend, text: &str) -> Result<Finding, Unavailable> {
     if let Ok(id) = text.parse::<TransferId>() {
-        return find_id(backend, id).await;
+        return find_transfer(backend, id).await;
+    }
+    if let Ok(wallet) = text.parse::<WalletId>() {
+        return find_wallet(backend, wallet).await;
     }
     let Ok(position) = text.replace(',', "").parse() else { return Ok(Finding::Malformed) };
     let mut page =
         backend.log(LogQuery { from: Position(position), limit: 1, proofs: false }).await?;
-    Ok(page.pop().map_or(Finding::Nothing, |record| Finding::Transfer(record.into())))
+    Ok(page.pop().map_or(Finding::Nothing, |record| Finding::Transfer(Box::new(record.into()))))
 }
 
-async fn find_id(backend: &impl Backend, id: TransferId) -> Result<Finding, Unavailable> {
-    let otherwise = match backend.transfer(id).await? {
+async fn find_transfer(backend: &impl Backend, id: TransferId) -> Result<Finding, Unavailable> {
+    match backend.transfer(id).await? {
         Lookup::Settled(transfer, receipt) => {
-            return Ok(Finding::Transfer(LogRecord::proven(transfer, receipt).into()));
+            Ok(Finding::Transfer(Box::new(LogRecord::proven(transfer, receipt).into())))
         }
         Lookup::Pending | Lookup::Expired(_) => Ok(Finding::Nothing),
         Lookup::Behind => Err(Unavailable::Behind),
-    };
-    let (id, mut accounts) = (WalletId(id.0), Vec::new());
+    }
+}
+
+async fn find_wallet(backend: &impl Backend, id: WalletId) -> Result<Finding, Unavailable> {
+    let mut accounts = Vec::new();
     for rules in &backend.genesis().currencies {
         accounts.extend(account(backend, id, rules.currency).await?);
     }
-    if accounts.is_empty() { otherwise } else { Ok(Finding::Wallet { id, accounts }) }
+    Ok(if accounts.is_empty() { Finding::Nothing } else { Finding::Wallet { id, accounts } })
 }
 
 /// `None` if the wallet holds none of this currency, and has never moved any.
@@ -77,11 +85,10 @@ async fn account(
     wallet: WalletId,
     currency: Currency,
 ) -> Result<Option<Account>, Unavailable> {
-    let query =
-        StatementQuery { wallet, currency, cursor: None, limit: STATEMENT_LINES, proofs: false };
+    let query = StatementQuery::newest(wallet, currency, STATEMENT_LINES);
     let lines: Vec<_> =
         backend.statement(query).await?.records.into_iter().map(Line::from).collect();
-    let query = BalanceQuery { wallet, currency, height: None, signed: false };
+    let query = BalanceQuery::latest(wallet, currency);
     let balance = backend.balance(query).await?.balance;
     let exists = balance.amount > 0 || !lines.is_empty();
     let (height, balance) = (balance.height, balance.amount.to_string());
@@ -90,6 +97,7 @@ async fn account(
 
 impl From<LogRecord> for Line {
     fn from(LogRecord { transfer, position, outcome, height, timestamp, .. }: LogRecord) -> Self {
+        let leg = transfer.legs().next();
         Self {
             id: transfer.id(),
             position,
@@ -97,12 +105,13 @@ impl From<LogRecord> for Line {
             timestamp,
             rejection: match outcome {
                 Outcome::Applied => None,
-                Outcome::Rejected(rejection) => Some(rejection.to_string()),
+                Outcome::Rejected { reason, .. } => Some(reason.to_string()),
             },
             sender: transfer.sender(),
-            payee: transfer.payee(),
-            currency: transfer.currency(),
-            amount: transfer.amount().to_string(),
+            payee: leg.map(|leg| leg.to),
+            currency: leg.map(|leg| leg.currency),
+            amount: leg.map(|leg| leg.amount.to_string()),
+            action: transfer.action().ok(),
             reference: transfer.reference(),
             memo: str::from_utf8(transfer.memo())
                 .map_or_else(|_| format!("0x{}", hex::encode(transfer.memo())), str::to_owned),

@@ -10,15 +10,15 @@ use super::{MIB, Sizes};
 /// Code, stacks, the allocator's slack, blocks, votes, and the store's buffers and open index.
 const PROGRAM_BYTES: u64 = 160 * MIB;
 
-const ACCOUNT_BYTES: u64 = 80;
+const ACCOUNT_BYTES: u64 = 88;
 /// Accounts are never closed. This many may be opened, or a quarter more than at genesis.
 const LEAST_NEW_ACCOUNTS: u64 = 1_000_000;
 const ID_BYTES: u64 = 45;
-/// A movement, kept for so long.
-const RECENT_BYTES: u64 = 40;
+/// What the journal holds of a transfer, kept for so long.
+const RECENT_BYTES: u64 = 52;
 const RECENT_S: u64 = 5;
 /// An entry, its part of the results tree and its movement, in the block that is being executed.
-const ENTRY_BYTES: u64 = 160;
+const ENTRY_BYTES: u64 = 180;
 /// The latest blocks' trees, and what is prepared of the next blocks.
 const FRESH_BYTES: u64 = 128 * MIB;
 

@@ -42,7 +42,9 @@ impl Testnet {
             currencies: vec![CurrencyRules {
                 currency: Currency::USD,
                 issuer,
-                minimum_first_credit: 1,
+                exponent: 2,
+                recovery_key: WalletKey::from_seed(&[0xee; 32]).id(),
+                reserve: 1,
             }],
             opening_balances: OpeningBalances::new(vec![funds]).unwrap(),
             sites: ports.as_chunks().0.iter().copied().map(Site::local).collect(),

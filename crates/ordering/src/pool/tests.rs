@@ -17,6 +17,7 @@ fn certificate(author: u16, number: u64) -> Verified<Certificate> {
         not_before: START,
         expiry: at(30_000 + number),
         transfer_count: 1,
+        weight: 1,
         size_bytes: 200,
         payload_digest: Digest::default(),
         excused: Default::default(),

@@ -20,10 +20,10 @@ const POSSESSION_SUITE: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 /// A forged claim passes a joint check with a chance of 2^-63.
 const WEIGHT_BITS: usize = 64;
 
-/// Up to this many transfers are cheaper to check one by one than as a batch.
-const MOST_TRANSFERS_ALONE: usize = 4;
+/// Up to this many signatures are cheaper to check one by one than as a batch.
+const MOST_SIGNATURES_ALONE: usize = 4;
 /// Fewer than this do not repay the higher fixed cost of our own batch verifier.
-const LEAST_TRANSFERS_IN_BULK: usize = 12;
+const LEAST_SIGNATURES_IN_BULK: usize = 12;
 
 byte_string! {
     /// A validator's BLS public key: a compressed point of G2.
@@ -152,24 +152,30 @@ impl Verifier for ProductionVerifier {
     }
 
     fn verify_transfers(&self, transfers: &[Transfer]) -> bool {
+        let mut messages = Vec::with_capacity(transfers.len());
+        messages.extend(transfers.iter().flat_map(signed_messages));
         match tidewater_ed25519::BatchVerifier::available().next() {
-            Some(verifier) if transfers.len() >= LEAST_TRANSFERS_IN_BULK => {
-                verifier.verify(&transfers.iter().map(signed_message).collect::<Vec<_>>())
+            Some(verifier) if messages.len() >= LEAST_SIGNATURES_IN_BULK => {
+                verifier.verify(&messages)
             }
-            _ => verify_by_library(transfers),
+            _ => verify_by_library(&messages),
         }
     }
 }
 
-fn signed_message(transfer: &Transfer) -> SignedMessage<'_> {
-    let (key, signature) = (transfer.sender().0, transfer.signature());
-    SignedMessage { key, signature, message: transfer.signed_bytes() }
+fn signed_messages(transfer: &Transfer) -> impl Iterator<Item = SignedMessage<'_>> {
+    let message = transfer.signed_bytes();
+    transfer.signatures().map(move |(signer, signature)| SignedMessage {
+        key: signer.key.0,
+        signature,
+        message,
+    })
 }
 
 /// The same verdict, on any processor.
-fn verify_by_library(transfers: &[Transfer]) -> bool {
-    let parts: Vec<_> = transfers.iter().map(SignedParts::of).collect();
-    if parts.len() <= MOST_TRANSFERS_ALONE {
+fn verify_by_library(messages: &[SignedMessage]) -> bool {
+    let parts: Vec<_> = messages.iter().map(SignedParts::of).collect();
+    if parts.len() <= MOST_SIGNATURES_ALONE {
         return parts.iter().all(|it| it.key.verify(it.namespace, it.message, &it.signature));
     }
     ed25519::VerifyingKey::verify_batch(
@@ -185,7 +191,7 @@ fn verify_by_library(transfers: &[Transfer]) -> bool {
     )
 }
 
-/// A transfer as the Ed25519 library wants it.
+/// A signed message as the Ed25519 library wants it.
 struct SignedParts<'a> {
     key: ed25519::VerifyingKey,
     signature: ed25519::Signature,
@@ -194,9 +200,8 @@ struct SignedParts<'a> {
 }
 
 impl<'a> SignedParts<'a> {
-    fn of(transfer: &'a Transfer) -> Self {
-        let (namespace, message) = Transfer::split_namespace(transfer.signed_bytes());
-        let (key, signature) = (transfer.sender().0, transfer.signature());
+    fn of(&SignedMessage { key, signature, message }: &SignedMessage<'a>) -> Self {
+        let (namespace, message) = Transfer::split_namespace(message);
         Self {
             key: DecodeExt::decode(Copying(&key)).expect("any 32 bytes decode"),
             signature: DecodeExt::decode(Copying(&signature)).expect("any 64 bytes decode"),

@@ -53,6 +53,6 @@ pub trait Verifier: Send + Sync {
     /// A claim without signers, or with one outside the committee, is false.
     fn verify(&self, claims: &[Claim]) -> bool;
 
-    /// Whether every transfer is signed by its sender.
+    /// Whether every transfer is signed by all of its signers.
     fn verify_transfers(&self, transfers: &[Transfer]) -> bool;
 }

@@ -27,6 +27,8 @@ pub enum Kind {
     Balance = 8,
     /// The ledger's whole state at some height.
     Snapshot = 9,
+    /// A wallet's keys and other settings.
+    Settings = 16,
 }
 
 /// How many signers make a statement certain.

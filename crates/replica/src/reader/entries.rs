@@ -1,6 +1,6 @@
 //! Reading the log by position: receipts, pages and statements.
 
-use tidewater_ledger::Line;
+use tidewater_ledger::Link;
 use tidewater_protocol::{
     Currency, Height, Inclusion, Position, Receipt, Transfer, TransferId, WalletId,
 };
@@ -98,7 +98,8 @@ impl Reader {
         while page.entries.len() < limit
             && let Some(position) = page.next
         {
-            let previous = self.movement_before(position, wallet, currency);
+            let previous =
+                self.link(position, wallet, currency).map(|link| link.previous(position));
             match previous.map(|previous| (previous, self.entry(position))) {
                 // The very latest have no receipts yet, and a busy wallet always has some.
                 Ok((previous, Err(ReadError::Uncertified)))
@@ -117,22 +118,17 @@ impl Reader {
         Ok(page)
     }
 
-    /// Follows the wallet's chain of movements one link back from `position`.
-    fn movement_before(
+    /// The link in the account's chain of movements that the entry at `position` holds.
+    pub(super) fn link(
         &self,
         position: Position,
         wallet: WalletId,
         currency: Currency,
-    ) -> Result<Option<Position>, ReadError> {
+    ) -> Result<Link, ReadError> {
         let batch = self.history.batch_holding(position)?;
         let offset = batch.offset_of(position);
-        let transfer = &batch.transfers[offset];
-        let gap = match batch.lines[offset] {
-            _ if transfer.currency() != currency => return Err(ReadError::BadCursor),
-            Line::Applied { sender_gap, .. } if transfer.sender() == wallet => sender_gap,
-            Line::Applied { payee_gap, .. } if transfer.payee() == wallet => payee_gap,
-            _ => return Err(ReadError::BadCursor),
-        };
-        Ok(position.0.checked_sub(gap + 1).map(Position))
+        batch.lines[offset]
+            .link(&batch.transfers[offset], wallet, currency)
+            .ok_or(ReadError::BadCursor)
     }
 }

@@ -3,6 +3,7 @@
 //! Answers come from the last block that has been executed to its end. Whether that block is
 //! recent enough to be worth telling is for the caller to judge: an old answer is still true.
 
+mod balances;
 mod entries;
 mod history;
 mod ids;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 
 use tidewater_ledger::Sighting;
 use tidewater_protocol::{
-    Balance, BlockResults, CertifiedResults, Currency, Height, Position, Receipt, Transfer,
+    BlockResults, CertifiedResults, Currency, Height, Position, Receipt, Settings, Transfer,
     TransferId, Verified, WalletId,
 };
 
@@ -48,7 +49,7 @@ pub enum ReadError {
     /// It has been executed, and the signatures for its receipt are still being gathered.
     #[error("the receipt is not signed yet")]
     Uncertified,
-    /// Balances are kept for only a few seconds of blocks.
+    /// Settings, and balances that have changed since, are kept for only a few seconds of blocks.
     #[error("that height is no longer recent")]
     TooOld,
     /// The cursor does not come from this statement.
@@ -59,10 +60,12 @@ pub enum ReadError {
 /// What the ledger says about a transfer at the door.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Screening {
-    /// Its sender has a wallet, and it is not in the log.
+    /// It is not in the log, and may enter.
     New,
-    /// Its sender has no wallet, and it is not in the log.
+    /// It is not in the log, and none of its signers has a wallet.
     NoWallet,
+    /// It is not in the log, and a signer's key may not do this for its wallet just now.
+    WrongKey,
     /// It is in the log: see [`Reader::receipt`].
     Logged(Position),
     /// Execution has passed its deadline: see [`Reader::transfer`].
@@ -79,35 +82,37 @@ impl Reader {
         *self.shared.ledger.read().head()
     }
 
-    /// Screens transfers, given by id and sender, all under one lock.
-    pub fn screen(
+    /// Screens transfers, each given with its id, all under one lock.
+    pub fn screen<'a>(
         &self,
-        transfers: impl IntoIterator<Item = (TransferId, WalletId)>,
+        transfers: impl IntoIterator<Item = (TransferId, &'a Transfer)>,
     ) -> Vec<Screening> {
         let ledger = self.shared.ledger.read();
-        let screen = |(id, sender)| match ledger.sight(&id) {
+        let has_wallet =
+            |transfer: &Transfer| transfer.signers().any(|it| ledger.has_wallet(&it.wallet));
+        let screen = |(id, transfer)| match ledger.sight(&id) {
             Sighting::At(position) => Screening::Logged(position),
             Sighting::Never | Sighting::Archived(_) => Screening::Late,
-            Sighting::NotYet if ledger.has_wallet(&sender) => Screening::New,
-            Sighting::NotYet => Screening::NoWallet,
+            Sighting::NotYet if !has_wallet(transfer) => Screening::NoWallet,
+            Sighting::NotYet if !ledger.is_authorized(transfer) => Screening::WrongKey,
+            Sighting::NotYet => Screening::New,
         };
         transfers.into_iter().map(screen).collect()
     }
 
-    /// A balance at the head, or at a height in the last few seconds before it (E11).
-    pub fn balance(
+    /// A wallet's settings at the head, or at a height in the last few seconds before it (E11).
+    pub fn settings(
         &self,
         wallet: WalletId,
         currency: Currency,
         height: Option<Height>,
-    ) -> Result<Balance, ReadError> {
+    ) -> Result<Settings, ReadError> {
         let ledger = self.shared.ledger.read();
         let height = height.unwrap_or(ledger.head().height);
         if height > ledger.head().height {
             return Err(ReadError::Behind);
         }
-        let amount = ledger.balance(&wallet, currency, height).ok_or(ReadError::TooOld)?;
-        Ok(Balance { wallet, currency, amount, height })
+        ledger.settings(wallet, currency, height).ok_or(ReadError::TooOld)
     }
 
     /// Makes a fresh block's receipts readable at once, ahead of the log writer.

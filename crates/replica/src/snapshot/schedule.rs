@@ -36,9 +36,7 @@ impl Schedule {
             self.last_due = block.timestamp(); // Genesis has no time of its own.
         }
         let batch_work = |Certificate { statement: header, .. }: &Certificate| {
-            BATCH_WORK
-                + u64::from(header.size_bytes)
-                + u64::from(header.transfer_count) * TRANSFER_WORK
+            BATCH_WORK + u64::from(header.size_bytes) + u64::from(header.weight) * TRANSFER_WORK
         };
         self.work_bytes += BLOCK_WORK + block.certificates().iter().map(batch_work).sum::<u64>();
         let is_overdue = block.timestamp() >= self.last_due + PERIOD;

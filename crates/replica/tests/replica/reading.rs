@@ -1,6 +1,8 @@
 //! What clients and peers can read from a healthy replica.
 
-use tidewater_protocol::{Basis, Currency, Expired, Height, Outcome, Position, ValidatorIndex};
+use tidewater_protocol::{
+    Action, Basis, Currency, Expired, Height, Outcome, Position, ValidatorIndex,
+};
 use tidewater_replica::{Entry, Lookup, ReadError, Screening};
 use tidewater_testkit::OPENING_BALANCE;
 use tidewater_validator::{Execution, Loaded, Read};
@@ -84,10 +86,18 @@ fn the_door_learns_of_repeats_strangers_and_late_transfers() {
     let history = History::new();
     let (rig, network) = (Rig::at(&history, 3), &history.network);
     let (new, stranger) = (network.transfer(0, 1, 1), network.transfer(99, 1, 1));
-    let transfers = [&new, &stranger, &history.logged[5], &history.late[0]];
+    let legs = vec![network.leg(0, 99, Currency::USD, 500)];
+    let theft = network.signed(&[(0, 99)], Action::Pay { legs });
+    let transfers = [&new, &stranger, &theft, &history.logged[5], &history.late[0]];
     assert_eq!(
-        rig.reader().screen(transfers.map(|transfer| (transfer.id(), transfer.sender()))),
-        [Screening::New, Screening::NoWallet, Screening::Logged(Position(5)), Screening::Late]
+        rig.reader().screen(transfers.map(|transfer| (transfer.id(), transfer))),
+        [
+            Screening::New,
+            Screening::NoWallet,
+            Screening::WrongKey,
+            Screening::Logged(Position(5)),
+            Screening::Late
+        ]
     );
 }
 
@@ -96,7 +106,8 @@ fn e11_balances_are_told_at_recent_heights_only() {
     let history = History::new();
     let (then, now) = (Rig::at(&history, 55), Rig::at(&history, 60));
     let wallet = history.network.wallet(0);
-    let balance = |rig: &Rig, height| rig.reader().balance(wallet, Currency::USD, height);
+    let balance =
+        |rig: &Rig, height| rig.reader().balance(wallet, Currency::USD, height).map(|it| it.0);
     assert_eq!(balance(&now, Some(Height(55))), balance(&then, None));
     assert!(balance(&now, None).unwrap().amount < balance(&then, None).unwrap().amount);
     assert_eq!(balance(&now, Some(Height(61))), Err(ReadError::Behind));
@@ -117,18 +128,48 @@ fn e12_a_statement_lists_every_movement_once_and_adds_up_to_the_balance() {
             cursor = Some(next);
         }
         let moved_it = |Entry { transfer, receipt }: &Entry| {
-            receipt.entry().outcome == Outcome::Applied
-                && [transfer.sender(), transfer.payee()].contains(&wallet)
+            receipt.entry().outcome == Outcome::Applied && transfer.touches(wallet, Currency::USD)
         };
         assert_eq!(entries, Vec::from_iter(rig.whole_log().into_iter().rev().filter(moved_it)));
 
         let total = entries.iter().rev().fold(opening, |total, Entry { transfer, .. }| {
-            let amount_if = |party| if party == wallet { transfer.amount() } else { 0 };
-            total + amount_if(transfer.payee()) - amount_if(transfer.sender())
+            let leg = transfer.plain_leg().unwrap();
+            let amount_if = |party| if party == wallet { leg.amount } else { 0 };
+            total + amount_if(leg.to) - amount_if(leg.from)
         });
-        assert_eq!(rig.reader().balance(wallet, Currency::USD, None).unwrap().amount, total);
+        let (balance, _) = rig.reader().balance(wallet, Currency::USD, None).unwrap();
+        assert_eq!((balance.amount, balance.count), (total, entries.len() as u64));
     }
     let stranger = history.network.wallet(99);
     let page = rig.reader().statement(stranger, Currency::USD, Some(Position(0)), 7);
     assert_eq!(page, Err(ReadError::BadCursor));
+}
+
+#[test]
+fn e19_an_old_balance_is_told_to_whoever_names_the_next_movement_and_no_other() {
+    let history = History::new();
+    let now = Rig::at(&history, BLOCKS);
+    let (reader, log) = (now.reader(), now.whole_log());
+    for height in [0, 1, 17, 40] {
+        let then = Rig::at(&history, height);
+        for wallet in [0, 9, 22, 99].map(|number| history.network.wallet(number)) {
+            let truth = then.reader().balance(wallet, Currency::USD, None).unwrap();
+            let moves_it_later = |Entry { transfer, receipt }: &&Entry| {
+                receipt.results.statement.height > Height(height)
+                    && receipt.entry().outcome == Outcome::Applied
+                    && transfer.touches(wallet, Currency::USD)
+            };
+            let next = log.iter().find(moves_it_later).map(|it| it.receipt.entry().position);
+            for position in (0..log.len() as u64).map(Position) {
+                let expected =
+                    (Some(position) == next).then_some(truth).ok_or(ReadError::BadCursor);
+                assert_eq!(
+                    reader.balance_before(wallet, Currency::USD, Height(height), position),
+                    expected
+                );
+            }
+            let unaided = reader.balance(wallet, Currency::USD, Some(Height(height)));
+            assert!(unaided == Ok(truth) || (unaided == Err(ReadError::TooOld) && next.is_some()));
+        }
+    }
 }

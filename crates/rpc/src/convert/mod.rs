@@ -4,6 +4,7 @@ mod history;
 mod proofs;
 mod reads;
 mod submit;
+mod wallets;
 
 use bytes::Bytes;
 pub use submit::Replies;

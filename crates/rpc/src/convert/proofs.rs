@@ -11,13 +11,16 @@ use crate::proto;
 /// As many as `left_sides` has bits.
 const MAX_SIBLINGS: usize = 64;
 
-pub(super) fn outcome_number(outcome: Outcome) -> i32 {
-    i32::from(outcome.code()) + 1
+/// An outcome's two fields: its number and its leg.
+pub(super) fn outcome_fields(outcome: Outcome) -> (i32, u32) {
+    let (number, leg) = outcome.parts();
+    (i32::from(number) + 1, leg.into())
 }
 
-pub(super) fn outcome(number: i32) -> Result<Outcome, Malformed> {
-    let code = u8::try_from(number).ok().and_then(|number| number.checked_sub(1));
-    code.and_then(Outcome::from_code).ok_or(Malformed("outcome"))
+pub(super) fn outcome(number: i32, leg: u32) -> Result<Outcome, Malformed> {
+    let parse =
+        || Outcome::from_parts(number.checked_sub(1)?.try_into().ok()?, leg.try_into().ok()?);
+    parse().ok_or(Malformed("outcome"))
 }
 
 impl From<&CertifiedResults> for proto::CertifiedResults {
@@ -86,10 +89,12 @@ impl TryFrom<proto::MerklePath> for MerklePath {
 
 impl From<&Inclusion> for proto::Inclusion {
     fn from(Inclusion { entry, path }: &Inclusion) -> Self {
+        let (outcome, leg) = outcome_fields(entry.outcome);
         Self {
             id: copy(&entry.id.0),
             position: entry.position.0,
-            outcome: outcome_number(entry.outcome),
+            outcome,
+            leg,
             path: Some(path.into()),
         }
     }
@@ -102,7 +107,7 @@ impl TryFrom<proto::Inclusion> for Inclusion {
         let entry = LogEntry {
             id: fixed(&message.id, "transfer id")?,
             position: Position(message.position),
-            outcome: outcome(message.outcome)?,
+            outcome: outcome(message.outcome, message.leg)?,
         };
         Ok(Self { entry, path: required(message.path, "path")? })
     }

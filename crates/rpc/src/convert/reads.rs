@@ -1,22 +1,15 @@
-//! The questions about the ledger, and their answers.
+//! The questions about the log and the validator, and their answers.
 
 use std::collections::BTreeMap;
 
 use tidewater_protocol::{
-    CertifiedResults, Currency, Height, Inclusion, LogEntry, Position, Receipt, Round, Timestamp,
-    Transfer,
+    CertifiedResults, Height, Inclusion, LogEntry, Position, Receipt, Round, Timestamp, Transfer,
 };
 
-use super::proofs::{outcome, outcome_number};
-use super::{Malformed, copy, fixed, required, validator};
+use super::proofs::{outcome, outcome_fields};
+use super::{Malformed, copy, fixed, validator};
 use crate::proto::get_transfer_response::Answer;
-use crate::{
-    BalanceQuery, LogQuery, LogRecord, Lookup, NodeStatus, StatementPage, StatementQuery, proto,
-};
-
-fn currency(code: &str) -> Result<Currency, Malformed> {
-    code.parse().map_err(|_| Malformed("currency"))
-}
+use crate::{LogQuery, LogRecord, Lookup, NodeStatus, proto};
 
 impl From<Vec<LogRecord>> for proto::LogPage {
     fn from(records: Vec<LogRecord>) -> Self {
@@ -26,7 +19,8 @@ impl From<Vec<LogRecord>> for proto::LogPage {
         let line = |record: &LogRecord| proto::LogRecord {
             transfer: record.transfer.bytes().clone(),
             position: record.position.0,
-            outcome: outcome_number(record.outcome),
+            outcome: outcome_fields(record.outcome).0,
+            leg: outcome_fields(record.outcome).1,
             height: record.height.0,
             timestamp_us: record.timestamp.0,
             path: record.receipt.as_ref().map(|receipt| (&receipt.inclusion.path).into()),
@@ -50,7 +44,7 @@ impl TryFrom<proto::LogPage> for Vec<LogRecord> {
         }
         let record = |line: proto::LogRecord| {
             let transfer = Transfer::parse(line.transfer).map_err(|_| Malformed("transfer"))?;
-            let (position, outcome) = (Position(line.position), outcome(line.outcome)?);
+            let (position, outcome) = (Position(line.position), outcome(line.outcome, line.leg)?);
             let Some(path) = line.path else {
                 let (height, timestamp) = (Height(line.height), Timestamp(line.timestamp_us));
                 let receipt = None;
@@ -95,30 +89,6 @@ impl TryFrom<proto::GetTransferResponse> for Lookup {
     }
 }
 
-impl From<BalanceQuery> for proto::GetBalanceRequest {
-    fn from(query: BalanceQuery) -> Self {
-        Self {
-            wallet: copy(&query.wallet.0),
-            currency: query.currency.into(),
-            height: query.height.map(|height| height.0),
-            signed: query.signed,
-        }
-    }
-}
-
-impl TryFrom<proto::GetBalanceRequest> for BalanceQuery {
-    type Error = Malformed;
-
-    fn try_from(message: proto::GetBalanceRequest) -> Result<Self, Malformed> {
-        Ok(Self {
-            wallet: fixed(&message.wallet, "wallet")?,
-            currency: currency(&message.currency)?,
-            height: message.height.map(Height),
-            signed: message.signed,
-        })
-    }
-}
-
 impl From<LogQuery> for proto::GetLogRequest {
     fn from(query: LogQuery) -> Self {
         let limit = query.limit.try_into().unwrap_or(u32::MAX);
@@ -130,48 +100,6 @@ impl From<proto::GetLogRequest> for LogQuery {
     fn from(message: proto::GetLogRequest) -> Self {
         let from = Position(message.from_position);
         Self { from, limit: message.limit as usize, proofs: message.proofs }
-    }
-}
-
-impl From<StatementQuery> for proto::GetStatementRequest {
-    fn from(query: StatementQuery) -> Self {
-        Self {
-            wallet: copy(&query.wallet.0),
-            currency: query.currency.into(),
-            cursor: query.cursor.map(|cursor| cursor.0),
-            limit: query.limit.try_into().unwrap_or(u32::MAX),
-            proofs: query.proofs,
-        }
-    }
-}
-
-impl TryFrom<proto::GetStatementRequest> for StatementQuery {
-    type Error = Malformed;
-
-    fn try_from(message: proto::GetStatementRequest) -> Result<Self, Malformed> {
-        Ok(Self {
-            wallet: fixed(&message.wallet, "wallet")?,
-            currency: currency(&message.currency)?,
-            cursor: message.cursor.map(Position),
-            limit: message.limit as usize,
-            proofs: message.proofs,
-        })
-    }
-}
-
-impl From<StatementPage> for proto::GetStatementResponse {
-    fn from(page: StatementPage) -> Self {
-        let next_cursor = page.next_cursor.map(|cursor| cursor.0);
-        Self { page: Some(page.records.into()), next_cursor }
-    }
-}
-
-impl TryFrom<proto::GetStatementResponse> for StatementPage {
-    type Error = Malformed;
-
-    fn try_from(message: proto::GetStatementResponse) -> Result<Self, Malformed> {
-        let next_cursor = message.next_cursor.map(Position);
-        Ok(Self { records: required(message.page, "page")?, next_cursor })
     }
 }
 

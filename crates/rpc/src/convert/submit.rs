@@ -9,7 +9,7 @@ use super::{Malformed, copy, fixed, required};
 use crate::proto::{self, refused};
 use crate::{Answer, Reason, Refusal, Subject};
 
-const REASONS: [(Reason, proto::Reason); 13] = [
+const REASONS: [(Reason, proto::Reason); 17] = [
     (Reason::Busy, proto::Reason::Busy),
     (Reason::OverLimit, proto::Reason::OverLimit),
     (Reason::Behind, proto::Reason::Behind),
@@ -23,6 +23,10 @@ const REASONS: [(Reason, proto::Reason); 13] = [
     (Reason::UnknownSender, proto::Reason::UnknownSender),
     (Reason::DeadlinePassed, proto::Reason::DeadlinePassed),
     (Reason::DeadlineTooFar, proto::Reason::DeadlineTooFar),
+    (Reason::TooManyLegs, proto::Reason::TooManyLegs),
+    (Reason::MissingSignature, proto::Reason::MissingSignature),
+    (Reason::SurplusSignature, proto::Reason::SurplusSignature),
+    (Reason::WrongKey, proto::Reason::WrongKey),
 ];
 
 /// One decoded [`proto::SubmitResponse`], its receipts still grouped by block.

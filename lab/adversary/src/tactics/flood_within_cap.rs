@@ -47,7 +47,7 @@ impl Default for FloodWithinCap {
 
 impl FloodWithinCap {
     fn pay_for(&mut self, agent: &Agent, header: &BatchHeader) {
-        let counted_bytes = header.size_bytes.max(header.transfer_count * TRANSFER_BYTES as u32);
+        let counted_bytes = header.size_bytes.max(header.weight * TRANSFER_BYTES as u32);
         let cost = Duration::from_secs_f64(f64::from(counted_bytes) / rate_bytes_per_s(agent));
         let earliest = agent.now - MOST_SAVED;
         self.bytes_paid_at = self.bytes_paid_at.max(earliest) + cost;

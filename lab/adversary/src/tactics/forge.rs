@@ -8,8 +8,8 @@ use tidewater_dissemination::Message::{Push, Shares};
 use tidewater_ordering::Message::{Certificates, CommitVote, Standing, Timeout, Vote};
 use tidewater_ordering::{self as ordering, TimeoutCertificate};
 use tidewater_protocol::{
-    self as protocol, Block, BlockHeader, Certified, Commit, Excused, Rank, Signature, Statement,
-    Transfer, TransferOrder, ValidatorIndex, codec,
+    self as protocol, Block, BlockHeader, Certified, Commit, Currency, Excused, Rank, Signature,
+    Statement, Transfer, TransferOrder, ValidatorIndex, codec,
 };
 use tidewater_scenario::FaultKind::Forge as KIND;
 use tidewater_validator::{CatchUpMessage, Machine, Message, ResultsMessage};
@@ -104,11 +104,12 @@ fn dupes(agent: &mut Agent) -> Excused {
 
 /// A larger payment from the same wallet, under the signature of the one that was seen.
 fn theft(agent: &Agent, seen: &Transfer) -> Transfer {
+    let leg = seen.legs().next();
     let order = TransferOrder {
         network: seen.network(),
-        payee: seen.payee(),
-        currency: seen.currency(),
-        amount: seen.amount().saturating_add(1 + agent.now.0 % 1000),
+        payee: leg.map_or(seen.sender(), |leg| leg.to),
+        currency: leg.map_or(Currency::USD, |leg| leg.currency),
+        amount: leg.map_or(0, |leg| leg.amount).saturating_add(1 + agent.now.0 % 1000),
         reference: seen.reference(),
         deadline: seen.deadline(),
         memo: Vec::new(),

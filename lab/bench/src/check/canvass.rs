@@ -42,8 +42,8 @@ async fn ask(client: &Client, sent: &Submission) -> Record {
     let mut record = Record::default();
     let ending = match client.lookup(sent.id).await {
         Ok(Resolution::Settled(transfer, receipt)) => {
-            if let Ok(confirmed) =
-                client.confirmed_balance(transfer.sender(), transfer.currency()).await
+            if let Some(leg) = transfer.legs().last()
+                && let Ok(confirmed) = client.confirmed_balance(leg.from, leg.currency).await
             {
                 let signer = confirmed.signers.iter().next().unwrap_or_default();
                 record.balances.push((signer.0, confirmed.statement));

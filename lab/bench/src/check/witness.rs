@@ -11,7 +11,7 @@ use tidewater_checker::{Ending, Entry, Fingerprint, Lookup, ReadBack, Submission
 use tidewater_client::{
     BalanceQuery, Client, LogQuery, LogRecord, NodeStatus, ReadError, Validator,
 };
-use tidewater_protocol::{Balance, Currency, Height, Position, ValidatorIndex};
+use tidewater_protocol::{Balance, Height, Position, ValidatorIndex};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -69,8 +69,10 @@ impl Witness {
         let lookups = lookups.try_collect().await?;
         let mut balances = Vec::new();
         for entry in self.page(length.saturating_sub(BALANCE_ENTRIES), length).await? {
-            for wallet in [entry.transfer.sender(), entry.transfer.payee()] {
-                let query = BalanceQuery::latest(wallet, Currency::USD);
+            let legs: Vec<_> = entry.transfer.legs().collect();
+            for query in legs.into_iter().flat_map(|leg| {
+                [leg.from, leg.to].map(|wallet| BalanceQuery::latest(wallet, leg.currency))
+            }) {
                 balances.push(self.persist(|| self.validator.balance(query)).await?.balance);
             }
         }

@@ -6,7 +6,8 @@ use parking_lot::Mutex;
 use tidewater_adversary::ClientLies;
 use tidewater_api::{
     Answer, Answers, Backend, BalanceAnswer, BalanceQuery, BlockPage, ClientId, LogQuery,
-    LogRecord, Lookup, NodeStatus, StatementPage, StatementQuery, Unavailable, async_trait,
+    LogRecord, Lookup, NodeStatus, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
+    Unavailable, async_trait,
 };
 use tidewater_protocol::{Batch, BatchDigest, Genesis, Height, Position, Transfer, TransferId};
 
@@ -68,7 +69,15 @@ impl Backend for LyingBackend {
             return Ok(truth);
         }
         let lie = lies.balance(truth.balance);
-        Ok(BalanceAnswer { balance: lie.statement, share: query.signed.then_some(lie.share) })
+        Ok(BalanceAnswer {
+            balance: lie.statement,
+            share: query.signed.then_some(lie.share),
+            ..truth
+        })
+    }
+
+    async fn settings(&self, query: SettingsQuery) -> Result<SettingsAnswer, Unavailable> {
+        self.honest.settings(query).await
     }
 
     async fn log(&self, query: LogQuery) -> Result<Vec<LogRecord>, Unavailable> {

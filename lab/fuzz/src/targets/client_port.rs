@@ -59,7 +59,9 @@ pub fn examples() -> Vec<Vec<u8>> {
     let paths = [
         format!("transfers/{}", transfer.id()),
         format!("wallets/{wallet}/USD/balance?signed=true&height=1"),
-        format!("wallets/{wallet}/USD/statement?cursor=0&limit=5&proofs=true"),
+        format!("wallets/{wallet}/USD/balance?signed=true&height=0&next=0"),
+        format!("wallets/{wallet}/USD/settings?signed=true&height=1"),
+        format!("wallets/{wallet}/USD/statement?cursor=0&limit=5&proofs=true&since=1&until=9"),
         "log?from=0&limit=18446744073709551615&proofs=true".into(),
         "log/stream?from=18446744073709551615".into(),
         "genesis".into(),

@@ -18,8 +18,12 @@ pub fn examples() -> Vec<Vec<u8>> {
     let records = vec![LogRecord::proven(transfer.clone(), receipt.clone())];
     let answers =
         [Answer::Settled(receipt.clone()), Answer::refused(id, Reason::Busy), Answer::Pending(id)];
-    let statement =
-        StatementQuery { wallet, currency, cursor: Some(Position(5)), limit: 9, proofs: true };
+    let statement = StatementQuery {
+        cursor: Some(Position(5)),
+        proofs: true,
+        since: Some(START),
+        ..StatementQuery::newest(wallet, currency, 9)
+    };
     let status = proto::NodeStatus {
         network: vec![1; 16].into(),
         leaders: vec![1, 2],

@@ -94,7 +94,7 @@ impl Clients {
             if let Some(answer) = lookup(id, validator, process, world) {
                 self.record.lookups.push(checker::Lookup { validator: validator.0, id, answer });
             }
-            if let Ok(balance) =
+            if let Ok((balance, _)) =
                 process.reader.balance(flight.transfer.sender(), Currency::USD, None)
             {
                 self.record.balances.push((validator.0, balance));

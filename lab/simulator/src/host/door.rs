@@ -42,7 +42,7 @@ impl Door {
         {
             self.answer(caller, Answer::Receipt(lie.into()), world);
         }
-        let answer = match reader.screen([(id, transfer.sender())])[0] {
+        let answer = match reader.screen([(id, &transfer)])[0] {
             Screening::New if in_time.contains(&id.deadline()) => {
                 self.waiters.entry(id).or_default().push(caller);
                 self.ticket_count += 1;
@@ -50,7 +50,7 @@ impl Door {
                 let transfers = vec![Verified::assume(transfer)];
                 return Some(Input::Submit { ticket: self.ticket_count, client, transfers });
             }
-            Screening::New | Screening::NoWallet => Answer::Elsewhere,
+            Screening::New | Screening::NoWallet | Screening::WrongKey => Answer::Elsewhere,
             Screening::Logged(_) | Screening::Late => match reader.transfer(id) {
                 Ok(Lookup::Settled(entry)) => Answer::Receipt(entry.receipt.into()),
                 Ok(Lookup::Pending) | Err(ReadError::Uncertified) => {

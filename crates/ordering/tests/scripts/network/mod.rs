@@ -199,6 +199,7 @@ impl Network {
             not_before: self.now,
             expiry: self.now + self.keys.committee.parameters().max_batch_lifetime(),
             transfer_count: 1,
+            weight: 1,
             size_bytes: 200,
             payload_digest: Digest::of("payload", &self.counter),
             excused: Default::default(),

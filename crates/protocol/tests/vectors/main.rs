@@ -2,6 +2,8 @@
 //! implementations test against, so a change here breaks them all. If that is
 //! meant, run this test with `UPDATE_VECTORS=1` and revise `docs/formats.md`.
 
+mod payments;
+
 use serde_json::{Value, json};
 use tidewater_protocol::*;
 
@@ -38,11 +40,17 @@ fn genesis() -> Genesis {
         batch_interval_ms: 125,
         block_interval_ms: 62,
     };
-    let (currency, issuer) = (Currency::USD, wallet(9).id());
+    let rules = |currency, issuer: u8, reserve| CurrencyRules {
+        currency,
+        exponent: 2,
+        issuer: wallet(issuer).id(),
+        recovery_key: wallet(issuer + 0x10).id(),
+        reserve,
+    };
     Genesis {
         name: "vectors".into(),
         parameters,
-        currencies: vec![CurrencyRules { currency, issuer, minimum_first_credit: 100 }],
+        currencies: vec![rules(Currency::USD, 9, 100), rules(Currency::MXN, 8, 2000)],
         opening_balances: OpeningBalances::default().digest(),
         validators: (0..4).map(member).collect(),
     }
@@ -76,12 +84,13 @@ fn transfers(committee: &Committee) -> Vec<(u8, Transfer)> {
 }
 
 fn describe((seed, transfer): &(u8, Transfer)) -> Value {
+    let leg = transfer.plain_leg().unwrap();
     json!({
         "seed": hex::encode([*seed; 32]),
         "sender": transfer.sender(),
-        "payee": transfer.payee(),
-        "currency": transfer.currency(),
-        "amount": transfer.amount(),
+        "payee": leg.to,
+        "currency": leg.currency,
+        "amount": leg.amount.to_string(),
         "reference": transfer.reference(),
         "deadline": transfer.deadline(),
         "memo": hex::encode(transfer.memo()),
@@ -96,7 +105,11 @@ fn receipts(committee: &Committee, transfers: &[(u8, Transfer)]) -> Vec<Receipt>
         position: Position(1000) + step,
         outcome,
     };
-    let outcomes = [Outcome::ALL[0], Outcome::ALL[1], Outcome::ALL[3]];
+    let outcomes = [
+        Outcome::Applied,
+        Outcome::rejected(Rejection::InsufficientFunds),
+        Outcome::rejected(Rejection::BelowReserve),
+    ];
     let entries: Vec<_> = (0..).zip(transfers.iter().zip(outcomes)).map(entry).collect();
     let tree = MerkleTree::new(entries.iter().map(LogEntry::leaf).collect());
     let results = BlockResults {
@@ -130,6 +143,10 @@ fn forgeries(committee: &Committee, good: &Receipt, another: &Receipt) -> Vec<Va
     vec![
         forge("another transfer's", &|it| *it = another.clone()),
         forge("outcome changed", &|it| it.inclusion.entry.outcome = Outcome::Applied),
+        forge("leg changed", &|it| {
+            it.inclusion.entry.outcome =
+                Outcome::Rejected { reason: Rejection::InsufficientFunds, leg: 1 }
+        }),
         forge("position changed", &|it| it.inclusion.entry.position.0 += 1),
         forge("sides swapped", &|it| it.inclusion.path.left_sides ^= 1),
         forge("height changed", &|it| it.results.statement.results.height.0 += 1),
@@ -171,7 +188,7 @@ fn vectors() -> Value {
     let mut forgeries = forgeries(&committee, &receipts[1], &receipts[0]);
     // JSON lists the signers, so there one can really be named twice.
     forgeries.last_mut().unwrap()["receipt"]["results"]["signers"] = json!([1, 1]);
-    let (wallet, currency) = (wallet(2).id(), Currency::USD);
+    let (balance, settings) = payments::signed_reads();
     json!({
         "genesis": genesis,
         "genesis_hash": genesis.hash(),
@@ -180,7 +197,14 @@ fn vectors() -> Value {
         "receipts": receipts.iter().map(explain).collect::<Vec<_>>(),
         "forged_receipts": forgeries,
         "expired": statement(&committee, Expired { id: TransferId([0x07; 32]) }),
-        "balance": statement(&committee, Balance { wallet, currency, amount: 2500, height: Height(77) }),
+        "balance": statement(&committee, balance),
+        "settings": statement(&committee, settings),
+        "orders": payments::orders(&committee),
+        "refused_orders": payments::refused_orders(&committee),
+        "outcomes": payments::outcomes(),
+        "addresses": payments::addresses(),
+        "bad_addresses": payments::bad_addresses(),
+        "amounts": payments::amounts(&genesis.currencies[0]),
     })
 }
 

@@ -1,0 +1,125 @@
+//! Who controls each wallet: its keys, its consent to credits, and its frozen accounts.
+//!
+//! A wallet has a row here only once something about it has changed. Without one, its id is its
+//! signing key. Rows are never removed, or a stolen first key would regain the wallet (E17).
+
+use std::hint::black_box;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_protocol::{Currency, CurrencyRules, Position, PublicKey, Setting, WalletId};
+
+use crate::table::{Row, RowNumber, Table};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Control {
+    pub wallet: WalletId,
+    pub signing_key: PublicKey,
+    pub recovery_key: Option<PublicKey>,
+    pub consent: bool,
+    pub sequence: u64,
+    pub recovery_sequence: u64,
+    /// The account in which the wallet's first change locked a reserve.
+    pub reserve_currency: Option<Currency>,
+    /// One for each of its accounts that has ever been frozen or thawed.
+    pub freezes: Vec<(Currency, Freeze)>,
+    /// One past the position of the latest order that changed this row, or zero.
+    pub changes_end: Position,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Freeze {
+    pub is_frozen: bool,
+    pub sequence: u64,
+}
+
+/// In which role a key changes a setting.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Role {
+    Signing,
+    Recovery,
+}
+
+impl Control {
+    /// How every wallet begins.
+    pub fn new(wallet: WalletId) -> Self {
+        Self {
+            wallet,
+            signing_key: wallet,
+            recovery_key: None,
+            consent: false,
+            sequence: 0,
+            recovery_sequence: 0,
+            reserve_currency: None,
+            freezes: Vec::new(),
+            changes_end: Position(0),
+        }
+    }
+
+    /// The role in which `key` may make this change, if it may (E17).
+    pub fn role_of(&self, key: PublicKey, setting: Setting) -> Option<Role> {
+        if self.recovery_key == Some(key) {
+            return Some(Role::Recovery);
+        }
+        let replaces_recovery_key =
+            matches!(setting, Setting::RecoveryKey(_)) && self.recovery_key.is_some();
+        (self.signing_key == key && !replaces_recovery_key).then_some(Role::Signing)
+    }
+
+    /// Whether its owner, or genesis, has ever given it a setting. A freeze is not one.
+    pub fn has_settings(&self) -> bool {
+        self.sequence > 0 || self.recovery_key.is_some()
+    }
+
+    pub fn freeze(&self, currency: Currency) -> Freeze {
+        self.freezes.iter().find(|(it, _)| *it == currency).map(|(_, it)| *it).unwrap_or_default()
+    }
+
+    pub fn set_freeze(&mut self, currency: Currency, freeze: Freeze) {
+        self.freezes.retain(|(it, _)| *it != currency);
+        self.freezes.push((currency, freeze));
+    }
+}
+
+impl Row for Control {
+    type Key = WalletId;
+
+    fn key(&self) -> &WalletId {
+        &self.wallet
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Controls {
+    pub table: Table<Control, 256>,
+}
+
+impl Controls {
+    /// Genesis names each issuer's recovery key.
+    pub fn new(currencies: &[CurrencyRules]) -> Self {
+        let mut controls = Self { table: Table::default() };
+        for rules in currencies {
+            let row = controls.find_or_add(rules.issuer);
+            controls.table[row].recovery_key = Some(rules.recovery_key);
+        }
+        controls
+    }
+
+    pub fn find(&self, wallet: &WalletId) -> Option<RowNumber> {
+        self.table.find(wallet, |_| true)
+    }
+
+    pub fn find_or_add(&mut self, wallet: WalletId) -> RowNumber {
+        self.find(&wallet).unwrap_or_else(|| self.table.push(Control::new(wallet)))
+    }
+
+    pub fn get(&self, wallet: &WalletId) -> Option<&Control> {
+        self.find(wallet).map(|row| &self.table[row])
+    }
+
+    /// Brings the rows of these wallets into the cache.
+    pub fn warm<'a>(&self, wallets: impl Iterator<Item = &'a WalletId>) {
+        self.table.warm(wallets, |it| {
+            _ = black_box((it.wallet, it.signing_key, it.consent, it.freezes.len()))
+        });
+    }
+}

@@ -1,0 +1,137 @@
+//! Questions about the ledger. They see final blocks only (E11).
+
+use tidewater_protocol::{
+    Action, Balance, BlockResults, Currency, Height, Position, Settings, Signatory, Transfer,
+    TransferId, WalletId,
+};
+
+use crate::accounts::{AccountNumber, Standing};
+use crate::controls::Control;
+use crate::rules::is_signing_key;
+use crate::table::RowNumber;
+use crate::{Bucket, Ledger};
+
+/// What the ledger knows about an id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sighting {
+    /// The entry here has the id's fingerprint.
+    At(Position),
+    /// It is not in the log, but a later block may still put it there.
+    NotYet,
+    /// It is not in the log, and its deadline has passed.
+    Never,
+    /// Its bucket has left memory. The bucket's [`IdRun`](crate::IdRun) knows.
+    Archived(Bucket),
+}
+
+impl Ledger {
+    /// Looks for an id.
+    pub fn sight(&self, id: &TransferId) -> Sighting {
+        let bucket = Bucket::at(id.deadline());
+        if bucket < Bucket::at(self.horizon.1) {
+            return Sighting::Archived(bucket);
+        }
+        match self.seen.find(id) {
+            Some(position) if position < self.head.next_position() => Sighting::At(position),
+            _ if id.deadline() < self.head.timestamp => Sighting::Never,
+            _ => Sighting::NotYet,
+        }
+    }
+
+    /// Whether the wallet has an account.
+    pub fn has_wallet(&self, wallet: &WalletId) -> bool {
+        self.accounts.has_wallet(wallet, self.final_lengths().accounts)
+    }
+
+    /// Whether the transfer's signers may do what it asks, as keys stand now (E17).
+    pub fn is_authorized(&self, transfer: &Transfer) -> bool {
+        let control = |wallet| self.control_of(&wallet, self.head.height);
+        let may_pay = |signer: Signatory| is_signing_key(signer, control(signer.wallet));
+        if transfer.plain_leg().is_none()
+            && let Ok(Action::Change { wallet, setting, .. }) = transfer.action()
+            && let Some(Signatory { key, .. }) = transfer.signers().next()
+        {
+            return control(wallet).map_or(key == wallet, |it| it.role_of(key, setting).is_some());
+        }
+        transfer.signers().all(may_pay)
+    }
+
+    /// The oldest height at which balances and settings can be read.
+    pub fn horizon(&self) -> Height {
+        self.horizon.0
+    }
+
+    /// The account after the block at `height`, if that is final and recent, and the position of
+    /// its latest movement by then.
+    pub fn balance(
+        &self,
+        wallet: WalletId,
+        currency: Currency,
+        height: Height,
+    ) -> Option<(Balance, Option<Position>)> {
+        let timestamp = self.results_at(height)?.timestamp;
+        let account = self.accounts.find(&wallet, currency);
+        let Standing { balance, statement_end, count } =
+            account.map(|it| self.standing(it, height)).unwrap_or_default();
+        let amount = account.map_or(0, |account| self.accounts.shown(account, balance));
+        let latest = statement_end.0.checked_sub(1).map(Position);
+        Some((Balance { wallet, currency, amount, count, height, timestamp }, latest))
+    }
+
+    /// The position of the latest transfer that moved the wallet's money in this currency.
+    pub fn latest_movement(&self, wallet: &WalletId, currency: Currency) -> Option<Position> {
+        self.balance(*wallet, currency, self.head.height)?.1
+    }
+
+    /// The wallet's settings after the block at `height`, if that is final and recent.
+    pub fn settings(
+        &self,
+        wallet: WalletId,
+        currency: Currency,
+        height: Height,
+    ) -> Option<Settings> {
+        let timestamp = self.results_at(height)?.timestamp;
+        let unchanged = Control::new(wallet);
+        let control = self.control_of(&wallet, height).unwrap_or(&unchanged);
+        let was_open = |&account: &AccountNumber| {
+            account < self.accounts.opening_count || self.standing(account, height).count > 0
+        };
+        let account = self.accounts.find(&wallet, currency).filter(was_open);
+        let freeze = control.freeze(currency);
+        Some(Settings {
+            wallet,
+            currency,
+            signing_key: control.signing_key,
+            recovery_key: control.recovery_key,
+            consent: control.consent,
+            sequence: control.sequence,
+            recovery_sequence: control.recovery_sequence,
+            locked: account.map_or(0, |account| self.accounts.locked(account, Some(control))),
+            frozen: freeze.is_frozen,
+            freeze_sequence: freeze.sequence,
+            height,
+            timestamp,
+        })
+    }
+
+    fn results_at(&self, height: Height) -> Option<&BlockResults> {
+        let is_readable = (self.horizon.0..=self.head.height).contains(&height);
+        is_readable.then(|| self.recent.at(height.next()).map_or(&self.head, |child| &child.parent))
+    }
+
+    pub(crate) fn standing(&self, account: AccountNumber, height: Height) -> Standing {
+        let now = self.accounts.table[account].standing;
+        let journals = self.recent.journals_above(height, now.statement_end);
+        journals.fold(now, |standing, journal| journal.standing_before(account, standing))
+    }
+
+    pub(crate) fn control(&self, row: RowNumber, height: Height) -> &Control {
+        let now = &self.controls.table[row];
+        let journals = self.recent.journals_above(height, now.changes_end);
+        journals.fold(now, |control, journal| journal.control_before(control))
+    }
+
+    fn control_of(&self, wallet: &WalletId, height: Height) -> Option<&Control> {
+        self.controls.find(wallet).map(|row| self.control(row, height))
+    }
+}

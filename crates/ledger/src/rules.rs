@@ -1,0 +1,178 @@
+//! The rules of money and of authority: what one transfer does, once it has its position.
+//!
+//! A transfer takes effect whole or not at all. Its signatures and fields were checked before it
+//! was ordered. Only what depends on state is judged here.
+
+use tidewater_protocol::{
+    Action, Currency, Leg, Outcome, PublicKey, Rejection, Setting, Signatory, WalletId,
+};
+
+use crate::accounts::{AccountNumber, Accounts};
+use crate::controls::{Control, Controls, Freeze, Role};
+use crate::journal::Journal;
+
+/// The state that one position may change, and the journal in which that position has begun.
+pub(crate) struct Entry<'a> {
+    pub accounts: &'a mut Accounts,
+    pub controls: &'a mut Controls,
+    pub journal: &'a mut Journal,
+}
+
+/// Whether `key` signs the payments of `wallet` (E17).
+pub(crate) fn is_signing_key(
+    Signatory { wallet, key }: Signatory,
+    control: Option<&Control>,
+) -> bool {
+    key == control.map_or(wallet, |control| control.signing_key)
+}
+
+impl Entry<'_> {
+    pub fn perform(&mut self, signers: &[Signatory], action: &Action) -> Outcome {
+        let result = match *action {
+            Action::Pay { ref legs } => return self.pay(signers, legs),
+            Action::Change { wallet, currency, sequence, setting } => {
+                self.change(signers[0].key, wallet, currency, sequence, setting)
+            }
+            Action::Freeze { wallet, currency, sequence, frozen } => {
+                self.freeze(signers[0], wallet, currency, sequence, frozen)
+            }
+        };
+        result.map_or_else(Outcome::rejected, |()| Outcome::Applied)
+    }
+
+    /// E16.
+    pub fn pay(&mut self, signers: &[Signatory], legs: &[Leg]) -> Outcome {
+        let account_count = self.accounts.table.len();
+        for (index, leg) in (0..).zip(legs) {
+            if let Err(reason) = self.move_money(signers, leg) {
+                self.journal.undo_latest_movements(self.accounts, account_count);
+                return Outcome::Rejected { reason, leg: index };
+            }
+        }
+        Outcome::Applied
+    }
+
+    fn move_money(&mut self, signers: &[Signatory], leg: &Leg) -> Result<(), Rejection> {
+        let (payer, payee) = (self.controls.get(&leg.from), self.controls.get(&leg.to));
+        check_parties(signers, leg, payer, payee)?;
+        let from = self.check_funds(&leg.from, leg.currency, leg.amount, payer)?;
+        let to = self.accounts.find(&leg.to, leg.currency).map_or_else(|| self.open(leg), Ok)?;
+        *self.journal.balance_mut(self.accounts, from) -= leg.amount;
+        *self.journal.balance_mut(self.accounts, to) += leg.amount;
+        Ok(())
+    }
+
+    /// The wallet's account, if it can spend `amount` (E5, E6).
+    fn check_funds(
+        &self,
+        wallet: &WalletId,
+        currency: Currency,
+        amount: u64,
+        control: Option<&Control>,
+    ) -> Result<AccountNumber, Rejection> {
+        let account = self.accounts.find(wallet, currency).ok_or(Rejection::InsufficientFunds)?;
+        let balance = self.accounts.table[account].standing.balance;
+        if balance - self.accounts.locked(account, control) >= amount {
+            Ok(account)
+        } else if self.accounts.is_issuer(account) {
+            Err(Rejection::Overflow)
+        } else {
+            Err(Rejection::InsufficientFunds)
+        }
+    }
+
+    /// E7.
+    fn open(&mut self, credit: &Leg) -> Result<AccountNumber, Rejection> {
+        if self.accounts.reserve(credit.currency).is_none_or(|reserve| credit.amount < reserve) {
+            return Err(Rejection::BelowReserve);
+        }
+        Ok(self.accounts.open(credit.to, credit.currency))
+    }
+
+    /// E17.
+    fn change(
+        &mut self,
+        key: PublicKey,
+        wallet: WalletId,
+        currency: Currency,
+        sequence: u64,
+        setting: Setting,
+    ) -> Result<(), Rejection> {
+        let mut control = self.control_of(wallet);
+        let is_first = !control.has_settings();
+        match control.role_of(key, setting).ok_or(Rejection::WrongKey)? {
+            Role::Signing => advance(&mut control.sequence, sequence)?,
+            Role::Recovery => advance(&mut control.recovery_sequence, sequence)?,
+        }
+        if is_first {
+            let reserve = self.accounts.reserve(currency).ok_or(Rejection::InsufficientFunds)?;
+            self.check_funds(&wallet, currency, reserve, None)?;
+            control.reserve_currency = Some(currency);
+        }
+        match setting {
+            Setting::SigningKey(key) => control.signing_key = key,
+            Setting::RecoveryKey(key) => control.recovery_key = Some(key),
+            Setting::Consent(consent) => control.consent = consent,
+        }
+        self.journal.put_control(self.controls, control);
+        Ok(())
+    }
+
+    /// E18.
+    fn freeze(
+        &mut self,
+        issuer: Signatory,
+        wallet: WalletId,
+        currency: Currency,
+        sequence: u64,
+        is_frozen: bool,
+    ) -> Result<(), Rejection> {
+        if !is_signing_key(issuer, self.controls.get(&issuer.wallet)) {
+            return Err(Rejection::WrongKey);
+        }
+        self.accounts.find(&wallet, currency).ok_or(Rejection::NoAccount)?;
+        let mut control = self.control_of(wallet);
+        let mut freeze = Freeze { is_frozen, ..control.freeze(currency) };
+        advance(&mut freeze.sequence, sequence)?;
+        control.set_freeze(currency, freeze);
+        self.journal.put_control(self.controls, control);
+        Ok(())
+    }
+
+    /// A copy, so that a rejected order leaves the table as it was.
+    fn control_of(&self, wallet: WalletId) -> Control {
+        self.controls.get(&wallet).cloned().unwrap_or_else(|| Control::new(wallet))
+    }
+}
+
+/// Whether the leg's two wallets agree to it, and are free to (E17, E18).
+fn check_parties(
+    signers: &[Signatory],
+    leg: &Leg,
+    payer: Option<&Control>,
+    payee: Option<&Control>,
+) -> Result<(), Rejection> {
+    let signer_of = |wallet| signers.iter().copied().find(|signer| signer.wallet == wallet);
+    let payee_signer = signer_of(leg.to);
+    let is_frozen = |control: &Control| control.freeze(leg.currency).is_frozen;
+    if !signer_of(leg.from).is_some_and(|signer| is_signing_key(signer, payer))
+        || !payee_signer.is_none_or(|signer| is_signing_key(signer, payee))
+    {
+        Err(Rejection::WrongKey)
+    } else if payer.is_some_and(is_frozen) || payee.is_some_and(is_frozen) {
+        Err(Rejection::Frozen)
+    } else if payee.is_some_and(|control| control.consent) && payee_signer.is_none() {
+        Err(Rejection::ConsentRequired)
+    } else {
+        Ok(())
+    }
+}
+
+/// Counts an order, if it carries the next number. Orders in flight then cannot overtake each other.
+fn advance(count: &mut u64, sequence: u64) -> Result<(), Rejection> {
+    if *count != sequence {
+        return Err(Rejection::WrongSequence);
+    }
+    *count += 1;
+    Ok(())
+}

@@ -1,0 +1,84 @@
+//! Random orders against the checker, whose replay shares no rule with the ledger.
+
+use std::collections::HashSet;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tidewater_checker::{Entry, Log, Record, judge};
+use tidewater_ledger::ChunkError;
+use tidewater_protocol::{Currency, Height, Outcome, Rejection};
+use tidewater_testkit::TestNetwork;
+
+use crate::books::Books;
+
+/// Executes random blocks, and every so often carries on from a snapshot of them.
+fn run(seed: u64) -> (Books, Vec<Entry>, Record) {
+    let (mut books, mut random) = (Books::new(), ChaCha8Rng::seed_from_u64(seed));
+    let (mut entries, mut record) = (Vec::new(), Record::default());
+    for at_ms in (0..40).map(|block| block * 700) {
+        let orders: Vec<_> =
+            (0..5).map(|_| books.random_order(at_ms + 3_000, &mut random)).collect();
+        let (block, _) = books.execute(at_ms, &[&orders]);
+        let (height, timestamp) = (block.results().height, block.results().timestamp);
+        entries.extend(block.entries().zip(orders).map(|(entry, transfer)| Entry {
+            position: entry.position,
+            height,
+            timestamp,
+            transfer,
+            outcome: entry.outcome,
+        }));
+        for (balance, settings) in [0, 1, 5]
+            .into_iter()
+            .flat_map(|back| books.read_all(Height(height.0.saturating_sub(back))))
+        {
+            record.balances.push((0, balance));
+            record.settings.push((0, settings));
+        }
+        if height.0 % 16 == 0 {
+            let chunks = books.snapshot(|_| {}).into_iter().map(Ok::<_, ChunkError>);
+            books.ledger = Books::new().ledger.restore(*books.ledger.head(), chunks).unwrap();
+        }
+    }
+    (books, entries, record)
+}
+
+#[test]
+fn outcomes_balances_and_settings_are_those_of_an_independent_replay() {
+    let mut outcomes = HashSet::new();
+    for seed in 0..200 {
+        let (Books { network, .. }, entries, record) = run(seed);
+        outcomes.extend(entries.iter().map(|entry| entry.outcome));
+        let logs = [Log { validator: 0, entries, must_be_complete: true }];
+        assert_eq!(
+            judge(&network.committee, &network.opening_balances, &record, &logs),
+            [],
+            "{seed}"
+        );
+    }
+    assert!(Rejection::ALL.map(Outcome::rejected).iter().all(|it| outcomes.contains(it)));
+    assert!(outcomes.iter().any(|it| matches!(it, Outcome::Rejected { leg: 4.., .. })));
+}
+
+#[test]
+fn each_currency_changes_only_by_what_its_issuer_mints_and_redeems() {
+    for seed in 0..50 {
+        let (books, entries, _) = run(seed);
+        for (currency, issuer) in
+            [(Currency::USD, TestNetwork::ISSUER), (Currency::MXN, TestNetwork::PESO_ISSUER)]
+        {
+            let total = |books: &Books| -> i128 {
+                let balances = books.read_all(books.tip.height).into_iter().map(|(it, _)| it);
+                balances.filter(|it| it.currency == currency).map(|it| i128::from(it.amount)).sum()
+            };
+            let issuer = books.network.wallet(issuer);
+            let applied = entries.iter().filter(|entry| entry.outcome == Outcome::Applied);
+            let legs =
+                applied.flat_map(|it| it.transfer.legs()).filter(|it| it.currency == currency);
+            let issued = legs.map(|it| {
+                i128::from(it.amount)
+                    * (i128::from(it.from == issuer) - i128::from(it.to == issuer))
+            });
+            assert_eq!(total(&books), total(&Books::new()) + issued.sum::<i128>());
+        }
+    }
+}

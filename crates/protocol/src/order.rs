@@ -1,0 +1,124 @@
+//! The second layout of a transfer: any [`Action`], with one or more signers.
+//!
+//! ```text
+//! offset  0     2         18          34         42          44            46             47
+//!         | tag | network | reference | deadline | memo size | action size | signer count | signers | action | memo | signatures
+//! ```
+//!
+//! The sizes come first, so the signed bytes and the id can be found without knowing the action.
+
+use std::ops::Range;
+
+use crate::transfer::{SIGNATURE_BYTES, field};
+use crate::{
+    Action, Leg, NetworkId, Reference, Signatory, Timestamp, Transfer, TransferError, codec,
+};
+
+/// Like that of a plain transfer, with another letter.
+pub(crate) const TAG: [u8; 2] = [17, b'O'];
+pub(crate) const REFERENCE_AT: usize = 18;
+pub(crate) const DEADLINE_AT: usize = 34;
+const MEMO_SIZE_AT: usize = 42;
+const ACTION_SIZE_AT: usize = 44;
+const SIGNER_COUNT_AT: usize = 46;
+const SIGNERS_AT: usize = 47;
+pub(crate) const SIGNER_BYTES: usize = 64;
+
+/// Both sides of every leg.
+const MAX_SIGNERS: usize = 2 * Action::MAX_LEGS;
+/// A payment's kind and its number of legs.
+const LEGS_AT: usize = 5;
+const PAY: u8 = 0;
+pub(crate) const MAX_BYTES_WITHOUT_MEMO: usize = SIGNERS_AT
+    + MAX_SIGNERS * (SIGNER_BYTES + SIGNATURE_BYTES)
+    + LEGS_AT
+    + Action::MAX_LEGS * Leg::BYTES;
+
+/// A payment of several legs, a change to a wallet's settings or a freeze, before it is signed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Order {
+    /// The only network on which it is valid.
+    pub network: NetworkId,
+    /// What tells it from an otherwise equal order.
+    pub reference: Reference,
+    /// The latest block timestamp at which it can take effect.
+    pub deadline: Timestamp,
+    /// Who must sign.
+    pub signers: Vec<Signatory>,
+    /// What it does.
+    pub action: Action,
+    /// Carried and stored, never read.
+    pub memo: Vec<u8>,
+}
+
+impl Order {
+    /// The transfer with zeros in place of every signature. It has its final id already. Each
+    /// signer fills in its place with [`Transfer::with_signature`] or [`crate::WalletKey::cosign`].
+    pub fn unsigned(&self) -> Result<Transfer, TransferError> {
+        let action = codec::encode(&self.action);
+        let memo_size = u16::try_from(self.memo.len()).map_err(|_| TransferError::MemoTooLong)?;
+        let action_size = u16::try_from(action.len()).map_err(|_| TransferError::TooManyLegs)?;
+        let signer_count =
+            u8::try_from(self.signers.len()).map_err(|_| TransferError::SurplusSignature)?;
+        let mut bytes = codec::encode(&(TAG, self.network, self.reference, self.deadline));
+        codec::encode_into(&(memo_size, action_size, signer_count), &mut bytes);
+        self.signers.iter().for_each(|signer| codec::encode_into(signer, &mut bytes));
+        bytes.extend_from_slice(&action);
+        bytes.extend_from_slice(&self.memo);
+        Transfer::assemble(bytes, &vec![0; self.signers.len() * SIGNATURE_BYTES])
+    }
+}
+
+/// Where the parts of an order lie in its bytes.
+pub(crate) struct Layout {
+    pub signers: Range<usize>,
+    pub action: Range<usize>,
+    pub memo: Range<usize>,
+    pub signatures: Range<usize>,
+}
+
+impl Layout {
+    /// What the sizes at the front of `bytes` say, if they are all there.
+    pub fn of(bytes: &[u8]) -> Option<Self> {
+        let signer_count = usize::from(*bytes.get(SIGNER_COUNT_AT)?);
+        let size_at = |offset| usize::from(u16::from_le_bytes(field(bytes, offset)));
+        let signers = SIGNERS_AT..SIGNERS_AT + signer_count * SIGNER_BYTES;
+        let action = signers.end..signers.end + size_at(ACTION_SIZE_AT);
+        let memo = action.end..action.end + size_at(MEMO_SIZE_AT);
+        let signatures = memo.end..memo.end + signer_count * SIGNATURE_BYTES;
+        Some(Self { signers, action, memo, signatures })
+    }
+
+    /// Checks the layout of the order that `bytes` begins with, and gives its size.
+    pub fn measure(bytes: &[u8]) -> Result<usize, TransferError> {
+        let layout = Self::of(bytes).ok_or(TransferError::Malformed("too short"))?;
+        let (size, signer_count) = (layout.signatures.end, layout.signer_count());
+        if layout.memo.len() > Transfer::MAX_MEMO_BYTES {
+            Err(TransferError::MemoTooLong)
+        } else if layout.memo.end > bytes.len() {
+            Err(TransferError::Malformed("shorter than its sizes say"))
+        } else if layout.legs(bytes).len() > Action::MAX_LEGS {
+            Err(TransferError::TooManyLegs)
+        } else if signer_count == 0 || size > bytes.len() {
+            Err(TransferError::MissingSignature)
+        } else if signer_count > MAX_SIGNERS {
+            Err(TransferError::SurplusSignature)
+        } else if !(Transfer::MIN_BYTES..=Transfer::MAX_BYTES).contains(&size) {
+            Err(TransferError::Malformed("no action has this size"))
+        } else {
+            Ok(size)
+        }
+    }
+
+    pub fn signer_count(&self) -> usize {
+        self.signers.len() / SIGNER_BYTES
+    }
+
+    /// The bytes of each leg. There are none unless the action is a payment.
+    pub fn legs<'a>(&self, bytes: &'a [u8]) -> &'a [[u8; Leg::BYTES]] {
+        match bytes[self.action.clone()].split_at_checked(LEGS_AT) {
+            Some(([PAY, ..], legs)) => legs.as_chunks().0,
+            _ => &[],
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! What a transfer in the log did.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Action, ReceiptError, codec};
+
+/// An outcome's code is its reason, plus this much for each leg before the one that failed.
+const CODES_PER_LEG: u8 = 32;
+
+/// Why a transfer in the log changed nothing. The numbers are part of every receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Rejection {
+    /// The account holds too little beyond its reserves.
+    #[error("insufficient funds")]
+    InsufficientFunds = 1,
+    /// The issuer would take the currency's total over 2^64 - 1.
+    #[error("the currency's total would overflow")]
+    Overflow = 2,
+    /// The credit would open an account, and is less than the reserve.
+    #[error("a first credit must be at least the currency's reserve")]
+    BelowReserve = 3,
+    /// A signer's key may not do this for its wallet.
+    #[error("the key may not do this for the wallet")]
+    WrongKey = 4,
+    /// The debited or the credited account is frozen.
+    #[error("an account is frozen")]
+    Frozen = 5,
+    /// The credited wallet must sign, and is not among the signers.
+    #[error("the payee must sign too")]
+    ConsentRequired = 6,
+    /// The change or freeze does not carry the next sequence number.
+    #[error("the sequence number is not the next one")]
+    WrongSequence = 7,
+    /// The account to be frozen or thawed does not exist.
+    #[error("there is no such account")]
+    NoAccount = 8,
+}
+
+impl Rejection {
+    /// Every reason, in the order of their numbers.
+    pub const ALL: [Self; 8] = [
+        Self::InsufficientFunds,
+        Self::Overflow,
+        Self::BelowReserve,
+        Self::WrongKey,
+        Self::Frozen,
+        Self::ConsentRequired,
+        Self::WrongSequence,
+        Self::NoAccount,
+    ];
+}
+
+/// A transfer's final outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "Json", into = "Json")]
+pub enum Outcome {
+    /// All of it took effect.
+    Applied,
+    /// None of it took effect, and none ever will.
+    Rejected {
+        /// Why.
+        reason: Rejection,
+        /// The first leg that failed, counted from 0. An order without legs has leg 0.
+        leg: u8,
+    },
+}
+
+impl Outcome {
+    /// A rejection of the first leg, or of an order without legs.
+    pub const fn rejected(reason: Rejection) -> Self {
+        Self::Rejected { reason, leg: 0 }
+    }
+
+    /// The outcome with this reason's number, which is 0 for applied, and this leg.
+    pub fn from_parts(number: u8, leg: u8) -> Option<Self> {
+        let Some(index) = number.checked_sub(1) else { return (leg == 0).then_some(Self::Applied) };
+        let reason = *Rejection::ALL.get(usize::from(index))?;
+        (usize::from(leg) < Action::MAX_LEGS).then_some(Self::Rejected { reason, leg })
+    }
+
+    /// The reverse of [`Self::from_parts`].
+    pub fn parts(self) -> (u8, u8) {
+        match self {
+            Self::Applied => (0, 0),
+            Self::Rejected { reason, leg } => (reason as u8, leg),
+        }
+    }
+
+    /// The byte that stands for this outcome.
+    pub fn code(self) -> u8 {
+        let (number, leg) = self.parts();
+        number + CODES_PER_LEG * leg
+    }
+
+    /// The outcome that a byte stands for.
+    pub fn from_code(code: u8) -> Option<Self> {
+        Self::from_parts(code % CODES_PER_LEG, code / CODES_PER_LEG)
+    }
+}
+
+/// For people, who count legs from 1.
+impl fmt::Display for Outcome {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Applied => write!(formatter, "applied"),
+            Self::Rejected { reason, leg: 0 } => write!(formatter, "rejected: {reason}"),
+            Self::Rejected { reason, leg } => {
+                write!(formatter, "rejected at leg {}: {reason}", leg + 1)
+            }
+        }
+    }
+}
+
+impl BorshSerialize for Outcome {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        writer.write_all(&[self.code()])
+    }
+}
+
+impl BorshDeserialize for Outcome {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        Self::from_code(u8::deserialize_reader(reader)?)
+            .ok_or_else(|| codec::invalid(ReceiptError::UnknownOutcome))
+    }
+}
+
+/// `"applied"`, or `{"rejected": "frozen", "leg": 1}`.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Json {
+    Applied,
+    #[serde(untagged)]
+    Rejected {
+        rejected: Rejection,
+        leg: u8,
+    },
+}
+
+impl From<Outcome> for Json {
+    fn from(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Applied => Self::Applied,
+            Outcome::Rejected { reason, leg } => Self::Rejected { rejected: reason, leg },
+        }
+    }
+}
+
+impl TryFrom<Json> for Outcome {
+    type Error = ReceiptError;
+
+    fn try_from(json: Json) -> Result<Self, ReceiptError> {
+        let Json::Rejected { rejected, leg } = json else { return Ok(Self::Applied) };
+        Self::from_parts(rejected as u8, leg).ok_or(ReceiptError::UnknownOutcome)
+    }
+}
