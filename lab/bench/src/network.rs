@@ -14,7 +14,7 @@ use tidewater_protocol::{
     Currency, CurrencyRules, Genesis, OpeningBalance, OpeningBalances, Parameters, ValidatorIndex,
     WalletId, WalletKey,
 };
-use tidewater_scenario::OPENING_BALANCE;
+use tidewater_scenario::{OPENING_BALANCE, PROVIDERS};
 
 use crate::consequences::is_malicious;
 use crate::keys::Keyring;
@@ -25,6 +25,8 @@ use crate::relay::Caller;
 use crate::{Instance, Layout, Shard, Strike, clock, extras};
 
 const START_TIMEOUT: Duration = Duration::from_secs(180);
+/// More than a provider sells in a week at the target rate.
+const PROVIDERS_PESOS: u64 = 100_000 * OPENING_BALANCE;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Writes the common files of a network, and the folders of a shard's validators.
@@ -70,6 +72,12 @@ fn opening_balances(layout: &Layout) -> Result<OpeningBalances> {
     };
     let keyring = Keyring::derive(layout.seed, layout.wallets);
     let mut balances: Vec<OpeningBalance> = keyring.public_keys().iter().map(open).collect();
+    let pesos = |dollars: &OpeningBalance| OpeningBalance {
+        currency: Currency::MXN,
+        amount: PROVIDERS_PESOS,
+        ..*dollars
+    };
+    balances.extend(Vec::from_iter(balances.iter().take(PROVIDERS as usize).map(pesos)));
     // Sorting them here, on all cores, leaves the constructor nothing to sort on one.
     balances.par_sort_unstable();
     Ok(OpeningBalances::new(balances)?)

@@ -97,6 +97,9 @@ pub struct ShapeOptions {
     /// Send every first attempt to the client's own validator, as `via` in a trace does
     #[arg(long)]
     via: bool,
+    /// Make this share of the traffic payments of dollars for pesos through a provider, such as 0.2
+    #[arg(long, value_name = "SHARE", value_parser = share)]
+    multi_leg: Option<f64>,
     /// Multiply the rate for a while, such as 15:1:3. May be repeated
     #[arg(long, value_name = "AT_S:FOR_S:FACTOR")]
     burst: Vec<Burst>,
@@ -108,12 +111,17 @@ pub struct ShapeOptions {
     warm_up: Option<u32>,
 }
 
+fn share(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|it| (0.0..=1.0).contains(it)).ok_or("a share is from 0 to 1")
+}
+
 impl ShapeOptions {
     /// Changes only what was asked for.
     pub fn apply(&self, workload: &mut Workload) {
         workload.hot_spot = self.hot_spot.or(workload.hot_spot);
         workload.banks = self.banks.or(workload.banks);
         workload.is_via_home |= self.via;
+        workload.multi_leg_share = self.multi_leg.unwrap_or(workload.multi_leg_share);
         workload.bursts.extend(&self.burst);
         workload.waves = self.waves.or(workload.waves);
         workload.warm_up_s = self.warm_up.map_or(workload.warm_up_s, f64::from);
@@ -130,7 +138,7 @@ pub struct LoadOptions {
     #[arg(long, value_name = "S", required_unless_present = "trace")]
     seconds: Option<f64>,
     /// Send every row of this CSV at its time, whatever --rate and --seconds say
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["hot_spot", "banks", "via", "burst", "waves"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["hot_spot", "banks", "via", "multi_leg", "burst", "waves"])]
     trace: Option<PathBuf>,
     #[command(flatten)]
     shape: ShapeOptions,

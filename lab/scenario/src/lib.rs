@@ -23,6 +23,9 @@ pub use workload::{Payment, Payments, Workload};
 /// What every funded wallet holds at genesis, in minor units.
 pub const OPENING_BALANCE: u64 = 1_000_000_000;
 
+/// So many of the first wallets also open with pesos, which they sell for dollars.
+pub const PROVIDERS: u32 = 4;
+
 /// The longest memo that a transfer may carry.
 pub const MAX_MEMO_BYTES: u16 = 4096;
 

@@ -6,13 +6,15 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, Zipf};
 use serde::{Deserialize, Serialize};
 
-use crate::{Banks, Burst, HotSpot, MAX_MEMO_BYTES, Waves};
+use crate::{Banks, Burst, HotSpot, MAX_MEMO_BYTES, PROVIDERS, Waves};
 
 /// With the rest of a transfer, this makes 500 bytes on average.
 const MEAN_MEMO_BYTES: f64 = 320.0;
 
 /// Small enough that the busiest wallet does not run dry in ten million transfers.
 const MAX_AMOUNT: u64 = 1000;
+
+const PESOS_PER_DOLLAR: u64 = 17;
 
 const WARM_UP_S: f64 = 5.0;
 
@@ -33,6 +35,15 @@ pub struct Payment {
     pub home: u16,
     /// The validators that all get the first attempt. If there are none, the client chooses.
     pub via: Vec<u16>,
+    /// If there is one, this wallet takes the dollars and pays pesos, in one payment of two legs.
+    pub provider: Option<u32>,
+}
+
+impl Payment {
+    /// What the provider pays out, in centavos.
+    pub fn pesos(&self) -> u64 {
+        self.amount.saturating_mul(PESOS_PER_DOLLAR)
+    }
 }
 
 /// The traffic of a whole network, as a recipe.
@@ -53,6 +64,8 @@ pub struct Workload {
     pub banks: Option<Banks>,
     /// Whether every payment names its own validator in `via`, so that the SDK has no first choice.
     pub is_via_home: bool,
+    /// The share of payments that go through a provider, from 0 to 1.
+    pub multi_leg_share: f64,
     /// Periods with another rate.
     pub bursts: Vec<Burst>,
     /// A rate that rises and falls.
@@ -78,6 +91,7 @@ impl Workload {
             hot_spot: None,
             banks: None,
             is_via_home: false,
+            multi_leg_share: 0.0,
             bursts: Vec::new(),
             waves: None,
             warm_up_s: WARM_UP_S,
@@ -155,6 +169,13 @@ impl Payments {
         let rank = self.random.sample(self.ranks) as u64 - 1;
         ((u64::from(busiest) + rank * (Self::STRIDE % wallets)) % wallets) as u32
     }
+
+    /// With a share of 0 it draws nothing, so that a seed's plain traffic stays what it is.
+    fn provider(&mut self) -> Option<u32> {
+        let share = self.workload.multi_leg_share;
+        let is_exchange = share > 0.0 && self.random.random_bool(share);
+        is_exchange.then(|| self.random.random_range(0..PROVIDERS.min(self.workload.wallets)))
+    }
 }
 
 impl Iterator for Payments {
@@ -177,6 +198,7 @@ impl Iterator for Payments {
             memo_bytes: memo_bytes.min(MAX_MEMO_BYTES),
             home,
             via: if self.workload.is_via_home { vec![home] } else { Vec::new() },
+            provider: self.provider(),
         })
     }
 }
@@ -201,6 +223,14 @@ mod tests {
         let sent_by = |wallet| payments.iter().filter(|one| one.from == wallet).count();
         let harmonic: f64 = (1..=1000).map(|rank| 1.0 / f64::from(rank)).sum();
         assert_near((0..1000).map(sent_by).max().unwrap(), 50_000.0 / harmonic);
+    }
+
+    #[test]
+    fn a_share_goes_through_the_few_providers() {
+        let workload = Workload { multi_leg_share: 0.2, ..Workload::new(10_000.0, 5.0, 1000, 1) };
+        let providers: Vec<_> = workload.payments(4).filter_map(|one| one.provider).collect();
+        assert_near(providers.len(), 10_000.0);
+        assert_eq!(providers.iter().max(), Some(&(PROVIDERS - 1)));
     }
 
     #[test]

@@ -6,7 +6,8 @@ use std::time::Duration;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_protocol::{
-    Currency, NetworkId, Reference, Timestamp, Transfer, TransferOrder, WalletId,
+    Action, Currency, Leg, NetworkId, Order, Reference, Signatory, Timestamp, Transfer,
+    TransferOrder, WalletId,
 };
 use tidewater_scenario::Payment;
 
@@ -22,6 +23,12 @@ pub(super) struct Terms {
     pub start: Timestamp,
     /// From a transfer's intended send time to its deadline.
     pub lifetime: Duration,
+}
+
+impl Terms {
+    fn wallet(&self, index: u32) -> WalletId {
+        WalletId(self.keyring.public_keys()[index as usize])
+    }
 }
 
 pub(super) struct Signers {
@@ -60,20 +67,49 @@ impl Signers {
 
 impl Signer {
     fn sign(&mut self, terms: &Terms, payment: &Payment) -> Transfer {
-        let wallet = |index: u32| WalletId(terms.keyring.public_keys()[index as usize]);
         let mut memo = vec![0; payment.memo_bytes.into()];
         self.random.fill_bytes(&mut memo);
         let order = TransferOrder {
             network: terms.network,
-            payee: wallet(payment.to),
+            payee: terms.wallet(payment.to),
             currency: Currency::USD,
             amount: payment.amount,
             reference: Reference(self.random.random()),
             deadline: terms.start + Duration::from_micros(payment.at_us) + terms.lifetime,
             memo,
         };
-        let bytes = order.signed_bytes(wallet(payment.from)).expect("scenarios bound the memo");
+        if let Some(provider) = payment.provider {
+            return self.sign_exchange(terms, payment, provider, order);
+        }
+        let bytes =
+            order.signed_bytes(terms.wallet(payment.from)).expect("scenarios bound the memo");
         let signature = terms.keyring.sign(payment.from, &bytes, &mut self.nonces);
         Transfer::assemble(bytes, &signature).expect("an order and a signature make a transfer")
+    }
+
+    /// The same payment through `provider`, who signs last.
+    fn sign_exchange(
+        &mut self,
+        terms: &Terms,
+        payment: &Payment,
+        provider: u32,
+        plain: TransferOrder,
+    ) -> Transfer {
+        let TransferOrder { network, payee, currency, amount, reference, deadline, memo } = plain;
+        let (sender, middle) = (terms.wallet(payment.from), terms.wallet(provider));
+        let legs = vec![
+            Leg { from: sender, to: middle, currency, amount },
+            Leg { from: middle, to: payee, currency: Currency::MXN, amount: payment.pesos() },
+        ];
+        let mut indices = vec![payment.from, provider];
+        indices.dedup();
+        let signers = indices.iter().map(|&it| Signatory::first_key_of(terms.wallet(it))).collect();
+        let order =
+            Order { network, reference, deadline, signers, action: Action::Pay { legs }, memo };
+        let unsigned = order.unsigned().expect("scenarios bound the memo");
+        let bytes = unsigned.signed_bytes();
+        let signatures = indices.iter().map(|&it| terms.keyring.sign(it, bytes, &mut self.nonces));
+        Transfer::assemble(bytes.to_vec(), Vec::from_iter(signatures).as_flattened())
+            .expect("every signer has signed")
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use tidewater_protocol::{Reference, Transfer, ValidatorIndex};
+use tidewater_protocol::{Action, Currency, Reference, Transfer, TransferOrder, ValidatorIndex};
 use tidewater_scenario::{OPENING_BALANCE, Payment};
 use tidewater_testkit::TestNetwork;
 use tidewater_validator::ClientId;
@@ -46,11 +46,35 @@ impl Order {
         let home = ValidatorIndex(payment.home);
         // Each home has one client that sends most of its traffic, and one that sends little.
         let client = ClientId(2 * u64::from(home.0) + u64::from(serial.is_multiple_of(10)));
-        Self { transfer: world.keys.sign(from, &order), client, home, also_via }
+        let transfer = match payment.provider {
+            Some(provider) => {
+                exchange(&world.keys, [from, provider.into(), to], payment.pesos(), order)
+            }
+            None => world.keys.sign(from, &order),
+        };
+        Self { transfer, client, home, also_via }
     }
 
     pub fn repeat(transfer: Transfer, world: &mut Surroundings<'_>) -> Self {
         let home = ValidatorIndex(world.random.random_range(0..world.scenario.validators as u16));
         Self { transfer, client: ClientId(u64::MAX), home, also_via: Vec::new() }
     }
+}
+
+/// The same payment as `plain`, but the provider takes the dollars and the payee gets pesos.
+fn exchange(
+    keys: &TestNetwork,
+    [from, provider, to]: [u64; 3],
+    pesos: u64,
+    plain: TransferOrder,
+) -> Transfer {
+    let TransferOrder { currency, amount, reference, deadline, memo, .. } = plain;
+    let legs = vec![
+        keys.leg(from, provider, currency, amount),
+        keys.leg(provider, to, Currency::MXN, pesos),
+    ];
+    let mut signers = vec![(from, from), (provider, provider)];
+    signers.dedup();
+    let draft = keys.draft(&signers, Action::Pay { legs });
+    keys.cosign(&signers, &tidewater_protocol::Order { reference, deadline, memo, ..draft })
 }
