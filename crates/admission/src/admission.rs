@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use tidewater_protocol::{
-    Block, Receipt, Timestamp, Transfer, TransferError, TransferId, ValidatorIndex,
+    Block, Parameters, Receipt, Timestamp, Transfer, TransferError, TransferId, ValidatorIndex,
 };
 use tidewater_replica::Screening;
 use tidewater_rpc::{Answer, Reason, Refusal};
@@ -12,6 +12,7 @@ use tidewater_validator::{self as validator, ClientId};
 
 use crate::job::{Finding, Sound};
 use crate::queue::{Origin, Queue, Submission};
+use crate::spare_room::SpareRoom;
 use crate::triage::Triage;
 use crate::waiters::Waiters;
 use crate::{Action, Check, Checked, LookUp, LookedUp, Screen, Screened};
@@ -49,6 +50,7 @@ impl Default for Limits {
 pub struct Admission<C> {
     me: ValidatorIndex,
     queue: Queue<C>,
+    spare_room: SpareRoom,
     triage: Triage,
     waiters: Waiters<C>,
     /// By ticket, what the validator has yet to give its verdict on. Never iterated.
@@ -60,10 +62,11 @@ pub struct Admission<C> {
 
 impl<C: Clone> Admission<C> {
     /// For the validator `me`.
-    pub fn new(me: ValidatorIndex, limits: Limits) -> Self {
+    pub fn new(me: ValidatorIndex, parameters: &Parameters, limits: Limits) -> Self {
         Self {
             me,
             queue: Queue::new(limits.queue_bytes),
+            spare_room: SpareRoom::new(parameters),
             triage: Triage::default(),
             waiters: Waiters::new(limits.waiting_transfers),
             submitted: HashMap::new(),
@@ -82,14 +85,24 @@ impl<C: Clone> Admission<C> {
         self.waiters.contains(id)
     }
 
-    /// A client has sent transfers, which are given here each with its id.
+    /// A client has sent transfers, which are given here each with its id. If they are
+    /// `sheddable`, those for which there is no room to spare are refused at once.
     pub fn submit(
         &mut self,
         now: Timestamp,
         client: ClientId,
         connection: C,
-        transfers: Vec<(TransferId, Transfer)>,
+        mut transfers: Vec<(TransferId, Transfer)>,
+        is_sheddable: bool,
     ) {
+        let size_bytes = |(_, transfer): &(_, Transfer)| transfer.bytes().len();
+        if is_sheddable {
+            let fitting = self.spare_room.count_fitting(now, transfers.iter().map(size_bytes));
+            for (id, _) in transfers.drain(fitting..) {
+                self.refuse(id, &connection, Refusal::busy(RETRY_WHEN_BUSY));
+            }
+        }
+        self.spare_room.fill(now, transfers.iter().map(size_bytes));
         let turned_away = self.queue.join(now, client, &connection, transfers);
         if !turned_away.is_empty() {
             self.turn_away(now, &turned_away, &connection, RETRY_WHEN_BUSY);
@@ -306,15 +319,47 @@ mod tests {
     use super::*;
 
     #[test]
+    fn sheddable_transfers_get_only_the_room_that_others_leave() {
+        let (network, parameters) = (TestNetwork::new(1), Parameters::for_committee_of(100));
+        let transfer = network.transfer(0, 1, 5);
+        let half_of_cap = 0.5 / parameters.time_to_author(0).as_secs_f64();
+        // For a second, 30 sheddable transfers every millisecond, and this many others.
+        let taken_beside = |others| {
+            let mut admission = Admission::new(ValidatorIndex(0), &parameters, Limits::default());
+            let copies = |count| vec![(transfer.id(), transfer.clone()); count];
+            for now in (0..1000).map(|ms| START + Duration::from_millis(ms)) {
+                admission.submit(now, ClientId(1), "other", copies(others), false);
+                admission.submit(now, ClientId(2), "large", copies(30), true);
+                admission.next_check(now);
+            }
+            let refusals = |client| {
+                let is_refusal = |it: &&_| matches!(it, Action::Answer(to, _) if *to == client);
+                admission.actions.iter().filter(is_refusal).count()
+            };
+            assert_eq!(refusals("other"), 0);
+            (30_000 - refusals("large")) as f64
+        };
+        assert!((half_of_cap..half_of_cap * 1.15).contains(&taken_beside(0)));
+        assert!(taken_beside(3) < half_of_cap / 8.0);
+    }
+
+    #[test]
     fn clients_are_checked_together_but_for_a_while_after_a_forgery() {
         let network = TestNetwork::new(1);
-        let mut admission = Admission::new(ValidatorIndex(0), Limits::default());
+        let mut admission =
+            Admission::new(ValidatorIndex(0), network.committee.parameters(), Limits::default());
         let sound = network.transfer(0, 1, 5);
         let other_signature = network.transfer(0, 1, 6).signature();
         let forged = Transfer::assemble(sound.signed_bytes().to_vec(), &other_signature).unwrap();
         let check_at = |admission: &mut Admission<()>, now| {
             for (client, transfer) in [(1, &sound), (2, &forged)] {
-                admission.submit(now, ClientId(client), (), vec![(sound.id(), transfer.clone())]);
+                admission.submit(
+                    now,
+                    ClientId(client),
+                    (),
+                    vec![(sound.id(), transfer.clone())],
+                    false,
+                );
             }
             admission.next_check(now)
         };

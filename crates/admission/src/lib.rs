@@ -16,6 +16,7 @@ mod action;
 mod admission;
 mod job;
 mod queue;
+mod spare_room;
 mod triage;
 mod turns;
 mod waiters;

@@ -133,7 +133,7 @@ impl Exchange {
             let answers = tokio::select! {
                 answers = self.session.answers(), if self.session.is_waiting() => answers,
                 request = self.requests.message(), if self.is_open => match request? {
-                    Some(request) => self.session.submit(&request.transfers)?,
+                    Some(request) => self.session.submit(&request.transfers, request.sheddable)?,
                     None => {
                         self.is_open = false;
                         continue;

@@ -23,13 +23,14 @@ const MAX_ANSWERS_PER_MESSAGE: usize = 768;
 pub struct Answers {
     queue: mpsc::Sender<Answer>,
     waits_for_receipts: bool,
+    is_sheddable: bool,
 }
 
 impl Answers {
     /// A sink for up to `capacity` uncollected answers, and its other end.
     pub fn channel(capacity: usize) -> (Self, mpsc::Receiver<Answer>) {
         let (queue, receiver) = mpsc::channel(capacity.max(1));
-        (Self { queue, waits_for_receipts: true }, receiver)
+        (Self { queue, waits_for_receipts: true, is_sheddable: false }, receiver)
     }
 
     /// Answers one transfer. Never blocks.
@@ -44,6 +45,11 @@ impl Answers {
         if !self.waits_for_receipts {
             self.send(Answer::Pending(id));
         }
+    }
+
+    /// Whether the client would rather hear "busy" at once than have these transfers wait for room.
+    pub fn is_sheddable(&self) -> bool {
+        self.is_sheddable
     }
 
     /// Whether the client has left, so that answers to it are wasted.
@@ -74,7 +80,11 @@ impl Session {
     }
 
     /// Passes on what may enter, and returns the refusals of the rest.
-    pub fn submit(&mut self, submissions: &[impl AsRef<[u8]>]) -> Result<Vec<Answer>, CallError> {
+    pub fn submit(
+        &mut self,
+        submissions: &[impl AsRef<[u8]>],
+        is_sheddable: bool,
+    ) -> Result<Vec<Answer>, CallError> {
         if submissions.len() > MAX_TRANSFERS_PER_REQUEST {
             return Err(CallError::TooLarge);
         }
@@ -94,7 +104,11 @@ impl Session {
         refusals.extend(transfers.drain(granted..).map(|t| Answer::refused(t.id(), over_limit)));
         if granted > 0 {
             self.in_flight += granted;
-            self.backend.submit(self.call.client(), transfers, self.answers.clone());
+            self.backend.submit(
+                self.call.client(),
+                transfers,
+                Answers { is_sheddable, ..self.answers.clone() },
+            );
         }
         Ok(refusals)
     }

@@ -49,8 +49,9 @@ impl Client {
         if validators.is_empty() {
             return Err(ConfigError::NoEndpoints);
         }
-        let (max_faulty, max_in_flight) = (network.committee().max_faulty(), max_in_flight.max(1));
-        let (orders, counters) = driver::start(validators.clone(), max_faulty, max_in_flight);
+        let max_in_flight = max_in_flight.max(1);
+        let (orders, counters) =
+            driver::start(validators.clone(), network.committee(), max_in_flight);
         let shared =
             Shared { network, validators, slots, orders, counters, max_in_flight, resolve_timeout };
         Ok(Self(Arc::new(shared)))

@@ -3,13 +3,12 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use bytes::Bytes;
-use tidewater_protocol::{Receipt, TransferId, Verified};
+use tidewater_protocol::{Committee, Receipt, TransferId, Verified};
 use tidewater_rpc::Subject;
 use tokio::sync::{mpsc, watch};
 use tokio::time::MissedTickBehavior;
 
-use crate::dispatch::{Dispatcher, Order, Slot, TICK};
+use crate::dispatch::{Dispatcher, Order, Outgoing, Slot, TICK};
 use crate::link::{self, Answers, News};
 use crate::{Completion, Counters, Failure, Validator};
 
@@ -33,13 +32,15 @@ pub(crate) type Orders = mpsc::Sender<Vec<Order<Waiter>>>;
 /// Starts the driver. It runs until nobody can submit and every transfer has ended.
 pub(crate) fn start(
     validators: Vec<Arc<Validator>>,
-    max_faulty: usize,
+    committee: &Committee,
     link_capacity: usize,
 ) -> (Orders, watch::Receiver<Counters>) {
     let (orders, order_queue) = mpsc::channel(QUEUED_MESSAGES);
     let (news, news_queue) = mpsc::channel(QUEUED_MESSAGES);
     let (counters, counter_view) = watch::channel(Counters::default());
-    let dispatcher = Dispatcher::new(validators.len(), max_faulty, rand::random(), Instant::now());
+    let (max_faulty, parameters) = (committee.max_faulty(), committee.parameters());
+    let dispatcher =
+        Dispatcher::new(validators.len(), max_faulty, parameters, rand::random(), Instant::now());
     let links = vec![None; validators.len()];
     let driver = Driver { dispatcher, validators, links, link_capacity, news, counters };
     tokio::spawn(driver.run(order_queue, news_queue));
@@ -49,7 +50,7 @@ pub(crate) fn start(
 struct Driver {
     dispatcher: Dispatcher<Waiter>,
     validators: Vec<Arc<Validator>>,
-    links: Vec<Option<mpsc::Sender<Bytes>>>,
+    links: Vec<Option<mpsc::Sender<Outgoing>>>,
     link_capacity: usize,
     news: mpsc::Sender<(Slot, News)>,
     counters: watch::Sender<Counters>,
@@ -90,7 +91,7 @@ impl Driver {
             News::Checked { is_alive } => self.dispatcher.checked(slot, is_alive, now),
             News::Closed { lied } => {
                 self.links[slot] = None;
-                self.dispatcher.sends.retain(|(to, ..)| *to != slot);
+                self.dispatcher.sends.retain(|outgoing| outgoing.slot != slot);
                 if lied {
                     self.dispatcher.lied(slot, now);
                 } else {
@@ -123,13 +124,14 @@ impl Driver {
 
     fn flush(&mut self) {
         self.counters.send_replace(self.dispatcher.counters);
-        for (slot, _, bytes) in self.dispatcher.sends.drain(..) {
+        for outgoing in self.dispatcher.sends.drain(..) {
+            let slot = outgoing.slot;
             let link = self.links[slot].get_or_insert_with(|| {
                 let validator = self.validators[slot].clone();
                 link::open(slot, validator, self.link_capacity, self.news.clone())
             });
             // A full or closed link loses the attempt, as a silent validator would.
-            let _ = link.try_send(bytes);
+            let _ = link.try_send(outgoing);
         }
         for slot in self.dispatcher.check_ups.drain(..) {
             link::check_up(slot, self.validators[slot].clone(), self.news.clone());

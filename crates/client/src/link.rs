@@ -4,14 +4,13 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use bytes::Bytes;
-use futures_util::StreamExt;
+use futures_util::{StreamExt, stream};
 use tidewater_protocol::{Receipt, Transfer, TransferId, Verified};
 use tidewater_rpc::{MAX_REQUEST_BYTES, Refusal, Replies, Subject, proto};
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 
-use crate::dispatch::Slot;
+use crate::dispatch::{Outgoing, Slot};
 use crate::network::include;
 use crate::{Network, ReadError, Validator};
 
@@ -40,7 +39,7 @@ pub(crate) fn open(
     validator: Arc<Validator>,
     capacity: usize,
     news: mpsc::Sender<(Slot, News)>,
-) -> mpsc::Sender<Bytes> {
+) -> mpsc::Sender<Outgoing> {
     let (queue, outgoing) = mpsc::channel(capacity);
     tokio::spawn(async move {
         let ending = tokio::select! {
@@ -65,18 +64,27 @@ pub(crate) fn check_up(slot: Slot, validator: Arc<Validator>, news: mpsc::Sender
 async fn converse(
     slot: Slot,
     validator: &Validator,
-    outgoing: mpsc::Receiver<Bytes>,
+    outgoing: mpsc::Receiver<Outgoing>,
     news: &mpsc::Sender<(Slot, News)>,
 ) -> Result<(), ReadError> {
     let requests = ReceiverStream::new(outgoing)
         .ready_chunks(TRANSFERS_PER_MESSAGE)
-        .map(|transfers| proto::SubmitRequest { transfers });
+        .flat_map(|gathered| stream::iter(requests_for(gathered)));
     let mut responses = validator.open_submissions(requests).await?;
     while let Some(message) = responses.message().await? {
         let answers = verify(validator.network(), message.try_into()?)?;
         let _ = news.send((slot, News::Answers(answers))).await;
     }
     Ok(())
+}
+
+fn requests_for(gathered: Vec<Outgoing>) -> impl Iterator<Item = proto::SubmitRequest> {
+    let mut requests =
+        [false, true].map(|sheddable| proto::SubmitRequest { transfers: Vec::new(), sheddable });
+    for Outgoing { bytes, is_sheddable, .. } in gathered {
+        requests[usize::from(is_sheddable)].transfers.push(bytes);
+    }
+    requests.into_iter().filter(|request| !request.transfers.is_empty())
 }
 
 fn verify(network: &Network, replies: Replies) -> Result<Answers, ReadError> {

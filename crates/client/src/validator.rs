@@ -76,6 +76,7 @@ impl Validator {
     pub async fn submit(&self, transfers: &[Transfer]) -> Result<Vec<Answer>, ReadError> {
         let request = |chunk: &[Transfer]| proto::SubmitRequest {
             transfers: chunk.iter().map(|transfer| transfer.bytes().clone()).collect(),
+            sheddable: false,
         };
         let requests: Vec<_> = transfers.chunks(TRANSFERS_PER_MESSAGE).map(request).collect();
         let mut responses = self.open_submissions(stream::iter(requests)).await?;

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tidewater_admission::{Action, Admission, Limits, SWEEP_INTERVAL};
+use tidewater_admission::{Action, Admission, SWEEP_INTERVAL};
 use tidewater_api::{Answer, Answers};
 use tidewater_protocol::{
-    Block, CertifiedResults, Committee, Receipt, Timestamp, Transfer, ValidatorIndex, Verified,
+    Block, CertifiedResults, Committee, Receipt, Timestamp, Transfer, Verified,
 };
 use tidewater_validator::{ClientId, Refusal};
 
@@ -30,15 +30,14 @@ pub(crate) struct AdmissionDriver {
 
 impl AdmissionDriver {
     pub(crate) fn new(
-        me: ValidatorIndex,
-        limits: Limits,
+        machine: Admission<Answers>,
         clock: &Arc<Clock>,
         queries: &Queries,
         mailboxes: &Arc<Mailboxes>,
         metrics: &Arc<Metrics>,
     ) -> Arc<Self> {
         Arc::new(Self {
-            machine: Mutex::new(Admission::new(me, limits)),
+            machine: Mutex::new(machine),
             clock: clock.clone(),
             queries: queries.clone(),
             mailboxes: mailboxes.clone(),
@@ -60,7 +59,8 @@ impl AdmissionDriver {
     ) {
         self.metrics.submitted.inc_by(transfers.len() as u64);
         let transfers = transfers.into_iter().map(|transfer| (transfer.id(), transfer)).collect();
-        self.step(|machine, now| machine.submit(now, client, answers, transfers));
+        let is_sheddable = answers.is_sheddable();
+        self.step(|machine, now| machine.submit(now, client, answers, transfers, is_sheddable));
     }
 
     /// Checks the next group in the queue. It takes milliseconds, and belongs on a worker.

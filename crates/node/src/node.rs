@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use tidewater_admission::Admission;
 use tidewater_api::Backend;
 use tidewater_replica::Replica;
 use tidewater_storage::{Disk, Folder, Options, Store};
@@ -79,7 +80,8 @@ impl Node {
         let (publisher, progress) = watch::channel(Progress::new(Status::default()));
         let queries = Queries::new(reader, progress, runtime.handle().clone());
         let (me, limits) = (signer.index(), sizes.admission);
-        let admission = AdmissionDriver::new(me, limits, &clock, &queries, &mailboxes, &metrics);
+        let admission = Admission::new(me, identity.committee.parameters(), limits);
+        let admission = AdmissionDriver::new(admission, &clock, &queries, &mailboxes, &metrics);
         let decoder = Decoder { mailboxes: mailboxes.clone(), metrics: metrics.clone() };
         let links = threads::connect(&identity, &config.peers, sizes, ports.peers, decoder)?;
         let parts = Parts {

@@ -57,7 +57,7 @@ pub(super) async fn submit(
     let (transfers, wait_ms) = read(&receive(body).await?)?;
     let mut session = service.session(wait_ms > 0);
     let mut sheet = AnswerSheet::new(&transfers);
-    sheet.note(session.submit(&transfers)?);
+    sheet.note(session.submit(&transfers, false)?);
     let wait = if wait_ms > 0 { Duration::from_millis(wait_ms) } else { DOOR_WAIT };
     let deadline = tokio::time::Instant::now() + wait;
     while session.is_waiting() {

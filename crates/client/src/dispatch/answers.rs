@@ -6,7 +6,7 @@ use tidewater_protocol::TransferId;
 use tidewater_rpc::{Reason, Refusal};
 
 use super::flight::Flight;
-use super::standing::{Credit, Standing};
+use super::record::Record;
 use super::{Dispatcher, Slot};
 
 impl<W> Dispatcher<W> {
@@ -17,7 +17,7 @@ impl<W> Dispatcher<W> {
         self.tempo.settled(flight.first_sent_at, now);
         self.laps.came_back(flight.probe.map_or(flight.first_sent_at, |(_, at)| at));
         self.give_credit(slot, &flight, now);
-        flight.objectors().for_each(|slanderer| self.blame(slanderer, Standing::let_down, now));
+        flight.objectors().for_each(|slanderer| self.blame(slanderer, Record::lost, now));
         Some((flight.waiter, flight.fellows.into_iter().map(|(_, waiter)| waiter).collect()))
     }
 
@@ -34,7 +34,7 @@ impl<W> Dispatcher<W> {
             self.replace_probe();
         }
         if refusal.reason.is_about_timing() {
-            self.roster[slot].refused(refusal, now);
+            self.balancer[slot].refused(refusal, now);
         }
         if refusal.reason.is_temporary() {
             self.latest_refusal = Some((refusal, now));
@@ -54,19 +54,19 @@ impl<W> Dispatcher<W> {
             return self.fail(id, now);
         }
         self.leave(id, true);
-        self.blame(slot, Standing::let_down, now);
+        self.blame(slot, Record::lost, now);
         self.place(id, now);
     }
 
     /// The endpoint's stream has closed, or could not be opened.
     pub fn disconnected(&mut self, slot: Slot, now: Instant) {
-        self.rescue(slot, now, Standing::disconnected, now);
+        self.rescue(slot, now, Record::disconnected, now);
     }
 
     /// The endpoint sent something that no honest validator would.
     pub fn lied(&mut self, slot: Slot, now: Instant) {
         self.counters.bad_answers += 1;
-        self.rescue(slot, now, Standing::lied, now);
+        self.rescue(slot, now, Record::lied, now);
     }
 
     /// Whoever got the last copy has earned the receipt, although `bringer` brought it: a censor
@@ -74,19 +74,15 @@ impl<W> Dispatcher<W> {
     fn give_credit(&mut self, bringer: Slot, flight: &Flight<W>, now: Instant) {
         let Some(current) = flight.current else { return };
         let (earner, sent_at) = flight.probe.unwrap_or((current.slot, current.sent_at));
-        let credit = match flight.copied {
-            _ if flight.is_hedged || now - sent_at > self.tempo.tolerance => Credit::Doubtful,
-            true => Credit::Likely,
-            false => Credit::Certain,
-        };
-        self.roster[earner].served(sent_at, credit, now);
-        self.roster.stakes.save_receipt();
+        let is_proof = !flight.is_hedged && now - sent_at <= self.tempo.tolerance;
+        self.balancer[earner].served(sent_at, is_proof, now);
+        self.balancer.budget.earn();
         self.tempo.returned(sent_at);
         let track = &mut self.tracks[current.slot];
         if current.slot == bringer && !flight.copied {
             track.progressed(sent_at, now);
         } else if earner != current.slot && track.has_been_silent_for(self.tempo.tolerance, now) {
-            self.blame(current.slot, Standing::was_slow, now);
+            self.blame(current.slot, Record::was_slow, now);
         }
     }
 

@@ -3,10 +3,11 @@
 use std::time::Instant;
 
 use bytes::Bytes;
+use tidewater_protocol::TransferId;
 use tidewater_rpc::{Reason, Refusal};
 
-use super::Slot;
 use super::setbacks::Setbacks;
+use super::{Outgoing, Slot};
 use crate::Failure;
 
 /// How many of the endpoints last tried a transfer avoids.
@@ -68,6 +69,10 @@ impl<W> Flight<W> {
             objections: Vec::new(),
             refusal: None,
         }
+    }
+
+    pub fn outgoing(&self, id: TransferId, slot: Slot) -> Outgoing {
+        Outgoing { slot, id, bytes: self.bytes.clone(), is_sheddable: false }
     }
 
     pub fn is_at(&self, slot: Slot) -> bool {

@@ -12,14 +12,15 @@
 
 mod answers;
 mod backlog;
+mod balancer;
+mod budget;
 mod flight;
 mod laps;
+mod meter;
 mod place;
 mod pulse;
-mod roster;
+mod record;
 mod setbacks;
-mod stakes;
-mod standing;
 #[cfg(test)]
 mod tests;
 mod track;
@@ -31,14 +32,15 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
-use tidewater_protocol::TransferId;
+use tidewater_protocol::{Parameters, TransferId};
 use tidewater_rpc::{Reason, Refusal};
 
 use self::backlog::Backlog;
+use self::balancer::Balancer;
+pub use self::balancer::Slot;
 use self::flight::Flight;
 use self::laps::Laps;
-use self::roster::Roster;
-pub use self::roster::Slot;
+use self::meter::Meter;
 use self::track::{Tempo, Track};
 use crate::{Counters, Failure};
 
@@ -70,6 +72,18 @@ pub enum Start {
     AllOf(Vec<Slot>),
 }
 
+/// A transfer to put on an endpoint's stream.
+pub struct Outgoing {
+    /// The endpoint.
+    pub slot: Slot,
+    /// The transfer's id.
+    pub id: TransferId,
+    /// The signed transfer.
+    pub bytes: Bytes,
+    /// Whether the validator is to take it only if it has room to spare.
+    pub is_sheddable: bool,
+}
+
 /// One client's transfers, and what it knows of its endpoints. The SDK and the simulator drive it.
 ///
 /// Its decisions depend only on its seed, its events and the time between them. Take the three
@@ -77,7 +91,8 @@ pub enum Start {
 pub struct Dispatcher<W> {
     flights: HashMap<TransferId, Flight<W>>,
     tracks: Vec<Track>,
-    roster: Roster,
+    balancer: Balancer,
+    meter: Meter,
     tempo: Tempo,
     laps: Laps,
     backlog: Backlog,
@@ -87,14 +102,15 @@ pub struct Dispatcher<W> {
     latest_refusal: Option<(Refusal, Instant)>,
     /// This many endpoints include an honest one, or are all there are.
     one_honest: usize,
+    can_spread: bool,
     probed_at: Instant,
     probes_due: usize,
     swept_at: Instant,
     next_serial: u64,
     /// What it has met with so far.
     pub counters: Counters,
-    /// Output: bytes to put on each endpoint's stream.
-    pub sends: Vec<(Slot, TransferId, Bytes)>,
+    /// Output: what to send.
+    pub sends: Vec<Outgoing>,
     /// Output: the endpoints to ask for their status. Each must be answered by `checked`.
     pub check_ups: Vec<Slot>,
     /// Output: transfers that ended without a receipt.
@@ -103,17 +119,25 @@ pub struct Dispatcher<W> {
 
 impl<W> Dispatcher<W> {
     /// For so many endpoints, of which `max_faulty` may do anything.
-    pub fn new(endpoints: usize, max_faulty: usize, seed: u64, now: Instant) -> Self {
+    pub fn new(
+        endpoints: usize,
+        max_faulty: usize,
+        parameters: &Parameters,
+        seed: u64,
+        now: Instant,
+    ) -> Self {
         Self {
             flights: HashMap::new(),
             tracks: (0..endpoints).map(|_| Track::default()).collect(),
-            roster: Roster::new(endpoints, max_faulty, seed, now),
+            balancer: Balancer::new(endpoints, max_faulty, seed, now),
+            meter: Meter::new(parameters, now),
             tempo: Tempo::INITIAL,
             laps: Laps::new(now),
             backlog: Backlog::default(),
             parked: Vec::new(),
             latest_refusal: None,
             one_honest: endpoints.min(max_faulty + 1),
+            can_spread: endpoints > 2 * max_faulty.max(1),
             probed_at: now,
             probes_due: 0,
             swept_at: now,
@@ -142,10 +166,15 @@ impl<W> Dispatcher<W> {
             Entry::Vacant(new) => new.insert(Flight::new(bytes, waiter, deadline, favourite, now)),
         };
         self.counters.submitted += 1;
+        self.meter.add(flight.bytes.len(), now);
         let Some((first, others)) = all.split_first() else { return self.place(id, now) };
         flight.copied = !others.is_empty();
-        self.sends.extend(others.iter().map(|slot| (*slot, id, flight.bytes.clone())));
+        let sent_before = self.sends.len();
+        self.sends.extend(others.iter().map(|slot| flight.outgoing(id, *slot)));
         self.send(id, *first, now);
+        // With few endpoints there is nowhere else to go, and the validator must hand it on.
+        let is_sheddable = self.meter.is_over(now) && self.can_spread;
+        self.sends[sent_before..].iter_mut().for_each(|it| it.is_sheddable = is_sheddable);
     }
 
     /// To be called every [`TICK`].
@@ -178,7 +207,7 @@ impl<W> Dispatcher<W> {
     fn take_flight(&mut self, id: TransferId) -> Option<Flight<W>> {
         let flight = self.flights.remove(&id)?;
         match flight.current {
-            Some(sending) => self.roster[sending.slot].window.remove(),
+            Some(sending) => self.balancer[sending.slot].window.held -= 1,
             None => self.backlog.remove(id, flight.deadline),
         }
         Some(flight)

@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use tidewater_protocol::TransferId;
 
+use super::balancer::Need;
 use super::flight::Sending;
 use super::track::Attempt;
 use super::{Dispatcher, Slot};
@@ -33,7 +34,7 @@ impl<W> Dispatcher<W> {
     /// for must not hold up the backlog.
     fn seek_another_opinion(&mut self, id: TransferId, now: Instant) {
         let objectors: Vec<Slot> = self.flights[&id].objectors().collect();
-        match self.roster.draw(1, &objectors, now).pop() {
+        match self.balancer.draw(1, &objectors, now).pop() {
             Some(slot) => self.send(id, slot, now),
             None => self.parked.push(id),
         }
@@ -46,10 +47,17 @@ impl<W> Dispatcher<W> {
             return true;
         }
         let is_new_there = !flight.tried.contains(&flight.favourite);
-        let target = if is_new_there && self.roster.admits(flight.favourite, now) {
+        let target = if is_new_there
+            && !self.meter.is_over(now)
+            && self.balancer.is_ready(flight.favourite, usize::MAX, now)
+        {
             Some(flight.favourite)
         } else {
-            self.roster.choose(&flight.tried, self.flights.len(), now)
+            self.balancer.choose(
+                Need { tried: &flight.tried, was_lost: flight.copied },
+                self.flights.len(),
+                now,
+            )
         };
         target.inspect(|slot| self.send(id, *slot, now)).is_some()
     }
@@ -71,10 +79,10 @@ impl<W> Dispatcher<W> {
         self.next_serial += 1;
         let breadth = flight.set_out(Sending { slot, serial, sent_at: now }, self.laps.number);
         self.tracks[slot].attempts.push_back(Attempt { id, sent_at: now, serial });
-        self.roster[slot].window.add();
-        self.sends.push((slot, id, flight.bytes.clone()));
+        self.balancer[slot].window.held += 1;
+        self.sends.push(flight.outgoing(id, slot));
         if breadth > 1 {
-            for hedge in self.roster.draw(breadth.min(self.one_honest) - 1, &[slot], now) {
+            for hedge in self.balancer.draw(breadth.min(self.one_honest) - 1, &[slot], now) {
                 self.copy(id, hedge);
             }
         }
@@ -85,7 +93,7 @@ impl<W> Dispatcher<W> {
         let Some(flight) = self.flights.get_mut(&id) else { return };
         flight.copied = true;
         self.counters.failovers += 1;
-        self.sends.push((slot, id, flight.bytes.clone()));
+        self.sends.push(flight.outgoing(id, slot));
     }
 
     /// Stops counting on the current attempt.
@@ -98,7 +106,7 @@ impl<W> Dispatcher<W> {
                 flight.setbacks.end_attempt(self.laps.number);
             }
             flight.copied |= may_yet_succeed;
-            self.roster[slot].window.remove();
+            self.balancer[slot].window.held -= 1;
         }
     }
 }

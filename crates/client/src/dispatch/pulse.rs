@@ -21,8 +21,8 @@ const MOST_CHECK_INTERVAL: Duration = Duration::from_secs(15);
 const LEAST_PATIENCE: Duration = Duration::from_millis(450);
 /// A first call must open a connection, which takes up to three round trips.
 const FIRST_CALL_FACTOR: u32 = 3;
-/// How long any word from an endpoint shows that it is alive.
-const FRESH_FOR: Duration = Duration::from_secs(5);
+/// A survey leaves out those that were heard from within this time.
+const FRESH_FOR: Duration = Duration::from_millis(2500);
 /// A passing doubt then costs few calls, and a lasting one soon reaches everybody.
 const SURVEYED_PER_TICK: usize = 8;
 /// A longer pause between ticks was our own, and is not held against any endpoint.
@@ -83,10 +83,6 @@ impl Pulses {
         !(pulse.is_mute || pulse.is_being_checked && pulse.doubt(now) >= LEAST_PATIENCE / 2)
     }
 
-    pub fn is_fresh(&self, slot: Slot, now: Instant) -> bool {
-        !self.endpoints[slot].has_been_quiet_for(FRESH_FOR, now)
-    }
-
     pub fn heard(&mut self, slot: Slot, now: Instant) {
         let pulse = &mut self.endpoints[slot];
         (pulse.heard_at, pulse.doubted_at, pulse.is_mute) = (Some(now), None, false);
@@ -134,7 +130,7 @@ impl Pulses {
             let is_wanted = pulse.is_due(is_surveying, now)
                 && (pulse.is_mute
                     || (pulse.has_been_quiet_for(QUIET, now) && awaited.contains(&slot))
-                    || (pulse.has_been_quiet_for(FRESH_FOR / 2, now) && surveyed.next().is_some()));
+                    || (pulse.has_been_quiet_for(FRESH_FOR, now) && surveyed.next().is_some()));
             if is_wanted {
                 (pulse.checked_at, pulse.is_being_checked) = (Some(now), true);
                 pulse.doubted_at.get_or_insert(now);

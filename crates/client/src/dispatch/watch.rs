@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use tidewater_protocol::TransferId;
 
-use super::standing::Standing;
+use super::record::Record;
 use super::track::{Attempt, Verdict};
 use super::{Dispatcher, Slot};
 
@@ -13,17 +13,17 @@ use super::{Dispatcher, Slot};
 const PROBES: usize = 4;
 
 /// What an endpoint has done, as the method that records it.
-type Fault = fn(&mut Standing, Instant);
+type Fault = fn(&mut Record, Instant);
 
 impl<W> Dispatcher<W> {
     /// The endpoint said something, whatever it was.
     pub(super) fn heard(&mut self, slot: Slot, now: Instant) {
-        self.roster.pulses.heard(slot, now);
+        self.balancer.pulses.heard(slot, now);
     }
 
     /// A check-up has ended.
     pub fn checked(&mut self, slot: Slot, is_alive: bool, now: Instant) {
-        self.roster.pulses.check_up_ended(slot);
+        self.balancer.pulses.check_up_ended(slot);
         if is_alive {
             self.heard(slot, now);
         }
@@ -35,8 +35,8 @@ impl<W> Dispatcher<W> {
         for slot in 0..self.tracks.len() {
             match self.judge(slot, now) {
                 Verdict::Wait => {}
-                Verdict::Slow => self.blame(slot, Standing::was_slow, now),
-                Verdict::LostUpTo(limit) => self.rescue(slot, limit, Standing::let_down, now),
+                Verdict::Slow => self.blame(slot, Record::was_slow, now),
+                Verdict::LostUpTo(limit) => self.rescue(slot, limit, Record::lost, now),
             }
         }
         self.tempo.oldest_returned = None;
@@ -44,7 +44,7 @@ impl<W> Dispatcher<W> {
     }
 
     fn take_pulses(&mut self, now: Instant) {
-        for slot in self.roster.pulses.find_mute(self.tempo.usual_latency(), now) {
+        for slot in self.balancer.pulses.find_mute(self.tempo.usual_latency(), now) {
             if !self.tracks[slot].attempts.is_empty() {
                 self.disconnected(slot, now);
             }
@@ -54,7 +54,7 @@ impl<W> Dispatcher<W> {
             oldest.is_some_and(|attempt| now - attempt.sent_at > self.tempo.patience / 2)
         };
         let awaited: Vec<Slot> = (0..self.tracks.len()).filter(is_awaited).collect();
-        self.check_ups.extend(self.roster.pulses.start_check_ups(&awaited, now));
+        self.check_ups.extend(self.balancer.pulses.start_check_ups(&awaited, now));
     }
 
     fn judge(&mut self, slot: Slot, now: Instant) -> Verdict {
@@ -62,6 +62,7 @@ impl<W> Dispatcher<W> {
             self.tracks[slot].attempts.pop_front();
         }
         let oldest = self.tracks[slot].attempts.front().map(|attempt| attempt.sent_at);
+        self.balancer[slot].is_stuck = oldest.is_some_and(|at| now - at > self.tempo.tolerance);
         let hopeless =
             self.laps.hopeless_up_to().filter(|limit| oldest.is_some_and(|at| at <= *limit));
         hopeless.map_or_else(|| self.tracks[slot].judge(&self.tempo, now), Verdict::LostUpTo)
@@ -117,8 +118,8 @@ impl<W> Dispatcher<W> {
         // A client that knows only one endpoint can but send there again.
         let is_all_we_have = self.tracks.len() == 1 && now - current.sent_at > self.tempo.patience;
         let doubted = if is_all_we_have { &[][..] } else { &[current.slot] };
-        let untried = self.roster.draw(1, &avoided, now).pop();
-        let Some(slot) = untried.or_else(|| self.roster.draw(1, doubted, now).pop()) else {
+        let untried = self.balancer.draw(1, &avoided, now).pop();
+        let Some(slot) = untried.or_else(|| self.balancer.draw(1, doubted, now).pop()) else {
             return false;
         };
         flight.probe = Some((slot, now));
@@ -145,7 +146,6 @@ impl<W> Dispatcher<W> {
     }
 
     pub(super) fn blame(&mut self, slot: Slot, fault: Fault, now: Instant) {
-        self.roster.doubt_others(slot, now);
-        fault(&mut self.roster[slot], now);
+        fault(&mut self.balancer[slot], now);
     }
 }

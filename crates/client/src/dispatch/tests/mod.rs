@@ -5,6 +5,7 @@ mod backlog;
 mod fleet;
 mod plots;
 mod pulses;
+mod spreading;
 mod starvation;
 mod world;
 

@@ -9,11 +9,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use tidewater_protocol::TransferId;
+use tidewater_protocol::{Parameters, TransferId};
 use tidewater_rpc::Refusal;
 
 use crate::Failure;
-use crate::dispatch::{Dispatcher, Order, Slot, Start, TICK};
+use crate::dispatch::{Dispatcher, Order, Outgoing, Slot, Start, TICK};
 
 pub const LIFETIME_MS: u64 = 30_000;
 const ROUND_TRIP_MS: u64 = 20;
@@ -72,6 +72,8 @@ pub struct World {
     pub now_ms: u64,
     /// Where first attempts are to go.
     pub home: Slot,
+    /// Whether they must go there.
+    pub is_via_home: bool,
     /// Every sending: when, and to whom.
     pub sendings: Vec<(u64, Slot)>,
     pub check_up_count: usize,
@@ -101,11 +103,18 @@ impl World {
             stalled_until_ms: 0,
             now_ms: 0,
             home: 0,
+            is_via_home: false,
             sendings: Vec::new(),
             check_up_count: 0,
             submitted_at_ms: Vec::new(),
             endings: BTreeMap::new(),
-            dispatcher: Dispatcher::new(size, (size - 1) / 3, seed, start),
+            dispatcher: Dispatcher::new(
+                size,
+                (size - 1) / 3,
+                &Parameters::for_committee_of(size),
+                seed,
+                start,
+            ),
             start,
             events: BTreeMap::new(),
             fates: HashMap::new(),
@@ -126,6 +135,14 @@ impl World {
         }
     }
 
+    /// Hands in `per_ms` transfers every millisecond, for `for_ms`.
+    pub fn pour(&mut self, per_ms: usize, for_ms: u64) {
+        for _ in 0..for_ms {
+            (0..per_ms).for_each(|_| self.submit(self.submitted_at_ms.len()));
+            self.step();
+        }
+    }
+
     /// Hands in the transfer that has this number.
     pub fn submit(&mut self, number: usize) {
         self.submit_signed(number, 0);
@@ -139,7 +156,10 @@ impl World {
             id,
             bytes: Bytes::from([&id.0[..], &[signature]].concat()),
             deadline: self.now() + Duration::from_millis(LIFETIME_MS),
-            start: Start::Prefer(Some(self.home)),
+            start: match self.is_via_home {
+                true => Start::AllOf(vec![self.home]),
+                false => Start::Prefer(Some(self.home)),
+            },
             waiter: self.submitted_at_ms.len(),
         };
         self.submitted_at_ms.push(self.now_ms);
@@ -185,9 +205,13 @@ impl World {
         if self.now_ms.is_multiple_of(TICK.as_millis() as u64) {
             self.dispatcher.tick(self.now());
         }
-        for (slot, id, _) in std::mem::take(&mut self.dispatcher.sends) {
+        for Outgoing { slot, id, is_sheddable, .. } in std::mem::take(&mut self.dispatcher.sends) {
             self.sendings.push((self.now_ms, slot));
-            self.receive(slot, id);
+            if is_sheddable && matches!(self.conduct[slot], Conduct::Carries(_)) {
+                self.after(ROUND_TRIP_MS, Event::Refusal(slot, id, Refusal::busy(Duration::ZERO)));
+            } else {
+                self.receive(slot, id);
+            }
         }
         for slot in std::mem::take(&mut self.dispatcher.check_ups) {
             self.check_up_count += 1;

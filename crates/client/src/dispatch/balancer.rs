@@ -1,0 +1,173 @@
+//! Which endpoint gets a transfer.
+//!
+//! Traffic goes to the preferred endpoint. While that is failing or full, or the client has more
+//! than one validator can take, it is spread over all that have room. Neighbours tend to fail
+//! together, and spreading finds the good ones in a single round.
+
+use std::ops::{Index, IndexMut};
+use std::time::Instant;
+
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use smallvec::SmallVec;
+
+use super::budget::RetryBudget;
+use super::pulse::Pulses;
+use super::record::Record;
+
+/// Transfers go to one endpoint in runs, of this part of an equal share. One message each would
+/// cost both sides several times the CPU.
+const RUNS_PER_SHARE: usize = 4;
+
+/// An endpoint's index in the client's order of preference.
+pub type Slot = usize;
+
+/// How fit an endpoint is for a transfer. The least is the best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    is_over_window: bool,
+    was_tried: bool,
+    is_ejected: bool,
+    is_stuck: bool,
+    is_unproven: bool,
+    held: usize,
+}
+
+/// What a transfer has been through.
+#[derive(Clone, Copy)]
+pub(super) struct Need<'a> {
+    pub tried: &'a [Slot],
+    /// It has waited in vain once, and should not be risked on an unknown endpoint.
+    pub was_lost: bool,
+}
+
+impl Need<'_> {
+    fn suits(self, slot: Slot, record: &Record, now: Instant) -> bool {
+        !self.tried.contains(&slot) && (!self.was_lost || record.is_proven(now))
+    }
+}
+
+/// The endpoint that gets the next few transfers.
+#[derive(Clone, Copy, Debug)]
+struct Run {
+    slot: Slot,
+    left: usize,
+    on_trust: usize,
+}
+
+#[derive(Debug)]
+pub(super) struct Balancer {
+    pub pulses: Pulses,
+    pub budget: RetryBudget,
+    records: Vec<Record>,
+    /// How many endpoints are honest, at least.
+    honest_count: usize,
+    run: Option<Run>,
+    rng: SmallRng,
+}
+
+impl Balancer {
+    pub fn new(endpoints: usize, max_faulty: usize, seed: u64, now: Instant) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        Self {
+            pulses: Pulses::new(endpoints, &mut rng, now),
+            budget: RetryBudget::FULL,
+            records: vec![Record::new(now); endpoints],
+            honest_count: endpoints.saturating_sub(max_faulty).max(1),
+            run: None,
+            rng,
+        }
+    }
+
+    /// Whether an endpoint is in good order and has room.
+    pub fn is_ready(&self, slot: Slot, on_trust: usize, now: Instant) -> bool {
+        let record = &self[slot];
+        let is_failing = record.is_ejected(now) || record.is_stuck || self.pulses.is_mute(slot);
+        !is_failing && record.backoff_until <= now && record.has_room(on_trust, now)
+    }
+
+    /// The best endpoint that has room. The client has `open` transfers in all.
+    pub fn choose(&mut self, need: Need<'_>, open: usize, now: Instant) -> Option<Slot> {
+        if let Some(slot) = self.continue_run(need, now) {
+            return Some(slot);
+        }
+        self.pulses.want_survey();
+        let (share, on_trust) = (open.div_ceil(self.honest_count), 2 * self.median_held() + 1);
+        let ranked = |slot| Some((self.rank(slot, need, share, on_trust, now)?, slot));
+        let ranks: SmallVec<[_; 128]> = self.awake(now).filter_map(ranked).collect();
+        let (best, _) = *ranks.iter().min()?;
+        let mut equals = ranks.iter().filter(|(rank, _)| *rank == best);
+        let (_, slot) = *equals.nth(self.rng.random_range(0..equals.clone().count()))?;
+        if best.is_over_window {
+            self.budget.spend();
+        }
+        self.run = Some(Run { slot, left: share / RUNS_PER_SHARE, on_trust });
+        Some(slot)
+    }
+
+    fn continue_run(&mut self, need: Need<'_>, now: Instant) -> Option<Slot> {
+        let run =
+            self.run.filter(|run| run.left > 0 && need.suits(run.slot, &self[run.slot], now))?;
+        self.run = Some(Run { left: run.left - 1, ..run });
+        self.is_ready(run.slot, run.on_trust, now).then_some(run.slot)
+    }
+
+    /// Absent if the endpoint has no room.
+    fn rank(
+        &self,
+        slot: Slot,
+        need: Need<'_>,
+        share: usize,
+        on_trust: usize,
+        now: Instant,
+    ) -> Option<Rank> {
+        let record = &self[slot];
+        let (held, is_over_window) = (record.window.held, !record.has_room(on_trust, now));
+        let excess = || self.budget.excess(share, now - record.backoff_until);
+        let may_exceed = || record.is_busy(now) && held < record.window.size + excess();
+        (!is_over_window || may_exceed()).then(|| Rank {
+            is_over_window,
+            was_tried: need.tried.contains(&slot),
+            is_ejected: record.is_ejected(now),
+            is_stuck: record.is_stuck,
+            is_unproven: need.was_lost && !record.is_proven(now),
+            held,
+        })
+    }
+
+    /// Up to `count` endpoints at random, whatever their record or room, so that liars cannot
+    /// steer the draw.
+    pub fn draw(&mut self, count: usize, except: &[Slot], now: Instant) -> Vec<Slot> {
+        self.pulses.want_survey();
+        let mut slots: Vec<Slot> = self.awake(now).filter(|it| !except.contains(it)).collect();
+        slots.partial_shuffle(&mut self.rng, count).0.to_vec()
+    }
+
+    /// What the middle endpoint holds. Liars can make it neither large nor small.
+    fn median_held(&self) -> usize {
+        let mut held: SmallVec<[_; 128]> = self.records.iter().map(|it| it.window.held).collect();
+        let middle = (held.len() - 1) / 2;
+        *held.select_nth_unstable(middle).1
+    }
+
+    fn awake(&self, now: Instant) -> impl Iterator<Item = Slot> {
+        let is_awake =
+            move |it: &Slot| self[*it].backoff_until <= now && self.pulses.is_there(*it, now);
+        (0..self.records.len()).filter(is_awake)
+    }
+}
+
+impl Index<Slot> for Balancer {
+    type Output = Record;
+
+    fn index(&self, slot: Slot) -> &Record {
+        &self.records[slot]
+    }
+}
+
+impl IndexMut<Slot> for Balancer {
+    fn index_mut(&mut self, slot: Slot) -> &mut Record {
+        &mut self.records[slot]
+    }
+}

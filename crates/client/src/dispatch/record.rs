@@ -1,0 +1,138 @@
+//! What one endpoint has done for this client, and to it.
+
+use std::time::{Duration, Instant};
+
+use tidewater_rpc::{Reason, Refusal};
+
+use super::window::Window;
+
+/// How long a receipt vouches for the endpoint that earned it.
+const PROOF_LIFETIME: Duration = Duration::from_secs(1);
+/// An endpoint is kept to its window for this long after it was busy, or was last ejected.
+const CAUTION: Duration = Duration::from_secs(10);
+/// To close the connection or say "behind" is an honest way to fail, and costs little time.
+const EJECTION_FOR_OUTAGE: Duration = Duration::from_secs(1);
+const EJECTION_FOR_LOSS: Duration = Duration::from_secs(8);
+/// One that fails again within this time of its return is ejected for twice as long, up to this.
+const LONGEST_EJECTION: Duration = Duration::from_secs(64);
+
+const RECONNECT_DELAY: Duration = Duration::from_millis(250);
+/// A validator's request to stay away is honoured only this far: it may lie.
+const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(5);
+/// An endpoint that takes nothing at all is left alone for a quarter of the time that this has lasted.
+const LEAST_BACKOFF: Duration = Duration::from_millis(50);
+const LONGEST_BACKOFF: Duration = Duration::from_millis(800);
+
+#[derive(Clone, Debug)]
+pub(super) struct Record {
+    pub window: Window,
+    /// It gets nothing before this.
+    pub backoff_until: Instant,
+    /// Whether its oldest transfer is late.
+    pub is_stuck: bool,
+    proven_until: Instant,
+    busy_until: Instant,
+    /// Before this it gets only what no other has room for.
+    ejected_until: Instant,
+    ejection: Duration,
+    /// It has lost transfers, and its window binds until this.
+    doubted_until: Instant,
+    /// When it first refused or lost all that it had, unless it has served since.
+    fruitless_since: Option<Instant>,
+}
+
+impl Record {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            window: Window::new(now),
+            backoff_until: now,
+            is_stuck: false,
+            proven_until: now,
+            busy_until: now,
+            ejected_until: now,
+            ejection: Duration::ZERO,
+            doubted_until: now,
+            fruitless_since: None,
+        }
+    }
+
+    pub fn is_ejected(&self, now: Instant) -> bool {
+        now < self.ejected_until
+    }
+
+    /// Whether it has just earned a receipt in good time.
+    pub fn is_proven(&self, now: Instant) -> bool {
+        now < self.proven_until
+    }
+
+    pub fn is_busy(&self, now: Instant) -> bool {
+        now < self.busy_until
+    }
+
+    /// One that has lately neither refused nor failed may exceed its window, up to `on_trust`.
+    pub fn has_room(&self, on_trust: usize, now: Instant) -> bool {
+        let is_trusted = self.doubted_until <= now && !self.is_busy(now);
+        self.window.held < self.window.size || (is_trusted && self.window.held < on_trust)
+    }
+
+    /// The endpoint got a transfer at `sent_at`, and it has settled.
+    pub fn served(&mut self, sent_at: Instant, is_proof: bool, now: Instant) {
+        self.window.widen(sent_at, self.is_busy(now));
+        self.fruitless_since = None;
+        if is_proof {
+            self.proven_until = now + PROOF_LIFETIME;
+        }
+    }
+
+    /// It has refused a transfer for a reason of timing.
+    pub fn refused(&mut self, refusal: Refusal, now: Instant) {
+        if refusal.reason == Reason::Behind {
+            self.eject(EJECTION_FOR_OUTAGE, now);
+        }
+        self.window.narrow(now);
+        self.busy_until = now + CAUTION;
+        self.back_off(refusal.retry_after.min(LONGEST_RETRY_AFTER), now);
+    }
+
+    /// It works through its queue, only much slower than the others. It keeps what it has.
+    pub fn was_slow(&mut self, now: Instant) {
+        self.eject(EJECTION_FOR_LOSS, now);
+    }
+
+    /// It has lost transfers, or called a sound one invalid.
+    pub fn lost(&mut self, now: Instant) {
+        self.eject(EJECTION_FOR_LOSS, now);
+        self.window.narrow(now);
+        self.doubted_until = self.ejected_until + CAUTION;
+        self.back_off(Duration::ZERO, now);
+    }
+
+    pub fn disconnected(&mut self, now: Instant) {
+        self.eject(EJECTION_FOR_OUTAGE, now);
+        self.back_off(RECONNECT_DELAY, now);
+    }
+
+    pub fn lied(&mut self, now: Instant) {
+        self.lost(now);
+        self.back_off(LONGEST_EJECTION, now);
+    }
+
+    fn eject(&mut self, at_least: Duration, now: Instant) {
+        let longer = match now.checked_duration_since(self.ejected_until) {
+            None => self.ejection,
+            Some(since) if since < LONGEST_EJECTION => 2 * self.ejection,
+            Some(_) => Duration::ZERO,
+        };
+        self.ejection = longer.clamp(at_least, LONGEST_EJECTION);
+        self.ejected_until = now + self.ejection;
+    }
+
+    fn back_off(&mut self, at_least: Duration, now: Instant) {
+        let mut backoff = at_least;
+        if self.window.held == 0 {
+            let lasted = now - *self.fruitless_since.get_or_insert(now);
+            backoff = backoff.max((lasted / 4).clamp(LEAST_BACKOFF, LONGEST_BACKOFF));
+        }
+        self.backoff_until = self.backoff_until.max(now + backoff);
+    }
+}

@@ -1,0 +1,47 @@
+//! Stories of a bank that sends ten times what one validator can take.
+
+use super::world::{Conduct, World};
+
+const PER_MS: usize = 30;
+
+fn network(size: usize, seed: u64) -> World {
+    let mut world = World::new(size, seed);
+    world.conduct.fill(Conduct::Carries(3300));
+    world
+}
+
+#[test]
+fn a_large_bank_spreads_its_transfers_from_the_first_second_on() {
+    let mut world = network(100, 0);
+    world.pour(PER_MS, 4000);
+    world.drain();
+    println!("large: worst {} ms, {:.4} repeats", world.latency_ms(1.0, 0), world.repeats());
+    assert!(world.latency_ms(1.0, 0) < 1200 && world.repeats() < 0.01);
+    let messages = world.sendings.chunk_by(|one, next| one == next).count();
+    assert!(messages < world.sendings.len() / 10, "{messages} messages");
+}
+
+#[test]
+fn a_large_bank_that_must_try_its_own_validator_first_loses_one_round_trip() {
+    let mut world = network(100, 0);
+    world.is_via_home = true;
+    world.pour(PER_MS, 4000);
+    world.drain();
+    println!("large, via: worst {} ms, {:.4} repeats", world.latency_ms(1.0, 0), world.repeats());
+    assert!(world.sendings.iter().filter(|(_, slot)| *slot == 0).count() >= PER_MS * 4000);
+    assert!(world.latency_ms(1.0, 0) < 1250 && world.repeats() < 1.01);
+}
+
+#[test]
+fn a_large_bank_stops_spreading_to_a_third_that_turn_bad() {
+    for (name, conduct) in super::misconduct() {
+        let mut world = network(100, 0);
+        world.pour(PER_MS / 3, 2000);
+        world.conduct[..33].fill(conduct);
+        world.pour(PER_MS / 3, 15_000);
+        world.drain();
+        let (worst_ms, later_ms) = (world.latency_ms(1.0, 0), world.latency_ms(0.99, 6000));
+        println!("large, {name}: worst {worst_ms} ms, later p99 {later_ms} ms");
+        assert!(worst_ms < 8000 && later_ms < 1000, "{name}");
+    }
+}
