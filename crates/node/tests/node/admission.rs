@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use tidewater_client::{BalanceQuery, LogQuery, Lookup, Reason};
+use tidewater_client::{
+    BalanceQuery, Client, ClientConfig, LogQuery, Lookup, Network, Reason, Route, Submission,
+};
 use tidewater_node::Hooks;
 use tidewater_protocol::{
-    Currency, NetworkId, Outcome, Position, Transfer, TransferOrder, WalletId, WalletKey,
+    Currency, NetworkId, Outcome, Parameters, Position, Transfer, TransferOrder, ValidatorIndex,
+    WalletId, WalletKey,
 };
 
 use crate::harness::{FUNDS, Testnet, now, payer, wait_until};
@@ -107,4 +110,30 @@ fn a_validator_that_cannot_know_says_behind_and_never_no() {
 
     testnet.start_the_rest();
     assert!(testnet.pay(0, &transfer).is_ok());
+}
+
+#[test]
+fn a_client_with_more_than_one_author_can_take_is_sent_on_to_the_others() {
+    // Five transfers a second, so that a second's delay on a busy machine changes nothing.
+    let parameters =
+        Parameters { author_rate_bytes_per_s: 2000, ..Parameters::for_committee_of(4) };
+    let mut testnet = Testnet::write_with(4, parameters);
+    testnet.start_the_rest();
+    let route = Route::Via(vec![ValidatorIndex(0)]);
+    let submission = |tag| Submission { transfer: testnet.transfer(), route: route.clone(), tag };
+    let submissions: Vec<_> = (0..16).map(submission).collect();
+
+    testnet.runtime.block_on(async {
+        let network = Network::new(&testnet.genesis).unwrap();
+        let client = Client::new(network, ClientConfig::of(&testnet.genesis)).unwrap();
+        let (submitter, mut completions) = client.pipeline();
+        submitter.submit(submissions).await;
+        drop(submitter);
+        while let Some(ended) = completions.next().await {
+            assert!(ended.iter().all(|it| it.result.is_ok()), "{ended:?}");
+        }
+    });
+    let busy = testnet.metric(0, "tidewater_transfers_refused_total{reason=\"busy\"}");
+    assert!(busy >= Some(12.0), "{busy:?}");
+    assert_eq!(balance(&testnet, 1), Some(FUNDS - 16));
 }

@@ -32,13 +32,17 @@ pub struct Testnet {
 impl Testnet {
     /// Writes a network's files, and starts nothing.
     pub fn write(size: usize) -> Self {
+        Self::write_with(size, Parameters::for_committee_of(size))
+    }
+
+    pub fn write_with(size: usize, parameters: Parameters) -> Self {
         let funds = OpeningBalance { wallet: payer().id(), currency: Currency::USD, amount: FUNDS };
         let issuer = WalletKey::from_seed(&[0; 32]).id();
         let ports = Vec::from_iter(claim_ports(3 * size).unwrap());
         let network = Network::new(NetworkPlan {
             name: "test".into(),
             seed: rand::random(),
-            parameters: Parameters::for_committee_of(size),
+            parameters,
             currencies: vec![CurrencyRules {
                 currency: Currency::USD,
                 issuer,
