@@ -21,8 +21,9 @@ pub enum Action<C> {
     CallWorker(Duration),
     /// Run this at once, and pass the result to [`Admission::on_screened`].
     Screen(Screen<C>),
-    /// Run this where it may wait for the disk, and pass the result to [`Admission::on_looked_up`].
-    LookUp(LookUp),
+    /// Run this at the client's expense, where it may wait for the disk, and pass the result to
+    /// [`Admission::on_looked_up`].
+    LookUp(C, LookUp),
     /// Submit these to the validator, and pass its verdicts to [`Admission::on_verdicts`].
     Submit {
         /// Names this submission in the validator's answer.

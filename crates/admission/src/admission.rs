@@ -169,7 +169,8 @@ impl<C: Clone> Admission<C> {
             }
         }
         if !repeats.is_empty() {
-            self.actions.push(Action::LookUp(LookUp { ticket, repeats }));
+            self.actions
+                .push(Action::LookUp(origin.connection.clone(), LookUp { ticket, repeats }));
         }
         if ids.is_empty() {
             return self.queue.release(&origin);

@@ -72,6 +72,7 @@ impl<C> Screen<C> {
 }
 
 /// Finds the first receipts of transfers that were submitted again. It may read the disk.
+#[derive(Clone)]
 pub struct LookUp {
     pub(crate) ticket: u64,
     /// Each with its position in the log, if that is known.
@@ -101,6 +102,11 @@ impl LookUp {
             Err(ReadError::Uncertified) => Finding::NotYet,
             Err(_) => Finding::Unreadable,
         })
+    }
+
+    /// How many transfers it looks for.
+    pub fn transfer_count(&self) -> usize {
+        self.repeats.len()
     }
 
     /// Gives up, because too many reads are waiting already.

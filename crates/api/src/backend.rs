@@ -7,7 +7,7 @@ use tidewater_rpc::{
     SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
 };
 
-use crate::Answers;
+use crate::{Answers, Caller};
 
 /// Stands for one credential or one stranger, so that they can take turns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -36,7 +36,8 @@ pub enum Unavailable {
 /// A validator, as its clients see it.
 ///
 /// Every method is called on the async runtime and must not block it. The
-/// futures are dropped when their client goes away.
+/// futures are dropped when their client goes away. Whatever may block goes
+/// through [`Caller::read`].
 #[async_trait]
 pub trait Backend: Send + Sync + 'static {
     /// The network's founding document.
@@ -48,29 +49,45 @@ pub trait Backend: Send + Sync + 'static {
     fn submit(&self, client: ClientId, transfers: Vec<Transfer>, answers: Answers);
 
     /// What became of a transfer.
-    async fn transfer(&self, id: TransferId) -> Result<Lookup, Unavailable>;
+    async fn transfer(&self, caller: &Caller, id: TransferId) -> Result<Lookup, Unavailable>;
 
     /// A wallet's balance.
-    async fn balance(&self, query: BalanceQuery) -> Result<BalanceAnswer, Unavailable>;
+    async fn balance(
+        &self,
+        caller: &Caller,
+        query: BalanceQuery,
+    ) -> Result<BalanceAnswer, Unavailable>;
 
     /// A wallet's settings.
-    async fn settings(&self, query: SettingsQuery) -> Result<SettingsAnswer, Unavailable>;
+    async fn settings(
+        &self,
+        caller: &Caller,
+        query: SettingsQuery,
+    ) -> Result<SettingsAnswer, Unavailable>;
 
     /// Consecutive records from `query.from`. There may be fewer than asked
     /// for, but none only at the end of the log.
-    async fn log(&self, query: LogQuery) -> Result<Vec<LogRecord>, Unavailable>;
+    async fn log(&self, caller: &Caller, query: LogQuery) -> Result<Vec<LogRecord>, Unavailable>;
 
     /// Resolves once the log has an entry at `position`.
     async fn wait_for_position(&self, position: Position);
 
     /// A page of a wallet's statement. The API applies `since` and `until` itself.
-    async fn statement(&self, query: StatementQuery) -> Result<StatementPage, Unavailable>;
+    async fn statement(
+        &self,
+        caller: &Caller,
+        query: StatementQuery,
+    ) -> Result<StatementPage, Unavailable>;
 
     /// Committed blocks from `from` on: at least one.
-    async fn blocks(&self, from: Height) -> Result<BlockPage, Unavailable>;
+    async fn blocks(&self, caller: &Caller, from: Height) -> Result<BlockPage, Unavailable>;
 
     /// The first few of these batches, in order: at least one.
-    async fn batches(&self, digests: Vec<BatchDigest>) -> Result<Vec<Batch>, Unavailable>;
+    async fn batches(
+        &self,
+        caller: &Caller,
+        digests: Vec<BatchDigest>,
+    ) -> Result<Vec<Batch>, Unavailable>;
 
     /// How far the validator has come.
     fn status(&self) -> NodeStatus;

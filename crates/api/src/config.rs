@@ -97,7 +97,8 @@ pub struct Limits {
     pub transfers_per_s: u32,
     /// Transfers submitted whose answers the client has not taken yet.
     pub transfers_in_flight: u32,
-    /// Reads: each call counts once, and once more for every 16 log entries.
+    /// Reads: each call counts once, once more for every 16 log entries, and once more for every
+    /// millisecond that it keeps a thread.
     pub reads_per_s: u32,
     /// Requests and streams open at once.
     pub calls: u32,

@@ -130,9 +130,14 @@ struct Exchange {
 impl Exchange {
     async fn next(&mut self) -> Result<Option<proto::SubmitResponse>, Status> {
         loop {
+            let paid = self.session.overhead_paid();
+            let request = async {
+                paid.await;
+                self.requests.message().await
+            };
             let answers = tokio::select! {
                 answers = self.session.answers(), if self.session.is_waiting() => answers,
-                request = self.requests.message(), if self.is_open => match request? {
+                request = request, if self.is_open => match request? {
                     Some(request) => self.session.submit(&request.transfers, request.sheddable)?,
                     None => {
                         self.is_open = false;

@@ -114,6 +114,7 @@ async fn attend(
     connection: Arc<Connection>,
 ) {
     let conversation = async {
+        connection.stranger.pay_for_connection().await;
         socket.set_nodelay(true)?;
         let Some(tls) = tls else { return converse(socket, routes, connection.clone()).await };
         let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;

@@ -11,16 +11,20 @@ use tidewater_rpc::{
     NodeStatus, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
 };
 
-use crate::Backend;
 use crate::access::Call;
 use crate::error::CallError;
 use crate::session::Session;
+use crate::{Backend, Caller, Unavailable};
 
 const DEFAULT_PAGE_RECORDS: usize = 100;
 /// A statement's records lie far apart, so each is a read of its own.
 const MAX_STATEMENT_RECORDS: usize = 200;
 const MAX_PAGE_BYTES: usize = 1 << 20;
 const LOG_RECORDS_PER_READ: usize = 16;
+/// About what a full page of blocks or of batches costs.
+const RAW_PAGE_READS: usize = 128;
+/// Twice an average transfer in hexadecimal, so that a client within its limit is never held back.
+const TEXT_BYTES_PER_OVERHEAD: usize = 2_048;
 /// An entry is in the log a moment before its proof is ready.
 const PROOF_WAIT: Duration = Duration::from_millis(20);
 
@@ -29,11 +33,12 @@ const PROOF_WAIT: Duration = Duration::from_millis(20);
 pub(crate) struct Service {
     backend: Arc<dyn Backend>,
     call: Arc<Call>,
+    caller: Caller,
 }
 
 impl Service {
     pub fn new(backend: Arc<dyn Backend>, call: Arc<Call>) -> Self {
-        Self { backend, call }
+        Self { backend, caller: call.caller(), call }
     }
 
     pub fn session(&self, waits_for_receipts: bool) -> Session {
@@ -53,7 +58,7 @@ impl Service {
 
     pub async fn transfer(&self, id: TransferId) -> Result<Lookup, CallError> {
         self.call.pay_for_reads(1)?;
-        Ok(self.backend.transfer(id).await?)
+        Ok(self.backend.transfer(&self.caller, id).await?)
     }
 
     pub async fn balance(&self, query: BalanceQuery) -> Result<BalanceAnswer, CallError> {
@@ -62,13 +67,13 @@ impl Service {
         if query.next.is_some() && query.height.is_none() {
             return Err(CallError::Malformed("`next` needs a height".into()));
         }
-        Ok(self.backend.balance(query).await?)
+        Ok(self.backend.balance(&self.caller, query).await?)
     }
 
     pub async fn settings(&self, query: SettingsQuery) -> Result<SettingsAnswer, CallError> {
         self.call.pay_for_reads(1)?;
         self.check_currency(query.currency)?;
-        Ok(self.backend.settings(query).await?)
+        Ok(self.backend.settings(&self.caller, query).await?)
     }
 
     /// A signed 0 in a mistyped currency would look like an empty account.
@@ -79,19 +84,18 @@ impl Service {
 
     pub async fn statement(&self, query: StatementQuery) -> Result<StatementPage, CallError> {
         let limit = page_limit(query.limit, MAX_STATEMENT_RECORDS);
-        self.call.pay_for_reads(1)?;
         self.check_currency(query.currency)?;
-        let mut page = self.backend.statement(StatementQuery { limit, ..query }).await?;
-        self.call.charge_reads(page.records.len());
+        let page = self.backend.statement(&self.caller, StatementQuery { limit, ..query });
+        let mut page = self.paid_in_advance(limit, page, |page| page.records.len()).await?;
         keep_period(&mut page, &query);
         Ok(page)
     }
 
     pub async fn log(&self, query: LogQuery) -> Result<Vec<LogRecord>, CallError> {
         let limit = page_limit(query.limit, MAX_PAGE_RECORDS);
-        self.call.pay_for_reads(1)?;
-        let mut records = self.backend.log(LogQuery { limit, ..query }).await?;
-        self.call.charge_reads(records.len() / LOG_RECORDS_PER_READ);
+        let page = self.backend.log(&self.caller, LogQuery { limit, ..query });
+        let price = |records: &Vec<LogRecord>| records.len() / LOG_RECORDS_PER_READ;
+        let mut records = self.paid_in_advance(limit / LOG_RECORDS_PER_READ, page, price).await?;
         let mut bytes = 0;
         records.retain(|record| {
             bytes += record.transfer.bytes().len();
@@ -101,20 +105,35 @@ impl Service {
     }
 
     pub async fn blocks(&self, from: Height) -> Result<BlockPage, CallError> {
-        self.call.pay_for_reads(1)?;
-        let page = self.backend.blocks(from).await?;
-        self.call.charge_reads(page.commit.blocks.len());
-        Ok(page)
+        let page = self.backend.blocks(&self.caller, from);
+        self.paid_in_advance(RAW_PAGE_READS, page, |page| page.commit.blocks.len()).await
     }
 
     pub async fn batches(&self, mut digests: Vec<BatchDigest>) -> Result<Vec<Batch>, CallError> {
         digests.truncate(MAX_PAGE_RECORDS);
-        self.call.pay_for_reads(1)?;
-        let batches = self.backend.batches(digests).await?;
+        let page = self.backend.batches(&self.caller, digests);
         let price =
             |batch: &Batch| 1 + batch.header().transfer_count as usize / LOG_RECORDS_PER_READ;
-        self.call.charge_reads(batches.iter().map(price).sum());
-        Ok(batches)
+        self.paid_in_advance(RAW_PAGE_READS, page, |page| page.iter().map(price).sum()).await
+    }
+
+    /// Charges for a full page before it is read, and gives back what the real page did not cost.
+    /// A client that hangs up gets nothing back.
+    async fn paid_in_advance<Page>(
+        &self,
+        full_price: usize,
+        read: impl Future<Output = Result<Page, Unavailable>>,
+        price: impl FnOnce(&Page) -> usize,
+    ) -> Result<Page, CallError> {
+        self.call.pay_for_reads(1 + full_price)?;
+        let page = read.await;
+        self.call.settle_reads(full_price, page.as_ref().map_or(0, price));
+        Ok(page?)
+    }
+
+    /// Charges overhead for text that must be decoded.
+    pub fn charge_bytes(&self, size_bytes: usize) {
+        self.call.charge_overhead(size_bytes.div_ceil(TEXT_BYTES_PER_OVERHEAD));
     }
 
     /// The log from `from` on. A page is read only when the client has taken

@@ -11,12 +11,14 @@ use tidewater_protocol::{Transfer, TransferId};
 use tidewater_rpc::{Answer, MAX_TRANSFERS_PER_REQUEST, Reason, Refusal, Subject};
 use tokio::sync::mpsc;
 
-use crate::Backend;
 use crate::access::Call;
 use crate::error::CallError;
+use crate::{Backend, Caller};
 
 /// Keeps a message of answers under 1 MiB.
 const MAX_ANSWERS_PER_MESSAGE: usize = 768;
+/// So many bytes that were read in vain cost as much overhead as one refusal.
+const BYTES_PER_OVERHEAD: usize = 1_024;
 
 /// Where a backend puts the answers for one client. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -24,13 +26,19 @@ pub struct Answers {
     queue: mpsc::Sender<Answer>,
     waits_for_receipts: bool,
     is_sheddable: bool,
+    caller: Caller,
 }
 
 impl Answers {
     /// A sink for up to `capacity` uncollected answers, and its other end.
-    pub fn channel(capacity: usize) -> (Self, mpsc::Receiver<Answer>) {
+    pub fn channel(caller: Caller, capacity: usize) -> (Self, mpsc::Receiver<Answer>) {
         let (queue, receiver) = mpsc::channel(capacity.max(1));
-        (Self { queue, waits_for_receipts: true, is_sheddable: false }, receiver)
+        (Self { queue, waits_for_receipts: true, is_sheddable: false, caller }, receiver)
+    }
+
+    /// Who pays if an answer must be read from the disk.
+    pub fn caller(&self) -> &Caller {
+        &self.caller
     }
 
     /// Answers one transfer. Never blocks.
@@ -70,7 +78,7 @@ pub(crate) struct Session {
 impl Session {
     pub fn new(backend: Arc<dyn Backend>, call: Arc<Call>, waits_for_receipts: bool) -> Self {
         // Without waiting, an acceptance may come on top of each answer.
-        let (answers, queue) = Answers::channel(2 * call.max_in_flight());
+        let (answers, queue) = Answers::channel(call.caller(), 2 * call.max_in_flight());
         let answers = Answers { waits_for_receipts, ..answers };
         Self { backend, call, answers, queue, submitted: 0, in_flight: 0 }
     }
@@ -86,6 +94,7 @@ impl Session {
         is_sheddable: bool,
     ) -> Result<Vec<Answer>, CallError> {
         if submissions.len() > MAX_TRANSFERS_PER_REQUEST {
+            self.call.charge_overhead(submissions.len());
             return Err(CallError::TooLarge);
         }
         let mut refusals = Vec::new();
@@ -102,6 +111,10 @@ impl Session {
         let (granted, retry_after) = self.call.take_transfers(transfers.len());
         let over_limit = Refusal { reason: Reason::OverLimit, retry_after };
         refusals.extend(transfers.drain(granted..).map(|t| Answer::refused(t.id(), over_limit)));
+        let size_bytes: usize = submissions.iter().map(|bytes| bytes.as_ref().len()).sum();
+        let granted_bytes: usize = transfers.iter().map(|transfer| transfer.bytes().len()).sum();
+        let waste = refusals.len() + (size_bytes - granted_bytes) / BYTES_PER_OVERHEAD;
+        self.call.charge_overhead(waste.max(submissions.is_empty().into()));
         if granted > 0 {
             self.in_flight += granted;
             self.backend.submit(
@@ -111,6 +124,12 @@ impl Session {
             );
         }
         Ok(refusals)
+    }
+
+    /// Resolves once the client has paid for what was refused, so that its next request may be read.
+    pub fn overhead_paid(&self) -> impl Future<Output = ()> + use<> {
+        let call = self.call.clone();
+        async move { call.overhead_paid().await }
     }
 
     /// Waits for one answer and takes those that are ready with it, so that

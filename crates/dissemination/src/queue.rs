@@ -100,15 +100,29 @@ impl<Source: Copy + Ord, Item> FairQueue<Source, Item> {
         self.pop_within(u64::MAX)
     }
 
+    /// Whether any source that `is_eligible` has an item.
+    pub fn has_any_of(&self, is_eligible: impl Fn(Source) -> bool) -> bool {
+        self.lines.keys().any(|&source| is_eligible(source))
+    }
+
+    /// Takes the item whose turn it is, among the sources that are eligible.
+    pub fn pop_of(&mut self, is_eligible: impl Fn(Source) -> bool) -> Option<Item> {
+        let turn = *self.turns.iter().find(|&&(_, source)| is_eligible(source))?;
+        self.take_turn(turn, u64::MAX)
+    }
+
     /// Takes the item whose turn it is, unless it is larger than `limit_bytes`.
     pub fn pop_within(&mut self, limit_bytes: u64) -> Option<Item> {
-        let &(turn, source) = self.turns.first()?;
+        self.take_turn(*self.turns.first()?, limit_bytes)
+    }
+
+    fn take_turn(&mut self, (turn, source): (u64, Source), limit_bytes: u64) -> Option<Item> {
         let line = self.lines.get_mut(&source).expect("a source with a turn has a line");
         let entry = line.entries.pop_front_if(|entry| entry.bytes <= limit_bytes)?;
         line.bytes -= entry.bytes;
         self.bytes -= entry.bytes;
         self.progress = turn;
-        self.turns.pop_first();
+        self.turns.remove(&(turn, source));
         if line.entries.is_empty() {
             self.lines.remove(&source);
             // Otherwise a source that only ever queues one item would always be first.

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use tidewater_admission::{Action, Admission, SWEEP_INTERVAL};
-use tidewater_api::{Answer, Answers};
+use tidewater_admission::{Action, Admission, LookUp, SWEEP_INTERVAL};
+use tidewater_api::{Answer, Answers, Caller};
 use tidewater_protocol::{
     Block, CertifiedResults, Committee, Receipt, Timestamp, Transfer, Verified,
 };
@@ -19,6 +19,9 @@ use crate::mailboxes::{Arrival, Mailboxes};
 use crate::metrics::Metrics;
 use crate::queries::Queries;
 use crate::threads::Stop;
+
+/// Most repeats are recent, and their receipts are in memory. Time spent on the disk is charged too.
+const REPEATS_PER_READ: usize = 64;
 
 pub(crate) struct AdmissionDriver {
     machine: Mutex<Admission<Answers>>,
@@ -107,6 +110,17 @@ impl AdmissionDriver {
         });
     }
 
+    /// An old transfer is cheap to send again, and its receipt may lie in the archive.
+    async fn look_up(self: Arc<Self>, caller: Caller, look_up: LookUp) {
+        let (reader, job) = (self.queries.reader.clone(), look_up.clone());
+        let read = async {
+            caller.pay_for_reads(job.transfer_count().div_ceil(REPEATS_PER_READ))?;
+            caller.read(move || job.run(&reader)).await
+        };
+        let looked_up = read.await.unwrap_or_else(|_| look_up.decline());
+        self.step(|machine, _| machine.on_looked_up(looked_up));
+    }
+
     fn step<T>(self: &Arc<Self>, event: impl FnOnce(&mut Admission<Answers>, Timestamp) -> T) -> T {
         let mut machine = self.machine.lock();
         let result = event(&mut machine, self.clock.now());
@@ -137,16 +151,9 @@ impl AdmissionDriver {
                 let screened = screen.run(&self.queries.reader);
                 self.step(|machine, now| machine.on_screened(now, is_caught_up, screened));
             }
-            Action::LookUp(look_up) => match self.queries.try_turn() {
-                Ok(turn) => {
-                    let driver = self.clone();
-                    turn.spawn(move || {
-                        let looked_up = look_up.run(&driver.queries.reader);
-                        driver.step(|machine, _| machine.on_looked_up(looked_up));
-                    });
-                }
-                Err(_) => self.step(|machine, _| machine.on_looked_up(look_up.decline())),
-            },
+            Action::LookUp(answers, look_up) => {
+                self.queries.spawn(self.clone().look_up(answers.caller().clone(), look_up));
+            }
             Action::Submit { ticket, client, arrived_at, transfers } => {
                 let arrival = Arrival::Transfers { ticket, client, arrived_at, transfers };
                 self.mailboxes.core.put(|inbox| inbox.push(arrival));

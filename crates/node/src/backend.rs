@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_api::{
-    Answers, Backend, BalanceAnswer, BalanceQuery, BlockPage, ClientId, LogQuery, LogRecord,
-    Lookup, NodeStatus, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery, Unavailable,
-    async_trait,
+    Answers, Backend, BalanceAnswer, BalanceQuery, BlockPage, Caller, ClientId, LogQuery,
+    LogRecord, Lookup, NodeStatus, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
+    Unavailable, async_trait,
 };
 use tidewater_protocol::{Batch, BatchDigest, Genesis, Height, Position, Transfer, TransferId};
 use tidewater_replica::{self as replica, Entry, ReadError, Reader};
@@ -34,13 +34,17 @@ impl Backend for NodeBackend {
         self.0.admission.submit(tidewater_validator::ClientId(client.0), transfers, answers);
     }
 
-    async fn transfer(&self, id: TransferId) -> Result<Lookup, Unavailable> {
-        Ok(once_signed(|| self.look_up(id)).await?.unwrap_or(Lookup::Behind))
+    async fn transfer(&self, caller: &Caller, id: TransferId) -> Result<Lookup, Unavailable> {
+        Ok(once_signed(|| self.look_up(caller, id)).await?.unwrap_or(Lookup::Behind))
     }
 
-    async fn balance(&self, query: BalanceQuery) -> Result<BalanceAnswer, Unavailable> {
+    async fn balance(
+        &self,
+        caller: &Caller,
+        query: BalanceQuery,
+    ) -> Result<BalanceAnswer, Unavailable> {
         self.require_caught_up(query.height.is_none())?;
-        self.read(move |reader, Identity { signer, committee, .. }| {
+        self.read(caller, move |reader, Identity { signer, committee, .. }| {
             let BalanceQuery { wallet, currency, height, next, .. } = query;
             let (balance, cursor) = match height.zip(next) {
                 Some((height, next)) => reader.balance_before(wallet, currency, height, next)?,
@@ -52,9 +56,13 @@ impl Backend for NodeBackend {
         .await
     }
 
-    async fn settings(&self, query: SettingsQuery) -> Result<SettingsAnswer, Unavailable> {
+    async fn settings(
+        &self,
+        caller: &Caller,
+        query: SettingsQuery,
+    ) -> Result<SettingsAnswer, Unavailable> {
         self.require_caught_up(query.height.is_none())?;
-        self.read(move |reader, Identity { signer, committee, .. }| {
+        self.read(caller, move |reader, Identity { signer, committee, .. }| {
             let settings = reader.settings(query.wallet, query.currency, query.height)?;
             let share = query.signed.then(|| signer.share(committee, &settings));
             Ok(SettingsAnswer { settings, share })
@@ -62,12 +70,12 @@ impl Backend for NodeBackend {
         .await
     }
 
-    async fn log(&self, query: LogQuery) -> Result<Vec<LogRecord>, Unavailable> {
+    async fn log(&self, caller: &Caller, query: LogQuery) -> Result<Vec<LogRecord>, Unavailable> {
         let read = move |reader: &Reader, _: &_| match reader.log(query.from, query.limit) {
             Err(ReadError::Uncertified) => Ok(None),
             entries => Ok(Some(records(entries?, query.proofs))),
         };
-        let page = once_signed(|| self.read(read)).await?.ok_or(Unavailable::Behind)?;
+        let page = once_signed(|| self.read(caller, read)).await?.ok_or(Unavailable::Behind)?;
         self.require_caught_up(page.is_empty()).map(|()| page)
     }
 
@@ -80,9 +88,13 @@ impl Backend for NodeBackend {
         }
     }
 
-    async fn statement(&self, query: StatementQuery) -> Result<StatementPage, Unavailable> {
+    async fn statement(
+        &self,
+        caller: &Caller,
+        query: StatementQuery,
+    ) -> Result<StatementPage, Unavailable> {
         self.require_caught_up(query.cursor.is_none())?;
-        self.read(move |reader, _| {
+        self.read(caller, move |reader, _| {
             let page = reader.statement(query.wallet, query.currency, query.cursor, query.limit)?;
             Ok(StatementPage {
                 records: records(page.entries, query.proofs),
@@ -92,14 +104,18 @@ impl Backend for NodeBackend {
         .await
     }
 
-    async fn blocks(&self, from: Height) -> Result<BlockPage, Unavailable> {
+    async fn blocks(&self, caller: &Caller, from: Height) -> Result<BlockPage, Unavailable> {
         let store = self.0.store.clone();
-        self.read(move |_, _| Ok(history::blocks(&store, from))).await?
+        self.read(caller, move |_, _| Ok(history::blocks(&store, from))).await?
     }
 
-    async fn batches(&self, digests: Vec<BatchDigest>) -> Result<Vec<Batch>, Unavailable> {
+    async fn batches(
+        &self,
+        caller: &Caller,
+        digests: Vec<BatchDigest>,
+    ) -> Result<Vec<Batch>, Unavailable> {
         let store = self.0.store.clone();
-        self.read(move |_, _| Ok(history::batches(&store, &digests))).await?
+        self.read(caller, move |_, _| Ok(history::batches(&store, &digests))).await?
     }
 
     fn status(&self) -> NodeStatus {
@@ -126,9 +142,13 @@ impl Backend for NodeBackend {
 
 impl NodeBackend {
     /// `None` while the transfer is in the log and its receipt is not signed yet.
-    async fn look_up(&self, id: TransferId) -> Result<Option<Lookup>, Unavailable> {
+    async fn look_up(
+        &self,
+        caller: &Caller,
+        id: TransferId,
+    ) -> Result<Option<Lookup>, Unavailable> {
         let is_caught_up = self.0.queries.is_caught_up();
-        self.read(move |reader, Identity { signer, committee, .. }| {
+        self.read(caller, move |reader, Identity { signer, committee, .. }| {
             Ok(Some(match reader.transfer(id) {
                 Ok(replica::Lookup::Settled(entry)) => {
                     Lookup::Settled(entry.transfer, entry.receipt)
@@ -145,16 +165,11 @@ impl NodeBackend {
     /// Runs `read` on a thread that may wait for the disk, or take its time to sign.
     async fn read<T: Send + 'static>(
         &self,
+        caller: &Caller,
         read: impl FnOnce(&Reader, &Identity) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Unavailable> {
         let parts = self.0.clone();
-        let finished = self
-            .0
-            .queries
-            .try_turn()?
-            .spawn(move || read(&parts.queries.reader, &parts.identity))
-            .await;
-        finished.map_err(|error| Unavailable::Storage(error.to_string()))?.map_err(explain)
+        caller.read(move || read(&parts.queries.reader, &parts.identity)).await?.map_err(explain)
     }
 
     fn require_caught_up(&self, is_about_the_present: bool) -> Result<(), Unavailable> {

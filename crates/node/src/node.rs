@@ -26,8 +26,6 @@ use crate::setup::Identity;
 use crate::threads::{self, Core, Crew, Decoder, Priority};
 use crate::{Hooks, MemoryPlan, NodeConfig, NodeError, admin};
 
-/// Two, so that one peer's cold read does not hold up all the others.
-const SERVING_THREADS: usize = 2;
 /// More would check signatures faster than the one executor can use them.
 const MOST_WORKERS: usize = 12;
 
@@ -38,6 +36,7 @@ pub struct Node {
     // Dropped in this order: first nothing more is decided, then clients go, then peers.
     crew: Crew,
     runtime: Runtime,
+    _admin_runtime: Runtime,
     parts: Arc<Parts>,
 }
 
@@ -108,13 +107,13 @@ impl Node {
         crew.spawn_at(Priority::Background, "keeper", |parts| threads::keep(parts, keeper))?;
         crew.spawn_at(Priority::Background, "archive", threads::archive)?;
         crew.spawn("receipts", |parts| parts.admission.hand_out_receipts())?;
-        (0..SERVING_THREADS).try_for_each(|_| crew.spawn("serve", threads::serve))?;
+        crew.spawn("serve", threads::serve)?;
         spawn_workers(&mut crew, cores)?;
 
         let backend: Arc<dyn Backend> = Arc::new(NodeBackend(parts.clone()));
         let backend = (hooks.backend)(backend, &committee, &signer);
         runtime.spawn(ports.api.serve(backend, std::future::pending()));
-        runtime.spawn(axum::serve(ports.admin, admin::routes(parts.clone())).into_future());
+        let _admin_runtime = admin::start(ports.admin, parts.clone()).map_err(NodeError::System)?;
         tracing::info!(
             validator = %signer.index(),
             genesis = %committee.genesis_hash(),
@@ -124,7 +123,7 @@ impl Node {
             memory_mib = parts.memory.bound_bytes >> 20,
             "started",
         );
-        Ok((Self { crew, runtime, parts }, made))
+        Ok((Self { crew, runtime, _admin_runtime, parts }, made))
     }
 
     /// Runs until `stop` resolves or the validator fails, and then stops it.
@@ -164,8 +163,8 @@ fn client_runtime(cores: usize) -> std::io::Result<Runtime> {
     Builder::new_multi_thread()
         .thread_name_fn(move || name().into())
         .worker_threads(api_threads)
-        // Reads have few threads, so that clients who only read cannot take the whole machine.
-        .max_blocking_threads((cores / 2).clamp(2, 8))
+        // Each client's quota bounds its reads. A common limit would make one wait for another.
+        .max_blocking_threads(usize::from(u16::MAX))
         // A thread that ended would take its time out of the CPU metrics.
         .thread_keep_alive(Duration::from_secs(365 * 24 * 3600))
         .enable_all()

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
+use rustix::process::{Resource, getrlimit};
 use tidewater_api::ApiConfig;
 use tokio::net::{TcpListener, TcpSocket};
 
@@ -16,17 +17,22 @@ const BACKLOG: u32 = 4096;
 pub(crate) struct Ports {
     pub(crate) peers: std::net::TcpListener,
     pub(crate) api: tidewater_api::Server,
-    pub(crate) admin: TcpListener,
+    pub(crate) admin: std::net::TcpListener,
 }
 
 impl Ports {
     pub(crate) async fn bind(config: &NodeConfig, sizes: &Sizes) -> Result<Self, NodeError> {
-        let api = ApiConfig { max_connections: sizes.client_connections, ..config.api.clone() };
+        // Clients must never take the files that the store and the peers need.
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize);
+        let max_connections = sizes.client_connections.min(files / 4);
+        let api = ApiConfig { max_connections, ..config.api.clone() };
         let peers = listen("peers.listen", config.peers.listen)?;
         Ok(Self {
             peers: peers.into_std().map_err(NodeError::System)?,
             api: tidewater_api::Server::bind(api).await?,
-            admin: listen("admin.listen", config.admin.listen)?,
+            admin: listen("admin.listen", config.admin.listen)?
+                .into_std()
+                .map_err(NodeError::System)?,
         })
     }
 }

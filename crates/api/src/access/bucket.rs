@@ -28,6 +28,11 @@ impl Bucket {
         self.tokens -= count as f64;
     }
 
+    /// Returns tokens that were taken in advance and not needed.
+    pub fn give_back(&mut self, count: usize) {
+        self.tokens += count as f64;
+    }
+
     /// How long until `count` tokens, or a full bucket, are there.
     pub fn wait_for(&self, count: usize) -> Duration {
         let missing = (count as f64).min(self.per_s.max(1.0)) - self.tokens;

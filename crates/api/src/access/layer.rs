@@ -28,6 +28,8 @@ pub(crate) async fn admit(
         Err(error) if is_grpc(&request) => return tonic::Status::from(error).into_http(),
         Err(error) => return error.into_response(),
     };
+    call.overhead_paid().await;
+    call.charge_overhead(1);
     request.extensions_mut().insert(Service::new(backend, call.clone()));
     next.run(request).await.map(|body| counted(body, call))
 }

@@ -5,6 +5,7 @@
 //! together share one more, so many addresses buy only so much.
 
 mod bucket;
+mod caller;
 pub(crate) mod layer;
 mod quota;
 
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use sha2::{Digest, Sha256};
 
+pub use self::caller::Caller;
 use self::quota::Quota;
 use crate::error::CallError;
 use crate::{ApiConfig, ClientId, Limits};
@@ -23,6 +25,12 @@ use crate::{ApiConfig, ClientId, Limits};
 /// All strangers together may use what this many of them may use alone.
 const STRANGERS_AT_FULL_SPEED: u32 = 8;
 const CALL_WAIT: Duration = Duration::from_millis(200);
+/// How many reads may run at once: for each credential, for each stranger, and for all strangers.
+const MEMBER_READ_THREADS: usize = 4;
+const STRANGER_READ_THREADS: usize = 2;
+const ALL_STRANGERS_READ_THREADS: usize = 4;
+/// A TLS handshake costs about as much CPU as this many refused submissions.
+const CONNECTION_OVERHEAD: usize = 50;
 
 /// Hands out accounts.
 #[derive(Debug)]
@@ -38,6 +46,7 @@ impl Gate {
     pub fn new(config: &ApiConfig) -> Self {
         let stranger_limits = config.anonymous_limits();
         let together = stranger_limits.times(STRANGERS_AT_FULL_SPEED);
+        let all_strangers = Quota::new(together, ALL_STRANGERS_READ_THREADS, Instant::now());
         let members = config.clients.iter().map(|client| {
             (client.token_sha256, Account::new(&client.token_sha256, client.limits, None))
         });
@@ -45,7 +54,7 @@ impl Gate {
             members: members.collect(),
             strangers: Mutex::default(),
             stranger_limits,
-            all_strangers: Arc::new(Mutex::new(Quota::new(together, Instant::now()))),
+            all_strangers: Arc::new(Mutex::new(all_strangers)),
             max_strangers: 2 * config.max_connections,
         }
     }
@@ -90,12 +99,37 @@ impl Account {
     fn new(name: &[u8], limits: Limits, shared: Option<Arc<Mutex<Quota>>>) -> Arc<Self> {
         let [a, b, c, d, e, f, g, h, ..] = <[u8; 32]>::from(Sha256::digest(name));
         let id = ClientId(u64::from_le_bytes([a, b, c, d, e, f, g, h]));
-        Arc::new(Self { id, limits, own: Mutex::new(Quota::new(limits, Instant::now())), shared })
+        let threads = if shared.is_some() { STRANGER_READ_THREADS } else { MEMBER_READ_THREADS };
+        let own = Mutex::new(Quota::new(limits, threads, Instant::now()));
+        Arc::new(Self { id, limits, own, shared })
     }
 
     /// Every quota that applies, always locked in the same order.
     fn quotas(&self) -> Vec<MutexGuard<'_, Quota>> {
         std::iter::once(&self.own).chain(self.shared.as_deref()).map(Mutex::lock).collect()
+    }
+
+    /// Waits until this address may open another connection. Other strangers have no say in it,
+    /// because the caller may yet show a credential.
+    pub async fn pay_for_connection(&self) {
+        let debt = || self.own.lock().overhead_debt(Instant::now());
+        while let Some(wait) = debt() {
+            tokio::time::sleep(wait).await;
+        }
+        self.own.lock().overhead.take(CONNECTION_OVERHEAD);
+    }
+
+    /// Pays for reads, going into debt if they are dearer than what is left.
+    fn pay_for_reads(&self, count: usize) -> Result<(), CallError> {
+        let now = Instant::now();
+        let mut quotas = self.quotas();
+        for quota in &mut quotas {
+            if quota.reads.available(now) == 0 {
+                return Err(CallError::OverLimit(quota.reads.wait_for(1)));
+            }
+        }
+        quotas.iter_mut().for_each(|quota| quota.reads.take(count));
+        Ok(())
     }
 
     pub fn begin_call(self: Arc<Self>) -> Result<Arc<Call>, CallError> {
@@ -120,6 +154,10 @@ impl Call {
         self.account.id
     }
 
+    pub fn caller(&self) -> Caller {
+        Caller(self.account.clone())
+    }
+
     pub fn max_in_flight(&self) -> usize {
         self.account.limits.transfers_in_flight as usize
     }
@@ -141,22 +179,38 @@ impl Call {
         self.account.quotas().iter_mut().for_each(|quota| quota.transfers_in_flight -= count);
     }
 
-    /// Pays for a read, going into debt if it is dearer than what is left.
+    /// Pays for reads before they are done.
     pub fn pay_for_reads(&self, count: usize) -> Result<(), CallError> {
-        let now = Instant::now();
-        let mut quotas = self.account.quotas();
-        for quota in &mut quotas {
-            if quota.reads.available(now) == 0 {
-                return Err(CallError::OverLimit(quota.reads.wait_for(1)));
-            }
-        }
-        quotas.iter_mut().for_each(|quota| quota.reads.take(count));
-        Ok(())
+        self.account.pay_for_reads(count)
     }
 
-    /// Adds to a read's price once its size is known.
-    pub fn charge_reads(&self, count: usize) {
-        self.account.quotas().iter_mut().for_each(|quota| quota.reads.take(count));
+    /// Corrects a price that was paid in advance, once the answer's size is known.
+    pub fn settle_reads(&self, paid: usize, due: usize) {
+        for quota in &mut self.account.quotas() {
+            quota.reads.give_back(paid);
+            quota.reads.take(due);
+        }
+    }
+
+    /// Overhead is never refused. Instead, [`Self::overhead_paid`] holds the next request back.
+    pub fn charge_overhead(&self, count: usize) {
+        let now = Instant::now();
+        for quota in &mut self.account.quotas() {
+            // An idle bucket is filled first, or its idle time would pay for more than a burst.
+            quota.overhead.available(now);
+            quota.overhead.take(count);
+        }
+    }
+
+    /// Resolves once the client owes no overhead.
+    pub async fn overhead_paid(&self) {
+        let debt = || {
+            let now = Instant::now();
+            self.account.quotas().iter_mut().filter_map(|quota| quota.overhead_debt(now)).max()
+        };
+        while let Some(wait) = debt() {
+            tokio::time::sleep(wait).await;
+        }
     }
 }
 

@@ -54,7 +54,7 @@ pub(super) async fn submit(
     Extension(service): Extension<Service>,
     body: Body,
 ) -> Result<Json<Answers>, CallError> {
-    let (transfers, wait_ms) = read(&receive(body).await?)?;
+    let (transfers, wait_ms) = read(&receive(&service, body).await?)?;
     let mut session = service.session(wait_ms > 0);
     let mut sheet = AnswerSheet::new(&transfers);
     sheet.note(session.submit(&transfers, false)?);
@@ -69,13 +69,15 @@ pub(super) async fn submit(
 
 /// An oversized body is read to its end and thrown away. Hanging up on a client
 /// that is still sending resets the connection, and it never sees the error.
-async fn receive(body: Body) -> Result<Vec<u8>, CallError> {
+async fn receive(service: &Service, body: Body) -> Result<Vec<u8>, CallError> {
     let (mut chunks, mut kept, mut size) = (body.into_data_stream(), Vec::new(), 0);
     let broken = |error: axum::Error| CallError::Malformed(error.to_string());
     while size <= MAX_DISCARDED_BYTES
         && let Some(chunk) = chunks.try_next().await.map_err(broken)?
     {
         size += chunk.len();
+        // Charged as it arrives, because the body may turn out to be junk or never end.
+        service.charge_bytes(chunk.len());
         if size <= MAX_BODY_BYTES {
             kept.extend_from_slice(&chunk);
         }

@@ -3,6 +3,7 @@
 //! A backlog is sure of half of the budget, and gets what fresh batches leave of the rest. While
 //! our own batches are slow to reach a quorum, it gets a floor and no more.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_protocol::{BatchDigest, BatchHeader, Timestamp, ValidatorIndex};
@@ -18,7 +19,8 @@ use crate::{Action, Message};
 const MOST_REQUESTED_BYTES: u64 = 256 << 20;
 
 const BURST: Duration = Duration::from_millis(100);
-const MOST_READS: usize = 16;
+/// A limit for all peers together would let one whose reads are slow use it up.
+const MOST_READS_PER_PEER: usize = 2;
 
 /// By now the asker has turned to someone else.
 const STALE_AFTER: Duration = Duration::from_secs(10);
@@ -47,7 +49,8 @@ pub(crate) struct Server {
     /// The most of it that those who get no pushes (D9) may have, all together.
     liars_budget: Bucket,
     yields_until: Timestamp,
-    reads: usize,
+    /// How many reads are under way for each peer.
+    reads: BTreeMap<ValidatorIndex, usize>,
 }
 
 impl Server {
@@ -59,7 +62,7 @@ impl Server {
             floor: Bucket::new(limits.backlog_floor_bytes_per_s(), BURST),
             liars_budget: Bucket::new(limits.rate_bytes_per_s, BURST),
             yields_until: Timestamp(0),
-            reads: 0,
+            reads: BTreeMap::new(),
         }
     }
 
@@ -102,29 +105,32 @@ impl Server {
         }
     }
 
-    pub fn read_finished(&mut self) {
-        self.reads = self.reads.saturating_sub(1);
+    pub fn read_finished(&mut self, peer: ValidatorIndex) {
+        self.reads.entry(peer).and_modify(|reads| *reads = reads.saturating_sub(1));
+    }
+
+    /// Whether a fresh request, and one of the backlog, wait for a peer that may have another read.
+    fn waiting(&self) -> [bool; 2] {
+        [&self.fresh, &self.backlog].map(|queue| queue.has_any_of(has_room(&self.reads)))
     }
 
     pub fn next_wake(&self) -> Timestamp {
-        if self.reads >= MOST_READS || (self.fresh.is_empty() && self.backlog.is_empty()) {
-            Timestamp::NEVER
-        } else if self.fresh.is_empty() {
-            self.budget.opens_at().max(self.floor.opens_at().min(self.yields_until))
-        } else {
-            self.budget.opens_at()
+        match self.waiting() {
+            [true, _] => self.budget.opens_at(),
+            [_, true] => self.budget.opens_at().max(self.floor.opens_at().min(self.yields_until)),
+            _ => Timestamp::NEVER,
         }
     }
 
     pub fn advance(&mut self, step: &mut Step) {
         while self.next_wake() <= step.now {
-            let is_owed = !self.backlog.is_empty() && self.floor.opens_at() <= step.now;
-            let queue =
-                if is_owed || self.fresh.is_empty() { &mut self.backlog } else { &mut self.fresh };
+            let [has_fresh, has_backlog] = self.waiting();
+            let is_owed = has_backlog && self.floor.opens_at() <= step.now;
+            let queue = if is_owed || !has_fresh { &mut self.backlog } else { &mut self.fresh };
             let Request { peer, digests, cost_bytes, asked_at } =
-                queue.pop().expect("nothing is due unless a request waits");
+                queue.pop_of(has_room(&self.reads)).expect("nothing is due unless a request waits");
             if step.now.since(asked_at) < STALE_AFTER {
-                self.reads += 1;
+                *self.reads.entry(peer).or_default() += 1;
                 self.budget.spend(step.now, cost_bytes);
                 if is_owed {
                     self.floor.spend(step.now, self.cost_to_floor(step, cost_bytes));
@@ -143,6 +149,10 @@ impl Server {
             cost_bytes * 2 * limits.backlog_floor_bytes_per_s() / limits.serve_bytes_per_s()
         }
     }
+}
+
+fn has_room(reads: &BTreeMap<ValidatorIndex, usize>) -> impl Fn(ValidatorIndex) -> bool {
+    |peer| reads.get(&peer).is_none_or(|&reads| reads < MOST_READS_PER_PEER)
 }
 
 fn enqueue(

@@ -39,7 +39,7 @@ impl Dissemination {
         out: &mut Vec<Action>,
     ) {
         self.step(now, out, |this, step| {
-            this.server.read_finished();
+            this.server.read_finished(peer);
             digests.retain(|&digest| batches.iter().all(|batch| batch.digest() != digest));
             step.send(peer, Message::Served { batches, lacking: digests });
         });

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use tidewater_api::{
-    Backend, BalanceQuery, LogQuery, LogRecord, Lookup, StatementQuery, Unavailable,
+    Backend, BalanceQuery, Caller, LogQuery, LogRecord, Lookup, StatementQuery, Unavailable,
 };
 use tidewater_protocol::{
     Action, Currency, Height, Outcome, Position, Reference, Timestamp, TransferId, WalletId,
@@ -48,21 +48,29 @@ pub(super) struct Account {
 }
 
 /// `text` is a transfer's id, an address or a position in the log.
-pub(super) async fn look_up(backend: &impl Backend, text: &str) -> Result<Finding, Unavailable> {
+pub(super) async fn look_up(
+    backend: &impl Backend,
+    caller: &Caller,
+    text: &str,
+) -> Result<Finding, Unavailable> {
     if let Ok(id) = text.parse::<TransferId>() {
-        return find_transfer(backend, id).await;
+        return find_transfer(backend, caller, id).await;
     }
     if let Ok(wallet) = text.parse::<WalletId>() {
-        return find_wallet(backend, wallet).await;
+        return find_wallet(backend, caller, wallet).await;
     }
     let Ok(position) = text.replace(',', "").parse() else { return Ok(Finding::Malformed) };
     let mut page =
-        backend.log(LogQuery { from: Position(position), limit: 1, proofs: false }).await?;
+        backend.log(caller, LogQuery { from: Position(position), limit: 1, proofs: false }).await?;
     Ok(page.pop().map_or(Finding::Nothing, |record| Finding::Transfer(Box::new(record.into()))))
 }
 
-async fn find_transfer(backend: &impl Backend, id: TransferId) -> Result<Finding, Unavailable> {
-    match backend.transfer(id).await? {
+async fn find_transfer(
+    backend: &impl Backend,
+    caller: &Caller,
+    id: TransferId,
+) -> Result<Finding, Unavailable> {
+    match backend.transfer(caller, id).await? {
         Lookup::Settled(transfer, receipt) => {
             Ok(Finding::Transfer(Box::new(LogRecord::proven(transfer, receipt).into())))
         }
@@ -71,10 +79,14 @@ async fn find_transfer(backend: &impl Backend, id: TransferId) -> Result<Finding
     }
 }
 
-async fn find_wallet(backend: &impl Backend, id: WalletId) -> Result<Finding, Unavailable> {
+async fn find_wallet(
+    backend: &impl Backend,
+    caller: &Caller,
+    id: WalletId,
+) -> Result<Finding, Unavailable> {
     let mut accounts = Vec::new();
     for rules in &backend.genesis().currencies {
-        accounts.extend(account(backend, id, rules.currency).await?);
+        accounts.extend(account(backend, caller, id, rules.currency).await?);
     }
     Ok(if accounts.is_empty() { Finding::Nothing } else { Finding::Wallet { id, accounts } })
 }
@@ -82,14 +94,15 @@ async fn find_wallet(backend: &impl Backend, id: WalletId) -> Result<Finding, Un
 /// `None` if the wallet holds none of this currency, and has never moved any.
 async fn account(
     backend: &impl Backend,
+    caller: &Caller,
     wallet: WalletId,
     currency: Currency,
 ) -> Result<Option<Account>, Unavailable> {
     let query = StatementQuery::newest(wallet, currency, STATEMENT_LINES);
     let lines: Vec<_> =
-        backend.statement(query).await?.records.into_iter().map(Line::from).collect();
+        backend.statement(caller, query).await?.records.into_iter().map(Line::from).collect();
     let query = BalanceQuery::latest(wallet, currency);
-    let balance = backend.balance(query).await?.balance;
+    let balance = backend.balance(caller, query).await?.balance;
     let exists = balance.amount > 0 || !lines.is_empty();
     let (height, balance) = (balance.height, balance.amount.to_string());
     Ok(exists.then_some(Account { currency, balance, height, lines }))

@@ -24,7 +24,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use parking_lot::Mutex;
 use serde::Deserialize;
-use tidewater_api::Unavailable;
+use tidewater_api::{Caller, Unavailable};
 use tokio::sync::Semaphore;
 
 use self::look_up::{Finding, look_up};
@@ -98,5 +98,8 @@ async fn search(
 ) -> Result<Json<Finding>, (StatusCode, String)> {
     let explain = |error: Unavailable| (StatusCode::SERVICE_UNAVAILABLE, error.to_string());
     let _turn = console.look_up_turn.try_acquire().map_err(|_| explain(Unavailable::Busy))?;
-    look_up(&NodeBackend(console.parts.clone()), text.trim()).await.map(Json).map_err(explain)
+    look_up(&NodeBackend(console.parts.clone()), &Caller::local(), text.trim())
+        .await
+        .map(Json)
+        .map_err(explain)
 }

@@ -2,16 +2,18 @@
 
 mod inbox;
 mod pools;
+mod reads;
 
 use std::time::{Duration, Instant};
 
 use tidewater_protocol::{CertifiedResults, Verified};
-use tidewater_validator::{Assignment, Input, Read, VotingRecord, Write};
+use tidewater_validator::{Assignment, Input, VotingRecord, Write};
 
 use self::inbox::Inbox;
 pub(crate) use self::inbox::{Arrival, Hold};
 use self::pools::Workers;
 pub(crate) use self::pools::{Task, Tasks};
+pub(crate) use self::reads::{Line, Reads};
 use crate::queues::{Closed, Fifo, Mailbox};
 
 /// What waits for each thread. See [`crate::queues`] for why none of it can grow without bound.
@@ -23,7 +25,7 @@ pub(crate) struct Mailboxes {
     pub(crate) votes: Fifo<VotingRecord>,
     pub(crate) writes: Fifo<(Write, Hold)>,
     pub(crate) executions: Fifo<Assignment>,
-    pub(crate) reads: Fifo<Read>,
+    pub(crate) reads: Mailbox<Reads>,
     /// Never filled: threads that work by the clock sleep on it, to be woken by a stop.
     rest: Fifo<()>,
 }

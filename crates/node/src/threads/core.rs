@@ -109,7 +109,7 @@ impl<'a> Core<'a> {
             Action::Persist(record) => mailboxes.votes.push(record),
             Action::Write(write @ Write::Batch(_)) => mailboxes.writes.push((write, hold.clone())),
             Action::Write(write) => mailboxes.writes.push((write, None)),
-            Action::Read(read) => mailboxes.reads.push(read),
+            Action::Read(read) => mailboxes.reads.put_quietly(|reads| reads.push(read)),
             Action::Execute(assignment) => mailboxes.executions.push(assignment),
             Action::Report(event) => self.report(event),
             Action::Restart => self.must_restart = true,

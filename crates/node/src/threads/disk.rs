@@ -72,15 +72,6 @@ pub(crate) fn execute(
     }
 }
 
-pub(crate) fn serve(parts: &Parts) -> Result<(), Stop> {
-    let Parts { mailboxes, metrics, queries, .. } = parts;
-    loop {
-        let (read, queued) = mailboxes.reads.pop()?;
-        let loaded = metrics.time_work("read-for-peer", queued, || queries.reader.read(read));
-        mailboxes.tell_core(Input::Loaded(loaded), None);
-    }
-}
-
 pub(crate) fn keep(parts: &Parts, mut keeper: Keeper) -> Result<(), Stop> {
     let Parts { mailboxes, metrics, evidence, .. } = parts;
     loop {

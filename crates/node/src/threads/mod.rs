@@ -18,11 +18,13 @@ mod disk;
 mod gathering;
 mod peers;
 mod priority;
+mod serve;
 mod workers;
 
 pub(crate) use self::core::Core;
 pub(crate) use self::crew::{Crew, Stop};
-pub(crate) use self::disk::{archive, execute, keep, persist_votes, prepare, serve, write_log};
+pub(crate) use self::disk::{archive, execute, keep, persist_votes, prepare, write_log};
 pub(crate) use self::peers::{Decoder, connect};
 pub(crate) use self::priority::Priority;
+pub(crate) use self::serve::serve;
 pub(crate) use self::workers::{work_in_bulk, work_urgently};

@@ -15,6 +15,7 @@ use tidewater_testkit::claim_ports;
 use tokio::runtime::Runtime;
 
 pub const FUNDS: u64 = 1_000_000;
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// The one wallet that opens with money.
 pub fn payer() -> WalletKey {
@@ -155,8 +156,20 @@ pub fn now() -> Timestamp {
 }
 
 pub fn get(address: SocketAddr, path: &str) -> (u16, String) {
+    response_on(request(address, &format!("GET {path}"), "", ""))
+}
+
+/// Sends an HTTP request over a new connection. Each of `headers` ends in a line break.
+pub fn request(address: SocketAddr, line: &str, headers: &str, body: &str) -> TcpStream {
     let mut stream = TcpStream::connect(address).unwrap();
-    write!(stream, "GET {path} HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
+    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    let head = format!("Host: localhost\r\nContent-Length: {}\r\n{headers}", body.len());
+    write!(stream, "{line} HTTP/1.0\r\n{head}\r\n{body}").unwrap();
+    stream
+}
+
+/// The status code and the body.
+pub fn response_on(mut stream: TcpStream) -> (u16, String) {
     let mut response = String::new();
     stream.read_to_string(&mut response).unwrap();
     let (head, body) = response.split_once("\r\n\r\n").unwrap();
@@ -164,7 +177,7 @@ pub fn get(address: SocketAddr, path: &str) -> (u16, String) {
 }
 
 pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(60);
+    let deadline = Instant::now() + PATIENCE;
     while !holds() {
         assert!(Instant::now() < deadline, "gave up waiting for: {what}");
         std::thread::sleep(Duration::from_millis(50));

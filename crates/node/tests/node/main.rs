@@ -4,4 +4,6 @@ mod admission;
 mod faults;
 mod harness;
 mod history;
+mod limits;
+mod slow_reads;
 mod starting;

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use tidewater_protocol::{Batch, BatchDigest, Commit, Height, ValidatorIndex};
+use tidewater_protocol::{Batch, BatchDigest, Commit, Height, ValidatorIndex, codec};
 use tidewater_storage::Error;
 use tidewater_validator::{Assignment, Description, HistoryReply, HistoryRequest, Loaded, Read};
 
@@ -13,19 +13,32 @@ use crate::{Prepared, snapshot};
 const RECORDS_REPLY_BYTES: usize = 1 << 20;
 const RECORDS_PER_REPLY: usize = 1_024;
 
+type HasTime<'a> = &'a dyn Fn() -> bool;
+
 impl Reader {
     /// Carries out one of the validator's reads. What is absent or damaged is left out.
     pub fn read(&self, read: Read) -> Loaded {
+        self.read_while(read, &|| true)
+    }
+
+    /// Like [`Self::read`], but after the first item it goes on only while `has_time` says so.
+    /// An answer's size does not bound its cost: each small item may be a read from the archive.
+    pub fn read_while(&self, read: Read, has_time: HasTime) -> Loaded {
         match read {
             Read::OwnBatch(digest) => Loaded::OwnBatch(digest, self.batch(digest)),
-            Read::Batches { peer, digests, budget_bytes } => {
-                Loaded::Batches { peer, batches: self.batches(&digests, budget_bytes), digests }
+            Read::Batches { peer, digests, budget_bytes } => Loaded::Batches {
+                peer,
+                batches: self.batches(&digests, budget_bytes, has_time),
+                digests,
+            },
+            Read::Chain { peer, from, budget_bytes } => Loaded::Chain {
+                peer,
+                commits: Vec::from_iter(self.chain(from, budget_bytes, has_time)),
+            },
+            Read::Results { peer, heights } => self.results(peer, heights, has_time),
+            Read::History { peer, request } => {
+                Loaded::History { peer, reply: self.past(request, has_time) }
             }
-            Read::Chain { peer, from, budget_bytes } => {
-                Loaded::Chain { peer, commits: Vec::from_iter(self.commit(from, budget_bytes)) }
-            }
-            Read::Results { peer, heights } => self.results(peer, heights),
-            Read::History { peer, request } => Loaded::History { peer, reply: self.past(request) },
         }
     }
 
@@ -38,9 +51,14 @@ impl Reader {
         self.shared.found(self.shared.store.batch(digest))
     }
 
-    fn batches(&self, digests: &[BatchDigest], budget_bytes: usize) -> Vec<Batch> {
+    fn batches(
+        &self,
+        digests: &[BatchDigest],
+        budget_bytes: usize,
+        has_time: HasTime,
+    ) -> Vec<Batch> {
         let (mut batches, mut size_bytes) = (Vec::new(), 0);
-        for batch in digests.iter().filter_map(|&digest| self.batch(digest)) {
+        for batch in in_time(digests, has_time).filter_map(|&digest| self.batch(digest)) {
             size_bytes += batch.payload().len();
             if size_bytes > budget_bytes && !batches.is_empty() {
                 break;
@@ -50,18 +68,35 @@ impl Reader {
         batches
     }
 
-    fn commit(&self, from: Height, budget_bytes: usize) -> Option<Commit> {
-        let read = self.shared.store.commit_from(from, budget_bytes);
+    /// Consecutive commits, joined into one under the last proof.
+    fn chain(&self, from: Height, budget_bytes: usize, has_time: HasTime) -> Option<Commit> {
+        let mut chain = self.commit(from)?;
+        let mut size_bytes = codec::encoded_size(&chain.blocks);
+        while has_time()
+            && let Some(next) = self.commit(chain.tip().height.next())
+        {
+            size_bytes += codec::encoded_size(&next.blocks);
+            if size_bytes > budget_bytes {
+                break;
+            }
+            chain.blocks.extend(next.blocks);
+            chain.proof = next.proof;
+        }
+        Some(chain)
+    }
+
+    fn commit(&self, from: Height) -> Option<Commit> {
+        let read = self.shared.store.commit_from(from, 0);
         if let Err(Error::Damaged { .. }) = read {
             self.shared.report_damaged_commit(from);
         }
         self.shared.found(read)
     }
 
-    fn results(&self, peer: ValidatorIndex, heights: Vec<Height>) -> Loaded {
+    fn results(&self, peer: ValidatorIndex, heights: Vec<Height>, has_time: HasTime) -> Loaded {
         let executed = Height(1)..=self.head().height;
         let (mut certified, mut uncertified) = (Vec::new(), Vec::new());
-        for height in heights.into_iter().filter(|height| executed.contains(height)) {
+        for height in in_time(heights, has_time).filter(|height| executed.contains(height)) {
             let stored = self.shared.found(self.shared.store.results(height));
             match stored {
                 Some(results) => certified.push(results.into_inner()),
@@ -71,7 +106,7 @@ impl Reader {
         Loaded::Results { peer, certified, uncertified }
     }
 
-    fn past(&self, request: HistoryRequest) -> Option<HistoryReply> {
+    fn past(&self, request: HistoryRequest, has_time: HasTime) -> Option<HistoryReply> {
         Some(match request {
             HistoryRequest::Offers => {
                 let heights = self.shared.store.snapshots().ok()?.into_iter().rev();
@@ -85,7 +120,9 @@ impl Reader {
                 let file = self.shared.found(self.shared.store.snapshot(height))?;
                 HistoryReply::Piece(height, index, self.shared.found(file.chunk(index as usize))?)
             }
-            HistoryRequest::Records(heights) => HistoryReply::Records(self.records(heights)),
+            HistoryRequest::Records(heights) => {
+                HistoryReply::Records(self.records(heights, has_time))
+            }
         })
     }
 
@@ -94,9 +131,10 @@ impl Reader {
         Some(snapshot::read_trailer(&file).ok()?.description)
     }
 
-    fn records(&self, heights: RangeInclusive<Height>) -> Vec<Vec<u8>> {
+    fn records(&self, heights: RangeInclusive<Height>, has_time: HasTime) -> Vec<Vec<u8>> {
         let (mut records, mut size_bytes) = (Vec::new(), 0);
-        for height in (heights.start().0..=heights.end().0).rev().take(RECORDS_PER_REPLY) {
+        let heights = (heights.start().0..=heights.end().0).rev().take(RECORDS_PER_REPLY);
+        for height in in_time(heights, has_time) {
             let read = self.shared.store.execution(Height(height));
             let Some(record) = self.shared.found(read) else { break };
             size_bytes += record.len();
@@ -107,4 +145,10 @@ impl Reader {
         }
         records
     }
+}
+
+/// The first item, and the others for as long as there is time.
+fn in_time<T>(items: impl IntoIterator<Item = T>, has_time: HasTime) -> impl Iterator<Item = T> {
+    let items = items.into_iter().enumerate();
+    items.map_while(move |(index, item)| (index == 0 || has_time()).then_some(item))
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidewater_adversary::ClientLies;
 use tidewater_api::{
-    Answer, Answers, Backend, BalanceAnswer, BalanceQuery, BlockPage, ClientId, LogQuery,
+    Answer, Answers, Backend, BalanceAnswer, BalanceQuery, BlockPage, Caller, ClientId, LogQuery,
     LogRecord, Lookup, NodeStatus, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
     Unavailable, async_trait,
 };
@@ -27,7 +27,7 @@ impl LyingBackend {
         let (honest, lies) = (self.honest.clone(), self.lies.clone());
         tokio::spawn(async move {
             let query = LogQuery { from: honest.status().log_length - 1, limit: 1, proofs: true };
-            let records = honest.log(query).await.unwrap_or_default();
+            let records = honest.log(&Caller::local(), query).await.unwrap_or_default();
             records
                 .into_iter()
                 .filter_map(|one| one.receipt)
@@ -49,21 +49,25 @@ impl Backend for LyingBackend {
             let lie = |transfer: &Transfer| self.lies.lock().receipt(transfer.id());
             if let Some(receipts) = transfers.iter().map(lie).collect::<Option<Vec<_>>>() {
                 receipts.into_iter().for_each(|receipt| answers.send(Answer::Settled(receipt)));
-                answers = Answers::channel(1).0;
+                answers = Answers::channel(Caller::local(), 1).0;
             }
         }
         self.honest.submit(client, transfers, answers);
     }
 
-    async fn transfer(&self, id: TransferId) -> Result<Lookup, Unavailable> {
+    async fn transfer(&self, caller: &Caller, id: TransferId) -> Result<Lookup, Unavailable> {
         if self.lies.lock().is_engaged() {
             return Ok(Lookup::Expired(self.lies.lock().expired(id).share));
         }
-        self.honest.transfer(id).await
+        self.honest.transfer(caller, id).await
     }
 
-    async fn balance(&self, query: BalanceQuery) -> Result<BalanceAnswer, Unavailable> {
-        let truth = self.honest.balance(query).await?;
+    async fn balance(
+        &self,
+        caller: &Caller,
+        query: BalanceQuery,
+    ) -> Result<BalanceAnswer, Unavailable> {
+        let truth = self.honest.balance(caller, query).await?;
         let lies = self.lies.lock();
         if !lies.is_engaged() {
             return Ok(truth);
@@ -76,28 +80,40 @@ impl Backend for LyingBackend {
         })
     }
 
-    async fn settings(&self, query: SettingsQuery) -> Result<SettingsAnswer, Unavailable> {
-        self.honest.settings(query).await
+    async fn settings(
+        &self,
+        caller: &Caller,
+        query: SettingsQuery,
+    ) -> Result<SettingsAnswer, Unavailable> {
+        self.honest.settings(caller, query).await
     }
 
-    async fn log(&self, query: LogQuery) -> Result<Vec<LogRecord>, Unavailable> {
-        self.honest.log(query).await
+    async fn log(&self, caller: &Caller, query: LogQuery) -> Result<Vec<LogRecord>, Unavailable> {
+        self.honest.log(caller, query).await
     }
 
     async fn wait_for_position(&self, position: Position) {
         self.honest.wait_for_position(position).await;
     }
 
-    async fn statement(&self, query: StatementQuery) -> Result<StatementPage, Unavailable> {
-        self.honest.statement(query).await
+    async fn statement(
+        &self,
+        caller: &Caller,
+        query: StatementQuery,
+    ) -> Result<StatementPage, Unavailable> {
+        self.honest.statement(caller, query).await
     }
 
-    async fn blocks(&self, from: Height) -> Result<BlockPage, Unavailable> {
-        self.honest.blocks(from).await
+    async fn blocks(&self, caller: &Caller, from: Height) -> Result<BlockPage, Unavailable> {
+        self.honest.blocks(caller, from).await
     }
 
-    async fn batches(&self, digests: Vec<BatchDigest>) -> Result<Vec<Batch>, Unavailable> {
-        self.honest.batches(digests).await
+    async fn batches(
+        &self,
+        caller: &Caller,
+        digests: Vec<BatchDigest>,
+    ) -> Result<Vec<Batch>, Unavailable> {
+        self.honest.batches(caller, digests).await
     }
 
     fn status(&self) -> NodeStatus {

@@ -1,5 +1,7 @@
 //! The operator's endpoints, on a port of their own. All are read-only.
 
+mod server;
+
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -11,6 +13,7 @@ use prometheus_client::registry::Registry;
 use tidewater_api::{Backend, NodeStatus};
 use tidewater_validator::{Evidence, Readiness};
 
+pub(crate) use self::server::start;
 use crate::backend::NodeBackend;
 use crate::console;
 use crate::metrics::Readings;
@@ -23,7 +26,7 @@ struct Admin {
     registry: Registry,
 }
 
-pub(crate) fn routes(parts: Arc<Parts>) -> Router {
+fn routes(parts: Arc<Parts>) -> Router {
     let registry = parts.metrics.registry(Readings(parts.clone()));
     Router::new()
         .route("/metrics", get(metrics))

@@ -1,0 +1,59 @@
+//! Runs reads for a client, on threads that count against that client alone.
+//!
+//! A read may wait seconds for the archive. So no thread is shared: each credential may keep a few
+//! busy, and all strangers together a few more.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use super::Account;
+use crate::{Limits, Unavailable};
+
+/// Keeping a thread for this long costs as much as one read.
+const TIME_PER_READ: Duration = Duration::from_millis(1);
+
+/// The client for whom a read is done. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Caller(pub(super) Arc<Account>);
+
+impl Caller {
+    /// A caller inside the validator, such as its console, with a quota of its own.
+    pub fn local() -> Self {
+        Self(Account::new(b"local", Limits::LOCAL, None))
+    }
+
+    /// Pays for reads that the API has not charged yet, unless the client is in debt.
+    pub fn pay_for_reads(&self, count: usize) -> Result<(), Unavailable> {
+        self.0.pay_for_reads(count).map_err(|_| Unavailable::Busy)
+    }
+
+    /// Runs `work`, which may block, once it is this client's turn.
+    ///
+    /// If the future is dropped, work that still waits is not done. Work that has begun keeps its
+    /// turn until it ends, and its time is charged all the same.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Unavailable> {
+        let semaphores: Vec<_> = (self.0.quotas().iter())
+            .map(|quota| (quota.read_places.clone(), quota.read_threads.clone()))
+            .collect();
+        // Its own turn comes first, so that one stranger holds few places in the line of all.
+        let mut permits = Vec::new();
+        for (places, threads) in semaphores {
+            permits.push(places.try_acquire_owned().map_err(|_| Unavailable::Busy)?);
+            permits.push(threads.acquire_owned().await.map_err(|_| Unavailable::Busy)?);
+        }
+        let account = self.0.clone();
+        let running = tokio::task::spawn_blocking(move || {
+            let (_until_done, started) = (permits, Instant::now());
+            let outcome = work();
+            // Only its own quota pays, so that one slow read cannot put all strangers in debt.
+            let reads = &mut account.own.lock().reads;
+            reads.available(Instant::now());
+            reads.take(started.elapsed().div_duration_f64(TIME_PER_READ) as usize);
+            outcome
+        });
+        running.await.map_err(|error| Unavailable::Storage(error.to_string()))
+    }
+}
