@@ -40,6 +40,7 @@ pub struct Bench {
 pub async fn bench(bench: &Bench) -> Result<Report> {
     let Load { workload, faults, .. } = &bench.load;
     bench.load.check(bench.validators)?;
+    bench.load.check_trace(bench.validators)?;
     fs::create_dir_all(&bench.parent_folder)?;
     let mut builder = tempfile::Builder::new();
     let folder = builder.prefix("tidewater-lab-").disable_cleanup(bench.keep);

@@ -19,6 +19,7 @@ use rayon::prelude::*;
 use rustix::process::Signal;
 use tidewater_scenario::{Fault, FaultKind, FaultPlan, Who};
 
+use crate::leaders::{AGREEMENT_TIME, LeaderAgreement};
 use crate::process::{self, Launcher};
 use crate::strike::Effects;
 use crate::turns::{self, Move, Turns};
@@ -116,13 +117,24 @@ impl<'a> Injector<'a> {
     }
 
     /// Returns when the last fault that ends has ended. Faults from `outside` are only noted.
-    pub async fn run(mut self, plan: &FaultPlan, outside: &FaultPlan) -> Result<()> {
+    pub async fn run(
+        mut self,
+        plan: &FaultPlan,
+        outside: &FaultPlan,
+        agreement: &LeaderAgreement<'_>,
+    ) -> Result<()> {
         let faults: Vec<&Fault> = plan.faults.iter().chain(&outside.faults).collect();
         let mut steps = Vec::new();
         for (index, fault) in faults.iter().enumerate() {
             let is_ours = index < plan.faults.len();
             let is_rollback = is_ours && fault.kind == FaultKind::Rollback;
-            let notice = if is_rollback { Fault::ROLLBACK_AGE } else { NOTICE };
+            let notice = match fault.who {
+                _ if is_rollback => Fault::ROLLBACK_AGE,
+                Who::NextLeaders(_) if self.local.len() < self.layout.validators() => {
+                    AGREEMENT_TIME
+                }
+                _ => NOTICE,
+            };
             let begin_us = self.start_us + clock::micros(fault.start());
             steps.push((begin_us - clock::micros(notice), Step::Announce, index));
             if is_ours && fault.kind == FaultKind::WipeInTurn {
@@ -140,7 +152,14 @@ impl<'a> Injector<'a> {
             tokio::time::sleep(clock::until(due_us)).await;
             match step {
                 Step::Announce => {
-                    self.announce(index, faults[index], index >= plan.faults.len()).await?
+                    let leaders = match faults[index].who {
+                        Who::NextLeaders(_) => {
+                            agreement.next_leaders(index, &self.strikes, due_us).await?
+                        }
+                        _ => Vec::new(),
+                    };
+                    self.announce(index, faults[index], &leaders, index >= plan.faults.len())
+                        .await?
                 }
                 Step::Begin => self.begin(&self.strike(index)).await?,
                 Step::Turn => {
@@ -155,12 +174,14 @@ impl<'a> Injector<'a> {
         Ok(())
     }
 
-    async fn announce(&mut self, index: usize, fault: &Fault, from_outside: bool) -> Result<()> {
-        let leaders = match fault.who {
-            Who::NextLeaders(_) => network::next_leaders(self.layout, &self.strikes).await?,
-            _ => Vec::new(),
-        };
-        let victims = fault.who.resolve(self.layout.validators(), self.layout.seed, &leaders);
+    async fn announce(
+        &mut self,
+        index: usize,
+        fault: &Fault,
+        leaders: &[u16],
+        from_outside: bool,
+    ) -> Result<()> {
+        let victims = fault.who.resolve(self.layout.validators(), self.layout.seed, leaders);
         let strike = Strike { from_outside, ..Strike::new(index, fault, victims, self.start_us) };
         self.strikes.push(strike.clone());
         Strike::publish(self.layout, &self.strikes)?;

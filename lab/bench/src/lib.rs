@@ -21,6 +21,7 @@ mod inject;
 mod keys;
 mod latencies;
 mod layout;
+mod leaders;
 mod load;
 mod meter;
 mod network;

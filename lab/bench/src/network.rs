@@ -134,15 +134,20 @@ pub(crate) fn ensure_running(layout: &Layout, validator: u16) -> Result<()> {
 /// The order in which validators would lead from now on, from one that no fault disturbs.
 pub async fn next_leaders(layout: &Layout, strikes: &[Strike]) -> Result<Vec<u16>> {
     let client = inspector(layout)?;
-    let is_struck = |one| strikes.iter().any(|s| s.hits(one) && s.is_on(clock::now_us()));
-    let mut witnesses: Vec<u16> = layout.everyone().collect();
-    witnesses.sort_by_key(|&one| (is_struck(one), is_malicious(one, strikes)));
-    for witness in witnesses {
+    for witness in least_disturbed_first(layout, strikes, clock::now_us()) {
         if let Some(status) = status(&client, witness).await.filter(|status| status.caught_up) {
             return Ok(status.leaders.iter().map(|leader| leader.0).collect());
         }
     }
     bail!("no validator could say who leads next")
+}
+
+/// All validators, with those last that a fault has hit at `at_us`.
+pub(crate) fn least_disturbed_first(layout: &Layout, strikes: &[Strike], at_us: u64) -> Vec<u16> {
+    let is_struck = |one| strikes.iter().any(|s| s.hits(one) && s.is_on(at_us));
+    let mut validators: Vec<u16> = layout.everyone().collect();
+    validators.sort_by_key(|&one| (is_struck(one), is_malicious(one, strikes)));
+    validators
 }
 
 /// What a validator says of itself, if it answers.

@@ -145,12 +145,13 @@ impl Summary {
             (ours, theirs) => *ours = ours.take().or(theirs),
         }
         for strike in other.strikes {
-            // Hosts that asked for the next leaders a moment apart may have been told differently.
-            match self.strikes.iter_mut().find(|ours| ours.index == strike.index) {
-                Some(ours) => {
-                    let all: BTreeSet<u16> = ours.victims.drain(..).chain(strike.victims).collect();
-                    ours.victims.extend(all);
-                }
+            match self.strikes.iter().find(|ours| ours.index == strike.index) {
+                Some(ours) => ensure!(
+                    ours.victims == strike.victims,
+                    "the hosts could not agree on the victims of a fault: {:?} or {:?}",
+                    ours.victims,
+                    strike.victims
+                ),
                 None => self.strikes.push(strike),
             }
         }

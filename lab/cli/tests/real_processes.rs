@@ -267,6 +267,36 @@ fn the_steps_run_as_shards_and_validators_that_are_gone_fail_the_check() {
     assert!(lab.expect(1, "merge 0.json 1.json").contains("P2: validator 2 cannot be read"));
 }
 
+/// The second host cannot ask any validator itself, so it can only have been told.
+#[test]
+fn hosts_that_send_a_trace_agree_on_the_next_leaders() {
+    let hosts = Hosts(Lab::new());
+    let (lab, fine) = (&hosts.0, [Some(0); 2]);
+    lab.write(
+        "faults.toml",
+        "[[fault]]\nkind = 'pause'\nwho = 'next-leaders:1'\nat_s = 1\nfor_s = 1",
+    );
+    let rows: Vec<_> =
+        (0..30).map(|row| format!("{},1,2,3,0,{}", row * 100_000, row % 2)).collect();
+    lab.write("trace.csv", &rows.join("\n"));
+    let port = Site::on_loopback(4).unwrap()[0].first_port;
+    let network = format!("--hosts 127.0.0.1,127.0.0.1 --first-port {port} --validators 4");
+    assert_eq!(hosts.step("prepare", &format!("{network} --wallets 1000")), fine);
+    assert_eq!(hosts.step("start", "--wait"), fine);
+    let genesis = std::fs::read_to_string(lab.path("host1/genesis.json")).unwrap();
+    lab.write("host1/genesis.json", &genesis.replace("lab-1", "another"));
+    let start = (SystemTime::now() + Duration::from_secs(4)).duration_since(UNIX_EPOCH).unwrap();
+    let load = format!("--start-at {} --trace trace.csv --faults faults.toml", start.as_secs());
+    assert_eq!(hosts.step("load", &load), fine);
+    lab.write("host1/genesis.json", &genesis);
+    assert_eq!(hosts.step("check", "--summary #.json"), fine);
+
+    lab.expect(0, "merge 0.json 1.json --json report.json");
+    let report: Report = files::read_json(&lab.path("report.json")).unwrap();
+    assert_eq!((report.acked, report.faults[0].victims.len()), (30, 1));
+    assert_eq!(report.workload.rate_per_s.round(), 10.0);
+}
+
 #[test]
 fn a_wiped_validator_joins_from_a_snapshot_and_ends_with_the_whole_log() {
     let hosts = Hosts(Lab::new());

@@ -1,13 +1,15 @@
 //! Trace files: recorded traffic, one transfer a row, read as a stream.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read, Seek, SeekFrom};
 use std::path::Path;
 use std::str::FromStr;
 
 use crate::{Error, MAX_MEMO_BYTES, Payment};
 
 const HEADER: &str = "at_us,from,to,amount,memo_bytes,via";
+/// More than the longest row.
+const END_BYTES: u64 = 64 << 10;
 
 /// The rows of a trace, each checked against the network that will carry it.
 ///
@@ -27,6 +29,19 @@ impl Trace {
     pub fn open(path: &Path, validators: usize, wallets: u32) -> Result<Self, Error> {
         let file = File::open(path).map_err(|source| Error::Read { path: path.into(), source })?;
         Ok(Self::new(BufReader::new(file), validators, wallets))
+    }
+
+    /// The time of a trace file's last row. It reads only the end of the file.
+    pub fn last_at_us(path: &Path) -> Result<u64, Error> {
+        let read_end = || {
+            let (mut file, mut end) = (File::open(path)?, String::new());
+            file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(END_BYTES)))?;
+            file.read_to_string(&mut end).map(|_| end)
+        };
+        let end = read_end().map_err(|source| Error::Read { path: path.into(), source })?;
+        let last_row = end.trim_end().lines().next_back().unwrap_or("");
+        let at_us = number("at_us", last_row.split(',').next(), u64::MAX - 1);
+        at_us.map_err(|problem| Error::Invalid(format!("the last row of the trace: {problem}")))
     }
 }
 

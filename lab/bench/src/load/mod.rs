@@ -23,12 +23,14 @@ use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
 use tidewater_checker::Submission;
 use tidewater_protocol::Timestamp;
-use tidewater_scenario::{FaultPlan, Workload};
+use tidewater_scenario::{FaultPlan, Trace, Workload};
 
 use self::client::Clients;
 use self::sign::{Signers, Terms};
+use self::source::Fed;
 use crate::inject::Injector;
 use crate::keys::Keyring;
+use crate::leaders::LeaderAgreement;
 use crate::meter::Meter;
 use crate::process::Launcher;
 use crate::summary::Run;
@@ -58,9 +60,16 @@ pub struct Load {
 }
 
 impl Load {
-    /// Refuses what could not be run, before anything is started. It reads a trace to its end.
+    /// Reads a trace to its end, to find a bad row before anything is started. That takes seconds.
+    pub fn check_trace(&self, validators: usize) -> Result<()> {
+        let Some(path) = &self.trace else { return Ok(()) };
+        Ok(Trace::open(path, validators, self.workload.wallets)?
+            .try_for_each(|row| row.map(drop))?)
+    }
+
+    /// Refuses what could not be run.
     pub fn check(&self, validators: usize) -> Result<()> {
-        source::measure(self, validators)?;
+        source::workload(self)?;
         let hot_spot = self.workload.hot_spot.map(|hot| hot.validator);
         let mut named = self.clients.iter().flatten().copied().chain(hot_spot);
         let stranger = named.find(|&validator| usize::from(validator) >= validators);
@@ -81,7 +90,8 @@ struct Tally {
 pub async fn load(layout: &Layout, shard: Shard, load: &Load, launcher: &Launcher) -> Result<()> {
     let local = shard.validators(layout.validators());
     let homes = load.clients.clone().unwrap_or_else(|| local.clone());
-    let workload = source::measure(load, layout.validators())?;
+    let agreement = LeaderAgreement::start(layout, &local).await?;
+    let mut workload = source::workload(load)?;
     let payments = source::payments(load, layout.validators(), homes.clone())?;
     let keyring = Keyring::derive(layout.seed, layout.wallets);
     let genesis = network::genesis(layout)?;
@@ -98,21 +108,24 @@ pub async fn load(layout: &Layout, shard: Shard, load: &Load, launcher: &Launche
     let tally = Arc::new(Tally::default());
     let start = Timestamp(start_us);
     let terms = Terms { keyring, network: genesis.network(), start, lifetime: load.lifetime };
-    let rate_per_s = workload.rate_per_s * homes.len() as f64 / layout.validators() as f64;
     let (queues, endings) = clients.run(start, &tally);
     let source = tokio::task::spawn_blocking(move || {
-        source::feed(payments, Signers::new(terms, rate_per_s), start, queues)
+        source::feed(payments, Signers::new(terms), start, queues)
     });
 
     let readers = extras::read_along(layout, network::inspector(layout)?, &local);
-    let work =
-        async { tokio::try_join!(endings, injector.run(&load.faults, &load.outside_faults)) };
+    let work = async {
+        tokio::try_join!(endings, injector.run(&load.faults, &load.outside_faults, &agreement))
+    };
     let (endings, ()) = tokio::select! {
         outcome = work => outcome?,
         Err(failure) = readers => return Err(failure),
         never = show_progress(&tally, start_us, workload.seconds) => match never {},
     };
-    let offered = source.await??;
+    let Fed { offered, rows } = source.await??;
+    if load.trace.is_some() {
+        workload.rate_per_s = rows as f64 / workload.seconds;
+    }
     let ended: usize = endings.submissions.iter().map(Vec::len).sum();
     ensure!(ended == offered, "the SDK took {offered} transfers and reported on {ended}");
     let (clients, generator_lag) = (endings.counters, endings.lag);

@@ -13,8 +13,9 @@ use tidewater_scenario::Payment;
 
 use crate::keys::{Keyring, Nonces};
 
-/// A thread makes about 300,000 transfers a second. It may get little of a busy machine.
-const RATE_PER_THREAD: f64 = 60_000.0;
+/// A thread signs this many in about 10 ms. It may get little of a busy machine.
+const PAYMENTS_PER_THREAD: usize = 3000;
+const MOST_THREADS: usize = 16;
 
 /// What all transfers of a run have in common.
 pub(super) struct Terms {
@@ -42,19 +43,22 @@ struct Signer {
 }
 
 impl Signers {
-    pub fn new(terms: Terms, rate_per_s: f64) -> Self {
+    pub fn new(terms: Terms) -> Self {
         let signer = |_| {
             let mut random = ChaCha8Rng::from_rng(&mut rand::rng());
             Signer { nonces: Nonces::new(random.random()), random }
         };
-        let threads = (rate_per_s / RATE_PER_THREAD).clamp(0.0, 15.0) as usize + 1;
-        Self { terms, threads: (0..threads).map(signer).collect() }
+        Self { terms, threads: (0..MOST_THREADS).map(signer).collect() }
     }
 
     /// One transfer for each payment, in order.
     pub fn sign(&mut self, payments: &[Payment]) -> Vec<Transfer> {
         let terms = &self.terms;
-        let shares = payments.chunks(payments.len().div_ceil(self.threads.len()).max(1));
+        let threads = payments.len().div_ceil(PAYMENTS_PER_THREAD).min(MOST_THREADS);
+        if threads <= 1 {
+            return payments.iter().map(|one| self.threads[0].sign(terms, one)).collect();
+        }
+        let shares = payments.chunks(payments.len().div_ceil(threads));
         thread::scope(|scope| {
             let work = self.threads.iter_mut().zip(shares).map(|(signer, share)| {
                 scope.spawn(|| share.iter().map(|one| signer.sign(terms, one)).collect::<Vec<_>>())

@@ -20,15 +20,12 @@ const AHEAD: Duration = Duration::from_secs(2);
 
 type Payments = Box<dyn Iterator<Item = Result<Payment, tidewater_scenario::Error>> + Send>;
 
-/// The workload; for a trace, with the length and mean rate that it turns out to have.
-pub(super) fn measure(load: &Load, validators: usize) -> Result<Workload> {
+/// The workload; for a trace, with its length. Its rate is known only once it has been sent.
+pub(super) fn workload(load: &Load) -> Result<Workload> {
     let mut workload = load.workload.clone();
     if let Some(path) = &load.trace {
-        let mut rows = Trace::open(path, validators, workload.wallets)?;
-        let (count, last_us) =
-            rows.try_fold((0, 0), |(n, _), row| row.map(|row| (n + 1, row.at_us)))?;
-        workload.seconds = (last_us + 1) as f64 / 1e6;
-        workload.rate_per_s = f64::from(count) / workload.seconds;
+        workload.seconds = (Trace::last_at_us(path)? + 1) as f64 / 1e6;
+        return Ok(workload);
     }
     let is_sound = |figure: f64| figure > 0.0 && figure.is_finite();
     ensure!(
@@ -38,24 +35,31 @@ pub(super) fn measure(load: &Load, validators: usize) -> Result<Workload> {
     Ok(workload)
 }
 
-/// The payments of the clients beside `homes`, in order of time.
+/// The payments of the clients beside `homes`, in order of time. A trace gives everybody's.
 pub(super) fn payments(load: &Load, validators: usize, homes: Vec<u16>) -> Result<Payments> {
     let Some(path) = &load.trace else {
         return Ok(Box::new(load.workload.shard(validators, homes).map(Ok)));
     };
-    let rows = Trace::open(path, validators, load.workload.wallets)?;
-    Ok(Box::new(rows.filter(move |row| row.as_ref().map_or(true, |row| homes.contains(&row.home)))))
+    Ok(Box::new(Trace::open(path, validators, load.workload.wallets)?))
 }
 
-/// Signs all payments and queues them by client and millisecond. Returns how many there were.
+/// How many payments were read, and how many of them were for this shard's clients.
+pub(super) struct Fed {
+    pub rows: usize,
+    pub offered: usize,
+}
+
+/// Signs the payments of the clients that have `queues`, and queues them by millisecond.
 pub(super) fn feed(
     payments: Payments,
     mut signers: Signers,
     start: Timestamp,
     queues: BTreeMap<u16, mpsc::Sender<Volley>>,
-) -> Result<usize> {
-    let mut payments = payments.peekable();
-    let mut offered = 0;
+) -> Result<Fed> {
+    let (mut rows, mut offered) = (0, 0);
+    let is_ours =
+        |row: &Result<Payment, _>| !matches!(row, Ok(it) if !queues.contains_key(&it.home));
+    let mut payments = payments.inspect(|_| rows += 1).filter(is_ours).peekable();
     while let Some(first) = payments.next().transpose()? {
         std::thread::sleep(clock::until((start - AHEAD).0 + first.at_us));
         // A generator that has fallen behind catches up in larger windows, which cost less.
@@ -77,5 +81,6 @@ pub(super) fn feed(
             queues[&home].blocking_send(volley).ok().context("a client has ended")?;
         }
     }
-    Ok(offered)
+    drop(payments);
+    Ok(Fed { rows, offered })
 }
