@@ -49,7 +49,16 @@ pub struct Sim {
     /// Divides the limits that are counted in bytes, so that a light load presses on them.
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     shrink: Option<u32>,
-    /// What one machine can send on each lane, in Mbit/s.
+    /// Gives each host this many cores, and makes work take the time that it takes on real ones.
+    #[arg(long, value_parser = value_parser!(u16).range(1..=64))]
+    cores: Option<u16>,
+    /// A load at its real rate, through the SDK, on hosts of 4 cores. Faults may be added.
+    #[arg(long, conflicts_with_all = ["situation", "calm"])]
+    hosts: bool,
+    /// With such a load, how many transfers a simulated one stands for. More is quicker and coarser.
+    #[arg(long, default_value_t = Scenario::USUAL_WEIGHT, value_parser = value_parser!(u32).range(1..=128))]
+    weight: u32,
+    /// What one machine can send, in Mbit/s.
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     link_mbit: Option<u32>,
     /// How many seconds a leader keeps the lead.
@@ -89,10 +98,14 @@ impl Sim {
         let run = |seed| {
             let scenario = self.scenario(seed, wan.as_ref(), faults.as_ref());
             trace.iter().for_each(|_| println!("{scenario}"));
-            match self.situation {
+            let run = match self.situation {
                 Some(situation) => situation.simulate(&scenario, trace.as_ref()),
                 None => simulate(&scenario, trace.as_ref()),
+            };
+            if scenario.has_cores() && !self.is_drawn() {
+                println!("{}", run.page(&scenario));
             }
+            run
         };
         let bar = if count > 1 { ProgressBar::new(count) } else { ProgressBar::hidden() };
         let summary = run_seeds(self.seeds.clone(), run, |run: &Run| {
@@ -116,17 +129,25 @@ impl Sim {
     }
 
     fn is_drawn(&self) -> bool {
-        self.faults.is_none() && self.situation.is_none() && !self.calm
+        self.faults.is_none() && self.situation.is_none() && !self.calm && !self.hosts
     }
 
     fn scenario(&self, seed: u64, wan: Option<&Wan>, faults: Option<&FaultPlan>) -> Scenario {
         let validators = self.validators.into();
         let mut scenario = match (self.situation, faults) {
-            (Some(situation), _) => situation.scenario(validators, seed),
+            (Some(situation), _) => situation.weighted_scenario(validators, seed, self.weight),
+            _ if self.hosts => {
+                let mut scenario = Scenario::at_target(validators, seed, self.weight);
+                scenario.faults = faults.cloned().unwrap_or_default();
+                scenario
+            }
             (_, Some(faults)) => Scenario::calm(validators, seed).with_faults(faults.clone()),
             _ if self.calm => Scenario::calm(validators, seed),
             _ => Scenario::drawn(validators, seed),
         };
+        if let Some(cores) = self.cores {
+            scenario = scenario.on_hosts(cores.into());
+        }
         if let Some(factor) = self.shrink {
             scenario = scenario.shrunk(factor);
         }

@@ -1,11 +1,14 @@
 //! Everything that can be on the agenda. Hosts, clients and faults reach each other only this way.
 
 use std::fmt;
-use std::rc::Rc;
-use std::time::Duration;
 
-use tidewater_protocol::{Receipt, Transfer, ValidatorIndex};
-use tidewater_validator::{ClientId, Job, Message, Read};
+use tidewater_admission::Checked;
+use tidewater_client::dispatch::Slot;
+use tidewater_protocol::{CertifiedResults, Receipt, Transfer, ValidatorIndex, Verified};
+use tidewater_rpc::Refusal;
+use tidewater_validator::{ClientId, Input, Job, Read};
+
+use crate::surroundings::Frame;
 
 /// A validator runs on one host, or on two if it equivocates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,16 +52,40 @@ pub enum Event {
 
 /// Something for a process to do.
 pub enum Task {
-    Receive { from: ValidatorIndex, message: Rc<Message> },
-    Connected(ValidatorIndex),
+    /// A frame has reached the host.
+    Receive(Frame),
+    /// A lane's thread has read it.
+    Decoded(Frame),
+    /// The core gets it.
+    Deliver(Frame),
+    /// Queue this for the core.
+    Tell(Box<Input>),
+    /// The core gets this.
+    Feed(Box<Input>),
+    /// A client's request has reached the host.
     Request(Box<Request>),
+    /// The API's thread has read it.
+    Submit(Box<Request>),
+    /// Admission wants a worker.
+    CallWorker,
+    Checked(Box<Checked<Caller>>),
+    HandOutReceipts(Box<Verified<CertifiedResults>>),
     Run(Box<Job>),
     Read(Box<Read>),
+    /// A thread has written, and waits for the disk before this.
+    AwaitDisk(Box<Task>),
     SyncVotes,
     SyncLog,
+    /// The log's thread may begin its next sync.
+    LogRested,
     Execute,
     Keep,
+    /// The core's timer has run out.
     Wake,
+    /// The core looks at its clock.
+    Tick,
+    /// The cores work for a step.
+    Step,
 }
 
 pub enum ClientEvent {
@@ -70,6 +97,14 @@ pub enum ClientEvent {
         caller: Caller,
         from: ValidatorIndex,
         answer: Answer,
+    },
+    /// The SDK beside this validator looks at its clock.
+    Tick(ValidatorIndex),
+    /// An SDK's call for a validator's status has ended.
+    Status {
+        home: ValidatorIndex,
+        slot: Slot,
+        is_alive: bool,
     },
     /// A transfer that has ended is sent once more, by a client that lost its notes.
     Repeat(usize),
@@ -90,6 +125,7 @@ pub enum FaultEvent {
 #[derive(Clone, Copy, Debug)]
 pub struct Caller {
     pub flight: usize,
+    /// For the SDK, the number of the stream.
     pub attempt: u32,
     pub home: ValidatorIndex,
 }
@@ -98,13 +134,14 @@ pub struct Request {
     pub caller: Caller,
     pub client: ClientId,
     pub transfer: Transfer,
+    pub is_sheddable: bool,
 }
 
 #[derive(Debug)]
 pub enum Answer {
     /// Unchecked, and perhaps a lie.
     Receipt(Box<Receipt>),
-    Busy(Duration),
-    /// This validator cannot help now.
-    Elsewhere,
+    Refused(Refusal),
+    /// The validator no longer waits for the transfer.
+    Pending,
 }

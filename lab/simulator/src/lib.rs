@@ -1,9 +1,10 @@
 //! Whole networks of production validators in virtual time.
 //!
-//! The validator, its replica and its store are the code that ships. The clock, the network, the
-//! disks and the clients around them are simulated, and all their luck comes from one seed, so a
-//! [`Scenario`] always runs the same way. Signatures are stand-ins that cost nanoseconds, and work
-//! takes no time but the delays drawn for it: the simulator knows nothing about CPU.
+//! The validator, its replica, its store, admission control and the SDK's dispatcher are the code
+//! that ships. The clock, the network, the disks and the cores are simulated, and all their luck
+//! comes from one seed, so a [`Scenario`] always runs the same way. Signatures are stand-ins. On
+//! ideal hosts a job takes a short random time. On [hosts with cores](Scenario::on_hosts), every
+//! job, message and byte takes the CPU time that it takes on real ones.
 //!
 //! A run is judged twice: by the checker, from what clients saw, and from the inside, by rules
 //! that honest validators must keep even when no client happens to suffer. `docs/simulator.md`
@@ -17,6 +18,7 @@ mod faults;
 mod host;
 mod meter;
 mod network;
+mod profile;
 mod read_back;
 mod report;
 mod scenario;

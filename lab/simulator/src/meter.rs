@@ -39,7 +39,19 @@ struct SignatureWork {
     summed: AtomicU64,
     checks: AtomicU64,
     claims: AtomicU64,
+    transfer_checks: AtomicU64,
     transfers: AtomicU64,
+}
+
+/// A reading of [`SignatureWork`].
+#[derive(Clone, Copy)]
+pub struct SignatureCounts {
+    pub signed: u64,
+    pub summed: u64,
+    pub checks: u64,
+    pub claims: u64,
+    pub transfer_checks: u64,
+    pub transfers: u64,
 }
 
 pub struct Meter {
@@ -113,6 +125,18 @@ impl Meter {
         }
     }
 
+    /// Does `work`, and counts the signatures that it makes and checks.
+    pub fn count_signatures<T>(&self, work: impl FnOnce() -> T) -> (T, SignatureCounts) {
+        let it = &self.work;
+        let all =
+            [&it.signed, &it.summed, &it.checks, &it.claims, &it.transfer_checks, &it.transfers];
+        let before = all.map(|counter| counter.load(Relaxed));
+        let result = work();
+        let [signed, summed, checks, claims, transfer_checks, transfers] =
+            std::array::from_fn(|index| all[index].load(Relaxed) - before[index]);
+        (result, SignatureCounts { signed, summed, checks, claims, transfer_checks, transfers })
+    }
+
     /// The whole committee's.
     pub fn signature_work(&self) -> BTreeMap<&'static str, u64> {
         self.counters().into_iter().map(|(name, counter)| (name, counter.load(Relaxed))).collect()
@@ -177,6 +201,7 @@ impl Verifier for Counted<StandInVerifier> {
     }
 
     fn verify_transfers(&self, transfers: &[Transfer]) -> bool {
+        self.1.transfer_checks.fetch_add(u64::from(!transfers.is_empty()), Relaxed);
         self.1.transfers.fetch_add(transfers.len() as u64, Relaxed);
         self.0.verify_transfers(transfers)
     }

@@ -50,7 +50,9 @@ struct Port {
 pub struct Load {
     pub lane: Lane,
     pub size_bytes: usize,
-    /// The part of that which is transfers.
+    /// Its size if the limits were not shrunk.
+    pub real_bytes: usize,
+    /// The part of `size_bytes` which is transfers.
     pub payload_bytes: u64,
 }
 
@@ -71,6 +73,8 @@ pub struct Network {
     one_way_cuts: u64,
     cuts: BTreeMap<usize, u32>,
     bytes_per_us: f64,
+    /// Whether all lanes share that bandwidth, or each has its own.
+    has_one_uplink: bool,
     /// For each validator, if payload has a limit of its own.
     uplink_bytes_per_us: Option<Vec<f64>>,
     jitter_us: u64,
@@ -96,6 +100,7 @@ impl Network {
             one_way_cuts: 0,
             cuts: BTreeMap::new(),
             bytes_per_us: scenario.hardware.bandwidth_bytes_per_s as f64 * 1e-6,
+            has_one_uplink: scenario.has_cores(),
             uplink_bytes_per_us: uplinks(scenario),
             jitter_us: scenario.hardware.jitter_us,
             batch_bytes_per_us,
@@ -144,10 +149,18 @@ impl Network {
         self.links[from.as_usize() * self.size + to.as_usize()].one_way_us
     }
 
+    /// The order in which the node's links send the copies of a batch: the farthest of those that
+    /// a quorum needs go first, and the farthest fifth last.
+    pub fn most_urgent_first(&self, from: ValidatorIndex, peers: &mut [ValidatorIndex]) {
+        peers.sort_by_key(|&peer| self.one_way_us(from, peer));
+        let needed = peers.len().min(self.size * 4 / 5);
+        peers[..needed].reverse();
+    }
+
     pub fn carry(
         &mut self,
         (from, to): (HostId, HostId),
-        Load { lane, size_bytes, payload_bytes }: Load,
+        Load { lane, size_bytes, real_bytes, payload_bytes }: Load,
         now: Timestamp,
         random: &mut ChaCha8Rng,
     ) -> Result<Timestamp, Dropped> {
@@ -157,11 +170,13 @@ impl Network {
         let loss = self.ports[from.index()].loss.max(self.ports[to.index()].loss);
         let link = &mut self.links[from.validator.as_usize() * self.size + to.validator.as_usize()];
         let port = &mut self.ports[from.index()];
-        let busy_until_us = &mut port.busy_until_us[lane as usize];
+        let (wire, wire_bytes) =
+            if self.has_one_uplink { (0, real_bytes) } else { (lane as usize, size_bytes) };
+        let busy_until_us = &mut port.busy_until_us[wire];
         if link.last_arrival_us[lane as usize].max(*busy_until_us) > now.0 + LONGEST_QUEUE_US {
             return Err(Dropped::QueueFull);
         }
-        *busy_until_us = now.0.max(*busy_until_us) + (size_bytes as f64 / self.bytes_per_us) as u64;
+        *busy_until_us = now.0.max(*busy_until_us) + (wire_bytes as f64 / self.bytes_per_us) as u64;
         let mut left_at_us = *busy_until_us;
         if let Some(rates) = self.uplink_bytes_per_us.as_ref().filter(|_| payload_bytes > 0) {
             let sending_us = payload_bytes as f64 / rates[from.validator.as_usize()];
@@ -232,7 +247,8 @@ mod tests {
         let (mut network, mut random, scenario) = network();
         let second_bytes = scenario.parameters.author_rate_bytes_per_s as usize;
         let mut send = |(lane, size_bytes)| {
-            network.carry((A, B), Load { lane, size_bytes, payload_bytes: 0 }, START, &mut random)
+            let load = Load { lane, size_bytes, real_bytes: size_bytes, payload_bytes: 0 };
+            network.carry((A, B), load, START, &mut random)
         };
         let arrivals: Vec<_> =
             (0..20).map_while(|_| send((Lane::Batches, second_bytes)).ok()).collect();

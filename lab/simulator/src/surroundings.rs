@@ -9,17 +9,18 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_checker::Promise;
-use tidewater_protocol::{Committee, Recipients, Timestamp, ValidatorIndex, codec};
-use tidewater_scenario::FaultKind;
+use tidewater_protocol::{Committee, Lane, Recipients, Timestamp, ValidatorIndex, codec};
 use tidewater_scenario::FaultKind::CancelKeys;
+use tidewater_scenario::{FaultKind, Placement};
 use tidewater_testkit::{START, TestNetwork};
-use tidewater_validator::Message;
+use tidewater_validator::{Input, Message};
 
 use crate::Scenario;
 use crate::agenda::Agenda;
 use crate::event::{Answer, Caller, ClientEvent, Event, HostId, Task};
 use crate::meter::{Meter, payload_bytes, repairs};
 use crate::network::{Dropped, Load, Network};
+use crate::profile::Profile;
 use crate::watch::Watch;
 
 const LONGEST_TRACE_LINE: usize = 600;
@@ -33,12 +34,18 @@ pub struct Trace {
     pub from: Duration,
 }
 
-struct Frame {
-    from: HostId,
-    to: HostId,
+/// One message on its way to one host.
+pub struct Frame {
+    pub from: HostId,
+    pub to: HostId,
     life: u32,
-    message: Rc<Message>,
-    size_bytes: usize,
+    pub message: Rc<Message>,
+    pub lane: Lane,
+    size_bytes: u32,
+    /// Its size if the limits were not shrunk.
+    pub real_bytes: u32,
+    /// Whether it leaves together with the frame before it.
+    pub shares_packet: bool,
 }
 
 pub struct Surroundings<'a> {
@@ -49,7 +56,9 @@ pub struct Surroundings<'a> {
     pub agenda: Agenda<Event>,
     pub random: ChaCha8Rng,
     pub network: Network,
+    pub placement: Placement,
     pub meter: Meter,
+    pub profile: Profile,
     pub watch: Watch,
     /// No answer that is now on its way to a client arrives after this.
     pub last_answer_at: Timestamp,
@@ -83,6 +92,8 @@ impl<'a> Surroundings<'a> {
             lives: vec![None; 2 * size],
             started_count: 0,
             stalled: Vec::new(),
+            profile: Profile::default(),
+            placement,
             keys,
             meter,
             trace,
@@ -127,41 +138,72 @@ impl<'a> Surroundings<'a> {
         if can_talk && both_run && one.validator != other.validator {
             let handshake_us = 4 * self.network.one_way_us(one.validator, other.validator);
             let at = self.soon(handshake_us..=handshake_us + 200_000);
-            self.assign(at, one, Task::Connected(other.validator));
-            self.assign(at, other, Task::Connected(one.validator));
+            self.assign(at, one, Task::Tell(Input::Connected(other.validator).into()));
+            self.assign(at, other, Task::Tell(Input::Connected(one.validator).into()));
         }
     }
 
-    pub fn send(&mut self, from: HostId, to: &Recipients, message: Message) {
+    /// Gives `post` a frame for each recipient. It says whether the frame is on its way.
+    pub fn send(
+        &mut self,
+        from: HostId,
+        to: &Recipients,
+        message: Message,
+        mut post: impl FnMut(&mut Self, Frame) -> bool,
+    ) {
         let (lane, size_bytes) = (message.lane(), codec::encoded_size(&message));
         if size_bytes > lane.max_message_bytes() {
             let detail = format!("sent a {} of {size_bytes} bytes", message.kind());
             return self.watch.accuse(from.validator, Promise::Recovery, &detail);
         }
+        let size_bytes = size_bytes as u32;
+        let left_out_bytes =
+            (payload_bytes(&message) as u32).saturating_mul(self.scenario.weight - 1);
+        let real_bytes = size_bytes.saturating_add(left_out_bytes);
         let (message, mut copies) = (Rc::new(message), 0);
-        let peers = to.resolve(from.validator, self.scenario.validators);
+        let mut peers = to.resolve(from.validator, self.scenario.validators);
+        if lane == Lane::Batches && self.scenario.has_cores() {
+            self.network.most_urgent_first(from.validator, &mut peers);
+        }
         for host in peers.into_iter().flat_map(HostId::copies) {
             let Some(life) = self.lives.get(host.index()).copied().flatten() else { continue };
-            let frame = Frame { from, to: host, life, message: message.clone(), size_bytes };
-            if self.transmit(frame) {
+            let frame = Frame {
+                from,
+                to: host,
+                life,
+                message: message.clone(),
+                lane,
+                size_bytes,
+                real_bytes,
+                shares_packet: false,
+            };
+            if post(self, frame) {
                 copies += 1;
                 for batch in repairs(&message, to) {
                     self.meter.on_repair(from.validator, host.validator, batch);
                 }
             }
         }
-        self.meter.on_sent(from.validator, &message, copies * size_bytes as u64);
+        self.meter.on_sent(from.validator, &message, copies * u64::from(size_bytes));
+        if let Some(usage) = self.profile.usage_at(self.agenda.now(), from.validator) {
+            *usage.messages.entry(message.kind()).or_default() += copies;
+            usage.sent_bytes += copies * u64::from(real_bytes);
+        }
     }
 
     /// Says whether the frame is on its way.
-    fn transmit(&mut self, frame: Frame) -> bool {
-        let (lane, payload_bytes) = (frame.message.lane(), payload_bytes(&frame.message));
-        let load = Load { lane, size_bytes: frame.size_bytes, payload_bytes };
+    pub fn transmit(&mut self, frame: Frame) -> bool {
+        let load = Load {
+            lane: frame.lane,
+            size_bytes: frame.size_bytes as usize,
+            real_bytes: frame.real_bytes as usize,
+            payload_bytes: payload_bytes(&frame.message),
+        };
         match self.network.carry((frame.from, frame.to), load, self.now(), &mut self.random) {
             Ok(arrival) => {
-                let Frame { from, to: host, life, message, .. } = frame;
-                let task = Task::Receive { from: from.validator, message };
-                self.agenda.schedule(arrival, Event::Host { host, life, task });
+                let (host, life) = (frame.to, frame.life);
+                self.agenda
+                    .schedule(arrival, Event::Host { host, life, task: Task::Receive(frame) });
                 return true;
             }
             Err(Dropped::Cut) => {

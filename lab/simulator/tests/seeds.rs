@@ -53,8 +53,8 @@ fn a_hundred_validators_outlast_their_next_33_leaders() {
 #[test]
 fn seven_validators_come_through_the_short_situations() {
     let long = ["glut", "flood", "overload", "hot-spot", "hot-quarter", "third-returns"];
-    for situation in Situation::ALL.into_iter().filter(|situation| !long.contains(&situation.name))
-    {
+    let is_short = |it: &Situation| !it.is_on_hosts && !long.contains(&it.name);
+    for situation in Situation::ALL.into_iter().filter(is_short) {
         let summary = passing(0..2, |seed| situation.simulate(&situation.scenario(7, seed), None));
         assert_eq!(summary.idle_faults(), [], "{}", situation.name);
     }

@@ -1,11 +1,13 @@
-//! Clients that behave as the SDK does, and the record of all that they were told.
+//! The clients, and the record of all that they were told.
 //!
-//! A client sits beside one validator and is cut off with it. It is not told who is faulty. It
-//! sends the same signed transfer again, elsewhere, when it is refused or hears nothing, and
-//! believes only a receipt that it has verified or f+1 signatures on "expired".
+//! A client sits beside one validator and is cut off with it. It is not told who is faulty, and
+//! believes only a receipt that it has verified or f+1 signatures on "expired". It either uses the
+//! SDK's dispatcher, or is as simple as a bank's own code might be: it sends the same signed
+//! transfer again, elsewhere, when it is refused or hears nothing.
 
 mod orders;
 mod questions;
+mod sdk;
 
 use std::collections::BTreeMap;
 use std::iter::Peekable;
@@ -13,12 +15,14 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tidewater_checker::{Ending, Record, Submission};
+use tidewater_client::{Failure, Reason};
 use tidewater_protocol::{SignerSet, Timestamp, Transfer, TransferId, ValidatorIndex};
-use tidewater_scenario::Payments;
+use tidewater_scenario::Payment;
 use tidewater_validator::ClientId;
 
 use self::orders::Order;
 pub use self::questions::{believe, lookup};
+use self::sdk::Sdk;
 use crate::event::{Answer, Caller, ClientEvent, Event, HostId, Request, Task};
 use crate::host::Host;
 use crate::surroundings::Surroundings;
@@ -40,6 +44,7 @@ pub struct Flight {
     /// How many attempts in a row got no answer.
     silences: u32,
     is_open: bool,
+    is_with_sdk: bool,
     pub submission: Submission,
     pub was_told_busy: bool,
     pub is_repeat: bool,
@@ -47,7 +52,11 @@ pub struct Flight {
 
 pub struct Clients {
     origin: Timestamp,
-    payments: Peekable<Payments>,
+    payments: Peekable<Box<dyn Iterator<Item = Payment>>>,
+    /// By home, for those that have sent anything.
+    sdks: BTreeMap<ValidatorIndex, Sdk>,
+    /// The flights that SDKs have.
+    by_id: BTreeMap<TransferId, usize>,
     flights: Vec<Flight>,
     open_count: usize,
     /// By a client's home, and whom it avoids.
@@ -61,7 +70,9 @@ impl Clients {
     pub fn start(world: &mut Surroundings<'_>) -> Self {
         let mut clients = Self {
             origin: world.now(),
-            payments: world.scenario.workload.payments(world.scenario.validators).peekable(),
+            payments: orders::payments(world.scenario).peekable(),
+            sdks: BTreeMap::new(),
+            by_id: BTreeMap::new(),
             flights: Vec::new(),
             open_count: 0,
             shunned_until: BTreeMap::new(),
@@ -103,27 +114,51 @@ impl Clients {
         self.flights[flight].transfer.clone()
     }
 
+    pub fn failovers(&self) -> u64 {
+        self.sdks.values().map(Sdk::failovers).sum()
+    }
+
     pub fn close(self) -> Vec<Flight> {
         self.flights
     }
 
-    pub fn handle(&mut self, event: ClientEvent, hosts: &[Host], world: &mut Surroundings<'_>) {
+    pub fn handle(&mut self, event: ClientEvent, hosts: &mut [Host], world: &mut Surroundings<'_>) {
         match event {
             ClientEvent::Arrival => {
                 let payment = self.payments.next().expect("its arrival was scheduled");
-                self.launch(Order::new(&payment, self.flights.len(), world), false, world);
+                let order = Order::new(&payment, self.flights.len(), world);
+                if let Some(process) = &mut hosts[HostId::first(order.home).index()].process {
+                    process.charge_for_client(world.scenario.weight());
+                }
+                self.launch(order, false, hosts, world);
                 self.await_arrival(world);
             }
             ClientEvent::Retry(caller) if self.is_latest(caller) => {
                 self.retry(caller, hosts, world)
             }
             ClientEvent::Retry(_) => {}
-            ClientEvent::Answer { caller, from, answer } => self.hear(caller, from, answer, world),
+            ClientEvent::Answer { caller, from, answer } => {
+                if self.flights[caller.flight].is_with_sdk {
+                    self.hear_through_sdk(caller, from, answer, world);
+                    self.flush(caller.home, hosts, world);
+                } else {
+                    self.hear(caller, from, answer, world);
+                }
+            }
+            ClientEvent::Tick(home) => {
+                self.sdk(home, world).tick(hosts, world);
+                self.flush(home, hosts, world);
+            }
+            ClientEvent::Status { home, slot, is_alive } => {
+                self.sdk(home, world).on_status(slot, is_alive, world.now());
+                self.flush(home, hosts, world);
+            }
             ClientEvent::Repeat(_) if self.payments.peek().is_none() => {}
             ClientEvent::Repeat(flight) => {
                 self.launch(
                     Order::repeat(self.flights[flight].transfer.clone(), world),
                     true,
+                    hosts,
                     world,
                 );
             }
@@ -137,8 +172,15 @@ impl Clients {
         }
     }
 
-    fn launch(&mut self, order: Order, is_repeat: bool, world: &mut Surroundings<'_>) {
-        let Order { transfer, client, home, also_via } = order;
+    fn launch(
+        &mut self,
+        order: Order,
+        is_repeat: bool,
+        hosts: &[Host],
+        world: &mut Surroundings<'_>,
+    ) {
+        let Order { transfer, client, home, via } = order;
+        let is_with_sdk = world.scenario.uses_sdk && !is_repeat;
         let (id, now, ending) = (transfer.id(), world.now(), Ending::Unanswered);
         self.flights.push(Flight {
             transfer,
@@ -148,16 +190,82 @@ impl Clients {
             asked: None,
             silences: 0,
             is_open: true,
+            is_with_sdk,
             submission: Submission { id, home: home.0, sent_at: now, ended_at: now, ending },
             was_told_busy: false,
             is_repeat,
         });
         self.open_count += 1;
         let flight = self.flights.len() - 1;
-        for validator in also_via {
+        if is_with_sdk {
+            self.by_id.insert(id, flight);
+            let transfer = self.flights[flight].transfer.clone();
+            self.sdk(home, world).submit(flight, &transfer, &via, now);
+            return self.flush(home, hosts, world);
+        }
+        for validator in via {
             self.post(Caller { flight, attempt: 0, home }, validator, world);
         }
         self.attempt(flight, world);
+    }
+
+    fn sdk(&mut self, home: ValidatorIndex, world: &Surroundings<'_>) -> &mut Sdk {
+        self.sdks.entry(home).or_insert_with(|| Sdk::new(home, world))
+    }
+
+    /// What the SDK has given up without a final refusal is looked up after its deadline.
+    fn flush(&mut self, home: ValidatorIndex, hosts: &[Host], world: &mut Surroundings<'_>) {
+        let sdk = self.sdks.get_mut(&home).expect("it has just been told something");
+        let find = |id| (self.by_id[&id], self.flights[self.by_id[&id]].transfer.clone());
+        for (flight, failure) in sdk.flush(find, hosts, world) {
+            self.note_busy(flight);
+            let Flight { is_open, submission, .. } = self.flights[flight];
+            if is_open && matches!(failure, Failure::Refused(it) if !it.reason.is_about_timing()) {
+                self.end(flight, Ending::Refused, world);
+            } else {
+                let retry = ClientEvent::Retry(Caller { flight, attempt: 0, home });
+                let overdue_at = submission.id.deadline() + Duration::from_micros(1);
+                world.agenda.schedule(overdue_at, Event::Client(retry));
+            }
+        }
+    }
+
+    /// After a "busy", the SDK holds its other transfers back too.
+    fn note_busy(&mut self, flight: usize) {
+        let flight = &mut self.flights[flight];
+        let sdk = &self.sdks[&ValidatorIndex(flight.submission.home)];
+        flight.was_told_busy |= flight.is_open && sdk.told_busy_at >= flight.submission.sent_at;
+    }
+
+    /// A receipt counts for the checker even if it comes on a stream that the SDK has closed.
+    fn hear_through_sdk(
+        &mut self,
+        caller: Caller,
+        from: ValidatorIndex,
+        answer: Answer,
+        world: &mut Surroundings<'_>,
+    ) {
+        let (id, now) = (self.flights[caller.flight].submission.id, world.now());
+        let sdk = self.sdk(caller.home, world);
+        let is_listening = sdk.is_listening(caller, from);
+        match answer {
+            Answer::Receipt(receipt) => match believe(*receipt, id, from, world) {
+                Some(ending) if is_listening => {
+                    sdk.on_receipt(from, id, now);
+                    self.note_busy(caller.flight);
+                    self.end(caller.flight, ending, world);
+                }
+                Some(ending) => {
+                    let first = self.flights[caller.flight].submission;
+                    self.record.submissions.push(Submission { ending, ended_at: now, ..first });
+                }
+                None if is_listening => sdk.on_lie(from, now),
+                None => {}
+            },
+            Answer::Refused(refusal) if is_listening => sdk.on_refusal(from, id, refusal, now),
+            Answer::Pending if is_listening => sdk.on_pending(from, id, now),
+            Answer::Refused(_) | Answer::Pending => {}
+        }
     }
 
     fn is_latest(&self, caller: Caller) -> bool {
@@ -206,7 +314,12 @@ impl Clients {
         let host = if caller.flight % 2 == 1 && world.life(twin).is_some() { twin } else { first };
         if world.network.is_open(HostId::first(caller.home), host) {
             let Flight { client, transfer, .. } = &self.flights[caller.flight];
-            let request = Request { caller, client: *client, transfer: transfer.clone() };
+            let request = Request {
+                caller,
+                client: *client,
+                transfer: transfer.clone(),
+                is_sheddable: false,
+            };
             let arrival = world.now().0 + world.network.one_way_us(caller.home, validator);
             world.assign(Timestamp(arrival), host, Task::Request(Box::new(request)));
         }
@@ -249,14 +362,15 @@ impl Clients {
                 }
                 Duration::ZERO
             }
-            Answer::Busy(retry_after) => {
+            Answer::Refused(refusal) if refusal.reason == Reason::Busy => {
                 flight.was_told_busy = true;
                 if is_latest && flight.attempt > world.scenario.most_busy_retries {
                     return self.end(caller.flight, Ending::Refused, world);
                 }
-                retry_after
+                refusal.retry_after
             }
-            Answer::Elsewhere => Duration::ZERO,
+            Answer::Refused(_) => Duration::ZERO,
+            Answer::Pending => return,
         };
         if is_latest && flight.asked == Some(from) {
             (flight.asked, flight.silences) = (None, 0);

@@ -8,17 +8,39 @@ use tidewater_scenario::{OPENING_BALANCE, Payment};
 use tidewater_testkit::TestNetwork;
 use tidewater_validator::ClientId;
 
+use crate::Scenario;
 use crate::surroundings::Surroundings;
 
 /// Leaves room for a validator whose clock is behind.
 const DEADLINE_MARGIN: Duration = Duration::from_secs(2);
 
+/// The scenario's payments. If they are sampled, each stands for the last few of its client, and
+/// has their mean size. So a sample varies no more than the whole load does.
+pub fn payments(scenario: &Scenario) -> Box<dyn Iterator<Item = Payment>> {
+    let all = scenario.workload.payments(scenario.validators);
+    if !scenario.is_sampled {
+        return Box::new(all);
+    }
+    let (weight, size) = (scenario.weight, scenario.validators as u32);
+    // Clients start part of the way, or all would make their first payments at the same time.
+    let start = |home| (home * 37 % size * weight / size, 0);
+    let mut skipped: Vec<(u32, u32)> = (0..size).map(start).collect();
+    Box::new(all.filter_map(move |payment| {
+        let (count, memo_bytes) = &mut skipped[usize::from(payment.home)];
+        (*count, *memo_bytes) = (*count + 1, *memo_bytes + u32::from(payment.memo_bytes));
+        (*count == weight).then(|| {
+            *count = 0;
+            Payment { memo_bytes: (std::mem::take(memo_bytes) / weight) as u16, ..payment }
+        })
+    }))
+}
+
 pub struct Order {
     pub transfer: Transfer,
     pub client: ClientId,
     pub home: ValidatorIndex,
-    /// Others that get the first attempt too.
-    pub also_via: Vec<ValidatorIndex>,
+    /// Who gets the first attempt. A simple client always sends it to its home as well.
+    pub via: Vec<ValidatorIndex>,
 }
 
 impl Order {
@@ -26,7 +48,7 @@ impl Order {
         let (mut from, mut to) = (u64::from(payment.from), u64::from(payment.to));
         let mut amount = payment.amount;
         let mut lifetime = world.committee.parameters().max_deadline_ahead() - DEADLINE_MARGIN;
-        let mut also_via = Vec::new();
+        let mut via: Vec<_> = payment.via.iter().copied().map(ValidatorIndex).collect();
         let random = &mut world.random;
         match if world.scenario.has_odd_clients { random.random_range(0..40) } else { u32::MAX } {
             // Whether these are covered depends on their order.
@@ -36,7 +58,7 @@ impl Order {
             6 => (to, amount) = (1 << 32 | to, amount % 200 + 1),
             // These race their own deadline.
             7..10 => lifetime = Duration::from_millis(random.random_range(1..2000)),
-            10..13 => also_via = world.committee.members().take(8).collect(),
+            10..13 => via = world.committee.members().take(8).collect(),
             _ => {}
         }
         let mut order = world.keys.order(to, amount);
@@ -52,12 +74,12 @@ impl Order {
             }
             None => world.keys.sign(from, &order),
         };
-        Self { transfer, client, home, also_via }
+        Self { transfer, client, home, via }
     }
 
     pub fn repeat(transfer: Transfer, world: &mut Surroundings<'_>) -> Self {
         let home = ValidatorIndex(world.random.random_range(0..world.scenario.validators as u16));
-        Self { transfer, client: ClientId(u64::MAX), home, also_via: Vec::new() }
+        Self { transfer, client: ClientId(u64::MAX), home, via: Vec::new() }
     }
 }
 

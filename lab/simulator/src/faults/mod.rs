@@ -158,6 +158,7 @@ fn worsen(mut condition: Condition, fault: &Fault) -> Condition {
     let amount = fault.amount.unwrap_or(0.0);
     match fault.kind {
         FaultKind::Pause => condition.is_paused = true,
+        FaultKind::PowerLoss => (condition.is_down, condition.is_without_power) = (true, true),
         FaultKind::Loss => condition.loss = condition.loss.max(amount / 100.0),
         FaultKind::SlowDisk => condition.extra_sync_us += (amount * 1e3) as u64,
         FaultKind::FullDisk => condition.is_disk_limited = true,

@@ -1,116 +1,130 @@
-//! Where a process meets its clients: screening, waiting, and answering.
+//! Where a process meets its clients: the node's own admission control, and the liar's answers.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
+use tidewater_admission::{Action, Admission, Checked, SWEEP_INTERVAL};
 use tidewater_adversary::ClientLies;
-use tidewater_protocol::{CertifiedResults, Receipt, Timestamp, TransferId, Verified};
-use tidewater_replica::{Lookup, ReadError, Reader, Screening};
+use tidewater_protocol::{Block, CertifiedResults, Receipt, Timestamp};
+use tidewater_replica::Reader;
 use tidewater_validator::{Input, Refusal};
 
-use crate::event::{Answer, Caller, HostId, Request};
+use crate::event::{Answer, Caller, HostId, Request, Task};
 use crate::surroundings::Surroundings;
-
-/// How long after its deadline a transfer is still waited for.
-const GRACE: Duration = Duration::from_secs(3);
 
 pub struct Door {
     host: HostId,
     pub lies: ClientLies,
-    waiters: BTreeMap<TransferId, Vec<Caller>>,
-    tickets: BTreeMap<u64, Caller>,
-    ticket_count: u64,
+    admission: Admission<Caller>,
+    swept_at: Timestamp,
 }
 
 impl Door {
-    pub(super) fn new(host: HostId, lies: ClientLies) -> Self {
-        Self { host, lies, waiters: BTreeMap::new(), tickets: BTreeMap::new(), ticket_count: 0 }
+    pub(super) fn new(host: HostId, lies: ClientLies, world: &Surroundings<'_>) -> Self {
+        let admission =
+            Admission::new(host.validator, &world.scenario.parameters, world.scenario.admission);
+        Self { host, lies, admission, swept_at: Timestamp(0) }
     }
 
-    /// Answers a request at once, or makes it an input for the validator.
-    pub(super) fn admit(
+    pub(super) fn submit(
         &mut self,
-        Request { caller, client, transfer }: Request,
         now: Timestamp,
-        reader: &Reader,
+        request: Request,
         world: &mut Surroundings<'_>,
-    ) -> Option<Input> {
+    ) {
+        let Request { caller, client, transfer, is_sheddable } = request;
         let id = transfer.id();
-        let in_time = now..=now + world.committee.parameters().max_deadline_ahead();
         if self.lies.is_engaged()
             && let Some(lie) = self.lies.receipt(id)
         {
             self.answer(caller, Answer::Receipt(lie.into()), world);
         }
-        let answer = match reader.screen([(id, &transfer)])[0] {
-            Screening::New if in_time.contains(&id.deadline()) => {
-                self.waiters.entry(id).or_default().push(caller);
-                self.ticket_count += 1;
-                self.tickets.insert(self.ticket_count, caller);
-                let transfers = vec![Verified::assume(transfer)];
-                return Some(Input::Submit { ticket: self.ticket_count, client, transfers });
-            }
-            Screening::New | Screening::NoWallet | Screening::WrongKey => Answer::Elsewhere,
-            Screening::Logged(_) | Screening::Late => match reader.transfer(id) {
-                Ok(Lookup::Settled(entry)) => Answer::Receipt(entry.receipt.into()),
-                Ok(Lookup::Pending) | Err(ReadError::Uncertified) => {
-                    self.waiters.entry(id).or_default().push(caller);
-                    return None;
-                }
-                Ok(Lookup::Expired(_)) | Err(_) => Answer::Elsewhere,
-            },
-        };
-        self.answer(caller, answer, world);
-        None
+        self.admission.submit(now, client, caller, vec![(id, transfer)], is_sheddable);
     }
 
-    pub(super) fn on_admission(
-        &mut self,
-        ticket: u64,
-        verdicts: &[Result<(), Refusal>],
-        world: &mut Surroundings<'_>,
-    ) {
-        let caller = self.tickets.remove(&ticket).expect("each ticket is answered once");
-        match verdicts[0] {
-            Ok(()) => {}
-            Err(Refusal::Busy { retry_after }) => {
-                self.answer(caller, Answer::Busy(retry_after), world)
-            }
-            Err(Refusal::Behind | Refusal::DiskFull) => {
-                self.answer(caller, Answer::Elsewhere, world)
-            }
+    /// Checks the signatures of the next group in the queue.
+    pub(super) fn check(&mut self, now: Timestamp, world: &Surroundings<'_>) -> Checked<Caller> {
+        self.admission.next_check(now).run(&world.committee, now)
+    }
+
+    pub(super) fn on_checked(&mut self, now: Timestamp, checked: Checked<Caller>) {
+        self.admission.on_checked(now, checked);
+    }
+
+    pub(super) fn on_verdicts(&mut self, now: Timestamp, ticket: u64, all: &[Result<(), Refusal>]) {
+        self.admission.on_verdicts(now, ticket, all);
+    }
+
+    pub(super) fn on_committed(&mut self, now: Timestamp, block: &Block) {
+        self.admission.on_committed(now, block);
+    }
+
+    pub(super) fn on_certified(&mut self, results: &CertifiedResults, reader: &Reader) {
+        if self.admission.waiting() == 0 {
+            return;
+        }
+        let height = results.statement.height;
+        let inclusions = reader.inclusions(height, |id| self.admission.is_awaited(id));
+        for inclusion in inclusions.unwrap_or_default() {
+            self.admission.settle(Receipt { inclusion, results: results.clone() });
         }
     }
 
-    pub(super) fn on_certified(
+    pub(super) fn sweep(&mut self, now: Timestamp) {
+        if now.since(self.swept_at) >= SWEEP_INTERVAL {
+            self.swept_at = now;
+            self.admission.sweep(now, |_| false);
+        }
+    }
+
+    /// Does what admission has asked for. To be called after each of the above.
+    pub(super) fn carry_out(
         &mut self,
-        results: &CertifiedResults,
+        now: Timestamp,
+        is_caught_up: bool,
         reader: &Reader,
         world: &mut Surroundings<'_>,
     ) {
-        if self.waiters.is_empty() {
-            return;
-        }
-        let is_awaited = |id: &TransferId| self.waiters.contains_key(id);
-        for inclusion in reader.inclusions(results.statement.height, is_awaited).unwrap_or_default()
-        {
-            let callers = self.waiters.remove(&inclusion.entry.id).unwrap_or_default();
-            let receipt = Receipt { inclusion, results: results.clone() };
-            self.lies.study(&receipt);
-            if !self.lies.is_engaged() {
-                for caller in callers {
-                    self.answer(caller, Answer::Receipt(receipt.clone().into()), world);
+        while !self.admission.actions.is_empty() {
+            for action in std::mem::take(&mut self.admission.actions) {
+                match action {
+                    Action::Answer(caller, answer) => self.pass_on(caller, answer, world),
+                    Action::Accepted(..) => {}
+                    Action::CallWorker(delay) => {
+                        world.assign(world.now() + delay, self.host, Task::CallWorker);
+                    }
+                    Action::Screen(screen) => {
+                        self.admission.on_screened(now, is_caught_up, screen.run(reader));
+                    }
+                    Action::LookUp(_, look_up) => self.admission.on_looked_up(look_up.run(reader)),
+                    Action::Submit { ticket, client, arrived_at, transfers } => {
+                        world.profile.on_admitted(now.since(arrived_at));
+                        let submit = Input::Submit { ticket, client, transfers };
+                        world.assign(world.now(), self.host, Task::Tell(submit.into()));
+                    }
                 }
             }
         }
     }
 
-    pub(super) fn forget_until(&mut self, now: Timestamp) {
-        while let Some(oldest) = self.waiters.first_entry()
-            && oldest.key().deadline() + GRACE < now
-        {
-            oldest.remove();
-        }
+    fn pass_on(
+        &mut self,
+        caller: Caller,
+        answer: tidewater_rpc::Answer,
+        world: &mut Surroundings<'_>,
+    ) {
+        let answer = match answer {
+            tidewater_rpc::Answer::Settled(receipt) => {
+                self.lies.study(&receipt);
+                if self.lies.is_engaged() {
+                    return;
+                }
+                Answer::Receipt(receipt.into())
+            }
+            tidewater_rpc::Answer::Refused(_, refusal) => {
+                world.profile.on_refusal(refusal.reason);
+                Answer::Refused(refusal)
+            }
+            tidewater_rpc::Answer::Pending(_) => Answer::Pending,
+        };
+        self.answer(caller, answer, world);
     }
 
     fn answer(&self, caller: Caller, answer: Answer, world: &mut Surroundings<'_>) {

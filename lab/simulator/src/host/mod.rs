@@ -2,7 +2,9 @@
 
 mod clock;
 mod door;
+mod machine;
 mod process;
+mod stages;
 mod workers;
 
 use std::time::Duration;
@@ -14,6 +16,7 @@ use tidewater_lab_disk::{Image, MemoryDisk};
 use tidewater_protocol::Timestamp;
 use tidewater_scenario::FaultKind;
 
+pub use self::machine::ThreadTime;
 pub use self::process::Process;
 use crate::event::{Event, FaultEvent, HostId, Task};
 use crate::surroundings::Surroundings;
@@ -26,6 +29,8 @@ const RESTART_PAUSE: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Condition {
     pub is_down: bool,
+    /// Then it does not even reset connections.
+    pub is_without_power: bool,
     pub is_paused: bool,
     pub is_disk_limited: bool,
     pub loss: f64,
@@ -96,7 +101,7 @@ impl Host {
     pub fn perform(&mut self, task: Task, world: &mut Surroundings<'_>) {
         if self.condition.is_paused {
             world.meter.effect(FaultKind::Pause, "events held", 1);
-            if self.frozen.len() < MOST_FROZEN_FRAMES || !matches!(task, Task::Receive { .. }) {
+            if self.frozen.len() < MOST_FROZEN_FRAMES || !matches!(task, Task::Receive(_)) {
                 self.frozen.push(task);
             }
         } else if let Some(process) = &mut self.process

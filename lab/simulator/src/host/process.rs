@@ -8,28 +8,41 @@ use std::time::Duration;
 use rand::RngExt;
 use tidewater_adversary::{Adversary, ClientLies, Kit};
 use tidewater_checker::Promise;
-use tidewater_protocol::{Timestamp, TransferOrder};
+use tidewater_protocol::{Block, CertifiedResults, Timestamp, TransferOrder, Verified};
 use tidewater_replica::{Error, Reader, Replica};
 use tidewater_scenario::FaultKind;
 use tidewater_storage::{Identity, Store};
 use tidewater_testkit::stand_in;
 use tidewater_validator::{
-    Action, Event, Execution, Input, Machine, Readiness, Status, Validator, Write,
+    Action, Assignment, Event, Execution, Input, Job, Machine as _, Readiness, Status, Validator,
+    Write,
 };
 
 use super::clock::Clock;
 use super::door::Door;
+use super::machine::{Machine, Pools, Thread, Work, costs};
+use super::stages::Stages;
 use super::workers::Workers;
 use super::{Condition, Host};
-use crate::event::{HostId, Task};
+use crate::event::{HostId, Request, Task};
 use crate::surroundings::Surroundings;
 
 /// A machine that wants this many ticks at one instant would keep a real core busy.
 const MOST_TICKS_AT_ONCE: u32 = 1000;
 
+/// The least time between two syncs of the log, for each member of a committee of ten or more.
+const SYNC_GAP_PER_VALIDATOR: Duration = Duration::from_micros(50);
+
 pub struct Process {
     id: HostId,
-    machine: Adversary,
+    validator: Adversary,
+    /// Absent on an ideal host.
+    machine: Option<Machine>,
+    pools: Pools,
+    stages: Stages,
+    /// When the last sync of the log began, and whether its thread now waits for the next turn.
+    log_synced_at: Timestamp,
+    is_log_resting: bool,
     pub store: Store,
     pub reader: Reader,
     pub door: Door,
@@ -62,8 +75,13 @@ impl Process {
         let validator = Validator::new(committee, signer, config, replica.restored, now);
         let mut process = Self {
             id,
-            machine: Adversary::new(Box::new(validator), kit.clone(), host.plot.clone()),
-            door: Door::new(id, ClientLies::new(kit, host.plot.clone())),
+            machine: Machine::new(id, world),
+            pools: Pools::default(),
+            stages: Stages::new(id.validator),
+            log_synced_at: Timestamp(0),
+            is_log_resting: false,
+            validator: Adversary::new(Box::new(validator), kit.clone(), host.plot.clone()),
+            door: Door::new(id, ClientLies::new(kit, host.plot.clone()), world),
             store,
             reader: replica.reader,
             readiness: Readiness::Starting,
@@ -86,6 +104,7 @@ impl Process {
         world.set_running(id, true);
         process.schedule(Task::Keep, 0..=100_000, world);
         process.feed(Input::Tick, world);
+        process.schedule_step(world);
         Ok(process)
     }
 
@@ -94,7 +113,7 @@ impl Process {
     }
 
     pub fn status(&self) -> Status {
-        self.machine.status()
+        self.validator.status()
     }
 
     pub fn clock_error(&self, now: Timestamp) -> Duration {
@@ -114,26 +133,140 @@ impl Process {
         task: Task,
         world: &mut Surroundings<'_>,
     ) -> Result<(), Error> {
-        match task {
-            Task::Receive { from, message } => {
-                self.feed(Input::Message { from, message: Rc::unwrap_or_clone(message) }, world);
+        self.do_task(task, world)?;
+        self.schedule_step(world);
+        Ok(())
+    }
+
+    fn do_task(&mut self, task: Task, world: &mut Surroundings<'_>) -> Result<(), Error> {
+        match (task, &mut self.machine) {
+            (Task::Step, _) => self.step(world)?,
+            (Task::Receive(frame), Some(machine)) => machine.enter_tunnel(frame),
+            (Task::Decoded(frame), Some(machine)) => {
+                machine.queue(Thread::Core, costs::CORE_US, Task::Deliver(frame));
             }
-            Task::Connected(peer) => self.feed(Input::Connected(peer), world),
-            Task::Request(request) => {
-                let now = self.clock.read(world.now());
-                if let Some(submit) = self.door.admit(*request, now, &self.reader, world) {
-                    self.feed(submit, world);
-                }
+            (Task::Receive(frame) | Task::Decoded(frame) | Task::Deliver(frame), _) => {
+                let (from, message) = (frame.from.validator, Rc::unwrap_or_clone(frame.message));
+                self.feed(Input::Message { from, message }, world);
             }
-            Task::Run(job) => self.feed(Input::Done(job.run(&world.committee)), world),
-            Task::Read(read) => self.feed(Input::Loaded(self.reader.read(*read)), world),
-            Task::SyncVotes => self.sync_votes(world)?,
-            Task::SyncLog => self.sync_log(world)?,
-            Task::Execute => self.execute(world)?,
-            Task::Keep => self.keep(world)?,
-            Task::Wake => self.wake(world),
+            (Task::Tell(input), _) => self.tell(*input, world),
+            (Task::Feed(input), _) => self.feed(*input, world),
+            (Task::Request(request), Some(machine)) => receive(machine, self.id, request, world),
+            (Task::Request(request) | Task::Submit(request), _) => {
+                self.at_door(world, |door, now, world| door.submit(now, *request, world));
+            }
+            (Task::CallWorker, Some(_)) => self.pools.push(Work::Admission),
+            (Task::CallWorker, None) => self.at_door(world, |door, now, world| {
+                let checked = door.check(now, world);
+                door.on_checked(now, checked);
+            }),
+            (Task::Checked(checked), _) => {
+                self.at_door(world, |door, now, _| door.on_checked(now, *checked));
+            }
+            (Task::HandOutReceipts(results), _) => self.hand_out_receipts(&results, world),
+            (Task::Run(job), _) => self.tell(Input::Done(job.run(&world.committee)), world),
+            (Task::Read(read), _) => self.tell(Input::Loaded(self.reader.read(*read)), world),
+            (Task::AwaitDisk(task), _) => self.await_disk(*task, world),
+            (Task::SyncVotes, _) => self.sync_votes(world)?,
+            (Task::SyncLog, _) => self.sync_log(world)?,
+            (Task::LogRested, _) => {
+                self.is_log_resting = false;
+                self.begin_syncs(world);
+            }
+            (Task::Execute, _) => self.execute(world)?,
+            (Task::Keep, _) => self.keep(world)?,
+            (Task::Wake, Some(_)) if self.wake_at > world.now() => {}
+            (Task::Wake, Some(machine)) => machine.queue(Thread::Core, costs::CORE_US, Task::Tick),
+            (Task::Wake | Task::Tick, _) => self.wake(world),
         }
         Ok(())
+    }
+
+    fn schedule_step(&mut self, world: &mut Surroundings<'_>) {
+        self.start_jobs(world);
+        if let Some(machine) = &mut self.machine {
+            machine.schedule_step(world);
+        }
+    }
+
+    fn step(&mut self, world: &mut Surroundings<'_>) -> Result<(), Error> {
+        self.machine.iter_mut().for_each(Machine::begin_step);
+        while let Some(task) = self.machine.as_mut().and_then(|machine| machine.next_task(world)) {
+            self.do_task(task, world)?;
+            self.start_jobs(world);
+        }
+        Ok(())
+    }
+
+    /// Gives idle workers their next jobs. A job's cost is known only once it has run, so it runs
+    /// at once, and the core hears of it when the worker has spent that time.
+    fn start_jobs(&mut self, world: &mut Surroundings<'_>) {
+        let Some(machine) = &mut self.machine else { return };
+        while self.pools.has_urgent()
+            && let Some(thread) = machine.idle_thread(Thread::Verifier)
+        {
+            if let Some(Work::Job(job)) = self.pools.take_urgent() {
+                run_job(machine, thread, *job, world);
+            } else {
+                let now = self.clock.read(world.now());
+                let (checked, cost_us) = metered(world, || self.door.check(now, world));
+                machine.queue(thread, costs::JOB_US + cost_us, Task::Checked(checked.into()));
+                self.door.carry_out(now, self.readiness.is_caught_up(), &self.reader, world);
+            }
+        }
+        while self.pools.has_bulk()
+            && let Some(thread) = machine.idle_thread(Thread::Checker)
+        {
+            let mut jobs = self.pools.take_bulk(world.scenario.weight());
+            let check = || Job::check_jointly(jobs.iter_mut(), &world.committee);
+            machine.charge(thread, metered(world, check).1);
+            jobs.into_iter().for_each(|job| run_job(machine, thread, job, world));
+        }
+    }
+
+    /// Gives the core an input.
+    fn tell(&mut self, input: Input, world: &mut Surroundings<'_>) {
+        match &mut self.machine {
+            Some(machine) => machine.queue(Thread::Core, costs::CORE_US, Task::Feed(input.into())),
+            None => self.feed(input, world),
+        }
+    }
+
+    /// Has `task` done once `thread` has spent this time. On an ideal host any time may pass.
+    fn work(&mut self, thread: Thread, cost_us: f64, task: Task, world: &mut Surroundings<'_>) {
+        match &mut self.machine {
+            Some(machine) => machine.queue(thread, cost_us, task),
+            None => self.schedule(task, 0..=world.scenario.hardware.work_us, world),
+        }
+    }
+
+    fn charge(&mut self, thread: Thread, cost_us: f64) {
+        self.machine.iter_mut().for_each(|machine| machine.charge(thread, cost_us));
+    }
+
+    fn at_door(
+        &mut self,
+        world: &mut Surroundings<'_>,
+        event: impl FnOnce(&mut Door, Timestamp, &mut Surroundings<'_>),
+    ) {
+        let now = self.clock.read(world.now());
+        event(&mut self.door, now, world);
+        self.door.carry_out(now, self.readiness.is_caught_up(), &self.reader, world);
+    }
+
+    fn hand_out_receipts(
+        &mut self,
+        results: &Verified<CertifiedResults>,
+        world: &mut Surroundings<'_>,
+    ) {
+        self.reader.on_certified(results);
+        self.door.on_certified(results, &self.reader);
+        self.at_door(world, |_, _, _| {});
+    }
+
+    /// The client beside this validator signs a transfer, and will verify its receipt.
+    pub fn charge_for_client(&mut self, weight: f64) {
+        self.charge(Thread::Client, costs::CLIENT_US_PER_TRANSFER * weight);
     }
 
     fn wake(&mut self, world: &mut Surroundings<'_>) {
@@ -156,7 +289,7 @@ impl Process {
         }
         if let Some(sequence) = self.workers.vote_writer.persist(records)? {
             world.watch.on_votes_synced(self.id.validator);
-            self.feed(Input::Persisted(sequence), world);
+            self.tell(Input::Persisted(sequence), world);
         } else if self.workers.vote_writer.is_waiting() && self.workers.votes.begin(true) {
             world.meter.effect(FaultKind::FullDisk, "writes refused", 1);
             self.schedule(Task::SyncVotes, 200_000..=200_000, world);
@@ -168,7 +301,13 @@ impl Process {
     fn sync_log(&mut self, world: &mut Surroundings<'_>) -> Result<(), Error> {
         for written in self.workers.log_writer.write(self.workers.writes.finish())? {
             world.meter.effect(FaultKind::FullDisk, "writes refused", u64::from(!written.synced));
-            self.feed(Input::Written(written), world);
+            self.tell(Input::Written(written), world);
+        }
+        let size = world.scenario.validators as u32;
+        let rested_at = self.log_synced_at + SYNC_GAP_PER_VALIDATOR * size.min(200);
+        if self.machine.is_some() && size >= 10 && rested_at > world.now() {
+            self.is_log_resting = true;
+            world.assign(rested_at, self.id, Task::LogRested);
         }
         self.begin_syncs(world);
         Ok(())
@@ -180,7 +319,7 @@ impl Process {
             if let Execution::Done(executed) = &execution {
                 world.watch.on_executed(self.id.validator, &executed.results);
             }
-            self.feed(Input::Execution(execution), world);
+            self.tell(Input::Execution(execution), world);
         }
         Ok(())
     }
@@ -188,12 +327,15 @@ impl Process {
     fn keep(&mut self, world: &mut Surroundings<'_>) -> Result<(), Error> {
         let pause_us = if self.workers.keeper.step()? { 1_000 } else { 100_000 };
         for missing in self.workers.keeper.take_missing() {
-            self.feed(Input::Missing(missing), world);
+            self.tell(Input::Missing(missing), world);
         }
         if let Some(blocks_left) = self.workers.keeper.take_refill() {
-            self.feed(Input::Refill(blocks_left), world);
+            self.tell(Input::Refill(blocks_left), world);
         }
-        self.door.forget_until(world.now());
+        self.at_door(world, |door, now, _| door.sweep(now));
+        if let Some(machine) = &mut self.machine {
+            machine.measure(world);
+        }
         self.schedule(Task::Keep, pause_us..=pause_us, world);
         Ok(())
     }
@@ -201,15 +343,23 @@ impl Process {
     fn feed(&mut self, input: Input, world: &mut Surroundings<'_>) {
         world.detail(self.id, format_args!("<- {input:?}"));
         let mut actions = std::mem::take(&mut self.actions);
-        self.machine.handle(self.clock.read(world.now()), input, &mut actions);
+        let now = self.clock.read(world.now());
+        if self.machine.is_some() {
+            self.stages.on_input(world.now(), &input, &mut world.profile);
+        }
+        let ((), cost_us) = metered(world, || self.validator.handle(now, input, &mut actions));
+        self.charge(Thread::Core, cost_us);
         for action in actions.drain(..) {
             world.detail(self.id, format_args!("-> {action:?}"));
+            if self.machine.is_some() {
+                self.stages.on_action(world.now(), &action, &mut world.profile);
+            }
             self.carry_out(action, world);
         }
         self.actions = actions;
         self.begin_syncs(world);
 
-        let wanted = self.clock.when(self.machine.next_wake());
+        let wanted = self.clock.when(self.validator.next_wake());
         if wanted < self.wake_at && wanted.since(world.now()).as_secs() < 86_400 {
             self.wake_at = wanted;
             world.assign(wanted, self.id, Task::Wake);
@@ -217,14 +367,19 @@ impl Process {
     }
 
     fn carry_out(&mut self, action: Action, world: &mut Surroundings<'_>) {
-        let work_us = 0..=world.scenario.hardware.work_us;
         match action {
             Action::Send { to, message } => {
                 world.watch.on_send(self.id.validator, &message, &self.store);
-                world.send(self.id, &to, message);
+                world.send(self.id, &to, message, |world, frame| match &mut self.machine {
+                    Some(machine) => machine.send(frame),
+                    None => world.transmit(frame),
+                });
             }
-            Action::Run(job) => self.schedule(Task::Run(Box::new(job)), work_us, world),
-            Action::Read(read) => self.schedule(Task::Read(Box::new(read)), work_us, world),
+            Action::Run(job) if self.machine.is_some() => self.pools.push(Work::Job(job.into())),
+            Action::Run(job) => self.work(Thread::Core, 0.0, Task::Run(job.into()), world),
+            Action::Read(read) => {
+                self.work(Thread::Serve, costs::READ_US, Task::Read(read.into()), world);
+            }
             Action::Persist(record) => self.workers.votes.push(record),
             Action::Write(write) => {
                 if let Write::Batch(batch) = &write {
@@ -233,8 +388,15 @@ impl Process {
                 self.workers.writes.push(write);
             }
             Action::Execute(block) => {
+                let part = match block {
+                    Assignment::Final(_) => 1.0,
+                    Assignment::Tentative(_) => 1.0 - costs::STORING_PART,
+                    Assignment::Confirm(_) => costs::STORING_PART,
+                };
+                let transfers = part * real_transfers(block.block(), world);
                 self.workers.blocks.push_back(block);
-                self.schedule(Task::Execute, work_us, world);
+                self.work(Thread::Executor, costs::EXECUTE.of(transfers), Task::Execute, world);
+                self.charge(Thread::Keeper, costs::KEEPER_US_PER_TRANSFER * transfers);
             }
             Action::Restart => self.wants_restart = true,
             Action::Report(event) => self.report(event, world),
@@ -244,11 +406,17 @@ impl Process {
     fn report(&mut self, event: Event, world: &mut Surroundings<'_>) {
         match event {
             Event::Admission { ticket, verdicts } => {
-                self.door.on_admission(ticket, &verdicts, world)
+                self.at_door(world, |door, now, _| door.on_verdicts(now, ticket, &verdicts));
             }
             Event::ResultsCertified(results) => {
-                self.reader.on_certified(&results);
-                self.door.on_certified(&results, &self.reader, world);
+                let entries = f64::from(results.statement.entry_count) * world.scenario.weight();
+                match &mut self.machine {
+                    Some(machine) => {
+                        let task = Task::HandOutReceipts(results.into());
+                        machine.queue(Thread::Api, costs::RECEIPTS.of(entries), task);
+                    }
+                    None => self.hand_out_receipts(&results, world),
+                }
             }
             Event::Readiness(readiness) => {
                 world.note(format_args!("{} is {readiness:?}", self.id));
@@ -261,6 +429,7 @@ impl Process {
                 let lag = self.clock.read(world.now()).since(block.timestamp());
                 world.watch.on_lag(self.id.validator, lag);
                 world.watch.on_committed(self.id.validator, &block);
+                self.at_door(world, |door, now, _| door.on_committed(now, &block));
             }
             Event::Evidence(evidence) => world.watch.on_evidence(self.id.validator, &evidence),
             Event::Flood(peer, time) => {
@@ -273,23 +442,68 @@ impl Process {
     }
 
     fn begin_syncs(&mut self, world: &mut Surroundings<'_>) {
-        let begun = [
-            self.workers.votes.begin(false).then_some(Task::SyncVotes),
-            self.workers.writes.begin(false).then_some(Task::SyncLog),
-        ];
-        for task in begun.into_iter().flatten() {
-            let (usual_us, extra_us) = (world.scenario.hardware.sync_us, self.extra_sync_us);
-            world.meter.effect(FaultKind::SlowDisk, "syncs delayed", u64::from(extra_us > 0));
-            // One sync in a hundred is slow, so that the two logs overtake each other.
-            let longest_us = usual_us * if world.random.random_ratio(1, 100) { 20 } else { 2 };
-            self.schedule(task, extra_us + usual_us / 2..=extra_us + longest_us, world);
+        if self.workers.votes.begin(false) {
+            self.begin_sync(Thread::Votes, costs::VOTING_RECORD_US, Task::SyncVotes, world);
         }
+        if !self.is_log_resting && self.workers.writes.begin(false) {
+            self.log_synced_at = world.now();
+            let size = |it: &Write| if let Write::Batch(it) = it { it.payload().len() } else { 0 };
+            let size_bytes: usize = self.workers.writes.syncing().iter().map(size).sum();
+            let cost_us = costs::LOG.of(size_bytes as f64 * world.scenario.weight());
+            self.begin_sync(Thread::Log, cost_us, Task::SyncLog, world);
+        }
+    }
+
+    fn begin_sync(
+        &mut self,
+        thread: Thread,
+        cost_us: f64,
+        sync: Task,
+        world: &mut Surroundings<'_>,
+    ) {
+        match &mut self.machine {
+            Some(machine) => machine.queue(thread, cost_us, Task::AwaitDisk(sync.into())),
+            None => self.await_disk(sync, world),
+        }
+    }
+
+    fn await_disk(&self, sync: Task, world: &mut Surroundings<'_>) {
+        let (usual_us, extra_us) = (world.scenario.hardware.sync_us, self.extra_sync_us);
+        world.meter.effect(FaultKind::SlowDisk, "syncs delayed", u64::from(extra_us > 0));
+        // One sync in a hundred is slow, so that the two logs overtake each other.
+        let longest_us = usual_us * if world.random.random_ratio(1, 100) { 20 } else { 2 };
+        self.schedule(sync, extra_us + usual_us / 2..=extra_us + longest_us, world);
     }
 
     fn schedule(&self, task: Task, in_us: RangeInclusive<u64>, world: &mut Surroundings<'_>) {
         let at = world.soon(in_us);
         world.assign(at, self.id, task);
     }
+}
+
+/// Does `work`, and says what its signatures would have cost.
+fn metered<T>(world: &Surroundings<'_>, work: impl FnOnce() -> T) -> (T, f64) {
+    let (result, counts) = world.meter.count_signatures(work);
+    (result, costs::of_signatures(counts, world.scenario.weight()))
+}
+
+fn run_job(machine: &mut Machine, thread: Thread, job: Job, world: &Surroundings<'_>) {
+    let (outcome, cost_us) = metered(world, || job.run(&world.committee));
+    machine.queue(thread, costs::JOB_US + cost_us, Task::Tell(Input::Done(outcome).into()));
+}
+
+fn receive(machine: &mut Machine, host: HostId, request: Box<Request>, world: &Surroundings<'_>) {
+    let weight = world.scenario.weight();
+    if request.caller.home != host.validator {
+        // Its receipt goes back, and is about as large.
+        machine.charge_packet(2.0 * request.transfer.bytes().len() as f64 * weight);
+    }
+    machine.queue(Thread::Api, costs::API.of(weight), Task::Submit(request));
+}
+
+fn real_transfers(block: &Block, world: &Surroundings<'_>) -> f64 {
+    let counts = block.certificates().iter().map(|it| f64::from(it.statement.transfer_count));
+    counts.sum::<f64>() * world.scenario.weight()
 }
 
 fn kit(host: &Host, world: &Surroundings<'_>) -> Kit {

@@ -31,6 +31,10 @@ impl<T> Stream<T> {
         begins
     }
 
+    pub fn syncing(&self) -> &[T] {
+        self.syncing.as_deref().unwrap_or_default()
+    }
+
     pub fn finish(&mut self) -> Vec<T> {
         self.syncing.take().unwrap_or_default()
     }

@@ -1,5 +1,6 @@
 //! What one run showed, and what many did.
 
+mod page;
 mod summary;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use tidewater_scenario::FaultKind;
 
 pub use self::summary::{Failure, Spread, Summary};
 use crate::meter::{Effects, Traffic};
+use crate::profile::Profile;
 
 /// The outcome of one seed. All counts are from the start of the load.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -48,6 +50,8 @@ pub struct Run {
     pub reached: BTreeMap<&'static str, u64>,
     /// For each second, the most payload that an honest validator held in memory.
     pub held_bytes: Vec<u64>,
+    /// Where time and CPU went, on hosts with cores.
+    pub(crate) profile: Profile,
     /// What its [`Situation`](crate::Situation) measured.
     pub figures: BTreeMap<&'static str, f64>,
     /// How many events were simulated.
@@ -63,6 +67,31 @@ impl Run {
             it.position().is_some() && sent_s.contains(&it.sent_at.since(self.origin).as_secs_f64())
         };
         self.submissions.iter().filter(is_meant).map(|it| it.ended_at.since(it.sent_at))
+    }
+
+    /// This quantile of the waits of the chosen transfers, in seconds. One that got no receipt
+    /// counts as a day.
+    pub fn wait_s(&self, quantile: f64, is_meant: impl Fn(&Submission) -> bool) -> f64 {
+        let mut waits = Spread::default();
+        for sent in self.submissions.iter().filter(|it| is_meant(it)) {
+            let wait = sent.position().map(|_| sent.ended_at.since(sent.sent_at).as_secs_f64());
+            waits.add(wait.unwrap_or(86_400.0));
+        }
+        waits.quantile(quantile)
+    }
+
+    /// Whether a transfer was sent in these seconds of the load.
+    pub fn sent_in(&self, seconds: std::ops::Range<f64>) -> impl Fn(&Submission) -> bool + use<> {
+        let origin = self.origin;
+        move |it| seconds.contains(&it.sent_at.since(origin).as_secs_f64())
+    }
+
+    /// How many receipts came a second, in these seconds of the load.
+    pub fn acked_per_s(&self, seconds: std::ops::Range<f64>) -> f64 {
+        let acked = self.submissions.iter().filter(|it| it.position().is_some());
+        let within =
+            acked.filter(|it| seconds.contains(&it.ended_at.since(self.origin).as_secs_f64()));
+        within.count() as f64 / (seconds.end - seconds.start)
     }
 
     /// The sum of one figure over the honest validators.

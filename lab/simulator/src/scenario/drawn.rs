@@ -59,7 +59,7 @@ impl Scenario {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         random.set_stream(validators as u64);
         let mut scenario = Self::calm(validators, seed);
-        scenario.has_odd_clients = true;
+        (scenario.has_odd_clients, scenario.uses_sdk) = (true, seed % 2 == 1);
         scenario.parameters.max_deadline_ahead_ms = *pick(&[16_000, 30_000, 60_000], &mut random);
         scenario.parameters.max_batch_lifetime_ms = *pick(&[8_000, 30_000], &mut random);
         if validators <= SMALL {

@@ -4,9 +4,13 @@ mod drawn;
 mod situations;
 mod twins;
 
+use std::ops::Range;
 use std::time::Duration;
 
-use tidewater_protocol::Parameters;
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+use tidewater_protocol::{Parameters, ValidatorIndex};
 use tidewater_scenario::{FaultPlan, Wan, Workload};
 use tidewater_storage::Options;
 
@@ -20,6 +24,11 @@ const KELPLINE: &str = include_str!("../../../../networks/kelpline-wan.toml");
 const AFTERMATH_S: f64 = 4.0;
 /// A fault that never ends is given longer to do harm.
 const SIEGE_S: f64 = 12.0;
+
+/// The slowest host takes twice as long as the quickest.
+const SLOWNESS: Range<f64> = 2.0 / 3.0..4.0 / 3.0;
+/// Reading a long log takes longer than making it. All validators' results are compared anyway.
+const SAMPLED_LOGS_READ: usize = 3;
 
 /// One run, down to its last coincidence.
 #[derive(Clone)]
@@ -36,14 +45,23 @@ pub struct Scenario {
     pub workload: Workload,
     /// Whether clients also overdraw, mint, race their deadlines and repeat themselves.
     pub has_odd_clients: bool,
-    /// How long a client waits for an answer before it asks another validator.
+    /// Whether clients use the SDK's dispatcher. Otherwise they follow a few simple rules of their own.
+    pub uses_sdk: bool,
+    /// How long a simple client waits for an answer before it asks another validator.
     pub client_patience: Duration,
-    /// How often a client tries again after being told "busy", if its deadline allows.
+    /// How often a simple client tries again after being told "busy", if its deadline allows.
     pub most_busy_retries: u32,
     /// The limits in genesis.
     pub parameters: Parameters,
     /// Every validator's settings.
     pub validator: tidewater_validator::Config,
+    /// How many real transfers a simulated one stands for.
+    pub(crate) weight: u32,
+    /// Whether the workload is the real one, of which only one payment in `weight` is made.
+    pub(crate) is_sampled: bool,
+    /// How many honest validators' logs are read back at the end.
+    pub(crate) most_logs_read: usize,
+    pub(crate) admission: tidewater_admission::Limits,
     pub(crate) twins: Twins,
     pub(crate) hardware: Hardware,
     pub(crate) storage: Options,
@@ -53,7 +71,9 @@ pub struct Scenario {
 /// How fast the machines are.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Hardware {
-    /// What one machine can send on each lane.
+    /// Of each machine. Without, hosts are ideal: jobs take a short random time, however many there are.
+    pub cores: Option<usize>,
+    /// What one machine can send: on each lane if it is ideal, and else on all together.
     pub bandwidth_bytes_per_s: u64,
     /// What the slowest and the fastest machine can send of payload, on all lanes together. Other
     /// bytes are left out, since they are not shrunk with the load.
@@ -69,6 +89,9 @@ pub(crate) struct Hardware {
 }
 
 impl Scenario {
+    /// How many real transfers a simulated one stands for in a load at its real rate.
+    pub const USUAL_WEIGHT: u32 = 32;
+
     /// A light, even load on the reference network, with the default limits and no fault.
     pub fn calm(validators: usize, seed: u64) -> Self {
         Self {
@@ -83,7 +106,13 @@ impl Scenario {
             parameters: Parameters::for_committee_of(validators),
             validator: tidewater_validator::Config::default(),
             twins: Twins::default(),
+            uses_sdk: false,
+            weight: 1,
+            is_sampled: false,
+            most_logs_read: usize::MAX,
+            admission: Default::default(),
             hardware: Hardware {
+                cores: None,
                 bandwidth_bytes_per_s: 1_250_000_000,
                 uplink_bytes_per_s: None,
                 jitter_us: 500,
@@ -100,6 +129,15 @@ impl Scenario {
         }
     }
 
+    /// The even load of 150,000 transfers a second for 25 s, on hosts of 4 cores, through the SDK.
+    /// It is sampled by `weight`.
+    pub fn at_target(validators: usize, seed: u64, weight: u32) -> Self {
+        let mut scenario = Self::calm(validators, seed);
+        scenario.parameters = Parameters::for_machines(validators, Parameters::USUAL_CORES);
+        scenario.workload = Workload::new(150_000.0, 25.0, 1_000, seed);
+        scenario.sampled(weight).on_hosts(4)
+    }
+
     /// Takes these faults, and makes the load last until a while after them.
     pub fn with_faults(mut self, faults: FaultPlan) -> Self {
         let ends =
@@ -108,7 +146,44 @@ impl Scenario {
         Self { faults, ..self }
     }
 
-    /// Sets what one machine can send on each lane.
+    /// Gives each host this many cores and a speed of its own, and makes work take its real time.
+    pub fn on_hosts(mut self, cores: usize) -> Self {
+        self.hardware.cores = Some(cores);
+        self.hardware.sync_us = 800;
+        self
+    }
+
+    /// Prepares for a workload at its real rate, sent through the SDK. Only one payment in `weight`
+    /// is made. It costs hosts as much as all of them, and the limits are [shrunk](Self::shrunk).
+    fn sampled(self, weight: u32) -> Self {
+        let mut scenario = Self { uses_sdk: true, is_sampled: true, ..self.shrunk(weight) };
+        scenario.most_logs_read = SAMPLED_LOGS_READ;
+        scenario.admission.queue_bytes /= weight as usize;
+        scenario.admission.waiting_transfers /= weight as usize;
+        scenario.storage.cache_bytes = (256 << 20) / weight as usize;
+        scenario.replica.snapshot_interval_bytes = 2_000_000_000 / u64::from(weight);
+        scenario
+    }
+
+    /// Whether work takes its real time.
+    pub fn has_cores(&self) -> bool {
+        self.hardware.cores.is_some()
+    }
+
+    pub(crate) fn weight(&self) -> f64 {
+        self.weight.into()
+    }
+
+    /// How much longer than on a usual host work takes on this validator's. The hosts are spread
+    /// evenly from the quickest to the slowest, in an order that the seed draws.
+    pub(crate) fn slowness(&self, validator: ValidatorIndex) -> f64 {
+        let mut places: Vec<usize> = (0..self.validators).collect();
+        places.shuffle(&mut ChaCha8Rng::seed_from_u64(self.seed.rotate_left(32) ^ 1));
+        let place = (places[validator.as_usize()] as f64 + 0.5) / self.validators as f64;
+        SLOWNESS.start + place * (SLOWNESS.end - SLOWNESS.start)
+    }
+
+    /// Sets what one machine can send.
     pub fn with_link_rate(mut self, bytes_per_s: u64) -> Self {
         self.hardware.bandwidth_bytes_per_s = bytes_per_s;
         self
@@ -117,6 +192,7 @@ impl Scenario {
     /// Divides every limit that is counted in bytes, so that a light load presses on them as a
     /// heavy one does on the real ones. Transfers keep their size: one stands in for `factor`.
     pub fn shrunk(mut self, factor: u32) -> Self {
+        self.weight *= factor;
         let parameters = &mut self.parameters;
         parameters.max_batch_bytes = (parameters.max_batch_bytes / factor).max(8 << 10);
         let least_bytes = u64::from(parameters.max_batch_bytes);

@@ -78,6 +78,9 @@ impl<'a> World<'a> {
         let around = &mut self.around;
         around.note(format_args!("the load begins"));
         around.meter.restart();
+        let (origin, workload) = (around.now(), &around.scenario.workload);
+        let after = |seconds| origin + Duration::from_secs_f64(seconds);
+        around.profile.period = after(workload.warm_s())..after(workload.seconds);
         around.agenda.schedule(around.now(), Event::Patrol);
         Load {
             origin: around.now(),
@@ -104,6 +107,9 @@ impl<'a> World<'a> {
     fn judge(mut self, mut load: Load) -> Run {
         self.read_back_and_judge(&mut load);
         let Load { origin, clients, stability, held_bytes, .. } = load;
+        let mut profile = std::mem::take(&mut self.around.profile);
+        profile.failovers = clients.failovers();
+        profile.usage.retain(|&validator, _| self.around.watch.is_honest(validator));
         let flights = clients.close();
         let mut firsts = flights.iter().filter(|flight| !flight.is_repeat);
         let submissions: Vec<_> = firsts.clone().map(|flight| flight.submission).collect();
@@ -138,6 +144,7 @@ impl<'a> World<'a> {
             ]
             .into(),
             held_bytes,
+            profile,
             figures: Default::default(),
             event_count: self.event_count,
             fingerprint: self.fingerprint,
@@ -148,7 +155,7 @@ impl<'a> World<'a> {
         self.around.watch.violations.is_empty()
     }
 
-    fn honest_hosts(&self) -> impl Iterator<Item = &Host> {
+    fn honest_hosts(&self) -> impl Iterator<Item = &Host> + Clone {
         self.hosts.iter().filter(|host| self.around.watch.is_honest(host.id.validator))
     }
 

@@ -74,7 +74,9 @@ impl World<'_> {
         let acked = [load.clients.acked(), load.clients.acked_late()];
         let height = self.around.watch.chain.len();
         let running = self.honest_hosts().filter(|host| host.process.is_some());
+        let stride = running.clone().count().div_ceil(self.around.scenario.most_logs_read);
         let mut unfinished: Vec<_> = running
+            .step_by(stride.max(1))
             .map(|host| (host.id, ReadBack::new(host.id.validator, &acked), self.around.now()))
             .collect();
         let (mut logs, mut transfers) = (Vec::new(), Vec::new());

@@ -19,7 +19,7 @@ const PEAK_OVER_CAPACITY: f64 = 0.455;
 pub const OVERLOAD_S: Range<f64> = 6.0..26.0;
 pub const OUTAGE_S: Range<f64> = 4.0..19.0;
 
-fn third(scenario: &Scenario) -> usize {
+pub fn third(scenario: &Scenario) -> usize {
     ((scenario.validators - 1) / 3).max(1)
 }
 

@@ -2,6 +2,7 @@
 
 mod arrangements;
 mod figures;
+mod targets;
 
 use tidewater_checker::{Promise, Violation};
 use tidewater_scenario::FaultKind::*;
@@ -18,6 +19,8 @@ pub struct Situation {
     pub name: &'static str,
     arrange: fn(Scenario) -> Scenario,
     figures: fn(&Scenario, &Run) -> Vec<Figure>,
+    /// Whether it starts from [`Scenario::at_target`], and not from a light load on ideal hosts.
+    pub is_on_hosts: bool,
 }
 
 const fn situation(
@@ -25,12 +28,20 @@ const fn situation(
     arrange: fn(Scenario) -> Scenario,
     figures: fn(&Scenario, &Run) -> Vec<Figure>,
 ) -> Situation {
-    Situation { name, arrange, figures }
+    Situation { name, arrange, figures, is_on_hosts: false }
+}
+
+const fn on_hosts(
+    name: &'static str,
+    arrange: fn(Scenario) -> Scenario,
+    figures: fn(&Scenario, &Run) -> Vec<Figure>,
+) -> Situation {
+    Situation { name, arrange, figures, is_on_hosts: true }
 }
 
 impl Situation {
     /// Every situation. `docs/simulator.md` describes them.
-    pub const ALL: [Self; 30] = [
+    pub const ALL: [Self; 41] = [
         situation("leaders-crash", |it| next_leaders(it, Crash), all_acked),
         situation("leaders-silent", |it| next_leaders(it, SilentLeader), all_acked),
         situation("leaders-drag", |it| next_leaders(it, SlowLeader), all_acked),
@@ -61,6 +72,17 @@ impl Situation {
         situation("one-more-restarts", one_more_restarts, all_acked),
         situation("wipe", |it| restart_leaders(it, Wipe), all_acked),
         situation("rollback", |it| restart_leaders(it, Rollback), all_acked),
+        on_hosts("hosts-even", |it| it, targets::even),
+        on_hosts("hosts-step", targets::from_idle, targets::every_second),
+        on_hosts("hosts-bursts", targets::bursts, |it, run| targets::p99(it, run, 2.0)),
+        on_hosts("hosts-banks", targets::unequal_banks, targets::every_bank),
+        on_hosts("hosts-third-returns", targets::best_third_returns, targets::around_outage),
+        on_hosts("hosts-forge", targets::forgers, |it, run| targets::p99(it, run, 2.5)),
+        on_hosts("hosts-liars", targets::liars, |it, run| targets::p99(it, run, 2.0)),
+        on_hosts("hosts-loss", targets::loss, |it, run| targets::p99(it, run, 1.1)),
+        on_hosts("hosts-heal", targets::no_quorum, targets::backlog_cleared),
+        on_hosts("hosts-capacity", targets::capacity, |it, run| targets::p99(it, run, 2.0)),
+        on_hosts("hosts-capacity-third-down", targets::capacity_third_down, targets::full_rate),
     ];
 
     /// The situation with this name.
@@ -70,7 +92,16 @@ impl Situation {
 
     /// The situation for a committee on the reference network.
     pub fn scenario(&self, validators: usize, seed: u64) -> Scenario {
-        (self.arrange)(Scenario::calm(validators, seed))
+        self.weighted_scenario(validators, seed, Scenario::USUAL_WEIGHT)
+    }
+
+    /// The same. If it is on hosts, a simulated transfer stands for `weight` real ones.
+    pub fn weighted_scenario(&self, validators: usize, seed: u64, weight: u32) -> Scenario {
+        (self.arrange)(if self.is_on_hosts {
+            Scenario::at_target(validators, seed, weight)
+        } else {
+            Scenario::calm(validators, seed)
+        })
     }
 
     /// Runs a [`Self::scenario`]. A figure out of its range is a violation.

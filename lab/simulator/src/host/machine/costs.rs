@@ -1,0 +1,80 @@
+//! What work costs on a usual host, in microseconds of one core.
+//!
+//! The figures are fitted to 100 validators with an even load of 150,000 transfers a second, on
+//! virtual machines with AMD EPYC processors. `docs/simulator.md` says where each comes from.
+
+use tidewater_protocol::Lane;
+
+use crate::meter::SignatureCounts;
+
+/// The cost of one call, and of each thing in it.
+#[derive(Clone, Copy)]
+pub struct Cost {
+    once_us: f64,
+    each_us: f64,
+}
+
+impl Cost {
+    pub fn of(self, count: f64) -> f64 {
+        self.calls(1.0, count)
+    }
+
+    pub fn calls(self, calls: f64, count: f64) -> f64 {
+        self.once_us * calls + self.each_us * count
+    }
+}
+
+const fn cost(once_us: f64, each_us: f64) -> Cost {
+    Cost { once_us, each_us }
+}
+
+const BLS_SIGN_US: f64 = 190.0;
+const BLS_ADD_US: f64 = 2.0;
+/// For each claim.
+const BLS_CHECK: Cost = cost(900.0, 540.0);
+/// For each transfer.
+const CLIENT_SIGNATURES: Cost = cost(150.0, 4.0);
+
+/// For a packet, and for each of its bytes.
+pub const SEND: Cost = cost(13.0, 0.000_6);
+pub const RECEIVE: Cost = cost(13.0, 0.001_25);
+pub const TUNNEL: Cost = cost(12.0, 0.001_3);
+pub const KERNEL: Cost = cost(30.0, 0.002_6);
+/// In each step in which the tunnel has to be woken.
+pub const TUNNEL_WAKE_US: f64 = 130.0;
+
+/// For each input of the state machine.
+pub const CORE_US: f64 = 11.0;
+/// For each job, beside its signatures.
+pub const JOB_US: f64 = 30.0;
+/// For each byte of the batches in a group of writes.
+pub const LOG: Cost = cost(250.0, 0.001_45);
+pub const VOTING_RECORD_US: f64 = 290.0;
+/// For each transfer of a block.
+pub const EXECUTE: Cost = cost(200.0, 0.71);
+/// The part of that which is left for when a tentative block is committed.
+pub const STORING_PART: f64 = 0.1;
+pub const READ_US: f64 = 100.0;
+pub const KEEPER_US_PER_TRANSFER: f64 = 0.15;
+/// For each transfer of a request.
+pub const API: Cost = cost(24.0, 2.0);
+/// For each transfer of a block.
+pub const RECEIPTS: Cost = cost(200.0, 0.035);
+/// To sign a transfer, send it and verify its receipt.
+pub const CLIENT_US_PER_TRANSFER: f64 = 8.5;
+/// The load generator's timers and its checks of signed results, in cores.
+pub const CLIENT_CORES: f64 = 0.1;
+
+/// The signature work that was counted, where one transfer stands for `weight`.
+pub fn of_signatures(counts: SignatureCounts, weight: f64) -> f64 {
+    let SignatureCounts { signed, summed, checks, claims, transfer_checks, transfers } = counts;
+    BLS_SIGN_US * signed as f64
+        + BLS_ADD_US * summed as f64
+        + BLS_CHECK.calls(checks as f64, claims as f64)
+        + CLIENT_SIGNATURES.calls(transfer_checks as f64, transfers as f64 * weight)
+}
+
+/// What may wait for one peer, in the link's queue and the socket's buffer together.
+pub fn outbox_bytes(lane: Lane) -> u64 {
+    if lane == Lane::Repair { 16 << 20 } else { 8 << 20 }
+}
