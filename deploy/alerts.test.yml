@@ -26,6 +26,8 @@ tests:
         values: 1x20 0x20
       - series: tidewater_evidence_total{peer="3"}
         values: _x21 1x20
+      - series: tidewater_peer_duplicate_connections_total{peer="1"}
+        values: 0x20 180+180x20
       - series: tidewater_disk_full
         values: 0x20 1x20
       - series: tidewater_disk_available_bytes
@@ -76,6 +78,7 @@ tests:
           - { labels: '{alertname="TidewaterHistoryAtRisk"}', value: 1 }
           - { labels: '{alertname="TidewaterHistoryIncomplete"}', value: 1 }
           - { labels: '{alertname="TidewaterEvidence"}', value: 1 }
+          - { labels: '{alertname="TidewaterDuplicateKey"}', value: 1 }
           - { labels: '{alertname="TidewaterDiskFull"}', value: 1 }
           - { labels: '{alertname="TidewaterDiskFilling"}', value: 1 }
           - { labels: '{alertname="TidewaterDiskSlow"}', value: 1 }

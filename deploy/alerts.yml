@@ -46,6 +46,12 @@ groups:
         annotations:
           summary: "Validator {{ $labels.peer }} has provably lied."
 
+      - alert: TidewaterDuplicateKey
+        expr: increase(tidewater_peer_duplicate_connections_total[5m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Two processes are using the key of validator {{ $labels.peer }}."
+
       - alert: TidewaterDiskFull
         expr: tidewater_disk_full == 1
         labels: { severity: page }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_protocol::Lane;
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::timeout;
 
@@ -25,6 +26,8 @@ pub(crate) struct Dialer {
     pub(crate) lane: Lane,
     pub(crate) address: String,
     pub(crate) connector: Connector,
+    /// The first eight bytes of every connection: see [`crate::incumbent`].
+    pub(crate) process: u64,
     pub(crate) congestion_control: Option<String>,
 }
 
@@ -62,6 +65,8 @@ impl Dialer {
         let handshake = self.connector.connect(transport);
         let mut stream = timeout(listener::HANDSHAKE_TIMEOUT, handshake).await??;
         socket::tune(&mut stream, self.congestion_control.as_deref());
+        stream.write_u64(self.process).await?;
+        stream.flush().await?;
         Ok(stream)
     }
 

@@ -13,6 +13,7 @@
 //! - **Bounded in bytes**, both ways, for each peer and lane. A peer whose frames the receiver has
 //!   not finished with, or that exceeds its rate, is not read: TCP pushes back on that peer alone.
 //! - **Self-healing.** A silent peer is given up after five seconds and redialled every second.
+//! - **One process for each key.** A second one that dials with a peer's key is refused and counted.
 //! - **Closed to strangers.** Handshakes are limited in number and time, and run on a thread that
 //!   carries no established link.
 //!
@@ -23,6 +24,7 @@ mod connection;
 mod dialer;
 mod frame;
 mod heartbeat;
+mod incumbent;
 mod intake;
 mod link;
 mod links;

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tidewater_protocol::{Lane, ValidatorIndex};
 use tokio::sync::{Notify, watch};
 
+use crate::incumbent::{Incumbent, Verdict};
 use crate::intake::Allowance;
 use crate::outbox::Outbox;
 use crate::{Frame, LaneLimits, LaneStatistics, PeerStatistics, Receiver};
@@ -22,6 +23,8 @@ pub(crate) struct PeerLinks {
     pub(crate) round_trip: Mutex<Option<Duration>>,
     /// Ends the connections of all lanes.
     pub(crate) reset: Notify,
+    incumbent: Mutex<Incumbent>,
+    duplicate_connections: AtomicU64,
     lanes: [Link; 3],
 }
 
@@ -49,7 +52,25 @@ pub(crate) struct Up<'a>(&'a Link);
 impl PeerLinks {
     pub(crate) fn new(id: ValidatorIndex, limits: [LaneLimits; 3], to: Arc<dyn Receiver>) -> Self {
         let lanes = limits.map(Link::new);
-        Self { id, receiver: to, round_trip: Mutex::new(None), reset: Notify::new(), lanes }
+        Self {
+            id,
+            receiver: to,
+            round_trip: Mutex::new(None),
+            reset: Notify::new(),
+            incumbent: Mutex::default(),
+            duplicate_connections: AtomicU64::new(0),
+            lanes,
+        }
+    }
+
+    /// Whether the process with this id may connect in the peer's name.
+    pub(crate) fn admits(&self, process: u64) -> bool {
+        let is_up = self.lane(Lane::Control).outbox.is_open();
+        let verdict = self.incumbent.lock().judge(Instant::now(), process, is_up);
+        if verdict != Verdict::Accept && self.duplicate_connections.fetch_add(1, Relaxed) == 0 {
+            tracing::error!(peer = %self.id, "two processes are using this peer's key");
+        }
+        verdict != Verdict::Refuse
     }
 
     pub(crate) fn lane(&self, lane: Lane) -> &Link {
@@ -78,6 +99,7 @@ impl PeerLinks {
     pub(crate) fn statistics(&self) -> PeerStatistics {
         PeerStatistics {
             round_trip: self.live_round_trip(),
+            duplicate_connections: self.duplicate_connections.load(Relaxed),
             lanes: self.lanes.each_ref().map(Link::statistics),
         }
     }

@@ -116,6 +116,7 @@ impl Links {
     }
 
     fn dial_higher_peers(&self, config: &Config, identity: &Identity) -> Result<(), StartError> {
+        let process = rand::random();
         for (peer, entry) in self.peers.iter().zip(&config.peers).skip(self.me.as_usize() + 1) {
             for lane in Lane::ALL {
                 let dialer = Dialer {
@@ -123,6 +124,7 @@ impl Links {
                     lane,
                     address: entry.address.clone(),
                     connector: identity.connector((peer.id, entry.public_key), lane)?,
+                    process,
                     congestion_control: config.congestion_control.clone(),
                 };
                 self.runtimes[lane as usize].spawn(dialer.run());
@@ -148,7 +150,12 @@ impl Links {
         let keys =
             callers.iter().map(|peer| (peer.id, config.peers[peer.id.as_usize()].public_key));
         let acceptor = identity.acceptor(keys)?;
-        let listener = Listener { acceptor, lanes, congestion_control: config.congestion_control };
+        let listener = Listener {
+            acceptor,
+            lanes,
+            peers: callers.to_vec(),
+            congestion_control: config.congestion_control,
+        };
 
         let _inside = self.runtimes[Lane::ALL.len()].enter();
         config.listener.set_nonblocking(true)?;

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{Lane, ValidatorIndex};
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
@@ -32,6 +33,8 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 pub(crate) struct Listener {
     pub(crate) acceptor: Acceptor,
     pub(crate) lanes: HashMap<(ValidatorIndex, Lane), mpsc::Sender<Stream>>,
+    /// By index.
+    pub(crate) peers: Vec<Arc<PeerLinks>>,
     pub(crate) congestion_control: Option<String>,
 }
 
@@ -63,8 +66,14 @@ impl Listener {
     }
 
     async fn authenticate(&self, socket: TcpStream) -> io::Result<()> {
-        let handshake = self.acceptor.accept(socket::transport(socket)?);
-        let (peer, lane, mut stream) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        let handshake = async {
+            let (peer, lane, mut stream) = self.acceptor.accept(socket::transport(socket)?).await?;
+            io::Result::Ok((peer, lane, stream.read_u64().await?, stream))
+        };
+        let (peer, lane, process, mut stream) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        if !self.peers[peer.as_usize()].admits(process) {
+            return Err(io::Error::other("another process is connected with this key"));
+        }
         socket::tune(&mut stream, self.congestion_control.as_deref());
         let handover = self.lanes[&(peer, lane)].try_send(stream);
         handover.map_err(|_| io::Error::other("the peer connects too often"))

@@ -7,6 +7,8 @@ use std::time::Duration;
 pub struct PeerStatistics {
     /// How long the last ping took, queues at both ends included. `None` while disconnected.
     pub round_trip: Option<Duration>,
+    /// How many connections showed that two processes use its key.
+    pub duplicate_connections: u64,
     /// In the order of `Lane::ALL`.
     pub lanes: [LaneStatistics; 3],
 }

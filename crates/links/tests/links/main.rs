@@ -246,3 +246,26 @@ fn strangers_who_stall_or_babble_do_not_keep_a_peer_out() {
         assert!(!end.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock));
     }
 }
+
+#[test]
+fn a_second_process_with_a_peers_key_is_refused_and_reported_until_the_first_has_gone() {
+    let ([first, other], [second, _]) = (configs(), configs());
+    let second = Config { peers: first.peers.clone(), ..second };
+    let [first, other] = connect([first, other]);
+    let second = Member::start(second);
+    let refusals = || other.links.statistics().next().unwrap().1.duplicate_connections;
+    wait_until("the second has been refused for a while", || refusals() >= 3 * 9);
+
+    let connections = || Lane::ALL.map(|lane| other.lane(0, lane).connections);
+    let (before, refused_before) = (connections(), refusals());
+    wait_until("it has tried again", || refusals() >= refused_before + 3 * 2);
+    assert_eq!(connections(), before);
+    assert!(first.send(1, Lane::Control, b"first"));
+    assert_eq!(other.receive(1), [(0, Lane::Control, b"first".to_vec())]);
+
+    drop(first);
+    wait_until("the second takes over", || {
+        second.send(1, Lane::Control, b"second");
+        !other.mailbox.deliveries.lock().is_empty()
+    });
+}

@@ -23,6 +23,8 @@ pub(super) struct Row<'a> {
     health: Health,
     /// Whether it says that it holds every block.
     is_whole: bool,
+    /// Whether two processes have used its key since this validator started.
+    has_run_twice: bool,
     /// `None` until it has told us anything.
     lag_blocks: Option<u64>,
     round_trip_ms: Option<f64>,
@@ -69,6 +71,7 @@ pub(super) fn rows<'a>(parts: &'a Parts, status: &Status, traffic: &Traffic) -> 
             } else {
                 history.whole_peers.contains(index)
             },
+            has_run_twice: links.get(&index).is_some_and(|link| link.duplicate_connections > 0),
             lag_blocks,
             round_trip_ms: link.and_then(|link| link.round_trip).map(milliseconds),
             share: traffic.share(index),

@@ -96,6 +96,9 @@ impl Readings {
         let trips =
             peers.iter().filter_map(|(peer, it)| Some((*peer, it.round_trip?.as_secs_f64())));
         page.by_peer((Gauge, "peer_round_trip_seconds", "The last ping."), trips)?;
+        let duplicates = peers.iter().map(|(peer, it)| (*peer, it.duplicate_connections as f64));
+        let help = "Connections that showed two processes with its key.";
+        page.by_peer((Counter, "peer_duplicate_connections", help), duplicates)?;
         let window_bytes = self.0.identity.genesis.parameters.author_window_bytes as f64;
         let windows = status.dissemination.windows.iter().map(|it| it.bytes as f64 / window_bytes);
         page.by_peer((Gauge, "peer_window_ratio", "Its quota in use."), (0..).zip(windows))?;

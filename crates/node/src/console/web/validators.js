@@ -11,6 +11,7 @@ const HIGH_QUOTA = 0.8;
 // Each has a sign of its own, for those who cannot tell the colours apart.
 const CONDITIONS = {
   lied: { tone: "bad", sign: "◆", word: "Lied" },
+  duplicate: { tone: "bad", sign: "■", word: "Ran twice" },
   unreachable: { tone: "bad", sign: "✕", word: "Unreachable" },
   lagging: { tone: "warning", sign: "▲", word: "Lagging" },
   healthy: { tone: "good", sign: "●", word: "Healthy" },
@@ -21,7 +22,8 @@ const LIES = {
   "wrong-results": "signed false results",
 };
 
-const conditionOf = (validator) => (validator.lies.length ? "lied" : validator.health);
+const conditionOf = ({ lies, has_run_twice, health }) =>
+  lies.length ? "lied" : has_run_twice ? "duplicate" : health;
 
 export const isSound = (validator) => conditionOf(validator) === "healthy";
 
@@ -66,11 +68,12 @@ function showTables(overview) {
   fill("#validators div", ...Array.from({ length: count }, part));
 }
 
-function complaint({ lies, health, lag_blocks }) {
+function complaint({ lies, has_run_twice, health, lag_blocks }) {
   if (lies.length) {
     const proof = element("a", { href: "evidence", download: "evidence.json" }, "proof");
     return [`${lies.map((lie) => LIES[lie] ?? lie).join(" and ")}: `, proof];
   }
+  if (has_run_twice) return ["two processes have used its key"];
   if (health === "unreachable") return ["cannot be reached"];
   return [lag_blocks ? `is ${format.plural(lag_blocks, "block")} behind` : "is not keeping up"];
 }
