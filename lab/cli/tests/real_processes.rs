@@ -138,6 +138,11 @@ fn acks_survive_when_every_validator_is_wiped_in_turn() {
 }
 
 #[test]
+fn a_validator_catches_up_while_a_liar_keeps_its_peers_reading_old_data() {
+    assert_survives(10, &["read-history [3] 1", "crash [1] 4 2"]);
+}
+
+#[test]
 fn receipts_resume_when_leaders_stop_and_the_network_splits() {
     let faults = [
         "pause next-leaders:1 1 3",

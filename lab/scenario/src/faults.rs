@@ -78,6 +78,8 @@ pub enum FaultKind {
     FloodWithinCap,
     /// Hands valid junk to every honest author, who would send it on under its own name.
     JunkParcels,
+    /// Keeps asking every peer for old, scattered data: cheap to ask for and slow to read.
+    ReadHistory,
     /// Batches old transfers again.
     Replay,
     /// Batches badly signed transfers, and sends bad shares and garbage.

@@ -252,6 +252,26 @@ fn d14_a_greedy_fetcher_gets_the_budget_at_most_and_others_still_get_their_turn(
 }
 
 #[test]
+fn d14_a_fetcher_whose_reads_never_end_holds_up_no_other() {
+    let mut cluster = Cluster::new(4);
+    let request = Message::Fetch(vec![*cluster.batch(0, 1).header()]);
+    // Taking the actions away leaves every read unanswered.
+    let mut reads_for = |peer, count| {
+        let mut actions = Vec::new();
+        for _ in 0..count {
+            cluster.input(0, |machine, now, _| {
+                machine.on_message(now, ValidatorIndex(peer), request.clone(), &mut actions)
+            });
+        }
+        actions
+            .iter()
+            .filter(|it| matches!(it, tidewater_dissemination::Action::Serve { .. }))
+            .count()
+    };
+    assert_eq!((reads_for(1, 20), reads_for(2, 1)), (2, 1));
+}
+
+#[test]
 fn d12_a_proposed_batch_goes_to_the_disk_at_once_and_its_queued_check_is_dropped() {
     let mut cluster = Cluster::new(4);
     let batch = cluster.batch(0, 1);

@@ -10,6 +10,7 @@ mod forge_timeouts;
 mod freeze_time;
 mod junk_parcels;
 mod lie_to_clients;
+mod read_history;
 mod regent;
 mod replay;
 mod silent_leader;
@@ -77,6 +78,7 @@ pub(crate) fn for_kind(kind: FaultKind) -> Box<dyn Tactic> {
         FaultKind::Flood => Box::<flood::Flood>::default(),
         FaultKind::FloodWithinCap => Box::<flood_within_cap::FloodWithinCap>::default(),
         FaultKind::JunkParcels => Box::<junk_parcels::JunkParcels>::default(),
+        FaultKind::ReadHistory => Box::<read_history::ReadHistory>::default(),
         FaultKind::Replay => Box::<replay::Replay>::default(),
         FaultKind::Forge => Box::<forge::Forge>::default(),
         FaultKind::Censor => Box::<censor::Censor>::default(),
