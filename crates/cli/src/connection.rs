@@ -9,6 +9,8 @@ use tidewater_protocol::{Genesis, ValidatorIndex};
 
 use crate::files;
 
+pub const OUTBOX: &str = "outbox";
+
 #[derive(Args)]
 #[command(next_help_heading = "Network")]
 pub struct GenesisFile {
@@ -52,6 +54,11 @@ pub struct Connection {
 impl Connection {
     pub fn client(&self) -> anyhow::Result<Client> {
         Ok(self.open()?.1)
+    }
+
+    /// The folder that remembers which references are used, unless another is named.
+    pub fn outbox(&self) -> PathBuf {
+        self.genesis.beside(Path::new(OUTBOX))
     }
 
     pub fn open(&self) -> anyhow::Result<(Genesis, Client)> {

@@ -3,6 +3,7 @@
 mod ceremony;
 mod commands;
 mod connection;
+mod describe;
 mod files;
 mod localnet;
 mod output;
@@ -12,7 +13,9 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
-use crate::commands::{audit, credential, evidence, node, pay, read, receipt, wallet};
+use crate::commands::{
+    account, audit, credential, evidence, node, pay, payment, read, receipt, wallet,
+};
 use crate::output::{Ending, Output};
 
 #[global_allocator]
@@ -35,17 +38,22 @@ struct Arguments {
 enum Command {
     /// Run a network of validators on this machine, until Ctrl-C.
     Localnet(localnet::Localnet),
-    /// Make or inspect a wallet's key file.
+    /// Make a wallet, replace its keys, or change its settings.
     #[command(subcommand)]
     Wallet(wallet::Wallet),
-    /// Sign a transfer, send it, and wait for its verified receipt.
+    /// Pay one wallet, and wait for the verified receipt.
     Send(pay::Send),
-    /// Send a saved transfer, again or for the first time. Always safe.
+    /// Draft and sign a payment of several legs, such as an exchange of currencies.
+    #[command(subcommand)]
+    Payment(payment::Payment),
+    /// Send a signed transfer or payment, again or for the first time. Always safe.
     Submit(pay::Submit),
     /// Show a wallet's balance, confirmed by f+1 validators.
-    Balance(read::Balance),
-    /// Show a wallet's transfers, in and out, newest first.
-    Statement(read::Statement),
+    Balance(account::Account),
+    /// Show a wallet's movements between two dates, proven complete.
+    Statement(account::Statement),
+    /// Show a wallet's movements as they happen, until Ctrl-C.
+    Follow(account::Follow),
     /// Show the log of transfers, each with its receipt verified.
     Log(read::Log),
     /// Show how far each validator has come.
@@ -78,10 +86,12 @@ fn main() -> ExitCode {
 fn run(command: Command, output: Output) -> anyhow::Result<Ending> {
     match command {
         Command::Localnet(command) => block_on(command.run(output)),
-        Command::Wallet(command) => command.run(output),
+        Command::Wallet(command) => block_on(command.run(output)),
+        Command::Payment(command) => block_on(command.run(output)),
         Command::Send(command) => block_on(command.run(output)),
         Command::Submit(command) => block_on(command.run(output)),
-        Command::Balance(command) => block_on(command.run(output)),
+        Command::Balance(account) => block_on(account.show_balance(output)),
+        Command::Follow(command) => block_on(command.run(output)),
         Command::Statement(command) => block_on(command.run(output)),
         Command::Log(command) => block_on(command.run(output)),
         Command::Status(command) => block_on(command.run(output)),

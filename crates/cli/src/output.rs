@@ -1,5 +1,6 @@
 //! What a command prints, and how it exits.
 
+use std::error::Error;
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -7,10 +8,13 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
 use serde_json::json;
+use tidewater_client::ReadError;
 use tidewater_protocol::{Outcome, Timestamp};
 
 /// The last moment that RFC 3339 can name.
 const LAST_DATE: Duration = Duration::from_secs(253_402_300_799);
+
+const UNREACHABLE: &str = "too few validators answer; `tidewater status` shows which are up";
 
 /// The exit codes. Scripts may rely on them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,7 +65,14 @@ impl Output {
     }
 
     pub fn failed(self, error: &anyhow::Error) -> Ending {
-        let message = format!("{error:#}");
+        let message = match error.downcast_ref() {
+            // Only a call that reached nobody has a cause of its own.
+            Some(ReadError::Call(status)) if status.source().is_some() => {
+                format!("{UNREACHABLE} (last error: {})", error.root_cause())
+            }
+            Some(ReadError::Timeout) => UNREACHABLE.into(),
+            _ => format!("{error:#}"),
+        };
         match error.downcast_ref::<io::Error>().map(io::Error::kind) {
             // Whoever was reading, such as `head`, has seen enough.
             Some(io::ErrorKind::BrokenPipe) => {}

@@ -5,40 +5,63 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{WalletId, WalletKey};
+use tidewater_protocol::{AddressError, Signatory, WalletId, WalletKey};
 
 use crate::files;
 
 #[derive(Serialize, Deserialize)]
 struct WalletFile {
-    /// For people; the seed alone decides.
     wallet: WalletId,
     /// An RFC 8032 secret key.
     #[serde(with = "hex")]
     seed: [u8; 32],
 }
 
-/// Makes a fresh key in a new file that only its owner can read.
-pub fn create(path: &Path) -> anyhow::Result<WalletKey> {
-    let seed = rand::random();
-    let key = WalletKey::from_seed(&seed);
-    files::create_json(path, &WalletFile { wallet: key.id(), seed }, files::PRIVATE)?;
-    Ok(key)
+/// A key, and the wallet for which it acts. Only a wallet's first key has the wallet's address.
+pub struct KeyFile {
+    pub wallet: WalletId,
+    pub key: WalletKey,
 }
 
-pub fn read(path: &Path) -> anyhow::Result<WalletKey> {
+impl KeyFile {
+    pub fn signatory(&self) -> Signatory {
+        Signatory { wallet: self.wallet, key: self.key.id() }
+    }
+}
+
+/// Makes a fresh key in a new file that only its owner can read: for `wallet`, or for a new one.
+pub fn create(path: &Path, wallet: Option<WalletId>) -> anyhow::Result<KeyFile> {
+    let seed = rand::random();
+    let key = WalletKey::from_seed(&seed);
+    let wallet = wallet.unwrap_or(key.id());
+    files::create_json(path, &WalletFile { wallet, seed }, files::PRIVATE)?;
+    Ok(KeyFile { wallet, key })
+}
+
+/// Lets a command that was cut short be run again with the key that it made.
+pub fn read_or_create(path: &Path, wallet: Option<WalletId>) -> anyhow::Result<KeyFile> {
+    let file = if path.exists() { read(path) } else { create(path, wallet) }?;
+    let is_theirs = wallet.is_none_or(|wallet| wallet == file.wallet);
+    ensure!(is_theirs, "{} is another wallet's key; name a new file", path.display());
+    Ok(file)
+}
+
+pub fn read(path: &Path) -> anyhow::Result<KeyFile> {
     let (text, name) = (files::read(path)?, path.display());
     let is_private = path.metadata()?.permissions().mode() & 0o077 == 0;
     ensure!(is_private, "other users have access to {name}; `chmod 600` it");
     // The parser's own message might quote the secret.
     let file = serde_json::from_str::<WalletFile>(&text).ok();
-    Ok(WalletKey::from_seed(&file.with_context(|| format!("{name} is not a wallet file"))?.seed))
+    let WalletFile { wallet, seed } = file.with_context(|| format!("{name} is not a key file"))?;
+    Ok(KeyFile { wallet, key: WalletKey::from_seed(&seed) })
 }
 
-/// Reads an argument that is a wallet's id, or the path of its key file.
+/// Reads an argument that is a wallet's address, or the path of its key file.
 pub fn parse_wallet(argument: &str) -> Result<WalletId, String> {
-    argument.parse().or_else(|_| {
-        let key = read(Path::new(argument));
-        key.map(|key| key.id()).map_err(|error| format!("not 64 hexadecimal digits, and {error:#}"))
+    let path = Path::new(argument);
+    argument.parse().or_else(|error| match error {
+        _ if path.exists() => read(path).map(|file| file.wallet).map_err(|it| format!("{it:#}")),
+        AddressError::Shape => Err(format!("there is no such file, and {error}")),
+        AddressError::Checksum => Err(error.to_string()),
     })
 }

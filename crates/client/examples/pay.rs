@@ -15,9 +15,10 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let genesis = Genesis::from_json(&read_to_string(genesis_file)?)?;
     let client = Client::new(Network::new(&genesis)?, ClientConfig::of(&genesis))?;
 
-    let order = client.order(payee.parse()?, Currency::USD, amount.parse()?);
+    let cents = client.currency(Currency::USD)?.parse_amount(amount)?;
+    let order = client.order(payee.parse()?, Currency::USD, cents);
     let transfer = read_key(key_file)?.sign(&order)?;
-    // A real system saves `transfer.bytes()` here, and submits those again after a crash.
+    // A real system pays through an `Outbox`, so that a crash here cannot make it pay twice.
     match client.submit(transfer).await {
         Ok(receipt) => {
             println!("{:?} at position {}", receipt.entry().outcome, receipt.entry().position);

@@ -1,6 +1,10 @@
 //! What can go wrong, and whether it is safe to sign anew.
 
-use tidewater_protocol::{Certified, Expired, ReceiptError, TransferId, ValidatorIndex, Verified};
+use std::time::Duration;
+
+use tidewater_protocol::{
+    Certified, Currency, Expired, ReceiptError, TransferId, ValidatorIndex, Verified,
+};
 use tidewater_rpc::{Malformed, Refusal};
 
 /// Why a client cannot be made.
@@ -56,6 +60,18 @@ pub enum ReadError {
     /// Fewer than f+1 validators would sign the same answer.
     #[error("too few validators could confirm the answer; try again shortly")]
     Unconfirmed,
+    /// Validators that are cut off can still sign what was true long ago.
+    #[error(
+        "the newest answer is {} s old: the network has stalled, or this machine's clock is wrong",
+        .0.as_secs()
+    )]
+    Stale(Duration),
+    /// Genesis does not list the currency that was asked about.
+    #[error("this network has no currency {0}")]
+    UnknownCurrency(Currency),
+    /// A statement was asked for a period that cannot have one.
+    #[error("the period begins after its end, or in the future")]
+    EmptyPeriod,
 }
 
 impl ReadError {

@@ -20,7 +20,8 @@
 //! # Ok(()) }
 //! ```
 //!
-//! For many transfers at once there is [`Client::pipeline`].
+//! An [`Outbox`] does that saving for you. [`Client::draft`] makes a payment of several legs, and
+//! [`Client::pipeline`] carries many transfers at once.
 
 mod client;
 mod config;
@@ -29,18 +30,24 @@ mod driver;
 mod error;
 mod link;
 mod network;
+mod orders;
+mod outbox;
 mod pipeline;
 mod reads;
+mod statement;
 mod validator;
 
 pub use client::Client;
 pub use config::{ClientConfig, Endpoint};
 pub use error::{ConfigError, Failure, ReadError, SubmitError};
 pub use network::Network;
+pub use orders::unsigned;
+pub use outbox::{Outbox, OutboxError, Stored};
 pub use pipeline::{Completion, Completions, Counters, Route, Submission, Submitter};
-pub use reads::{Follower, Resolution};
+pub use reads::{Checkpoint, Follower, Resolution, WalletFollower};
+pub use statement::{AccountStatement, StatementLine};
 pub use tidewater_rpc::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
-    Reason, Refusal, StatementPage, StatementQuery,
+    Reason, Refusal, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
 };
 pub use validator::Validator;

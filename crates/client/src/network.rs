@@ -1,10 +1,11 @@
 //! The root of trust: a checked genesis, and the results already verified against it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tidewater_protocol::{
-    CertifiedResults, Committee, Genesis, GenesisError, Inclusion, Receipt, ReceiptError,
+    CertifiedResults, Committee, Genesis, GenesisError, Height, Inclusion, Receipt, ReceiptError,
     TransferId, Verified,
 };
 
@@ -17,6 +18,7 @@ pub struct Network {
     committee: Arc<Committee>,
     /// By height, modulo the length. Only verified results enter.
     verified: Vec<Mutex<Option<CertifiedResults>>>,
+    newest_height: AtomicU64,
 }
 
 impl Network {
@@ -28,12 +30,17 @@ impl Network {
     /// The network of a committee that is already checked.
     pub fn of(committee: Arc<Committee>) -> Arc<Self> {
         let verified = (0..REMEMBERED_BLOCKS).map(|_| Mutex::default()).collect();
-        Arc::new(Self { committee, verified })
+        Arc::new(Self { committee, verified, newest_height: AtomicU64::default() })
     }
 
     /// The validators and their keys.
     pub fn committee(&self) -> &Committee {
         &self.committee
+    }
+
+    /// The greatest height in any receipt that has been verified.
+    pub(crate) fn newest_height(&self) -> Height {
+        Height(self.newest_height.load(Ordering::Relaxed))
     }
 
     /// Checks that `receipt` is the final outcome of the transfer `id`.
@@ -62,6 +69,7 @@ impl Network {
             return Ok(Verified::assume(known.clone()));
         }
         let verified = results.verify(&self.committee)?;
+        self.newest_height.fetch_max(verified.statement.height.0, Ordering::Relaxed);
         *slot = Some(CertifiedResults::clone(&verified));
         Ok(verified)
     }

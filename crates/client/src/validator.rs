@@ -14,7 +14,7 @@ use tidewater_protocol::{
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
 use tidewater_rpc::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
-    Replies, StatementPage, StatementQuery, proto,
+    Replies, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery, proto,
 };
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{self, Certificate, Channel, ClientTlsConfig};
@@ -116,6 +116,17 @@ impl Validator {
         expect(query.height.is_none_or(|asked| asked == height), "it is for another height")?;
         expect(answer.share.is_some() == query.signed, "its signature is missing")?;
         answer.share.map(|share| self.signed(answer.balance, share)).transpose()?;
+        Ok(answer)
+    }
+
+    /// Who it says controls a wallet.
+    pub async fn settings(&self, query: SettingsQuery) -> Result<SettingsAnswer, ReadError> {
+        let message = self.call(self.stub().get_settings(self.request(query.into()))).await?;
+        let answer = SettingsAnswer::decode(&query, message)?;
+        let height = answer.settings.height;
+        expect(query.height.is_none_or(|asked| asked == height), "it is for another height")?;
+        expect(answer.share.is_some() == query.signed, "its signature is missing")?;
+        answer.share.map(|share| self.signed(answer.settings, share)).transpose()?;
         Ok(answer)
     }
 
@@ -261,6 +272,6 @@ fn bad(why: &str) -> ReadError {
     ReadError::BadAnswer(why.to_owned())
 }
 
-fn expect(holds: bool, otherwise: &str) -> Result<(), ReadError> {
+pub(crate) fn expect(holds: bool, otherwise: &str) -> Result<(), ReadError> {
     if holds { Ok(()) } else { Err(bad(otherwise)) }
 }

@@ -28,6 +28,7 @@ mod outcome;
 mod parameters;
 mod peer_picker;
 mod receipt;
+mod reference;
 mod routing;
 mod signing;
 mod time;

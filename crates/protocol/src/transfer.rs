@@ -312,6 +312,12 @@ impl Transfer {
         &self.signed_bytes()[self.order().map_or(MEMO_AT, |order| order.memo.start)..]
     }
 
+    /// The memo as text if it is UTF-8, and otherwise as `0x` and hexadecimal digits.
+    pub fn memo_text(&self) -> String {
+        let memo = self.memo();
+        str::from_utf8(memo).map_or_else(|_| format!("0x{}", hex::encode(memo)), str::to_owned)
+    }
+
     /// Everything but the signatures.
     pub fn signed_bytes(&self) -> &[u8] {
         &self.0[..self.order().map_or(self.0.len() - SIGNATURE_BYTES, |order| order.memo.end)]

@@ -6,14 +6,14 @@ from tidewater import Client, Genesis, Wallet
 
 genesis_file, key_file, payee, amount = sys.argv[1:]
 client = Client(Genesis.load(genesis_file))
+wallet, dollars = Wallet.load(key_file), client.genesis.currency("USD")
+before = client.balance(payee, "USD")
 
-transfer = client.sign(Wallet.load(key_file), bytes.fromhex(payee), "USD", int(amount))
+transfer = client.order(wallet, payee, "USD", dollars.parse(amount)).signed_by(wallet)
 receipt = client.submit(transfer)
 print(f"{receipt.outcome.name} at position {receipt.position}")
 
-# This is all that a payee needs to do, starting from the position that it saved last.
-for record in client.follow(receipt.position):
-    order = record.transfer.order
-    if record.receipt.applied and order.payee.hex() == payee:
-        print(f"the payee sees {order.amount} minor units of {order.currency}")
-    break
+# This is all that a payee needs to do, starting from the balance that it saved last.
+if receipt.applied:
+    records, balance = next(client.follow_wallet(payee, "USD", after=before))
+    print(f"the payee sees {dollars.format(records[-1].transfer.order.legs[0].amount)} USD")

@@ -1,110 +1,52 @@
 """Pays everyone in a CSV file exactly once, however often it is killed and started again.
 
-    payout.py GENESIS KEY_FILE PAYOUTS_CSV JOURNAL
+    payout.py GENESIS KEY_FILE PAYOUTS_CSV OUTBOX
 
-Each row is `reference,payee,amount`, with a UUID as the reference. Two rules make it safe:
-
-1. A transfer is in the journal, on disk, before it is first sent. After a crash the same bytes
-   are sent again, and the network applies them at most once.
-2. A payout is signed anew only when f+1 validators have signed that its transfer expired.
+Each row is `reference,payee,amount`, such as `INV-42,tw1...,25.00`. The outbox makes it safe:
+it keeps each order on disk before it is signed, and pays each reference at most once.
 """
 
 import csv
-import json
-import sqlite3
 import sys
-import time
-import uuid
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from functools import partial
 
-from tidewater import Client, Expired, Genesis, Receipt, Refused, Transfer, Wallet
+from tidewater import Client, Genesis, NoReceipt, Outbox, Wallet, reference
 
 CURRENCY = "USD"
-# Small enough to be sent well before the deadline that signing sets.
-PAYOUTS_AT_ONCE = 50
+PAYOUTS_AT_ONCE = 16
 
 
-def open_journal(path: str, payouts_csv: str) -> sqlite3.Connection:
-    journal = sqlite3.connect(path)
-    # Two runs at once could each sign the same payout.
-    journal.execute("PRAGMA locking_mode = EXCLUSIVE")
-    journal.execute("PRAGMA synchronous = EXTRA")
-    with journal, open(payouts_csv, newline="") as rows:
-        journal.execute("BEGIN EXCLUSIVE")
-        journal.execute(
-            "CREATE TABLE IF NOT EXISTS payouts (reference BLOB PRIMARY KEY, payee BLOB,"
-            " amount INTEGER, transfer BLOB, outcome TEXT, receipt TEXT)"
-        )
-        journal.executemany(
-            "INSERT OR IGNORE INTO payouts (reference, payee, amount) VALUES (?, ?, ?)",
-            (
-                (uuid.UUID(reference).bytes, bytes.fromhex(payee), int(amount))
-                for reference, payee, amount in csv.reader(rows)
-            ),
-        )
-    return journal
+def pay(client: Client, outbox: Outbox, wallet: Wallet, row: list[str]) -> str:
+    name, payee, amount = row
+    order = client.order(wallet, payee, CURRENCY, client.genesis.currency(CURRENCY).parse(amount))
+    try:
+        order = replace(order, reference=reference(name))
+        outcome = outbox.submit(order, lambda transfer: transfer.signed_by(wallet)).outcome.name
+    except NoReceipt as error:
+        outcome = type(error).__name__
+    print(f"{name} {outcome}\n", end="", flush=True)
+    return outcome
 
 
-def sign_next(journal: sqlite3.Connection, client: Client, wallet: Wallet) -> list[Transfer]:
-    """The next payouts that have no outcome, each with its one transfer safely on disk."""
-    query = "SELECT reference, payee, amount, transfer FROM payouts WHERE outcome IS NULL LIMIT ?"
-    transfers = []
-    with journal:
-        for reference, payee, amount, data in journal.execute(query, [PAYOUTS_AT_ONCE]).fetchall():
-            data = data or client.sign(wallet, payee, CURRENCY, amount, reference=reference).data
-            journal.execute(
-                "UPDATE payouts SET transfer = ? WHERE reference = ?", [data, reference]
-            )
-            transfers.append(Transfer(data))
-    return transfers
-
-
-def pay(journal: sqlite3.Connection, client: Client, transfers: list[Transfer]) -> None:
-    results = client.submit_many(transfers)
-    with journal:
-        for transfer, result in zip(transfers, results, strict=True):
-            row: tuple[bytes | None, str | None, str | None]
-            if isinstance(result, Receipt):
-                row = (transfer.data, result.outcome.name, json.dumps(result.proof))
-            elif isinstance(result, Expired):
-                row = (None, None, None)
-            elif isinstance(result, Refused):
-                row = (transfer.data, f"REFUSED_{result.reason.upper()}", None)
-            else:
-                continue  # The outcome is not known, so the same bytes go again.
-            journal.execute(
-                "UPDATE payouts SET transfer = ?, outcome = ?, receipt = ? WHERE reference = ?",
-                [*row, transfer.order.reference],
-            )
-
-
-def reconcile(journal: sqlite3.Connection, client: Client, wallet: Wallet) -> bool:
-    """Whether the wallet's statement shows each applied payout once, and no other at all."""
-    rows = journal.execute("SELECT reference, payee, amount, outcome FROM payouts").fetchall()
-    references = {row[0] for row in rows}
-    orders = (record.transfer.order for record in client.statement(wallet.id, CURRENCY))
-    in_ledger = Counter(
-        (order.reference, order.payee, order.amount)
-        for order in orders
-        if order.sender == wallet.id and order.reference in references
-    )
-    print("outcomes:", dict(Counter(row[3] for row in rows)))
-    return in_ledger == Counter(row[:3] for row in rows if row[3] == "APPLIED")
-
-
-def main(genesis_file: str, key_file: str, payouts_csv: str, journal_file: str) -> int:
+def main(genesis_file: str, key_file: str, payouts_csv: str, outbox_folder: str) -> int:
     client, wallet = Client(Genesis.load(genesis_file)), Wallet.load(key_file)
-    journal = open_journal(journal_file, payouts_csv)
-    while transfers := sign_next(journal, client, wallet):
-        print(f"sending {len(transfers)} payouts", flush=True)
-        pay(journal, client, transfers)
-    # The validator that gives the statement may be a moment behind the one that gave a receipt.
-    for delay_s in [0, 1, 3]:
-        time.sleep(delay_s)
-        if agrees := reconcile(journal, client, wallet):
-            break
-    print("the ledger agrees with the journal" if agrees else "THE LEDGER DISAGREES")
-    return 0 if agrees else 1
+    with open(payouts_csv, newline="") as file:
+        rows = list(csv.reader(file))
+    with ThreadPoolExecutor(PAYOUTS_AT_ONCE) as threads:
+        outcomes = list(
+            threads.map(partial(pay, client, Outbox(client, outbox_folder), wallet), rows)
+        )
+    print("outcomes:", dict(Counter(outcomes)))
+
+    # The statement is proven complete, so a second payment could not hide.
+    debits = [line for line in client.statement(wallet.address, CURRENCY).lines if line.amount < 0]
+    paid = Counter(line.record.transfer.order.reference for line in debits)
+    is_done = all(paid[reference(name)] == 1 for name, _, _ in rows)
+    print("the ledger shows each payout once" if is_done else "NOT EVERY PAYOUT IS MADE")
+    return 0 if is_done else 1
 
 
 if __name__ == "__main__":

@@ -5,13 +5,14 @@ import random
 import shutil
 import subprocess
 import tempfile
+import time
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import pytest
 
-from tidewater import Client, Endpoint, Genesis, Wallet
+from tidewater import Client, Endpoint, Genesis, Transfer, Wallet
 
 ROOT = Path(__file__).parents[3]
 BINARY = ROOT / "target/debug/tidewater"
@@ -29,6 +30,20 @@ class Localnet:
         """A client that prefers validator 0, or whatever stands in its place at `first_url`."""
         urls = [first_url or self.genesis.urls[0], *self.genesis.urls[1:]]
         return Client(self.genesis, [Endpoint(index, url) for index, url in enumerate(urls)])
+
+    def wallet(self, name: str) -> Wallet:
+        return Wallet.load(self.folder / f"localnet/wallets/{name}.key")
+
+    def run(self, *arguments: str) -> str:
+        """What the command prints."""
+        return subprocess.check_output([BINARY, *arguments], cwd=self.folder).decode()
+
+
+def signed(
+    client: Client, wallet: Wallet, payee: Wallet, cents: int, valid_for_s: float = 30
+) -> Transfer:
+    order = client.order(wallet, payee.address, "USD", cents)
+    return replace(order, deadline_us=int((time.time() + valid_for_s) * 1e6)).signed_by(wallet)
 
 
 @pytest.fixture

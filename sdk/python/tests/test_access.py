@@ -12,7 +12,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from conftest import BINARY, Localnet
+from conftest import BINARY, Localnet, signed
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
@@ -55,7 +55,7 @@ def test_it_needs_the_right_token_and_certificate_and_otherwise_fails_over(
 ) -> None:
     def pay(*endpoints: Endpoint) -> bytes:
         client = Client(localnet.genesis, endpoints)
-        return client.submit(client.sign(localnet.alice, localnet.bob.id, "USD", 1)).id
+        return client.submit(signed(client, localnet.alice, localnet.bob, 1)).id
 
     paid = pay(guarded)
     for mistaken in [replace(guarded, token="guess"), replace(guarded, authority=None)]:

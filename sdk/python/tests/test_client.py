@@ -5,15 +5,16 @@ import os
 import signal
 import socketserver
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from itertools import islice
 from typing import Any
 
 import pytest
 import urllib3
-from conftest import Localnet
+from conftest import Localnet, signed
 
 from tidewater import (
     Client,
@@ -23,6 +24,7 @@ from tidewater import (
     Receipt,
     Refused,
     Transfer,
+    Unavailable,
     UnknownOutcome,
     Wallet,
 )
@@ -31,19 +33,19 @@ BOBS_BALANCE = 100_002_500
 
 
 def balance_at(client: Client, wallet: Wallet, receipt: Receipt) -> int:
-    while (balance := client.balance(wallet.id, "USD")).height < receipt.height:
-        pass
+    balance = client.balance(wallet.address, "USD")
+    assert balance.height >= receipt.height
     return balance.amount
 
 
 def test_each_transfer_of_many_gets_its_own_outcome(localnet: Localnet) -> None:
     client, alice, bob = localnet.client(), localnet.alice, localnet.bob
     odd = [
-        client.sign(alice, bob.id, "USD", 2**64 - 1),
-        client.sign(Wallet(bytes(32)), bob.id, "USD", 1),
-        client.sign(alice, bob.id, "USD", 1, valid_for_s=-1),
+        signed(client, alice, bob, 2**64 - 1),
+        signed(client, Wallet(bytes(32)), bob, 1),
+        signed(client, alice, bob, 1, valid_for_s=-1),
     ]
-    good = [client.sign(alice, bob.id, "USD", 1) for _ in range(500)]
+    good = [signed(client, alice, bob, 1) for _ in range(500)]
     rejected, refused, expired, *applied = client.submit_many([*odd, *good, good[0]])
 
     assert isinstance(rejected, Receipt) and rejected.outcome is Outcome.INSUFFICIENT_FUNDS
@@ -54,7 +56,7 @@ def test_each_transfer_of_many_gets_its_own_outcome(localnet: Localnet) -> None:
     last = max(receipts, key=lambda receipt: receipt.height)
     assert balance_at(client, bob, last) == BOBS_BALANCE + 500
 
-    statement = [record.transfer.id for record in islice(client.statement(bob.id, "USD"), 500)]
+    statement = [line.record.transfer.id for line in client.statement(bob.address, "USD").lines[1:]]
     assert sorted(statement) == sorted(transfer.id for transfer in good)
 
 
@@ -65,9 +67,9 @@ def test_paying_and_following_outlast_the_preferred_validator(
     client, log = localnet.client(), localnet.client().follow(0)
     assert next(log).receipt.position == 0
     os.kill(localnet.processes[0], fault)
-    receipt = client.submit(client.sign(localnet.alice, localnet.bob.id, "USD", 7))
+    receipt = client.submit(signed(client, localnet.alice, localnet.bob, 7))
     assert next(log).receipt == receipt
-    assert next(client.follow(receipt.position)).transfer.order.amount == 7
+    assert next(client.follow(receipt.position)).transfer.order.legs[0].amount == 7
 
 
 def test_without_a_network_the_outcome_is_unknown_not_expired(localnet: Localnet) -> None:
@@ -75,7 +77,7 @@ def test_without_a_network_the_outcome_is_unknown_not_expired(localnet: Localnet
     for process in localnet.processes[1:]:
         os.kill(process, signal.SIGKILL)
     with pytest.raises(UnknownOutcome):
-        client.submit(client.sign(localnet.alice, localnet.bob.id, "USD", 7, valid_for_s=0.2))
+        client.submit(signed(client, localnet.alice, localnet.bob, 7, valid_for_s=0.2))
 
 
 @contextmanager
@@ -108,7 +110,7 @@ def test_no_lie_gets_through(localnet: Localnet) -> None:
     alice, bob = localnet.alice, localnet.bob
     first = next(localnet.client().follow(0))
     old = {"transfer": {"bytes": first.transfer.data.hex()}, "receipt": first.receipt.proof}
-    share = ask(f"/v1/wallets/{bob.id.hex()}/USD/balance?signed=true")["share"]
+    share = ask(f"/v1/wallets/{bob.address}/USD/balance?signed=true")["share"]
     lies = [
         {"status": "applied", **old},
         {"status": "expired", "share": share},
@@ -117,9 +119,10 @@ def test_no_lie_gets_through(localnet: Localnet) -> None:
         {"status": [], "receipt": 7},
     ]
     for count, lie in enumerate(lies, 1):
-        said = {"answers": [lie], **lie, "amount": 1, "height": 1, "records": [lie], "next": 9}
+        said = {"answers": [lie], **lie, "amount": "1", "records": [lie], "next": 9}
+        said |= {"height": 1, "executed_height": 1, "count": 1, "timestamp": 1}
         with liar(lambda _, said=said: said) as (url, asked):  # type: ignore[misc]
-            transfer = localnet.client().sign(alice, bob.id, "USD", 1)
+            transfer = signed(localnet.client(), alice, bob, 1)
             receipt = localnet.client(url).submit(transfer)
             assert (receipt.id, receipt.position) == (transfer.id, count)
             assert localnet.client(url).resolve(transfer.id) == receipt
@@ -159,7 +162,7 @@ def test_a_transfer_gets_past_33_preferred_validators_that_never_finish_an_answe
     with trickler() as url:
         urls = [url] * 33 + localnet.genesis.urls * 17
         client = Client(localnet.genesis, [Endpoint(*each) for each in enumerate(urls[:100])])
-        transfer = client.sign(localnet.alice, localnet.bob.id, "USD", 1, valid_for_s=50)
+        transfer = signed(client, localnet.alice, localnet.bob, 1, valid_for_s=50)
         assert client.submit(transfer).applied
 
 
@@ -169,7 +172,7 @@ def test_a_validator_that_never_finishes_an_answer_keeps_no_thread_and_no_follow
 ) -> None:
     with trickler(b"HTTP/1.1 200 OK\r\n" + unfinished) as url:
         before = set(threading.enumerate())
-        assert localnet.client(url).balance(localnet.bob.id, "USD").amount == BOBS_BALANCE
+        assert localnet.client(url).balance(localnet.bob.address, "USD").amount == BOBS_BALANCE
         threading.Thread(target=next, args=[localnet.client(url).follow(0)], daemon=True).start()
         for thread in set(threading.enumerate()) - before:
             thread.join(20)
@@ -179,7 +182,40 @@ def test_a_validator_that_never_finishes_an_answer_keeps_no_thread_and_no_follow
 def test_a_sound_transfer_is_not_refused_for_the_signature_of_its_copy(localnet: Localnet) -> None:
     client = localnet.client()
     for order in (1, -1):
-        sound = client.sign(localnet.alice, localnet.bob.id, "USD", 1)
+        sound = signed(client, localnet.alice, localnet.bob, 1)
         spoiled = Transfer(sound.data[:-64] + bytes(64))
         results = client.submit_many([spoiled, sound][::order])[::order]
         assert isinstance(results[1], Receipt) and results[1].applied
+
+
+def test_a_balance_from_a_network_that_stalled_long_ago_is_refused(
+    localnet: Localnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    later = time.time() + 60
+    monkeypatch.setattr(time, "time", lambda: later)
+    with pytest.raises(Unavailable, match="s old"):
+        localnet.client().balance(localnet.bob.address, "USD")
+
+
+def test_a_statement_from_which_a_validator_left_transfers_out_is_refused(
+    localnet: Localnet,
+) -> None:
+    client, alice, bob = localnet.client(), localnet.alice, localnet.bob
+    moves = [(alice, bob, 1), (alice, bob, 50), (bob, alice, 50), (alice, bob, 2)]
+    receipts = [client.submit(signed(client, *move)) for move in moves]
+    since = datetime.fromtimestamp(0, UTC) + timedelta(microseconds=receipts[0].timestamp_us)
+    for kept in [[0, 3, 4], [1, 2, 3, 4], [0, 1, 2, 4], [0, 1, 1, 3, 4], []]:
+
+        def answer(path: str, kept: list[int] = kept) -> Any:
+            said = urllib3.request("GET", localnet.genesis.urls[0] + path).json()
+            while "/statement" in path and len(said.get("records", [])) < 5:
+                said = urllib3.request("GET", localnet.genesis.urls[0] + path).json()
+            if "records" in said:
+                said["records"] = [said["records"][index] for index in kept]
+            return said
+
+        with liar(answer) as (url, asked):
+            lines = localnet.client(url).statement(bob.address, "USD", since).lines
+            assert [line.amount for line in lines] == [1, 50, -50, 2]
+            assert len(next(localnet.client(url).follow_wallet(bob.address, "USD"))[0]) == 5
+            assert any("/statement" in path for path in asked)

@@ -2,15 +2,14 @@
 
 import os
 import re
-import sqlite3
 import subprocess
 import sys
 import time
 import uuid
-from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 
-from conftest import BINARY, ROOT, Localnet
+from conftest import BINARY, ROOT, Localnet, signed
 
 
 def test_every_command_of_the_guide(localnet: Localnet) -> None:
@@ -29,9 +28,13 @@ def test_every_command_of_the_guide(localnet: Localnet) -> None:
     ).stdout
     for expected in [
         "verified   signed by validators",
-        "Applied at position 3",
-        "APPLIED at position 4",
-        "the payee sees 400 minor units of USD",
+        "426.25 MXN at block",
+        "Applied at position 6",
+        "APPLIED at position 7",
+        "the payee sees 4.00 USD",
+        "APPLIED at position 8",
+        "TxSts>ACSC<",
+        "852.50 MXN at block",
         "{'APPLIED': 200}",
     ]:
         assert expected in printed
@@ -40,33 +43,36 @@ def test_every_command_of_the_guide(localnet: Localnet) -> None:
 def test_a_payout_that_is_killed_again_and_again_pays_everyone_once(localnet: Localnet) -> None:
     folder, client, bob = localnet.folder, localnet.client(), localnet.bob
     references = [uuid.uuid4() for _ in range(400)]
-    (folder / "payouts.csv").write_text("".join(f"{it},{bob.id.hex()},3\n" for it in references))
+    rows = "".join(f"{it},{bob.address},0.03\n" for it in references)
+    (folder / "payouts.csv").write_text(rows)
     script = str(ROOT / "sdk/python/examples/payout.py")
-    files = ["localnet/genesis.json", "localnet/wallets/alice.key", "payouts.csv", "journal.db"]
+    files = ["localnet/genesis.json", "localnet/wallets/alice.key", "payouts.csv", "outbox"]
 
-    in_doubt = "SELECT count(*) FROM payouts WHERE transfer NOT NULL AND outcome IS NULL"
-    doubts = []
+    doubts, reported = [], set[bytes]()
     for delay_s in [0, 0.005, 0.01, 0.02, 0.04]:
         with subprocess.Popen(
             [sys.executable, script, *files], cwd=folder, stdout=subprocess.PIPE
         ) as run:
-            assert run.stdout and run.stdout.readline()
+            assert run.stdout
+            reported.add(next(line for line in run.stdout if line not in reported))
             time.sleep(delay_s)
             run.kill()
-        with closing(sqlite3.connect(folder / "journal.db")) as journal:
-            doubts.append(journal.execute(in_doubt).fetchone()[0])
-    assert any(doubts), "a run was killed between signing a transfer and learning its outcome"
+            reported.update(run.stdout)
+        doubts.append(len(list(folder.glob("outbox/*.0"))) - len(reported))
+    assert any(doubts), "a run was killed between storing an order and learning its outcome"
 
     # As if a run had been killed long ago, just before it would have sent this.
-    with closing(sqlite3.connect(folder / "journal.db")) as journal, journal:
-        references.append(uuid.uuid4())
-        reference = references[-1].bytes
-        stale = client.sign(localnet.alice, bob.id, "USD", 3, reference=reference, valid_for_s=-5)
-        row = [reference, bob.id, 3, stale.data]
-        journal.execute("INSERT INTO payouts VALUES (?, ?, ?, ?, NULL, NULL)", row)
+    references.append(uuid.uuid4())
+    (folder / "payouts.csv").write_text(rows + f"{references[-1]},{bob.address},0.03\n")
+    stale = replace(
+        signed(client, localnet.alice, bob, 3, -5).order, reference=references[-1].bytes
+    )
+    name = f"{stale.network.hex()}-{localnet.alice.address}-{references[-1].hex}"
+    (folder / f"outbox/{name}.0").write_text(str(stale.signed_by()))
 
     subprocess.run([sys.executable, script, *files], cwd=folder, check=True)
-    last = client.submit(client.sign(localnet.alice, bob.id, "USD", 1))
+    assert (folder / f"outbox/{name}.1").exists()
+    last = client.submit(signed(client, localnet.alice, bob, 1))
     assert last.position == len(references) + 1, "the log holds nothing else"
     log = client.follow(1)
     paid = [next(log).transfer.order.reference for _ in references]

@@ -7,8 +7,25 @@ from typing import Any
 import pytest
 from conftest import ROOT
 
-from tidewater import Balance, Genesis, InvalidProof, Order, Outcome, Receipt, Transfer, Wallet
+from tidewater import (
+    Balance,
+    Currency,
+    Genesis,
+    InvalidProof,
+    Leg,
+    Order,
+    Outcome,
+    Pay,
+    Receipt,
+    Settings,
+    Transfer,
+    Wallet,
+    address,
+    address_bytes,
+    reference,
+)
 from tidewater.proofs import expired_statement, leaf, results_statement
+from tidewater.transfer import reference_text
 
 VECTORS = json.loads((ROOT / "docs/vectors.json").read_bytes())
 GENESIS = Genesis(VECTORS["genesis"])
@@ -32,15 +49,15 @@ def test_transfer(vector: Any) -> None:
     wallet = Wallet(bytes.fromhex(vector["seed"]))
     order = Order(
         network=GENESIS.network,
-        sender=wallet.id,
-        payee=bytes.fromhex(vector["payee"]),
-        currency=vector["currency"],
-        amount=vector["amount"],
+        signers=(wallet.party,),
+        action=Pay(
+            (Leg(wallet.address, vector["payee"], vector["currency"], int(vector["amount"])),)
+        ),
         reference=bytes.fromhex(vector["reference"]),
         deadline_us=vector["deadline"],
         memo=bytes.fromhex(vector["memo"]),
     )
-    transfer = wallet.sign(order)
+    transfer = order.signed_by(wallet)
     assert (transfer.data.hex(), transfer.id.hex()) == (vector["bytes"], vector["id"])
     assert Transfer(transfer.data).order == order
     with pytest.raises(ValueError):
@@ -51,11 +68,13 @@ def test_receipts() -> None:
     outcomes = []
     for vector, transfer in zip(VECTORS["receipts"], VECTORS["transfers"], strict=True):
         receipt = Receipt.verify(vector["receipt"], bytes.fromhex(transfer["id"]), GENESIS)
-        assert leaf(receipt.id, receipt.position, receipt.outcome).hex() == vector["leaf"]
+        assert (
+            leaf(receipt.id, receipt.position, receipt.outcome, receipt.leg).hex() == vector["leaf"]
+        )
         statement = results_statement(vector["receipt"]["results"]["statement"])
-        assert GENESIS.message(statement).hex() == vector["message"]
+        assert GENESIS.committee.message(statement).hex() == vector["message"]
         outcomes.append(receipt.outcome)
-    rejections = [Outcome.INSUFFICIENT_FUNDS, Outcome.BELOW_MINIMUM_FIRST_CREDIT]
+    rejections = [Outcome.INSUFFICIENT_FUNDS, Outcome.BELOW_RESERVE]
     assert outcomes == [Outcome.APPLIED, *rejections]
 
 
@@ -79,15 +98,65 @@ def test_no_field_of_a_receipt_can_be_replaced_with_junk() -> None:
     assert Receipt.verify(proof, bytes.fromhex(id), GENESIS)
 
 
-def test_expired_and_balance_statements() -> None:
-    expired, balance = (VECTORS[name]["certified"]["statement"] for name in ["expired", "balance"])
+def test_expired_balance_and_settings_statements() -> None:
+    names = ["expired", "balance", "settings"]
+    expired, balance, settings = (VECTORS[name]["certified"]["statement"] for name in names)
     statements = {
         "expired": expired_statement(bytes.fromhex(expired["id"])),
-        "balance": Balance(**balance | {"wallet": bytes.fromhex(balance["wallet"])}).statement(),
+        "balance": Balance.read(balance["wallet"], "USD", balance).statement(),
+        "settings": Settings.read(settings["wallet"], "USD", settings).statement(),
     }
     for name, statement in statements.items():
         certified = VECTORS[name]["certified"]
         signature = bytes.fromhex(certified["signature"])
-        assert GENESIS.message(statement).hex() == VECTORS[name]["message"]
-        assert GENESIS.is_signed(statement, certified["signers"], signature)
-        assert not GENESIS.is_signed(statement, [0, 1], signature)
+        assert GENESIS.committee.message(statement).hex() == VECTORS[name]["message"]
+        assert GENESIS.committee.is_signed(statement, certified["signers"], signature)
+        assert not GENESIS.committee.is_signed(statement, [0, 1], signature)
+
+
+@pytest.mark.parametrize("vector", VECTORS["orders"], ids=lambda vector: vector["name"])
+def test_order(vector: Any) -> None:
+    unsigned = Transfer.parse(vector["unsigned"])
+    order, keys = unsigned.order, [Wallet(bytes.fromhex(seed)) for seed in vector["seeds"]]
+    assert [party._asdict() for party in order.signers] == vector["signers"]
+    assert type(order.action).__name__.lower() == vector["action"]["kind"]
+    assert [(it.sender, it.payee, it.currency, str(it.amount)) for it in order.legs] == [
+        (it["from"], it["to"], it["currency"], it["amount"])
+        for it in vector["action"].get("legs", [])
+    ]
+    assert unsigned.id.hex() == vector["id"] and unsigned.missing() == list(order.signers)
+    assert str(unsigned.signed_by(keys[0])) == vector["signed_by_first"]
+    assert str(order.signed_by(*keys)) == vector["bytes"]
+    assert not Transfer.parse(vector["bytes"]).missing()
+
+
+def test_outcome_codes() -> None:
+    for vector in VECTORS["outcomes"][1:]:
+        outcome = vector["outcome"]
+        assert Outcome[outcome["rejected"].upper()].value + 32 * outcome["leg"] == vector["code"]
+
+
+def test_addresses() -> None:
+    for vector in VECTORS["addresses"]:
+        assert address(bytes.fromhex(vector["key"])) == vector["address"]
+        assert address_bytes(vector["address"].upper()).hex() == vector["key"]
+    for vector in VECTORS["bad_addresses"]:
+        with pytest.raises(ValueError, match="not an address"):
+            address_bytes(vector["address"])
+
+
+@pytest.mark.parametrize("vector", VECTORS["amounts"], ids=lambda vector: vector["text"])
+def test_amount(vector: Any) -> None:
+    currency = Currency("USD", vector["exponent"], "", 1)
+    if "minor_units" not in vector:
+        with pytest.raises(ValueError):
+            currency.parse(vector["text"])
+    else:
+        assert currency.parse(vector["text"]) == int(vector["minor_units"])
+        assert currency.format(int(vector["minor_units"])) == vector["shown"]
+
+
+def test_references() -> None:
+    for vector in VECTORS["references"]:
+        assert reference(vector["text"]).hex() == vector["reference"]
+        assert reference_text(reference(vector["text"])) == vector["shown"]

@@ -163,7 +163,31 @@ fn summarise(genesis: &Genesis, output: Output) -> anyhow::Result<()> {
         let Member { name, region, peer_address, client_url, .. } = member;
         rows.push([index.to_string(), name, region, peer_address, client_url]);
     }
+    let heading = ["currency", "digits", "reserve", "issuer", "issuer's recovery key"];
+    let mut currencies = vec![heading.map(String::from)];
+    currencies.extend(genesis.currencies.iter().map(|it| {
+        let (code, reserve) = (it.currency.into(), it.format_amount(it.reserve));
+        [code, it.exponent.to_string(), reserve, it.issuer.into(), it.recovery_key.into()]
+    }));
+    let (size, max_faulty) = (genesis.validators.len(), genesis.committee()?.max_faulty());
+    if max_faulty == 0 {
+        eprintln!(
+            "warning: with only {size} validators, f = 0: one that lies can forge receipts. \
+             It takes 4 to tolerate one fault."
+        );
+    }
     let (name, hash) = (&genesis.name, genesis.hash());
-    let text = format!("{}\n\nThe genesis of {name} has the hash\n{hash}", output::table(&rows));
-    output.show(&json!({ "name": name, "hash": hash, "network": genesis.network() }), text)
+    let (validators, currencies) = (output::table(&rows), output::table(&currencies));
+    let text = format!(
+        "{validators}\n\n{currencies}\n\n{max_faulty} of the {size} validators may fail or lie.\n\
+         The genesis of {name} has the hash\n{hash}"
+    );
+    let value = json!({
+        "name": name,
+        "hash": hash,
+        "network": genesis.network(),
+        "max_faulty": max_faulty,
+        "currencies": genesis.currencies,
+    });
+    output.show(&value, text)
 }

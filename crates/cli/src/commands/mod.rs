@@ -1,11 +1,14 @@
 //! The commands that fit in a file each.
 
+pub mod account;
 pub mod audit;
 pub mod credential;
 pub mod evidence;
 pub mod node;
 pub mod pay;
+pub mod payment;
 pub mod read;
 pub mod receipt;
+pub mod terms;
 pub mod verdict;
 pub mod wallet;

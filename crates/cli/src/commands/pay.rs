@@ -1,47 +1,38 @@
 //! `tidewater send` and `tidewater submit`.
 
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
 
+use anyhow::ensure;
 use clap::Args;
 use tidewater_api::json;
-use tidewater_client::Client;
-use tidewater_protocol::{Currency, Reference, Timestamp, Transfer, WalletId};
+use tidewater_client::unsigned;
+use tidewater_protocol::{Action, Currency, Leg, Transfer, WalletId};
 
+use super::payment::Source;
 use super::receipt::Keep;
-use super::verdict::{Verdict, parse_transfer};
+use super::terms::{self, Terms};
 use crate::connection::Connection;
 use crate::output::{Ending, Output};
 use crate::{files, wallet_file};
-
-/// After this long without an answer, the user is told what is going on.
-const QUIET_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct Send {
     /// The sender's key file.
     #[arg(long, value_name = "FILE")]
     from: PathBuf,
-    /// The payee: a wallet id, or a key file.
+    /// The payee: an address, or a key file.
     #[arg(long, value_name = "WALLET", value_parser = wallet_file::parse_wallet)]
     to: WalletId,
-    /// How much, in minor units such as cents.
+    /// How much, such as 10.50.
     #[arg(long)]
-    amount: u64,
+    amount: String,
     /// An ISO 4217 code.
     #[arg(long, default_value = "USD")]
     currency: Currency,
-    /// Free text, of up to 4,096 bytes. Every validator can read it.
-    #[arg(long, default_value = "", hide_default_value = true)]
-    memo: String,
-    /// Your own 16-byte name for it, such as a UETR [default: random].
-    #[arg(long, value_parser = |text: &str| text.replace('-', "").parse::<Reference>())]
-    reference: Option<Reference>,
-    /// How long it can take effect, such as `20s` [default: half of what genesis allows].
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-    valid_for: Option<Duration>,
+    #[command(flatten)]
+    terms: Terms,
     /// Save the signed transfer before sending it, for `submit` after a crash.
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", conflicts_with = "reference")]
     save: Option<PathBuf>,
     /// Print the signed transfer instead of sending it.
     #[arg(long, conflicts_with = "receipt")]
@@ -54,30 +45,37 @@ pub struct Send {
 
 impl Send {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let client = self.connection.client()?;
-        let mut order = client.order(self.to, self.currency, self.amount);
-        order.memo = self.memo.into_bytes();
-        order.reference = self.reference.unwrap_or(order.reference);
-        if let Some(lifetime) = self.valid_for {
-            order.deadline = Timestamp::from(SystemTime::now()) + lifetime;
+        let (client, sender) = (self.connection.client()?, wallet_file::read(&self.from)?);
+        let amount = terms::parse_amount(&client, self.currency, &self.amount)?;
+        let legs = vec![Leg { from: sender.wallet, to: self.to, currency: self.currency, amount }];
+        let order = client.order_for(vec![sender.signatory()], Action::Pay { legs });
+        let order = self.terms.apply(order, &client)?;
+        let outbox = self.terms.outbox(&client, &self.connection);
+        let sign = |transfer: &Transfer| {
+            let signed = terms::sign(transfer, &[&sender.key])?;
+            if let Some(path) = &self.save {
+                files::create_json(path, &json::Transfer::from(&signed), files::PUBLIC)?;
+            }
+            Ok(signed)
+        };
+        if !self.sign_only {
+            let verdict = terms::settle(&client, outbox, &order, sign).await?;
+            return self.keep.conclude(verdict, &client, output);
         }
-        let transfer = wallet_file::read(&self.from)?.sign(&order)?;
-        let described = json::Transfer::from(&transfer);
-        if let Some(path) = &self.save {
-            files::create_json(path, &described, files::PUBLIC)?;
-        }
-        if self.sign_only {
-            output.show(&described, &described.bytes)?;
-            return Ok(Ending::Success);
-        }
-        self.keep.conclude(pay(&client, transfer).await, output)
+        let transfer = match outbox {
+            Some(outbox) => outbox.store(&order).await?.into_transfer(),
+            None => unsigned(&order)?,
+        };
+        let described = json::Transfer::from(&sign(&transfer)?);
+        output.show(&described, &described.bytes)?;
+        Ok(Ending::Success)
     }
 }
 
 #[derive(Args)]
 pub struct Submit {
-    /// A file from `send --save`.
-    file: PathBuf,
+    #[command(flatten)]
+    source: Source,
     #[command(flatten)]
     keep: Keep,
     #[command(flatten)]
@@ -86,23 +84,9 @@ pub struct Submit {
 
 impl Submit {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let transfer = parse_transfer(&files::read_json(&self.file, "a saved transfer")?)?;
-        self.keep.conclude(pay(&self.connection.client()?, transfer).await, output)
+        let (transfer, client) = (self.source.read()?, self.connection.client()?);
+        let missing: Vec<_> = transfer.missing_signers().map(|it| it.wallet.to_string()).collect();
+        ensure!(missing.is_empty(), "it still needs the signature of {}", missing.join(" and "));
+        self.keep.conclude(terms::submit(&client, transfer).await, &client, output)
     }
-}
-
-pub async fn pay(client: &Client, transfer: Transfer) -> Verdict {
-    let id = transfer.id();
-    let mut submitting = std::pin::pin!(client.submit(transfer.clone()));
-    let result = match tokio::time::timeout(QUIET_WAIT, &mut submitting).await {
-        Ok(result) => result,
-        Err(_) => {
-            eprintln!(
-                "No answer yet; `tidewater status` shows whether the validators are up.\n\
-                 If you stop waiting, learn the outcome with `tidewater receipt get {id}`."
-            );
-            submitting.await
-        }
-    };
-    Verdict::new(id, Some(&transfer), result)
 }

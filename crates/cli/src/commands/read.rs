@@ -1,82 +1,15 @@
-//! `tidewater balance`, `statement`, `log` and `status`.
+//! `tidewater log` and `tidewater status`.
 
 use clap::Args;
 use futures_util::future::join_all;
 use serde_json::json;
 use tidewater_api::json;
-use tidewater_client::{LogRecord, NodeStatus, ReadError, StatementQuery};
-use tidewater_protocol::{Currency, Position, WalletId};
+use tidewater_client::{LogRecord, NodeStatus, ReadError};
+use tidewater_protocol::{Committee, Position};
 
 use crate::connection::Connection;
+use crate::describe;
 use crate::output::{self, Ending, Output};
-use crate::wallet_file;
-
-#[derive(Args)]
-pub struct Account {
-    /// A wallet id, or a key file.
-    #[arg(value_parser = wallet_file::parse_wallet)]
-    wallet: WalletId,
-    /// An ISO 4217 code.
-    #[arg(long, default_value = "USD")]
-    currency: Currency,
-}
-
-#[derive(Args)]
-pub struct Balance {
-    #[command(flatten)]
-    account: Account,
-    #[command(flatten)]
-    connection: Connection,
-}
-
-impl Balance {
-    pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let Account { wallet, currency } = self.account;
-        let proof = self.connection.client()?.confirmed_balance(wallet, currency).await?;
-        let tidewater_protocol::Balance { amount, height, .. } = proof.statement;
-        let signers = proof.signers.len();
-        let text = format!(
-            "{amount} minor units of {currency} at block {height}, signed by {signers} validators"
-        );
-        output.show(&*proof, text)?;
-        Ok(Ending::Success)
-    }
-}
-
-#[derive(Args)]
-pub struct Statement {
-    #[command(flatten)]
-    account: Account,
-    /// Continue where the previous page ended.
-    #[arg(long)]
-    cursor: Option<u64>,
-    /// The most transfers to show.
-    #[arg(long, default_value_t = 20)]
-    limit: usize,
-    #[command(flatten)]
-    connection: Connection,
-}
-
-impl Statement {
-    pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let (Account { wallet, currency }, cursor) = (self.account, self.cursor.map(Position));
-        let query = StatementQuery {
-            wallet,
-            currency,
-            cursor,
-            limit: self.limit,
-            proofs: true,
-            since: None,
-            until: None,
-        };
-        let page = self.connection.client()?.statement(query).await?;
-        let mut lines = vec![heading()];
-        lines.extend(page.records.iter().map(line));
-        lines.extend(page.next_cursor.map(|cursor| format!("For older ones: --cursor {cursor}")));
-        output.show(&json::Page::new(page.records, page.next_cursor), lines.join("\n"))?;
-        Ok(Ending::Success)
-    }
-}
 
 #[derive(Args)]
 pub struct Log {
@@ -98,7 +31,6 @@ impl Log {
         let client = self.connection.client()?;
         let mut follower = self.follow.then(|| client.follow(Position(self.from)));
         let mut shown = 0;
-        output.say(heading())?;
         while self.follow || shown < self.limit {
             let records = match &mut follower {
                 Some(follower) => follower.next().await,
@@ -109,7 +41,7 @@ impl Log {
             }
             shown += records.len();
             for record in records {
-                let text = line(&record);
+                let text = lines(&record, client.network().committee());
                 output.show(&json::Record::from(record), text)?;
             }
         }
@@ -117,26 +49,11 @@ impl Log {
     }
 }
 
-fn heading() -> String {
-    columns(["position", "time", "from", "to", "amount", "outcome"].map(String::from))
-}
-
-fn line(record: &LogRecord) -> String {
-    let transfer = &record.transfer;
-    let leg = transfer.legs().next();
-    columns([
-        record.position.to_string(),
-        output::date(record.timestamp).to_string(),
-        format!("{:.12}", transfer.sender()),
-        leg.map(|leg| format!("{:.12}", leg.to)).unwrap_or_default(),
-        leg.map(|leg| format!("{} {}", leg.amount, leg.currency)).unwrap_or_default(),
-        output::outcome(record.outcome),
-    ])
-}
-
-/// Fixed widths, because a followed log has no last row to measure.
-fn columns([position, time, from, to, amount, outcome]: [String; 6]) -> String {
-    format!("{position:>8}  {time:24}  {from:12}  {to:12}  {amount:>16}  {outcome}")
+fn lines(record: &LogRecord, committee: &Committee) -> String {
+    let LogRecord { position, transfer, outcome, .. } = record;
+    let heading = format!("{position}  {}  {}", output::date(record.timestamp), transfer.id());
+    let action = describe::action(committee, transfer).join("\n    ");
+    format!("{heading}  {}\n    {action}", output::outcome(*outcome))
 }
 
 #[derive(Args)]

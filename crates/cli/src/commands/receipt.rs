@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
 use serde_json::json;
-use tidewater_client::{Resolution, SubmitError};
+use tidewater_client::{Client, Resolution, SubmitError};
 use tidewater_protocol::TransferId;
 
 use super::verdict::Verdict;
@@ -44,12 +44,13 @@ impl Receipt {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         match self {
             Self::Get { id, wait, keep, connection } => {
-                keep.conclude(get(id, wait, &connection).await?, output)
+                let client = connection.client()?;
+                keep.conclude(get(id, wait, &client).await?, &client, output)
             }
             Self::Verify { file, id, genesis } => {
                 let committee = genesis.read()?.committee()?;
                 match files::read_json::<Verdict>(&file, "a receipt")?.verify(id, &committee) {
-                    Ok(verdict) => verdict.show(output),
+                    Ok(verdict) => verdict.show(&committee, output),
                     Err(why) => {
                         let value = json!({ "status": "forged", "message": why.to_string() });
                         output.show(&value, format!("NOT A VALID RECEIPT: {why}"))?;
@@ -61,8 +62,7 @@ impl Receipt {
     }
 }
 
-async fn get(id: TransferId, wait: bool, connection: &Connection) -> anyhow::Result<Verdict> {
-    let client = connection.client()?;
+async fn get(id: TransferId, wait: bool, client: &Client) -> anyhow::Result<Verdict> {
     if wait && let Err(error) = client.resolve(id).await {
         return Ok(Verdict::new(id, None, Err(error)));
     }
@@ -83,12 +83,17 @@ pub struct Keep {
 impl Keep {
     /// The exit code is the transfer's whatever else fails, or a script might
     /// take a full disk for a failed payment and pay again.
-    pub fn conclude(&self, verdict: Verdict, output: Output) -> anyhow::Result<Ending> {
+    pub fn conclude(
+        &self,
+        verdict: Verdict,
+        client: &Client,
+        output: Output,
+    ) -> anyhow::Result<Ending> {
         if let Some(path) = self.receipt.as_ref().filter(|_| verdict.is_final())
             && let Err(error) = std::fs::write(path, serde_json::to_string_pretty(&verdict)? + "\n")
         {
             eprintln!("warning: cannot write {}: {error}", path.display());
         }
-        Ok(verdict.show(output).unwrap_or(verdict.ending()))
+        Ok(verdict.show(client.network().committee(), output).unwrap_or(verdict.ending()))
     }
 }

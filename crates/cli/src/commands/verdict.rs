@@ -6,6 +6,7 @@ use tidewater_api::json::{self, Status};
 use tidewater_client::{Answer, SubmitError};
 use tidewater_protocol::{Certified, Committee, Expired, Receipt, Transfer, TransferId, Verified};
 
+use crate::describe;
 use crate::output::{self, Ending, Output};
 
 /// The HTTP API's answer, so that either can be given to `receipt verify`,
@@ -75,25 +76,17 @@ impl Verdict {
         self.answer.receipt.is_some() || self.expired.is_some()
     }
 
-    pub fn show(&self, output: Output) -> anyhow::Result<Ending> {
-        output.show(self, self.text())?;
+    pub fn show(&self, committee: &Committee, output: Output) -> anyhow::Result<Ending> {
+        output.show(self, self.text(committee))?;
         Ok(self.ending())
     }
 
-    pub fn text(&self) -> String {
-        let mut rows = vec![("outcome", self.headline())];
-        rows.extend(self.answer.id.map(|id| ("transfer", id.to_string())));
-        if let Some(transfer) = &self.answer.transfer
-            && let Some(tidewater_protocol::Action::Pay { legs }) = &transfer.action
-            && let Some(leg) = legs.first()
-        {
-            rows.extend([
-                ("amount", format!("{} minor units of {}", leg.amount, leg.currency)),
-                ("from", leg.from.to_string()),
-                ("to", leg.to.to_string()),
-                ("reference", transfer.reference.to_string()),
-            ]);
-        }
+    pub fn text(&self, committee: &Committee) -> String {
+        let mut table = vec![["outcome".into(), self.headline()]];
+        table.extend(self.answer.id.map(|id| ["transfer".into(), id.to_string()]));
+        let transfer = self.answer.transfer.as_ref().and_then(|it| parse_transfer(it).ok());
+        table.extend(transfer.iter().flat_map(|transfer| describe::terms(committee, transfer)));
+        let mut rows = Vec::new();
         if let Some(receipt) = &self.answer.receipt {
             let results = &receipt.results.statement;
             let block = format!("{} at {}", results.height, output::date(results.timestamp));
@@ -104,8 +97,8 @@ impl Verdict {
             let names: Vec<_> = signers.iter().map(|signer| signer.to_string()).collect();
             rows.push(("verified", format!("signed by validators {}", names.join(", "))));
         }
-        let rows: Vec<_> = rows.into_iter().map(|(name, value)| [name.into(), value]).collect();
-        output::table(&rows)
+        table.extend(rows.into_iter().map(|(name, value)| [name.into(), value]));
+        output::table(&table)
     }
 
     fn headline(&self) -> String {
@@ -118,6 +111,6 @@ impl Verdict {
     }
 }
 
-pub fn parse_transfer(transfer: &json::Transfer) -> anyhow::Result<Transfer> {
+fn parse_transfer(transfer: &json::Transfer) -> anyhow::Result<Transfer> {
     Ok(Transfer::parse(hex::decode(&transfer.bytes)?.into())?)
 }

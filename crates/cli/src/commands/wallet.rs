@@ -1,34 +1,227 @@
-//! `tidewater wallet`.
+//! `tidewater wallet`: keys, and who controls a wallet.
 
 use std::path::PathBuf;
 
-use clap::Subcommand;
+use anyhow::ensure;
+use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
+use tidewater_client::{Client, Outbox};
+use tidewater_protocol::{Action, Currency, Leg, PublicKey, Reference, Setting, WalletId};
 
-use crate::output::{Ending, Output};
-use crate::wallet_file;
+use super::account::Account;
+use super::receipt::Keep;
+use super::terms;
+use super::verdict::Verdict;
+use crate::connection::Connection;
+use crate::describe;
+use crate::output::{self, Ending, Output};
+use crate::wallet_file::{self, KeyFile};
 
 #[derive(Subcommand)]
 pub enum Wallet {
-    /// Make a key, and print the wallet's id. The wallet exists once it is credited.
+    /// Make a wallet, fund it, and give it a recovery key. Safe to run again.
+    Open(Open),
+    /// Only make a key, and print its address. The wallet exists once it is credited.
     New {
         /// The key file to create. Only you will be able to read it.
         file: PathBuf,
     },
-    /// Print the id of the wallet that a key file spends from.
+    /// Print the address of the wallet that a key file acts for.
     Show {
         /// The key file.
         file: PathBuf,
     },
+    /// Show a wallet's keys, consent, reserves and freeze, confirmed by f+1 validators.
+    Settings(Account),
+    /// Replace the key that signs a wallet's payments. The address stays.
+    ReplaceKey(NewKey),
+    /// Name the recovery key, which can take the wallet back after a theft. Keep it offline.
+    RecoveryKey(NewKey),
+    /// Choose whether the wallet must sign the payments that credit it.
+    Consent {
+        state: Switch,
+        #[command(flatten)]
+        owner: Signing,
+    },
+    /// As a currency's issuer, stop all debits and credits of an account.
+    Freeze(Subject),
+    /// As a currency's issuer, undo a freeze.
+    Thaw(Subject),
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub enum Switch {
+    On,
+    Off,
 }
 
 impl Wallet {
-    pub fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let key = match self {
-            Self::New { file } => wallet_file::create(&file)?,
-            Self::Show { file } => wallet_file::read(&file)?,
-        };
-        output.show(&json!({ "wallet": key.id() }), key.id())?;
+    pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
+        match self {
+            Self::Open(open) => open.run(output).await,
+            Self::New { file } => show(&wallet_file::create(&file, None)?, output),
+            Self::Show { file } => show(&wallet_file::read(&file)?, output),
+            Self::Settings(account) => settings(account, output).await,
+            Self::ReplaceKey(new) => new.run(Setting::SigningKey, output).await,
+            Self::RecoveryKey(new) => new.run(Setting::RecoveryKey, output).await,
+            Self::Consent { state, owner } => {
+                owner.change(Setting::Consent(state == Switch::On), None, output).await
+            }
+            Self::Freeze(subject) => subject.run(true, output).await,
+            Self::Thaw(subject) => subject.run(false, output).await,
+        }
+    }
+}
+
+fn show(file: &KeyFile, output: Output) -> anyhow::Result<Ending> {
+    output.show(&file.signatory(), file.wallet)?;
+    Ok(Ending::Success)
+}
+
+async fn settings(account: Account, output: Output) -> anyhow::Result<Ending> {
+    let client = account.client()?;
+    let proof = client.confirmed_settings(account.wallet, account.currency).await?;
+    let (it, committee) = (proof.statement, client.network().committee());
+    let no_recovery = "none, so a theft would be for good: see `tidewater wallet recovery-key`";
+    let rows = [
+        ("wallet", it.wallet.to_string()),
+        ("signing key", it.signing_key.to_string()),
+        ("recovery key", it.recovery_key.map_or(no_recovery.into(), String::from)),
+        ("consent", if it.consent { "on" } else { "off" }.into()),
+        ("reserves", describe::amount(committee, it.currency, it.locked)),
+        ("frozen", if it.frozen { "yes" } else { "no" }.into()),
+        ("verified", format!("at block {}, by {} validators", it.height, proof.signers.len())),
+    ];
+    output.show(&*proof, output::table(&rows.map(|(name, value)| [name.into(), value])))?;
+    Ok(Ending::Success)
+}
+
+#[derive(Args)]
+pub struct Signing {
+    /// The key file that gives the order.
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The account's currency. A wallet's first change locks a reserve in it.
+    #[arg(long, default_value = "USD")]
+    currency: Currency,
+    #[command(flatten)]
+    keep: Keep,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Signing {
+    async fn change(
+        &self,
+        setting: Setting,
+        new: Option<&KeyFile>,
+        output: Output,
+    ) -> anyhow::Result<Ending> {
+        let (client, owner) = (self.connection.client()?, wallet_file::read(&self.key)?);
+        let verdict = change(&client, &owner, self.currency, setting, new).await?;
+        self.keep.conclude(verdict, &client, output)
+    }
+}
+
+async fn change(
+    client: &Client,
+    owner: &KeyFile,
+    currency: Currency,
+    setting: Setting,
+    new: Option<&KeyFile>,
+) -> anyhow::Result<Verdict> {
+    let order = client.change(owner.signatory(), currency, setting).await?;
+    let keys: Vec<_> = [owner].into_iter().chain(new).map(|file| &file.key).collect();
+    terms::settle(client, None, &order, |transfer| terms::sign(transfer, &keys)).await
+}
+
+#[derive(Args)]
+pub struct NewKey {
+    /// The file for the new key. It is made before anything is sent, unless it exists.
+    #[arg(long, value_name = "FILE")]
+    new: PathBuf,
+    #[command(flatten)]
+    owner: Signing,
+}
+
+impl NewKey {
+    async fn run(self, role: fn(PublicKey) -> Setting, output: Output) -> anyhow::Result<Ending> {
+        let wallet = wallet_file::read(&self.owner.key)?.wallet;
+        let new = wallet_file::read_or_create(&self.new, Some(wallet))?;
+        self.owner.change(role(new.key.id()), Some(&new), output).await
+    }
+}
+
+#[derive(Args)]
+pub struct Subject {
+    /// Whose account: an address, or a key file.
+    #[arg(value_parser = wallet_file::parse_wallet)]
+    wallet: WalletId,
+    #[command(flatten)]
+    issuer: Signing,
+}
+
+impl Subject {
+    async fn run(self, frozen: bool, output: Output) -> anyhow::Result<Ending> {
+        let Signing { key, currency, keep, connection } = self.issuer;
+        let (client, issuer) = (connection.client()?, wallet_file::read(&key)?);
+        let is_issuer = terms::rules(&client, currency)?.issuer == issuer.wallet;
+        ensure!(is_issuer, "{} is not a key of the issuer of {currency}", key.display());
+        let order = client.freeze(issuer.signatory(), self.wallet, currency, frozen).await?;
+        let sign = |transfer: &_| terms::sign(transfer, &[&issuer.key]);
+        keep.conclude(terms::settle(&client, None, &order, sign).await?, &client, output)
+    }
+}
+
+#[derive(Args)]
+pub struct Open {
+    /// The key file to create. The recovery key goes beside it, and ends in `.recovery`.
+    file: PathBuf,
+    /// The key file of the wallet that funds it.
+    #[arg(long, value_name = "FILE")]
+    from: PathBuf,
+    /// How much, such as 15.00. Two reserves of it stay locked.
+    #[arg(long)]
+    amount: String,
+    /// An ISO 4217 code.
+    #[arg(long, default_value = "USD")]
+    currency: Currency,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Open {
+    async fn run(self, output: Output) -> anyhow::Result<Ending> {
+        let (client, currency) = (self.connection.client()?, self.currency);
+        let amount = terms::parse_amount(&client, currency, &self.amount)?;
+        let least = terms::rules(&client, currency)?.reserve.saturating_mul(2);
+        let needed = describe::amount(client.network().committee(), currency, least);
+        ensure!(amount >= least, "a wallet with a recovery key needs at least {needed}");
+        let funder = wallet_file::read(&self.from)?;
+        let owner = wallet_file::read_or_create(&self.file, None)?;
+        let recovery_path = self.file.with_extension("recovery");
+        let recovery = wallet_file::read_or_create(&recovery_path, Some(owner.wallet))?;
+
+        let leg = Leg { from: funder.wallet, to: owner.wallet, currency, amount };
+        let mut verdict = self.fund(&client, &funder, leg).await?;
+        let named = client.confirmed_settings(owner.wallet, currency).await?.statement.recovery_key;
+        if verdict.ending() == Ending::Success && named != Some(recovery.key.id()) {
+            let setting = Setting::RecoveryKey(recovery.key.id());
+            verdict = change(&client, &owner, currency, setting, Some(&recovery)).await?;
+        }
+        if verdict.ending() != Ending::Success {
+            return verdict.show(client.network().committee(), output);
+        }
+        eprintln!("Move {} to a safe place, away from this machine.", recovery_path.display());
+        let value = json!({ "wallet": owner.wallet, "recovery_key": recovery.key.id() });
+        output.show(&value, owner.wallet)?;
         Ok(Ending::Success)
+    }
+
+    async fn fund(&self, client: &Client, funder: &KeyFile, leg: Leg) -> anyhow::Result<Verdict> {
+        let mut order = client.order_for(vec![funder.signatory()], Action::Pay { legs: vec![leg] });
+        order.reference = Reference::from_text(&format!("open {}", leg.to)).expect("it has text");
+        let outbox = Outbox::new(client.clone(), self.connection.outbox());
+        terms::settle(client, Some(outbox), &order, |it| terms::sign(it, &[&funder.key])).await
     }
 }

@@ -12,9 +12,17 @@ use tidewater_protocol::{
 use crate::{files, wallet_file};
 
 const DEFAULT_VALIDATORS: u16 = 4;
-const FUNDED_WALLETS: [&str; 3] = ["alice", "bob", "carol"];
-/// One million dollars, in cents.
-const OPENING_BALANCE: u64 = 100_000_000;
+/// Each wallet's minor units. Maria has none: her first payment opens her account.
+const WALLETS: [(&str, &[(Currency, u64)]); 5] = [
+    ("alice", &[(Currency::USD, MILLION)]),
+    ("bob", &[(Currency::USD, MILLION)]),
+    ("carol", &[(Currency::USD, MILLION)]),
+    ("provider", &[(Currency::USD, MILLION), (Currency::MXN, 10 * MILLION)]),
+    ("maria", &[]),
+];
+const ISSUERS: [(&str, Currency); 2] = [("mxn-issuer", Currency::MXN), ("issuer", Currency::USD)];
+/// A million dollars or pesos, in minor units.
+const MILLION: u64 = 100_000_000;
 const RESERVE: u64 = 100;
 
 pub fn wallet_path(folder: &Path, name: &str) -> PathBuf {
@@ -43,21 +51,26 @@ pub fn open_or_create(
 
 fn create(folder: &Path, validators: u16, first_port: u16) -> anyhow::Result<Genesis> {
     let sites = sites(validators, first_port)?;
-    let currency = Currency::USD;
-    let new_wallet = |name| wallet_file::create(&wallet_path(folder, name)).map(|key| key.id());
     let mut balances = Vec::new();
-    for name in FUNDED_WALLETS {
-        let wallet = new_wallet(name)?;
-        balances.push(OpeningBalance { wallet, currency, amount: OPENING_BALANCE });
+    for (name, holdings) in WALLETS {
+        let wallet = wallet_file::create(&wallet_path(folder, name), None)?.wallet;
+        let holding = |&(currency, amount)| OpeningBalance { wallet, currency, amount };
+        balances.extend(holdings.iter().map(holding));
     }
-    let (issuer, recovery_key) = (new_wallet("issuer")?, new_wallet("issuer-recovery")?);
-    let rules = CurrencyRules { currency, issuer, exponent: 2, recovery_key, reserve: RESERVE };
+    let mut currencies = Vec::new();
+    for (name, currency) in ISSUERS {
+        let path = wallet_path(folder, name);
+        let issuer = wallet_file::create(&path, None)?.wallet;
+        let recovery = wallet_file::create(&path.with_extension("recovery"), Some(issuer))?;
+        let (recovery_key, reserve) = (recovery.key.id(), RESERVE);
+        currencies.push(CurrencyRules { currency, issuer, exponent: 2, recovery_key, reserve });
+    }
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let network = Network::new(NetworkPlan {
         name: "localnet".into(),
         seed: rand::random(),
         parameters: Parameters::for_machines(sites.len(), cores as f64 / sites.len() as f64),
-        currencies: vec![rules],
+        currencies,
         opening_balances: OpeningBalances::new(balances)?,
         sites,
     });

@@ -9,15 +9,16 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use serde_json::json;
-use tidewater_client::{Client, ClientConfig};
+use tidewater_client::{Client, ClientConfig, Outbox};
 use tidewater_node::{Network, NodeConfig};
-use tidewater_protocol::{Committee, Currency, Genesis};
+use tidewater_protocol::{Action, Committee, Currency, Genesis, Leg, Reference};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::folder::wallet_path;
 use self::processes::Processes;
-use crate::commands::pay::pay;
+use crate::commands::terms;
 use crate::commands::verdict::Verdict;
+use crate::connection::OUTBOX;
 use crate::output::{self, Ending, Output};
 use crate::wallet_file;
 
@@ -64,15 +65,17 @@ impl Localnet {
         processes: &mut Processes,
         output: Output,
     ) -> anyhow::Result<()> {
+        let network = tidewater_client::Network::new(genesis)?;
+        let client = Client::new(network, ClientConfig::of(genesis))?;
         let verdict = tokio::select! {
             biased;
             exit = processes.next_exit() => {
                 let (process, status) = exit?;
                 bail!(process.obituary(status));
             }
-            verdict = self.first_transfer(genesis) => verdict?,
+            verdict = self.first_transfer(&client) => verdict?,
         };
-        self.welcome(genesis, processes, &verdict, output)?;
+        self.welcome(genesis, processes, &verdict, client.network().committee(), output)?;
         loop {
             let (process, status) = processes.next_exit().await?;
             let (program, config) = (program(), process.config.display());
@@ -81,9 +84,8 @@ impl Localnet {
         }
     }
 
-    async fn first_transfer(&self, genesis: &Genesis) -> anyhow::Result<Verdict> {
-        let network = tidewater_client::Network::new(genesis)?;
-        let client = Client::new(network, ClientConfig::of(genesis))?;
+    /// It has a reference, so a later start finds its receipt and pays nothing.
+    async fn first_transfer(&self, client: &Client) -> anyhow::Result<Verdict> {
         let all_ready = async {
             for validator in client.validators() {
                 while !validator.status().await.is_ok_and(|status| status.caught_up) {
@@ -94,11 +96,16 @@ impl Localnet {
         let started = tokio::time::timeout(START_TIMEOUT, all_ready).await;
         started.context("the validators did not get ready; see node.log in their folders")?;
 
-        let [alice, bob] =
-            ["alice", "bob"].map(|it| wallet_file::read(&wallet_path(&self.dir, it)));
-        let order = client.order(bob?.id(), Currency::USD, FIRST_AMOUNT);
-        let verdict = pay(&client, alice?.sign(&order)?).await;
-        ensure!(verdict.is_final(), "the first transfer failed:\n{}", verdict.text());
+        let read = |name| wallet_file::read(&wallet_path(&self.dir, name));
+        let (alice, to) = (read("alice")?, read("bob")?.wallet);
+        let leg = Leg { from: alice.wallet, to, currency: Currency::USD, amount: FIRST_AMOUNT };
+        let mut order = client.order_for(vec![alice.signatory()], Action::Pay { legs: vec![leg] });
+        order.reference = Reference(*b"first payment\0\0\0");
+        let outbox = Some(Outbox::new(client.clone(), self.dir.join(OUTBOX)));
+        let sign = |transfer: &_| terms::sign(transfer, &[&alice.key]);
+        let verdict = terms::settle(client, outbox, &order, sign).await?;
+        let text = verdict.text(client.network().committee());
+        ensure!(verdict.is_final(), "the first transfer failed:\n{text}");
         Ok(verdict)
     }
 
@@ -107,6 +114,7 @@ impl Localnet {
         genesis: &Genesis,
         processes: &Processes,
         verdict: &Verdict,
+        committee: &Committee,
         output: Output,
     ) -> anyhow::Result<()> {
         let mut rows = vec![["validator", "client API", "console", "process"].map(String::from)];
@@ -118,10 +126,10 @@ impl Localnet {
             rows.push([index.to_string(), api.clone(), console, id.to_string()]);
         }
         let text = format!(
-            "{}\n\nAlice has paid Bob:\n\n{}\n\nTry these in another terminal:\n\n{}\n\n\
+            "{}\n\nWhen this network was new, Alice paid Bob:\n\n{}\n\nTry these in another terminal:\n\n{}\n\n\
              Running. Ctrl-C stops the network.",
             output::table(&rows),
-            verdict.text(),
+            verdict.text(committee),
             suggestions(&self.dir, &genesis.validators[0].client_url),
         );
         let genesis = Network::genesis_path(&self.dir);
@@ -142,9 +150,10 @@ fn suggestions(folder: &Path, api: &str) -> String {
     let genesis = Network::genesis_path(folder);
     let export = format!("export TIDEWATER_GENESIS={}", genesis.display());
     let commands = [
-        format!("{program} send --from {alice} --to {bob} --amount 1000 --receipt {receipt}"),
+        format!("{program} send --from {alice} --to {bob} --amount 10.50 --receipt {receipt}"),
         format!("{program} receipt verify {receipt}"),
         format!("{program} balance {bob}"),
+        format!("{program} statement {bob}"),
         format!("{program} log"),
         format!("{program} status"),
         format!("curl {api}/v1/log"),

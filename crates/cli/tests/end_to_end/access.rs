@@ -70,7 +70,7 @@ impl Guarded {
 #[test]
 fn tls_serves_grpc_and_http_to_those_who_trust_the_certificate() {
     let guarded = Guarded::start(true);
-    assert_eq!(guarded.as_member(&format!("send --from {ALICE} --to {BOB} --amount 1")), 0);
+    assert_eq!(guarded.as_member(&format!("send --from {ALICE} --to {BOB} --amount 0.01")), 0);
     let untrusting = format!("status --validator 0 --url {}", guarded.url);
     assert_eq!(guarded.folder.run(&untrusting).code, 1);
     assert_eq!(guarded.folder.run("status").code, 1, "plain text gets no answer");

@@ -18,10 +18,11 @@ fn prepare(folder: &Folder) {
         let settings = folder.read(&config).replace("127.0.0.1:7400", &api);
         folder.write(&config, settings.replace("127.0.0.1:7402", &admin));
     }
-    let [issuer, holder] = ["issuer", "holder"]
+    let [issuer, holder, recovery] = ["issuer", "holder", "recovery"]
         .map(|name| folder.run(&format!("wallet new {name}.key")).output.trim().to_owned());
     let guide = include_str!("../../../../docs/ceremony.md");
     let charter = guide.split("```toml").nth(1).unwrap().split("```").next().unwrap();
+    let charter = charter.replace("RECOVERY", &recovery);
     folder.write("charter.toml", charter.replace("ISSUER", &issuer).replace("HOLDER", &holder));
 }
 
@@ -49,7 +50,7 @@ fn every_firm_assembles_the_same_genesis_and_the_network_runs() {
     let _validators = FIRMS.map(|firm| folder.node(&format!("{firm}/node.toml")));
     let network = "--genesis north/genesis.json";
     eventually("a quorum is ready", || folder.run(&format!("status {network}")).code == 0);
-    let mint = format!("--json send --from issuer.key --to holder.key --amount 5 {network}");
+    let mint = format!("--json send --from issuer.key --to holder.key --amount 0.05 {network}");
     folder.run(&mint).json(0);
     folder.assert_balance(&format!("holder.key {network}"), 100_000_005);
 }
@@ -69,4 +70,17 @@ fn a_changed_or_doubled_entry_is_caught() {
     folder.write("west/entry.json", moved(folder.read("west/entry.json")));
     folder.run(&assemble("changed", &FIRMS)).assert_fails_with("changed after it was signed");
     assert!(!folder.path("changed").exists());
+}
+
+#[test]
+fn a_check_shows_the_currencies_and_warns_if_no_fault_is_tolerated() {
+    let folder = Folder::new();
+    prepare(&folder);
+    for (size, has_warning) in [(3, true), (4, false)] {
+        let assembled = folder.run(&assemble(&size.to_string(), &FIRMS[..size]));
+        let checked = folder.run(&format!("genesis check {size}/genesis.json"));
+        let issuer = folder.wallet("issuer.key").id();
+        assert!(checked.output.contains(&format!("USD       2       1.00     {issuer}")));
+        assert_eq!([assembled, checked].map(|it| it.errors.contains("f = 0")), [has_warning; 2]);
+    }
 }

@@ -36,7 +36,7 @@ fn the_console_follows_payments_a_dead_peer_and_its_own_validator_going_away() {
     assert_eq!(browser.texts("#validators td.health"), ["Healthy"; 4]);
     browser.expect("#blocks td.name", "validator-");
 
-    let signed = format!("send --from {ALICE} --to {BOB} --amount 7 --sign-only");
+    let signed = format!("send --from {ALICE} --to {BOB} --amount 0.07 --sign-only");
     let body = json!({ "transfers": [folder.run(&signed).output.trim()] }).to_string();
     let json = ["--header", "content-type: application/json"];
     let url = format!("{}/v1/transfers", localnet.api());
@@ -73,8 +73,8 @@ fn the_console_follows_payments_a_dead_peer_and_its_own_validator_going_away() {
 fn transfers_and_wallets_are_found_and_a_memo_is_only_text() {
     let (folder, browser) = (Folder::new(), Browser::start());
     let localnet = folder.localnet(1);
-    let applied = pay(&folder, &format!("--amount 1234 --memo {MARKUP}\u{202e}"));
-    let rejected = pay(&folder, &format!("--amount {}", u64::MAX));
+    let applied = pay(&folder, &format!("--amount 12.34 --memo {MARKUP}\u{202e}"));
+    let rejected = pay(&folder, "--amount 184467440737095516.15");
 
     browser.visit(&format!("{}/#find={rejected}", console(&localnet, 0)));
     browser.expect("#finding", "Rejected: insufficient funds");

@@ -133,7 +133,9 @@ impl Folder {
     #[track_caller]
     pub fn assert_balance(&self, wallet: &str, amount: u64) {
         let balance = || self.run(&format!("--json balance {wallet}")).json(0);
-        eventually("the balance is right", || balance()["statement"]["amount"] == amount);
+        eventually("the balance is right", || {
+            balance()["statement"]["amount"].as_str() == Some(&amount.to_string())
+        });
     }
 }
 

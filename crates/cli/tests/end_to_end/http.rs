@@ -117,7 +117,7 @@ fn a_transfer_sent_without_waiting_shows_up_by_id_by_position_and_in_the_stream(
     follow.args(["--silent", "--no-buffer", "--noproxy", "*", "--max-time", "60", &url]);
     let mut follow = Process(follow.stdout(Stdio::piped()).spawn().unwrap());
 
-    let sign = format!("--json send --from {ALICE} --to {BOB} --amount 9 --sign-only");
+    let sign = format!("--json send --from {ALICE} --to {BOB} --amount 0.09 --sign-only");
     let transfer = folder.run(&sign).json(0);
     let body = json!({ "transfers": [transfer["bytes"]], "wait_ms": 0 }).to_string();
     let (_, reply) = curl(&format!("{}/v1/transfers", network.api()), &[], Some(&body));
@@ -133,8 +133,8 @@ fn a_transfer_sent_without_waiting_shows_up_by_id_by_position_and_in_the_stream(
     folder.write("answer.json", by_id().to_string());
     assert_eq!(folder.run("--json receipt verify answer.json").json(0)["transfer"], transfer);
 
-    let payee = transfer["payee"].as_str().unwrap();
-    assert_eq!(get(&format!("wallets/{payee}/USD/balance"))["amount"], 100_002_509);
+    let payee = transfer["action"]["legs"][0]["to"].as_str().unwrap();
+    assert_eq!(get(&format!("wallets/{payee}/USD/balance"))["amount"], "100002509");
     assert_eq!(get("status")["log_length"], 2);
     assert_eq!(get("genesis"), json!(folder.genesis()));
     assert!(get("openapi.json")["paths"]["/v1/transfers"]["post"].is_object());
@@ -174,5 +174,5 @@ fn extreme_numbers_are_answered_like_any_others() {
         let status = reply["answers"][0]["status"].as_str().unwrap();
         assert!(status == "refused" || (number, status) == (1, "pending"), "{reply}");
     }
-    folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 1")).json(0);
+    folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 0.01")).json(0);
 }

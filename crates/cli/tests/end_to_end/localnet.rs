@@ -7,7 +7,7 @@ use tidewater_protocol::{Currency, Outcome, Position};
 use crate::harness::{ALICE, BOB, Folder, eventually, signal};
 
 #[test]
-fn ctrl_c_leaves_no_process_and_the_next_start_has_the_ledger() {
+fn ctrl_c_leaves_no_process_and_the_next_start_has_the_ledger_and_pays_nobody() {
     let folder = Folder::new();
     let mut network = folder.localnet(4);
     assert_eq!(network.welcome["first"]["status"], "applied");
@@ -18,8 +18,8 @@ fn ctrl_c_leaves_no_process_and_the_next_start_has_the_ledger() {
 
     folder.run("localnet --validators 7").assert_fails_with("holds a network of 4");
     let network = folder.localnet(4);
-    assert_eq!(network.welcome["first"]["receipt"]["inclusion"]["entry"]["position"], 1);
-    folder.assert_balance(BOB, 100_005_000);
+    assert_eq!(network.welcome["first"]["receipt"]["inclusion"]["entry"]["position"], 0);
+    folder.assert_balance(BOB, 100_002_500);
     folder.run("localnet").assert_fails_with("stopped");
     assert_eq!(folder.run("--json status").json(0)["ready"], 4, "the second harmed nothing");
 }
@@ -28,7 +28,7 @@ fn ctrl_c_leaves_no_process_and_the_next_start_has_the_ledger() {
 fn killing_everything_loses_no_receipt_and_pays_nothing_twice() {
     let folder = Folder::new();
     let network = folder.localnet(4);
-    let send = format!("--json send --from {ALICE} --to {BOB} --amount 7 --save transfer.json");
+    let send = format!("--json send --from {ALICE} --to {BOB} --amount 0.07 --save transfer.json");
     let sent = folder.run(&send).json(0);
     network.validator_processes().into_iter().for_each(|process| signal("KILL", process));
     drop(network);
@@ -42,7 +42,7 @@ fn killing_everything_loses_no_receipt_and_pays_nothing_twice() {
             assert_eq!(answer["transfer"], sent["transfer"]);
         }
     }
-    folder.assert_balance(BOB, 100_005_007);
+    folder.assert_balance(BOB, 100_002_507);
 }
 
 #[test]
@@ -61,7 +61,7 @@ fn a_payment_fails_over_from_a_frozen_validator() {
     let frozen = network.validator_processes()[0];
     signal("STOP", frozen);
     let sent =
-        folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 1 --validator 0"));
+        folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 0.01 --validator 0"));
     signal("CONT", frozen);
     assert_eq!(sent.json(0)["status"], "applied");
     folder.assert_balance(BOB, 100_002_501);
@@ -82,7 +82,7 @@ async fn the_same_transfer_sent_to_every_validator_at_once_moves_money_once() {
         assert_eq!((entry.position, entry.outcome), (Position(1), Outcome::Applied));
     }
     // Any copy that was still under way is in the log before this one.
-    let later = folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 1")).json(0);
+    let later = folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 0.01")).json(0);
     assert_eq!(later["receipt"]["inclusion"]["entry"]["position"], 2);
     folder.assert_balance(BOB, 100_003_501);
 }

@@ -9,5 +9,7 @@ mod harness;
 mod http;
 mod localnet;
 mod operator;
+mod payments;
 mod sdk;
 mod statements;
+mod stumbles;

@@ -204,6 +204,7 @@ fn vectors() -> Value {
         "outcomes": payments::outcomes(),
         "addresses": payments::addresses(),
         "bad_addresses": payments::bad_addresses(),
+        "references": payments::references(),
         "amounts": payments::amounts(&genesis.currencies[0]),
     })
 }

@@ -255,3 +255,20 @@ pub fn amounts(rules: &CurrencyRules) -> Vec<Value> {
         });
     good.into_iter().chain(bad).collect()
 }
+
+pub fn references() -> Vec<Value> {
+    let texts = [
+        "INV-42",
+        "exactly 16 bytes",
+        "more than sixteen bytes",
+        "año",
+        "8A562C67-ca16-48ba-b074-65581be6f011",
+        "8a562c67ca1648bab07465581be6f011",
+        "8a56-2c67ca1648bab07465581be6f011",
+    ];
+    let vector = |text| {
+        let reference = Reference::from_text(text).unwrap();
+        json!({ "text": text, "reference": reference, "shown": reference.to_text() })
+    };
+    texts.map(vector).into()
+}

@@ -4,37 +4,61 @@ Any f of the 3f+1 validators may be dead, silent or lying. `Client` fails over p
 only the same signed bytes again, and returns nothing that it has not verified.
 """
 
+from ._address import address, address_bytes
+from .actions import Change, Consent, Freeze, Leg, Pay, RecoveryKey, SigningKey
 from .client import Client
 from .endpoint import Endpoint
 from .errors import (
     Expired,
     InvalidProof,
     NoReceipt,
+    ReferenceInUse,
     Refused,
     TidewaterError,
     Unavailable,
     UnknownOutcome,
 )
-from .genesis import Genesis
-from .proofs import Balance, Outcome, Receipt, Record
-from .transfer import Order, Transfer, Wallet
+from .genesis import Currency, Genesis
+from .outbox import Outbox
+from .proofs import Balance, Outcome, Receipt, Record, Settings
+from .statement import Line, Statement
+from .transfer import Order, Party, Signer, Transfer, reference
+from .wallet import Wallet
 
 __all__ = [
     "Balance",
+    "Change",
     "Client",
+    "Consent",
+    "Currency",
     "Endpoint",
     "Expired",
+    "Freeze",
     "Genesis",
     "InvalidProof",
+    "Leg",
+    "Line",
     "NoReceipt",
     "Order",
+    "Outbox",
     "Outcome",
+    "Party",
+    "Pay",
     "Receipt",
     "Record",
+    "RecoveryKey",
+    "ReferenceInUse",
     "Refused",
+    "Settings",
+    "Signer",
+    "SigningKey",
+    "Statement",
     "TidewaterError",
     "Transfer",
     "Unavailable",
     "UnknownOutcome",
     "Wallet",
+    "address",
+    "address_bytes",
+    "reference",
 ]

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
+from ._address import address
 from .errors import InvalidProof
 
 Json = Any
@@ -38,6 +39,41 @@ def currency(code: str) -> bytes:
     if not (len(code) == 3 and code.isascii() and code.isalpha() and code.isupper()):
         raise ValueError("a currency is three capital letters, such as USD")
     return code.encode()
+
+
+def amount(digits: str) -> int:
+    """JSON has amounts as strings, so that JavaScript does not round them."""
+    if not (digits.isascii() and digits.isdigit()):
+        raise ValueError("not an amount")
+    return int(digits)
+
+
+def flag(value: bool) -> bytes:
+    if type(value) is not bool:
+        raise ValueError(f"{value!r} is neither true nor false")
+    return bytes([value])
+
+
+class Reader:
+    """Reads what the functions above write. Bytes that run out are a `ValueError`."""
+
+    def __init__(self, data: bytes) -> None:
+        self.rest = data
+
+    def take(self, size: int) -> bytes:
+        if size > len(self.rest):
+            raise ValueError("the bytes end too soon")
+        taken, self.rest = self.rest[:size], self.rest[size:]
+        return taken
+
+    def uint(self, size: int) -> int:
+        return int.from_bytes(self.take(size), "little")
+
+    def address(self) -> str:
+        return address(self.take(32))
+
+    def currency(self) -> str:
+        return self.take(3).decode()
 
 
 @contextmanager

@@ -22,7 +22,7 @@ from .proofs import Receipt
 from .transfer import Transfer, deadline_s
 
 # As many of the largest transfers as fit in a request.
-GROUP_SIZE = 240
+GROUP_SIZE = 150
 
 # Every repeat of a transfer is copied to every validator, so repeats grow rarer.
 _FIRST_WAIT_S, _LONGEST_WAIT_S = 2.0, 8.0
@@ -49,7 +49,7 @@ class Submission:
         self._open = {transfer.id: transfer for transfer in transfers}
         # By reason, or liars could add theirs to an honest validator's milder one.
         self._objectors: dict[tuple[bytes, str], set[int]] = defaultdict(set)
-        self._enough_objectors = min(genesis.one_honest, len(roster.line()))
+        self._enough_objectors = min(genesis.committee.one_honest, len(roster.line()))
         self._wait_s, self._pause_s = _FIRST_WAIT_S, _FIRST_PAUSE_S
         self._results: dict[bytes, Receipt | Refused] = {}
         self._waited_s = 0.0

@@ -1,18 +1,20 @@
 """The client: paying, and reading the ledger."""
 
 import random
-import secrets
 import time
-from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from datetime import datetime
 from functools import partial
 
-from ._codec import Json, sized, uint, untrusted
+from ._accounts import Accounts
+from ._codec import sized, untrusted
+from ._history import History
 from ._roster import Roster
 from ._submission import GROUP_SIZE, Submission
-from .endpoint import CallFailed, Connection, Endpoint
+from .actions import Action, Change, Freeze, Leg, Pay, RecoveryKey, Setting, SigningKey
+from .endpoint import Connection, Endpoint
 from .errors import (
     Expired,
     InvalidProof,
@@ -23,15 +25,22 @@ from .errors import (
     UnknownOutcome,
 )
 from .genesis import Genesis
-from .proofs import Balance, Receipt, Record, expired_statement, verify_share
-from .transfer import Order, Transfer, Wallet, deadline_s
+from .proofs import Balance, Receipt, Record, Settings, expired_statement
+from .statement import Statement, microseconds
+from .transfer import Order, Party, Transfer, deadline_s
+from .wallet import Wallet
 
 _GROUPS_AT_ONCE = 8
 _POLL_S = 0.2
 
 
 class Client:
-    """A connection to a whole network. Threads may share one."""
+    """A connection to a whole network. Threads may share one.
+
+    The orders that it makes have a random reference, no memo, and a deadline half as far ahead as
+    genesis allows. Use `dataclasses.replace` to change them before signing. Wallets are given as
+    addresses, and amounts in minor units: `Currency.parse` reads decimals.
+    """
 
     def __init__(
         self,
@@ -50,38 +59,51 @@ class Client:
             endpoints = random.sample(listed, len(listed))
         self.genesis = genesis
         self._roster = Roster(endpoints)
+        self._accounts = Accounts(genesis, self._roster)
         self._resolve_timeout_s = resolve_timeout_s
 
-    def sign(
-        self,
-        wallet: Wallet,
-        payee: bytes,
-        currency: str,
-        amount: int,
-        *,
-        reference: bytes | None = None,
-        memo: bytes = b"",
-        valid_for_s: float | None = None,
-    ) -> Transfer:
-        """Signs a transfer that is valid, by default, for half as long as genesis allows."""
-        lifetime_s = self.genesis.max_deadline_ahead_s / 2 if valid_for_s is None else valid_for_s
-        order = Order(
-            network=self.genesis.network,
-            sender=wallet.id,
-            payee=payee,
-            currency=currency,
-            amount=amount,
-            deadline_us=int((time.time() + lifetime_s) * 1e6),
-            reference=secrets.token_bytes(16) if reference is None else reference,
-            memo=memo,
-        )
-        return wallet.sign(order)
+    def order(self, wallet: Wallet, payee: str, currency: str, amount: int) -> Order:
+        """A payment of one leg, which only the sender signs. This asks no validator."""
+        leg = Leg(wallet.address, payee, self.genesis.currency(currency).code, amount)
+        return self._order([wallet.party], Pay((leg,)))
+
+    def draft(self, legs: Sequence[Leg]) -> Order:
+        """A payment whose legs all apply, or none.
+
+        It asks the validators who must sign: each debited wallet and each credited one that
+        requires consent, with the keys that they have now.
+        """
+        pay, debited = Pay(tuple(legs)), {leg.sender for leg in legs}
+        wallets = {leg.sender: leg.currency for leg in legs}
+        wallets |= {leg.payee: leg.currency for leg in legs}
+        parties = [self.settings(wallet, currency) for wallet, currency in wallets.items()]
+        signing = [it for it in parties if it.wallet in debited or it.consent]
+        return self._order([Party(it.wallet, it.signing_key) for it in signing], pay)
+
+    def change(self, owner: Wallet, currency: str, setting: Setting) -> Order:
+        """An order that changes a setting of a wallet. A new key must sign it as well.
+
+        `owner` holds the signing key or the recovery key. A wallet's first change locks a reserve
+        in its account in `currency`.
+        """
+        now, signers = self.settings(owner.address, currency), [owner.party]
+        sequence = now.recovery_sequence if owner.key == now.recovery_key else now.sequence
+        if isinstance(setting, SigningKey | RecoveryKey):
+            signers.append(Party(owner.address, setting.key))
+        return self._order(signers, Change(owner.address, currency, sequence, setting))
+
+    def freeze(self, issuer: Wallet, wallet: str, currency: str, frozen: bool = True) -> Order:
+        """An order by which a currency's issuer freezes or thaws an account."""
+        now = self.settings(wallet, currency)
+        action = Freeze(now.wallet, currency, now.freeze_sequence, frozen)
+        return self._order([issuer.party], action)
 
     def submit(self, transfer: Transfer) -> Receipt:
         """Returns the verified receipt, which says whether it was *applied or rejected*.
 
         Submitting the same transfer again, at any time and from any process, is safe and gives
-        the same outcome. Raises `Expired`, `Refused` or `UnknownOutcome`.
+        the same outcome. Raises `Expired`, `Refused` or `UnknownOutcome`. To be safe across
+        crashes, use an `Outbox`.
         """
         return _unwrap(self.submit_many([transfer])[0])
 
@@ -110,64 +132,51 @@ class Client:
                 pending += 1
             else:
                 signatures[validator] = answer
-            if len(signatures) == self.genesis.one_honest:
+            if len(signatures) == self.genesis.committee.one_honest:
                 raise Expired(id, signatures)
-            if pending == self.genesis.one_honest:
+            if pending == self.genesis.committee.one_honest:
                 break
         return None
 
-    def balance(self, wallet: bytes, currency: str) -> Balance:
-        """A wallet's balance at a recent height, signed by f+1 validators."""
-        path = f"wallets/{wallet.hex()}/{currency}/balance"
+    def balance(self, wallet: str, currency: str) -> Balance:
+        """Signed by f+1 validators, and no older than any receipt that this client has seen."""
+        return self._accounts.recent(Balance, wallet, currency)
 
-        def latest(connection: Connection) -> int:
-            height: int = connection.call(path)["height"]
-            uint(height, 8)
-            return height
+    def settings(self, wallet: str, currency: str) -> Settings:
+        """Signed by f+1 validators, and no older than any receipt that this client has seen."""
+        return self._accounts.recent(Settings, wallet, currency)
 
-        def signed(height: int, connection: Connection) -> Balance:
-            answer = _patiently(connection, f"{path}?height={height}&signed=true")
-            balance = Balance(wallet, currency, answer["amount"], height)
-            verify_share(answer["share"], balance.statement(), connection.validator, self.genesis)
-            return balance
+    def statement(
+        self,
+        wallet: str,
+        currency: str,
+        since: datetime | None = None,
+        until: datetime | None = None,
+    ) -> Statement:
+        """Every movement from `since` to just before `until` or now, proven complete."""
+        latest = self.balance(wallet, currency)
+        # Blocks' times rise strictly, so the next block is at least a microsecond later.
+        since_us, until_us = microseconds(since) if since else 0, latest.timestamp_us + 1
+        until_us = min(until_us, microseconds(until)) if until else until_us
+        if since_us > until_us:
+            raise ValueError("the period begins after its end, or in the future")
+        records = History(self._accounts, latest).since(since_us)
+        return Statement.of(self.genesis.currency(currency), latest, records, since_us, until_us)
 
-        heights, enough = self._roster.canvass(latest), self.genesis.one_honest
-        while True:
-            height, votes = next(heights), Counter[Balance]()
-            with suppress(Unavailable):
-                for balance in self._roster.canvass(partial(signed, height), enough):
-                    votes[balance] += 1
-                    if votes[balance] == enough:
-                        return balance
+    def follow_wallet(
+        self, wallet: str, currency: str, after: Balance | None = None
+    ) -> Iterator[tuple[list[Record], Balance]]:
+        """An account's applied transfers as they come, none skipped or repeated, without end.
 
-    def statement(self, wallet: bytes, currency: str) -> Iterator[Record]:
-        """A wallet's applied transfers, in and out, newest first.
-
-        Each record is verified, but a validator could leave one out. To rule that out, check that
-        the records add up to `balance`.
+        Each group comes with the balance after it. To resume, save that and give it as `after`.
         """
-        path = f"wallets/{wallet.hex()}/{currency}/statement?proofs=true"
-
-        def page(cursor: int | None, connection: Connection) -> tuple[list[Record], int | None]:
-            answer = connection.call(path if cursor is None else f"{path}&cursor={cursor}")
-            records = [Record.verify(line, self.genesis) for line in answer["records"]]
-            newer = 1 << 64 if cursor is None else cursor + 1
-            for record in records:
-                order, receipt = record.transfer.order, record.receipt
-                is_ours = wallet in (order.sender, order.payee) and order.currency == currency
-                if not (is_ours and receipt.applied and receipt.position < newer):
-                    raise InvalidProof("a record does not belong in this statement")
-                newer = receipt.position
-            if answer["next"] is not None and not (records and 0 <= answer["next"] < newer):
-                raise InvalidProof("the cursor does not advance")
-            return records, answer["next"]
-
-        cursor = None
+        height, count = (after.height, after.count) if after else (0, 0)
         while True:
-            records, cursor = next(self._roster.canvass(partial(page, cursor)))
-            yield from records
-            if cursor is None:
-                return
+            with suppress(Unavailable):
+                if (latest := self.balance(wallet, currency)).count > count:
+                    yield History(self._accounts, latest).after(height, count), latest
+                    height, count = latest.height, latest.count
+            time.sleep(_POLL_S)
 
     def follow(self, position: int = 0) -> Iterator[Record]:
         """The log from `position` on, verified, without gaps or repeats, and without end.
@@ -185,6 +194,14 @@ class Client:
                         position += 1
                         yield record
                 time.sleep(_POLL_S)
+
+    def _order(self, signers: list[Party], action: Action) -> Order:
+        return Order(
+            network=self.genesis.network,
+            deadline_us=int((time.time() + self.genesis.max_deadline_ahead_s / 2) * 1e6),
+            signers=tuple(signers),
+            action=action,
+        )
 
     def _submit(self, group: list[Transfer]) -> list[Receipt | NoReceipt]:
         sent = {it.id: it for it in reversed(group)}
@@ -222,8 +239,8 @@ class Client:
         if answer["status"] == "behind":
             raise Unavailable(f"validator {validator} is behind")
         if answer["status"] == "expired":
-            statement = expired_statement(id)
-            return validator, verify_share(answer["share"], statement, validator, self.genesis)
+            statement, share = expired_statement(id), answer["share"]
+            return validator, self.genesis.committee.check_share(statement, validator, share)
         record = Record.verify(answer, self.genesis)
         if record.transfer.id != id:
             raise InvalidProof("the answer is about another transfer")
@@ -234,14 +251,3 @@ def _unwrap(result: Receipt | NoReceipt) -> Receipt:
     if isinstance(result, NoReceipt):
         raise result
     return result
-
-
-def _patiently(connection: Connection, path: str) -> Json:
-    """A validator may reach a height a moment after the one that named it."""
-    try:
-        return connection.call(path)
-    except CallFailed as failure:
-        if failure.retry_after_s is None:
-            raise
-    time.sleep(_POLL_S)
-    return connection.call(path)

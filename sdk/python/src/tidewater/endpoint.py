@@ -14,6 +14,7 @@ from .errors import Unavailable
 
 _CONNECT_TIMEOUT_S = 2.0
 _READ_TIMEOUT_S = 3.0
+_MOST_WAITS = 4
 _MAX_ANSWER_BYTES = 16 << 20
 _CHUNK_BYTES = 64 << 10
 # The pool does not block when it is full; it only keeps this many for reuse.
@@ -56,6 +57,17 @@ class Connection:
         """A GET, or with a `body` a POST. The validator may take `wait_s` longer than usual."""
         with self._open(path, body, wait_s + _READ_TIMEOUT_S) as response:
             return _read_json(response)
+
+    def call_patiently(self, path: str) -> Json:
+        """A GET that waits, a few times, when the validator asks for that."""
+        for _ in range(_MOST_WAITS):
+            try:
+                return self.call(path)
+            except CallFailed as failure:
+                if failure.retry_after_s is None:
+                    raise
+                time.sleep(max(0.1, min(failure.retry_after_s, 1)))
+        return self.call(path)
 
     def lines(self, path: str) -> Iterator[Json]:
         """A stream of JSON lines. It fails if a line is long in coming."""

@@ -44,6 +44,13 @@ class Refused(NoReceipt):
         self.reason = reason
 
 
+class ReferenceInUse(NoReceipt):
+    """An `Outbox` holds this other transfer under the same reference. Nothing was sent."""
+
+    def __init__(self, id: bytes) -> None:
+        super().__init__(id, "it has the same reference, and other contents")
+
+
 class UnknownOutcome(NoReceipt):
     """It may have taken effect. Do not sign anew: submit or resolve it again."""
 

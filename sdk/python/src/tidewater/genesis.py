@@ -1,18 +1,17 @@
 """The one file that a client must trust."""
 
 import json
-from collections.abc import Iterable
-from functools import lru_cache
+import re
+from dataclasses import dataclass
+from decimal import Decimal
 from hashlib import sha256
 from os import PathLike
 from pathlib import Path
 from typing import Self
 
-from py_arkworks_bls12381 import G2Point
-
-from . import _bls
-from ._codec import Json, currency, sequence, text, uint, unhex, untrusted
-from .errors import InvalidProof
+from ._address import address_bytes, canonical
+from ._codec import Json, amount, currency, sequence, text, uint, unhex, untrusted
+from .committee import Committee
 
 # Each parameter with its size in bytes, in the order in which they are hashed.
 _PARAMETERS = {
@@ -27,56 +26,63 @@ _PARAMETERS = {
     "batch_interval_ms": 4,
     "block_interval_ms": 4,
 }
-_EPOCH = 0
-_REMEMBERED_SIGNATURES = 1024
+
+
+@dataclass(frozen=True)
+class Currency:
+    """A currency, as genesis lists it."""
+
+    code: str
+    exponent: int
+    """The number of digits after the point."""
+    issuer: str
+    reserve: int
+    """The minor units that an account must keep for as long as it exists."""
+
+    def parse(self, decimal: str | Decimal) -> int:
+        """The minor units in an amount such as "25.00". It never rounds."""
+        text = f"{decimal:f}" if isinstance(decimal, Decimal) else decimal
+        if not re.fullmatch(r"[0-9]+(\.[0-9]+)?", text):
+            raise ValueError("write an amount as digits and a point, such as 25.00")
+        whole, _, fraction = text.partition(".")
+        if len(fraction) > self.exponent:
+            raise ValueError(f"{self.code} has {self.exponent} digits after the point")
+        if (minor_units := int(whole + fraction.ljust(self.exponent, "0"))) >= 1 << 64:
+            raise ValueError("the amount is too large")
+        return minor_units
+
+    def format(self, minor_units: int) -> str:
+        """An amount such as "25.00"."""
+        return f"{Decimal(f'{minor_units}e-{self.exponent}'):f}"
 
 
 class Genesis:
-    """A network: its validators, whose keys are checked on loading, and its limits."""
+    """A network: its validators, whose keys are checked on loading, its currencies and limits."""
 
     def __init__(self, document: Json) -> None:
         with untrusted("genesis"):
             self.hash = sha256(text("tidewater genesis") + _encode(document)).digest()
             """What members compare. Check it against a source that you trust."""
-            members = document["validators"]
-            self._keys = [_proven_key(member) for member in members]
-        if not members or len({member["public_key"].lower() for member in members}) < len(members):
-            raise InvalidProof("genesis must list validators, each with a key of its own")
-        self.network = self.hash[:16]
-        self.urls: list[str] = [member["client_url"] for member in members]
+            self.network = self.hash[:16]
+            self.committee = Committee(self.network, document["validators"])
+        self.urls: list[str] = [member["client_url"] for member in document["validators"]]
         self.max_deadline_ahead_s: float = document["parameters"]["max_deadline_ahead_ms"] / 1000
-        self.one_honest = (len(members) - 1) // 3 + 1
-        """f+1: the fewest validators among which one is sure to be honest."""
-        self.quorum = (len(members) + self.one_honest - 1) // 2 + 1
-        """2f+1 of 3f+1: the fewest of which any two sets share an honest validator."""
-        # A block's signature comes with each of its receipts, and costs milliseconds.
-        self._verify = lru_cache(_REMEMBERED_SIGNATURES)(self._verify_afresh)
+        self._currencies = {
+            it["currency"]: Currency(
+                it["currency"], it["exponent"], canonical(it["issuer"]), amount(it["reserve"])
+            )
+            for it in document["currencies"]
+        }
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> Self:
         return cls(json.loads(Path(path).read_bytes()))
 
-    def message(self, statement: bytes) -> bytes:
-        """The bytes that a validator signs to make a statement, which begins with its kind."""
-        return self.network + uint(_EPOCH, 4) + statement
-
-    def is_signed(self, statement: bytes, signers: Iterable[int], signature: bytes) -> bool:
-        """Whether `signature` is the sum of these validators' signatures."""
-        return self._verify(statement, frozenset(signers), signature)
-
-    def _verify_afresh(self, statement: bytes, signers: frozenset[int], signature: bytes) -> bool:
-        if not signers or not signers <= set(range(len(self._keys))):
-            return False
-        keys = [self._keys[signer] for signer in signers]
-        return _bls.verify(keys, self.message(statement), signature, _bls.SIGNATURE_SUITE)
-
-
-def _proven_key(member: Json) -> G2Point:
-    data, proof = unhex(member["public_key"], 96), unhex(member["proof_of_possession"], 96)
-    key = _bls.public_key(data)
-    if not _bls.verify([key], data, proof, _bls.POSSESSION_SUITE):
-        raise InvalidProof(f"{member['name']} has not proven that it holds its key")
-    return key
+    def currency(self, code: str) -> Currency:
+        if code not in self._currencies:
+            known = ", ".join(self._currencies)
+            raise ValueError(f"this network has no currency {code}, only {known}")
+        return self._currencies[code]
 
 
 def _encode(document: Json) -> bytes:
@@ -84,7 +90,11 @@ def _encode(document: Json) -> bytes:
     if parameters.keys() != _PARAMETERS.keys():
         raise ValueError("its parameters are those of another version")
     currencies = [
-        currency(it["currency"]) + unhex(it["issuer"], 32) + uint(it["minimum_first_credit"], 8)
+        currency(it["currency"])
+        + uint(it["exponent"], 1)
+        + address_bytes(it["issuer"])
+        + address_bytes(it["recovery_key"])
+        + uint(amount(it["reserve"]), 8)
         for it in document["currencies"]
     ]
     members = [

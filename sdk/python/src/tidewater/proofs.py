@@ -5,15 +5,17 @@ from enum import Enum
 from hashlib import sha256
 from typing import Self
 
-from ._codec import Json, currency, uint, unhex, untrusted
+from ._address import address_bytes, canonical
+from ._codec import Json, amount, currency, flag, uint, unhex, untrusted
 from .errors import InvalidProof
 from .genesis import Genesis
 from .transfer import Transfer
 
-_RESULTS, _EXPIRED, _BALANCE = b"\x06", b"\x07", b"\x08"
+_RESULTS, _EXPIRED, _BALANCE, _SETTINGS = b"\x06", b"\x07", b"\x08", b"\x10"
 _LEAF, _INNER = b"\x00", b"\x01"
 _BASES = {"committed": b"\x00", "commit_voted": b"\x01"}
 _MAX_SIBLINGS = 64
+_CODES_PER_LEG = 32
 
 
 class Outcome(Enum):
@@ -22,7 +24,12 @@ class Outcome(Enum):
     APPLIED = 0
     INSUFFICIENT_FUNDS = 1
     OVERFLOW = 2
-    BELOW_MINIMUM_FIRST_CREDIT = 3
+    BELOW_RESERVE = 3
+    WRONG_KEY = 4
+    FROZEN = 5
+    CONSENT_REQUIRED = 6
+    WRONG_SEQUENCE = 7
+    NO_ACCOUNT = 8
 
 
 @dataclass(frozen=True)
@@ -32,6 +39,8 @@ class Receipt:
     id: bytes
     position: int
     outcome: Outcome
+    leg: int
+    """For a rejection, the first leg that failed, counted from 0."""
     height: int
     timestamp_us: int
     proof: Json = field(repr=False, compare=False)
@@ -49,17 +58,14 @@ class Receipt:
             results, position = certified["statement"], entry["position"]
             if unhex(entry["id"], 32) != id:
                 raise InvalidProof("the receipt is for another transfer")
-            outcome = _outcome(entry["outcome"])
-            root = _root(leaf(id, position, outcome), proof["inclusion"]["path"])
+            outcome, leg = _outcome(entry["outcome"])
+            root = _root(leaf(id, position, outcome, leg), proof["inclusion"]["path"])
             in_block = 0 <= position - results["first_position"] < results["entry_count"]
             if not in_block or root != unhex(results["root"], 32):
                 raise InvalidProof("the entry is not among the signed results")
-            signers, signature = set(certified["signers"]), unhex(certified["signature"], 96)
-            if len(signers) < _required_signers(results["basis"], genesis):
-                raise InvalidProof("too few validators signed the results")
-            if not genesis.is_signed(results_statement(results), signers, signature):
-                raise InvalidProof("the signature is not that of this network's validators")
-            return cls(id, position, outcome, results["height"], results["timestamp"], proof)
+            genesis.committee.check_results(results_statement(results), certified)
+            height, timestamp_us = results["height"], results["timestamp"]
+            return cls(id, position, outcome, leg, height, timestamp_us, proof)
 
 
 @dataclass(frozen=True)
@@ -79,16 +85,76 @@ class Record:
 
 @dataclass(frozen=True)
 class Balance:
-    """What a wallet held after the block at `height`."""
+    """What an account held after the block at `height`, reserves included."""
 
-    wallet: bytes
+    wallet: str
     currency: str
     amount: int
+    """In minor units."""
+    count: int
+    """How many applied transfers have had a leg from or to the account."""
     height: int
+    timestamp_us: int
+
+    @classmethod
+    def read(cls, wallet: str, currency: str, answer: Json) -> Self:
+        numbers = answer["count"], answer["height"], answer["timestamp"]
+        return cls(wallet, currency, amount(answer["amount"]), *numbers)
 
     def statement(self) -> bytes:
-        account = self.wallet + currency(self.currency)
-        return _BALANCE + account + uint(self.amount, 8) + uint(self.height, 8)
+        numbers = _u64s(self.amount, self.count, self.height, self.timestamp_us)
+        return _BALANCE + address_bytes(self.wallet) + currency(self.currency) + numbers
+
+
+@dataclass(frozen=True, kw_only=True)
+class Settings:
+    """Who controlled a wallet after the block at `height`, and the state of one of its accounts."""
+
+    wallet: str
+    currency: str
+    signing_key: str
+    recovery_key: str | None
+    consent: bool
+    sequence: int
+    recovery_sequence: int
+    locked: int
+    """The minor units that the account keeps as reserves, and cannot spend."""
+    frozen: bool
+    freeze_sequence: int
+    height: int
+    timestamp_us: int
+
+    @classmethod
+    def read(cls, wallet: str, currency: str, answer: Json) -> Self:
+        recovery_key = answer["recovery_key"]
+        return cls(
+            wallet=wallet,
+            currency=currency,
+            signing_key=canonical(answer["signing_key"]),
+            recovery_key=None if recovery_key is None else canonical(recovery_key),
+            consent=answer["consent"],
+            sequence=answer["sequence"],
+            recovery_sequence=answer["recovery_sequence"],
+            locked=amount(answer["locked"]),
+            frozen=answer["frozen"],
+            freeze_sequence=answer["freeze_sequence"],
+            height=answer["height"],
+            timestamp_us=answer["timestamp"],
+        )
+
+    def statement(self) -> bytes:
+        return (
+            _SETTINGS
+            + address_bytes(self.wallet)
+            + currency(self.currency)
+            + address_bytes(self.signing_key)
+            + flag(self.recovery_key is not None)
+            + (address_bytes(self.recovery_key) if self.recovery_key else b"")
+            + flag(self.consent)
+            + _u64s(self.sequence, self.recovery_sequence, self.locked)
+            + flag(self.frozen)
+            + _u64s(self.freeze_sequence, self.height, self.timestamp_us)
+        )
 
 
 def expired_statement(id: bytes) -> bytes:
@@ -108,28 +174,20 @@ def results_statement(results: Json) -> bytes:
     )
 
 
-def _required_signers(basis: str, genesis: Genesis) -> int:
-    """One honest validator can say that a block is final, but it takes a quorum to make it so."""
-    return genesis.one_honest if basis == "committed" else genesis.quorum
+def leaf(id: bytes, position: int, outcome: Outcome, leg: int) -> bytes:
+    code = outcome.value + _CODES_PER_LEG * leg
+    return sha256(_LEAF + id + uint(position, 8) + uint(code, 1)).digest()
 
 
-def verify_share(share: Json, statement: bytes, validator: int, genesis: Genesis) -> bytes:
-    """The signature in `share`, if it is that validator's on `statement`."""
-    signature = unhex(share["signature"], 96)
-    if not genesis.is_signed(statement, [validator], signature):
-        raise InvalidProof(f"the signature is not that of validator {validator}")
-    return signature
+def _u64s(*numbers: int) -> bytes:
+    return b"".join(uint(number, 8) for number in numbers)
 
 
-def leaf(id: bytes, position: int, outcome: Outcome) -> bytes:
-    return sha256(_LEAF + id + uint(position, 8) + uint(outcome.value, 1)).digest()
-
-
-def _outcome(value: Json) -> Outcome:
+def _outcome(value: Json) -> tuple[Outcome, int]:
     if value == "applied":
-        return Outcome.APPLIED
+        return Outcome.APPLIED, 0
     rejections = {it.name.lower(): it for it in Outcome if it is not Outcome.APPLIED}
-    return rejections[value["rejected"]]
+    return rejections[value["rejected"]], value["leg"]
 
 
 def _root(node: bytes, path: Json) -> bytes:

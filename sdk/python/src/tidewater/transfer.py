@@ -1,85 +1,142 @@
-"""Transfers, and the keys that sign them."""
+"""Orders, and the two layouts of a transfer's bytes (docs/formats.md)."""
 
-import json
+import re
 import secrets
-import struct
+import uuid
 from dataclasses import dataclass, field
 from hashlib import sha256
-from os import PathLike
-from pathlib import Path
-from typing import Self
+from typing import NamedTuple, Protocol, Self
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from . import _codec
+from ._address import address_bytes
+from ._codec import Reader, sized, uint
+from .actions import Action, Leg, Pay, decode_action
 
 MAX_MEMO_BYTES = 4096
 
-_TAG = b"\x11T"
-# tag, network, sender, payee, currency, amount, reference, deadline, memo size
-_HEAD = struct.Struct("<2s16s32s32s3sQ16sQH")
+_PLAIN_TAG, _ORDER_TAG = b"\x11T", b"\x11O"
 _SIGNATURE_BYTES = 64
+_UUID = r"[0-9a-f]{32}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
+
+
+class Signer(Protocol):
+    """An Ed25519 key, wherever it is kept. `Wallet` is one; implement this for an HSM."""
+
+    @property
+    def key(self) -> str:
+        """The public key, as an address."""
+
+    def sign(self, message: bytes) -> bytes:
+        """A plain RFC 8032 signature: no prehash, and no context."""
+
+
+class Party(NamedTuple):
+    """A wallet that must sign, and the key that it signs with."""
+
+    wallet: str
+    key: str
 
 
 @dataclass(frozen=True, kw_only=True)
 class Order:
-    """A transfer before it is signed."""
+    """Everything that the parties of a transfer sign. `Client` makes orders."""
 
     network: bytes
-    sender: bytes
-    payee: bytes
-    currency: str
-    amount: int
-    """In minor units."""
+    signers: tuple[Party, ...]
+    action: Action
     deadline_us: int
     """The latest block timestamp at which it can take effect, since the Unix epoch."""
     reference: bytes = field(default_factory=lambda: secrets.token_bytes(16))
-    """The sender's own 16-byte name for it, such as `uuid.bytes` of a UETR."""
+    """The caller's own name for it, from `reference`."""
     memo: bytes = b""
+    """Public, and kept for ever: put no personal data here."""
 
-    def signed_bytes(self) -> bytes:
-        """What to sign with plain Ed25519. These bytes and the signature are the `Transfer`."""
+    @property
+    def legs(self) -> tuple[Leg, ...]:
+        """The money that it moves, if it is applied."""
+        return self.action.legs if isinstance(self.action, Pay) else ()
+
+    def signed_by(self, *signers: Signer) -> "Transfer":
+        """With the signatures of these keys. Any others can be added to the result later."""
+        blanks = bytes(_SIGNATURE_BYTES * len(self.signers))
+        return Transfer(self._head() + self.memo + blanks).signed_by(*signers)
+
+    def _head(self) -> bytes:
         if len(self.memo) > MAX_MEMO_BYTES:
             raise ValueError(f"the memo is longer than {MAX_MEMO_BYTES} bytes")
-        return (
-            _TAG
-            + _codec.sized(self.network, 16)
-            + _codec.sized(self.sender, 32)
-            + _codec.sized(self.payee, 32)
-            + _codec.currency(self.currency)
-            + _codec.uint(self.amount, 8)
-            + _codec.sized(self.reference, 16)
-            + _codec.uint(self.deadline_us, 8)
-            + _codec.uint(len(self.memo), 2)
-            + self.memo
-        )
+        network = sized(self.network, 16)
+        terms = sized(self.reference, 16) + uint(self.deadline_us, 8) + uint(len(self.memo), 2)
+        if len(self.legs) == 1 and self.signers == _first_key_of(self.legs[0]):
+            return _PLAIN_TAG + network + self.legs[0].encode() + terms
+        action = self.action.encode()
+        signers = b"".join(address_bytes(it) for party in self.signers for it in party)
+        sizes = uint(len(action), 2) + uint(len(self.signers), 1)
+        return _ORDER_TAG + network + terms + sizes + signers + action
 
 
 class Transfer:
-    """A signed order. Save `data` before sending it; `Transfer(data)` brings it back."""
+    """An order with the signatures that it has so far. It can be submitted once none is missing.
+
+    Parties pass it around as `str(transfer)`, and read it with `Transfer.parse`. Each looks at
+    `order` before it signs.
+    """
 
     def __init__(self, data: bytes) -> None:
-        if len(data) < _HEAD.size + _SIGNATURE_BYTES:
-            raise ValueError("too short for a transfer")
-        signed = data[:-_SIGNATURE_BYTES]
-        _, network, sender, payee, code, amount, reference, deadline_us, _ = _HEAD.unpack_from(data)
-        self.data = data
-        self.order = Order(
-            network=network,
-            sender=sender,
-            payee=payee,
-            currency=code.decode(),
-            amount=amount,
-            deadline_us=deadline_us,
-            reference=reference,
-            memo=signed[_HEAD.size :],
-        )
-        if self.order.signed_bytes() != signed:
-            raise ValueError("not a transfer: its tag or its memo size is wrong")
-        self.id: bytes = deadline_us.to_bytes(8, "big") + sha256(signed).digest()[:24]
+        self.data, self.order = data, _decode(Reader(data))
+        self._signed = data[: len(data) - _SIGNATURE_BYTES * len(self.order.signers)]
+        self.id: bytes = self.order.deadline_us.to_bytes(8) + sha256(self._signed).digest()[:24]
+        """The same before and after signing."""
+
+    @classmethod
+    def parse(cls, hexadecimal: str) -> Self:
+        return cls(bytes.fromhex(hexadecimal))
+
+    def signed_by(self, *signers: Signer) -> "Transfer":
+        """A copy with these signatures added."""
+        places = self._places()
+        if strangers := {it.key for it in signers} - {party.key for party, _ in places}:
+            raise ValueError(f"the key {min(strangers)} is not among the order's signers")
+        new = {it.key: sized(it.sign(self._signed), _SIGNATURE_BYTES) for it in signers}
+        return Transfer(self._signed + b"".join(new.get(party.key, old) for party, old in places))
+
+    def missing(self) -> list[Party]:
+        """The signers whose signature is absent or false."""
+        return [party for party, it in self._places() if not self._is_signed(party.key, it)]
+
+    def _places(self) -> list[tuple[Party, bytes]]:
+        signatures = Reader(self.data[len(self._signed) :])
+        return [(party, signatures.take(_SIGNATURE_BYTES)) for party in self.order.signers]
+
+    def _is_signed(self, key: str, signature: bytes) -> bool:
+        try:
+            Ed25519PublicKey.from_public_bytes(address_bytes(key)).verify(signature, self._signed)
+        except InvalidSignature:
+            return False
+        return True
+
+    def __str__(self) -> str:
+        return self.data.hex()
 
     def __repr__(self) -> str:
         return f"Transfer({self.id.hex()})"
+
+
+def reference(text: str) -> bytes:
+    """A reference from a UETR, an invoice number or any other text."""
+    if not text:
+        raise ValueError("a reference cannot be empty")
+    if re.fullmatch(_UUID, text, re.IGNORECASE):
+        return uuid.UUID(text).bytes
+    encoded = text.encode()
+    return encoded.ljust(16, b"\0") if len(encoded) <= 16 else sha256(encoded).digest()[:16]
+
+
+def reference_text(data: bytes) -> str:
+    """The text that a reference was made from, where it holds that text, and otherwise a UUID."""
+    is_text = re.fullmatch(rb"[ -~]+\0*", data)
+    return data.rstrip(b"\0").decode() if is_text else str(uuid.UUID(bytes=data))
 
 
 def deadline_s(id: bytes) -> float:
@@ -87,20 +144,31 @@ def deadline_s(id: bytes) -> float:
     return int.from_bytes(id[:8], "big") / 1e6
 
 
-class Wallet:
-    """A wallet's secret key. With an HSM, sign `Order.signed_bytes()` there instead."""
+def _first_key_of(leg: Leg) -> tuple[Party, ...]:
+    return (Party(leg.sender, leg.sender),)
 
-    def __init__(self, seed: bytes) -> None:
-        self._key = Ed25519PrivateKey.from_private_bytes(seed)
-        self.id = self._key.public_key().public_bytes_raw()
 
-    @classmethod
-    def load(cls, path: str | PathLike[str]) -> Self:
-        """Reads a key file made by `tidewater wallet new`."""
-        return cls(bytes.fromhex(json.loads(Path(path).read_bytes())["seed"]))
-
-    def sign(self, order: Order) -> Transfer:
-        if order.sender != self.id:
-            raise ValueError("the order is from another wallet")
-        signed = order.signed_bytes()
-        return Transfer(signed + self._key.sign(signed))
+def _decode(reader: Reader) -> Order:
+    tag, network = reader.take(2), reader.take(16)
+    if tag not in (_PLAIN_TAG, _ORDER_TAG):
+        raise ValueError("not a transfer")
+    leg = Leg.decode(reader) if tag == _PLAIN_TAG else None
+    name, deadline_us, memo_size = reader.take(16), reader.uint(8), reader.uint(2)
+    action: Action
+    if leg:
+        signers, action = _first_key_of(leg), Pay((leg,))
+    else:
+        action_size, count = reader.uint(2), reader.uint(1)
+        signers = tuple(Party(reader.address(), reader.address()) for _ in range(count))
+        action = decode_action(reader.take(action_size))
+    memo = reader.take(memo_size)
+    if not signers or len(reader.rest) != _SIGNATURE_BYTES * len(signers):
+        raise ValueError("a transfer has one signature for each of its signers")
+    return Order(
+        network=network,
+        signers=signers,
+        action=action,
+        deadline_us=deadline_us,
+        reference=name,
+        memo=memo,
+    )

@@ -1,0 +1,139 @@
+//! `tidewater balance`, `statement` and `follow`: one wallet in one currency.
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use clap::Args;
+use serde_json::json;
+use tidewater_client::{AccountStatement, Checkpoint, Client, StatementLine};
+use tidewater_protocol::{Currency, Height, Timestamp, WalletId};
+
+use super::terms;
+use crate::connection::Connection;
+use crate::output::{self, Ending, Output};
+use crate::{describe, wallet_file};
+
+#[derive(Args)]
+pub struct Account {
+    /// An address, or a key file.
+    #[arg(value_parser = wallet_file::parse_wallet)]
+    pub wallet: WalletId,
+    /// An ISO 4217 code.
+    #[arg(long, default_value = "USD")]
+    pub currency: Currency,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Account {
+    pub fn client(&self) -> anyhow::Result<Client> {
+        let client = self.connection.client()?;
+        terms::rules(&client, self.currency)?;
+        Ok(client)
+    }
+
+    pub async fn show_balance(self, output: Output) -> anyhow::Result<Ending> {
+        let client = self.client()?;
+        let proof = client.confirmed_balance(self.wallet, self.currency).await?;
+        let (balance, signers) = (proof.statement, proof.signers.len());
+        let amount = describe::amount(client.network().committee(), self.currency, balance.amount);
+        let text = format!("{amount} at block {}, signed by {signers} validators", balance.height);
+        output.show(&*proof, text)?;
+        Ok(Ending::Success)
+    }
+}
+
+#[derive(Args)]
+pub struct Statement {
+    /// The first moment, in UTC: 2027-01-31, or 2027-01-31T09:30:00Z [default: genesis].
+    #[arg(long, value_name = "DATE", value_parser = parse_date)]
+    since: Option<Timestamp>,
+    /// The first moment that is left out. For January, give 1 February [default: now].
+    #[arg(long, value_name = "DATE", value_parser = parse_date)]
+    until: Option<Timestamp>,
+    /// Print CSV instead of text.
+    #[arg(long)]
+    csv: bool,
+    #[command(flatten)]
+    account: Account,
+}
+
+impl Statement {
+    pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
+        let (client, Account { wallet, currency, .. }) = (self.account.client()?, self.account);
+        let statement = client.statement(wallet, currency, self.since, self.until).await?;
+        if self.csv {
+            io::stdout().write_all(statement.to_csv().as_bytes())?;
+            return Ok(Ending::Success);
+        }
+        let balance = |time, amount, name: &str| {
+            let (time, amount) = (output::date(time).to_string(), statement.decimal(amount));
+            [time, String::new(), String::new(), amount, name.into(), String::new(), String::new()]
+        };
+        let heading =
+            ["time", "position", "amount", "balance", "counterparty", "reference", "memo"];
+        let mut rows = vec![heading.map(String::from)];
+        rows.push(balance(statement.period.start, statement.opening, "opening balance"));
+        rows.extend(statement.lines.iter().map(|line| row(&statement, line)));
+        rows.push(balance(statement.period.end, statement.closing, "closing balance"));
+        let table = output::table(&rows);
+        output.show(&statement, format!("{table}\n\nIn {currency}. Proven complete."))?;
+        Ok(Ending::Success)
+    }
+}
+
+fn parse_date(text: &str) -> Result<Timestamp, &'static str> {
+    let moment = humantime::parse_rfc3339_weak(text);
+    let moment = moment.or_else(|_| humantime::parse_rfc3339(&format!("{text}T00:00:00Z")));
+    moment.map(Into::into).map_err(|_| "write it in UTC, as 2027-01-31 or 2027-01-31T09:30:00Z")
+}
+
+fn row(statement: &AccountStatement, line: &StatementLine) -> [String; 7] {
+    [
+        output::date(line.record.timestamp).to_string(),
+        line.record.position.to_string(),
+        statement.decimal(line.amount),
+        statement.decimal(line.balance),
+        line.counterparty.to_string(),
+        line.record.transfer.reference().to_text(),
+        describe::memo(&line.record.transfer),
+    ]
+}
+
+#[derive(Args)]
+pub struct Follow {
+    /// Resume after this checkpoint. `0:0` is the account's beginning [default: now].
+    #[arg(long, value_name = "CHECKPOINT", value_parser = parse_checkpoint)]
+    after: Option<Checkpoint>,
+    #[command(flatten)]
+    account: Account,
+}
+
+impl Follow {
+    pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
+        let (client, Account { wallet, currency, .. }) = (self.account.client()?, self.account);
+        let start = match self.after {
+            Some(checkpoint) => checkpoint,
+            None => client.confirmed_balance(wallet, currency).await?.statement.into(),
+        };
+        output.say(format!("checkpoint {}:{}", start.height, start.count))?;
+        let mut follower = client.follow_wallet(wallet, currency, start)?;
+        loop {
+            let (records, latest) = follower.next().await;
+            let since = records.first().map_or(latest.timestamp, |record| record.timestamp);
+            let period = since..latest.timestamp + Duration::from_micros(1);
+            let news = AccountStatement::new(*client.currency(currency)?, latest, &records, period);
+            let rows: Vec<_> = news.lines.iter().map(|line| row(&news, line)).collect();
+            let checkpoint = format!("{}:{}", latest.height, latest.count);
+            let text = format!("{}\ncheckpoint {checkpoint}", output::table(&rows));
+            output.show(&json!({ "statement": news, "checkpoint": checkpoint }), text)?;
+        }
+    }
+}
+
+fn parse_checkpoint(text: &str) -> Result<Checkpoint, &'static str> {
+    let parse = |(height, count): (&str, &str)| {
+        Some(Checkpoint { height: Height(height.parse().ok()?), count: count.parse().ok()? })
+    };
+    text.split_once(':').and_then(parse).ok_or("give one that this command printed, such as 77:3")
+}

@@ -1,0 +1,201 @@
+//! `tidewater payment`: a payment of several legs, which its parties pass around and sign in turn.
+
+use std::io::{self, IsTerminal};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, ensure};
+use clap::{Args, Subcommand};
+use serde_json::json;
+use tidewater_api::json;
+use tidewater_client::{Client, unsigned};
+use tidewater_protocol::{Leg, Signatory, Timestamp, Transfer};
+
+use super::terms::{self, Terms};
+use crate::connection::Connection;
+use crate::output::{self, Ending, Output};
+use crate::{describe, files, wallet_file};
+
+/// People need most of the time that genesis allows. The rest is for clocks that differ.
+const SHARE_OF_LONGEST_LIFETIME: f64 = 0.95;
+
+#[derive(Subcommand)]
+pub enum Payment {
+    /// Step 1, by anyone: make a payment of up to eight legs. All of them apply, or none.
+    Draft(Draft),
+    /// Show what a payment does, and who has signed it.
+    Show {
+        #[command(flatten)]
+        source: Source,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Step 2, by each party: look at it, and sign. Then anyone runs `tidewater submit`.
+    ///
+    /// Once you have signed, treat the payment as live until it has a receipt or has expired.
+    Sign(Sign),
+}
+
+impl Payment {
+    pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
+        match self {
+            Self::Draft(draft) => draft.run(output).await,
+            Self::Sign(sign) => sign.run(output),
+            Self::Show { source, connection } => {
+                show(&source.read()?, &connection.client()?, output)
+            }
+        }?;
+        Ok(Ending::Success)
+    }
+}
+
+#[derive(Args)]
+pub struct Source {
+    /// A file that holds the transfer, or its hexadecimal digits.
+    transfer: String,
+}
+
+impl Source {
+    fn file(&self) -> Option<&Path> {
+        let text = self.transfer.trim();
+        let is_digits = text.len() >= 2 * Transfer::MIN_BYTES && hex::decode(text).is_ok();
+        (!is_digits).then_some(Path::new(&self.transfer))
+    }
+
+    pub fn read(&self) -> anyhow::Result<Transfer> {
+        let text = self.file().map_or(Ok(self.transfer.clone()), files::read)?;
+        let digits = serde_json::from_str(&text).map_or(text, |saved: json::Transfer| saved.bytes);
+        let bytes = hex::decode(digits.trim()).ok().context("it does not hold a transfer")?;
+        Ok(Transfer::parse(bytes.into())?)
+    }
+}
+
+#[derive(Args)]
+pub struct Draft {
+    /// One leg. FROM and TO are addresses or key files. Repeat it for each leg, in order.
+    #[arg(long, required = true, num_args = 4, value_names = ["FROM", "TO", "AMOUNT", "CURRENCY"])]
+    leg: Vec<String>,
+    /// Write it to this file, instead of printing its digits.
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    terms: Terms,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Draft {
+    async fn run(self, output: Output) -> anyhow::Result<()> {
+        let client = self.connection.client()?;
+        let legs = self.leg.as_chunks().0.iter().map(|words| parse_leg(words, &client));
+        let mut order = client.draft(legs.collect::<Result<_, _>>()?).await?;
+        let longest = client.network().committee().parameters().max_deadline_ahead();
+        order.deadline = now() + longest.mul_f64(SHARE_OF_LONGEST_LIFETIME);
+        let order = self.terms.apply(order, &client)?;
+        let transfer = match self.terms.outbox(&client, &self.connection) {
+            Some(outbox) => outbox.store(&order).await?.into_transfer(),
+            None => unsigned(&order)?,
+        };
+        pass_on(&transfer, self.out.as_deref(), &client, output)
+    }
+}
+
+fn parse_leg([from, to, amount, code]: &[String; 4], client: &Client) -> anyhow::Result<Leg> {
+    let wallet = |text: &str| {
+        wallet_file::parse_wallet(text).map_err(|why| anyhow::anyhow!("{text}: {why}"))
+    };
+    let currency = code.parse()?;
+    let amount = terms::parse_amount(client, currency, amount)?;
+    Ok(Leg { from: wallet(from)?, to: wallet(to)?, currency, amount })
+}
+
+#[derive(Args)]
+pub struct Sign {
+    #[command(flatten)]
+    source: Source,
+    /// Your key file.
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// Do not ask first. It asks only at a terminal.
+    #[arg(long, short)]
+    yes: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Sign {
+    fn run(self, output: Output) -> anyhow::Result<()> {
+        let (transfer, client) = (self.source.read()?, self.connection.client()?);
+        let key = wallet_file::read(&self.key)?.key;
+        terms::check(&transfer, &client)?;
+        let is_needed = transfer.signers().any(|signer| signer.key == key.id());
+        ensure!(is_needed, "the key in {} is not among its signers", self.key.display());
+        if !self.yes && io::stdin().is_terminal() {
+            eprint!("{}\n\nSign it? [y/N] ", summary(&transfer, &client));
+            let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
+            ensure!(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()), "not signed");
+        }
+        pass_on(&key.cosign(&transfer)?, self.source.file(), &client, output)
+    }
+}
+
+/// Writes it to `file` and shows it, or else prints its digits for the next party.
+fn pass_on(
+    transfer: &Transfer,
+    file: Option<&Path>,
+    client: &Client,
+    output: Output,
+) -> anyhow::Result<()> {
+    let digits = hex::encode(transfer.bytes());
+    match file {
+        Some(path) => replace(path, &digits)?,
+        None if output.json => {}
+        None => {
+            eprintln!("{}\n", summary(transfer, client));
+            return output.say(digits);
+        }
+    }
+    show(transfer, client, output)
+}
+
+/// A mistyped name must not cost somebody a key file.
+fn replace(path: &Path, digits: &str) -> anyhow::Result<()> {
+    let holds_transfer = || Source { transfer: path.display().to_string() }.read().is_ok();
+    ensure!(!path.exists() || holds_transfer(), "{} holds something else", path.display());
+    let written = std::fs::write(path, format!("{digits}\n"));
+    written.with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn show(transfer: &Transfer, client: &Client, output: Output) -> anyhow::Result<()> {
+    let mut value = json!(json::Transfer::from(transfer));
+    let unsigned = transfer.signatures().filter(|(by, it)| !is_signed(transfer, *by, it));
+    value["missing"] = unsigned.map(|(signer, _)| json!(signer)).collect();
+    output.show(&value, summary(transfer, client))
+}
+
+fn summary(transfer: &Transfer, client: &Client) -> String {
+    let mut rows = vec![["transfer".into(), transfer.id().to_string()]];
+    rows.extend(describe::terms(client.network().committee(), transfer));
+    let (deadline, left) = (transfer.deadline(), transfer.deadline().since(now()).as_secs());
+    let remark = if deadline > now() { format!("in {left} s") } else { "has passed".into() };
+    rows.push(["deadline".into(), format!("{} ({remark})", output::date(deadline))]);
+    for (signer, signature) in transfer.signatures() {
+        let state = if is_signed(transfer, signer, &signature) { "signed" } else { "must sign" };
+        let key = (signer.key != signer.wallet).then(|| format!(" with the key {}", signer.key));
+        rows.push([state.into(), format!("{}{}", signer.wallet, key.unwrap_or_default())]);
+    }
+    rows.extend(
+        terms::check(transfer, client).err().map(|why| ["INVALID".into(), why.to_string()]),
+    );
+    output::table(&rows)
+}
+
+fn is_signed(transfer: &Transfer, signer: Signatory, signature: &[u8; 64]) -> bool {
+    ed25519_consensus::VerificationKey::try_from(signer.key.0)
+        .and_then(|key| key.verify(&(*signature).into(), transfer.signed_bytes()))
+        .is_ok()
+}
+
+fn now() -> Timestamp {
+    SystemTime::now().into()
+}

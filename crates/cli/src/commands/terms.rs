@@ -1,0 +1,111 @@
+//! The options that every payment has, and the one way in which an order is signed and sent.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use tidewater_client::{Client, Outbox, unsigned};
+use tidewater_protocol::{
+    Currency, CurrencyRules, Order, Reference, Timestamp, Transfer, TransferError, WalletKey,
+};
+
+use super::verdict::Verdict;
+use crate::connection::Connection;
+
+/// After this long without an answer, the user is told what is going on.
+const QUIET_WAIT: Duration = Duration::from_secs(3);
+
+#[derive(Args)]
+pub struct Terms {
+    /// Your own name for the payment, such as INV-42 or a UETR. Each is paid at most once: run the
+    /// same command again after any doubt [default: a random one].
+    #[arg(long, value_name = "TEXT")]
+    #[arg(value_parser = |text: &str| Reference::from_text(text).ok_or("it is empty"))]
+    reference: Option<Reference>,
+    /// The folder that remembers which references are used [default: `outbox`, beside genesis].
+    #[arg(long, env = "TIDEWATER_OUTBOX", value_name = "FOLDER")]
+    outbox: Option<PathBuf>,
+    /// Free text, of up to 4,096 bytes. It is public, and is kept for ever.
+    #[arg(long, default_value = "", hide_default_value = true)]
+    memo: String,
+    /// How long it can take effect, such as `20s`. Genesis sets the limit, usually a minute.
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    valid_for: Option<Duration>,
+}
+
+impl Terms {
+    pub fn apply(&self, mut order: Order, client: &Client) -> anyhow::Result<Order> {
+        let limit = client.network().committee().parameters().max_deadline_ahead();
+        if let Some(lifetime) = self.valid_for {
+            let most = humantime::format_duration(limit);
+            ensure!(lifetime <= limit, "--valid-for can be at most {most} on this network");
+            order.deadline = Timestamp::from(SystemTime::now()) + lifetime;
+        }
+        order.reference = self.reference.unwrap_or(order.reference);
+        order.memo = self.memo.clone().into_bytes();
+        check(&unsigned(&order)?, client)?;
+        Ok(order)
+    }
+
+    /// `None` without a reference, since a random one never comes again.
+    pub fn outbox(&self, client: &Client, connection: &Connection) -> Option<Outbox> {
+        let folder = self.outbox.clone().unwrap_or_else(|| connection.outbox());
+        self.reference.map(|_| Outbox::new(client.clone(), folder))
+    }
+}
+
+/// Everything that can be seen to be wrong before it is signed.
+pub fn check(transfer: &Transfer, client: &Client) -> Result<(), TransferError> {
+    let fill = |transfer: Transfer, key| transfer.with_signature(key, &[1; 64]);
+    let filled = transfer.missing_signers().map(|it| it.key).try_fold(transfer.clone(), fill)?;
+    filled.check_fields(client.network().committee())
+}
+
+pub fn rules(client: &Client, currency: Currency) -> anyhow::Result<&CurrencyRules> {
+    let committee = client.network().committee();
+    let codes: Vec<_> = committee.currencies().iter().map(|it| it.currency.to_string()).collect();
+    let known = codes.join(", ");
+    let rules = committee.currency(currency);
+    rules.with_context(|| format!("this network has no currency {currency}, only {known}"))
+}
+
+pub fn parse_amount(client: &Client, currency: Currency, text: &str) -> anyhow::Result<u64> {
+    let amount = rules(client, currency)?.parse_amount(text);
+    amount.with_context(|| format!("{text} is not an amount of {currency}"))
+}
+
+pub fn sign(transfer: &Transfer, keys: &[&WalletKey]) -> anyhow::Result<Transfer> {
+    Ok(keys.iter().try_fold(transfer.clone(), |transfer, key| key.cosign(&transfer))?)
+}
+
+/// Signs an order and sends it, through the outbox if there is one.
+pub async fn settle(
+    client: &Client,
+    outbox: Option<Outbox>,
+    order: &Order,
+    sign: impl Fn(&Transfer) -> anyhow::Result<Transfer>,
+) -> anyhow::Result<Verdict> {
+    let Some(outbox) = outbox else { return Ok(submit(client, sign(&unsigned(order)?)?).await) };
+    let advice = "run the same command again".into();
+    let (transfer, result) = explaining(advice, outbox.submit(order, async |it| sign(it))).await?;
+    Ok(Verdict::new(transfer.id(), Some(&transfer), result))
+}
+
+pub async fn submit(client: &Client, transfer: Transfer) -> Verdict {
+    let id = transfer.id();
+    let advice = format!("learn the outcome with `tidewater receipt get {id}`");
+    Verdict::new(id, Some(&transfer), explaining(advice, client.submit(transfer.clone())).await)
+}
+
+async fn explaining<T>(advice: String, waiting: impl Future<Output = T>) -> T {
+    let mut waiting = std::pin::pin!(waiting);
+    if let Ok(result) = tokio::time::timeout(QUIET_WAIT, &mut waiting).await {
+        return result;
+    }
+    eprintln!(
+        "No answer yet; `tidewater status` shows whether the validators are up.\n\
+         If you stop waiting, {advice}."
+    );
+    waiting.await
+}

@@ -1,0 +1,142 @@
+//! Payments of several legs, the control of a wallet, and idempotency.
+
+use std::process::Stdio;
+
+use serde_json::{Value, json};
+
+use crate::harness::{ALICE, BOB, Folder, Process, eventually, signal};
+
+const PROVIDER: &str = "localnet/wallets/provider.key";
+const MARIA: &str = "localnet/wallets/maria.key";
+const ISSUER: &str = "localnet/wallets/issuer.key";
+
+fn outcome(verdict: &Value) -> &Value {
+    &verdict["receipt"]["inclusion"]["entry"]["outcome"]
+}
+
+fn exchange(pesos: &str) -> String {
+    format!("payment draft --leg {ALICE} {PROVIDER} 25 USD --leg {PROVIDER} {MARIA} {pesos} MXN")
+}
+
+#[test]
+fn an_exchange_passed_around_as_a_file_applies_whole_and_once() {
+    let folder = Folder::new();
+    let _network = folder.localnet(4);
+    let draft = format!("--json {} --reference INV-7 --out exchange", exchange("426.25"));
+    let id = folder.run(&draft).json(0)["id"].clone();
+    folder.run(&format!("payment sign exchange --key {BOB}")).assert_fails_with("not among");
+    let seen = folder.run(&format!("payment sign exchange --key {ALICE}")).output;
+    let provider = folder.wallet(PROVIDER).id();
+    assert!(seen.contains(&format!("426.25 MXN from {provider}")), "{seen}");
+    assert!(seen.contains(&format!("must sign  {provider}")), "{seen}");
+    folder.run("submit exchange").assert_fails_with(&format!("signature of {provider}"));
+    let signed = folder.run(&format!("--json payment sign exchange --key {PROVIDER}")).json(0);
+    assert_eq!(signed["missing"], json!([]));
+    assert_eq!(folder.run("--json submit exchange --receipt receipt.json").json(0)["id"], id);
+    assert!(folder.run("receipt verify receipt.json").output.contains("leg 1      426.25 MXN"));
+
+    assert_eq!(folder.run(&draft).json(0)["id"], id, "the reference names the same payment");
+    folder.run("--json submit exchange").json(0);
+    folder.assert_balance(&format!("{MARIA} --currency MXN"), 42_625);
+    folder.assert_balance(PROVIDER, 100_002_500);
+    folder.run(&format!("{} --out {BOB}", exchange("1"))).assert_fails_with("something else");
+}
+
+#[test]
+fn a_provider_that_is_short_of_pesos_keeps_no_dollars() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    let mut digits = folder.run(&exchange("10000000.01")).output;
+    for key in [ALICE, PROVIDER] {
+        digits = folder.run(&format!("payment sign {digits} --key {key}")).output;
+    }
+    let rejected = folder.run(&format!("--json submit {digits}")).json(3);
+    assert_eq!(outcome(&rejected), &json!({ "rejected": "insufficient_funds", "leg": 1 }));
+    folder.assert_balance(PROVIDER, 100_000_000);
+    let nine_legs = format!("--leg {ALICE} {BOB} 1 USD ").repeat(9);
+    folder.run(&format!("payment draft {nine_legs}")).assert_fails_with("at most 8 legs");
+}
+
+#[test]
+fn the_recovery_key_takes_a_wallet_back_from_a_thief() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    let open = format!("--json wallet open dave.key --from {ALICE} --amount 15");
+    let opened = folder.run(&open).json(0);
+    assert_eq!(folder.run(&open).json(0), opened, "a second run pays nothing");
+    folder.run("--json wallet replace-key --key dave.key --new thief.key").json(0);
+    let usurp = folder.run("--json wallet recovery-key --key thief.key --new other.key");
+    assert!(usurp.code != 0 && usurp.output.contains("wrong_key"), "{}", usurp.output);
+    folder.run("--json wallet replace-key --key dave.recovery --new fresh.key").json(0);
+
+    let send = |key: &str| folder.run(&format!("--json send --from {key} --to {BOB} --amount 1"));
+    for retired in ["dave.key", "thief.key", "dave.recovery"].map(send) {
+        assert!(retired.code != 0 && retired.output.contains("wrong_key"), "{}", retired.output);
+    }
+    send("fresh.key").json(0);
+    folder.assert_balance(opened["wallet"].as_str().unwrap(), 1400);
+    let settings = folder.run("wallet settings dave.key").output;
+    assert!(settings.contains(&format!("signing key   {}", folder.wallet("fresh.key").id())));
+    assert!(settings.contains("reserves      2.00 USD"), "{settings}");
+}
+
+#[test]
+fn consent_and_a_freeze_each_stop_a_credit() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    folder.run(&format!("--json wallet consent on --key {BOB}")).json(0);
+    let unasked = folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 1"));
+    assert_eq!(outcome(&unasked.json(3))["rejected"], "consent_required");
+    let pay_with_consent = || {
+        folder.run(&format!("--json payment draft --leg {ALICE} {BOB} 1 USD --out it")).json(0);
+        for key in [BOB, ALICE] {
+            folder.run(&format!("--json payment sign it --key {key}")).json(0);
+        }
+        folder.run("--json submit it")
+    };
+    folder.run(&format!("wallet freeze {BOB} --key {ALICE}")).assert_fails_with("issuer of USD");
+    folder.run(&format!("--json wallet freeze {BOB} --key {ISSUER}")).json(0);
+    assert_eq!(outcome(&pay_with_consent().json(3))["rejected"], "frozen");
+    folder.run(&format!("--json wallet thaw {BOB} --key {ISSUER}")).json(0);
+    pay_with_consent().json(0);
+    folder.assert_balance(BOB, 100_002_600);
+}
+
+#[test]
+fn a_reference_is_paid_once_by_rivals_and_after_a_kill() {
+    let folder = Folder::new();
+    let network = folder.localnet(4);
+    let send = format!("--json send --from {ALICE} --to {BOB} --reference INV-42 --amount");
+    let validators = network.validator_processes();
+    validators.iter().for_each(|&process| signal("STOP", process));
+    let start =
+        || Process(folder.command(&format!("{send} 7")).stdout(Stdio::null()).spawn().unwrap());
+    let (victim, rivals) = (start(), [(); 3].map(|()| start()));
+    let stored = || {
+        let files = std::fs::read_dir(folder.path("localnet/outbox")).unwrap();
+        files.filter(|file| file.as_ref().unwrap().path().extension().is_some()).count()
+    };
+    eventually("the order is stored beside localnet's own", || stored() == 2);
+    drop(victim);
+    validators.iter().for_each(|&process| signal("CONT", process));
+    assert!(rivals.into_iter().all(|mut rival| rival.0.wait().unwrap().success()));
+
+    let again = folder.run(&format!("{send} 7.00")).json(0);
+    assert_eq!(again["receipt"]["inclusion"]["entry"]["position"], 1);
+    folder.run(&format!("{send} 8")).assert_fails_with("other contents");
+    let later = folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 1")).json(0);
+    assert_eq!(later["receipt"]["inclusion"]["entry"]["position"], 2);
+    folder.assert_balance(BOB, 100_003_300);
+}
+
+#[test]
+fn a_reference_whose_transfer_expired_can_be_paid() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    let send = format!("--json send --from {ALICE} --to {BOB} --amount 7 --reference INV-42");
+    let expired = folder.run(&format!("{send} --valid-for 0s")).json(4);
+    let paid = folder.run(&send).json(0);
+    assert_ne!(paid["id"], expired["id"]);
+    assert_eq!(folder.run(&send).json(0)["id"], paid["id"]);
+    folder.assert_balance(BOB, 100_003_200);
+}

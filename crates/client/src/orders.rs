@@ -1,0 +1,87 @@
+//! Orders, ready to sign: payments of several legs, changes of settings, and freezes.
+//!
+//! Each has a random reference, no memo, and a deadline half as far ahead as genesis allows. Change
+//! any of them, turn the order into an [`unsigned`] transfer, and let each party add its signature
+//! with [`WalletKey::cosign`](tidewater_protocol::WalletKey::cosign).
+
+use std::time::SystemTime;
+
+use tidewater_protocol::{
+    Action, Currency, Leg, Order, Reference, Setting, Signatory, Timestamp, Transfer,
+    TransferError, TransferOrder, WalletId,
+};
+
+use crate::{Client, ReadError};
+
+impl Client {
+    /// An order for whatever these signers agree on. This asks no validator.
+    pub fn order_for(&self, signers: Vec<Signatory>, action: Action) -> Order {
+        let committee = self.network().committee();
+        let lifetime = committee.parameters().max_deadline_ahead() / 2;
+        Order {
+            network: committee.network(),
+            reference: Reference(rand::random()),
+            deadline: Timestamp::from(SystemTime::now()) + lifetime,
+            signers,
+            action,
+            memo: Vec::new(),
+        }
+    }
+
+    /// A payment whose legs all apply, or none. It asks the validators who must sign: each debited
+    /// wallet and each credited one that requires consent, with the keys that they have now.
+    pub async fn draft(&self, legs: Vec<Leg>) -> Result<Order, ReadError> {
+        let debited = legs.iter().map(|leg| (leg.from, leg.currency, true));
+        let credited = legs.iter().map(|leg| (leg.to, leg.currency, false));
+        let mut signers = Vec::<Signatory>::new();
+        for (wallet, currency, is_debited) in debited.chain(credited).collect::<Vec<_>>() {
+            if signers.iter().all(|signer| signer.wallet != wallet) {
+                let settings = self.confirmed_settings(wallet, currency).await?.statement;
+                let signer = Signatory { wallet, key: settings.signing_key };
+                signers.extend((is_debited || settings.consent).then_some(signer));
+            }
+        }
+        Ok(self.order_for(signers, Action::Pay { legs }))
+    }
+
+    /// An order that changes a setting of a wallet. `owner` has its signing key or its recovery key,
+    /// and a new key must sign as well. A wallet's first change locks a reserve in `currency`.
+    pub async fn change(
+        &self,
+        owner: Signatory,
+        currency: Currency,
+        setting: Setting,
+    ) -> Result<Order, ReadError> {
+        let wallet = owner.wallet;
+        let now = self.confirmed_settings(wallet, currency).await?.statement;
+        let is_recovery = now.recovery_key == Some(owner.key);
+        let sequence = if is_recovery { now.recovery_sequence } else { now.sequence };
+        let new_key = setting.new_key().map(|key| Signatory { wallet, key });
+        let signers = [owner].into_iter().chain(new_key).collect();
+        Ok(self.order_for(signers, Action::Change { wallet, currency, sequence, setting }))
+    }
+
+    /// An order by which a currency's issuer freezes or thaws an account.
+    pub async fn freeze(
+        &self,
+        issuer: Signatory,
+        wallet: WalletId,
+        currency: Currency,
+        frozen: bool,
+    ) -> Result<Order, ReadError> {
+        let sequence = self.confirmed_settings(wallet, currency).await?.statement.freeze_sequence;
+        Ok(self.order_for(vec![issuer], Action::Freeze { wallet, currency, sequence, frozen }))
+    }
+}
+
+/// The order with zeros in place of its signatures, as a plain transfer where that will do.
+pub fn unsigned(order: &Order) -> Result<Transfer, TransferError> {
+    let Action::Pay { legs } = &order.action else { return order.unsigned() };
+    let [Leg { from, to: payee, currency, amount }] = legs[..] else { return order.unsigned() };
+    if order.signers != [Signatory::first_key_of(from)] {
+        return order.unsigned();
+    }
+    let Order { network, reference, deadline, memo, .. } = order.clone();
+    let plain = TransferOrder { network, payee, currency, amount, reference, deadline, memo };
+    Transfer::assemble(plain.signed_bytes(from)?, &[0; 64])
+}

@@ -1,0 +1,168 @@
+//! An account's transfers up to a confirmed balance, proven complete.
+//!
+//! Two confirmed balances say how many transfers lie between them. So many distinct ones, each with
+//! its receipt, must be all of them (docs/api.md).
+
+use std::time::Duration;
+
+use tidewater_protocol::{Balance, Currency, Height, Timestamp, WalletId};
+use tidewater_rpc::{BalanceQuery, LogRecord, StatementQuery};
+
+use super::accounts::patiently;
+use crate::validator::expect;
+use crate::{AccountStatement, Client, ReadError, Validator};
+
+const PAGE_RECORDS: usize = 100;
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The height and the count of a confirmed balance. The default is before an account's first transfer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Checkpoint {
+    /// The block after which it holds.
+    pub height: Height,
+    /// How many applied transfers the account had by then.
+    pub count: u64,
+}
+
+impl From<Balance> for Checkpoint {
+    fn from(Balance { height, count, .. }: Balance) -> Self {
+        Self { height, count }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Start {
+    Since(Timestamp),
+    After(Checkpoint),
+}
+
+impl Client {
+    /// Every movement of an account from `since` to just before `until`, proven complete.
+    pub async fn statement(
+        &self,
+        wallet: WalletId,
+        currency: Currency,
+        since: Option<Timestamp>,
+        until: Option<Timestamp>,
+    ) -> Result<AccountStatement, ReadError> {
+        let latest = self.confirmed_balance(wallet, currency).await?.statement;
+        // Blocks' times rise strictly, so the next block is at least a microsecond later.
+        let proven = latest.timestamp + Duration::from_micros(1);
+        let period = since.unwrap_or(Timestamp(0))..until.unwrap_or(proven).min(proven);
+        if period.start > period.end {
+            return Err(ReadError::EmptyPeriod);
+        }
+        let records = self.history(Start::Since(period.start), latest).await?;
+        Ok(AccountStatement::new(*self.currency(currency)?, latest, &records, period))
+    }
+
+    /// Follows one account from a checkpoint on, without reading the log.
+    pub fn follow_wallet(
+        &self,
+        wallet: WalletId,
+        currency: Currency,
+        checkpoint: Checkpoint,
+    ) -> Result<WalletFollower, ReadError> {
+        self.currency(currency)?;
+        Ok(WalletFollower { client: self.clone(), wallet, currency, checkpoint })
+    }
+
+    /// Oldest first. One validator is asked at a time, since a long statement takes long.
+    async fn history(&self, start: Start, closing: Balance) -> Result<Vec<LogRecord>, ReadError> {
+        let mut result = Err(ReadError::Unconfirmed);
+        for validator in self.validators() {
+            result = self.history_from(validator, start, closing).await;
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
+    }
+
+    async fn history_from(
+        &self,
+        validator: &Validator,
+        start: Start,
+        closing: Balance,
+    ) -> Result<Vec<LogRecord>, ReadError> {
+        let (mut records, older) = walk(validator, start, closing).await?;
+        records.reverse();
+        let opening = match (start, older) {
+            (Start::After(checkpoint), _) => checkpoint,
+            (Start::Since(_), None) => Checkpoint::default(),
+            (Start::Since(since), height) => {
+                let (wallet, currency) = (closing.wallet, closing.currency);
+                let next = records.first().map(|record| record.position);
+                let query = BalanceQuery { wallet, currency, height, next, signed: true };
+                let opening = self.confirm_balance(query).await?.statement;
+                expect(opening.timestamp < since, "the opening balance is too new")?;
+                opening.into()
+            }
+        };
+        let are_after = records.iter().all(|record| record.height > opening.height);
+        let are_all = closing.count.checked_sub(opening.count) == Some(records.len() as u64);
+        expect(are_after && are_all, "a transfer was left out")?;
+        Ok(records)
+    }
+}
+
+/// The records between `start` and `closing`, newest first, and the height of the next older one.
+/// [`Validator::statement`] has checked that they are true, distinct and this account's.
+async fn walk(
+    validator: &Validator,
+    start: Start,
+    closing: Balance,
+) -> Result<(Vec<LogRecord>, Option<Height>), ReadError> {
+    let newest = StatementQuery::newest(closing.wallet, closing.currency, PAGE_RECORDS);
+    let (mut query, mut records) = (StatementQuery { proofs: true, ..newest }, Vec::new());
+    loop {
+        let page = patiently(move || validator.statement(query)).await?;
+        for record in page.records.into_iter().filter(|record| record.height <= closing.height) {
+            let is_too_old = match start {
+                Start::Since(since) => record.timestamp < since,
+                Start::After(checkpoint) => record.height <= checkpoint.height,
+            };
+            if is_too_old {
+                return Ok((records, Some(record.height)));
+            }
+            records.push(record);
+        }
+        query.cursor = page.next_cursor;
+        if query.cursor.is_none() {
+            return Ok((records, None));
+        }
+    }
+}
+
+/// Follows one account. No transfer is skipped or repeated.
+pub struct WalletFollower {
+    client: Client,
+    wallet: WalletId,
+    currency: Currency,
+    checkpoint: Checkpoint,
+}
+
+impl WalletFollower {
+    /// Waits, for as long as it takes, for the next applied transfers, oldest first. With them comes
+    /// the balance after the last: to resume later, save that as a [`Checkpoint`].
+    pub async fn next(&mut self) -> (Vec<LogRecord>, Balance) {
+        loop {
+            match self.poll().await {
+                Ok(Some(news)) => return news,
+                Ok(None) => {}
+                Err(error) => tracing::debug!(%error, "cannot follow the wallet just now"),
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn poll(&mut self) -> Result<Option<(Vec<LogRecord>, Balance)>, ReadError> {
+        let latest = self.client.confirmed_balance(self.wallet, self.currency).await?.statement;
+        if latest.count <= self.checkpoint.count {
+            return Ok(None);
+        }
+        let records = self.client.history(Start::After(self.checkpoint), latest).await?;
+        self.checkpoint = latest.into();
+        Ok(Some((records, latest)))
+    }
+}

@@ -1,0 +1,165 @@
+//! A statement of account, and its JSON and CSV forms (docs/formats.md).
+
+use std::ops::Range;
+use std::time::{Duration, UNIX_EPOCH};
+
+use serde::Serialize;
+use tidewater_protocol::{Balance, Currency, CurrencyRules, Timestamp, TransferId, WalletId};
+use tidewater_rpc::LogRecord;
+
+/// Every movement of one account in a period, proven complete. Amounts are in minor units, and an
+/// issuer's balance in its own currency always reads 0. It serializes to the documented JSON.
+#[derive(Clone, Debug)]
+pub struct AccountStatement {
+    /// Whose it is.
+    pub wallet: WalletId,
+    /// In what.
+    pub rules: CurrencyRules,
+    /// It ends no later than the newest block that the proof covers.
+    pub period: Range<Timestamp>,
+    /// The balance when the period began.
+    pub opening: i128,
+    /// The balance when it ended.
+    pub closing: i128,
+    /// Oldest first.
+    pub lines: Vec<StatementLine>,
+}
+
+/// One side of one leg.
+#[derive(Clone, Debug)]
+pub struct StatementLine {
+    /// The transfer, with its verified receipt.
+    pub record: LogRecord,
+    /// The wallet on the other side.
+    pub counterparty: WalletId,
+    /// Negative for a debit.
+    pub amount: i128,
+    /// The balance after it.
+    pub balance: i128,
+}
+
+#[derive(Serialize)]
+struct Document {
+    wallet: WalletId,
+    currency: Currency,
+    since: String,
+    until: String,
+    opening: String,
+    closing: String,
+    lines: Vec<Row>,
+}
+
+#[derive(Default, Serialize)]
+struct Row {
+    time: String,
+    position: Option<u64>,
+    id: Option<TransferId>,
+    reference: String,
+    counterparty: Option<WalletId>,
+    amount: String,
+    balance: String,
+    memo: String,
+}
+
+impl AccountStatement {
+    /// From all the `records` that lie between the start of `period` and the `latest` balance.
+    pub fn new(
+        rules: CurrencyRules,
+        latest: Balance,
+        records: &[LogRecord],
+        period: Range<Timestamp>,
+    ) -> Self {
+        let wallet = latest.wallet;
+        let weight = i128::from(wallet != rules.issuer);
+        let change: i128 = sides(records, latest).map(|(.., amount)| amount).sum();
+        let opening = i128::from(latest.amount) - weight * change;
+        let (mut balance, mut lines) = (opening, Vec::new());
+        for (record, counterparty, amount) in sides(records, latest) {
+            if record.timestamp < period.end {
+                balance += weight * amount;
+                lines.push(StatementLine { record: record.clone(), counterparty, amount, balance });
+            }
+        }
+        Self { wallet, rules, period, opening, closing: balance, lines }
+    }
+
+    /// One of its amounts as people read it, such as `-25.00`.
+    pub fn decimal(&self, amount: i128) -> String {
+        let size = u64::try_from(amount.unsigned_abs()).unwrap_or(u64::MAX);
+        format!("{}{}", if amount < 0 { "-" } else { "" }, self.rules.format_amount(size))
+    }
+
+    /// The first and the last row hold the two balances.
+    pub fn to_csv(&self) -> String {
+        let balance_row = |time, balance, memo: &str| Row {
+            time: date(time),
+            balance: self.decimal(balance),
+            memo: memo.into(),
+            ..Row::default()
+        };
+        let opening = balance_row(self.period.start, self.opening, "opening balance");
+        let closing = balance_row(self.period.end, self.closing, "closing balance");
+        let mut writer =
+            csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(Vec::new());
+        for row in [opening].into_iter().chain(self.rows()).chain([closing]) {
+            let row = Row { reference: harmless(row.reference), memo: harmless(row.memo), ..row };
+            writer.serialize(row).expect("a row is plain data");
+        }
+        String::from_utf8(writer.into_inner().expect("it writes to memory")).expect("it is text")
+    }
+
+    fn rows(&self) -> impl Iterator<Item = Row> {
+        self.lines.iter().map(|StatementLine { record, counterparty, amount, balance }| Row {
+            time: date(record.timestamp),
+            position: Some(record.position.0),
+            id: Some(record.transfer.id()),
+            reference: record.transfer.reference().to_text(),
+            counterparty: Some(*counterparty),
+            amount: self.decimal(*amount),
+            balance: self.decimal(*balance),
+            memo: record.transfer.memo_text(),
+        })
+    }
+}
+
+impl Serialize for AccountStatement {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let document = Document {
+            wallet: self.wallet,
+            currency: self.rules.currency,
+            since: date(self.period.start),
+            until: date(self.period.end),
+            opening: self.decimal(self.opening),
+            closing: self.decimal(self.closing),
+            lines: self.rows().collect(),
+        };
+        document.serialize(serializer)
+    }
+}
+
+/// Each debit and credit of the account, with its counterparty.
+fn sides(
+    records: &[LogRecord],
+    Balance { wallet, currency, .. }: Balance,
+) -> impl Iterator<Item = (&LogRecord, WalletId, i128)> {
+    records.iter().flat_map(move |record| {
+        let legs = record.transfer.legs().filter(move |leg| leg.currency == currency);
+        legs.flat_map(move |leg| {
+            let amount = i128::from(leg.amount);
+            let debit = (leg.from == wallet).then_some((record, leg.to, -amount));
+            debit.into_iter().chain((leg.to == wallet).then_some((record, leg.from, amount)))
+        })
+    })
+}
+
+fn date(time: Timestamp) -> String {
+    humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(time.0)).to_string()
+}
+
+/// A stranger chooses the memo and the reference, and a spreadsheet would run a formula.
+fn harmless(text: String) -> String {
+    let is_digits = |it: &str| !it.is_empty() && it.bytes().all(|it| b"0123456789.".contains(&it));
+    let is_number = text.strip_prefix('-').is_some_and(is_digits);
+    let is_formula = text.starts_with(['-', '=', '+', '@', '\t', '\r']) && !is_number;
+    if is_formula { format!("'{text}") } else { text }
+}

@@ -1,0 +1,31 @@
+package tidewater;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigInteger;
+import java.time.Instant;
+
+/**
+ * What an account held after the block at {@code height}, reserves included.
+ *
+ * @param count how many applied transfers have had a leg from or to the account
+ */
+public record Balance(
+    Address wallet, String currency, BigInteger minorUnits, long count, long height, Instant time) {
+  private static final int KIND = 8;
+
+  static Balance read(Address wallet, String currency, JsonNode answer) {
+    return new Balance(
+        wallet,
+        currency,
+        Json.amount(answer.path("amount")),
+        Json.number(answer.path("count")),
+        Json.number(answer.path("height")),
+        Json.time(answer.path("timestamp")));
+  }
+
+  Bytes statement() {
+    var out = new Encoder().uint(KIND, 1).address(wallet).currency(currency);
+    out.uint(minorUnits.longValue(), 8).uint(count, 8);
+    return out.uint(height, 8).uint(Micros.of(time), 8).finish();
+  }
+}

@@ -1,0 +1,192 @@
+package tidewater;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import tidewater.Order.Party;
+
+/**
+ * A connection to a whole network. Threads may share one.
+ *
+ * <p>The orders that it makes have a random reference, no memo, and a deadline half as far ahead as
+ * genesis allows. Change any of them before signing. A read that too few validators answer throws
+ * {@link UnavailableException}.
+ */
+public final class Client implements AutoCloseable {
+  private static final Duration RESOLVE_TIMEOUT = Duration.ofSeconds(30);
+
+  private final ExecutorService threads = Executors.newCachedThreadPool(Client::daemon);
+  private final Genesis genesis;
+  private final Roster roster;
+  private final Reads reads;
+  private final Pipeline pipeline;
+
+  /** With every validator of genesis, in a random order that spreads clients out. */
+  public Client(Genesis genesis) {
+    this(genesis, shuffled(genesis.endpoints()), RESOLVE_TIMEOUT);
+  }
+
+  /**
+   * @param endpoints the most preferred first. Proving a balance takes f+1, so list them all.
+   * @param resolveTimeout how long past a deadline to keep asking what became of the transfer
+   */
+  public Client(Genesis genesis, List<Endpoint> endpoints, Duration resolveTimeout) {
+    this.genesis = genesis;
+    this.roster = new Roster(endpoints, threads);
+    this.reads = new Reads(genesis, roster, resolveTimeout);
+    this.pipeline = new Pipeline(genesis, roster, reads);
+  }
+
+  public Genesis genesis() {
+    return genesis;
+  }
+
+  /** A payment of one leg, which only the sender signs. This asks no validator. */
+  public Order order(Wallet from, Address to, Amount amount) {
+    var pay = new Action.Pay(List.of(new Leg(from.address(), to, amount)));
+    return order(List.of(from.party()), pay);
+  }
+
+  /**
+   * A payment whose legs all apply, or none. It asks the validators who must sign: each debited
+   * wallet and each credited one that requires consent, with the keys that they have now.
+   */
+  public Order draft(List<Leg> legs) throws InterruptedException {
+    var pay = new Action.Pay(legs);
+    var signers = new LinkedHashMap<Address, Party>();
+    for (Leg leg : legs) {
+      if (!signers.containsKey(leg.from())) {
+        Address key = settings(leg.from(), leg.amount().currency()).signingKey();
+        signers.put(leg.from(), new Party(leg.from(), key));
+      }
+    }
+    for (Leg leg : legs) {
+      if (!signers.containsKey(leg.to())) {
+        Settings payee = settings(leg.to(), leg.amount().currency());
+        if (payee.requiresConsent()) {
+          signers.put(leg.to(), new Party(leg.to(), payee.signingKey()));
+        }
+      }
+    }
+    return order(List.copyOf(signers.values()), pay);
+  }
+
+  /**
+   * An order that changes a setting of a wallet. A new key must sign it as well.
+   *
+   * @param owner the wallet, with its signing key or its recovery key
+   * @param currency the account in which the wallet's first change locks a reserve
+   */
+  public Order change(Wallet owner, String currency, Setting setting) throws InterruptedException {
+    Settings now = settings(owner.address(), currency);
+    boolean isRecovery = now.recoveryKey().equals(Optional.of(owner.signer().publicKey()));
+    long sequence = isRecovery ? now.recoverySequence() : now.sequence();
+    var signers = new ArrayList<>(List.of(owner.party()));
+    if (setting instanceof Setting.SigningKey it) {
+      signers.add(new Party(owner.address(), it.key()));
+    } else if (setting instanceof Setting.RecoveryKey it) {
+      signers.add(new Party(owner.address(), it.key()));
+    }
+    return order(signers, new Action.Change(owner.address(), currency, sequence, setting));
+  }
+
+  /** An order by which a currency's issuer freezes or thaws an account. */
+  public Order freeze(Wallet issuer, Address wallet, String currency, boolean frozen)
+      throws InterruptedException {
+    long sequence = settings(wallet, currency).freezeSequence();
+    return order(List.of(issuer.party()), new Action.Freeze(wallet, currency, sequence, frozen));
+  }
+
+  /**
+   * Returns the verified receipt, which says whether the transfer was <em>applied or rejected</em>.
+   * Submitting the same transfer again, at any time and from any process, gives the same outcome.
+   * To be safe across crashes, use an {@link Outbox}.
+   */
+  public Receipt submit(Transfer transfer) throws NoReceiptException, InterruptedException {
+    try {
+      return submitAsync(transfer).get();
+    } catch (ExecutionException error) {
+      throw (NoReceiptException) error.getCause();
+    }
+  }
+
+  /**
+   * As {@link #submit}, for thousands of transfers a second. It waits only while 50,000 are under
+   * way. The future fails with a {@link NoReceiptException}.
+   */
+  public CompletableFuture<Receipt> submitAsync(Transfer transfer) throws InterruptedException {
+    return pipeline.submit(transfer);
+  }
+
+  /** Waits for a transfer's outcome without sending it. */
+  public Receipt resolve(TransferId id) throws NoReceiptException, InterruptedException {
+    return reads.resolve(id, Instant.now());
+  }
+
+  /** Asks once. The result is empty if nothing is certain yet. */
+  public Optional<LogRecord> lookup(TransferId id)
+      throws NoReceiptException.Expired, InterruptedException {
+    return reads.lookup(id);
+  }
+
+  /** Signed by f+1 validators, and no older than any receipt that this client has seen. */
+  public Balance balance(Address wallet, String currency) throws InterruptedException {
+    return reads.balance(wallet, currency);
+  }
+
+  /** Signed by f+1 validators, and no older than any receipt that this client has seen. */
+  public Settings settings(Address wallet, String currency) throws InterruptedException {
+    return reads.settings(wallet, currency);
+  }
+
+  /** The period begins at {@code since}, and ends just before {@code until} or now. */
+  public Statement statement(Address wallet, String currency, Instant since, Instant until)
+      throws InterruptedException {
+    Balance latest = balance(wallet, currency);
+    if (since.isAfter(until) || since.isAfter(latest.time())) {
+      throw new IllegalArgumentException("the period begins after its end, or in the future");
+    }
+    List<LogRecord> records = history(latest).since(since);
+    return Statement.of(genesis.currency(currency), latest, records, since, until);
+  }
+
+  /** Follows one account from a checkpoint on. */
+  public Follower follow(Address wallet, String currency, Follower.Checkpoint from) {
+    return new Follower(this, wallet, currency, from);
+  }
+
+  /** Whatever is still under way ends as {@link NoReceiptException.Unknown}. */
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+
+  History history(Balance closing) {
+    return new History(genesis, roster, reads, closing);
+  }
+
+  private Order order(List<Party> signers, Action action) {
+    Instant deadline = Instant.now().plus(genesis.maxDeadlineAhead().dividedBy(2));
+    return new Order(genesis.network(), Reference.random(), deadline, Bytes.EMPTY, signers, action);
+  }
+
+  private static List<Endpoint> shuffled(List<Endpoint> endpoints) {
+    var copy = new ArrayList<>(endpoints);
+    Collections.shuffle(copy);
+    return copy;
+  }
+
+  private static Thread daemon(Runnable task) {
+    var thread = new Thread(task, "tidewater");
+    thread.setDaemon(true);
+    return thread;
+  }
+}

@@ -1,0 +1,47 @@
+package tidewater;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+
+/** Writes the pieces of Borsh that a client needs (docs/formats.md). */
+final class Encoder {
+  private final ByteArrayOutputStream out = new ByteArrayOutputStream(256);
+
+  /** An unsigned integer of {@code size} bytes, little-endian. */
+  Encoder uint(long value, int size) {
+    if (size < Long.BYTES && value >>> (8 * size) != 0) {
+      throw new IllegalArgumentException(value + " does not fit in " + size + " bytes");
+    }
+    for (int index = 0; index < size; index++) {
+      out.write((int) (value >>> (8 * index)));
+    }
+    return this;
+  }
+
+  Encoder bytes(Bytes value) {
+    out.writeBytes(value.array);
+    return this;
+  }
+
+  Encoder text(String value) {
+    var encoded = new Bytes(value.getBytes(UTF_8));
+    return uint(encoded.size(), 4).bytes(encoded);
+  }
+
+  Encoder currency(String code) {
+    return bytes(new Bytes(Amount.checkCurrency(code).getBytes(UTF_8)));
+  }
+
+  Encoder address(Address value) {
+    return bytes(value.bytes());
+  }
+
+  Encoder bool(boolean value) {
+    return uint(value ? 1 : 0, 1);
+  }
+
+  Bytes finish() {
+    return new Bytes(out.toByteArray());
+  }
+}

@@ -1,0 +1,92 @@
+package tidewater;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.time.Instant;
+
+/**
+ * Reads a stranger's JSON. Jackson would turn a missing or mistyped field into 0 or "", so every
+ * field is read through here, and anything unexpected is an {@link InvalidProofException}.
+ */
+final class Json {
+  static final ObjectMapper MAPPER = new ObjectMapper();
+
+  private Json() {}
+
+  static JsonNode parse(byte[] text) {
+    try {
+      return MAPPER.readTree(text);
+    } catch (IOException error) {
+      throw new InvalidProofException("not JSON: " + error.getMessage());
+    }
+  }
+
+  static Instant time(JsonNode node) {
+    return Micros.instant(number(node));
+  }
+
+  static String text(JsonNode node) {
+    expect(node.isTextual(), "text");
+    return node.textValue();
+  }
+
+  static JsonNode list(JsonNode node) {
+    expect(node.isArray(), "a list");
+    return node;
+  }
+
+  static boolean bool(JsonNode node) {
+    expect(node.isBoolean(), "true or false");
+    return node.booleanValue();
+  }
+
+  static Bytes bytes(JsonNode node) {
+    try {
+      return Bytes.fromHex(text(node));
+    } catch (IllegalArgumentException error) {
+      throw new InvalidProofException("malformed JSON: expected hexadecimal digits");
+    }
+  }
+
+  static Bytes bytes(JsonNode node, int size) {
+    Bytes bytes = bytes(node);
+    expect(bytes.size() == size, size + " bytes");
+    return bytes;
+  }
+
+  /** A number from 0 to 2^63 - 1, which is room enough for heights, positions and times. */
+  static long number(JsonNode node) {
+    return unsigned(node, 63).longValue();
+  }
+
+  static BigInteger unsigned(JsonNode node, int bits) {
+    expect(node.isIntegralNumber(), "a whole number");
+    BigInteger value = node.bigIntegerValue();
+    expect(value.signum() >= 0 && value.bitLength() <= bits, "a number of " + bits + " bits");
+    return value;
+  }
+
+  /** Amounts are decimal digits in a string, so that JavaScript does not round them. */
+  static BigInteger amount(JsonNode node) {
+    expect(text(node).matches("[0-9]{1,20}"), "an amount");
+    var value = new BigInteger(node.textValue());
+    expect(value.bitLength() <= 64, "an amount of 64 bits");
+    return value;
+  }
+
+  static Address address(JsonNode node) {
+    try {
+      return Address.parse(text(node));
+    } catch (IllegalArgumentException error) {
+      throw new InvalidProofException("malformed JSON: " + error.getMessage());
+    }
+  }
+
+  private static void expect(boolean holds, String what) {
+    if (!holds) {
+      throw new InvalidProofException("malformed JSON: expected " + what);
+    }
+  }
+}

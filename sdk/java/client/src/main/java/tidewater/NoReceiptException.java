@@ -1,0 +1,64 @@
+package tidewater;
+
+import java.util.Map;
+
+/** A transfer ended without a receipt. Only {@link Expired} makes it safe to sign anew. */
+public abstract sealed class NoReceiptException extends Exception {
+  private final TransferId id;
+
+  private NoReceiptException(TransferId id, String why) {
+    super("transfer " + id + ": " + why);
+    this.id = id;
+  }
+
+  public TransferId id() {
+    return id;
+  }
+
+  /** Final: it never took effect and never will. */
+  public static final class Expired extends NoReceiptException {
+    private final Map<Integer, Bytes> signatures;
+
+    Expired(TransferId id, Map<Integer, Bytes> signatures) {
+      super(id, "expired without taking effect; it is safe to sign it anew");
+      this.signatures = Map.copyOf(signatures);
+    }
+
+    /** The proof: f+1 validators' verified signatures, by index. */
+    public Map<Integer, Bytes> signatures() {
+      return signatures;
+    }
+  }
+
+  /**
+   * An honest validator finds it invalid. A fault that can heal, such as a sender without a wallet,
+   * is final only once the transfer has expired.
+   */
+  public static final class Refused extends NoReceiptException {
+    private final String reason;
+
+    Refused(TransferId id, String reason) {
+      super(id, "refused as " + reason);
+      this.reason = reason;
+    }
+
+    /** One of the names in docs/api.md. */
+    public String reason() {
+      return reason;
+    }
+  }
+
+  /** An {@link Outbox} holds this other transfer under the same reference. Nothing was sent. */
+  public static final class ReferenceInUse extends NoReceiptException {
+    ReferenceInUse(TransferId id) {
+      super(id, "it has the same reference, and other contents");
+    }
+  }
+
+  /** It may have taken effect. Do not sign anew: submit or resolve it again. */
+  public static final class Unknown extends NoReceiptException {
+    Unknown(TransferId id) {
+      super(id, "the outcome is not known yet; ask again before signing anew");
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package tidewater;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+
+/**
+ * Everything that the parties of a transfer sign. {@link Client} makes orders.
+ *
+ * @param deadline the latest time of a block in which it can take effect
+ * @param memo public, and kept for ever: put no personal data here
+ */
+public record Order(
+    Bytes network,
+    Reference reference,
+    Instant deadline,
+    Bytes memo,
+    List<Party> signers,
+    Action action) {
+  public static final int MAX_MEMO_BYTES = 4096;
+  public static final int MAX_SIGNERS = 16;
+  static final int NETWORK_SIZE = 16;
+
+  /** A wallet that must sign, and the key that it signs with. */
+  public record Party(Address wallet, Address key) {}
+
+  public Order {
+    network.sized(NETWORK_SIZE);
+    deadline = deadline.truncatedTo(ChronoUnit.MICROS);
+    signers = List.copyOf(signers);
+    if (memo.size() > MAX_MEMO_BYTES) {
+      throw new IllegalArgumentException("a memo has at most " + MAX_MEMO_BYTES + " bytes");
+    }
+    if (signers.isEmpty() || signers.size() > MAX_SIGNERS) {
+      throw new IllegalArgumentException("an order has from 1 to " + MAX_SIGNERS + " signers");
+    }
+  }
+
+  public Order withReference(Reference reference) {
+    return new Order(network, reference, deadline, memo, signers, action);
+  }
+
+  public Order withDeadline(Instant deadline) {
+    return new Order(network, reference, deadline, memo, signers, action);
+  }
+
+  public Order withMemo(Bytes memo) {
+    return new Order(network, reference, deadline, memo, signers, action);
+  }
+
+  /** With the signatures of these keys. Any others can be added to the result later. */
+  public Transfer signedBy(Signer... keys) {
+    Transfer transfer = new Transfer(this, Layout.encode(this));
+    for (Signer key : keys) {
+      transfer = transfer.signedBy(key);
+    }
+    return transfer;
+  }
+}

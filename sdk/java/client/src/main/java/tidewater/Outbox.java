@@ -1,0 +1,135 @@
+package tidewater;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/**
+ * Pays each reference at most once, however often the caller crashes and repeats itself.
+ *
+ * <p>An order is on disk before anyone signs it, and a repeat takes that order up again. A new one
+ * takes its place only when f+1 validators have signed that it expired. Threads and processes may
+ * share a folder, also with the other SDKs and the command line (docs/formats.md).
+ */
+public final class Outbox {
+  private final Client client;
+  private final Path folder;
+
+  public Outbox(Client client, Path folder) {
+    this.client = client;
+    this.folder = folder.toAbsolutePath();
+  }
+
+  /**
+   * Submits the order, or returns the receipt that its reference already has.
+   *
+   * @param sign adds every signature, also those of other parties. If it throws, a party may still
+   *     hold a complete copy: {@link #find} tells when the payment is certain to have failed.
+   * @throws NoReceiptException as {@link Client#submit}, or if the reference names other contents
+   */
+  public Receipt submit(Order order, UnaryOperator<Transfer> sign)
+      throws NoReceiptException, IOException, InterruptedException {
+    Duration lifetime = Duration.between(Instant.now(), order.deadline());
+    Address wallet = order.signers().get(0).wallet();
+    for (int attempt = latestAttempt(wallet, order.reference()); ; attempt++) {
+      Transfer fresh = order.withDeadline(Instant.now().plus(lifetime)).signedBy();
+      Transfer stored = storeIfAbsent(path(wallet, order.reference(), attempt), fresh);
+      if (stored.id().equals(fresh.id())) {
+        return send(stored, sign);
+      }
+      try {
+        return takeUp(stored, order, sign);
+      } catch (NoReceiptException.Expired neverTookEffect) {
+        // The next attempt takes its place.
+      }
+    }
+  }
+
+  /** The latest order under a reference, without signatures. {@link Client#resolve} its id. */
+  public Optional<Transfer> find(Address firstSigner, Reference reference) throws IOException {
+    Path path = path(firstSigner, reference, latestAttempt(firstSigner, reference));
+    return Files.exists(path) ? Optional.of(read(path)) : Optional.empty();
+  }
+
+  private Receipt takeUp(Transfer stored, Order wanted, UnaryOperator<Transfer> sign)
+      throws NoReceiptException, InterruptedException {
+    Optional<LogRecord> settled;
+    try {
+      settled = client.lookup(stored.id());
+    } catch (UnavailableException tooFewAnswers) {
+      settled = Optional.empty();
+    }
+    Order first = stored.order();
+    if (!first.action().equals(wanted.action()) || !first.memo().equals(wanted.memo())) {
+      throw new NoReceiptException.ReferenceInUse(stored.id());
+    } else if (settled.isPresent()) {
+      return settled.get().receipt();
+    }
+    // If a key was replaced meanwhile, the stored order cannot be signed, and must run out.
+    boolean canSign = first.signers().equals(wanted.signers());
+    return canSign ? send(stored, sign) : client.resolve(stored.id());
+  }
+
+  private Receipt send(Transfer stored, UnaryOperator<Transfer> sign)
+      throws NoReceiptException, InterruptedException {
+    Transfer signed = sign.apply(stored);
+    if (!signed.id().equals(stored.id())) {
+      throw new IllegalArgumentException("a signer returned another order than it was given");
+    }
+    return client.submit(signed);
+  }
+
+  private int latestAttempt(Address wallet, Reference reference) {
+    int attempt = 0;
+    while (Files.exists(path(wallet, reference, attempt + 1))) {
+      attempt++;
+    }
+    return attempt;
+  }
+
+  private Path path(Address wallet, Reference reference, int attempt) {
+    Bytes network = client.genesis().network();
+    return folder.resolve(network + "-" + wallet + "-" + reference.bytes() + "." + attempt);
+  }
+
+  /** A hard link appears whole or not at all, and never replaces a file: the first writer wins. */
+  private Transfer storeIfAbsent(Path path, Transfer transfer) throws IOException {
+    Files.createDirectories(folder);
+    Path scratch = Files.createTempFile(folder, ".tmp", "");
+    try {
+      Files.writeString(scratch, transfer + "\n");
+      try (var file = FileChannel.open(scratch, WRITE)) {
+        file.force(true);
+      }
+      Files.createLink(path, scratch);
+    } catch (FileAlreadyExistsException earlier) {
+      // Its writer may have died before the sync below.
+    } finally {
+      Files.delete(scratch);
+    }
+    // Every folder on the way may be new.
+    for (Path each = folder; each != null && Files.isWritable(each); each = each.getParent()) {
+      try (var directory = FileChannel.open(each, READ)) {
+        directory.force(true);
+      }
+    }
+    return read(path);
+  }
+
+  private static Transfer read(Path path) throws IOException {
+    try {
+      return Transfer.parse(Files.readString(path));
+    } catch (IllegalArgumentException error) {
+      throw new IOException(path + " is damaged: " + error.getMessage());
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package tidewater;
+
+import java.util.Locale;
+
+/**
+ * What a transfer in the log did. All but {@link #APPLIED} are rejections, which moved nothing.
+ * They stand in the order of their codes in docs/formats.md.
+ */
+public enum Outcome {
+  APPLIED,
+  INSUFFICIENT_FUNDS,
+  OVERFLOW,
+  BELOW_RESERVE,
+  WRONG_KEY,
+  FROZEN,
+  CONSENT_REQUIRED,
+  WRONG_SEQUENCE,
+  NO_ACCOUNT;
+
+  static Outcome rejection(String name) {
+    for (Outcome outcome : values()) {
+      if (outcome != APPLIED && outcome.name().toLowerCase(Locale.ROOT).equals(name)) {
+        return outcome;
+      }
+    }
+    throw new InvalidProofException("an unknown rejection");
+  }
+}

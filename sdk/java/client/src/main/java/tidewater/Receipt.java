@@ -1,0 +1,138 @@
+package tidewater;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static tidewater.InvalidProofException.unless;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigInteger;
+import java.time.Instant;
+
+/** A transfer's final outcome. There is no way to make one but to verify it. */
+public final class Receipt {
+  private static final int RESULTS = 6;
+  private static final int LEAF = 0;
+  private static final int INNER = 1;
+  private static final int HASH_SIZE = 32;
+  private static final int MAX_SIBLINGS = 64;
+  private static final int CODES_PER_LEG = 32;
+
+  private final TransferId id;
+  private final long position;
+  private final Outcome outcome;
+  private final int leg;
+  private final JsonNode inclusion;
+  private final JsonNode results;
+
+  private Receipt(JsonNode proof, TransferId id, Committee committee) {
+    this.id = id;
+    inclusion = proof.path("inclusion");
+    JsonNode entry = inclusion.path("entry");
+    unless(Json.bytes(entry.path("id")).equals(id.bytes()), "the receipt is for another transfer");
+    position = Json.number(entry.path("position"));
+    JsonNode said = entry.path("outcome");
+    boolean isApplied = "applied".equals(said.textValue());
+    outcome = isApplied ? Outcome.APPLIED : Outcome.rejection(Json.text(said.path("rejected")));
+    leg = isApplied ? 0 : Json.unsigned(said.path("leg"), 3).intValue();
+
+    JsonNode block = proof.path("results").path("statement");
+    long offset = position - Json.number(block.path("first_position"));
+    boolean isInBlock = 0 <= offset && offset < Json.number(block.path("entry_count"));
+    unless(
+        isInBlock && root(inclusion.path("path")).equals(Json.bytes(block.path("root"))),
+        "the entry is not among the signed results");
+    long height = Json.number(block.path("height"));
+    results =
+        committee.checkResults(statement(block), height, isCommitted(block), proof.path("results"));
+  }
+
+  /** Checks that {@code json} proves the outcome of the transfer {@code id}. It needs no network. */
+  public static Receipt verify(String json, TransferId id, Genesis genesis) {
+    return verify(Json.parse(json.getBytes(UTF_8)), id, genesis);
+  }
+
+  static Receipt verify(JsonNode proof, TransferId id, Genesis genesis) {
+    return new Receipt(proof, id, genesis.committee());
+  }
+
+  public TransferId id() {
+    return id;
+  }
+
+  /** Its place in the log. */
+  public long position() {
+    return position;
+  }
+
+  public Outcome outcome() {
+    return outcome;
+  }
+
+  public boolean isApplied() {
+    return outcome == Outcome.APPLIED;
+  }
+
+  /** For a rejection, the first leg that failed, counted from 0. */
+  public int leg() {
+    return leg;
+  }
+
+  public long height() {
+    return Json.number(results.path("statement").path("height"));
+  }
+
+  public Instant time() {
+    return Json.time(results.path("statement").path("timestamp"));
+  }
+
+  /** The proof, to store or to show to anyone who has genesis. */
+  public String toJson() {
+    var proof = Json.MAPPER.createObjectNode();
+    proof.set("inclusion", inclusion);
+    return proof.set("results", results).toString();
+  }
+
+  @Override
+  public String toString() {
+    return outcome + " at position " + position;
+  }
+
+  Bytes leaf() {
+    var out = new Encoder().uint(LEAF, 1).bytes(id.bytes()).uint(position, 8);
+    return out.uint(outcome.ordinal() + CODES_PER_LEG * leg, 1).finish().sha256();
+  }
+
+  static Bytes statement(JsonNode block) {
+    return new Encoder()
+        .uint(RESULTS, 1)
+        .uint(Json.number(block.path("height")), 8)
+        .bytes(Json.bytes(block.path("block"), HASH_SIZE))
+        .uint(Json.number(block.path("timestamp")), 8)
+        .uint(Json.number(block.path("first_position")), 8)
+        .uint(Json.unsigned(block.path("entry_count"), 32).longValue(), 4)
+        .bytes(Json.bytes(block.path("root"), HASH_SIZE))
+        .bool(!isCommitted(block))
+        .finish();
+  }
+
+  private static boolean isCommitted(JsonNode block) {
+    String basis = Json.text(block.path("basis"));
+    unless(basis.equals("committed") || basis.equals("commit_voted"), "an unknown basis");
+    return basis.equals("committed");
+  }
+
+  private Bytes root(JsonNode path) {
+    JsonNode siblings = Json.list(path.path("siblings"));
+    BigInteger leftSides = Json.unsigned(path.path("left_sides"), MAX_SIBLINGS);
+    unless(
+        siblings.size() <= MAX_SIBLINGS && leftSides.bitLength() <= siblings.size(),
+        "the path is malformed");
+    Bytes node = leaf();
+    for (int depth = 0; depth < siblings.size(); depth++) {
+      Bytes sibling = Json.bytes(siblings.get(depth), HASH_SIZE);
+      boolean isLeft = leftSides.testBit(depth);
+      var pair = new Encoder().uint(INNER, 1).bytes(isLeft ? sibling : node);
+      node = pair.bytes(isLeft ? node : sibling).finish().sha256();
+    }
+    return node;
+  }
+}

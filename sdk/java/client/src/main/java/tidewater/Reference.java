@@ -1,0 +1,42 @@
+package tidewater;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.SecureRandom;
+
+/** The caller's own name for a transfer. An {@link Outbox} pays each name at most once. */
+public record Reference(Bytes bytes) {
+  static final int SIZE = 16;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  public Reference {
+    bytes.sized(SIZE);
+  }
+
+  /** From a UETR, an invoice number or any other text, by the rule in docs/formats.md. */
+  public static Reference of(String text) {
+    if (text.isEmpty()) {
+      throw new IllegalArgumentException("a reference cannot be empty");
+    }
+    if (text.matches("\\p{XDigit}{32}|\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}")) {
+      return new Reference(Bytes.fromHex(text.replace("-", "")));
+    }
+    var encoded = new Bytes(text.getBytes(UTF_8));
+    return new Reference((encoded.size() <= SIZE ? encoded : encoded.sha256()).first(SIZE));
+  }
+
+  public static Reference random() {
+    byte[] bytes = new byte[SIZE];
+    RANDOM.nextBytes(bytes);
+    return new Reference(new Bytes(bytes));
+  }
+
+  /** As the text that it was made from, where it holds that text, and otherwise as a UUID. */
+  @Override
+  public String toString() {
+    String text = new String(bytes.array, UTF_8);
+    return text.matches("[ -~]+\0*")
+        ? text.replace("\0", "")
+        : bytes.toString().replaceFirst("(.{8})(.{4})(.{4})(.{4})", "$1-$2-$3-$4-");
+  }
+}

@@ -1,0 +1,127 @@
+package tidewater;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Every movement of one account from {@code since} to just before {@code until}, proven complete.
+ * An issuer's balance in its own currency always reads 0.
+ *
+ * @param until no later than the newest block that the proof covers
+ * @param lines oldest first
+ */
+public record Statement(
+    Address wallet,
+    Currency currency,
+    Instant since,
+    Instant until,
+    BigDecimal opening,
+    BigDecimal closing,
+    List<Line> lines) {
+  private static final DateTimeFormatter DATE =
+      new DateTimeFormatterBuilder().appendInstant(6).toFormatter();
+  private static final List<String> COLUMNS =
+      List.of("time", "position", "id", "reference", "counterparty", "amount", "balance", "memo");
+
+  /** One side of one leg. A debit's {@code amount} is negative. */
+  public record Line(LogRecord record, Address counterparty, BigDecimal amount, BigDecimal balance) {
+    private List<String> cells() {
+      Receipt receipt = record.receipt();
+      Order order = record.transfer().order();
+      return List.of(
+          DATE.format(receipt.time()),
+          Long.toString(receipt.position()),
+          receipt.id().toString(),
+          order.reference().toString(),
+          counterparty.toString(),
+          amount.toPlainString(),
+          balance.toPlainString(),
+          order.memo().toText());
+    }
+  }
+
+  /** From all the {@code records} that lie between {@code since} and the {@code latest} balance. */
+  static Statement of(
+      Currency currency, Balance latest, List<LogRecord> records, Instant since, Instant until) {
+    Address wallet = latest.wallet();
+    BigDecimal balance = currency.decimal(latest.minorUnits());
+    BigDecimal weight = wallet.equals(currency.issuer()) ? BigDecimal.ZERO : BigDecimal.ONE;
+    List<Line> all = records.stream().flatMap(it -> sides(it, wallet, currency).stream()).toList();
+    for (Line line : all) {
+      balance = balance.subtract(line.amount.multiply(weight));
+    }
+    BigDecimal opening = balance;
+    // Blocks' times rise strictly, so the next block is at least a microsecond later.
+    Instant proven = latest.time().plusNanos(1000);
+    Instant end = until.isBefore(proven) ? until : proven;
+    var lines = new ArrayList<Line>();
+    for (Line line : all) {
+      if (line.record.receipt().time().isBefore(end)) {
+        balance = balance.add(line.amount.multiply(weight));
+        lines.add(new Line(line.record, line.counterparty, line.amount, balance));
+      }
+    }
+    return new Statement(wallet, currency, since, end, opening, balance, List.copyOf(lines));
+  }
+
+  private static List<Line> sides(LogRecord record, Address wallet, Currency currency) {
+    var sides = new ArrayList<Line>();
+    for (Leg leg : record.transfer().order().action().legs()) {
+      BigInteger units = leg.amount().minorUnits();
+      if (leg.touches(wallet, currency.code()) && leg.from().equals(wallet)) {
+        sides.add(new Line(record, leg.to(), currency.decimal(units.negate()), null));
+      }
+      if (leg.touches(wallet, currency.code()) && leg.to().equals(wallet)) {
+        sides.add(new Line(record, leg.from(), currency.decimal(units), null));
+      }
+    }
+    return sides;
+  }
+
+  /** In the form of docs/formats.md. */
+  public String toJson() {
+    var json = Json.MAPPER.createObjectNode();
+    json.put("wallet", wallet.toString()).put("currency", currency.code());
+    json.put("since", DATE.format(since)).put("until", DATE.format(until));
+    json.put("opening", opening.toPlainString()).put("closing", closing.toPlainString());
+    var array = json.putArray("lines");
+    for (Line line : lines) {
+      var object = array.addObject();
+      List<String> cells = line.cells();
+      COLUMNS.forEach(column -> object.put(column, cells.get(COLUMNS.indexOf(column))));
+      object.put("position", line.record.receipt().position());
+    }
+    return json.toString();
+  }
+
+  /** In the form of docs/formats.md: the first and the last row hold the two balances. */
+  public String toCsv() {
+    var rows = new ArrayList<>(List.of(COLUMNS, balanceRow(since, opening, "opening balance")));
+    lines.forEach(line -> rows.add(line.cells()));
+    rows.add(balanceRow(until, closing, "closing balance"));
+    return rows.stream().map(Statement::csvRow).collect(Collectors.joining());
+  }
+
+  private static List<String> balanceRow(Instant time, BigDecimal balance, String memo) {
+    var cells = Map.of("time", DATE.format(time), "balance", balance.toPlainString(), "memo", memo);
+    return COLUMNS.stream().map(column -> cells.getOrDefault(column, "")).toList();
+  }
+
+  private static String csvRow(List<String> cells) {
+    return cells.stream().map(Statement::csvCell).collect(Collectors.joining(",", "", "\r\n"));
+  }
+
+  /** A stranger chooses the memo and the reference, and a spreadsheet would run a formula. */
+  private static String csvCell(String text) {
+    boolean isFormula = text.matches("(?s)[-=+@\t\r].*") && !text.matches("-[0-9.]+");
+    String safe = isFormula ? "'" + text : text;
+    return safe.matches("(?s).*[\",\r\n].*") ? '"' + safe.replace("\"", "\"\"") + '"' : safe;
+  }
+}

@@ -1,0 +1,171 @@
+package tidewater;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Gets a group of transfers into the log, through one validator after another.
+ *
+ * <p>No validator can hold up the next: each is called on a thread of its own, and is waited for
+ * only so long. After the preferred one the order is random, since neighbours tend to fail together.
+ */
+final class Submission {
+  // Every repeat of a transfer is copied to every validator, so repeats grow rarer.
+  private static final long FIRST_WAIT_MS = 2000;
+  private static final long LONGEST_WAIT_MS = 8000;
+  /** An answer is due this long after the wait that the validator was given. */
+  private static final long WAY_BACK_MS = 500;
+  /** Each time that this much has been spent waiting, twice as many are called at once. */
+  private static final long WIDEN_AFTER_MS = 5000;
+  private static final int MOST_WIDENINGS = 2;
+  private static final long FIRST_PAUSE_MS = 50;
+  private static final long LONGEST_PAUSE_MS = 5000;
+  /** A sound transfer may hear these, even one that has been applied. */
+  private static final Set<String> ABOUT_TIMING =
+      Set.of("busy", "over_limit", "behind", "deadline_passed");
+
+  /** A transfer, and where its ending goes. */
+  record Item(Transfer transfer, CompletableFuture<Receipt> ending) {}
+
+  private record Call(Connection connection, List<Item> items, long waitMs, long dueMs) {}
+
+  /** With no {@code answer} if the call failed. */
+  private record Ended(Call call, JsonNode answer, Duration retryAfter) {}
+
+  /** By reason, or liars could add theirs to an honest validator's milder one. */
+  private record Objection(Item item, String reason) {}
+
+  private final Genesis genesis;
+  private final Roster roster;
+  private final List<Item> items;
+  private final int enoughObjectors;
+  private final Map<Objection, Set<Integer>> objectors = new HashMap<>();
+  /** Each call puts one item here, however late. */
+  private final BlockingQueue<Ended> ended = new LinkedBlockingQueue<>();
+
+  private long waitMs = FIRST_WAIT_MS;
+  private long pauseMs = FIRST_PAUSE_MS;
+  private long waitedMs;
+  private List<Item> open;
+
+  Submission(List<Item> items, Genesis genesis, Roster roster) {
+    this.genesis = genesis;
+    this.roster = roster;
+    this.items = items;
+    this.open = items;
+    this.enoughObjectors = Math.min(genesis.committee().oneHonest(), roster.line().size());
+  }
+
+  /** Ends what it can, and returns those that had no answer by their deadline. */
+  List<Item> run() throws InterruptedException {
+    while (true) {
+      List<Connection> line = roster.line();
+      Collections.shuffle(line.subList(1, line.size()));
+      callEach(new ArrayDeque<>(line));
+      if (open.isEmpty()) {
+        return items.stream().filter(item -> !item.ending.isDone()).toList();
+      }
+      // Everybody has been tried, and is left alone for as long as any of them asked.
+      Thread.sleep(Math.min(pauseMs, LONGEST_PAUSE_MS));
+      pauseMs = 2 * Math.min(pauseMs, LONGEST_PAUSE_MS);
+    }
+  }
+
+  private void callEach(ArrayDeque<Connection> unasked) throws InterruptedException {
+    List<Call> calls = new ArrayList<>();
+    while (!open.isEmpty() && !(unasked.isEmpty() && calls.isEmpty())) {
+      int atOnce = 1 << Math.min(waitedMs / WIDEN_AFTER_MS, MOST_WIDENINGS);
+      while (!unasked.isEmpty() && calls.size() < Math.min(atOnce, enoughObjectors)) {
+        calls.add(start(unasked.remove()));
+      }
+      Call call = awaitOne(calls.get(0));
+      calls.removeIf(each -> each == call);
+      Instant now = Instant.now();
+      open = open.stream().filter(item -> isOpen(item, now)).toList();
+      if (!open.isEmpty()) {
+        roster.demote(call.connection);
+      }
+    }
+  }
+
+  private static boolean isOpen(Item item, Instant now) {
+    return !item.ending.isDone() && item.transfer.id().deadline().isAfter(now);
+  }
+
+  private Call start(Connection connection) {
+    var call = new Call(connection, open, waitMs, clockMs() + waitMs + WAY_BACK_MS);
+    var body = Json.MAPPER.createObjectNode().put("wait_ms", call.waitMs);
+    var transfers = body.putArray("transfers");
+    call.items.forEach(item -> transfers.add(item.transfer.bytes().toString()));
+    roster.threads.execute(() -> ended.add(make(call, body)));
+    return call;
+  }
+
+  private static Ended make(Call call, JsonNode body) {
+    try {
+      JsonNode answer = call.connection.post("transfers", body, Duration.ofMillis(call.waitMs));
+      return new Ended(call, answer, null);
+    } catch (UnavailableException error) {
+      return new Ended(call, null, error.retryAfter);
+    } catch (InvalidProofException | InterruptedException error) {
+      return new Ended(call, null, null);
+    }
+  }
+
+  /** The next call to be answered, or {@code oldest} if its time runs out. */
+  private Call awaitOne(Call oldest) throws InterruptedException {
+    long began = clockMs();
+    Ended next = ended.poll(oldest.dueMs - began, TimeUnit.MILLISECONDS);
+    waitedMs += clockMs() - began;
+    if (next == null) {
+      return oldest;
+    }
+    if (next.retryAfter != null) {
+      pauseMs = Math.max(pauseMs, next.retryAfter.toMillis());
+    }
+    try {
+      for (int index = 0; next.answer != null && index < next.call.items.size(); index++) {
+        take(next.call.items.get(index), next.answer.path("answers").path(index), next.call);
+      }
+    } catch (InvalidProofException lie) {
+      // The next validator gets what is still open.
+    }
+    return next.call;
+  }
+
+  private void take(Item item, JsonNode answer, Call call) {
+    TransferId id = item.transfer.id();
+    JsonNode refusal = answer.path("refusal");
+    if (answer.has("receipt")) {
+      item.ending.complete(Receipt.verify(answer.get("receipt"), id, genesis));
+    } else if (refusal.isMissingNode()) {
+      waitMs = Math.max(waitMs, Math.min(call.waitMs * 3 / 2, LONGEST_WAIT_MS));
+    } else if (ABOUT_TIMING.contains(Json.text(refusal.path("reason")))) {
+      pauseMs = Math.max(pauseMs, refusal.path("retry_after_ms").asLong());
+    } else {
+      var objection = new Objection(item, Json.text(refusal.path("reason")));
+      Set<Integer> validators = objectors.computeIfAbsent(objection, it -> new HashSet<>());
+      validators.add(call.connection.validator());
+      if (validators.size() >= enoughObjectors) {
+        item.ending.completeExceptionally(new NoReceiptException.Refused(id, objection.reason));
+      }
+    }
+  }
+
+  private static long clockMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+}

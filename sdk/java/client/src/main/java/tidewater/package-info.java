@@ -1,0 +1,7 @@
+/**
+ * Pay through Tidewater, and verify every answer against genesis.
+ *
+ * <p>Any f of the 3f+1 validators may be dead, silent or lying. {@link tidewater.Client} fails over
+ * past them, sends only the same signed bytes again, and returns nothing that it has not verified.
+ */
+package tidewater;

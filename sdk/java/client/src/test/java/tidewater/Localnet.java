@@ -1,0 +1,79 @@
+package tidewater;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Four real validators, from the binary that {@code cargo build} made. */
+public final class Localnet implements AutoCloseable {
+  public static final Path ROOT = Path.of(System.getProperty("tidewater.root")).normalize();
+  private static final String BINARY = ROOT.resolve("target/debug/tidewater").toString();
+
+  public final Genesis genesis;
+  private final Path folder;
+  private final Process process;
+  private final List<ProcessHandle> validators = new ArrayList<>();
+  private final List<Client> clients = new ArrayList<>();
+
+  public Localnet(Path folder) throws IOException {
+    this.folder = folder;
+    // Below the ports that any usual system gives to outgoing connections.
+    String port = "--first-port=" + ThreadLocalRandom.current().nextInt(10_000, 16_000);
+    process = tidewater("--json", "localnet", port).start();
+    var welcome = Json.MAPPER.readTree(process.inputReader().readLine());
+    for (var validator : welcome.get("validators")) {
+      validators.add(ProcessHandle.of(validator.get("process").asLong()).orElseThrow());
+    }
+    genesis = Genesis.load(folder.resolve("localnet/genesis.json"));
+  }
+
+  public Wallet wallet(String name) throws IOException {
+    return Wallet.load(folder.resolve("localnet/wallets/" + name + ".key"));
+  }
+
+  /** A client that prefers validator 0. */
+  public Client client() {
+    return client(genesis.endpoints().get(0).url());
+  }
+
+  /** A client that prefers whatever stands in the place of validator 0. */
+  Client client(URI first) {
+    var endpoints = new ArrayList<>(genesis.endpoints());
+    endpoints.set(0, new Endpoint(0, first));
+    clients.add(new Client(genesis, endpoints, Duration.ofSeconds(30)));
+    return clients.get(clients.size() - 1);
+  }
+
+  public void signal(String name, int validator) throws IOException, InterruptedException {
+    String command = "kill -s " + name + " " + validators.get(validator).pid();
+    assertEquals(0, new ProcessBuilder("sh", "-c", command).start().waitFor());
+  }
+
+  /** What the command prints. */
+  String run(String... arguments) throws IOException, InterruptedException {
+    Process command = tidewater(arguments).start();
+    String output = new String(command.getInputStream().readAllBytes());
+    assertEquals(0, command.waitFor(), output);
+    return output;
+  }
+
+  private ProcessBuilder tidewater(String... arguments) {
+    var command = new ArrayList<>(List.of(BINARY));
+    command.addAll(List.of(arguments));
+    var builder = new ProcessBuilder(command).directory(folder.toFile());
+    return builder.redirectError(ProcessBuilder.Redirect.INHERIT);
+  }
+
+  @Override
+  public void close() {
+    clients.forEach(Client::close);
+    process.destroy();
+    process.onExit().join();
+  }
+}

@@ -1,0 +1,135 @@
+package tidewater;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Payments of several legs, the control of a wallet, and idempotency. */
+class PaymentsTest extends NetworkTest {
+  private Outcome submit(Order order, Wallet... signers) throws Exception {
+    Signer[] keys = Stream.of(signers).map(Wallet::signer).toArray(Signer[]::new);
+    return client.submit(order.signedBy(keys)).outcome();
+  }
+
+  private static Wallet newKey(Wallet wallet, String name) {
+    return new Wallet(wallet.address(), Wallet.fromSeed(Bytes.fromText(name).sha256()).signer());
+  }
+
+  @Test
+  void bothLegsOfAnExchangeApplyOrNeitherDoes() throws Exception {
+    Wallet provider = network.wallet("provider");
+    Wallet maria = network.wallet("maria");
+    var dollars = new Leg(alice.address(), provider.address(), cents(25_00));
+    long before = balance(alice, "USD");
+    for (long centavos : List.of(Long.MAX_VALUE, 426_25L)) {
+      var pesos = new Leg(provider.address(), maria.address(), new Amount("MXN", centavos));
+      String text = client.draft(List.of(dollars, pesos)).signedBy(alice.signer()).toString();
+      Transfer seen = Transfer.parse(text + "\n");
+      assertEquals(List.of(dollars, pesos), seen.order().action().legs());
+      assertEquals(List.of(provider.party()), seen.missing());
+      assertThrows(IllegalArgumentException.class, () -> seen.signedBy(bob.signer()));
+      assertThrows(NoReceiptException.Refused.class, () -> client.submit(seen));
+      Receipt receipt = client.submit(seen.signedBy(provider.signer()));
+      assertEquals(centavos == Long.MAX_VALUE ? 1 : 0, receipt.leg());
+    }
+    assertEquals(before - 25_00, balance(alice, "USD"));
+    assertEquals(426_25, balance(maria, "MXN"));
+  }
+
+  @Test
+  void theRecoveryKeyTakesAWalletBackFromAThief() throws Exception {
+    Wallet recovery = newKey(alice, "recovery");
+    Wallet thief = newKey(alice, "thief");
+    Wallet fresh = newKey(alice, "fresh");
+    var name = new Setting.RecoveryKey(recovery.signer().publicKey());
+    assertEquals(Outcome.APPLIED, submit(client.change(alice, "USD", name), alice, recovery));
+    var steal = new Setting.SigningKey(thief.signer().publicKey());
+    assertEquals(Outcome.APPLIED, submit(client.change(alice, "USD", steal), alice, thief));
+    var regain = new Setting.SigningKey(fresh.signer().publicKey());
+    assertEquals(Outcome.APPLIED, submit(client.change(recovery, "USD", regain), recovery, fresh));
+
+    assertEquals(Outcome.APPLIED, submit(client.order(fresh, bob.address(), cents(1)), fresh));
+    for (Wallet retired : List.of(alice, thief)) {
+      try {
+        Order order = client.order(retired, bob.address(), cents(1));
+        assertEquals(Outcome.WRONG_KEY, submit(order, retired));
+      } catch (NoReceiptException.Refused refused) {
+        assertEquals("wrong_key", refused.reason());
+      }
+    }
+    assertEquals(BOBS_BALANCE + 1, balance(bob, "USD"));
+  }
+
+  @Test
+  void consentAndAFreezeEachStopACredit() throws Exception {
+    Wallet issuer = network.wallet("issuer");
+    var legs = List.of(new Leg(alice.address(), bob.address(), cents(1)));
+    submit(client.change(bob, "USD", new Setting.Consent(true)), bob);
+    assertEquals(Outcome.CONSENT_REQUIRED, client.submit(aliceToBob(1)).outcome());
+    submit(client.freeze(issuer, bob.address(), "USD", true), issuer);
+    assertTrue(client.settings(bob.address(), "USD").isFrozen());
+    assertEquals(Outcome.FROZEN, submit(client.draft(legs), alice, bob));
+    submit(client.freeze(issuer, bob.address(), "USD", false), issuer);
+    assertEquals(Outcome.APPLIED, submit(client.draft(legs), alice, bob));
+    assertEquals(BOBS_BALANCE + 1, balance(bob, "USD"));
+  }
+
+  private Receipt payInvoice(long cents, Instant deadline, UnaryOperator<Transfer> sign)
+      throws Exception {
+    Order order = client.order(alice, bob.address(), cents(cents)).withDeadline(deadline);
+    var outbox = new Outbox(client, folder.resolve("localnet/outbox"));
+    return outbox.submit(order.withReference(Reference.of("INV-42")), sign);
+  }
+
+  private Receipt payInvoice(long cents) throws Exception {
+    return payInvoice(cents, Instant.now().plusSeconds(30), it -> it.signedBy(alice.signer()));
+  }
+
+  @Test
+  void aReferenceIsPaidOnceByRivalThreadsAndByTheCommandLine() throws Exception {
+    var threads = Executors.newCachedThreadPool();
+    Callable<Receipt> pay = () -> payInvoice(7);
+    for (var receipt : threads.invokeAll(List.of(pay, pay, pay, pay))) {
+      assertEquals(1, receipt.get().position());
+    }
+    threads.shutdown();
+    assertThrows(NoReceiptException.ReferenceInUse.class, () -> payInvoice(8));
+    String send = "send --from localnet/wallets/alice.key --amount 0.07 --reference INV-42 --to ";
+    assertTrue(network.run((send + bob.address()).split(" ")).contains(payInvoice(7).id() + ""));
+    assertEquals(BOBS_BALANCE + 7, balance(bob, "USD"));
+  }
+
+  @Test
+  void aCoSignerThatDeclinesAndThenSubmitsCausesNoSecondPayment() throws Exception {
+    var kept = new Transfer[1];
+    UnaryOperator<Transfer> decline =
+        it -> {
+          kept[0] = it.signedBy(alice.signer());
+          throw new IllegalStateException("declined");
+        };
+    assertThrows(
+        IllegalStateException.class, () -> payInvoice(7, Instant.now().plusSeconds(30), decline));
+    assertEquals(payInvoice(7).position(), client.submit(kept[0]).position());
+    assertEquals(BOBS_BALANCE + 7, balance(bob, "USD"));
+  }
+
+  @Test
+  void anOrderThatIsProvenExpiredMakesWayForANewOne() throws Exception {
+    Instant past = Instant.now().minusSeconds(1);
+    var expired =
+        assertThrows(
+            NoReceiptException.Expired.class,
+            () -> payInvoice(7, past, it -> it.signedBy(alice.signer())));
+    assertFalse(payInvoice(7).id().equals(expired.id()));
+    assertEquals(1, payInvoice(7).position());
+  }
+}

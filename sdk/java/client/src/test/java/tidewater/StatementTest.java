@@ -1,0 +1,85 @@
+package tidewater;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Statements, also from a validator that leaves transfers out. */
+class StatementTest extends NetworkTest {
+  private Receipt pay(Wallet from, Wallet to, long cents, String memo) throws Exception {
+    Order order = client.order(from, to.address(), cents(cents)).withMemo(Bytes.fromText(memo));
+    return client.submit(order.signedBy(from.signer()));
+  }
+
+  private static List<String> amounts(Statement statement) {
+    return statement.lines().stream().map(line -> line.amount().toPlainString()).toList();
+  }
+
+  @Test
+  void aPeriodHasItsOwnBalancesAndReadsTheSameAsOnTheCommandLine() throws Exception {
+    Instant since = pay(alice, bob, 100, "=1+1").time();
+    pay(bob, bob, 5, "to \"myself\", twice");
+    pay(bob, alice, Long.MAX_VALUE, "rejected");
+    pay(bob, alice, 30, "");
+    Instant until = pay(alice, bob, 9, "too late").time();
+
+    Statement statement = client.statement(bob.address(), "USD", since, until);
+    assertEquals(List.of("1.00", "-0.05", "0.05", "-0.30"), amounts(statement));
+    assertEquals("1000025.00 1000025.70", statement.opening() + " " + statement.closing());
+    assertTrue(statement.toCsv().contains(",1.00,1000026.00,'=1+1\r\n"));
+    String command = "statement " + bob.address() + " --since " + since + " --until " + until;
+    assertEquals(network.run((command + " --csv").split(" ")), statement.toCsv());
+    assertEquals(
+        Json.MAPPER.readTree(network.run((command + " --json").split(" "))),
+        Json.MAPPER.readTree(statement.toJson()));
+  }
+
+  @Test
+  void twoOmissionsThatCancelAreNoticed() throws Exception {
+    Instant since = pay(alice, bob, 1, "").time();
+    pay(alice, bob, 50, "");
+    pay(bob, alice, 50, "");
+    pay(alice, bob, 2, "");
+    List<Consumer<ArrayNode>> lies =
+        List.of(
+            records -> List.of(1, 1).forEach(records::remove),
+            records -> records.remove(0),
+            records -> records.remove(3),
+            records -> records.set(1, records.get(2)),
+            ArrayNode::removeAll);
+    for (Consumer<ArrayNode> lie : lies) {
+      Consumer<ObjectNode> change = page -> lie.accept(page.withArray("records"));
+      var first = network.genesis.endpoints().get(0);
+      try (var liar = new Liar(first, (path, it) -> changeStatements(path, it, change))) {
+        var read = network.client(liar.url()).statement(bob.address(), "USD", since, Instant.MAX);
+        assertEquals(List.of("0.01", "0.50", "-0.50", "0.02"), amounts(read));
+        var start = Follower.Checkpoint.START;
+        assertEquals(5, network.client(liar.url()).follow(bob.address(), "USD", start).next().size());
+        assertEquals(2, liar.lies.get());
+      }
+    }
+  }
+
+  private static void changeStatements(String path, ObjectNode page, Consumer<ObjectNode> change) {
+    if (path.contains("/statement")) {
+      change.accept(page);
+    }
+  }
+
+  @Test
+  void aFollowerSeesOnlyItsWalletAndResumesFromItsCheckpoint() throws Exception {
+    Follower follower = client.follow(bob.address(), "USD", Follower.Checkpoint.START);
+    assertEquals(0, follower.next().get(0).receipt().position());
+    pay(alice, network.wallet("carol"), 1, "");
+    network.signal("KILL", 0);
+    var paid = List.of(pay(alice, bob, 2, "").id(), pay(bob, alice, 3, "").id());
+    var records = network.client().follow(bob.address(), "USD", follower.checkpoint()).next();
+    assertEquals(paid, records.stream().map(it -> it.transfer().id()).toList());
+  }
+}

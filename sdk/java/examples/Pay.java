@@ -1,0 +1,22 @@
+import java.nio.file.Path;
+import tidewater.Address;
+import tidewater.Client;
+import tidewater.Genesis;
+import tidewater.Outbox;
+import tidewater.Reference;
+import tidewater.Wallet;
+
+/** Pays one wallet, once: {@code Pay GENESIS KEY_FILE PAYEE DOLLARS REFERENCE}. */
+public class Pay {
+  public static void main(String[] arguments) throws Exception {
+    var genesis = Genesis.load(Path.of(arguments[0]));
+    var wallet = Wallet.load(Path.of(arguments[1]));
+    var amount = genesis.currency("USD").amount(arguments[3]);
+    try (var client = new Client(genesis)) {
+      var order = client.order(wallet, Address.parse(arguments[2]), amount);
+      order = order.withReference(Reference.of(arguments[4]));
+      var outbox = new Outbox(client, Path.of(arguments[0]).resolveSibling("outbox"));
+      System.out.println(outbox.submit(order, transfer -> transfer.signedBy(wallet.signer())));
+    }
+  }
+}

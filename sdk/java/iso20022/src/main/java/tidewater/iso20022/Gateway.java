@@ -1,0 +1,126 @@
+package tidewater.iso20022;
+
+import com.prowidesoftware.swift.model.mx.MxPacs00200110;
+import com.prowidesoftware.swift.model.mx.MxPacs00800108;
+import com.prowidesoftware.swift.model.mx.MxWriteConfiguration;
+import com.prowidesoftware.swift.model.mx.dic.CreditTransferTransaction39;
+import com.prowidesoftware.swift.model.mx.dic.FIToFIPaymentStatusReportV10;
+import com.prowidesoftware.swift.model.mx.dic.GroupHeader91;
+import com.prowidesoftware.swift.model.mx.dic.OriginalGroupHeader17;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Properties;
+import tidewater.Address;
+import tidewater.Client;
+import tidewater.Genesis;
+import tidewater.Outbox;
+import tidewater.Reference;
+import tidewater.Wallet;
+
+/**
+ * Reads a pacs.008, makes each of its payments, and prints a pacs.002.
+ *
+ * <p>Kill it at any moment, and run it again with the same message: nobody is paid twice.
+ */
+public final class Gateway {
+  /** The same as the {@code tidewater} command's for an outcome that is not known yet. */
+  static final int EXIT_PENDING = 6;
+
+  private static final int EXIT_USAGE = 2;
+  private static final String BANK_PREFIX = "bank.";
+
+  private Gateway() {}
+
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    if (arguments.length != 2) {
+      exit("usage: java -jar gateway.jar SETTINGS PACS008 > PACS002");
+    }
+    var message = MxPacs00800108.parse(Files.readString(Path.of(arguments[1])));
+    var request = message == null ? null : message.getFIToFICstmrCdtTrf();
+    if (request == null || request.getGrpHdr() == null) {
+      exit(arguments[1] + " is not a pacs.008.001.08");
+    }
+    Bank bank = open(Path.of(arguments[0]));
+    var report = report(request.getGrpHdr().getMsgId());
+    boolean isAnyPending = false;
+    for (var transaction : request.getCdtTrfTxInf()) {
+      Status status = settle(bank, transaction);
+      System.err.println(status.code() + " " + status.detail());
+      report.addTxInfAndSts(status.about(transaction.getPmtId()));
+      isAnyPending |= status.isPending();
+    }
+    var style = new MxWriteConfiguration();
+    style.documentPrefix = null;
+    System.out.println(new MxPacs00200110().setFIToFIPmtStsRpt(report).message(style));
+    System.exit(isAnyPending ? EXIT_PENDING : 0);
+  }
+
+  private static Status settle(Bank bank, CreditTransferTransaction39 transaction)
+      throws IOException, InterruptedException {
+    Instruction instruction;
+    try {
+      instruction = Instruction.of(transaction);
+    } catch (IllegalArgumentException error) {
+      return Status.rejected(Status.NARRATIVE, error.getMessage());
+    }
+    return bank.settle(instruction);
+  }
+
+  private static FIToFIPaymentStatusReportV10 report(String originalId) {
+    var header = new GroupHeader91().setMsgId(Reference.random().bytes().toString());
+    var original = new OriginalGroupHeader17().setOrgnlMsgId(originalId);
+    return new FIToFIPaymentStatusReportV10()
+        .setGrpHdr(header.setCreDtTm(OffsetDateTime.now(ZoneOffset.UTC)))
+        .addOrgnlGrpInfAndSts(original.setOrgnlMsgNmId("pacs.008.001.08"));
+  }
+
+  private static Bank open(Path settingsFile) throws IOException {
+    var settings = new Properties();
+    try (var reader = Files.newBufferedReader(settingsFile)) {
+      settings.load(reader);
+    }
+    var client = new Client(Genesis.load(Path.of(get(settings, "genesis"))));
+    var provider =
+        new Provider(
+            Wallet.load(Path.of(get(settings, "provider.key"))),
+            client.genesis().currency(get(settings, "provider.buys")),
+            client.genesis().currency(get(settings, "provider.sells")),
+            new BigDecimal(get(settings, "provider.rate")),
+            Duration.ofSeconds(Long.parseLong(get(settings, "provider.quote_seconds"))));
+    var outbox = new Outbox(client, Path.of(get(settings, "outbox")));
+    var wallet = Wallet.load(Path.of(get(settings, "key")));
+    return new Bank(client, outbox, wallet, provider, banks(settings), get(settings, "salt"));
+  }
+
+  private static Map<String, Address> banks(Properties settings) throws IOException {
+    var banks = new HashMap<String, Address>();
+    for (String name : settings.stringPropertyNames()) {
+      if (name.startsWith(BANK_PREFIX)) {
+        String value = get(settings, name);
+        boolean isFile = Files.exists(Path.of(value));
+        Address address = isFile ? Wallet.load(Path.of(value)).address() : Address.parse(value);
+        banks.put(name.substring(BANK_PREFIX.length()), address);
+      }
+    }
+    return banks;
+  }
+
+  private static String get(Properties settings, String name) {
+    if (!settings.containsKey(name)) {
+      exit("the setting " + name + " is missing");
+    }
+    return settings.getProperty(name).strip();
+  }
+
+  private static void exit(String message) {
+    System.err.println(message);
+    System.exit(EXIT_USAGE);
+  }
+}

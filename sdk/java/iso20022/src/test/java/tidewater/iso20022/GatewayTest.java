@@ -1,0 +1,129 @@
+package tidewater.iso20022;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.prowidesoftware.swift.model.mx.MxPacs00200110;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tidewater.Bytes;
+import tidewater.Localnet;
+import tidewater.NetworkTest;
+import tidewater.Statement;
+
+/** The gateway as a process of its own, on a real network. */
+class GatewayTest extends NetworkTest {
+  private static final Path EXAMPLE = Localnet.ROOT.resolve("sdk/java/iso20022");
+  private static final String UETR = "8a562c67-ca16-48ba-b074-65581be6f011";
+  private static final int KILLED = 128 + 9;
+
+  private static String sample() throws Exception {
+    return Files.readString(EXAMPLE.resolve("pacs.008.xml"));
+  }
+
+  private static String transaction(String uetr) throws Exception {
+    String xml = sample().replace(UETR, uetr);
+    return xml.substring(xml.indexOf("<CdtTrfTxInf>"), xml.indexOf("</FIToFICstmrCdtTrf>"));
+  }
+
+  private Process start(String rate, List<String> transactions) throws Exception {
+    String message = sample().replace(transaction(UETR), String.join("", transactions));
+    Files.writeString(folder.resolve("in.xml"), message);
+    String settings = Files.readString(EXAMPLE.resolve("gateway.properties"));
+    Files.writeString(folder.resolve("settings"), settings.replace("17.05", rate));
+    String java = ProcessHandle.current().info().command().orElseThrow();
+    String classes = System.getProperty("java.class.path");
+    return new ProcessBuilder(java, "-cp", classes, Gateway.class.getName(), "settings", "in.xml")
+        .directory(folder.toFile())
+        .redirectOutput(folder.resolve("out.xml").toFile())
+        .start();
+  }
+
+  /** Each transaction's status and reason, from the pacs.002. */
+  private List<String> run(String rate, List<String> transactions) throws Exception {
+    Process gateway = start(rate, transactions);
+    String log = new String(gateway.getErrorStream().readAllBytes());
+    assertEquals(log.contains("PDNG") ? Gateway.EXIT_PENDING : 0, gateway.waitFor(), log);
+    var report = MxPacs00200110.parse(Files.readString(folder.resolve("out.xml")));
+    return report.getFIToFIPmtStsRpt().getTxInfAndSts().stream()
+        .map(it -> it.getTxSts() + " " + it.getStsRsnInf().get(0).getRsn().getCd())
+        .toList();
+  }
+
+  private Statement pesos() throws Exception {
+    return client.statement(network.wallet("maria").address(), "MXN", Instant.EPOCH, Instant.MAX);
+  }
+
+  @Test
+  void eachTransactionGetsItsOwnStatusAndNoNameReachesTheLedger() throws Exception {
+    var transactions =
+        List.of(
+            transaction(UETR),
+            transaction(UETR),
+            transaction(UETR).replace("25.00", "26.00"),
+            transaction(UUID.randomUUID().toString()).replace("25.00", "2000000.00"),
+            transaction(UUID.randomUUID().toString()).replace("25.00", "999000.00"),
+            transaction(UUID.randomUUID().toString()).replace("25.00", "25.001"),
+            transaction(UUID.randomUUID().toString()).replace("BANKMXMM", "NOBANKXX"));
+    long before = balance(alice, "USD");
+    var expected =
+        List.of(
+            "ACSC NARR", "ACSC NARR", "RJCT AM05", "RJCT AM04", "RJCT ED05", "RJCT NARR",
+            "RJCT NARR");
+    assertEquals(expected, run("17.05", transactions));
+    assertEquals(expected, run("18.00", transactions));
+    assertEquals("426.25", pesos().closing().toPlainString());
+    assertEquals(before - 25_00, balance(alice, "USD"), "the provider kept no dollars");
+    String ledger = pesos().lines().get(0).record().transfer().toString();
+    assertFalse(ledger.contains(Bytes.fromText("Maria").toString()));
+  }
+
+  @Test
+  void aGatewayThatIsKilledAgainAndAgainPaysEachTransactionOnce() throws Exception {
+    var uetrs = Stream.generate(() -> UUID.randomUUID().toString()).limit(12).sorted().toList();
+    var transactions = new ArrayList<String>();
+    for (String uetr : uetrs) {
+      transactions.add(transaction(uetr));
+    }
+    long before = balance(alice, "USD");
+    // The last two of these come with a new rate, so the payment in doubt is not the one drafted.
+    record Kill(int transaction, String after, int delayMs, String rate) {}
+    for (Kill kill :
+        List.of(
+            new Kill(0, "bank", 0, "17.05"),
+            new Kill(2, "provider", 0, "17.05"),
+            new Kill(4, "provider", 15, "17.05"),
+            new Kill(6, "provider", 40, "17.10"),
+            new Kill(8, "bank", 0, "17.15"))) {
+      Process gateway = start(kill.rate, transactions);
+      String awaited = uetrs.get(kill.transaction) + " signed by the " + kill.after;
+      assertTrue(gateway.errorReader().lines().anyMatch(awaited::equals), "it ended too soon");
+      Thread.sleep(kill.delayMs);
+      assertEquals(KILLED, gateway.destroyForcibly().waitFor());
+      assertEquals(0, Files.size(folder.resolve("out.xml")), "it had reported nothing");
+    }
+    // A payment at an old rate that was never sent is pending until it has expired.
+    assertTrue(run("17.20", transactions).stream().noneMatch(it -> it.startsWith("RJCT")));
+    assertEquals(Collections.nCopies(uetrs.size(), "ACSC NARR"), run("17.20", transactions));
+
+    var paid = pesos().lines().stream().map(it -> it.record().transfer().order().reference());
+    assertEquals(uetrs, paid.map(Object::toString).sorted().toList());
+    assertEquals(before - 25_00L * uetrs.size(), balance(alice, "USD"));
+  }
+
+  @Test
+  void aNetworkThatDoesNotAnswerMeansPendingAndNeverRejected() throws Exception {
+    for (int validator = 0; validator < 3; validator++) {
+      network.signal("STOP", validator);
+    }
+    assertEquals(List.of("PDNG NARR"), run("17.05", List.of(transaction(UETR))));
+  }
+}

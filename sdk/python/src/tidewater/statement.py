@@ -1,0 +1,135 @@
+"""A statement of account, and its JSON and CSV forms (docs/formats.md)."""
+
+import csv
+import io
+import json
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+from typing import Self
+
+from .genesis import Currency
+from .proofs import Balance, Record
+from .transfer import reference_text
+
+_COLUMNS = ["time", "position", "id", "reference", "counterparty", "amount", "balance", "memo"]
+_EPOCH, _MICROSECOND = datetime(1970, 1, 1, tzinfo=UTC), timedelta(microseconds=1)
+
+
+@dataclass(frozen=True)
+class Line:
+    """One side of one leg. A debit's `amount` is negative."""
+
+    record: Record
+    counterparty: str
+    amount: int
+    balance: int
+
+
+@dataclass(frozen=True)
+class Statement:
+    """Every movement of one account from `since_us` to just before `until_us`, proven complete.
+
+    Amounts are in minor units. An issuer's balance in its own currency always reads 0.
+    """
+
+    wallet: str
+    currency: Currency
+    since_us: int
+    until_us: int
+    opening: int
+    closing: int
+    lines: list[Line]
+    """Oldest first."""
+
+    @classmethod
+    def of(
+        cls,
+        currency: Currency,
+        latest: Balance,
+        records: list[Record],
+        since_us: int,
+        until_us: int,
+    ) -> Self:
+        """From all the `records` that lie between `since_us` and the `latest` balance."""
+        sides = list(_sides(records, latest.wallet, currency.code))
+        weight = 0 if latest.wallet == currency.issuer else 1
+        balance = opening = latest.amount - weight * sum(amount for _, _, amount in sides)
+        lines = []
+        for record, counterparty, amount in sides:
+            if record.receipt.timestamp_us < until_us:
+                balance += weight * amount
+                lines.append(Line(record, counterparty, amount, balance))
+        return cls(latest.wallet, currency, since_us, until_us, opening, balance, lines)
+
+    def to_json(self) -> str:
+        return json.dumps(
+            {
+                "wallet": self.wallet,
+                "currency": self.currency.code,
+                "since": _date(self.since_us),
+                "until": _date(self.until_us),
+                "opening": self.currency.format(self.opening),
+                "closing": self.currency.format(self.closing),
+                "lines": [self._row(line) for line in self.lines],
+            }
+        )
+
+    def to_csv(self) -> str:
+        """The first and the last row hold the two balances."""
+        writer = csv.DictWriter(text := io.StringIO(), _COLUMNS)
+        writer.writeheader()
+        writer.writerow(self._balance_row(self.since_us, self.opening, "opening balance"))
+        for row in map(self._row, self.lines):
+            writer.writerow(row | {it: _harmless(str(row[it])) for it in ["reference", "memo"]})
+        writer.writerow(self._balance_row(self.until_us, self.closing, "closing balance"))
+        return text.getvalue()
+
+    def _balance_row(self, time_us: int, balance: int, memo: str) -> dict[str, str]:
+        return {"time": _date(time_us), "balance": self.currency.format(balance), "memo": memo}
+
+    def _row(self, line: Line) -> dict[str, str | int]:
+        receipt, order = line.record.receipt, line.record.transfer.order
+        return {
+            "time": _date(receipt.timestamp_us),
+            "position": receipt.position,
+            "id": receipt.id.hex(),
+            "reference": reference_text(order.reference),
+            "counterparty": line.counterparty,
+            "amount": self.currency.format(line.amount),
+            "balance": self.currency.format(line.balance),
+            "memo": _memo_text(order.memo),
+        }
+
+
+def microseconds(time: datetime) -> int:
+    if time.tzinfo is None:
+        raise ValueError("give the time a zone, such as tzinfo=UTC")
+    return (time - _EPOCH) // _MICROSECOND
+
+
+def _sides(records: list[Record], wallet: str, currency: str) -> Iterator[tuple[Record, str, int]]:
+    for record in records:
+        for leg in record.transfer.order.legs:
+            if (leg.sender, leg.currency) == (wallet, currency):
+                yield record, leg.payee, -leg.amount
+            if (leg.payee, leg.currency) == (wallet, currency):
+                yield record, leg.sender, leg.amount
+
+
+def _date(time_us: int) -> str:
+    return f"{_EPOCH + time_us * _MICROSECOND:%Y-%m-%dT%H:%M:%S.%fZ}"
+
+
+def _memo_text(memo: bytes) -> str:
+    try:
+        return memo.decode()
+    except UnicodeDecodeError:
+        return "0x" + memo.hex()
+
+
+def _harmless(text: str) -> str:
+    """A stranger chooses the memo and the reference, and a spreadsheet would run a formula."""
+    is_formula = re.match(r"[-=+@\t\r]", text) and not re.fullmatch(r"-[0-9.]+", text)
+    return "'" + text if is_formula else text

@@ -1,0 +1,118 @@
+"""Payments of several legs, the control of a wallet, statements and idempotency."""
+
+import json
+import secrets
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from conftest import Localnet, signed
+
+from tidewater import (
+    Consent,
+    Leg,
+    Order,
+    Outbox,
+    Outcome,
+    Receipt,
+    RecoveryKey,
+    ReferenceInUse,
+    Refused,
+    SigningKey,
+    Transfer,
+    Wallet,
+    reference,
+)
+
+
+def test_both_legs_of_an_exchange_apply_or_neither_does(localnet: Localnet) -> None:
+    client, alice = localnet.client(), localnet.alice
+    provider, maria = localnet.wallet("provider"), localnet.wallet("maria")
+    endings = {2**64 - 1: (Outcome.INSUFFICIENT_FUNDS, 1), 426_25: (Outcome.APPLIED, 0)}
+    for centavos, ending in endings.items():
+        legs = (
+            Leg(alice.address, provider.address, "USD", 25_00),
+            Leg(provider.address, maria.address, "MXN", centavos),
+        )
+        ours = client.draft(legs).signed_by(alice)
+        assert ours.missing() == [provider.party]
+        key = "localnet/wallets/provider.key"
+        theirs = Transfer.parse(localnet.run("payment", "sign", str(ours), "--yes", "--key", key))
+        assert theirs.order.legs == legs and theirs.data == ours.signed_by(provider).data
+        receipt = client.submit(theirs)
+        assert (receipt.outcome, receipt.leg) == ending
+    assert client.balance(provider.address, "USD").amount == 1_000_025_00
+    assert client.balance(maria.address, "MXN").amount == 426_25
+
+
+def test_keys_consent_and_a_freeze(localnet: Localnet) -> None:
+    client, alice, bob = localnet.client(), localnet.alice, localnet.bob
+    recovery, fresh = (Wallet(secrets.token_bytes(32), bob.address) for _ in range(2))
+    issuer, legs = localnet.wallet("issuer"), [Leg(alice.address, bob.address, "USD", 1)]
+
+    def outcome(order: Order, *signers: Wallet) -> str:
+        try:
+            return client.submit(order.signed_by(*signers)).outcome.name.lower()
+        except Refused as refused:
+            return refused.reason
+
+    assert outcome(client.change(bob, "USD", RecoveryKey(recovery.key)), bob, recovery) == "applied"
+    replacement = client.change(recovery, "USD", SigningKey(fresh.key))
+    assert outcome(replacement, recovery, fresh) == "applied"
+    assert outcome(client.order(bob, alice.address, "USD", 1), bob) == "wrong_key"
+    assert outcome(client.change(fresh, "USD", Consent(True)), fresh) == "applied"
+    assert outcome(client.order(alice, bob.address, "USD", 1), alice) == "consent_required"
+    assert outcome(client.freeze(issuer, bob.address, "USD"), issuer) == "applied"
+    assert outcome(client.draft(legs), alice, fresh) == "frozen"
+    assert outcome(client.freeze(issuer, bob.address, "USD", frozen=False), issuer) == "applied"
+    assert outcome(client.draft(legs), alice, fresh) == "applied"
+    assert client.balance(bob.address, "USD").amount == 1_000_025_01
+
+
+def test_a_statement_reads_the_same_as_on_the_command_line(localnet: Localnet) -> None:
+    client, alice, bob = localnet.client(), localnet.alice, localnet.bob
+    moves = [(alice, bob, 100, b"=1+1"), (bob, bob, 5, b'a,"b"\n'), (bob, alice, 30, b"\xff")]
+    times = []
+    for sender, payee, cents, memo in [*moves, (alice, bob, 9, b"")]:
+        order = replace(client.order(sender, payee.address, "USD", cents), memo=memo)
+        time_us = client.submit(order.signed_by(sender)).timestamp_us
+        times.append(datetime.fromtimestamp(0, UTC) + timedelta(microseconds=time_us))
+    statement = client.statement(bob.address, "USD", times[0], times[-1])
+    assert [line.amount for line in statement.lines] == [100, -5, 5, -30]
+    assert (statement.opening, statement.closing) == (1_000_025_00, 1_000_025_70)
+    since, until = (f"{it:%FT%T.%fZ}" for it in [times[0], times[-1]])
+    command = ["statement", bob.address, "--since", since, "--until", until]
+    assert statement.to_csv() == localnet.run(*command, "--csv")
+    assert json.loads(statement.to_json()) == json.loads(localnet.run(*command, "--json"))
+
+
+def test_a_reference_is_paid_once_by_rival_threads_and_by_the_command_line(
+    localnet: Localnet,
+) -> None:
+    client, alice, bob = localnet.client(), localnet.alice, localnet.bob
+    outbox = Outbox(client, localnet.folder / "localnet/outbox")
+
+    def pay(cents: int) -> Receipt:
+        order = replace(signed(client, alice, bob, cents).order, reference=reference("INV-42"))
+        return outbox.submit(order, lambda transfer: transfer.signed_by(alice))
+
+    with ThreadPoolExecutor() as threads:
+        assert {receipt.position for receipt in threads.map(pay, [7] * 4)} == {1}
+    with pytest.raises(ReferenceInUse):
+        pay(8)
+    send = "send --from localnet/wallets/alice.key --amount 0.07 --reference INV-42 --to"
+    assert pay(7).id.hex() in localnet.run(*send.split(), bob.address)
+    assert client.balance(bob.address, "USD").amount == 1_000_025_07
+
+
+def test_a_wallet_is_given_as_text_and_a_wrong_one_is_explained(localnet: Localnet) -> None:
+    client, bob = localnet.client(), localnet.bob.address
+    assert client.balance(bob.upper(), "USD").amount == 1_000_025_00
+    for mistyped in [bob[:-1], bob[:9] + bob[10:] + "q", "ab" * 32]:
+        with pytest.raises(ValueError, match="not an address, or mistyped"):
+            client.order(localnet.alice, mistyped, "USD", 1)
+    with pytest.raises(TypeError, match="give a wallet as its address"):
+        client.balance(bytes(32), "USD")  # type: ignore[arg-type]
+    with pytest.raises(ValueError, match="no currency EUR"):
+        client.balance(bob, "EUR")
