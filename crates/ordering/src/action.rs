@@ -34,8 +34,6 @@ pub enum Action {
     Commit(Verified<Commit>),
     /// Blocks are proven final that ordering cannot get by itself. Repeated while that lasts.
     Behind {
-        /// A validator that is likely to have them. A different one each time.
-        peer: ValidatorIndex,
         /// The height that a quorum has proven final.
         proven: Height,
     },
@@ -60,7 +58,7 @@ pub struct Restored {
 pub struct Status {
     /// The round in progress.
     pub round: Round,
-    /// Who leads it. Nobody does until a recovery round has a winner.
+    /// Who leads it. Nobody does until an election has a winner.
     pub leader: Option<ValidatorIndex>,
     /// The height of the highest certified block.
     pub certified: Height,
@@ -73,7 +71,7 @@ pub struct Status {
     /// How many certificates wait here for a block.
     pub waiting_certificates: usize,
     /// The round trip to a quorum, once it is measured.
-    pub reach: Option<Duration>,
+    pub quorum_round_trip: Option<Duration>,
     /// How long the leader may be late before this validator complains.
-    pub patience: Duration,
+    pub leader_timeout: Duration,
 }

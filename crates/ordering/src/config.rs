@@ -8,9 +8,9 @@ pub struct Config {
     /// How long a well-placed leader keeps the lead. Each handover stalls the pipeline briefly.
     pub tenure: Duration,
     /// How long a leader may be late before a validator complains.
-    pub patience: Duration,
-    /// How long candidates are collected in a recovery round: twice the worst one-way delay.
-    pub recovery_window: Duration,
+    pub leader_timeout: Duration,
+    /// How long candidates are collected in an election: twice the worst one-way delay.
+    pub election_window: Duration,
     /// The time between blocks when there is nothing to order, so that deadlines still pass.
     pub idle_interval: Duration,
 }
@@ -20,8 +20,8 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             tenure: Duration::from_secs(30),
-            patience: Duration::from_millis(750),
-            recovery_window: Duration::from_millis(350),
+            leader_timeout: Duration::from_millis(750),
+            election_window: Duration::from_millis(350),
             idle_interval: Duration::from_secs(1),
         }
     }

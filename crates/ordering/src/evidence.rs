@@ -1,8 +1,10 @@
-//! Proof that a validator broke the voting rules.
+//! Proof that a validator contradicted itself.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{Committee, SignatureError, Signed, ValidatorIndex, Verified, Vote};
+
+use crate::Proposed;
 
 /// Two different votes by one validator for the same round and height, which S1 forbids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -43,5 +45,27 @@ impl DoubleVote {
         first.check(committee)?;
         second.check(committee)?;
         Ok(Verified::assume(self))
+    }
+}
+
+/// Two different blocks that one proposer signed for the same round and height.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DoubleProposal {
+    /// One of them.
+    pub first: Signed<Proposed>,
+    /// The other.
+    pub second: Signed<Proposed>,
+}
+
+impl DoubleProposal {
+    /// Checks the accusation.
+    pub fn verify(self, committee: &Committee) -> Option<Verified<Self>> {
+        let Self { first, second } = &self;
+        let is_true = first.share.signer == second.share.signer
+            && first.statement.0.rank() == second.statement.0.rank()
+            && first.statement != second.statement
+            && first.check(committee).is_ok()
+            && second.check(committee).is_ok();
+        is_true.then(|| Verified::assume(self))
     }
 }

@@ -5,8 +5,10 @@ use tidewater_protocol::{
     SignerSet, Tally, Timestamp, ValidatorIndex, Verified, Vote,
 };
 
-use crate::chain::BatchKey;
-use crate::{DoubleVote, Proposal, Standing, Ticket, Timeout, TimeoutCertificate};
+use crate::blocks::BatchKey;
+use crate::{
+    DoubleProposal, DoubleVote, Proposal, Proposed, SyncInfo, Ticket, Timeout, TimeoutCertificate,
+};
 
 /// Work for any thread, in any order. Its [`Outcome`] must come back.
 #[derive(Clone, Debug)]
@@ -20,21 +22,48 @@ pub struct Job {
 pub struct Outcome {
     pub(crate) issued_at: Timestamp,
     pub(crate) finding: Box<Finding>,
+    /// A job without a signature to check is quick on a slow CPU too, so its time says nothing.
+    pub(crate) has_checked: bool,
     /// Who was caught sending a bad signature.
     pub(crate) liars: SignerSet,
 }
 
 #[derive(Clone, Debug)]
 pub(crate) enum Task {
-    Votes { tally: Tally<Vote>, ignoring: SignerSet },
-    CommitVotes { tally: Tally<CommitVote>, ignoring: SignerSet },
-    Timeouts { round: Round, timeouts: Vec<Signed<Timeout>> },
-    Standing { from: ValidatorIndex, standing: Standing },
-    Candidates { round: Round, best_first: Vec<Proposal> },
-    BlockPart { from: ValidatorIndex, slot: u64, certificates: Vec<Certificate> },
+    Votes {
+        tally: Tally<Vote>,
+        ignoring: SignerSet,
+    },
+    CommitVotes {
+        tally: Tally<CommitVote>,
+        ignoring: SignerSet,
+    },
+    Timeouts {
+        round: Round,
+        timeouts: Vec<Signed<Timeout>>,
+    },
+    SyncInfo {
+        from: ValidatorIndex,
+        sync_info: SyncInfo,
+    },
+    /// Each candidate comes with those of its certificates that have not been verified here.
+    Candidates {
+        round: Round,
+        best_first: Vec<(Proposal, Vec<Certificate>)>,
+    },
+    BlockPart {
+        from: ValidatorIndex,
+        slot: u64,
+        proposed: Option<Signed<Proposed>>,
+        certificates: Vec<Certificate>,
+    },
     Certificates(Vec<(ValidatorIndex, Certificate)>),
     DoubleVote(DoubleVote),
-    Probe(Standing),
+    DoubleProposal {
+        from: ValidatorIndex,
+        proof: DoubleProposal,
+    },
+    Probe(SyncInfo),
 }
 
 #[derive(Clone, Debug)]
@@ -42,11 +71,12 @@ pub(crate) enum Finding {
     Votes(Vote, Option<Verified<QuorumCertificate>>),
     CommitVotes(CommitVote, Option<Verified<CommitCertificate>>),
     Timeouts(Option<Verified<TimeoutCertificate>>),
-    Standing(Option<Verified<Standing>>),
+    SyncInfo(Option<Verified<SyncInfo>>),
     Candidate(Round, Option<Verified<Proposal>>),
     BlockPart { slot: u64, is_sound: bool },
     Certificates { sound: Vec<Verified<Certificate>>, forged: Vec<BatchKey> },
     DoubleVote(ValidatorIndex, Option<Verified<DoubleVote>>),
+    DoubleProposal(Option<Verified<DoubleProposal>>),
     Probe,
 }
 
@@ -54,17 +84,25 @@ impl Job {
     /// Does the work.
     pub fn run(self, committee: &Committee) -> Outcome {
         let mut inquiry = Inquiry { committee, liars: SignerSet::default() };
+        let has_checked = self.signature_checks() > 0;
         let finding = Box::new(inquiry.run(*self.task));
-        Outcome { issued_at: self.issued_at, finding, liars: inquiry.liars }
+        Outcome { issued_at: self.issued_at, finding, has_checked, liars: inquiry.liars }
     }
 
     /// How many signatures it verifies if nobody has lied: a measure of its cost.
     pub fn signature_checks(&self) -> usize {
         match &*self.task {
-            Task::Votes { .. } | Task::CommitVotes { .. } | Task::Standing { .. } => 1,
-            Task::Timeouts { .. } | Task::DoubleVote(_) | Task::Probe(_) => 2,
-            Task::Candidates { .. } => 4,
-            Task::BlockPart { certificates, .. } => certificates.len(),
+            Task::Votes { .. } | Task::CommitVotes { .. } | Task::SyncInfo { .. } => 1,
+            Task::Timeouts { .. }
+            | Task::DoubleVote(_)
+            | Task::DoubleProposal { .. }
+            | Task::Probe(_) => 2,
+            Task::Candidates { best_first, .. } => {
+                5 + best_first.first().map_or(0, |it| it.1.len())
+            }
+            Task::BlockPart { proposed, certificates, .. } => {
+                proposed.iter().len() + certificates.len()
+            }
             Task::Certificates(certificates) => certificates.len(),
         }
     }
@@ -91,23 +129,29 @@ impl Inquiry<'_> {
                 let liars = &mut self.liars;
                 Finding::Timeouts(TimeoutCertificate::assemble(round, &timeouts, committee, liars))
             }
-            Task::Standing { from, standing } => {
-                Finding::Standing(self.or_blame(from, standing.verify(committee).ok()))
+            Task::SyncInfo { from, sync_info } => {
+                Finding::SyncInfo(self.or_blame(from, sync_info.verify(committee).ok()))
             }
             Task::Candidates { round, best_first } => {
-                let winner = best_first.into_iter().find_map(|proposal| {
-                    self.or_blame(proposal.block.header().proposer, self.candidate(proposal))
+                let winner = best_first.into_iter().find_map(|(proposal, unknown)| {
+                    self.or_blame(
+                        proposal.block.header().proposer,
+                        self.candidate(proposal, &unknown),
+                    )
                 });
                 Finding::Candidate(round, winner)
             }
-            Task::BlockPart { from, slot, certificates } => {
-                let checked = Certificate::check_all(&certificates, committee).ok();
+            Task::BlockPart { from, slot, proposed, certificates } => {
+                let checked = self.block_part(proposed, &certificates);
                 Finding::BlockPart { slot, is_sound: self.or_blame(from, checked).is_some() }
             }
             Task::Certificates(offers) => self.certificates(offers),
-            Task::Probe(standing) => {
-                _ = standing.verify(committee);
+            Task::Probe(sync_info) => {
+                _ = sync_info.verify(committee);
                 Finding::Probe
+            }
+            Task::DoubleProposal { from, proof } => {
+                Finding::DoubleProposal(self.or_blame(from, proof.verify(committee)))
             }
             Task::DoubleVote(votes) => {
                 let culprit = votes.culprit();
@@ -131,11 +175,25 @@ impl Inquiry<'_> {
         counted
     }
 
-    fn candidate(&self, proposal: Proposal) -> Option<Verified<Proposal>> {
+    /// The proposer's signature joins the certificates in one check, where it costs half as much.
+    fn block_part(
+        &self,
+        proposed: Option<Signed<Proposed>>,
+        certificates: &[Certificate],
+    ) -> Option<()> {
+        let committee = self.committee;
+        let claims = certificates.iter().map(|certificate| certificate.claim(committee).ok());
+        let claims: Vec<_> =
+            claims.chain(proposed.map(|it| Some(it.claim(committee)))).collect::<Option<_>>()?;
+        committee.verifier().verify(&claims).then_some(())
+    }
+
+    fn candidate(&self, proposal: Proposal, unknown: &[Certificate]) -> Option<Verified<Proposal>> {
         let header = proposal.block.header();
         let share = Share { signer: header.proposer, signature: proposal.ticket? };
         Signed { statement: Ticket(header.draw), share }.check(self.committee).ok()?;
-        Standing::clone(&proposal.standing).verify(self.committee).ok()?;
+        SyncInfo::clone(&proposal.sync_info).verify(self.committee).ok()?;
+        self.block_part(Some(proposal.signed()), unknown)?;
         Some(Verified::assume(proposal))
     }
 

@@ -20,36 +20,39 @@
 //!
 //! `docs/ordering.md` numbers the rules that comments and tests cite. To read
 //! the code, start at `safety/rules.rs`, which is all that P1 rests on, and then
-//! at `advance` in `machine/mod.rs`.
+//! at `advance` in `machine/steps.rs`.
 
 mod action;
-mod ballots;
-mod chain;
+mod blocks;
 mod config;
+mod context;
+mod election;
 mod evidence;
-mod intake;
+mod handshake;
 mod job;
 mod lag;
-mod lottery;
+mod leader_watch;
 mod machine;
 mod message;
-mod overtime;
+mod peers;
 mod pool;
+mod proposals;
+mod proposer;
 mod safety;
-mod standing;
 mod succession;
-mod survey;
 mod suspects;
+mod sync_info;
 mod timeout;
 mod timing;
+mod votes;
 
 pub use action::{Action, Restored, Status};
 pub use config::Config;
-pub use evidence::{DoubleVote, DoubleVoteError};
+pub use election::Ticket;
+pub use evidence::{DoubleProposal, DoubleVote, DoubleVoteError};
 pub use job::{Job, Outcome};
-pub use lottery::Ticket;
 pub use machine::Ordering;
-pub use message::{Fetch, Message, Pong, Proposal};
+pub use message::{Fetch, Message, Pong, Proposal, Proposed};
 pub use safety::{Ground, Rules, Unsafe, VotingRecord};
-pub use standing::Standing;
+pub use sync_info::SyncInfo;
 pub use timeout::{Timeout, TimeoutCertificate};

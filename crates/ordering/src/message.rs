@@ -3,24 +3,23 @@
 //! Links are authenticated, so only what may have to convince a third party is signed.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
-    Block, BlockDigest, Certificate, CommitVote, Height, Lane, Pace, Round, Signature, Signed,
-    Timestamp, Vote,
+    Block, BlockDigest, BlockRef, Certificate, CommitVote, Committee, Height, Kind, Lane, Round,
+    Share, Signature, Signed, Signer, Statement, Timestamp, ValidatorIndex, Vote,
 };
 
-use crate::{Standing, Timeout};
+use crate::{DoubleProposal, SyncInfo, Timeout};
 
 /// A message of the ordering protocol.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// A new block.
     Proposal(Proposal),
-    /// A vote for a block. Sent to everyone, or to the leader alone (L8).
+    /// A vote for a block.
     Vote(Signed<Vote>),
-    /// A vote to commit a certified block. Sent likewise.
+    /// A vote to commit a certified block.
     CommitVote(Signed<CommitVote>),
     /// "The leader is late." Binds the sender to nothing, and lapses unless repeated.
     Complaint {
@@ -34,14 +33,13 @@ pub enum Message {
         /// The promise.
         timeout: Signed<Timeout>,
         /// Proves the round, and the rank that the timeout reports.
-        standing: Arc<Standing>,
+        sync_info: Arc<SyncInfo>,
     },
-    /// Sent in place of a vote that a certificate has made needless, and by a leader that
-    /// has made a certificate of votes which others may not have had.
-    Standing(Arc<Standing>),
+    /// Sent in place of a vote that a certificate has made needless.
+    SyncInfo(Arc<SyncInfo>),
     /// Certificates that wait for a block.
     Certificates(Vec<Certificate>),
-    /// A new certificate for everyone to watch, since the leader has left out another.
+    /// A certificate for everyone to watch, and for every candidate to carry.
     Waiting(Certificate),
     /// Asks for a [`Pong`], and says when by the sender's clock.
     Ping(Timestamp),
@@ -51,6 +49,10 @@ pub enum Message {
     Fetch(Fetch),
     /// Answers a fetch: newest first.
     Blocks(Vec<Arc<Block>>),
+    /// Answers a vote: "The leader signed this other block for the same rank."
+    Rival(Signed<Proposed>),
+    /// Proof that the leader has equivocated.
+    DoubleProposal(Box<DoubleProposal>),
 }
 
 /// A block, and the proofs that entitle its sender to propose it.
@@ -58,10 +60,39 @@ pub enum Message {
 pub struct Proposal {
     /// The block.
     pub block: Arc<Block>,
+    /// The proposer's signature on it, as [`Proposed`].
+    pub signature: Signature,
     /// What the proposer knew.
-    pub standing: Arc<Standing>,
-    /// The proposer's signature on a [`crate::Ticket`], if this opens a recovery round.
+    pub sync_info: Arc<SyncInfo>,
+    /// The proposer's signature on a [`crate::Ticket`], if the block is a candidate.
     pub ticket: Option<Signature>,
+}
+
+/// "I propose this block, and no other of its rank."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposed(pub BlockRef);
+
+impl Statement for Proposed {
+    const KIND: Kind = Kind::Proposal;
+}
+
+impl Proposal {
+    /// Signs a proposal without a ticket.
+    pub fn new(
+        block: Arc<Block>,
+        sync_info: Arc<SyncInfo>,
+        signer: &dyn Signer,
+        committee: &Committee,
+    ) -> Self {
+        let signature = signer.share(committee, &Proposed(block.reference())).signature;
+        Self { block, signature, sync_info, ticket: None }
+    }
+
+    /// The part that binds the proposer. Unverified.
+    pub fn signed(&self) -> Signed<Proposed> {
+        let share = Share { signer: self.block.header().proposer, signature: self.signature };
+        Signed { statement: Proposed(self.block.reference()), share }
+    }
 }
 
 /// How far the sender has come, and how well it could lead.
@@ -70,12 +101,10 @@ pub struct Pong {
     /// The time in the ping.
     pub pinged_at: Timestamp,
     /// The best proofs that the sender holds.
-    pub standing: Arc<Standing>,
+    pub sync_info: Arc<SyncInfo>,
     /// The sender's round trip to a quorum, if it is fit to lead.
-    pub reach_us: Option<u32>,
-    /// By how much the sender's machine asks to stretch intervals, in hundredths.
-    pub pace_percent: u16,
-    /// Whether anyone has told the sender that it gives up the round of `standing` (L9).
+    pub quorum_round_trip_us: Option<u32>,
+    /// Whether anyone has told the sender that it gives up the round of `sync_info` (L8).
     pub asks_for_closing: bool,
 }
 
@@ -90,20 +119,33 @@ pub struct Fetch {
     pub above: Height,
 }
 
-impl Pong {
-    pub(crate) fn pace(&self) -> Pace {
-        Pace::stretched_by(f64::from(self.pace_percent) / 100.0)
-    }
-
-    pub(crate) fn reach(&self) -> Option<Duration> {
-        self.reach_us.map(|reach_us| Duration::from_micros(reach_us.into()))
-    }
-}
-
 impl Message {
     /// The connection that it travels on. Every one of these can hold up a commit.
     pub fn lane(&self) -> Lane {
         Lane::Control
+    }
+
+    /// Whether an honest `sender` could have sent it, as far as shows without checking a signature.
+    pub(crate) fn is_well_formed(&self, sender: ValidatorIndex, block_capacity: usize) -> bool {
+        match self {
+            Self::Proposal(Proposal { block, sync_info, ticket, .. }) => {
+                block.header().proposer == sender
+                    && block.certificates().len() <= block_capacity
+                    && block.header().round == sync_info.round()
+                    && ticket.is_some() == sync_info.timed_out.is_some()
+                    && sync_info.is_coherent()
+            }
+            Self::Vote(Signed { share, .. }) | Self::CommitVote(Signed { share, .. }) => {
+                share.signer == sender
+            }
+            Self::Timeout { timeout, sync_info } => {
+                timeout.share.signer == sender && sync_info.is_coherent()
+            }
+            Self::SyncInfo(sync_info) | Self::Pong(Pong { sync_info, .. }) => {
+                sync_info.is_coherent()
+            }
+            _ => true,
+        }
     }
 
     /// The newest block that the sender says it has voted for or seen certified. Unverified,
@@ -111,8 +153,8 @@ impl Message {
     pub fn reached(&self) -> Option<&Vote> {
         match self {
             Self::Vote(vote) => Some(&vote.statement),
-            Self::Standing(standing) | Self::Pong(Pong { standing, .. }) => {
-                standing.certified.as_ref().map(|qc| &qc.statement)
+            Self::SyncInfo(sync_info) | Self::Pong(Pong { sync_info, .. }) => {
+                sync_info.certified.as_ref().map(|qc| &qc.statement)
             }
             _ => None,
         }
@@ -126,13 +168,15 @@ impl Message {
             Self::CommitVote(_) => "commit-vote",
             Self::Complaint { .. } => "complaint",
             Self::Timeout { .. } => "timeout",
-            Self::Standing(_) => "standing",
+            Self::SyncInfo(_) => "sync-info",
             Self::Certificates(_) => "certificates",
             Self::Waiting(_) => "waiting",
             Self::Ping(_) => "ping",
             Self::Pong(_) => "pong",
             Self::Fetch(_) => "fetch-blocks",
             Self::Blocks(_) => "blocks",
+            Self::Rival(_) => "rival",
+            Self::DoubleProposal(_) => "double-proposal",
         }
     }
 }

@@ -1,102 +1,106 @@
 //! When a leader hands over, and to whom (L3).
 //!
-//! A leader names its own successor, so validators need not agree on anyone's
-//! merits. It picks among those that report the shortest round trip to a quorum.
-//! A report can be a lie, and a failed leader costs everyone a recovery round,
-//! while a badly placed one costs little. So any sign of liars makes leaders stay much longer.
+//! A leader names its own successor, so validators need not agree on anyone's merits. It picks
+//! among those that claim the shortest quorum round trip. A claim can be a lie, and a failed leader
+//! costs everyone an election, while a badly placed one costs little. So after failures leaders
+//! stay longer.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidewater_protocol::{Committee, Timestamp, ValidatorIndex};
 
-use crate::survey::Survey;
+use crate::context::View;
 
-/// How long a leader stays after a recovery, before each strike multiplies it.
-const SETTLING: Duration = Duration::from_secs(2);
-const SETTLING_FACTOR: u32 = 4;
-const MAX_STRIKES: usize = 3;
-/// A bad handover is one strike. It is this many if the last leader failed without being dead.
-const STRIKES_IF_ALIVE: usize = 2;
-/// A successor that fails within this time was a bad choice.
-const PROBATION: Duration = Duration::from_secs(10);
-/// How long the last leader to fail is kept out of lotteries.
+/// A badly placed leader stays this long, so that noisy measurements cannot keep the lead moving.
+pub(crate) const MIN_TENURE: Duration = Duration::from_secs(2);
+/// An election's winner stays this long for each leader that has failed of late.
+const STAY_PER_FAILURE: Duration = Duration::from_secs(32);
+const MOST_FAILURES_COUNTED: u32 = 4;
+/// How long the last leader to fail is kept out of elections.
 const BAR: Duration = Duration::from_secs(10);
-/// How long failures are held against anyone.
+/// How long failures are remembered.
 const MEMORY: Duration = Duration::from_secs(600);
-/// Reaches that differ by less than this and a tenth are as good as equal.
-const REACH_TOLERANCE: Duration = Duration::from_millis(15);
+/// Round trips that differ by less than this and a tenth are as good as equal.
+const TOLERANCE: Duration = Duration::from_millis(15);
+
+/// A validator that is fit to lead, and the quorum round trip that it claims.
+pub(crate) type Contender = (ValidatorIndex, Duration);
 
 #[derive(Debug)]
 pub(crate) struct Succession {
-    can_spare_one: bool,
     failed_at: Vec<Option<Timestamp>>,
-    bad_handovers: VecDeque<Timestamp>,
-    recovered_at: Timestamp,
     /// The last leader to fail, and when.
     last_deposed: Option<(ValidatorIndex, Timestamp)>,
-    handed_over_at: Option<Timestamp>,
+    /// When the present leader took the lead, and whether by an election.
+    leading_since: Timestamp,
+    was_elected: bool,
 }
-
-/// A validator that is fit to lead, and its round trip to a quorum.
-pub(crate) type Contender = (ValidatorIndex, Duration);
 
 impl Succession {
     pub fn new(committee: &Committee, now: Timestamp) -> Self {
-        Self {
-            can_spare_one: committee.max_faulty() > 0,
-            failed_at: vec![None; committee.size()],
-            bad_handovers: VecDeque::new(),
-            recovered_at: now,
-            last_deposed: None,
-            handed_over_at: None,
-        }
+        let failed_at = vec![None; committee.size()];
+        Self { failed_at, last_deposed: None, leading_since: now, was_elected: true }
     }
 
     pub fn on_handover(&mut self, now: Timestamp) {
-        self.handed_over_at = Some(now);
+        (self.leading_since, self.was_elected) = (now, false);
     }
 
     /// A round timed out, and `blamed` led it.
-    pub fn on_failure(&mut self, blamed: Option<ValidatorIndex>, now: Timestamp) {
-        self.recovered_at = now;
-        let handed_over_at = self.handed_over_at.take();
-        let Some(leader) = blamed else { return };
-        self.failed_at[leader.as_usize()] = Some(now);
-        self.last_deposed = Some((leader, now));
-        if handed_over_at.is_some_and(|then| now.since(then) < PROBATION) {
-            self.bad_handovers.push_front(now);
-            self.bad_handovers.truncate(MAX_STRIKES);
+    pub fn on_election(&mut self, blamed: Option<ValidatorIndex>, now: Timestamp) {
+        (self.leading_since, self.was_elected) = (now, true);
+        if let Some(leader) = blamed {
+            self.failed_at[leader.as_usize()] = Some(now);
+            self.last_deposed = Some((leader, now));
         }
     }
 
     /// L5: the last leader to fail may not win the lead back. Only one is barred, since it may
     /// be honest, and the liars must stay within a third of those who are left.
-    pub fn is_barred(&self, validator: ValidatorIndex, now: Timestamp) -> bool {
-        let is_it = |(leader, then)| leader == validator && now.since(then) < BAR;
-        self.can_spare_one && self.last_deposed.is_some_and(is_it)
+    pub fn barred(&self, view: &View) -> Option<ValidatorIndex> {
+        let (leader, then) = self.last_deposed?;
+        (view.committee.max_faulty() > 0 && view.now.since(then) < BAR).then_some(leader)
     }
 
-    /// When the present leader took the lead.
-    pub fn leading_since(&self) -> Timestamp {
-        self.handed_over_at.unwrap_or(self.recovered_at)
+    /// To whom this validator, as leader, should hand over now.
+    pub fn successor(
+        &self,
+        contenders: impl FnOnce() -> Vec<Contender>,
+        view: &View,
+    ) -> Option<ValidatorIndex> {
+        let (served, tenure) = (view.now.since(self.leading_since), view.timing.config().tenure);
+        if served < self.least_stay(view) {
+            return None;
+        }
+        let mut contenders = contenders();
+        let own = contenders.iter().find(|&&(it, _)| it == view.me).map(|&(_, claim)| claim);
+        let count = self.rank(view.me, &mut contenders, view.now);
+        let well_placed = &contenders[..count];
+        // Leading is itself a load, which must not be reason enough for a handover.
+        let best = well_placed.iter().map(|&(_, claim)| claim).min()?;
+        let is_still_fit =
+            !self.was_elected && own.is_some_and(|it| it <= best * 3 / 2 + TOLERANCE);
+        let may_stay = is_still_fit || well_placed.iter().any(|&(it, _)| it == view.me);
+        let mut others = well_placed.iter().map(|&(it, _)| it).filter(|&it| it != view.me);
+        others.next().filter(|_| served >= tenure || !may_stay)
     }
 
-    /// Whether it is long enough since the last failure to risk a handover.
-    pub fn is_settled(&self, survey: &Survey, now: Timestamp) -> bool {
-        let recent = self.bad_handovers.iter().filter(|&&then| now.since(then) < MEMORY).count();
-        let is_alive =
-            self.last_deposed.is_some_and(|(leader, then)| survey.has_answered_since(leader, then));
-        let strikes = (recent + if is_alive { STRIKES_IF_ALIVE } else { 0 }).min(MAX_STRIKES);
-        now.since(self.recovered_at) >= SETTLING * SETTLING_FACTOR.pow(strikes as u32)
+    /// One leader that has simply died is no sign of liars, so it is not counted.
+    fn least_stay(&self, view: &View) -> Duration {
+        if !self.was_elected {
+            return view.timing.config().tenure.min(MIN_TENURE);
+        }
+        let has_died = |validator| {
+            let is_it = |(it, then)| it == validator && !view.peers.has_answered_since(it, then);
+            self.last_deposed.is_some_and(is_it)
+        };
+        let failed = view.committee.members().filter(|&it| self.has_failed(it, view.now));
+        let count = failed.filter(|&it| !has_died(it)).count() as u32;
+        MIN_TENURE.max(STAY_PER_FAILURE * count.min(MOST_FAILURES_COUNTED))
     }
 
-    /// Whether a leader that was chosen for its place is still not much worse than the best.
-    /// Leading is itself a load, which must not be reason enough to stall the chain with a handover.
-    pub fn is_still_fit(&self, reach: Option<Duration>, well_placed: &[Contender]) -> bool {
-        let best = well_placed.iter().map(|(_, reach)| *reach).min().unwrap_or_default();
-        self.handed_over_at.is_some()
-            && reach.is_some_and(|reach| reach <= best * 3 / 2 + REACH_TOLERANCE)
+    fn has_failed(&self, validator: ValidatorIndex, now: Timestamp) -> bool {
+        self.failed_at[validator.as_usize()].is_some_and(|then| now.since(then) < MEMORY)
     }
 
     /// Orders `contenders` as `leader` would choose among them, and says how many are well
@@ -107,16 +111,12 @@ impl Succession {
         contenders: &mut [Contender],
         now: Timestamp,
     ) -> usize {
-        let has_failed = |validator: ValidatorIndex| {
-            self.failed_at[validator.as_usize()].is_some_and(|then| now.since(then) < MEMORY)
-        };
-        let unblemished = contenders.iter().filter(|(validator, _)| !has_failed(*validator));
-        let best = unblemished.map(|(_, reach)| *reach).min().unwrap_or_default();
-        let good_enough = best + best / 10 + REACH_TOLERANCE;
-        contenders.sort_by_key(|&(validator, reach)| {
-            (has_failed(validator), reach.max(good_enough), validator <= leader, validator)
+        let unblemished = contenders.iter().filter(|&&(it, _)| !self.has_failed(it, now));
+        let best = unblemished.map(|&(_, claim)| claim).min().unwrap_or_default();
+        let good_enough = best + best / 10 + TOLERANCE;
+        contenders.sort_by_key(|&(it, claim)| {
+            (self.has_failed(it, now), claim.max(good_enough), it <= leader, it)
         });
-        contenders
-            .partition_point(|&(validator, reach)| !has_failed(validator) && reach <= good_enough)
+        contenders.partition_point(|&(it, claim)| !self.has_failed(it, now) && claim <= good_enough)
     }
 }

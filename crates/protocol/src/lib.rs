@@ -61,6 +61,6 @@ pub use signing::{
     Certified, Claim, Kind, ProductionVerifier, Share, Signature, SignatureError, Signed, Signer,
     SignerSet, Statement, Tally, Threshold, ValidatorKey, ValidatorPublicKey, Verified, Verifier,
 };
-pub use time::{Pace, Timestamp};
+pub use time::Timestamp;
 pub use transfer::{Reference, Transfer, TransferError, TransferId, TransferOrder};
 pub use wallet::{Currency, CurrencyError, WalletKey};

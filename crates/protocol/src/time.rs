@@ -52,36 +52,3 @@ impl std::fmt::Display for Timestamp {
         write!(formatter, "{}.{:06}", self.0 / 1_000_000, self.0 % 1_000_000)
     }
 }
-
-/// How much a validator that is short of CPU stretches the time between its
-/// batches and between its blocks. Each of those has a fixed cost for the whole
-/// committee, so fewer and larger ones carry the same transfers for less.
-#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
-pub struct Pace(f64);
-
-impl Pace {
-    /// No stretching.
-    pub const FULL: Self = Self(1.0);
-    /// The most stretching.
-    pub const SLOWEST: Self = Self(16.0);
-
-    /// The pace nearest to stretching by `factor`.
-    pub fn stretched_by(factor: f64) -> Self {
-        if factor > Self::FULL.0 { Self(factor.min(Self::SLOWEST.0)) } else { Self::FULL }
-    }
-
-    /// By how much intervals are stretched.
-    pub fn factor(self) -> f64 {
-        self.0
-    }
-
-    /// Whether CPU is so short that a hop more is worth fewer messages and signatures.
-    pub fn is_thrifty(self) -> bool {
-        self.0 >= 4.0
-    }
-
-    /// What `interval` becomes at this pace.
-    pub fn stretch(self, interval: Duration) -> Duration {
-        interval.mul_f64(self.0)
-    }
-}

@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewater_dissemination::{self as dissemination, BatchShare};
 use tidewater_ordering as ordering;
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Committee, Digest, Recipients, Share, Signed, Signer,
+    Batch, BatchDigest, BatchHeader, Block, Committee, Digest, Recipients, Share, Signed, Signer,
     SignerSet, Statement, Tally, Timestamp, Transfer, TransferOrder, ValidatorIndex, WalletKey,
 };
 use tidewater_scenario::FaultKind;
@@ -140,6 +140,12 @@ impl Agent {
 
     pub fn sign<S: Statement>(&self, statement: S) -> Signed<S> {
         self.kit.signer.sign(self.committee(), statement)
+    }
+
+    /// `proposal` with another block of ours in it, well signed.
+    pub fn swap_block(&self, proposal: &ordering::Proposal, block: Block) -> ordering::Proposal {
+        let signature = self.sign(ordering::Proposed(block.reference())).share.signature;
+        ordering::Proposal { block: Arc::new(block), signature, ..proposal.clone() }
     }
 
     pub fn count(&self, kind: FaultKind, deed: &'static str) {

@@ -96,7 +96,7 @@ fn a_stall_is_found_out_unless_there_is_no_quorum() {
 
     let mut sluggish =
         with_faults(4, "[[fault]]\nat_s = 1\nkind = 'crash'\nwho = 'next-leaders:1'");
-    sluggish.validator.ordering.patience = std::time::Duration::from_secs(12);
+    sluggish.validator.ordering.leader_timeout = std::time::Duration::from_secs(12);
     let violations = simulate(&sluggish, None).violations;
     assert_eq!(violations.first().map(|first| first.promise), Some(Promise::Recovery));
 }

@@ -1,10 +1,16 @@
 //! One handler for each kind of input.
 
-use tidewater_protocol::{Certificate, Commit, Timestamp, ValidatorIndex, Verified};
+use std::sync::Arc;
 
-use super::Ordering;
+use tidewater_protocol::{
+    Certificate, Commit, CommitCertificate, QuorumCertificate, Recipients, Round, Signed,
+    Timestamp, ValidatorIndex, Verified, Vote,
+};
+
+use super::{Ordering, own_claim};
 use crate::job::Finding;
-use crate::{Action, Message, Outcome};
+use crate::safety::Pledge;
+use crate::{Action, DoubleProposal, Message, Outcome, Pong, Proposal, SyncInfo};
 
 impl Ordering {
     /// Takes a message that is known to come from `from`.
@@ -15,14 +21,19 @@ impl Ordering {
         message: Message,
         actions: &mut Vec<Action>,
     ) {
-        self.step(now, actions, |this| {
-            let is_heard = from != this.me
-                && this.committee.contains(from)
-                && !this.suspects.banned().contains(from);
-            if is_heard {
-                this.dispatch(from, message);
+        self.begin(now);
+        let view = &self.view;
+        if from != view.me
+            && view.committee.contains(from)
+            && !view.suspects.banned().contains(from)
+        {
+            if message.is_well_formed(from, view.block_capacity()) {
+                self.dispatch(from, message);
+            } else {
+                self.suspect(from);
             }
-        });
+        }
+        self.out.end_input(actions);
     }
 
     /// Takes a certificate, and sees to it that it is committed unless it expires first.
@@ -32,109 +43,285 @@ impl Ordering {
         certificate: Verified<Certificate>,
         actions: &mut Vec<Action>,
     ) {
-        self.step_and_advance(now, actions, |this| {
-            this.call_witnesses(&certificate);
-            this.add_to_pool(certificate);
-        });
+        self.begin(now);
+        self.pool.add(certificate.clone(), self.blocks.chain());
+        if certificate.statement.author == self.view.me {
+            self.pool.on_own_certificate(&certificate, &self.view, &mut self.out);
+        }
+        self.finish(actions);
     }
 
     /// Takes the outcome of an [`Action::Run`].
     pub fn on_outcome(&mut self, now: Timestamp, outcome: Outcome, actions: &mut Vec<Action>) {
-        self.step_and_advance(now, actions, |this| {
-            this.running_jobs = this.running_jobs.saturating_sub(1);
-            this.timing.on_job_done(outcome.issued_at, now);
-            outcome.liars.iter().for_each(|liar| this.suspect(liar));
-            this.on_finding(*outcome.finding);
-        });
+        self.begin(now);
+        self.out.on_job_done();
+        if outcome.has_checked {
+            self.view.timing.on_job_done(outcome.issued_at, now);
+        }
+        outcome.liars.iter().for_each(|liar| self.suspect(liar));
+        self.on_finding(*outcome.finding);
+        self.finish(actions);
     }
 
     /// Takes word that every record up to `sequence` is synced.
     pub fn on_persisted(&mut self, now: Timestamp, sequence: u64, actions: &mut Vec<Action>) {
-        self.step_and_advance(now, actions, |this| {
-            while let Some(held) = this.safety.release(sequence) {
-                this.timing.on_sync_done(held.signed_at, now);
-                this.publish(held.pledge);
-            }
-        });
+        self.begin(now);
+        while let Some(held) = self.view.safety.release(sequence) {
+            self.view.timing.on_sync_done(held.signed_at, now);
+            self.publish(held.pledge);
+        }
+        self.finish(actions);
     }
 
-    /// Takes word that the link to `peer` is up again, so that what it lost can be resent.
+    /// Takes word that the link to `peer` is up again, and sends again what it may have lost.
     pub fn on_connected(
         &mut self,
         now: Timestamp,
         peer: ValidatorIndex,
         actions: &mut Vec<Action>,
     ) {
-        self.step_and_advance(now, actions, |this| this.greet(peer));
+        self.begin(now);
+        let view = &self.view;
+        let messages = [Message::Ping(now), Message::SyncInfo(view.sync_info().clone())]
+            .into_iter()
+            .chain(self.proposer.uncertified(view).cloned().map(Message::Proposal))
+            .chain(self.votes.cast_by(view.me))
+            .chain(self.timeouts.own_message(view));
+        messages.for_each(|message| self.out.send(Recipients::One(peer), message));
+        self.pool.on_connected(peer);
+        self.finish(actions);
     }
 
     /// Takes blocks that catch-up has proven final. Those that are new and follow on from
     /// the last commit come back as an [`Action::Commit`].
     pub fn adopt(&mut self, now: Timestamp, commit: Verified<Commit>, actions: &mut Vec<Action>) {
-        self.step_and_advance(now, actions, |this| this.on_caught_up(commit.into_inner()));
+        self.begin(now);
+        self.blocks.adopt(&commit, &mut self.pool, &self.view, &mut self.out);
+        self.note_final(Verified::assume(commit.into_inner().proof));
+        self.finish(actions);
     }
 
     /// Lets time pass. Call it when [`Self::next_wake`] has come.
     pub fn tick(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
-        self.step_and_advance(now, actions, |_| {});
+        self.begin(now);
+        self.finish(actions);
     }
 
-    fn step(&mut self, now: Timestamp, actions: &mut Vec<Action>, input: impl FnOnce(&mut Self)) {
-        self.now = now;
-        self.suspects.end_bans(now);
-        input(self);
-        actions.append(&mut self.actions);
+    fn begin(&mut self, now: Timestamp) {
+        self.view.now = now;
+        self.view.suspects.end_bans(now);
+        self.out.begin_input(now);
     }
 
-    fn step_and_advance(
-        &mut self,
-        now: Timestamp,
-        actions: &mut Vec<Action>,
-        input: impl FnOnce(&mut Self),
-    ) {
-        self.step(now, actions, |this| {
-            input(this);
-            this.advance();
-        });
+    fn finish(&mut self, actions: &mut Vec<Action>) {
+        self.advance();
+        self.out.end_input(actions);
     }
 
     fn dispatch(&mut self, from: ValidatorIndex, message: Message) {
+        let (view, out) = (&self.view, &mut self.out);
         match message {
-            Message::Vote(vote) if self.is_electing() => self.on_vote(from, vote),
-            // These are most of the traffic, and lead to nothing until a job has checked them.
-            Message::Vote(vote) => return self.on_vote(from, vote),
-            Message::CommitVote(vote) => return self.on_commit_vote(from, vote),
+            // These are most of the traffic, and seldom make another step possible.
+            Message::Vote(vote) => return self.on_vote(vote),
+            Message::CommitVote(vote) => return self.votes.on_commit_vote(vote, view, out),
             Message::Ping(sent_at) => return self.on_ping(from, sent_at),
-            Message::Fetch(fetch) => return self.on_fetch(from, fetch),
+            Message::Fetch(fetch) => return self.blocks.on_fetch(from, fetch, view, out),
 
-            Message::Proposal(proposal) => self.on_proposal(from, proposal),
-            Message::Complaint { round, overdue } => self.on_complaint(from, round, overdue),
-            Message::Timeout { timeout, standing } => {
-                self.on_timeout(from, timeout);
-                self.on_standing(from, standing);
+            Message::Proposal(proposal) => {
+                self.on_sync_info(from, proposal.sync_info.clone());
+                self.proposals.push(proposal);
             }
-            Message::Standing(standing) => self.on_standing(from, standing),
-            Message::Certificates(certificates) => self.intake.push(from, certificates),
-            Message::Waiting(certificate) => self.witness(from, certificate),
+            Message::Rival(second) => {
+                if let Some(first) = self.slots.rival_of(second.statement.0) {
+                    self.watch.on_accusation(from, DoubleProposal { first, second }, view, out);
+                }
+            }
+            Message::DoubleProposal(proof) => self.watch.on_accusation(from, *proof, view, out),
+            Message::Complaint { round, overdue } => {
+                if round == view.round {
+                    self.watch.on_complaint(from, view.now);
+                }
+                overdue.into_iter().for_each(|overdue| self.pool.on_overdue(from, overdue, view));
+            }
+            Message::Timeout { timeout, sync_info } => {
+                self.timeouts.add(timeout, view.round);
+                self.on_sync_info(from, sync_info);
+            }
+            Message::SyncInfo(sync_info) => self.on_sync_info(from, sync_info),
+            Message::Certificates(certificates) => self.pool.on_passed(from, certificates),
+            Message::Waiting(certificate) => self.pool.on_announced(from, certificate, view),
             Message::Pong(pong) => self.on_pong(from, pong),
-            Message::Blocks(blocks) => self.on_fetched(blocks),
+            Message::Blocks(blocks) => self.blocks.on_blocks(from, &blocks, view),
         }
         self.advance();
     }
 
-    fn on_finding(&mut self, finding: Finding) {
-        match finding {
-            Finding::Votes(vote, qc) => self.on_votes_checked(vote, qc),
-            Finding::CommitVotes(vote, proof) => self.on_commit_votes_checked(vote, proof),
-            Finding::Timeouts(tc) => self.on_timeouts_checked(tc),
-            Finding::Standing(standing) => self.on_standing_checked(standing),
-            Finding::Candidate(round, candidate) => self.on_candidate_checked(round, candidate),
-            Finding::BlockPart { slot, is_sound } => self.on_part_checked(slot, is_sound),
-            Finding::Certificates { sound, forged } => self.on_certificates_checked(sound, &forged),
-            Finding::Probe => {}
-            Finding::DoubleVote(culprit, evidence) => {
-                self.on_double_vote_checked(culprit, evidence)
+    fn on_vote(&mut self, vote: Signed<Vote>) {
+        let (view, out) = (&self.view, &mut self.out);
+        self.votes.on_vote(vote, view, out);
+        // If that voter is honest, it holds the leader's other signature, and now has a proof.
+        if let Some(ours) = self.slots.rival_of(vote.statement.block) {
+            out.send(Recipients::One(vote.share.signer), Message::Rival(ours));
+        }
+        if view.is_electing() || self.votes.support(&vote.statement) == view.committee.one_honest()
+        {
+            self.advance();
+        }
+    }
+
+    fn on_sync_info(&mut self, from: ValidatorIndex, sync_info: Arc<SyncInfo>) {
+        self.sync_inbox.add(from, sync_info, &self.votes, &self.view);
+    }
+
+    fn on_ping(&mut self, from: ValidatorIndex, pinged_at: Timestamp) {
+        let claim = own_claim(&self.blocks, &self.view);
+        let pong = Pong {
+            pinged_at,
+            sync_info: self.view.sync_info().clone(),
+            quorum_round_trip_us: claim.and_then(|claim| claim.as_micros().try_into().ok()),
+            asks_for_closing: self.timeouts.has_anyone_given_up(),
+        };
+        self.out.send(Recipients::One(from), Message::Pong(pong));
+    }
+
+    fn on_pong(&mut self, from: ValidatorIndex, pong: Pong) {
+        if !self.view.peers.on_pong(from, &pong, self.view.now) {
+            return;
+        }
+        if pong.asks_for_closing && pong.sync_info.round() == self.view.round {
+            self.proposer.ask_for_closing();
+        }
+        if let Some(handshake) = &mut self.handshake {
+            handshake.on_answer(from, &pong.sync_info);
+        }
+        self.on_sync_info(from, pong.sync_info);
+    }
+
+    /// Sends a pledge whose record is synced, and counts it like anyone else's.
+    fn publish(&mut self, pledge: Pledge) {
+        let (view, out) = (&self.view, &mut self.out);
+        match pledge {
+            Pledge::Vote(vote) => {
+                out.send(Recipients::All, Message::Vote(vote));
+                self.votes.on_vote(vote, view, out);
             }
+            Pledge::CommitVote(vote) => {
+                out.send(Recipients::All, Message::CommitVote(vote));
+                self.votes.on_commit_vote(vote, view, out);
+            }
+            Pledge::Timeout(timeout) => {
+                self.timeouts.add(timeout, view.round);
+                self.send_timeout();
+            }
+        }
+    }
+
+    fn on_finding(&mut self, finding: Finding) {
+        let (view, out) = (&self.view, &mut self.out);
+        match finding {
+            Finding::Votes(vote, qc) => {
+                qc.into_iter().for_each(|qc| self.on_certified(qc));
+                self.votes.on_votes_checked(vote, &self.view, &mut self.out);
+            }
+            Finding::CommitVotes(vote, proof) => {
+                proof.into_iter().for_each(|proof| self.on_final(proof));
+                self.votes.on_commit_votes_checked(vote, &self.view, &mut self.out);
+            }
+            Finding::Timeouts(tc) => {
+                self.timeouts.on_checked();
+                tc.into_iter().for_each(|tc| self.view.safety.observe_timed_out(tc));
+            }
+            Finding::SyncInfo(sync_info) => {
+                self.sync_inbox.on_checked();
+                sync_info.into_iter().for_each(|sync_info| self.absorb(sync_info));
+            }
+            Finding::Candidate(round, candidate) => self.on_candidate_checked(round, candidate),
+            Finding::BlockPart { slot, is_sound } => {
+                self.slots.on_part_checked(slot, is_sound, view, out);
+            }
+            Finding::Certificates { sound, forged } => {
+                self.pool.on_checked(sound, &forged, self.blocks.chain());
+            }
+            Finding::DoubleVote(_, Some(evidence)) => out.push(Action::Evidence(evidence)),
+            Finding::DoubleVote(accused, None) => self.votes.acquit(accused),
+            Finding::DoubleProposal(Some(proof)) => self.watch.on_equivocation(proof, view, out),
+            Finding::DoubleProposal(None) | Finding::Probe => {}
+        }
+    }
+
+    fn on_candidate_checked(&mut self, round: Round, candidate: Option<Verified<Proposal>>) {
+        if let Some(candidate) = &candidate {
+            self.absorb(Verified::assume(SyncInfo::clone(&candidate.sync_info)));
+        }
+        if let Some(election) = self.election.as_mut().filter(|_| round == self.view.round) {
+            election.on_checked(candidate);
+        }
+    }
+
+    fn absorb(&mut self, sync_info: Verified<SyncInfo>) {
+        let SyncInfo { certified, timed_out, committed } = sync_info.into_inner();
+        if let Some(qc) = certified {
+            self.on_certified(Verified::assume(qc));
+        }
+        if let Some(tc) = timed_out {
+            self.view.safety.observe_timed_out(Verified::assume(tc));
+        }
+        if let Some(proof) = committed {
+            self.on_final(Verified::assume(proof));
+        }
+    }
+
+    fn on_certified(&mut self, qc: Verified<QuorumCertificate>) {
+        let Vote { block, timestamp, .. } = qc.statement;
+        let tip = self.view.tip().block;
+        if !self.votes.note_certified(block.rank()) {
+            return self.view.safety.observe_certified(qc);
+        }
+        self.slots.on_certified(block, &self.view, &mut self.out);
+        let election = self.election.as_ref().filter(|_| self.view.leader.is_none());
+        if let Some(winner) = election.and_then(|election| election.block(&block)) {
+            self.blocks.insert(winner);
+        }
+        if let Some(record) = self.view.safety.commit_vote(qc, self.view.now) {
+            self.out.push(Action::Persist(record));
+        }
+        if block.round == self.view.round {
+            self.watch.on_progress(timestamp, &self.view);
+        }
+        if block.rank() > tip.rank() {
+            self.relay_in_place_of_vote(block.round);
+        }
+    }
+
+    fn on_final(&mut self, proof: Verified<CommitCertificate>) {
+        let block = proof.statement.0;
+        let has_commit_voted = self.votes.has_certified(block.rank());
+        if self.note_final(proof) && !has_commit_voted {
+            self.relay_in_place_of_vote(block.round);
+        }
+    }
+
+    /// Takes a commit certificate, and says whether it is higher than any before.
+    fn note_final(&mut self, proof: Verified<CommitCertificate>) -> bool {
+        let block = proof.statement.0;
+        if block.rank() <= self.view.sync_info().committed_rank() {
+            return false;
+        }
+        self.blocks.add_proof(CommitCertificate::clone(&proof));
+        if block.round == self.view.round {
+            self.watch.on_final(block.height);
+        }
+        self.view.safety.observe_committed(proof);
+        self.view.timing.set_rounds_without_commit(0);
+        self.votes.forget_settled(&self.view);
+        true
+    }
+
+    /// L7: a certificate that comes before our own vote spares us that vote. Liars may have
+    /// completed it for our eyes only, so the others, who may need our vote, get it instead.
+    fn relay_in_place_of_vote(&mut self, round: Round) {
+        if self.view.safety.takes_part_in(round) {
+            self.out.send(Recipients::All, Message::SyncInfo(self.view.sync_info().clone()));
         }
     }
 }

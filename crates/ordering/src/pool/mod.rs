@@ -1,209 +1,232 @@
-//! Verified certificates on their way into a committed block.
+//! Certificates on their way into a block: verified, queued, and passed to whoever proposes next.
 //!
-//! A leader fills its blocks from the pool, in equal turns among authors (L2).
-//! Everyone else passes what it holds to the leader, and times how long the
-//! leader takes to propose it (L4).
+//! A validator may also *announce* a certificate, so that everyone passes it on and times the
+//! leader (L4), and so that every candidate of the next election carries it (L5).
+
+mod intake;
+mod queues;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_protocol::{Block, Certificate, Timestamp, ValidatorIndex, Verified};
+use tidewater_protocol::{
+    Block, Certificate, Committee, Recipients, Timestamp, ValidatorIndex, Verified, Vote,
+};
 
-use crate::chain::BatchKey;
+use self::intake::Intake;
+use self::queues::Queues;
+use crate::Message;
+use crate::blocks::{BatchKey, Chain};
+use crate::context::{Outbox, View};
+use crate::job::Task;
 
-#[derive(Debug)]
-struct Entry {
-    certificate: Certificate,
-    is_passed: bool,
-    /// When the leader's time for it began.
-    since: Option<Timestamp>,
-    /// A handover restarts that time only once, or liars could censor by taking turns.
-    is_extended: bool,
-}
-
-impl Entry {
-    fn new(certificate: Certificate) -> Self {
-        Self { certificate, is_passed: false, since: None, is_extended: false }
-    }
-}
+/// Keeps a message far below the limit of its lane, in any committee.
+const MAX_MESSAGE_CERTIFICATES: usize = 256;
+/// For how long after a complaint authors announce their new certificates at once.
+const WARINESS: Duration = Duration::from_secs(5);
+/// One liar's complaint is enough to start that, so all together announce one in this time.
+const ANNOUNCEMENT_SPACING: Duration = Duration::from_millis(50);
 
 #[derive(Debug)]
 pub(crate) struct Pool {
-    /// Not on the branch. No author has an empty queue.
-    waiting: BTreeMap<ValidatorIndex, BTreeMap<BatchKey, Entry>>,
-    /// On the branch, and kept in case that is abandoned.
-    proposed: BTreeMap<BatchKey, Certificate>,
-    max_per_author: usize,
-    has_unpassed: bool,
+    queues: Queues,
+    intake: Intake,
+    /// Who the waiting certificates were last passed to.
+    next_proposer: Option<ValidatorIndex>,
+    /// When anyone last said that a certificate was overdue.
+    overdue_at: Option<Timestamp>,
+    /// When this validator last had a new certificate of its own, and last announced one at once.
+    offered_at: Timestamp,
+    announced_at: Timestamp,
+    /// When a new certificate was last taken from each peer's announcements.
+    taken_at: BTreeMap<ValidatorIndex, Timestamp>,
 }
 
 impl Pool {
-    pub fn new(max_per_author: usize) -> Self {
-        let (waiting, proposed) = Default::default();
-        Self { waiting, proposed, max_per_author, has_unpassed: false }
+    pub fn new(committee: &Committee) -> Self {
+        // Signers let no author have nearly this many batches uncommitted.
+        let max_backlog = 4 * committee.parameters().author_window_batches as usize;
+        Self {
+            queues: Queues::new(max_backlog),
+            intake: Intake::new(max_backlog),
+            next_proposer: None,
+            overdue_at: None,
+            offered_at: Timestamp(0),
+            announced_at: Timestamp(0),
+            taken_at: BTreeMap::new(),
+        }
+    }
+
+    pub fn next_proposer(&self) -> Option<ValidatorIndex> {
+        self.next_proposer
     }
 
     pub fn waiting_count(&self) -> usize {
-        self.waiting.values().map(BTreeMap::len).sum()
+        self.queues.waiting_count()
     }
 
     pub fn has_waiting(&self) -> bool {
-        !self.waiting.is_empty()
+        self.queues.has_waiting()
     }
 
-    /// The certificate held for the same batch, whose signers may be others.
-    pub fn get(&self, certificate: &Certificate) -> Option<&Certificate> {
-        let key = BatchKey::of(&certificate.statement);
-        let waiting = self.waiting.get(&certificate.statement.author);
-        let entry = waiting.and_then(|queue| queue.get(&key));
-        entry.map(|entry| &entry.certificate).or_else(|| self.proposed.get(&key))
+    /// Whether this very certificate has been verified here.
+    pub fn holds(&self, certificate: &Certificate) -> bool {
+        self.queues.get(certificate) == Some(certificate)
     }
 
-    pub fn insert(&mut self, certificate: Verified<Certificate>, is_on_branch: bool) {
-        let (key, certificate) = (BatchKey::of(&certificate.statement), certificate.into_inner());
-        if is_on_branch {
-            self.proposed.entry(key).or_insert(certificate);
-        } else {
-            self.wait(key, certificate);
+    /// The timestamp and the certificates for a child of `parent`, which must end the branch.
+    pub fn fill_block(&self, parent: &Vote, view: &View) -> (Timestamp, Vec<Certificate>) {
+        // Batches need not wait for a leader whose clock is a little behind their authors'.
+        let horizon = view.now + view.committee.parameters().max_clock_skew() / 2;
+        let timestamp = (view.now.max(parent.timestamp + Duration::from_micros(1)))
+            .max(self.queues.latest_start(horizon).unwrap_or_default());
+        (timestamp, self.queues.select(timestamp, view.block_capacity()))
+    }
+
+    /// Takes a certificate that this validator has made or verified.
+    pub fn add(&mut self, certificate: Verified<Certificate>, chain: &Chain) {
+        let batch = BatchKey::of(&certificate.statement);
+        if !chain.is_settled(&batch) {
+            self.queues.insert(certificate, chain.names(&batch));
         }
     }
 
-    fn wait(&mut self, key: BatchKey, certificate: Certificate) {
-        let queue = self.waiting.entry(certificate.statement.author).or_default();
-        if queue.len() < self.max_per_author {
-            queue.entry(key).or_insert_with(|| Entry::new(certificate));
-            self.has_unpassed = true;
+    /// It takes f+1 complaints to depose a leader. Under a light load few validators have a
+    /// certificate waiting, and a leader could use up the author's timeout and then everyone's.
+    /// So after one complaint, authors announce at once. Busy ones need not: the others are busy too.
+    pub fn on_own_certificate(&mut self, certificate: &Certificate, view: &View, out: &mut Outbox) {
+        let (now, size) = (view.now, view.committee.size() as u32);
+        let last = std::mem::replace(&mut self.offered_at, now);
+        if self.overdue_at.is_some_and(|at| now.since(at) < WARINESS)
+            && now.since(last) >= view.timing.leader_timeout()
+            && now.since(self.announced_at) >= ANNOUNCEMENT_SPACING * size
+        {
+            self.announced_at = now;
+            self.queues.note_announced(certificate, now);
+            out.send(Recipients::All, Message::Waiting(certificate.clone()));
         }
+    }
+
+    /// Announces one certificate as this validator gives up a round.
+    pub fn announce_one(&mut self, view: &View, out: &mut Outbox) {
+        if let Some(certificate) = self.queues.next_to_announce(view.me).cloned() {
+            self.queues.note_announced(&certificate, view.now);
+            out.send(Recipients::All, Message::Waiting(certificate));
+        }
+    }
+
+    /// This validator announces `overdue` in a complaint.
+    pub fn on_own_complaint(&mut self, overdue: &Certificate, now: Timestamp) {
+        self.overdue_at = Some(now);
+        self.queues.note_announced(overdue, now);
+        self.queues.pass_again();
+    }
+
+    pub fn on_overdue(&mut self, from: ValidatorIndex, certificate: Certificate, view: &View) {
+        self.overdue_at = Some(view.now);
+        self.on_announced(from, certificate, view);
+    }
+
+    /// Takes a certificate that a peer has announced, unless that peer announces too many.
+    pub fn on_announced(&mut self, from: ValidatorIndex, certificate: Certificate, view: &View) {
+        // An honest peer complains more often than this, so one that is passed over comes again.
+        let pause = view.timing.config().leader_timeout * 3 / 4;
+        if self.queues.get(&certificate).is_none()
+            && self.taken_at.get(&from).is_none_or(|&then| view.now.since(then) >= pause)
+        {
+            self.taken_at.insert(from, view.now);
+            self.intake.push_overdue(from, certificate);
+        }
+    }
+
+    pub fn on_passed(&mut self, from: ValidatorIndex, certificates: Vec<Certificate>) {
+        self.intake.push(from, certificates);
+    }
+
+    pub fn forget(&mut self, peer: ValidatorIndex) {
+        self.intake.forget(peer);
+    }
+
+    /// Starts the checks of what peers have sent.
+    pub fn check(&mut self, chain: &Chain, view: &View, out: &mut Outbox) {
+        let is_proposer = self.next_proposer == Some(view.me);
+        let is_new = |batch: &BatchKey, certificate: &Certificate| {
+            !chain.is_settled(batch) && self.queues.get(certificate).is_none()
+        };
+        while let Some(offers) = self.intake.start_job(is_proposer, is_new) {
+            out.run(Task::Certificates(offers));
+        }
+    }
+
+    pub fn on_checked(
+        &mut self,
+        sound: Vec<Verified<Certificate>>,
+        forged: &[BatchKey],
+        chain: &Chain,
+    ) {
+        self.intake.finish_job(sound.iter().map(|it| BatchKey::of(&it.statement)), forged);
+        sound.into_iter().for_each(|certificate| self.add(certificate, chain));
+    }
+
+    /// Sends the next proposer what it has not been given yet, and starts its time for that.
+    pub fn pass(&mut self, view: &View, out: &mut Outbox) {
+        let tip = view.tip();
+        let is_open = view.leader.is_none() && tip.block.round < view.round;
+        let proposer = (!is_open).then_some(tip.next_proposer);
+        if std::mem::replace(&mut self.next_proposer, proposer) != proposer {
+            self.queues.hand_over();
+        }
+        let Some(proposer) = proposer.filter(|&proposer| proposer != view.me) else { return };
+        let mut unpassed = self.queues.pass(view.now, view.timing.block_interval());
+        // The leader takes only so many from one peer, and others' are mostly repeats.
+        unpassed.sort_by_key(|certificate| certificate.statement.author != view.me);
+        for certificates in unpassed.chunks(MAX_MESSAGE_CERTIFICATES) {
+            out.send(Recipients::One(proposer), Message::Certificates(certificates.to_vec()));
+        }
+    }
+
+    pub fn on_connected(&mut self, peer: ValidatorIndex) {
+        if self.next_proposer == Some(peer) {
+            self.queues.pass_again();
+        }
+    }
+
+    /// The certificate that another validator, as next proposer, has had for longest, and since when.
+    pub fn longest_waiting(&self, view: &View) -> Option<(Timestamp, &Certificate)> {
+        self.next_proposer.filter(|&proposer| proposer != view.me)?;
+        self.queues.longest_waiting(expiry_margin(view))
+    }
+
+    /// L5: a certificate that every honest candidate of this round has had from us, and so would
+    /// have carried. One window is enough for its way there, and for the candidate's head start.
+    pub fn owed_by_winner(&self, view: &View) -> Option<&Certificate> {
+        let announced_by = view.election_began_at? - view.timing.election_window();
+        self.queues.announced_by(announced_by, view.now + expiry_margin(view))
+    }
+
+    pub fn on_election(&mut self) {
+        self.queues.start_over();
     }
 
     /// The block has joined the branch.
-    pub fn on_joined(&mut self, block: &Block) {
-        for header in block.certificates().iter().map(|certificate| &certificate.statement) {
-            if let Some(queue) = self.waiting.get_mut(&header.author) {
-                let entry = queue.remove_entry(&BatchKey::of(header));
-                self.proposed.extend(entry.map(|(key, entry)| (key, entry.certificate)));
-            }
+    pub fn on_joined(&mut self, block: &Block, view: &View) {
+        let skew = view.committee.parameters().max_clock_skew();
+        self.queues.on_joined(block, view.now.min(block.timestamp() + skew / 2));
+        if block.certificates().len() >= view.block_capacity() {
+            self.queues.excuse(block, view.now);
         }
-        self.waiting.retain(|_, queue| !queue.is_empty());
     }
 
-    /// The block has left the branch uncommitted.
     pub fn on_left(&mut self, block: &Block) {
-        for certificate in block.certificates() {
-            let held = self.proposed.remove_entry(&BatchKey::of(&certificate.statement));
-            if let Some((key, certificate)) = held {
-                self.wait(key, certificate);
-            }
-        }
+        self.queues.on_left(block);
     }
 
-    /// The block is final, and what had expired by its timestamp never will be.
     pub fn on_committed(&mut self, block: &Block) {
-        for certificate in block.certificates() {
-            self.proposed.remove(&BatchKey::of(&certificate.statement));
-        }
-        let alive = BatchKey::first_at(block.timestamp());
-        self.proposed = self.proposed.split_off(&alive);
-        self.waiting.retain(|_, queue| {
-            queue.retain(|key, _| *key >= alive);
-            !queue.is_empty()
-        });
-    }
-
-    /// The earliest time at which all that will be in force by `horizon` already is.
-    pub fn latest_start(&self, horizon: Timestamp) -> Option<Timestamp> {
-        let entries = self.waiting.values().flat_map(BTreeMap::values);
-        entries
-            .map(|entry| entry.certificate.statement.not_before)
-            .filter(|&it| it <= horizon)
-            .max()
-    }
-
-    /// L2: up to `limit` certificates for a block of this timestamp. Each author's
-    /// oldest comes before any author's second.
-    pub fn select(&self, timestamp: Timestamp, limit: usize) -> Vec<Certificate> {
-        let mut turns = Vec::new();
-        for queue in self.waiting.values() {
-            let certificates = queue.values().map(|entry| &entry.certificate);
-            let in_force = certificates.filter(|held| held.statement.is_in_force_at(timestamp));
-            turns.extend(in_force.take(limit).enumerate());
-        }
-        turns.sort_by_key(|(turn, certificate)| (*turn, certificate.statement.not_before));
-        turns.into_iter().take(limit).map(|(_, certificate)| certificate.clone()).collect()
-    }
-
-    /// Takes what the leader has not been given yet, and starts the leader's time for it.
-    /// Of one author's backlog, the leader owes only one certificate every `spacing`.
-    pub fn pass(&mut self, now: Timestamp, spacing: Duration) -> Vec<Certificate> {
-        let mut unpassed = Vec::new();
-        if !std::mem::take(&mut self.has_unpassed) {
-            return unpassed;
-        }
-        for queue in self.waiting.values_mut() {
-            let mut earliest = now;
-            for entry in queue.values_mut() {
-                let not_before = entry.certificate.statement.not_before;
-                let since = *entry.since.get_or_insert(earliest.max(not_before));
-                earliest = earliest.max(since + spacing);
-                if !std::mem::replace(&mut entry.is_passed, true) {
-                    unpassed.push(entry.certificate.clone());
-                }
-            }
-        }
-        unpassed
-    }
-
-    /// What was passed may have been lost. The leader's time runs on.
-    pub fn pass_again(&mut self) {
-        self.reopen(|_| {});
-    }
-
-    /// The leader has named a successor.
-    pub fn hand_over(&mut self) {
-        self.reopen(|entry| {
-            if entry.since.is_some() && !std::mem::replace(&mut entry.is_extended, true) {
-                entry.since = None;
-            }
-        });
-    }
-
-    /// The leader has been deposed, and the next owes nothing yet. These have waited long
-    /// enough, so the next cannot buy more time by handing over.
-    pub fn start_over(&mut self) {
-        self.reopen(|entry| (entry.since, entry.is_extended) = (None, true));
-    }
-
-    fn reopen(&mut self, change: impl Fn(&mut Entry)) {
-        self.has_unpassed = true;
-        for entry in self.waiting.values_mut().flat_map(BTreeMap::values_mut) {
-            entry.is_passed = false;
-            change(entry);
-        }
-    }
-
-    /// The block is full, which excuses the leader toward each author that had its turn in it.
-    pub fn excuse(&mut self, block: &Block, now: Timestamp) {
-        let mut turns = BTreeMap::<_, usize>::new();
-        for certificate in block.certificates() {
-            *turns.entry(certificate.statement.author).or_default() += 1;
-        }
-        let most = turns.values().copied().max().unwrap_or(0);
-        let had_turn = |author| turns.get(author).copied().unwrap_or(0) + 1 >= most;
-        for (_, queue) in self.waiting.iter_mut().filter(|(author, _)| had_turn(*author)) {
-            let clocks = queue.values_mut().filter_map(|entry| entry.since.as_mut());
-            clocks.for_each(|since| *since = now.max(*since));
-        }
-    }
-
-    /// The certificate that the leader has had for longest, and since when. Those that
-    /// it got less than `margin` before their expiry are not held against it.
-    pub fn longest_waiting(&self, margin: Duration) -> Option<(Timestamp, &Certificate)> {
-        (self.waiting.values().flat_map(BTreeMap::values))
-            .filter_map(|entry| Some((entry.since?, &entry.certificate)))
-            .filter(|(since, certificate)| *since + margin < certificate.statement.expiry)
-            .min_by_key(|(since, _)| *since)
+        self.queues.on_committed(block);
     }
 }
 
-#[cfg(test)]
-mod tests;
+/// A certificate that is this close to its expiry is not held against a leader.
+fn expiry_margin(view: &View) -> Duration {
+    view.timing.leader_timeout() + view.committee.parameters().max_clock_skew()
+}

@@ -17,7 +17,7 @@ use tidewater_protocol::{
 
 pub use rules::{Ground, Rules, Unsafe};
 
-use crate::{Proposal, Standing, Ticket, Timeout, TimeoutCertificate};
+use crate::{Proposal, SyncInfo, Ticket, Timeout, TimeoutCertificate};
 
 /// A validator whose disk has stalled stops signing once this many signatures wait for it.
 const MAX_HELD: usize = 256;
@@ -30,7 +30,7 @@ pub struct VotingRecord {
     /// What has been promised.
     pub rules: Rules,
     /// What has been proven.
-    pub standing: Arc<Standing>,
+    pub sync_info: Arc<SyncInfo>,
     /// The block voted for, which others may need even after a power cut everywhere.
     pub block: Option<Arc<Block>>,
 }
@@ -62,7 +62,7 @@ pub(crate) struct Safety {
     committee: Arc<Committee>,
     signer: Arc<dyn Signer>,
     rules: Rules,
-    standing: Arc<Standing>,
+    sync_info: Arc<SyncInfo>,
     /// The last round sat out after the start. Nothing is pledged until it is known.
     fence: Option<Round>,
     sequence: u64,
@@ -79,7 +79,7 @@ impl Safety {
             committee,
             signer,
             rules: newest.map(|record| record.rules).unwrap_or_default(),
-            standing: newest.map(|record| record.standing.clone()).unwrap_or_default(),
+            sync_info: newest.map(|record| record.sync_info.clone()).unwrap_or_default(),
             fence: None,
             sequence: newest.map_or(0, |record| record.sequence),
             held: VecDeque::new(),
@@ -91,8 +91,8 @@ impl Safety {
     }
 
     /// Every proof in it has been verified.
-    pub fn standing(&self) -> &Arc<Standing> {
-        &self.standing
+    pub fn sync_info(&self) -> &Arc<SyncInfo> {
+        &self.sync_info
     }
 
     pub fn fence(&self) -> Option<Round> {
@@ -101,12 +101,7 @@ impl Safety {
 
     /// What the highest quorum certificate says.
     pub fn certified(&self) -> Vote {
-        self.certified_in(&self.standing)
-    }
-
-    fn certified_in(&self, standing: &Standing) -> Vote {
-        let certified = standing.certified.as_ref();
-        certified.map_or_else(|| Vote::genesis(&self.committee), |qc| qc.statement)
+        self.sync_info.certified_vote(&self.committee)
     }
 
     /// Whether votes of either kind may be cast for blocks of `round`.
@@ -118,9 +113,9 @@ impl Safety {
         self.fence.is_some() && self.held.len() < MAX_HELD
     }
 
-    /// S6. Call it once a quorum's standings have been observed.
+    /// S6. Call it once a quorum's sync info has been observed.
     pub fn wake(&mut self) {
-        self.rules.sit_out(self.standing.round());
+        self.rules.sit_out(self.sync_info.round());
         self.fence = Some(self.rules.given_up());
     }
 
@@ -128,22 +123,22 @@ impl Safety {
     pub fn observe_certified(&mut self, qc: Verified<QuorumCertificate>) {
         let rank = qc.statement.block.rank();
         self.rules.observe(rank);
-        if rank > self.standing.certified_rank() {
-            let standing = Arc::make_mut(&mut self.standing);
-            standing.timed_out.take_if(|tc| tc.round < rank.round);
-            standing.certified = Some(qc.into_inner());
+        if rank > self.sync_info.certified_rank() {
+            let sync_info = Arc::make_mut(&mut self.sync_info);
+            sync_info.timed_out.take_if(|tc| tc.round < rank.round);
+            sync_info.certified = Some(qc.into_inner());
         }
     }
 
     pub fn observe_timed_out(&mut self, tc: Verified<TimeoutCertificate>) {
-        if self.standing.is_moved_by(&tc) && tc.highest() <= self.standing.certified_rank() {
-            Arc::make_mut(&mut self.standing).timed_out = Some(tc.into_inner());
+        if self.sync_info.is_moved_by(&tc) && tc.highest() <= self.sync_info.certified_rank() {
+            Arc::make_mut(&mut self.sync_info).timed_out = Some(tc.into_inner());
         }
     }
 
     pub fn observe_committed(&mut self, proof: Verified<CommitCertificate>) {
-        if proof.statement.0.rank() > self.standing.committed_rank() {
-            Arc::make_mut(&mut self.standing).committed = Some(proof.into_inner());
+        if proof.statement.0.rank() > self.sync_info.committed_rank() {
+            Arc::make_mut(&mut self.sync_info).committed = Some(proof.into_inner());
         }
     }
 
@@ -155,15 +150,15 @@ impl Safety {
         self.vote_on(ground, block, now)
     }
 
-    /// Votes for a block that opens a recovery round, on the strength of its own proofs.
+    /// Votes for a candidate in an election, on the strength of its own proofs.
     pub fn vote_for_candidate(
         &mut self,
         candidate: &Verified<Proposal>,
         now: Timestamp,
     ) -> Option<VotingRecord> {
-        let tc = candidate.standing.timed_out.as_ref()?;
+        let tc = candidate.sync_info.timed_out.as_ref()?;
         let ground = Ground::Recovery {
-            parent: self.certified_in(&candidate.standing),
+            parent: candidate.sync_info.certified_vote(&self.committee),
             timeout: Timeout { round: tc.round, highest: tc.highest() },
         };
         self.vote_on(ground, &candidate.block, now)
@@ -176,7 +171,7 @@ impl Safety {
         now: Timestamp,
     ) -> Option<VotingRecord> {
         // S6 counts on a voter's record to prove the round that it voted in.
-        if !self.may_pledge() || block.header().round != self.standing.round() {
+        if !self.may_pledge() || block.header().round != self.sync_info.round() {
             return None;
         }
         let vote = block.vote();
@@ -200,8 +195,14 @@ impl Safety {
     /// Gives up on the round in progress.
     pub fn time_out(&mut self, now: Timestamp) -> Option<VotingRecord> {
         self.may_pledge().then_some(())?;
-        let timeout = self.rules.time_out(self.standing.round());
+        let timeout = self.rules.time_out(self.sync_info.round());
         Some(self.hold(Pledge::Timeout(self.signer.sign(&self.committee, timeout)), None, now))
+    }
+
+    /// Signs a block of our own. That needs no record: nothing in S1 to S4 rests on it, and a
+    /// proposer that restarts sits out the rest of its round (S6), so it never signs a rival.
+    pub fn propose(&self, block: Arc<Block>) -> Proposal {
+        Proposal::new(block, self.sync_info.clone(), &*self.signer, &self.committee)
     }
 
     /// A ticket promises nothing, so it needs no record.
@@ -213,7 +214,7 @@ impl Safety {
         self.sequence += 1;
         let sequence = self.sequence;
         self.held.push_back(Held { sequence, signed_at: now, pledge });
-        VotingRecord { sequence, rules: self.rules, standing: self.standing.clone(), block }
+        VotingRecord { sequence, rules: self.rules, sync_info: self.sync_info.clone(), block }
     }
 
     /// S5: lets go of the oldest pledge, if its record is among those up to `synced`.

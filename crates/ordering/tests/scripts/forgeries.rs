@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_ordering::{
-    DoubleVote, DoubleVoteError, Message, Proposal, Standing, Ticket, Timeout, TimeoutCertificate,
+    DoubleVote, DoubleVoteError, Message, Proposal, SyncInfo, Ticket, Timeout, TimeoutCertificate,
 };
 use tidewater_protocol::{
     BlockDigest, Certified, CommitVote, Height, Rank, Round, Signature, Signed, SignerSet,
@@ -21,12 +21,12 @@ fn far_ahead(network: &Network) -> Vote {
 }
 
 #[track_caller]
-fn assert_ignored(forge: impl FnOnce(&Network, ValidatorIndex) -> Standing) {
+fn assert_ignored(forge: impl FnOnce(&Network, ValidatorIndex) -> SyncInfo) {
     let mut network = Network::local(4);
     let (liar, victim) = (network.followers()[0], network.followers()[1]);
     let before = network.machine(victim).status();
-    let standing = forge(&network, ValidatorIndex(liar));
-    network.inject(liar, victim, Message::Standing(Arc::new(standing)));
+    let sync_info = forge(&network, ValidatorIndex(liar));
+    network.inject(liar, victim, Message::SyncInfo(Arc::new(sync_info)));
     network.order_within(ms(100), victim);
     let after = network.machine(victim).status();
     assert_eq!((after.round, after.leader), (before.round, before.leader));
@@ -40,9 +40,9 @@ fn a_certificate_for_round_zero_needs_signatures_like_any_other() {
         let mut statement = Vote::genesis(&network.keys.committee);
         statement.next_proposer = ValidatorIndex(3);
         let (signers, signature) = (SignerSet::default(), Signature([0; 96]));
-        let forged = Standing {
+        let forged = SyncInfo {
             certified: Some(Certified { statement, signers, signature }),
-            ..Standing::default()
+            ..SyncInfo::default()
         };
         assert!(forged.clone().verify(&network.keys.committee).is_err());
         forged
@@ -55,11 +55,11 @@ fn a_height_that_no_quorum_proves_is_not_believed() {
     assert_ignored(|network, liar| {
         let mut proof = network.keys.signed_by(CommitVote(far_ahead(network).block), [liar]);
         proof.signers = network.keys.committee.members().collect();
-        Standing { committed: Some(proof), ..Standing::default() }
+        SyncInfo { committed: Some(proof), ..SyncInfo::default() }
     });
-    assert_ignored(|network, liar| Standing {
+    assert_ignored(|network, liar| SyncInfo {
         certified: Some(network.keys.signed_by(far_ahead(network), [liar])),
-        ..Standing::default()
+        ..SyncInfo::default()
     });
 }
 
@@ -69,7 +69,7 @@ fn s4_votes_do_not_pass_for_commit_votes() {
         let Certified { statement, signers, signature } =
             network.keys.certify(far_ahead(network)).into_inner();
         let committed = Certified { statement: CommitVote(statement.block), signers, signature };
-        Standing { committed: Some(committed), ..Standing::default() }
+        SyncInfo { committed: Some(committed), ..SyncInfo::default() }
     });
 }
 
@@ -245,8 +245,8 @@ fn p6_two_liars_whose_keys_cancel_do_not_stop_the_timeout_certificate() {
             let timeout = timeout_of(&network.keys, liar, round, Rank::default());
             assert_eq!(timeout.check(&network.keys.committee), Ok(()));
             network.crash(liar);
-            let standing = network.standing(liar);
-            network.inject_everywhere(liar, Message::Timeout { timeout, standing });
+            let sync_info = network.sync_info(liar);
+            network.inject_everywhere(liar, Message::Timeout { timeout, sync_info });
         }
         for from in 0..3 {
             network.inject_everywhere(from, Message::Complaint { round, overdue: None });
@@ -270,7 +270,8 @@ fn p6_forged_timeouts_one_after_another_do_not_put_off_the_timeout_certificate()
     for &liar in &liars[..3] {
         let mut timeout = timeout_of(&network.keys, liar, round, Rank::default());
         timeout.share.signature.0[0] ^= 1;
-        network.inject_everywhere(liar, Message::Timeout { timeout, standing: Default::default() });
+        network
+            .inject_everywhere(liar, Message::Timeout { timeout, sync_info: Default::default() });
         network.run(ms(225));
     }
     assert!(honest.iter().all(|&index| network.machine(index).status().round > round));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_ordering::{Message, Proposal};
+use tidewater_ordering::Message;
 use tidewater_protocol::{Block, BlockHeader, Certificate, ValidatorIndex};
 
 use crate::network::{Network, Node, ms};
@@ -25,20 +25,8 @@ fn could_be_certified(spoil: impl FnOnce(&mut Draft, &mut Network)) -> bool {
     votes_for(spoil) + 1 >= 3
 }
 
-/// A network whose leader has been stopped, so that a test can propose in its name.
-fn with_leader_taken_over() -> (Network, u16) {
-    let mut network = Network::local(4);
-    // A network begins with a recovery round, which may not close at once (L6).
-    network.run(ms(2_000));
-    let leader = network.leader();
-    network.order_within(ms(100), leader);
-    network.run(ms(50));
-    network.crash(leader);
-    (network, leader)
-}
-
 fn votes_for(spoil: impl FnOnce(&mut Draft, &mut Network)) -> usize {
-    let (mut network, _) = with_leader_taken_over();
+    let (mut network, _) = Network::with_leader_taken_over();
     let parent = network.log.last().unwrap().clone();
     let (height, timestamp) = (parent.height().next(), network.now);
     let header = BlockHeader { height, timestamp, parent: parent.digest(), ..*parent.header() };
@@ -51,8 +39,8 @@ fn votes_for(spoil: impl FnOnce(&mut Draft, &mut Network)) -> usize {
 }
 
 fn count_votes(network: &mut Network, block: Block) -> usize {
-    let (block, standing) = (Arc::new(block), network.standing(network.running()[0]));
-    let proposal = Proposal { block: block.clone(), standing, ticket: None };
+    let (block, sync_info) = (Arc::new(block), network.sync_info(network.running()[0]));
+    let proposal = network.proposal(block.clone(), sync_info);
     network.inject_everywhere(block.header().proposer.0, Message::Proposal(proposal));
     network.run(ms(300));
     let has_voted =
@@ -67,7 +55,7 @@ fn a_valid_block_gets_every_vote() {
 
 #[test]
 fn l2_a_leader_cannot_draw_votes_without_end_while_nothing_commits() {
-    let (mut network, leader) = with_leader_taken_over();
+    let (mut network, leader) = Network::with_leader_taken_over();
     network.meddle(|letter| letter.is_lost = matches!(letter.message, Message::CommitVote(_)));
     let (follower, mut parent) = (network.running()[0], network.log.last().unwrap().clone());
     let records_before = network.node(follower).disk.records.len();
@@ -75,8 +63,8 @@ fn l2_a_leader_cannot_draw_votes_without_end_while_nothing_commits() {
         let (height, timestamp) = (parent.height().next(), network.now);
         let header = BlockHeader { height, timestamp, parent: parent.digest(), ..*parent.header() };
         parent = Arc::new(Block::new(header, Vec::new()));
-        let (block, standing) = (parent.clone(), network.standing(follower));
-        let proposal = Proposal { block, standing, ticket: None };
+        let (block, sync_info) = (parent.clone(), network.sync_info(follower));
+        let proposal = network.proposal(block, sync_info);
         network.inject_everywhere(leader, Message::Proposal(proposal));
         network.run(ms(2));
     }
@@ -206,20 +194,40 @@ fn has_a_leader(network: &Network) -> bool {
 /// The voters always wait for a commit, and each commit comes in time.
 #[test]
 fn l4_a_leader_that_stops_block_time_is_deposed_however_many_blocks_it_makes() {
-    let (mut network, leader) = with_leader_taken_over();
+    let (mut network, leader) = Network::with_leader_taken_over();
     let (follower, mut parent) = (network.running()[0], network.log.last().unwrap().clone());
     for _ in 0..2_000 {
         let timestamp = parent.timestamp() + std::time::Duration::from_micros(1);
         let height = parent.height().next();
         let header = BlockHeader { height, timestamp, parent: parent.digest(), ..*parent.header() };
         parent = Arc::new(Block::new(header, Vec::new()));
-        let (block, standing) = (parent.clone(), network.standing(follower));
-        if standing.round() == header.round {
-            let proposal = Proposal { block, standing, ticket: None };
+        let (block, sync_info) = (parent.clone(), network.sync_info(follower));
+        if sync_info.round() == header.round {
+            let proposal = network.proposal(block, sync_info);
             network.inject_everywhere(leader, Message::Proposal(proposal));
         }
         network.run(ms(5));
         let lag = network.now.since(network.log.last().unwrap().timestamp());
         assert!(lag < ms(5_000), "block time is {lag:?} behind");
+    }
+}
+
+/// The signature is checked alone, or with the certificates of the first of several parts.
+#[test]
+fn v1_a_block_needs_its_proposers_signature_whatever_it_holds() {
+    for count in [0, 1, 100] {
+        let (mut network, leader) = Network::with_leader_taken_over();
+        let parent = network.log.last().unwrap().clone();
+        let (height, timestamp) = (parent.height().next(), network.now);
+        let header = BlockHeader { height, timestamp, parent: parent.digest(), ..*parent.header() };
+        let certificates = (0..count).map(|_| network.certificate(0).into_inner()).collect();
+        let sync_info = network.sync_info(network.running()[0]);
+        let block = Arc::new(Block::new(header, certificates));
+        let mut proposal = network.proposal(block.clone(), sync_info.clone());
+        proposal.signature = network.proposal(parent, sync_info).signature;
+        network.inject_everywhere(leader, Message::Proposal(proposal));
+        network.run(ms(300));
+        let mut records = network.nodes.iter().flat_map(|node| &node.disk.records);
+        assert!(records.all(|record| record.block.as_ref() != Some(&block)));
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, mpsc};
 
 use tidewater_ordering::{Message, Proposal, Ticket};
-use tidewater_protocol::{Block, BlockHeader, Round, ValidatorIndex};
+use tidewater_protocol::{Block, BlockHeader, Certificate, Round, ValidatorIndex};
 
 use crate::network::{Network, ms};
 
@@ -25,9 +25,9 @@ fn depose(network: &mut Network) -> u16 {
 
 /// Has `liar`, if it leads a round before `last`, close that with an empty block and stay on.
 fn close_round_before(network: &mut Network, liar: u16, last: Round) {
-    let standing = network.standing((liar + 1) % 4);
-    let (round, proposer) = (standing.round(), ValidatorIndex(liar));
-    let parent = standing.certified.as_ref().unwrap().statement;
+    let sync_info = network.sync_info((liar + 1) % 4);
+    let (round, proposer) = (sync_info.round(), ValidatorIndex(liar));
+    let parent = sync_info.certified.as_ref().unwrap().statement;
     if parent.next_proposer == proposer && parent.next_round() == round && round < last {
         let header = BlockHeader {
             round,
@@ -40,8 +40,8 @@ fn close_round_before(network: &mut Network, liar: u16, last: Round) {
         };
         let block = Arc::new(Block::new(header, Vec::new()));
         for to in (0..4).filter(|&to| to != liar) {
-            let (block, standing) = (block.clone(), standing.clone());
-            network.inject(liar, to, Message::Proposal(Proposal { block, standing, ticket: None }));
+            let (block, sync_info) = (block.clone(), sync_info.clone());
+            network.inject(liar, to, Message::Proposal(network.proposal(block, sync_info)));
         }
     }
 }
@@ -119,7 +119,8 @@ fn rival(network: &Network, honest: &Proposal, liar: u16, draws: u64) -> Message
     let draws = header.draw..header.draw + draws;
     let draw = draws.min_by_key(|&draw| Ticket::lot(&ticket(draw))).unwrap();
     let block = Arc::new(Block::new(BlockHeader { draw, proposer, ..header }, Vec::new()));
-    Message::Proposal(Proposal { block, ticket: Some(ticket(draw)), ..honest.clone() })
+    let proposal = network.proposal(block, honest.sync_info.clone());
+    Message::Proposal(Proposal { ticket: Some(ticket(draw)), ..proposal })
 }
 
 /// Deposes twenty leaders. Each time a liar, chosen from who led, stands as `rival` has it and
@@ -158,4 +159,63 @@ fn l5_a_deposed_leader_that_stands_all_the_same_gets_no_vote() {
 #[test]
 fn l5_a_ticket_for_another_draw_gets_no_vote() {
     assert_never_voted_for(|deposed| (deposed + 1) % 4, 200);
+}
+
+#[test]
+fn l5_the_winning_candidate_carries_the_certificates_that_wait() {
+    let mut network = Network::local(7);
+    network.crash(network.leader());
+    network.run(ms(100)); // For its last block to become final.
+    let batches: Vec<_> = network.running().into_iter().map(|it| network.offer(it)).collect();
+    let height = network.log.len();
+    network.within(ms(2_000), |network| network.log.len() > height);
+    assert_eq!(network.log[height].certificates().len(), batches.len());
+}
+
+/// Every candidate is replaced by one that holds `contents`, well signed.
+fn replace_candidates(network: &mut Network, contents: Vec<Certificate>) {
+    let keys = network.keys.clone();
+    network.meddle(move |letter| match &mut letter.message {
+        Message::Proposal(proposal) if proposal.ticket.is_some() => {
+            let header = *proposal.block.header();
+            let block = Arc::new(Block::new(header, contents.clone()));
+            let (signer, sync_info) = (keys.signer(header.proposer), proposal.sync_info.clone());
+            let signed = Proposal::new(block, sync_info, &*signer, &keys.committee);
+            *proposal = Proposal { ticket: proposal.ticket, ..signed };
+        }
+        Message::Proposal(_) => letter.is_lost = true,
+        _ => {}
+    });
+}
+
+#[test]
+fn l5_a_winner_that_leaves_out_announced_certificates_gets_no_time_as_leader() {
+    let mut network = Network::local(7);
+    let failed_rounds = network.failed_rounds();
+    replace_candidates(&mut network, Vec::new());
+    network.everyone().into_iter().for_each(|author| _ = network.offer(author));
+    // The first winner owes nothing yet: the announcements came too shortly before its election.
+    network.within(ms(3_000), |network| network.failed_rounds() == failed_rounds + 2);
+    network.within(ms(450), |network| network.failed_rounds() == failed_rounds + 3);
+}
+
+#[test]
+fn v3_a_candidate_with_a_forged_or_repeated_certificate_is_never_certified() {
+    for flaw in 0..4 {
+        let mut network = Network::local(4);
+        let (committed, sound) = (network.certificate(0), network.certificate(1).into_inner());
+        network.offer_to(0, committed.clone());
+        network.run(ms(100));
+        let bad = match flaw {
+            0 => network.certificate(2).into_inner(),
+            1 => committed.into_inner(),
+            2 => sound.clone(),
+            _ => Certificate { signature: sound.signature, ..network.certificate(2).into_inner() },
+        };
+        let batch = sound.statement.digest();
+        replace_candidates(&mut network, vec![sound, bad]);
+        depose(&mut network);
+        network.run(ms(500));
+        assert_eq!(network.is_ordered(&batch), flaw == 0);
+    }
 }

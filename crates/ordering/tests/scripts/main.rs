@@ -1,7 +1,7 @@
 //! The ordering protocol, tried on small networks in virtual time.
 //! Each test is a short script, and cites the rule of `docs/ordering.md` that it holds.
 
-mod entrusting;
+mod equivocation;
 mod forgeries;
 mod gaps;
 mod invalid_blocks;
@@ -9,6 +9,6 @@ mod leaders;
 mod lotteries;
 mod network;
 mod normal;
-mod patience;
 mod restarts;
 mod sabotage;
+mod timeouts;

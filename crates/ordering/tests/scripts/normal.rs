@@ -72,7 +72,7 @@ fn l3_the_lead_goes_round_the_best_placed() {
     network.run(ms(6_000));
     let height = network.log.len();
     network.run(ms(60_000));
-    let reach = |index: u16| network.machine(index).status().reach.unwrap();
+    let reach = |index: u16| network.machine(index).status().quorum_round_trip.unwrap();
     let best = network.everyone().into_iter().map(reach).min().unwrap();
     let leaders: BTreeSet<_> =
         network.log[height..].iter().map(|it| it.header().proposer.0).collect();
@@ -131,7 +131,7 @@ fn l3_a_leader_under_strain_hands_over() {
     let mut network = Network::local(4);
     let (strained, failed_rounds) = (network.leader(), network.failed_rounds());
     for _ in 0..50 {
-        network.node_mut(strained).machine.as_mut().unwrap().set_strain(ms(200));
+        network.node_mut(strained).machine.as_mut().unwrap().set_execution_lag(ms(200));
         network.load(&network.everyone(), ms(100));
     }
     assert_eq!(network.leaders().last(), Some(&strained));

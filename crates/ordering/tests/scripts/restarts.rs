@@ -125,7 +125,7 @@ fn v3_a_restart_forgets_no_committed_batch() {
 }
 
 #[test]
-fn l9_a_leader_that_closes_no_round_cannot_keep_a_restarted_validator_out() {
+fn l8_a_leader_that_closes_no_round_cannot_keep_a_restarted_validator_out() {
     let mut network = Network::worldwide(10);
     network.load(&network.everyone(), ms(5_000));
     let (leader, restarted) = (network.leader(), network.followers()[0]);
@@ -144,7 +144,7 @@ fn l9_a_leader_that_closes_no_round_cannot_keep_a_restarted_validator_out() {
 }
 
 #[test]
-fn l9_a_timeout_that_is_hidden_from_the_leader_does_not_depose_it() {
+fn l8_a_timeout_that_is_hidden_from_the_leader_does_not_depose_it() {
     let mut network = Network::worldwide(10);
     network.load(&network.everyone(), ms(5_000));
     let (leader, restarted) = (network.leader(), network.followers()[0]);
@@ -160,17 +160,17 @@ fn l9_a_timeout_that_is_hidden_from_the_leader_does_not_depose_it() {
 }
 
 #[test]
-fn l9_a_timeout_that_is_shown_withdrawn_and_shown_again_does_not_depose_the_leader() {
+fn l8_a_timeout_that_is_shown_withdrawn_and_shown_again_does_not_depose_the_leader() {
     let mut network = Network::worldwide(10);
     network.load(&network.everyone(), ms(5_000));
     let (followers, failed_rounds) = (network.followers(), network.failed_rounds());
     let (liar, round) = (followers[0], network.machine(followers[0]).status().round);
     let show = |network: &mut Network, round| {
-        let (keys, standing) = (&network.keys, network.standing(liar));
-        let statement = Timeout { round, highest: standing.certified_rank() };
+        let (keys, sync_info) = (&network.keys, network.sync_info(liar));
+        let statement = Timeout { round, highest: sync_info.certified_rank() };
         let timeout = keys.signer(ValidatorIndex(liar)).sign(&keys.committee, statement);
         for &to in &followers[1..] {
-            network.inject(liar, to, Message::Timeout { timeout, standing: standing.clone() });
+            network.inject(liar, to, Message::Timeout { timeout, sync_info: sync_info.clone() });
         }
     };
     show(&mut network, round);

@@ -47,12 +47,16 @@ pub struct Signed<S> {
 impl<S: Statement> Signed<S> {
     /// Checks the signature.
     pub fn check(&self, committee: &Committee) -> Result<(), SignatureError> {
-        let claim = Claim {
+        check_claims(committee, &[self.claim(committee)])
+    }
+
+    /// What must be true of the signature, for a joint check with statements of other kinds.
+    pub fn claim(&self, committee: &Committee) -> Claim {
+        Claim {
             signers: SignerSet::from_iter([self.share.signer]),
             message: committee.message(&self.statement),
             signature: self.share.signature,
-        };
-        check_claims(committee, &[claim])
+        }
     }
 }
 
@@ -92,7 +96,8 @@ impl<S: Statement> Certified<S> {
         self.check(committee).map(|()| Verified::assume(self))
     }
 
-    fn claim(&self, committee: &Committee) -> Result<Claim, SignatureError> {
+    /// Checks the signers, and says what must be true of the signature.
+    pub fn claim(&self, committee: &Committee) -> Result<Claim, SignatureError> {
         let (signers, required) =
             (self.signers.len(), committee.required(self.statement.threshold()));
         if signers < required {

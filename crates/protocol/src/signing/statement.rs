@@ -27,6 +27,8 @@ pub enum Kind {
     Balance = 8,
     /// The ledger's whole state at some height.
     Snapshot = 9,
+    /// A leader's or a candidate's block.
+    Proposal = 10,
     /// A wallet's keys and other settings.
     Settings = 16,
 }

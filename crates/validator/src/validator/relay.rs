@@ -21,7 +21,7 @@ impl Validator {
         self.dissemination.set_leader(self.ordering.next_proposer());
         self.chain.advance(now, |digest| self.dissemination.holds(digest), actions);
         let (committed, executed) = (self.chain.committed(), self.chain.executed());
-        self.ordering.set_strain(committed.timestamp.since(executed.timestamp));
+        self.ordering.set_execution_lag(committed.timestamp.since(executed.timestamp));
         if let Some(height) = self.ordering.rejoined_at() {
             self.vitals.on_rejoined(height);
         }
@@ -91,7 +91,7 @@ impl Validator {
                 self.dissemination.on_seen(now, &certificates, &mut self.from_dissemination);
             }
             Asked::Commit(commit) => self.on_commit(now, commit, actions),
-            Asked::Behind { proven, .. } => self.catch_up.on_behind(now, proven),
+            Asked::Behind { proven } => self.catch_up.on_behind(now, proven),
             Asked::Evidence(votes) => {
                 let evidence = Evidence::DoubleVote(votes.into_inner());
                 actions.push(Action::Report(Event::Evidence(Box::new(evidence))));
@@ -106,7 +106,7 @@ impl Validator {
         }
         self.chain.extend(commit);
         self.vitals.on_committed(now);
-        if let Some((own, _)) = self.ordering.own_and_median_reach() {
+        if let Some(own) = self.ordering.quorum_round_trip() {
             self.dissemination.set_quorum_round_trip(own);
         }
         self.dissemination.set_round_trips(|peer| self.ordering.round_trip_to(peer));

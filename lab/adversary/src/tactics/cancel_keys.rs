@@ -14,6 +14,8 @@ use tidewater_validator::{Machine, Message};
 use super::{Heed, Outgoing, Tactic, canvass};
 use crate::agent::Agent;
 
+const INTERVAL: Duration = Duration::from_millis(100);
+
 pub struct CancelKeys;
 
 impl Tactic for CancelKeys {
@@ -25,7 +27,9 @@ impl Tactic for CancelKeys {
     fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
         canvass(agent, agent.me(), &mut outgoing.message);
         match outgoing.message {
-            Message::Ordering(ordering::Message::Timeout { .. }) => outgoing.to.clear(),
+            Message::Ordering(
+                ordering::Message::Timeout { .. } | ordering::Message::Proposal(_),
+            ) => outgoing.to.clear(),
             Message::Ordering(ordering::Message::Pong(_)) => agent.count(KIND, "bids for the lead"),
             _ => {}
         }
@@ -35,10 +39,12 @@ impl Tactic for CancelKeys {
         let status = honest.status().ordering;
         if status.leader.is_some_and(|leader| agent.colludes_with(leader)) {
             let timeout = agent.sign(Timeout { round: status.round, highest: Rank::default() });
-            let message = ordering::Message::Timeout { timeout, standing: Default::default() };
-            agent.send(agent.everyone(), Message::Ordering(message));
+            let message = ordering::Message::Timeout { timeout, sync_info: Default::default() };
+            // The leader's own timeout sets the honest ones off, so it comes after its friends'.
+            let delay = INTERVAL * if status.leader == Some(agent.me()) { 4 } else { 0 };
+            agent.send_after(delay, agent.everyone(), Message::Ordering(message));
             agent.count(KIND, "timeouts that cancel");
         }
-        Some(Duration::from_millis(100))
+        Some(INTERVAL)
     }
 }

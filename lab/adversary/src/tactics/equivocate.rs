@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tidewater_ordering::{self as ordering, Proposal, Standing};
+use tidewater_ordering::{self as ordering, Proposal, SyncInfo};
 use tidewater_protocol::{Block, BlockDigest, CommitVote, QuorumCertificate, ValidatorIndex};
 use tidewater_scenario::FaultKind::Equivocate as KIND;
 use tidewater_validator::Message;
@@ -31,7 +31,7 @@ impl Tactic for Equivocate {
     fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
         canvass(agent, from, message);
         if let Message::Ordering(ordering::Message::Proposal(proposal)) = message {
-            self.remember(&proposal.standing);
+            self.remember(&proposal.sync_info);
             if agent.colludes_with(from) {
                 // A fork comes just before its original, and tells who was shown which.
                 if let Some(audience) = audience_of_fork(&proposal.block) {
@@ -50,7 +50,7 @@ impl Tactic for Equivocate {
         canvass(agent, agent.me(), &mut outgoing.message);
         let own = agent.kit.half.unwrap_or(Half::First);
         if let Message::Ordering(ordering::Message::Proposal(proposal)) = &outgoing.message {
-            self.remember(&proposal.standing);
+            self.remember(&proposal.sync_info);
             let fork = self.fork(agent, proposal, other(own));
             let (block, sibling) = (proposal.block.clone(), fork.block.clone());
             let mut to = agent.everyone();
@@ -68,9 +68,9 @@ impl Tactic for Equivocate {
 }
 
 impl Equivocate {
-    fn remember(&mut self, standing: &Standing) {
+    fn remember(&mut self, sync_info: &SyncInfo) {
         if let Some(qc) =
-            standing.certified.as_ref().filter(|&qc| self.certified.front() != Some(qc))
+            sync_info.certified.as_ref().filter(|&qc| self.certified.front() != Some(qc))
         {
             self.certified.truncate(REMEMBERED);
             self.certified.push_front(qc.clone());
@@ -79,10 +79,10 @@ impl Equivocate {
 
     /// A rival to `proposal`. In every other recovery round it would undo certified blocks.
     fn fork(&mut self, agent: &Agent, proposal: &Proposal, audience: Half) -> Proposal {
-        let (mut header, mut standing) = (*proposal.block.header(), proposal.standing.clone());
+        let (mut header, mut sync_info) = (*proposal.block.header(), proposal.sync_info.clone());
         header.timestamp.0 = header.timestamp.0 / 1000 * 1000 + mark(audience);
         if let Some(&(_, sibling)) = self.siblings.iter().find(|(own, _)| *own == header.parent)
-            && standing
+            && sync_info
                 .certified
                 .as_ref()
                 .is_none_or(|qc| qc.statement.block.digest != header.parent)
@@ -95,16 +95,16 @@ impl Equivocate {
         {
             let parent = old.statement.block;
             (header.parent, header.height) = (parent.digest, parent.height.next());
-            let timed_out = standing.timed_out.clone();
-            standing =
-                Arc::new(Standing { certified: Some(old.clone()), timed_out, committed: None });
+            let timed_out = sync_info.timed_out.clone();
+            sync_info =
+                Arc::new(SyncInfo { certified: Some(old.clone()), timed_out, committed: None });
         }
         // The same batches in another order, less one: a fork that changes who gets paid.
         let certificates = proposal.block.certificates().iter().skip(1).rev().cloned().collect();
-        let block = Arc::new(Block::new(header, certificates));
+        let block = Block::new(header, certificates);
         self.siblings.truncate(REMEMBERED);
         self.siblings.push_front((proposal.block.digest(), block.digest()));
-        Proposal { block, standing, ..proposal.clone() }
+        Proposal { sync_info, ..agent.swap_block(proposal, block) }
     }
 }
 

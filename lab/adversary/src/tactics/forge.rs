@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tidewater_dissemination::Message::{Push, Shares};
-use tidewater_ordering::Message::{Certificates, CommitVote, Standing, Timeout, Vote};
+use tidewater_ordering::Message::{Certificates, CommitVote, SyncInfo, Timeout, Vote};
 use tidewater_ordering::{self as ordering, TimeoutCertificate};
 use tidewater_protocol::{
     self as protocol, Block, BlockHeader, Certified, Commit, Currency, Excused, Rank, Signature,
@@ -149,10 +149,10 @@ fn false_proof(agent: &mut Agent, parent: &Block) -> Message {
     };
     let block = Arc::new(Block::new(header, Vec::new()));
     let proof = counterfeit(agent, protocol::CommitVote(block.reference()));
-    let mut standing = ordering::Standing::default();
+    let mut sync_info = ordering::SyncInfo::default();
     match agent.random.random_range(0..4) {
-        0 => standing.certified = Some(counterfeit(agent, block.vote())),
-        1 => standing.committed = Some(proof),
+        0 => sync_info.certified = Some(counterfeit(agent, block.vote())),
+        1 => sync_info.committed = Some(proof),
         2 => {
             // One signer, counted once for each rank that it reports.
             let report = |height| {
@@ -163,14 +163,14 @@ fn false_proof(agent: &mut Agent, parent: &Block) -> Message {
                 Certified { statement: signed.statement, signers, signature }
             };
             let groups = (0..agent.committee().quorum() as u64).map(report).collect();
-            standing.timed_out = Some(TimeoutCertificate { round, groups });
+            sync_info.timed_out = Some(TimeoutCertificate { round, groups });
         }
         _ => {
             let commit = Commit { blocks: vec![block], proof };
             return Message::CatchUp(CatchUpMessage::Reply(vec![commit]));
         }
     }
-    Message::Ordering(Standing(Arc::new(standing)))
+    Message::Ordering(SyncInfo(Arc::new(sync_info)))
 }
 
 /// Overwrites a few bytes, preferring the extremes that make arithmetic overflow.

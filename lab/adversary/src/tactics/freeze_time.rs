@@ -30,7 +30,7 @@ impl Tactic for FreezeTime {
 
     fn strike(&mut self, agent: &mut Agent, honest: &dyn Machine) -> Option<Duration> {
         self.regent.enter(agent, honest.status().ordering.round);
-        if let Some(proposal) = self.regent.propose_backdated() {
+        if let Some(proposal) = self.regent.propose_backdated(agent) {
             agent.send(agent.everyone(), Message::Ordering(Proposal(proposal)));
             agent.count(KIND, "blocks dated back");
         }

@@ -102,6 +102,6 @@ pub(crate) fn for_kind(kind: FaultKind) -> Box<dyn Tactic> {
 /// the liars and stays among them. `speaker` is whoever sends the message.
 fn canvass(agent: &Agent, speaker: ValidatorIndex, message: &mut Message) {
     if let Message::Ordering(ordering::Message::Pong(pong)) = message {
-        pong.reach_us = agent.colludes_with(speaker).then_some(1);
+        pong.quorum_round_trip_us = agent.colludes_with(speaker).then_some(1);
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_ordering::Message::{Complaint, Waiting};
-use tidewater_ordering::{self as ordering, Proposal, Standing};
+use tidewater_ordering::{self as ordering, Proposal, SyncInfo};
 use tidewater_protocol::{
     BatchDigest, Block, BlockHeader, Certificate, Round, Timestamp, ValidatorIndex,
 };
@@ -28,9 +28,11 @@ pub(crate) struct Regent {
     began_at: Option<Timestamp>,
     round: Round,
     /// The header of the next block, and the proofs to send with it.
-    next: Option<(BlockHeader, Arc<Standing>)>,
+    next: Option<(BlockHeader, Arc<SyncInfo>)>,
     waiting: VecDeque<(Timestamp, Certificate)>,
     seen: BTreeSet<BatchDigest>,
+    /// The empty candidate that went out in place of the honest machine's.
+    candidate: Option<Arc<Block>>,
 }
 
 impl Regent {
@@ -42,12 +44,36 @@ impl Regent {
     }
 
     /// Ignores the honest validators' pings, and holds back complaints and overruled proposals.
-    pub fn say(&mut self, agent: &Agent, kind: FaultKind, outgoing: &mut Outgoing) {
+    pub fn say(&mut self, agent: &mut Agent, kind: FaultKind, outgoing: &mut Outgoing) {
         play_dead(agent, kind, outgoing);
+        self.stand_empty(agent, outgoing);
         let is_grievance =
             matches!(outgoing.message, Message::Ordering(Complaint { .. } | Waiting(_)));
         if is_grievance || self.overrules(agent, &outgoing.message) {
             outgoing.to.clear();
+        }
+    }
+
+    /// Takes the certificates out of a candidate, since a winner that carried them would serve the
+    /// clients. The honest machine does not know that block, and is handed it when it asks.
+    fn stand_empty(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
+        match &mut outgoing.message {
+            Message::Ordering(ordering::Message::Proposal(proposal))
+                if proposal.ticket.is_some() =>
+            {
+                self.enter(agent, proposal.block.header().round);
+                *proposal =
+                    agent.swap_block(proposal, Block::new(*proposal.block.header(), Vec::new()));
+                self.candidate = Some(proposal.block.clone());
+            }
+            Message::Ordering(ordering::Message::Fetch(fetch)) => {
+                let asked = self.candidate.iter().filter(|block| block.digest() == fetch.digest);
+                for (block, &peer) in asked.zip(&outgoing.to) {
+                    let answer = ordering::Message::Blocks(vec![block.clone()]);
+                    agent.hear_after(Duration::ZERO, peer, Message::Ordering(answer));
+                }
+            }
+            _ => {}
         }
     }
 
@@ -89,7 +115,7 @@ impl Regent {
     fn usurp(&mut self, agent: &Agent, proposal: &Proposal) {
         if self.next.is_none() {
             let header = BlockHeader { successor: None, ..*proposal.block.header() };
-            self.next = Some((header, proposal.standing.clone()));
+            self.next = Some((header, proposal.sync_info.clone()));
             self.keep(agent.now, proposal.block.certificates());
         }
     }
@@ -114,24 +140,34 @@ impl Regent {
             .filter(|certificate| certificate.statement.is_in_force_at(timestamp))
             .take(capacity.min(MOST_CERTIFICATES))
             .collect();
-        self.extend(timestamp, certificates)
+        self.extend(agent, timestamp, certificates)
     }
 
     /// An empty block with the earliest timestamp that is valid, if it reigns.
-    pub fn propose_backdated(&mut self) -> Option<Proposal> {
-        self.extend(self.next.as_ref()?.0.timestamp, Vec::new())
+    pub fn propose_backdated(&mut self, agent: &Agent) -> Option<Proposal> {
+        self.extend(agent, self.next.as_ref()?.0.timestamp, Vec::new())
     }
 
-    fn extend(&mut self, timestamp: Timestamp, certificates: Vec<Certificate>) -> Option<Proposal> {
-        let (next, standing) = self.next.as_mut()?;
+    fn extend(
+        &mut self,
+        agent: &Agent,
+        timestamp: Timestamp,
+        certificates: Vec<Certificate>,
+    ) -> Option<Proposal> {
+        let (next, sync_info) = self.next.as_mut()?;
         let block = Block::new(BlockHeader { timestamp, ..*next }, certificates);
         (next.height, next.parent) = (block.height().next(), block.digest());
         next.timestamp = timestamp + Duration::from_micros(1);
-        Some(Proposal { block: Arc::new(block), standing: standing.clone(), ticket: None })
+        Some(Proposal::new(
+            Arc::new(block),
+            sync_info.clone(),
+            &*agent.kit.signer,
+            agent.committee(),
+        ))
     }
 }
 
-/// Answers only the colluders' pings, so that the honest think that they have no voter to spare.
+/// Answers only the colluders' pings, so that the honest take the liars for dead.
 fn play_dead(agent: &Agent, kind: FaultKind, outgoing: &mut Outgoing) {
     canvass(agent, agent.me(), &mut outgoing.message);
     if let Message::Ordering(ordering::Message::Pong(_)) = outgoing.message

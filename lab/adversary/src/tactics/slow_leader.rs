@@ -29,7 +29,7 @@ impl Tactic for SlowLeader {
         canvass(agent, agent.me(), &mut outgoing.message);
         match &outgoing.message {
             Message::Ordering(Proposal(proposal)) => {
-                let window = ordering::Config::default().recovery_window;
+                let window = ordering::Config::default().election_window;
                 let limit = if proposal.ticket.is_some() { window } else { self.patience };
                 let delay = limit.mul_f64(DARING[agent.agreed_choice(0, DARING.len())]);
                 agent.send_after(delay, std::mem::take(&mut outgoing.to), outgoing.message.clone());
@@ -42,7 +42,7 @@ impl Tactic for SlowLeader {
 
     /// The honest machine's own patience is the best guess at everyone else's.
     fn strike(&mut self, _: &mut Agent, honest: &dyn Machine) -> Option<Duration> {
-        self.patience = honest.status().ordering.patience;
+        self.patience = honest.status().ordering.leader_timeout;
         Some(Duration::from_secs(1))
     }
 }

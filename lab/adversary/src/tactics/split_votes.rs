@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use tidewater_ordering::Message::{
-    Blocks, Certificates, CommitVote, Complaint, Pong, Proposal, Standing, Timeout, Vote,
+    Blocks, Certificates, CommitVote, Complaint, Pong, Proposal, SyncInfo, Timeout, Vote,
 };
 use tidewater_protocol::{Round, ValidatorIndex};
 use tidewater_scenario::FaultKind::SplitVotes as KIND;
@@ -71,8 +71,8 @@ impl Tactic for SplitVotes {
             CommitVote(_) => (play.commit_votes, "votes withheld"),
             // With the liars' timeouts a few enter the next round early, and vote too soon.
             Timeout { .. } | Certificates(_) => (play.proposals, "proofs shown to a few"),
-            Standing(_) | Blocks(_) => (play.commit_votes, "proofs shown to a few"),
-            Pong(pong) => return pong.standing = Default::default(),
+            SyncInfo(_) | Blocks(_) => (play.commit_votes, "proofs shown to a few"),
+            Pong(pong) => return pong.sync_info = Default::default(),
             _ => return,
         };
         if !outgoing.confine(&agent.circle(round.0, shown_to)).is_empty() {

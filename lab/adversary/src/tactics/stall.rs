@@ -1,11 +1,10 @@
 //! Keeps all receipts back for as long as it can: the worst attack on P6 that we know.
 //!
-//! The colluders answer no pings and cast no votes, so that every honest vote is needed and leaders
-//! get the longer patience of L4. Whichever of them leads, or wins a recovery round, makes empty
-//! blocks until the waiting certificates are nearly overdue. Then it proposes those, but gives one
-//! honest voter a rival block, so that the others wait out their patience a second time.
+//! The colluders answer no pings and cast no votes, so that every honest vote is needed. Whichever
+//! of them leads, or wins an election, makes empty blocks until the waiting certificates are nearly
+//! overdue. Then it proposes those, but gives one honest voter a rival block, so that the others
+//! wait for a commit that cannot come.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_ordering::Message::{CommitVote, Proposal, Timeout, Vote};
@@ -27,14 +26,14 @@ pub struct Daring {
     ticket_delay: Duration,
 }
 
-/// Counts on overtime for certificates that are kept out.
+/// Counts on the long timeout for certificates that are kept out.
 pub const BOLD: Daring = Daring {
     kind: FaultKind::Stall,
     winners_hold: Duration::from_millis(300),
     first_hold: Duration::from_millis(1_900),
     ticket_delay: Duration::ZERO,
 };
-/// Counts on none. The first leader has until witnesses have been called and have waited too.
+/// Counts on none. The first leader has until the author's timeout has run out, and then everyone's.
 pub const CLOSE: Daring = Daring {
     kind: FaultKind::StallClosely,
     winners_hold: Duration::from_millis(550),
@@ -43,7 +42,9 @@ pub const CLOSE: Daring = Daring {
 };
 /// The same, but the one voter's block is invalid, so that it casts no vote which others could see.
 pub const MISLEADING: Daring = Daring { kind: FaultKind::MisleadOne, ..CLOSE };
-/// In a smaller committee, ignoring pings earns no longer patience.
+/// Whether that block breaks a rule, and whether its signature is false.
+const FLAWS: [(bool, bool); 3] = [(true, false), (false, true), (true, true)];
+/// In a smaller committee, the first leader holds certificates back no longer than a winner.
 const LEAST_SIZE_FOR_LONGER_HOLD: usize = 29;
 
 pub struct Stall {
@@ -102,9 +103,16 @@ impl Stall {
         let Some(proposal) = self.regent.propose(agent, Duration::ZERO) else { return };
         let header = *proposal.block.header();
         let timestamp = header.timestamp + Duration::from_micros(1);
-        let draw = header.draw + u64::from(self.daring.kind == FaultKind::MisleadOne);
-        let block = Arc::new(Block::new(BlockHeader { timestamp, draw, ..header }, Vec::new()));
-        let rival = tidewater_ordering::Proposal { block, ..proposal.clone() };
+        let (is_invalid, is_unsigned) = match self.daring.kind {
+            FaultKind::MisleadOne => FLAWS[agent.agreed_choice(header.round.0, FLAWS.len())],
+            _ => (false, false),
+        };
+        let draw = header.draw + u64::from(is_invalid);
+        let block = Block::new(BlockHeader { timestamp, draw, ..header }, Vec::new());
+        let mut rival = agent.swap_block(&proposal, block);
+        if is_unsigned {
+            rival.signature = proposal.signature;
+        }
         let misled_count = (agent.honest_count() + 1).saturating_sub(agent.committee().quorum());
         let mut outgoing =
             Outgoing { to: agent.everyone(), message: Message::Ordering(Proposal(rival)) };

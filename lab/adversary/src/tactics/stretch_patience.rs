@@ -1,6 +1,6 @@
-//! Brings about the longer patience of L4, and then keeps every certificate waiting for most of it.
+//! Keeps every certificate waiting for most of the long timeout of L4.
 //!
-//! The colluders answer no honest validator's pings, so that no voter seems to be spare. Their
+//! The colluders answer no honest validator's pings, so that every vote seems to be needed. Their
 //! leader keeps up a stream of blocks, so that it always seems to be waiting for votes.
 
 use std::time::Duration;

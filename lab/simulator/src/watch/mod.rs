@@ -120,11 +120,11 @@ impl Watch {
         match message {
             Message::Ordering(ordering::Message::Proposal(proposal)) => {
                 self.pledges.on_proposed(&proposal.block, &self.committee);
-                let standing = &proposal.standing;
-                let lock = standing.timed_out.as_ref().map(|tc| tc.highest());
-                if lock.is_some_and(|lock| lock > standing.certified_rank()) {
+                let sync_info = &proposal.sync_info;
+                let lock = sync_info.timed_out.as_ref().map(|tc| tc.highest());
+                if lock.is_some_and(|lock| lock > sync_info.certified_rank()) {
                     self.below_lock.insert(proposal.block.digest());
-                } else if let Some(qc) = &standing.certified
+                } else if let Some(qc) = &sync_info.certified
                     && proposal.block.is_child_of(&qc.statement.block)
                 {
                     self.well_grounded.insert(proposal.block.digest());

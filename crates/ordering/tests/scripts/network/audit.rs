@@ -18,7 +18,7 @@ impl Network {
                 assert_eq!(*node.votes.entry(rank).or_insert(vote), vote, "{index} voted twice");
             }
             Message::CommitVote(signed) => {
-                let certified = synced.map(|record| record.standing.certified_rank());
+                let certified = synced.map(|record| record.sync_info.certified_rank());
                 assert!(certified >= Some(signed.statement.0.rank()), "S5: commit vote");
             }
             Message::Timeout { timeout, .. } => {

@@ -104,9 +104,11 @@ impl Network {
             }
             Action::Persist(record) => self.schedule(SYNC + slowness, index, Event::Synced(record)),
             Action::Commit(commit) => self.record_commit(index, commit),
-            Action::Behind { peer, .. } => {
+            Action::Behind { .. } => {
                 let committed = self.machine(index).status().committed;
-                let known = self.node(peer.0).disk.commits.iter();
+                let logs = self.nodes.iter().map(|node| &node.disk.commits);
+                let known =
+                    logs.max_by_key(|log| log.last().map(|it| it.tip().height)).unwrap().iter();
                 let newer: Vec<_> =
                     known.filter(|it| it.tip().height > committed).cloned().collect();
                 newer.into_iter().for_each(|it| self.schedule(ms(100), index, Event::CaughtUp(it)));

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_ordering::{Config, DoubleVote, Message, Ordering, Restored, Standing, VotingRecord};
+use tidewater_ordering::{
+    Config, DoubleVote, Message, Ordering, Proposal, Restored, SyncInfo, VotingRecord,
+};
 use tidewater_protocol::{
     BatchDigest, BatchHeader, Block, Certificate, Commit, Digest, Rank, Timestamp, ValidatorIndex,
     Verified, Vote,
@@ -78,6 +80,18 @@ impl Network {
         let row = |from| (0..size as u16).map(|to| placement.one_way(from, to)).collect();
         let delays = (0..size as u16).map(row).collect();
         Self { delays, ..Self::unstarted(TestNetwork::new(size)) }.started()
+    }
+
+    /// A network whose leader has been stopped, so that a test can propose in its name.
+    pub fn with_leader_taken_over() -> (Self, u16) {
+        let mut network = Self::local(4);
+        // A network begins with an election, which may not close at once (L6).
+        network.run(ms(2_000));
+        let leader = network.leader();
+        network.order_within(ms(100), leader);
+        network.run(ms(50));
+        network.crash(leader);
+        (network, leader)
     }
 
     pub fn unstarted(keys: TestNetwork) -> Self {
@@ -187,8 +201,14 @@ impl Network {
     }
 
     /// The proofs in a validator's last voting record.
-    pub fn standing(&self, index: u16) -> Arc<Standing> {
-        self.node(index).disk.records.last().unwrap().standing.clone()
+    pub fn sync_info(&self, index: u16) -> Arc<SyncInfo> {
+        self.node(index).disk.records.last().unwrap().sync_info.clone()
+    }
+
+    /// A proposal of `block`, signed by its proposer.
+    pub fn proposal(&self, block: Arc<Block>, sync_info: Arc<SyncInfo>) -> Proposal {
+        let signer = self.keys.signer(block.header().proposer);
+        Proposal::new(block, sync_info, &*signer, &self.keys.committee)
     }
 
     /// A certificate for a new batch.

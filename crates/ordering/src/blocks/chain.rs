@@ -32,6 +32,10 @@ impl BatchKey {
 /// Names a block, and sorts blocks by height.
 pub(crate) type BlockKey = (Height, BlockDigest);
 
+pub(crate) fn key_of(block: &Block) -> BlockKey {
+    (block.height(), block.digest())
+}
+
 pub(crate) fn parent_of(block: &Block) -> BlockKey {
     (block.height() - 1, block.header().parent)
 }
@@ -98,6 +102,17 @@ impl Chain {
         self.proposed.contains(batch) || self.ordered.contains(batch)
     }
 
+    /// V3, for a child of the tip: its batches are in force, and none is a repeat.
+    pub fn admits(&self, block: &Block) -> bool {
+        let mut named = BTreeSet::new();
+        block.certificates().iter().all(|certificate| {
+            let batch = BatchKey::of(&certificate.statement);
+            certificate.statement.is_in_force_at(block.timestamp())
+                && !self.names(&batch)
+                && named.insert(batch)
+        })
+    }
+
     /// Whether the batch is committed, or has expired and never can be.
     pub fn is_settled(&self, batch: &BatchKey) -> bool {
         batch.0 < self.time || self.ordered.contains(batch)
@@ -112,11 +127,11 @@ impl Chain {
     }
 
     pub fn insert(&mut self, block: &Arc<Block>) {
-        self.blocks.insert((block.height(), block.digest()), block.clone());
+        self.blocks.insert(key_of(block), block.clone());
     }
 
     pub fn remove(&mut self, block: &Block) {
-        self.blocks.remove(&(block.height(), block.digest()));
+        self.blocks.remove(&key_of(block));
     }
 
     pub fn forget_below(&mut self, height: Height) {

@@ -67,7 +67,7 @@ fn l4_machines_that_stay_slow_replace_a_dead_leader_however_little_there_is_to_c
 }
 
 #[test]
-fn l4_without_spare_voters_a_slow_one_earns_the_leader_overtime_but_not_for_good() {
+fn l4_a_slow_voter_in_a_bare_quorum_costs_no_leader_its_lead() {
     let mut network = Network::local(31);
     network.followers().split_off(20).into_iter().for_each(|index| network.crash(index));
     let authors = network.running().split_off(9);
@@ -77,10 +77,10 @@ fn l4_without_spare_voters_a_slow_one_earns_the_leader_overtime_but_not_for_good
     network.load(&authors, ms(5_000));
     assert_eq!(network.failed_rounds(), failed_rounds);
     network.load(&authors, ms(20_000));
-    assert!(network.failed_rounds() > failed_rounds);
+    assert_eq!(network.failed_rounds(), failed_rounds);
 }
 
-/// The drag is over the patience, and under twice that.
+/// The drag is over the timeout, and under twice that.
 #[test]
 fn l4_a_leader_that_drags_under_a_light_load_is_deposed() {
     let mut network = Network::local(31);
@@ -112,4 +112,15 @@ fn l5_a_bare_quorum_waits_for_its_slowest_voter_while_nobody_dissents() {
         network.order_within(ms(8_000), network.running()[0]);
         assert_eq!(network.failed_rounds(), failed_rounds + 1);
     }
+}
+
+/// Each author has more batches than there are blocks, so its queue is never empty.
+#[test]
+fn l4_a_leader_that_dies_under_a_heavy_load_has_saved_up_no_time() {
+    let mut network = Network::worldwide(10);
+    network.load(&network.everyone().repeat(10), ms(8_000));
+    let round = network.machine(0).status().round;
+    network.crash(network.leader());
+    let survivor = network.running()[0];
+    network.within(ms(1_400), |network| network.machine(survivor).status().round > round);
 }

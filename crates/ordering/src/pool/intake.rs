@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tidewater_protocol::{Certificate, ValidatorIndex};
 
-use crate::chain::BatchKey;
+use crate::blocks::BatchKey;
 
 const MAX_JOBS: usize = 3;
 const MAX_JOB_CERTIFICATES: usize = 32;

@@ -32,20 +32,20 @@ fn block(batches: &[(u16, u64)]) -> Block {
 }
 
 /// A pool whose certificates were passed to the leader at the start.
-fn passed(batches: &[(u16, u64)]) -> Pool {
-    let mut pool = Pool::new(8);
+fn passed(batches: &[(u16, u64)]) -> Queues {
+    let mut pool = Queues::new(8);
     batches.iter().for_each(|&(author, number)| pool.insert(certificate(author, number), false));
     pool.pass(START, SPACING);
     pool
 }
 
-fn waiting_since(pool: &Pool) -> Option<Timestamp> {
+fn waiting_since(pool: &Queues) -> Option<Timestamp> {
     pool.longest_waiting(Duration::from_secs(2)).map(|(since, _)| since)
 }
 
 #[test]
 fn time_counts_only_from_when_the_leader_was_given_it() {
-    let mut pool = Pool::new(8);
+    let mut pool = Queues::new(8);
     pool.insert(certificate(0, 0), false);
     assert_eq!(waiting_since(&pool), None);
     pool.pass(at(700), SPACING);
@@ -54,7 +54,7 @@ fn time_counts_only_from_when_the_leader_was_given_it() {
 
 #[test]
 fn a_certificate_passed_just_before_its_expiry_does_not_count() {
-    let mut pool = Pool::new(8);
+    let mut pool = Queues::new(8);
     pool.insert(certificate(0, 0), false);
     pool.pass(at(29_000), SPACING);
     assert_eq!(waiting_since(&pool), None);
@@ -63,8 +63,15 @@ fn a_certificate_passed_just_before_its_expiry_does_not_count() {
 #[test]
 fn a_backlog_is_owed_one_certificate_at_a_time() {
     let mut pool = passed(&[(0, 0), (0, 1), (0, 2)]);
-    pool.on_joined(&block(&[(0, 0), (0, 1)]));
+    pool.on_joined(&block(&[(0, 0), (0, 1)]), at(300));
     assert_eq!(waiting_since(&pool), Some(at(100)));
+}
+
+#[test]
+fn a_leader_that_is_ahead_of_a_backlog_saves_up_no_time() {
+    let mut pool = passed(&[(0, 0), (0, 1), (0, 2)]);
+    pool.on_joined(&block(&[(0, 0), (0, 1)]), at(20));
+    assert_eq!(waiting_since(&pool), Some(at(20)));
 }
 
 #[test]
@@ -92,7 +99,7 @@ fn a_full_block_is_an_excuse_only_if_the_author_had_its_turn() {
 #[test]
 fn the_certificates_of_an_abandoned_block_wait_again() {
     let (mut pool, abandoned) = (passed(&[(0, 0)]), block(&[(0, 0)]));
-    pool.on_joined(&abandoned);
+    pool.on_joined(&abandoned, START);
     assert!(!pool.has_waiting());
     pool.on_left(&abandoned);
     assert_eq!(pool.pass(START, SPACING), abandoned.certificates());

@@ -2,14 +2,14 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
-    CommitCertificate, Committee, QuorumCertificate, Rank, Round, SignatureError, Verified,
+    CommitCertificate, Committee, QuorumCertificate, Rank, Round, SignatureError, Verified, Vote,
 };
 
 use crate::TimeoutCertificate;
 
 /// How far ordering has provably come. Genesis needs no proof, so it has none to forge.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Standing {
+pub struct SyncInfo {
     /// The highest quorum certificate.
     pub certified: Option<QuorumCertificate>,
     /// The latest timeout certificate, until a block of a later round is certified.
@@ -18,11 +18,16 @@ pub struct Standing {
     pub committed: Option<CommitCertificate>,
 }
 
-impl Standing {
+impl SyncInfo {
     /// The round in progress.
     pub fn round(&self) -> Round {
         let by_votes = self.certified.as_ref().map_or(Round(1), |qc| qc.statement.next_round());
         self.timed_out.as_ref().map_or(by_votes, |tc| by_votes.max(tc.round.next()))
+    }
+
+    /// What the highest QC says.
+    pub(crate) fn certified_vote(&self, committee: &Committee) -> Vote {
+        self.certified.as_ref().map_or_else(|| Vote::genesis(committee), |qc| qc.statement)
     }
 
     /// The rank of the highest certified block.
@@ -41,7 +46,7 @@ impl Standing {
         self.timed_out.as_ref().is_none_or(|tc| tc.highest() <= self.certified_rank())
     }
 
-    /// Whether `tc` would change the round, or turn it into a recovery round.
+    /// Whether `tc` would change the round, or turn it into an election.
     pub(crate) fn is_moved_by(&self, tc: &TimeoutCertificate) -> bool {
         tc.round >= self.certified_rank().round
             && self.timed_out.as_ref().is_none_or(|held| tc.round > held.round)

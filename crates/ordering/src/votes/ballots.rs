@@ -1,6 +1,7 @@
 //! Votes of one kind, gathered unchecked until a quorum of them can be checked as one.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use tidewater_protocol::{
     BlockRef, CommitVote, Committee, Height, Rank, Round, Signed, SignerSet, Statement, Tally,
@@ -107,9 +108,17 @@ impl<S: Ballot> Ballots<S> {
         count.map_or(0, |count| count.tally.signers().len())
     }
 
-    /// Whether votes of this rank have gone to rival blocks, and none is certified.
-    pub fn is_split(&self, rank: Rank) -> bool {
-        self.contests.get(&rank).is_some_and(|it| !it.is_decided && it.counts.len() > 1)
+    /// For each of these ranks, highest first: a block with at least `least` votes, and its voters.
+    pub fn backed(
+        &self,
+        ranks: RangeInclusive<Rank>,
+        least: usize,
+    ) -> impl Iterator<Item = (BlockRef, &SignerSet)> {
+        self.contests.range(ranks).rev().filter_map(move |(_, contest)| {
+            let mut tallies = contest.counts.iter().map(|count| &count.tally);
+            let tally = tallies.find(|tally| tally.signers().len() >= least)?;
+            Some((tally.statement().block(), tally.signers()))
+        })
     }
 
     /// Whether all who have voted in this round have voted for its lowest block.

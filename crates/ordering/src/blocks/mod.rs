@@ -1,0 +1,203 @@
+//! The blocks that this validator holds. It gets those that are missing, and hands on the final
+//! ones in order and without gaps (S4).
+
+mod chain;
+mod fetcher;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_protocol::{
+    Block, BlockRef, Commit, CommitCertificate, Height, Recipients, SignerSet, Timestamp,
+    ValidatorIndex, Verified,
+};
+
+use self::chain::KEPT_BLOCKS;
+pub(crate) use self::chain::{BatchKey, BlockKey, Chain, Gap, key_of, parent_of};
+use self::fetcher::BlockFetcher;
+use crate::context::{Outbox, View};
+use crate::pool::Pool;
+use crate::proposer::MAX_UNCERTIFIED;
+use crate::{Action, Fetch, Restored};
+
+/// How long ordering tries to fill a gap by itself, and then the time between calls for help.
+const BEHIND_INTERVAL: Duration = Duration::from_millis(250);
+/// The newest blocks that a validator keeps while it lags, so that catch-up ends on them.
+const KEPT_WHILE_BEHIND: u64 = 4 * KEPT_BLOCKS;
+
+pub(crate) struct BlockStore {
+    chain: Chain,
+    fetcher: BlockFetcher,
+    /// Proofs whose blocks are not all here. The newest alone would not do: to a
+    /// validator that gets blocks later than votes, it would never be within reach.
+    proofs: BTreeMap<Height, CommitCertificate>,
+    ask_for_help_at: Option<Timestamp>,
+    rejoined_at: Option<Height>,
+}
+
+impl BlockStore {
+    pub fn new(restored: &Restored, view: &View) -> Self {
+        let mut chain = Chain::new(view.committee.genesis_block(), &restored.blocks);
+        restored.records.iter().flat_map(|it| &it.block).for_each(|block| chain.insert(block));
+        let mut store = Self {
+            chain,
+            fetcher: BlockFetcher::new(&view.committee, view.me),
+            proofs: BTreeMap::new(),
+            ask_for_help_at: None,
+            rejoined_at: None,
+        };
+        view.sync_info().committed.iter().for_each(|proof| store.add_proof(proof.clone()));
+        store
+    }
+
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    /// The first height committed above the fence (S6).
+    pub fn rejoined_at(&self) -> Option<Height> {
+        self.rejoined_at
+    }
+
+    /// Whether this validator is too far behind to judge a leader, or to be one.
+    pub fn is_lagging(&self, view: &View) -> bool {
+        self.lag(view) > MAX_UNCERTIFIED
+    }
+
+    /// How many blocks are proven final but not committed here.
+    fn lag(&self, view: &View) -> u64 {
+        let proven = view.sync_info().committed_rank().height;
+        proven.0.saturating_sub(self.chain.committed().height.0)
+    }
+
+    pub fn insert(&mut self, block: &Arc<Block>) {
+        self.chain.insert(block);
+    }
+
+    /// Drops a block, unless a vote of ours or a QC may need it.
+    pub fn discard(&mut self, block: &Block, view: &View) {
+        let voted = view.safety.rules().last_vote().map(|vote| vote.block.rank());
+        if block.reference().rank()
+            > view.sync_info().certified_rank().max(voted.unwrap_or_default())
+        {
+            self.chain.remove(block);
+        }
+    }
+
+    /// Takes a block that its QC has outrun. One for each height is kept on the chance that it fits.
+    pub fn on_late_block(&mut self, block: &Arc<Block>, view: &View) {
+        let is_useful = block.height() > self.chain.committed().height
+            && block.height() <= view.sync_info().certified_rank().height
+            && !self.chain.has_any_at(block.height());
+        if is_useful || self.fetcher.is_wanted(block) {
+            self.chain.insert(block);
+        }
+    }
+
+    /// Moves the branch to `tip`, or sets out to get what is missing.
+    pub fn follow(&mut self, tip: BlockRef, pool: &mut Pool, view: &View) -> Result<(), Gap> {
+        let moved = self.chain.follow(tip).inspect_err(|gap| {
+            if let Gap::Missing(block) = gap {
+                let signers = view.sync_info().certified.as_ref().map(|qc| qc.signers.clone());
+                self.fetcher.want(*block, &signers.unwrap_or_default(), view);
+            }
+        })?;
+        moved.left.iter().for_each(|block| pool.on_left(block));
+        moved.joined.iter().for_each(|block| pool.on_joined(block, view));
+        Ok(())
+    }
+
+    pub fn want(&mut self, block: BlockKey, voters: &SignerSet, view: &View) {
+        self.fetcher.want(block, voters, view);
+    }
+
+    pub fn on_new_round(&mut self) {
+        self.fetcher.forget_wants();
+    }
+
+    /// Asks for the wanted blocks, unless this validator is so far behind that peers have dropped them.
+    pub fn fetch(&mut self, view: &View, out: &mut Outbox) {
+        if self.lag(view) > KEPT_BLOCKS {
+            self.fetcher.forget_wants();
+        }
+        self.fetcher.fetch(&self.chain, view, out);
+    }
+
+    pub fn on_fetch(&mut self, from: ValidatorIndex, fetch: Fetch, view: &View, out: &mut Outbox) {
+        if let Some(answer) = self.fetcher.serve(from, fetch, &self.chain, view.now) {
+            out.send(Recipients::One(from), answer);
+        }
+    }
+
+    pub fn on_blocks(&mut self, from: ValidatorIndex, blocks: &[Arc<Block>], view: &View) {
+        self.fetcher.on_blocks(from, blocks, &mut self.chain, view.now);
+    }
+
+    /// Takes a verified proof that is higher than any before.
+    pub fn add_proof(&mut self, proof: CommitCertificate) {
+        self.proofs.insert(proof.statement.0.height, proof);
+        if self.proofs.len() > KEPT_BLOCKS as usize {
+            self.proofs.pop_first();
+        }
+    }
+
+    /// Commits blocks from catch-up, if they follow on from the last commit.
+    pub fn adopt(&mut self, commit: &Commit, pool: &mut Pool, view: &View, out: &mut Outbox) {
+        let committed = self.chain.committed();
+        if commit.blocks.iter().any(|block| block.is_child_of(&committed)) {
+            commit.blocks.iter().for_each(|block| self.chain.insert(block));
+            self.commit_through(commit.proof.clone(), pool, view, out);
+        }
+    }
+
+    /// Commits all that is proven and here.
+    pub fn commit(&mut self, pool: &mut Pool, view: &View, out: &mut Outbox) {
+        while let Some((height, proof)) = self.proofs.pop_first() {
+            let is_new = height > self.chain.committed().height;
+            if is_new && !self.commit_through(proof.clone(), pool, view, out) {
+                self.proofs.insert(height, proof);
+                return self.ask_for_help(view, out);
+            }
+        }
+        self.ask_for_help_at = None;
+    }
+
+    /// Commits the proven block and its ancestors, and says whether they were all here.
+    fn commit_through(
+        &mut self,
+        proof: CommitCertificate,
+        pool: &mut Pool,
+        view: &View,
+        out: &mut Outbox,
+    ) -> bool {
+        let tip = proof.statement.0;
+        if !self.chain.leads_through((tip.height, tip.digest)) {
+            match self.follow(tip, pool, view) {
+                Ok(()) => {}
+                Err(Gap::Missing(_)) => return false,
+                Err(Gap::Astray) => {
+                    panic!("{tip:?} is proven final but forks the log: over a third are faulty")
+                }
+            }
+        }
+        let blocks = self.chain.commit(tip.height);
+        blocks.iter().for_each(|block| pool.on_committed(block));
+        if view.safety.fence().is_some_and(|fence| tip.round > fence) {
+            self.rejoined_at.get_or_insert(tip.height);
+        }
+        self.ask_for_help_at = None;
+        out.push(Action::Commit(Verified::assume(Commit { blocks, proof })));
+        true
+    }
+
+    fn ask_for_help(&mut self, view: &View, out: &mut Outbox) {
+        let proven = view.sync_info().committed_rank().height;
+        self.chain.forget_below(proven - KEPT_WHILE_BEHIND);
+        let grace = if self.lag(view) > KEPT_BLOCKS { Duration::ZERO } else { BEHIND_INTERVAL };
+        if out.is_due(*self.ask_for_help_at.get_or_insert(view.now + grace)) {
+            out.push(Action::Behind { proven });
+            self.ask_for_help_at = Some(out.wake_after(BEHIND_INTERVAL));
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! What every part is handed: a [`View`] to read, and an [`Outbox`] to write.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_protocol::{Block, Committee, Recipients, Round, Timestamp, ValidatorIndex, Vote};
+
+use crate::job::Task;
+use crate::peers::Peers;
+use crate::safety::Safety;
+use crate::suspects::Suspects;
+use crate::timing::Timing;
+use crate::{Action, Job, Message, SyncInfo};
+
+/// The facts that all parts go by. They get it read-only, so only the machine changes it.
+pub(crate) struct View {
+    pub committee: Arc<Committee>,
+    pub me: ValidatorIndex,
+    pub now: Timestamp,
+    pub round: Round,
+    /// Nobody leads an election until one of its candidates is certified.
+    pub leader: Option<ValidatorIndex>,
+    /// When the round became an election, if the one before it timed out.
+    pub election_began_at: Option<Timestamp>,
+    pub safety: Safety,
+    pub timing: Timing,
+    pub peers: Peers,
+    pub suspects: Suspects,
+}
+
+impl View {
+    pub fn sync_info(&self) -> &Arc<SyncInfo> {
+        self.safety.sync_info()
+    }
+
+    /// The block that the next one should extend: the highest certified, or a later one
+    /// that this validator has voted for in this round.
+    pub fn tip(&self) -> Vote {
+        let certified = self.safety.certified();
+        let is_later = |vote: &Vote| vote.block.rank() > certified.block.rank();
+        self.vote_in_round().filter(is_later).unwrap_or(certified)
+    }
+
+    /// This validator's last vote, if it was cast in this round.
+    pub fn vote_in_round(&self) -> Option<Vote> {
+        self.safety.rules().last_vote().filter(|vote| vote.block.round == self.round)
+    }
+
+    /// Whether this validator may still vote in this round.
+    pub fn takes_part(&self) -> bool {
+        self.safety.takes_part_in(self.round)
+    }
+
+    /// Whether this round began with an election, and none of its blocks is final yet.
+    pub fn is_electing(&self) -> bool {
+        self.election_began_at.is_some() && self.sync_info().committed_rank().round < self.round
+    }
+
+    /// Whether this validator has given up a round and seen no later block become final.
+    pub fn is_recovering(&self) -> bool {
+        self.sync_info().committed_rank().round <= self.safety.rules().given_up()
+    }
+
+    /// L6: from when this round may close. Only a commit ends a recovery, since a QC could be one
+    /// that liars made in private. And an election's winner that could close its round at once
+    /// would escape the bar on a deposed leader, and could choose between two draws each time.
+    pub fn may_close_from(&self) -> Timestamp {
+        const SHORTEST_ELECTED_ROUND: Duration = Duration::from_secs(2);
+        if self.is_recovering() {
+            return Timestamp::NEVER;
+        }
+        self.election_began_at.map_or(Timestamp(0), |began_at| began_at + SHORTEST_ELECTED_ROUND)
+    }
+
+    /// The most certificates in a block. Room for four from every author drains a
+    /// backlog soon, yet keeps each block quick to verify.
+    pub fn block_capacity(&self) -> usize {
+        let limit = self.committee.parameters().max_block_certificates as usize;
+        limit.min((4 * self.committee.size()).max(256))
+    }
+
+    /// V2: nobody votes for a block that is dated too far ahead of its own clock.
+    pub fn earliest_vote_for(&self, block: &Block) -> Timestamp {
+        block.timestamp() - self.committee.parameters().max_clock_skew()
+    }
+}
+
+/// Collects the actions of one input, and the time at which there is next something to do.
+pub(crate) struct Outbox {
+    now: Timestamp,
+    wake: Timestamp,
+    actions: Vec<Action>,
+    running_jobs: usize,
+}
+
+impl Outbox {
+    pub fn new(now: Timestamp) -> Self {
+        Self { now, wake: now, actions: Vec::new(), running_jobs: 0 }
+    }
+
+    pub fn begin_input(&mut self, now: Timestamp) {
+        self.now = now;
+    }
+
+    pub fn end_input(&mut self, actions: &mut Vec<Action>) {
+        actions.append(&mut self.actions);
+    }
+
+    pub fn next_wake(&self) -> Timestamp {
+        self.wake
+    }
+
+    /// Call it only before every part is asked to set its alarms again.
+    pub fn clear_alarms(&mut self) {
+        self.wake = Timestamp::NEVER;
+    }
+
+    /// Whether `time` has come. If not, this validator will wake then.
+    pub fn is_due(&mut self, time: Timestamp) -> bool {
+        if time > self.now {
+            self.wake = self.wake.min(time);
+        }
+        time <= self.now
+    }
+
+    /// Sets an alarm, and returns its time.
+    pub fn wake_after(&mut self, wait: Duration) -> Timestamp {
+        self.wake = self.wake.min(self.now + wait);
+        self.now + wait
+    }
+
+    pub fn push(&mut self, action: Action) {
+        self.actions.push(action);
+    }
+
+    pub fn send(&mut self, to: Recipients, message: Message) {
+        self.push(Action::Send { to, message });
+    }
+
+    pub fn run(&mut self, task: Task) {
+        self.running_jobs += 1;
+        self.push(Action::Run(Job { issued_at: self.now, task: Box::new(task) }));
+    }
+
+    pub fn on_job_done(&mut self) {
+        self.running_jobs = self.running_jobs.saturating_sub(1);
+    }
+
+    pub fn has_running_jobs(&self) -> bool {
+        self.running_jobs > 0
+    }
+}

@@ -1,0 +1,168 @@
+//! Choosing a leader when a round has timed out (L5).
+//!
+//! Everyone proposes a candidate block with a ticket, and the lowest lot wins. A BLS signature is
+//! unique, so nobody can choose a ticket, and nobody can foresee another's. Crashed and silent
+//! validators draw none. Liars can foresee their own, so draws are numbered by failed rounds and
+//! not by all rounds: a leader could close rounds until its friends' luck was due.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::BorshSerialize;
+use tidewater_protocol::{
+    Block, BlockHeader, BlockRef, Digest, Kind, Recipients, Signature, SignerSet, Statement,
+    Threshold, ValidatorIndex, Verified,
+};
+
+use crate::blocks::{BlockStore, Gap};
+use crate::context::{Outbox, View};
+use crate::job::Task;
+use crate::pool::Pool;
+use crate::votes::VoteCollector;
+use crate::{Message, Proposal};
+
+/// What a validator signs to draw its lot: the number of the draw. Like every
+/// statement it names the network, which is fixed only after all keys are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct Ticket(pub u64);
+
+impl Statement for Ticket {
+    const KIND: Kind = Kind::Ticket;
+    const THRESHOLD: Threshold = Threshold::OneHonest;
+}
+
+impl Ticket {
+    /// The lot that a signature draws. The lowest wins.
+    pub fn lot(signature: &Signature) -> Digest {
+        Digest::of("ticket", signature)
+    }
+}
+
+/// One round's candidates, at most one from each validator.
+#[derive(Debug)]
+pub(crate) struct Election {
+    entered: SignerSet,
+    /// Best first, and unchecked.
+    candidates: BTreeMap<(Digest, ValidatorIndex), Proposal>,
+    is_checking: bool,
+    /// The best one whose signatures are true, until its parent is here.
+    favourite: Option<Verified<Proposal>>,
+}
+
+impl Election {
+    /// An election in which `barred` may not stand.
+    pub fn new(barred: Option<ValidatorIndex>) -> Self {
+        let (entered, candidates) = (barred.into_iter().collect(), BTreeMap::new());
+        Self { entered, candidates, is_checking: false, favourite: None }
+    }
+
+    /// Takes a proposer's first candidate.
+    pub fn enter(&mut self, ticket: &Signature, proposal: Proposal) {
+        let proposer = proposal.block.header().proposer;
+        if self.entered.insert(proposer) {
+            self.candidates.insert((Ticket::lot(ticket), proposer), proposal);
+        }
+    }
+
+    /// A candidate that won without this validator's vote need not be fetched.
+    pub fn block(&self, wanted: &BlockRef) -> Option<&Arc<Block>> {
+        let mut blocks = self.candidates.values().map(|candidate| &candidate.block);
+        blocks.find(|block| block.digest() == wanted.digest)
+    }
+
+    /// Proposes this validator's candidate, once. One that lacks blocks could not go on to lead.
+    pub fn stand(
+        &mut self,
+        blocks: &mut BlockStore,
+        pool: &mut Pool,
+        view: &View,
+        out: &mut Outbox,
+    ) {
+        let parent = view.safety.certified();
+        if self.entered.contains(view.me) || blocks.follow(parent.block, pool, view).is_err() {
+            return;
+        }
+        let (timestamp, certificates) = pool.fill_block(&parent, view);
+        let header = BlockHeader {
+            round: view.round,
+            height: parent.block.height.next(),
+            parent: parent.block.digest,
+            timestamp,
+            proposer: view.me,
+            successor: None,
+            draw: parent.draw_in(view.round),
+        };
+        let ticket = view.safety.ticket(header.draw);
+        let proposal = view.safety.propose(Arc::new(Block::new(header, certificates)));
+        let candidate = Proposal { ticket: Some(ticket), ..proposal };
+        out.send(Recipients::All, Message::Proposal(candidate.clone()));
+        self.enter(&ticket, candidate);
+    }
+
+    /// Once the window has closed, verifies candidates until one is sound. Mostly that is the first.
+    /// But every liar can forge a ticket that ranks first, and one job goes through all of those.
+    pub fn check(&mut self, votes: &VoteCollector, pool: &Pool, view: &View, out: &mut Outbox) {
+        if self.is_checking || self.favourite.is_some() || !self.is_closed(votes, view, out) {
+            return;
+        }
+        let with_unknown_certificates = |candidate: &Proposal| {
+            let unknown = candidate.block.certificates().iter().filter(|it| !pool.holds(it));
+            (candidate.clone(), unknown.cloned().collect())
+        };
+        let best_first: Vec<_> = (self.candidates.values())
+            .filter(|candidate| is_in_place(candidate, view))
+            .take(view.committee.one_honest())
+            .map(with_unknown_certificates)
+            .collect();
+        if !best_first.is_empty() {
+            self.is_checking = true;
+            out.run(Task::Candidates { round: view.round, best_first });
+        }
+    }
+
+    /// The window closes early once everyone has entered, or most have voted for our best
+    /// candidate. A slow validator has a long window, and a bare quorum would be waiting for it.
+    fn is_closed(&self, votes: &VoteCollector, view: &View, out: &mut Outbox) -> bool {
+        let size = view.committee.size();
+        let best = self.candidates.values().next();
+        self.entered.len() == size
+            || best.is_some_and(|best| 2 * votes.support(&best.block.vote()) > size)
+            || view
+                .election_began_at
+                .is_some_and(|at| out.is_due(at + view.timing.election_window()))
+    }
+
+    pub fn on_checked(&mut self, favourite: Option<Verified<Proposal>>) {
+        (self.is_checking, self.favourite) = (false, favourite);
+    }
+
+    /// The candidate to vote for, once V3 can be checked. If it breaks that, the next has its turn.
+    pub fn take_favourite(
+        &mut self,
+        blocks: &mut BlockStore,
+        pool: &mut Pool,
+        view: &View,
+    ) -> Option<Verified<Proposal>> {
+        let Proposal { block, sync_info, .. } = &**self.favourite.as_ref()?;
+        let parent = sync_info.certified_vote(&view.committee).block;
+        let is_valid = block.certificates().is_empty()
+            || match blocks.follow(parent, pool, view) {
+                Ok(()) => blocks.chain().admits(block),
+                Err(Gap::Missing(_)) => return None,
+                Err(Gap::Astray) => false,
+            };
+        self.candidates.retain(|&(_, proposer), _| proposer != block.header().proposer);
+        self.favourite.take().filter(|_| is_valid)
+    }
+}
+
+/// V1 and V2 for a candidate.
+fn is_in_place(Proposal { block, sync_info, .. }: &Proposal, view: &View) -> bool {
+    let parent = sync_info.certified_vote(&view.committee);
+    block.is_child_of(&parent.block)
+        && block.header().successor.is_none()
+        && block.header().draw == parent.draw_in(view.round)
+        && block.timestamp() > parent.timestamp
+        && view.earliest_vote_for(block) <= view.now
+        && !view.suspects.banned().contains(block.header().proposer)
+}

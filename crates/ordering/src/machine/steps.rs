@@ -1,0 +1,242 @@
+//! The steps that follow every input, in the order in which one can enable the next.
+
+use std::sync::Arc;
+
+use tidewater_protocol::{Block, Recipients, ValidatorIndex};
+
+use super::{Ordering, contenders};
+use crate::election::Election;
+use crate::handshake::HANDSHAKE_RETRY;
+use crate::job::Task;
+use crate::leader_watch::{Findings, LeaderWatch};
+use crate::proposer::{MAX_UNPROVEN, Proposer};
+use crate::{Action, Proposal, SyncInfo, VotingRecord};
+
+impl Ordering {
+    /// Takes every step that is possible now, and works out when the next will be.
+    pub(super) fn advance(&mut self) {
+        self.out.clear_alarms();
+        self.ping();
+        self.sync_inbox.check(&self.votes, &self.view, &mut self.out);
+        self.enter_round();
+        self.place_proposals();
+        self.blocks.commit(&mut self.pool, &self.view, &mut self.out);
+        self.elect();
+        self.vote();
+        self.lead();
+        self.pool.pass(&self.view, &mut self.out);
+        self.pool.check(self.blocks.chain(), &self.view, &mut self.out);
+        self.probe();
+        self.watch_leader();
+        self.timeouts.check(&self.view, &mut self.out);
+        self.blocks.fetch(&self.view, &mut self.out);
+    }
+
+    /// Pings, and ends the handshake once a quorum has answered (S6).
+    fn ping(&mut self) {
+        let view = &mut self.view;
+        let interval =
+            if self.handshake.is_some() { HANDSHAKE_RETRY } else { view.peers.interval() };
+        let has_pinged = view.peers.ping(view.now, interval, &mut self.out);
+        let has_woken = self.handshake.take_if(|handshake| handshake.is_complete(view)).is_some();
+        if (has_pinged || has_woken)
+            && let Some(measured) = view.peers.measure(view.now)
+        {
+            view.timing.set_quorum_round_trip(measured.usual);
+        }
+        if has_woken {
+            view.safety.wake();
+        }
+    }
+
+    /// L1: brings the round and its leader into line with the certificates.
+    fn enter_round(&mut self) {
+        let sync_info = self.view.sync_info();
+        let (round, has_failed) = (sync_info.round(), sync_info.timed_out.is_some());
+        let leader = (!has_failed).then(|| self.view.safety.certified().next_proposer);
+        let old_round = std::mem::replace(&mut self.view.round, round);
+        let old_leader = std::mem::replace(&mut self.view.leader, leader);
+        if round != old_round {
+            self.start_round();
+            if !has_failed && leader != old_leader {
+                self.succession.on_handover(self.view.now);
+            }
+        }
+        // A round may be both closed and timed out. Then the timeout counts, whichever came first.
+        if has_failed && self.election.is_none() {
+            let was_watching = self.view.safety.fence().is_some_and(|fence| old_round > fence);
+            self.failed_rounds += u64::from(was_watching);
+            self.start_election(old_leader.filter(|_| was_watching && round == old_round.next()));
+        }
+    }
+
+    fn start_round(&mut self) {
+        (self.election, self.view.election_began_at) = (None, None);
+        let view = &self.view;
+        (self.proposer, self.watch) = (Proposer::new(view.now), LeaderWatch::new(view.now));
+        self.slots.on_new_round(&mut self.blocks, view);
+        self.blocks.on_new_round();
+        self.timeouts.on_new_round(view.round);
+        self.votes.forget_settled(view);
+    }
+
+    fn start_election(&mut self, blamed: Option<ValidatorIndex>) {
+        let view = &mut self.view;
+        let last_committed = view.sync_info().committed_rank().round;
+        view.timing.set_rounds_without_commit(view.round.0.saturating_sub(last_committed.0));
+        view.election_began_at = Some(view.now);
+        self.succession.on_election(blamed, view.now);
+        self.pool.on_election();
+        self.election = Some(Election::new(self.succession.barred(view)));
+    }
+
+    fn place_proposals(&mut self) {
+        for proposal in self.proposals.take_all() {
+            if let Some(early) = self.place(proposal) {
+                self.proposals.push(early);
+            }
+        }
+    }
+
+    /// Puts a proposal where it belongs, or returns it if that cannot be told yet.
+    fn place(&mut self, proposal: Proposal) -> Option<Proposal> {
+        let (view, rank) = (&self.view, proposal.block.reference().rank());
+        let certified = view.sync_info().certified_rank();
+        if rank <= certified {
+            self.blocks.on_late_block(&proposal.block, view);
+        } else if rank.round != view.round {
+            return (rank.round > view.round).then_some(proposal);
+        } else if let Some(ticket) = proposal.ticket {
+            let Some(election) = &mut self.election else { return Some(proposal) };
+            election.enter(&ticket, proposal);
+        } else if view.leader.is_none() || rank.height > certified.height + MAX_UNPROVEN {
+            return Some(proposal);
+        } else {
+            self.slots.on_proposal(&proposal, &mut self.blocks, view);
+        }
+        None
+    }
+
+    /// L5: stands as a candidate, and votes for the best one.
+    fn elect(&mut self) {
+        let (view, out) = (&self.view, &mut self.out);
+        let is_undecided = view.leader.is_none() && view.vote_in_round().is_none();
+        let Some(election) = self.election.as_mut().filter(|_| is_undecided && view.takes_part())
+        else {
+            return;
+        };
+        election.stand(&mut self.blocks, &mut self.pool, view, out);
+        if let Some(candidate) = election.take_favourite(&mut self.blocks, &mut self.pool, view)
+            && let Some(record) = self.view.safety.vote_for_candidate(&candidate, self.view.now)
+        {
+            return self.on_voted_unslotted(&candidate.block, record);
+        }
+        election.check(&self.votes, &self.pool, &self.view, out);
+    }
+
+    /// Votes for the leader's blocks, one after another, without waiting for their QCs.
+    fn vote(&mut self) {
+        self.slots.take_backed(&self.votes, &mut self.blocks, &self.view);
+        self.slots.check(&self.pool, &self.view, &mut self.out);
+        while self.blocks.follow(self.view.tip().block, &mut self.pool, &self.view).is_ok() {
+            match self.slots.next_to_vote_for(self.blocks.chain(), &self.view, &mut self.out) {
+                Ok(Some(block)) => match self.view.safety.vote(&block, self.view.now) {
+                    Some(record) => self.on_voted(&block, record),
+                    None => return,
+                },
+                Ok(None) => return,
+                Err(leader) => {
+                    self.suspect(leader);
+                    return self.vote();
+                }
+            }
+        }
+    }
+
+    fn lead(&mut self) {
+        if !self.has_followed() {
+            return;
+        }
+        if self.timeouts.has_anyone_given_up() {
+            self.proposer.ask_for_closing();
+        }
+        let view = &self.view;
+        let contenders = || contenders(&self.blocks, &self.votes, &self.timeouts, view);
+        let successor = || self.succession.successor(contenders, view);
+        if let Some(block) = self.proposer.next_block(&self.pool, successor, view, &mut self.out)
+            && let Some(record) = self.view.safety.vote(&block, self.view.now)
+        {
+            self.proposer.propose(block.clone(), &self.view, &mut self.out);
+            self.on_voted_unslotted(&block, record);
+            let followed = self.blocks.follow(block.reference(), &mut self.pool, &self.view);
+            followed.expect("the block is a child of the tip");
+        }
+    }
+
+    /// Whether the branch ends at the tip.
+    fn has_followed(&self) -> bool {
+        self.blocks.chain().tip() == self.view.tip().block
+    }
+
+    fn on_voted(&mut self, block: &Arc<Block>, record: VotingRecord) {
+        self.out.push(Action::Persist(record));
+        self.out.push(Action::Voted(block.clone()));
+        self.watch.on_voted(block, &self.view);
+    }
+
+    /// For a candidate or a block of our own, all of whose certificates have been verified here.
+    fn on_voted_unslotted(&mut self, block: &Arc<Block>, record: VotingRecord) {
+        self.blocks.insert(block);
+        self.on_voted(block, record);
+        self.out.push(Action::Named(block.certificates().to_vec()));
+        self.out.push(Action::Seen(block.clone()));
+    }
+
+    /// With the leader silent there is nothing to check, and so nothing to show that the machine
+    /// is no longer slow. Verifying our own certificates again does.
+    fn probe(&mut self) {
+        if !self.out.has_running_jobs() && self.out.is_due(self.view.timing.probe_at()) {
+            self.out.run(Task::Probe(SyncInfo::clone(self.view.sync_info())));
+        }
+    }
+
+    fn watch_leader(&mut self) {
+        let Some(fence) = self.view.safety.fence() else { return };
+        if self.watch.has_timed_out() {
+            if self.watch.is_resend_due(&self.view, &mut self.out) {
+                self.watch.on_timed_out(&self.view, &mut self.out);
+                self.send_timeout();
+            }
+            return;
+        }
+        let findings = Findings {
+            votes: &self.votes,
+            timeouts: &self.timeouts,
+            is_lagging: self.blocks.is_lagging(&self.view),
+            has_followed: self.has_followed(),
+            has_seen_invalid_block: self.slots.has_invalid_backed_block(),
+        };
+        let is_over = self.watch.review(findings, &mut self.pool, &self.view, &mut self.out);
+        if (is_over || self.view.round <= fence)
+            && let Some(record) = self.view.safety.time_out(self.view.now)
+        {
+            self.out.push(Action::Persist(record));
+            self.watch.on_timed_out(&self.view, &mut self.out);
+        }
+    }
+
+    pub(super) fn send_timeout(&mut self) {
+        if let Some(timeout) = self.timeouts.own_message(&self.view) {
+            self.pool.announce_one(&self.view, &mut self.out);
+            self.out.send(Recipients::All, timeout);
+        }
+    }
+
+    pub(super) fn suspect(&mut self, liar: ValidatorIndex) {
+        self.view.suspects.ban(liar, self.view.now);
+        self.pool.forget(liar);
+        self.sync_inbox.forget(liar);
+        self.timeouts.forget(liar);
+        self.proposals.forget(liar);
+    }
+}

@@ -1,0 +1,164 @@
+//! Pings: who answers, how fast, and how well each says that it could lead.
+//!
+//! A validator's *quorum round trip* is its round trip to the slowest member of its fastest
+//! quorum. Liars cannot push our own beyond the round trip to an honest peer.
+
+use std::time::Duration;
+
+use tidewater_protocol::{Committee, Recipients, Timestamp, ValidatorIndex};
+
+use crate::context::Outbox;
+use crate::{Message, Pong};
+
+/// Machines that need this many times the usual intervals have CPU for only half as many pings.
+const SLOWDOWN_FOR_FEWER_PINGS: f64 = 4.0;
+
+#[derive(Clone, Copy, Debug)]
+struct Peer {
+    /// The last three, newest first.
+    round_trips: [Duration; 3],
+    pinged_at: Timestamp,
+    /// The quorum round trip that it claims, if it is fit to lead.
+    claim: Option<Duration>,
+}
+
+impl Peer {
+    fn sorted(&self) -> [Duration; 3] {
+        let mut sorted = self.round_trips;
+        sorted.sort_unstable();
+        sorted
+    }
+}
+
+/// A round trip to a quorum.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct QuorumRoundTrip {
+    /// At best, which tells where this validator is.
+    pub best: Duration,
+    /// As it usually is, queues included.
+    pub usual: Duration,
+}
+
+#[derive(Debug)]
+pub(crate) struct Peers {
+    peers: Vec<Option<Peer>>,
+    quorum: usize,
+    interval: Duration,
+    started_at: Timestamp,
+    ping_at: Timestamp,
+    /// As of the last ping.
+    quorum_round_trip: Option<QuorumRoundTrip>,
+    /// The least by which execution trailed the chain between the last two pings.
+    execution_lag: Duration,
+    /// The same since the last ping.
+    least_execution_lag: Option<Duration>,
+}
+
+impl Peers {
+    pub fn new(committee: &Committee, now: Timestamp) -> Self {
+        let usual = Duration::from_millis(10 * committee.size().max(100) as u64);
+        let slowdown = committee.parameters().slowdown(committee.size());
+        Self {
+            peers: vec![None; committee.size()],
+            quorum: committee.quorum(),
+            interval: if slowdown < SLOWDOWN_FOR_FEWER_PINGS { usual } else { usual * 2 },
+            started_at: now,
+            ping_at: now,
+            quorum_round_trip: None,
+            execution_lag: Duration::ZERO,
+            least_execution_lag: None,
+        }
+    }
+
+    /// The time between pings.
+    pub fn interval(&self) -> Duration {
+        self.interval
+    }
+
+    /// Pings everyone if it is time, and says whether it was.
+    pub fn ping(&mut self, now: Timestamp, interval: Duration, out: &mut Outbox) -> bool {
+        let is_due = out.is_due(self.ping_at);
+        if is_due {
+            self.execution_lag = self.least_execution_lag.take().unwrap_or_default();
+            out.send(Recipients::All, Message::Ping(now));
+            self.ping_at = out.wake_after(interval);
+        }
+        is_due
+    }
+
+    /// Notes the answer to a ping, and says whether this process sent that ping. An answer to an
+    /// earlier one's may predate what that process went on to sign.
+    pub fn on_pong(&mut self, peer: ValidatorIndex, pong: &Pong, now: Timestamp) -> bool {
+        let (pinged_at, newest) = (pong.pinged_at, now.since(pong.pinged_at));
+        let is_ours = (self.started_at..=now).contains(&pinged_at);
+        // An answer that sat out a partition says nothing of the network as it is now.
+        if is_ours && newest <= self.memory() {
+            let known = &mut self.peers[peer.as_usize()];
+            let [last, older, _] = known.map_or([newest; 3], |known| known.round_trips);
+            let claim = pong.quorum_round_trip_us.map(|it| Duration::from_micros(it.into()));
+            *known = Some(Peer { round_trips: [newest, last, older], pinged_at, claim });
+        }
+        is_ours
+    }
+
+    pub fn note_execution_lag(&mut self, lag: Duration) {
+        self.least_execution_lag = Some(self.least_execution_lag.map_or(lag, |it| it.min(lag)));
+    }
+
+    fn memory(&self) -> Duration {
+        self.interval * 3
+    }
+
+    fn live(&self, peer: ValidatorIndex, now: Timestamp) -> Option<&Peer> {
+        let known = self.peers.get(peer.as_usize())?.as_ref();
+        known.filter(|known| now.since(known.pinged_at) <= self.memory())
+    }
+
+    fn all_live(&self, now: Timestamp) -> impl Iterator<Item = &Peer> {
+        let everyone = (0..).map(ValidatorIndex).take(self.peers.len());
+        everyone.filter_map(move |peer| self.live(peer, now))
+    }
+
+    /// Whether a peer has not answered of late, although a quorum has.
+    pub fn is_gone(&self, peer: ValidatorIndex, now: Timestamp) -> bool {
+        self.live(peer, now).is_none() && 1 + self.all_live(now).count() >= self.quorum
+    }
+
+    /// Whether a peer has answered a ping that was sent after `time`.
+    pub fn has_answered_since(&self, peer: ValidatorIndex, time: Timestamp) -> bool {
+        self.peers[peer.as_usize()].is_some_and(|known| known.pinged_at > time)
+    }
+
+    /// The usual round trip to a peer that has answered of late.
+    pub fn round_trip(&self, peer: ValidatorIndex, now: Timestamp) -> Option<Duration> {
+        self.live(peer, now).map(|known| known.sorted()[1])
+    }
+
+    /// What a peer that has answered of late claims as its quorum round trip, if it is fit to lead.
+    pub fn claim_of(&self, peer: ValidatorIndex, now: Timestamp) -> Option<Duration> {
+        self.live(peer, now)?.claim
+    }
+
+    /// What this validator would claim: a lasting lag in execution counts as distance (L3).
+    pub fn own_claim(&self) -> Option<Duration> {
+        Some(self.quorum_round_trip?.best + self.execution_lag)
+    }
+
+    /// The last measurement.
+    pub fn quorum_round_trip(&self) -> Option<QuorumRoundTrip> {
+        self.quorum_round_trip
+    }
+
+    /// Works the quorum round trip out again. There is none unless a quorum answers.
+    pub fn measure(&mut self, now: Timestamp) -> Option<QuorumRoundTrip> {
+        let of_quorum = |sample: usize| {
+            let peers = self.all_live(now).map(|known| known.sorted()[sample]);
+            let mut round_trips: Vec<_> = peers.chain([Duration::ZERO]).collect();
+            round_trips.sort_unstable();
+            round_trips.get(self.quorum - 1).copied()
+        };
+        let both = of_quorum(0).zip(of_quorum(1));
+        self.quorum_round_trip = both.map(|(best, usual)| QuorumRoundTrip { best, usual });
+        self.quorum_round_trip
+    }
+}

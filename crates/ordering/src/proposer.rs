@@ -1,0 +1,108 @@
+//! Proposing blocks as the leader of one round (L2), and closing it (L3, L8).
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tidewater_protocol::{Block, BlockHeader, Recipients, Timestamp, ValidatorIndex};
+
+use crate::context::{Outbox, View};
+use crate::pool::Pool;
+use crate::succession::MIN_TENURE;
+use crate::{Message, Proposal};
+
+/// How far a leader may run ahead of its votes.
+pub(crate) const MAX_UNCERTIFIED: u64 = 16;
+/// How far it may run ahead of its commits.
+pub(crate) const MAX_UNPROVEN: u64 = 2 * MAX_UNCERTIFIED;
+/// Closing a round stalls the pipeline, so it is done at most once in this many block intervals,
+/// or in the shortest tenure: whoever has just started must not wait long.
+const MIN_ROUND_BLOCKS: u32 = 20;
+
+#[derive(Debug)]
+pub(crate) struct Proposer {
+    round_began_at: Timestamp,
+    proposed_at: Option<Timestamp>,
+    /// The last proposals, in case a link has lost them.
+    recent: VecDeque<Proposal>,
+    /// A validator that has given up this round, as every one does that has just started,
+    /// can vote again only in a later one. So the round is closed for it.
+    is_closing_asked: bool,
+}
+
+impl Proposer {
+    pub fn new(now: Timestamp) -> Self {
+        let recent = VecDeque::new();
+        Self { round_began_at: now, proposed_at: None, recent, is_closing_asked: false }
+    }
+
+    pub fn ask_for_closing(&mut self) {
+        self.is_closing_asked = true;
+    }
+
+    /// The next block, if this validator leads and one is due. The branch must end at the tip.
+    /// `successor` names another validator if the lead is to change.
+    pub fn next_block(
+        &self,
+        pool: &Pool,
+        successor: impl FnOnce() -> Option<ValidatorIndex>,
+        view: &View,
+        out: &mut Outbox,
+    ) -> Option<Arc<Block>> {
+        let interval = view.timing.block_interval();
+        if !may_propose(view) || self.proposed_at.is_some_and(|last| !out.is_due(last + interval)) {
+            return None;
+        }
+        let shortest_round = (interval * MIN_ROUND_BLOCKS).min(MIN_TENURE);
+        let may_close_from = (self.round_began_at + shortest_round).max(view.may_close_from());
+        let must_close = self.is_closing_asked && out.is_due(may_close_from);
+        let is_idle_due =
+            self.proposed_at.is_none_or(|last| out.is_due(last + view.timing.idle_interval()));
+        if !(pool.has_waiting() || is_idle_due || must_close) {
+            return None;
+        }
+        let tip = view.tip();
+        let (timestamp, certificates) = pool.fill_block(&tip, view);
+        if certificates.is_empty() && !is_idle_due && !must_close {
+            out.wake_after(interval);
+            return None;
+        }
+        let successor = (view.now >= may_close_from).then(successor).flatten();
+        let header = BlockHeader {
+            round: view.round,
+            height: tip.block.height.next(),
+            parent: tip.block.digest,
+            timestamp,
+            proposer: view.me,
+            successor: successor.or(must_close.then_some(view.me)),
+            draw: tip.draw,
+        };
+        Some(Arc::new(Block::new(header, certificates)))
+    }
+
+    pub fn propose(&mut self, block: Arc<Block>, view: &View, out: &mut Outbox) {
+        let proposal = view.safety.propose(block);
+        out.send(Recipients::All, Message::Proposal(proposal.clone()));
+        out.wake_after(view.timing.block_interval());
+        self.proposed_at = Some(view.now);
+        self.recent.truncate(MAX_UNCERTIFIED as usize - 1);
+        self.recent.push_front(proposal);
+    }
+
+    /// This validator's proposals that have no QC yet, oldest first.
+    pub fn uncertified(&self, view: &View) -> impl Iterator<Item = &Proposal> {
+        let certified = view.sync_info().certified_rank();
+        self.recent.iter().rev().filter(move |it| it.block.reference().rank() > certified)
+    }
+}
+
+fn may_propose(view: &View) -> bool {
+    let (tip, sync_info) = (view.tip(), view.sync_info());
+    let opens_round = tip.block.round < view.round;
+    let is_within_window = tip.block.height < sync_info.certified_rank().height + MAX_UNCERTIFIED
+        && tip.block.height < sync_info.committed_rank().height + MAX_UNPROVEN;
+    view.leader == Some(view.me)
+        && tip.next_proposer == view.me
+        && tip.next_round() == view.round
+        && view.takes_part()
+        && (opens_round || is_within_window)
+}
