@@ -44,7 +44,7 @@ pub(crate) struct Group<C> {
 
 impl<C> Group<C> {
     pub fn extend(&mut self, submission: Option<Submission<C>>) {
-        self.kept += submission.as_ref().map_or(0, |it| it.transfers.len());
+        self.kept += submission.as_ref().map_or(0, |it| weight(&it.transfers));
         self.submissions.extend(submission);
     }
 
@@ -52,6 +52,20 @@ impl<C> Group<C> {
         self.submissions.sort_by_key(|submission| submission.origin.client);
         self.submissions
     }
+}
+
+fn weight(transfers: &[(TransferId, Transfer)]) -> usize {
+    transfers.iter().map(|(_, transfer)| transfer.weight()).sum()
+}
+
+/// As many as weigh one group. A client's turn is then as long whatever it sends.
+fn first_group(transfers: &[(TransferId, Transfer)]) -> &[(TransferId, Transfer)] {
+    let mut total = 0;
+    let fits = |(_, transfer): &&(TransferId, Transfer)| {
+        total += transfer.weight();
+        total <= GROUP_TRANSFERS
+    };
+    &transfers[..transfers.iter().take_while(fits).count()]
 }
 
 pub(crate) struct Queue<C> {
@@ -84,7 +98,7 @@ impl<C: Clone> Queue<C> {
             |oldest: &Submission<C>| now.since(oldest.origin.arrived_at) > LONGEST_WAIT;
         let is_moving = !self.waiting.oldest_of(client).is_some_and(is_overdue);
         while is_moving && rest.len() > 0 {
-            let part = &rest.as_slice()[..rest.len().min(GROUP_TRANSFERS)];
+            let part = first_group(rest.as_slice());
             let size_bytes: usize = part.iter().map(|(_, transfer)| transfer.bytes().len()).sum();
             let held_bytes = size_bytes + self.waiting_bytes.get(&client).unwrap_or(&0);
             if held_bytes + size_bytes > self.free_bytes {
@@ -94,7 +108,8 @@ impl<C: Clone> Queue<C> {
             self.waiting_bytes.insert(client, held_bytes);
             let origin =
                 Origin { client, connection: connection.clone(), arrived_at: now, size_bytes };
-            let transfers = rest.by_ref().take(GROUP_TRANSFERS).collect();
+            let count = part.len();
+            let transfers = rest.by_ref().take(count).collect();
             self.waiting.push(client, Submission { origin, transfers });
         }
         rest.collect()

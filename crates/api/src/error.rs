@@ -10,6 +10,7 @@ use tidewater_protocol::Currency;
 use tidewater_rpc::{MAX_TRANSFERS_PER_REQUEST, Malformed};
 use tonic::Code;
 
+use crate::oversized::{MAX_HEADER_BYTES, MAX_URL_BYTES};
 use crate::{Unavailable, json};
 
 const UNAVAILABLE_WAIT: Duration = Duration::from_millis(500);
@@ -26,6 +27,10 @@ pub(crate) enum CallError {
     UnknownCurrency(Currency),
     #[error("this call does not take that method; the allow header lists those that it does")]
     WrongMethod,
+    #[error("the URL is too long; it may have {MAX_URL_BYTES} bytes")]
+    UrlTooLong,
+    #[error("the request's head is too large; its headers may have {MAX_HEADER_BYTES} bytes")]
+    HeadersTooLarge,
     #[error("there is no such call; /v1/openapi.json lists them all")]
     UnknownCall,
     #[error("this validator does not know the bearer token; correct it, or send none")]
@@ -50,6 +55,12 @@ impl CallError {
             Self::WrongMethod => {
                 ("wrong_method", StatusCode::METHOD_NOT_ALLOWED, Code::Unimplemented)
             }
+            Self::UrlTooLong => ("url_too_long", StatusCode::URI_TOO_LONG, Code::InvalidArgument),
+            Self::HeadersTooLarge => (
+                "headers_too_large",
+                StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE,
+                Code::InvalidArgument,
+            ),
             Self::UnknownCall => ("unknown_call", StatusCode::NOT_FOUND, Code::Unimplemented),
             Self::UnknownCredential => {
                 ("unknown_credential", StatusCode::UNAUTHORIZED, Code::Unauthenticated)

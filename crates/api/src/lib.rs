@@ -11,6 +11,7 @@ mod connections;
 mod error;
 mod grpc;
 mod http;
+mod oversized;
 mod server;
 mod service;
 mod session;

@@ -21,13 +21,13 @@ use tower::Layer;
 
 use crate::access::{Gate, layer};
 use crate::connections::{Connection, Connections};
+use crate::oversized::{Explained, MAX_READ_BYTES};
 use crate::{ApiConfig, Backend, TlsFiles, grpc, http};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(30);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-const MAX_HEADER_BYTES: u32 = 16 * 1024;
 const MAX_STREAMS: u32 = 128;
 /// Enough for 40,000 average transfers a second over a 100 ms round trip.
 const WINDOW_BYTES: u32 = 2 << 20;
@@ -136,17 +136,17 @@ async fn converse(
         .http1()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
-        .max_buf_size(4 * MAX_HEADER_BYTES as usize);
+        .max_buf_size(MAX_READ_BYTES);
     builder
         .http2()
         .timer(TokioTimer::new())
         .keep_alive_interval(KEEP_ALIVE_INTERVAL)
-        .max_header_list_size(MAX_HEADER_BYTES)
+        .max_header_list_size(MAX_READ_BYTES as u32)
         .max_concurrent_streams(MAX_STREAMS)
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(2 * WINDOW_BYTES);
     let service = TowerToHyperService::new(Extension(connection).layer(routes));
-    builder.serve_connection(TokioIo::new(stream), service).await
+    builder.serve_connection(TokioIo::new(Explained::new(stream)), service).await
 }
 
 fn acceptor(files: &TlsFiles) -> Result<TlsAcceptor, BindError> {

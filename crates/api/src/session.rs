@@ -108,7 +108,8 @@ impl Session {
         }
         self.submitted += submissions.len() as u64;
 
-        let (granted, retry_after) = self.call.take_transfers(transfers.len());
+        let weights: Vec<_> = transfers.iter().map(Transfer::weight).collect();
+        let (granted, retry_after) = self.call.take_transfers(&weights);
         let over_limit = Refusal { reason: Reason::OverLimit, retry_after };
         refusals.extend(transfers.drain(granted..).map(|t| Answer::refused(t.id(), over_limit)));
         let size_bytes: usize = submissions.iter().map(|bytes| bytes.as_ref().len()).sum();

@@ -25,9 +25,9 @@ pub struct Summary {
     pub batches: u64,
     /// Transfers in those batches, repeats and late ones included.
     pub transfers: u64,
-    /// Those that moved money.
+    /// Those that took effect: payments, changes to wallets and freezes.
     pub applied: u64,
-    /// Those that are in the log and moved nothing.
+    /// Those that are in the log and changed nothing.
     pub rejected: u64,
     /// Blocks whose signed results are the ones that replay gave.
     pub results_confirmed: u64,

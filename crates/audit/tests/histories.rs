@@ -8,8 +8,9 @@ use std::time::Duration;
 use tidewater_audit::{Audit, AuditError, Finding, Source, SourceError, Stretch, Summary};
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{
-    Basis, Batch, BatchDigest, BatchError, Block, BlockResults, Commit, CommitVote, Height,
-    LogEntry, MerkleTree, Outcome, Position, Timestamp, Transfer, TransferError, ValidatorIndex,
+    Action, Basis, Batch, BatchDigest, BatchError, Block, BlockResults, Commit, CommitVote,
+    Currency, Height, LogEntry, MerkleTree, Outcome, Position, Timestamp, Transfer, TransferError,
+    ValidatorIndex,
 };
 use tidewater_storage::{Identity, Options, Store};
 use tidewater_testkit::{OPENING_BALANCE, START, TestNetwork};
@@ -214,4 +215,23 @@ fn a_batch_that_is_missing_or_damaged_fails_the_audit() {
     let (block, _) = history.sound_second();
     history.disk.tamper("segment-0000000000", |bytes| *bytes.last_mut().unwrap() ^= 1).unwrap();
     assert!(matches!(history.finding(block), Finding::Unreadable(_)));
+}
+
+#[test]
+fn every_signature_of_a_payment_is_checked_and_authority_is_replayed() {
+    let legs = vec![NETWORK.leg(8, 0, Currency::USD, 5), NETWORK.leg(0, 9, Currency::MXN, 100)];
+    let pay = |signers| NETWORK.signed(signers, Action::Pay { legs: legs.clone() });
+    let (sound, by_a_stranger) = (pay(&[(8, 8), (0, 0)]), pay(&[(8, 8), (0, 77)]));
+    let history = History::new();
+    let block = history.second(at(2), &[NETWORK.batch(0, START, &[sound.clone(), by_a_stranger])]);
+    let summary = history.audit_commit(&NETWORK.commit(&[block])).unwrap();
+    assert_eq!((summary.applied, summary.rejected), (2 + 1, 1 + 1));
+
+    let forged = sound.with_signature(NETWORK.wallet(0), &sound.signature()).unwrap();
+    for (transfer, flaw) in
+        [(forged, TransferError::BadSignature), (pay(&[(8, 8)]), TransferError::MissingSignature)]
+    {
+        let finding = finding_in(at(2), &[NETWORK.batch(0, START, &[transfer])]);
+        assert!(finding.to_string().contains(&flaw.to_string()), "{finding}");
+    }
 }

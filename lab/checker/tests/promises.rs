@@ -8,7 +8,7 @@ use tidewater_checker::{
     check_recovery, judge,
 };
 use tidewater_protocol::{
-    Balance, Currency, Height, Outcome, Position, Rejection, Timestamp, Transfer,
+    Action, Balance, Currency, Height, Outcome, Position, Rejection, Setting, Timestamp, Transfer,
 };
 use tidewater_testkit::{OPENING_BALANCE, START, TestNetwork};
 
@@ -161,6 +161,67 @@ fn dishonest_money_is_caught() {
         let theft = run.network.transfer(2, 3, 1).signed_bytes().to_vec();
         run.commit(10, Transfer::assemble(theft, &[0; 64]).unwrap(), Outcome::Applied);
     });
+}
+
+#[test]
+fn half_a_payment_is_caught() {
+    let exchange = |pesos, outcome| {
+        move |run: &mut Run| {
+            let legs = vec![
+                run.network.leg(8, 2, Currency::USD, 5),
+                run.network.leg(2, 9, Currency::MXN, pesos),
+            ];
+            run.commit(10, run.network.signed(&[(8, 8), (2, 2)], Action::Pay { legs }), outcome);
+        }
+    };
+    let short_of_pesos = Outcome::Rejected { reason: Rejection::InsufficientFunds, leg: 1 };
+    assert_breaks(&[], exchange(100, Outcome::Applied));
+    assert_breaks(&[], exchange(OPENING_BALANCE + 1, short_of_pesos));
+    assert_breaks(&[HonestMoney], exchange(OPENING_BALANCE + 1, Outcome::Applied));
+    assert_breaks(&[HonestMoney], exchange(OPENING_BALANCE + 1, SHORT));
+    assert_breaks(&[HonestMoney], |run| {
+        exchange(OPENING_BALANCE + 1, short_of_pesos)(run);
+        run.read_balance(2, 10, OPENING_BALANCE + 5);
+    });
+    assert_breaks(&[HonestMoney], |run| run.record.balances[0].1.count += 1);
+    assert_breaks(&[OneLog], |run| run.record.balances[0].1.timestamp = at(1));
+}
+
+#[test]
+fn money_that_moves_without_authority_is_caught() {
+    let network = TestNetwork::new(4);
+    let (wallet, currency) = (network.wallet(8), Currency::USD);
+    let change = |signers, setting| {
+        network.signed(signers, Action::Change { wallet, currency, sequence: 0, setting })
+    };
+    let freeze = Action::Freeze { wallet, currency, sequence: 0, frozen: true };
+    let bank = TestNetwork::ISSUER;
+    for (order, (from, to), reason) in [
+        (
+            change(&[(8, 8), (8, 77)], Setting::SigningKey(network.wallet(77))),
+            (8, 9),
+            Rejection::WrongKey,
+        ),
+        (change(&[(8, 8)], Setting::Consent(true)), (9, 8), Rejection::ConsentRequired),
+        (network.signed(&[(bank, bank)], freeze), (8, 9), Rejection::Frozen),
+    ] {
+        for (outcome, broken) in
+            [(Outcome::rejected(reason), &[][..]), (Outcome::Applied, &[HonestMoney])]
+        {
+            assert_breaks(broken, |run| {
+                run.commit(10, order.clone(), Outcome::Applied);
+                run.commit(10, network.transfer(from, to, 5), outcome);
+            });
+        }
+    }
+    let legs = vec![network.leg(8, 9, currency, 5)];
+    for theft in [
+        network.signed(&[(8, 77)], Action::Pay { legs: legs.clone() }),
+        network.signed(&[(9, 9)], Action::Pay { legs }),
+        change(&[(8, 77), (8, 77)], Setting::RecoveryKey(network.wallet(77))),
+    ] {
+        assert_breaks(&[HonestMoney], |run| run.commit(10, theft, Outcome::Applied));
+    }
 }
 
 #[test]

@@ -14,6 +14,7 @@ use super::{Call, Gate};
 use crate::Backend;
 use crate::connections::Connection;
 use crate::error::CallError;
+use crate::oversized;
 use crate::service::Service;
 
 /// Gives the request its [`Service`], or turns it away.
@@ -39,6 +40,7 @@ fn begin_call(
     connection: &Connection,
     request: &Request,
 ) -> Result<Arc<Call>, CallError> {
+    oversized::check(request)?;
     let Some(header) = request.headers().get(AUTHORIZATION) else {
         return connection.stranger.clone().begin_call();
     };

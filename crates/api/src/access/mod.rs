@@ -162,17 +162,18 @@ impl Call {
         self.account.limits.transfers_in_flight as usize
     }
 
-    /// How many of `wanted` transfers may enter, and when to try the others.
-    pub fn take_transfers(&self, wanted: usize) -> (usize, Duration) {
+    /// How many of the transfers with these weights may enter, and when to try the others.
+    pub fn take_transfers(&self, weights: &[usize]) -> (usize, Duration) {
         let now = Instant::now();
         let mut quotas = self.account.quotas();
-        let granted = quotas.iter_mut().map(|q| q.room_for_transfers(now)).fold(wanted, usize::min);
+        let rooms = quotas.iter_mut().map(|quota| quota.room_for_transfers(weights, now));
+        let (granted, refused) = weights.split_at(rooms.fold(weights.len(), usize::min));
         for quota in &mut quotas {
-            quota.transfers.take(granted);
-            quota.transfers_in_flight += granted;
+            quota.transfers.take(granted.iter().sum());
+            quota.transfers_in_flight += granted.len();
         }
-        let waits = quotas.iter().map(|quota| quota.wait_for_transfers(wanted - granted));
-        (granted, waits.max().unwrap_or_default())
+        let waits = quotas.iter().map(|quota| quota.wait_for_transfers(refused));
+        (granted.len(), waits.max().unwrap_or_default())
     }
 
     pub fn return_transfers(&self, count: usize) {
@@ -245,11 +246,21 @@ mod tests {
         let first = stranger(&gate, 1, 1000).begin_call().unwrap();
         let second = stranger(&gate, 1, 2000).begin_call().unwrap();
         assert!(stranger(&gate, 1, 3000).begin_call().is_err());
-        assert_eq!((first.take_transfers(7).0, second.take_transfers(7).0), (7, 3));
+        assert_eq!((first.take_transfers(&[1; 7]).0, second.take_transfers(&[1; 7]).0), (7, 3));
         first.return_transfers(7);
-        assert_eq!(second.take_transfers(9).0, 7);
+        assert_eq!(second.take_transfers(&[1; 9]).0, 7);
         drop(first);
         assert!(stranger(&gate, 1, 3000).begin_call().is_ok());
+    }
+
+    #[test]
+    fn a_heavy_transfer_uses_up_the_rate_by_its_weight() {
+        let anonymous = Some(Limits { transfers_per_s: 1, ..LIMITS });
+        let gate = Gate::new(&ApiConfig { anonymous, ..ApiConfig::default() });
+        let call = stranger(&gate, 1, 1).begin_call().unwrap();
+        let (granted, wait) = call.take_transfers(&[16, 1]);
+        assert_eq!(granted, 1, "even the lowest limit lets the heaviest transfer in");
+        assert!(wait > Duration::from_secs(15));
     }
 
     #[test]
@@ -257,13 +268,13 @@ mod tests {
         let gate = gate();
         let crowd = (0..1000).filter_map(|host| stranger(&gate, host, 1).begin_call().ok());
         let calls: Vec<_> = crowd.collect();
-        let taken: usize = calls.iter().map(|call| call.take_transfers(10).0).sum();
+        let taken: usize = calls.iter().map(|call| call.take_transfers(&[1; 10]).0).sum();
         assert_eq!((calls.len(), taken), (16, 80));
         assert!(gate.strangers.lock().len() <= 100);
 
         assert!(gate.member(b"guess").is_none());
         let member = gate.member(b"secret").unwrap().begin_call().unwrap();
-        assert_eq!(member.take_transfers(10).0, 10);
+        assert_eq!(member.take_transfers(&[1; 10]).0, 10);
     }
 
     #[test]

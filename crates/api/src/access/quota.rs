@@ -49,12 +49,19 @@ impl Quota {
         self.calls < self.limits.calls as usize
     }
 
-    pub fn room_for_transfers(&mut self, now: Instant) -> usize {
-        self.transfers.available(now).min(self.room_in_flight())
+    /// The last that fits may go into debt, or a low limit would shut heavy transfers out for good.
+    pub fn room_for_transfers(&mut self, weights: &[usize], now: Instant) -> usize {
+        let mut left = self.transfers.available(now);
+        let fits = |&&weight: &&usize| {
+            let had_any = left > 0;
+            left = left.saturating_sub(weight);
+            had_any
+        };
+        weights.iter().take_while(fits).count().min(self.room_in_flight())
     }
 
-    pub fn wait_for_transfers(&self, count: usize) -> Duration {
-        let wait = self.transfers.wait_for(count);
+    pub fn wait_for_transfers(&self, weights: &[usize]) -> Duration {
+        let (count, wait) = (weights.len(), self.transfers.wait_for(weights.iter().sum()));
         if self.room_in_flight() < count { wait.max(IN_FLIGHT_WAIT) } else { wait }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tidewater_dissemination::{Message, Parcel};
-use tidewater_protocol::ValidatorIndex;
+use tidewater_protocol::{Action, Currency, ValidatorIndex};
 
 use crate::cluster::{Cluster, Sent, ms};
 
@@ -281,4 +281,17 @@ fn d19_a_date_far_ahead_does_not_hide_a_flood() {
         cluster.wait(ms(50));
     }
     assert_eq!(cluster.nodes[0].muted, [1]);
+}
+
+#[test]
+fn d6_the_rate_cap_counts_a_payment_by_its_legs() {
+    // The cap is 250 transfers a second, of which four seconds' worth may arrive at once.
+    let mut cluster = Cluster::with(4, |limits| limits.author_rate_bytes_per_s = 100_000);
+    let legs = vec![cluster.network.leg(0, 1, Currency::USD, 1); 8];
+    let payments = vec![cluster.network.signed(&[(0, 0)], Action::Pay { legs }); 25];
+    for size in (6..=25).rev() {
+        let batch = cluster.network.batch(1, cluster.now, &payments[..size]);
+        cluster.deliver(1, 0, Message::Push(batch));
+    }
+    assert_eq!(cluster.nodes[0].stored.len(), 6, "the first six weigh 1,080");
 }

@@ -5,5 +5,6 @@ mod faults;
 mod harness;
 mod history;
 mod limits;
+mod payments;
 mod slow_reads;
 mod starting;

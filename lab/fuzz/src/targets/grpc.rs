@@ -6,7 +6,7 @@ use prost::Message;
 use tidewater_protocol::{Batch, BatchDigest, Currency, Position};
 use tidewater_rpc::{
     Answer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus, Reason, Replies,
-    StatementPage, StatementQuery, proto,
+    SettingsQuery, StatementPage, StatementQuery, proto,
 };
 use tidewater_testkit::START;
 
@@ -60,6 +60,7 @@ pub fn run(input: &[u8]) -> bool {
         | converts::<proto::GetStatementResponse, StatementPage>(input)
         | converts::<proto::NodeStatus, NodeStatus>(input)
         | converts::<proto::GetBalanceRequest, BalanceQuery>(input)
+        | converts::<proto::GetSettingsRequest, SettingsQuery>(input)
         | converts::<proto::GetStatementRequest, StatementQuery>(input)
         | converts::<proto::GetBlocksResponse, BlockPage>(input)
         | converts::<proto::GetBatchesRequest, Vec<BatchDigest>>(input)

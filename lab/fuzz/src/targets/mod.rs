@@ -4,6 +4,7 @@ mod client_port;
 mod disk;
 mod documents;
 mod grpc;
+mod orders;
 mod peer;
 mod proofs;
 mod signatures;
@@ -20,10 +21,11 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 7] = [
+pub const TARGETS: [Target; 8] = [
     Target { name: "peer", examples: peer::examples, run: peer::run },
     Target { name: "proofs", examples: proofs::examples, run: proofs::run },
     Target { name: "signatures", examples: signatures::examples, run: signatures::run },
+    Target { name: "orders", examples: orders::examples, run: orders::run },
     Target { name: "grpc", examples: grpc::examples, run: grpc::run },
     Target { name: "client-port", examples: client_port::examples, run: client_port::run },
     Target { name: "documents", examples: documents::examples, run: documents::run },

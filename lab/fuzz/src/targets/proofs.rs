@@ -7,8 +7,8 @@ use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
-    Basis, Batch, BlockResults, Certificate, Commit, Height, Inclusion, LogEntry, MerkleTree,
-    Outcome, Position, Receipt, Transfer, codec,
+    Action, Basis, Batch, BlockResults, Certificate, Commit, Currency, Height, Inclusion, LogEntry,
+    MerkleTree, Outcome, Position, Receipt, Transfer, codec,
 };
 use tidewater_testkit::{START, TestNetwork};
 
@@ -55,8 +55,10 @@ pub fn examples() -> Vec<Vec<u8>> {
     let batch = NETWORK.batch(0, START, std::slice::from_ref(&transfer));
     let block =
         NETWORK.block(NETWORK.committee.genesis_block(), START, std::slice::from_ref(&batch));
+    let legs = vec![NETWORK.leg(8, 0, Currency::USD, 5), NETWORK.leg(0, 9, Currency::MXN, 100)];
     let proofs = [
         Proof::Transfer(transfer),
+        Proof::Transfer(NETWORK.signed(&[(8, 8), (0, 0)], Action::Pay { legs })),
         Proof::Batch(batch, block.certificates()[0].clone()),
         Proof::Commit(NETWORK.commit(&[Arc::clone(&block)]).into_inner()),
         Proof::Receipt(receipt),

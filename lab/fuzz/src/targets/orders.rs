@@ -1,0 +1,67 @@
+//! Transfers of every kind, as a client that holds every key could sign them.
+//!
+//! Reading a transfer must never panic, whatever its action. If its fields pass, the ledger executes
+//! it, and the checker's own replay must agree with the outcome.
+
+use std::sync::LazyLock;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tidewater_checker::{Entry, Log, Record, judge};
+use tidewater_ledger::{Instruction, Ledger};
+use tidewater_protocol::{Height, Position, Transfer, codec};
+use tidewater_testkit::{START, TestNetwork, stand_in};
+
+static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::new(4));
+
+fn genesis_ledger() -> Ledger {
+    Ledger::new(&NETWORK.committee, &NETWORK.opening_balances)
+}
+
+pub fn examples() -> Vec<Vec<u8>> {
+    let (ledger, mut random) = (genesis_ledger(), ChaCha8Rng::seed_from_u64(0));
+    let settings =
+        |wallet, currency| ledger.settings(wallet, currency, Height(0)).expect("the head");
+    let mut order = |_| {
+        let (signers, action) = NETWORK.random_order(&[0, 1, 20], &settings, &mut random);
+        NETWORK.signed(&signers, action)
+    };
+    let mut example = |_| {
+        let orders: Vec<_> = (0..3).map(&mut order).chain([NETWORK.transfer(0, 1, 5)]).collect();
+        codec::encode(&orders)
+    };
+    (0..12).map(&mut example).collect()
+}
+
+/// Reads every field, and signs in every place.
+fn sign(transfer: &Transfer) -> Transfer {
+    assert!(transfer.legs().count().max(transfer.signers().len()) <= transfer.weight());
+    _ = (transfer.sender(), transfer.reference(), transfer.memo(), Instruction::from(transfer));
+    transfer.signers().fold(transfer.clone(), |signed, signer| {
+        let signature = stand_in::transfer_signature(signer.key, transfer.signed_bytes());
+        signed.with_signature(signer.key, &signature).expect("it is a signer")
+    })
+}
+
+pub fn run(input: &[u8]) -> bool {
+    let Ok(transfers) = codec::decode::<Vec<Transfer>>(input) else { return false };
+    let is_sound = |transfer: &Transfer| transfer.check_fields(&NETWORK.committee).is_ok();
+    let transfers: Vec<_> = transfers.iter().map(sign).filter(is_sound).collect();
+
+    let mut ledger = genesis_ledger();
+    ledger.begin_block(&NETWORK.block(NETWORK.committee.genesis_block(), START, &[]));
+    let lines = ledger.apply(&transfers.iter().map(Instruction::from).collect::<Vec<_>>());
+    let logged =
+        transfers.into_iter().zip(lines).filter_map(|(it, line)| Some((it, line.outcome()?)));
+    let entry = |(position, (transfer, outcome))| Entry {
+        position,
+        height: Height(1),
+        timestamp: START,
+        transfer,
+        outcome,
+    };
+    let entries = (0..).map(Position).zip(logged).map(entry).collect();
+    let logs = [Log { validator: 0, entries, must_be_complete: true }];
+    assert_eq!(judge(&NETWORK.committee, &NETWORK.opening_balances, &Record::default(), &logs), []);
+    true
+}
