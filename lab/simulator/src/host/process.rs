@@ -190,7 +190,7 @@ impl Process {
     }
 
     fn step(&mut self, world: &mut Surroundings<'_>) -> Result<(), Error> {
-        self.machine.iter_mut().for_each(Machine::begin_step);
+        self.machine.iter_mut().for_each(|machine| machine.begin_step(world));
         while let Some(task) = self.machine.as_mut().and_then(|machine| machine.next_task(world)) {
             self.do_task(task, world)?;
             self.start_jobs(world);

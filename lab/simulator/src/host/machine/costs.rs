@@ -31,15 +31,15 @@ const fn cost(once_us: f64, each_us: f64) -> Cost {
 const BLS_SIGN_US: f64 = 190.0;
 const BLS_ADD_US: f64 = 2.0;
 /// For each claim.
-const BLS_CHECK: Cost = cost(900.0, 540.0);
+const BLS_CHECK: Cost = cost(900.0, 570.0);
 /// For each transfer.
-const CLIENT_SIGNATURES: Cost = cost(150.0, 4.0);
+const CLIENT_SIGNATURES: Cost = cost(150.0, 4.4);
 
 /// For a packet, and for each of its bytes.
 pub const SEND: Cost = cost(13.0, 0.000_6);
 pub const RECEIVE: Cost = cost(13.0, 0.001_25);
-pub const TUNNEL: Cost = cost(12.0, 0.001_3);
-pub const KERNEL: Cost = cost(30.0, 0.002_6);
+pub const TUNNEL: Cost = cost(22.0, 0.001_2);
+pub const KERNEL: Cost = cost(24.0, 0.002_2);
 /// In each step in which the tunnel has to be woken.
 pub const TUNNEL_WAKE_US: f64 = 130.0;
 

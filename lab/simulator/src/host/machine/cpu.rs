@@ -13,7 +13,7 @@ const STEP: f64 = STEP_US as f64;
 /// How long a thread may keep a core that others wait for.
 const SLICE_US: f64 = 3_000.0;
 /// How long a thread waits at a busy core before an idle one takes it.
-const MIGRATION_US: f64 = 2_000.0;
+const MIGRATION_US: f64 = 8_000.0;
 /// The kernel's work interrupts threads, but leaves them at least this part of a step.
 const LEAST_LEFT: f64 = 0.1;
 
@@ -56,6 +56,8 @@ struct Core {
     thread: Option<usize>,
     /// How many of its threads have work.
     load: usize,
+    /// For this many more steps, another virtual machine has it.
+    stolen_steps: u32,
     left_in_slice_us: f64,
     left_in_step_us: f64,
 }
@@ -127,13 +129,21 @@ impl<T> Cpu<T> {
         self.cores.iter().any(|core| core.load > 0)
     }
 
+    /// Another virtual machine takes a core for some steps, and that core's threads stand still.
+    pub fn steal(&mut self, core: usize, steps: u32) {
+        self.cores[core].stolen_steps += steps;
+    }
+
     pub fn begin_step(&mut self) {
         let count = self.cores.len() as f64;
         let taken_us = self.kernel_debt_us.min(count * STEP * (1.0 - LEAST_LEFT));
         self.kernel_debt_us -= taken_us;
         self.kernel_us += taken_us;
         let left_us = STEP - taken_us / count;
-        self.cores.iter_mut().for_each(|core| core.left_in_step_us = left_us);
+        for core in &mut self.cores {
+            core.left_in_step_us = if core.stolen_steps > 0 { 0.0 } else { left_us };
+            core.stolen_steps = core.stolen_steps.saturating_sub(1);
+        }
         self.threads.iter_mut().for_each(|thread| thread.left_in_step_us = left_us);
     }
 

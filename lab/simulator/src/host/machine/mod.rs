@@ -14,6 +14,7 @@ mod pools;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use rand::RngExt;
 use tidewater_protocol::{Lane, Timestamp};
 
 pub use self::cpu::ThreadTime;
@@ -24,6 +25,12 @@ use crate::surroundings::{Frame, Surroundings};
 
 /// TCP sends no more payload while the queue on its way is this long. Votes still join the queue.
 const LONGEST_TUNNEL_QUEUE_US: f64 = 50_000.0;
+/// Other virtual machines take this share of a host's cores on average, so many steps at a time.
+/// The share is drawn anew for each spell, and is now and then several times the average.
+const MEAN_STOLEN_SHARE: f64 = 0.1;
+const MOST_STOLEN_SHARE: f64 = 0.5;
+const STOLEN_STEPS: u32 = 8;
+const SPELL: Duration = Duration::from_secs(2);
 /// Linux's weights for the niceness of 5 and of 10 that the node gives these threads.
 const CHECKER_WEIGHT: f64 = 0.33;
 const KEEPER_WEIGHT: f64 = 0.11;
@@ -117,6 +124,8 @@ pub struct Machine {
     is_tunnel_awake: bool,
     is_step_scheduled: bool,
     measured_until: Timestamp,
+    stolen_share: f64,
+    spell_ends_at: Timestamp,
 }
 
 impl Machine {
@@ -133,6 +142,8 @@ impl Machine {
             is_tunnel_awake: false,
             is_step_scheduled: false,
             measured_until: world.now(),
+            stolen_share: 0.0,
+            spell_ends_at: world.now(),
         })
     }
 
@@ -189,7 +200,17 @@ impl Machine {
         }
     }
 
-    pub fn begin_step(&mut self) {
+    pub fn begin_step(&mut self, world: &mut Surroundings<'_>) {
+        if self.spell_ends_at <= world.now() {
+            self.spell_ends_at = world.now() + SPELL.mul_f64(world.random.random_range(0.5..1.5));
+            let exponential = -(1.0 - world.random.random::<f64>()).ln();
+            self.stolen_share = (MEAN_STOLEN_SHARE * exponential).min(MOST_STOLEN_SHARE);
+        }
+        for core in 0..self.cores {
+            if world.random.random_bool(self.stolen_share / f64::from(STOLEN_STEPS)) {
+                self.cpu.steal(core, STOLEN_STEPS);
+            }
+        }
         while !self.is_tunnel_full()
             && let Some(frame) = self.held_back.pop_front()
         {
