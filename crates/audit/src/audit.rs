@@ -129,7 +129,7 @@ impl Audit {
         {
             return Err(Finding::Oversized);
         }
-        self.ordered = self.ordered.split_off(&(block.timestamp(), BatchDigest([0; 32])));
+        self.ordered = self.ordered.split_off(&(block.timestamp(), BatchDigest::MIN));
         for header in block.certificates().iter().map(|certificate| certificate.statement) {
             if !header.is_in_force_at(block.timestamp()) {
                 return Err(Finding::OutOfForce(header.digest()));

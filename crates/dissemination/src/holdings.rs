@@ -166,7 +166,7 @@ impl Holdings {
     /// raised, and returns the batches that will now never be committed.
     pub fn expire(&mut self, committed_at: Timestamp) -> Vec<(BatchDigest, Holding)> {
         self.committed_at = self.committed_at.max(committed_at);
-        let passed = ..(self.committed_at, BatchDigest([0; 32]));
+        let passed = ..(self.committed_at, BatchDigest::MIN);
         let passed: Vec<_> = self.by_expiry.extract_if(passed, |_| true).collect();
         let mut expired = Vec::new();
         for (expiry, digest) in passed {

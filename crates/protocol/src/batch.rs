@@ -12,8 +12,19 @@ use crate::{
 };
 
 byte_string! {
-    /// A batch's name: the hash of its header, which covers its payload.
-    BatchDigest, 32
+    /// A batch's name: the hash of its header, which covers its payload, and then its expiry.
+    /// The expiry tells a validator where in years of history to look for the batch.
+    BatchDigest, 40
+}
+
+impl BatchDigest {
+    /// Sorts before every other.
+    pub const MIN: Self = Self([0; 40]);
+
+    /// The batch's expiry.
+    pub fn expiry(&self) -> Timestamp {
+        Timestamp(u64::from_le_bytes(*self.0.last_chunk().expect("it ends with the expiry")))
+    }
 }
 
 /// Proof that a quorum signed a batch's header, so that at least f+1 honest
@@ -87,7 +98,11 @@ impl Statement for BatchHeader {
 impl BatchHeader {
     /// The batch's name.
     pub fn digest(&self) -> BatchDigest {
-        BatchDigest(Digest::of("batch", self).0)
+        let mut name = BatchDigest::MIN;
+        let (hash, expiry) = name.0.split_at_mut(size_of::<Digest>());
+        hash.copy_from_slice(&Digest::of("batch", self).0);
+        expiry.copy_from_slice(&self.expiry.0.to_le_bytes());
+        name
     }
 
     /// Whether a block with this timestamp may name the batch.

@@ -3,6 +3,10 @@
 use std::io;
 use std::ops::Range;
 
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::Error;
+
 /// An object store. Calls may block, but must give up when it is out of reach.
 ///
 /// It is not trusted: an object is read back and compared before the local copy is removed,
@@ -20,4 +24,19 @@ pub trait Archive: Send + Sync {
 
     /// Makes every call that is waiting, and every later one, fail at once.
     fn close(&self);
+}
+
+/// Stores an object, and makes sure that it reads back unchanged.
+pub(crate) fn put_and_compare(
+    archive: &dyn Archive,
+    object: &str,
+    bytes: Vec<u8>,
+) -> Result<(), Error> {
+    let failed = |reason: &str| Error::Unavailable(format!("cannot archive {object}: {reason}"));
+    let hash = xxh3_128(&bytes);
+    match archive.put(object, bytes).and_then(|()| archive.get(object)) {
+        Ok(stored) if xxh3_128(&stored) == hash => Ok(()),
+        Ok(_) => Err(failed("it read back changed")),
+        Err(error) => Err(failed(&error.to_string())),
+    }
 }

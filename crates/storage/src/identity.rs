@@ -3,16 +3,17 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{NetworkId, ValidatorIndex};
+use tidewater_protocol::{NetworkId, ValidatorIndex, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Error;
 use crate::disk::{Disk, WriteMode};
+use crate::record::FolderKey;
 use crate::volume::draft_name;
 
 const FILE: &str = "identity";
 const MAGIC: [u8; 8] = *b"TIDEWATR";
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 /// The file holds two copies, a sector apart, because nothing can rebuild it.
 const COPY_BYTES: usize = 512;
 
@@ -32,6 +33,7 @@ struct Label {
     format: u32,
     identity: Identity,
     salt: u64,
+    secret: [u8; 32],
 }
 
 impl Identity {
@@ -40,13 +42,14 @@ impl Identity {
         Ok(read_label(disk)?.map(|label| label.identity))
     }
 
-    /// Checks that the folder is ours, or labels an unused one so. Returns its salt.
-    pub(crate) fn claim(self, disk: &dyn Disk) -> Result<u64, Error> {
+    /// Checks that the folder is ours, or labels an unused one so. Returns its key.
+    pub(crate) fn claim(self, disk: &dyn Disk, secret: &[u8; 32]) -> Result<FolderKey, Error> {
         let Some(label) = read_label(disk)? else {
-            let label =
-                Label { magic: MAGIC, format: FORMAT, identity: self, salt: disk.random_salt() };
+            let secret = blake3::keyed_hash(secret, &codec::encode(&self)).into();
+            let salt = disk.random_salt();
+            let label = Label { magic: MAGIC, format: FORMAT, identity: self, salt, secret };
             write_label(disk, &label).map_err(|source| Error::writing("write", FILE, source))?;
-            return Ok(label.salt);
+            return Ok(FolderKey { secret, salt });
         };
         let found = label.identity;
         if found.network != self.network {
@@ -55,7 +58,7 @@ impl Identity {
         if found.validator != self.validator {
             return Err(Error::WrongValidator { found: found.validator, expected: self.validator });
         }
-        Ok(label.salt)
+        Ok(FolderKey { secret: label.secret, salt: label.salt })
     }
 }
 

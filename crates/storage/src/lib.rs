@@ -13,11 +13,13 @@
 //!   writing the record again.
 //! - After a failed sync nothing is reported durable any more.
 //! - A full disk refuses batches first and votes last, and never stops a read or a start.
-//! - Neither memory nor the time to start grows with history.
+//! - With an archive, the data folder, memory, the time to start and the cost of a look-up, a
+//!   merge or a damaged page are bounded, or grow with the logarithm of history.
 //!
 //! `docs/storage.md` describes the formats.
 
 mod archive;
+mod catalog;
 pub mod disk;
 mod error;
 mod fuse;
@@ -34,6 +36,7 @@ mod volume;
 mod voting;
 
 pub use archive::Archive;
+pub use catalog::Checkpoint;
 pub use disk::{Disk, Folder};
 pub use error::Error;
 pub use identity::Identity;

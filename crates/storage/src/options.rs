@@ -21,6 +21,12 @@ pub struct Options {
     pub archive: Option<Arc<dyn Archive>>,
     /// How many of the newest segments stay in the data folder when there is an archive.
     pub local_segments: u64,
+    /// The most segments that one run of the index covers. This bounds the cost of a merge, and
+    /// of rebuilding a damaged run.
+    pub run_segments: u64,
+    /// Keys the checksums of a new data folder, so that the archive cannot forge a record. A
+    /// wiped validator finds its archive again only if this is the same as before.
+    pub secret: [u8; 32],
 }
 
 impl Default for Options {
@@ -32,6 +38,8 @@ impl Default for Options {
             reserve_bytes: 256 << 20,
             archive: None,
             local_segments: 1024,
+            run_segments: 256,
+            secret: [0; 32],
         }
     }
 }
@@ -45,8 +53,8 @@ impl Options {
             voting_file_bytes: 8 << 10,
             cache_bytes: 16 << 10,
             reserve_bytes: 256 << 10,
-            archive: None,
             local_segments: 4,
+            ..Self::default()
         }
     }
 }

@@ -1,13 +1,13 @@
 //! The record: the one frame in which the logs, the index and the snapshots are all written.
 //!
-//! A header's checksum is keyed by the folder's salt, the file's name and the record's offset.
-//! So a record is valid only where it was written, and a client who fills a memo with
-//! look-alike records cannot have them believed when a scan searches on past damage.
+//! A record's checksums are keyed by the validator's secret, the folder's salt and the file's
+//! name, and cover the record's offset. So a record is valid only where it was written. Neither a
+//! client who fills a memo with look-alike records nor whoever runs the archive can forge one.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_protocol::codec;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The length of a record's header, its own checksum included.
 pub const HEADER_BYTES: usize = 64;
@@ -25,19 +25,24 @@ pub enum Kind {
     Results = 5,
     Execution = 6,
     IdPage = 7,
-    /// Only in the index: a second way to a batch, in the order of expiry.
-    BatchByExpiry = 8,
+    Checkpoint = 8,
     Vote = 9,
     IndexPage = 10,
     SnapshotChunk = 11,
     SnapshotContents = 12,
+    IndexContents = 13,
+    Catalog = 14,
 }
 
-/// What a record is found by. Numbers in a name are big-endian, so names sort as they do.
+/// What a record is found by.
+///
+/// Every name in the log starts with a number that rises with time: a height, an expiry or a
+/// bucket of deadlines. It is big-endian, so names sort as their numbers do. This is what lets a
+/// look-up pass over all but a few minutes of history without reading anything.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Key {
     pub kind: Kind,
-    pub name: [u8; 32],
+    pub name: [u8; 40],
 }
 
 impl Key {
@@ -47,7 +52,7 @@ impl Key {
 
     /// A key whose name is `number` and then as much of `rest` as fits.
     pub fn numbered_with(kind: Kind, number: u64, rest: &[u8]) -> Self {
-        let mut name = [0; 32];
+        let mut name = [0; 40];
         let bytes = number.to_be_bytes().into_iter().chain(rest.iter().copied());
         name.iter_mut().zip(bytes).for_each(|(slot, byte)| *slot = byte);
         Self { kind, name }
@@ -67,33 +72,77 @@ pub struct Header {
     /// Zeros after the body, up to the alignment that the disk asked for.
     pub padding_bytes: u16,
     pub body_bytes: u32,
-    /// A number that a scan needs without decoding the body. Its meaning goes with the kind.
-    pub tag: u64,
     pub body_checksum: u64,
 }
 
 impl Header {
+    /// For a record without padding, which claims nothing about syncs.
+    pub fn of(seal: Seal, key: Key, body: &[u8]) -> Self {
+        Self {
+            key,
+            follows_sync: false,
+            padding_bytes: 0,
+            body_bytes: body.len().try_into().expect("a record is under 4 GiB"),
+            body_checksum: seal.body_checksum(key.kind, body),
+        }
+    }
+
     /// From the start of this record to the start of the next.
     pub fn stride_bytes(&self) -> u64 {
         HEADER_BYTES as u64 + u64::from(self.body_bytes) + u64::from(self.padding_bytes)
     }
 }
 
-/// The key of the checksums in one file.
-#[derive(Clone, Copy, Debug)]
-pub struct Seal(u64);
+/// What the checksums and the archived objects of one data folder depend on.
+#[derive(Clone, Copy)]
+pub struct FolderKey {
+    /// Secret, and the same for every data folder of one validator.
+    pub secret: [u8; 32],
+    /// Different for every data folder.
+    pub salt: u64,
+}
 
-impl Seal {
-    pub fn new(salt: u64, file: &str) -> Self {
-        Self(xxh3_64_with_seed(file.as_bytes(), salt))
+impl FolderKey {
+    pub fn seal(&self, file: &str) -> Seal {
+        let mut hasher = blake3::Hasher::new_keyed(&self.secret);
+        Seal(hasher.update(&self.salt.to_le_bytes()).update(file.as_bytes()).finalize().into())
     }
 
-    pub fn body_checksum(self, body: &[u8]) -> u64 {
-        xxh3_64_with_seed(body, self.0)
+    /// Each data folder has a prefix of its own in the archive, so that validators can share a
+    /// bucket and a wiped one overwrites nothing.
+    pub fn object_name(&self, file: &str) -> String {
+        format!("{}/{file}", self.public_id())
+    }
+
+    pub fn public_id(&self) -> String {
+        hex::encode(self.seal("id").keyed_hash(&[]))
+    }
+}
+
+/// The key of the checksums in one file.
+#[derive(Clone, Copy)]
+pub struct Seal([u8; 32]);
+
+impl Seal {
+    fn keyed_hash(self, bytes: &[u8]) -> [u8; 8] {
+        let hash = blake3::keyed_hash(&self.0, bytes);
+        *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+    }
+
+    /// Nearly all bytes are batches and snapshots, so these get a fast checksum that stops only
+    /// accidents. A batch is also checked against its digest, and a snapshot is never archived.
+    pub fn body_checksum(self, kind: Kind, body: &[u8]) -> u64 {
+        match kind {
+            Kind::Batch | Kind::SnapshotChunk => xxh3_64(body),
+            _ => u64::from_le_bytes(self.keyed_hash(body)),
+        }
     }
 
     fn header_checksum(self, fields: &[u8], offset: u64) -> [u8; 8] {
-        xxh3_64_with_seed(fields, self.0 ^ offset).to_le_bytes()
+        let mut input = [0; HEADER_BYTES];
+        input[..CHECKED_HEADER_BYTES].copy_from_slice(fields);
+        input[CHECKED_HEADER_BYTES..].copy_from_slice(&offset.to_le_bytes());
+        self.keyed_hash(&input)
     }
 
     pub fn encode_header(self, header: &Header, offset: u64) -> [u8; HEADER_BYTES] {
@@ -107,7 +156,10 @@ impl Seal {
     /// The header at the start of `bytes`, if it was written at `offset` of this file.
     pub fn decode_header(self, bytes: &[u8], offset: u64) -> Option<Header> {
         let (fields, checksum) = bytes.get(..HEADER_BYTES)?.split_at(CHECKED_HEADER_BYTES);
-        if fields[0] == 0 || checksum != self.header_checksum(fields, offset) {
+        // A scan past damage tries every offset, so the cheap test comes first.
+        if !(Kind::Batch as u8..=Kind::Catalog as u8).contains(&fields[0])
+            || checksum != self.header_checksum(fields, offset)
+        {
             return None;
         }
         Header::try_from_slice(fields).ok()
@@ -116,7 +168,7 @@ impl Seal {
     /// The body that follows `header` at the start of `bytes`, if it is whole and unchanged.
     pub fn checked_body<'a>(self, header: &Header, bytes: &'a [u8]) -> Option<&'a [u8]> {
         let body = bytes.get(HEADER_BYTES..)?.get(..header.body_bytes as usize)?;
-        (self.body_checksum(body) == header.body_checksum).then_some(body)
+        (self.body_checksum(header.key.kind, body) == header.body_checksum).then_some(body)
     }
 }
 
@@ -124,7 +176,6 @@ impl Seal {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
     pub key: Key,
-    pub tag: u64,
     pub body: Vec<u8>,
     /// More of the body, shared and not copied. A record that was read has it all in `body`.
     pub bulk: Bytes,
@@ -132,7 +183,7 @@ pub struct Record {
 
 impl Record {
     pub fn new(key: Key, body: Vec<u8>) -> Self {
-        Self { key, tag: 0, body, bulk: Bytes::new() }
+        Self { key, body, bulk: Bytes::new() }
     }
 
     pub fn encoding(key: Key, value: &impl BorshSerialize) -> Self {
@@ -144,13 +195,19 @@ impl Record {
         HEADER_BYTES + self.body.len() + self.bulk.len()
     }
 
+    /// Its bytes as the only record of a file.
+    pub fn encode_alone(&self, seal: Seal) -> Vec<u8> {
+        let header = seal.encode_header(&Header::of(seal, self.key, &self.body), 0);
+        [&header[..], &self.body].concat()
+    }
+
     /// The record that `bytes` holds from its start, if it was written at `offset`.
     pub fn decode(seal: Seal, offset: u64, mut bytes: Vec<u8>) -> Option<Self> {
         let header = seal.decode_header(&bytes, offset)?;
         let body_bytes = seal.checked_body(&header, &bytes)?.len();
         bytes.drain(..HEADER_BYTES);
         bytes.truncate(body_bytes);
-        Some(Self { tag: header.tag, ..Self::new(header.key, bytes) })
+        Some(Self::new(header.key, bytes))
     }
 }
 
@@ -162,6 +219,10 @@ pub struct Extent {
 }
 
 impl Extent {
+    pub fn end(self) -> u64 {
+        self.offset + u64::from(self.size_bytes)
+    }
+
     pub fn of(header: &Header, offset: u64) -> Self {
         Self { offset, size_bytes: header.body_bytes.saturating_add(HEADER_BYTES as u32) }
     }

@@ -2,10 +2,15 @@
 
 use std::sync::Arc;
 
+use borsh::BorshDeserialize;
+
 use crate::Error;
 use crate::disk::File;
 use crate::fuse::Fuse;
-use crate::record::{Extent, HEADER_BYTES, Header, Record, Seal};
+use crate::record::{Extent, HEADER_BYTES, Header, Kind, Record, Seal};
+
+/// What one bad sector makes unreadable.
+const SECTOR_BYTES: usize = 4096;
 
 /// An open file of records. Cheap to clone.
 #[derive(Clone)]
@@ -51,6 +56,36 @@ impl RecordFile {
         self.read_bytes(0, self.size_bytes()?)
     }
 
+    /// The whole file, with zeros in place of the sectors that fail a second read too.
+    pub fn read_all_but_bad_sectors(&self) -> Result<Vec<u8>, Error> {
+        match self.read_all() {
+            Err(Error::Damaged { .. }) => {}
+            outcome => return outcome,
+        }
+        let mut bytes = vec![0; self.size_bytes()? as usize];
+        for (offset, sector) in (0..).step_by(SECTOR_BYTES).zip(bytes.chunks_mut(SECTOR_BYTES)) {
+            match self.read_bytes(offset, sector.len() as u64) {
+                Ok(read) => sector.copy_from_slice(&read),
+                Err(Error::Damaged { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(bytes)
+    }
+
+    /// The file's last record, which must be of `kind` and end with its own offset.
+    pub fn read_last(&self, kind: Kind) -> Result<(Record, Extent), Error> {
+        let size_bytes = self.size_bytes()?;
+        let damaged = || Error::damaged(&self.name, size_bytes);
+        let tail = self.read_bytes(size_bytes.saturating_sub(8), 8)?;
+        let offset = u64::try_from_slice(&tail).map_err(|_| damaged())?;
+        // The offset is unchecked so far, so only the header there may say how much to read.
+        let header = self.read_bytes(offset.min(size_bytes), HEADER_BYTES as u64)?;
+        let header = self.seal.decode_header(&header, offset).filter(|it| it.key.kind == kind);
+        let extent = Extent::of(&header.ok_or_else(damaged)?, offset);
+        Ok((self.read(extent)?, extent))
+    }
+
     /// Cuts the file to `size_bytes` and makes what is left durable.
     pub fn cut(&self, size_bytes: u64) -> Result<(), Error> {
         self.fuse.insist("truncate", &self.name, || self.file.truncate(size_bytes))?;
@@ -59,8 +94,7 @@ impl RecordFile {
 
     /// Gives back the space of a record's body. Its header stays, so scans can step over it.
     pub fn discard_body(&self, extent: Extent) -> Result<(), Error> {
-        let body =
-            extent.offset + HEADER_BYTES as u64..extent.offset + u64::from(extent.size_bytes);
+        let body = extent.offset + HEADER_BYTES as u64..extent.end();
         self.fuse.write("discard from", &self.name, || self.file.discard(body))
     }
 
@@ -146,12 +180,9 @@ impl RecordWriter {
         }
         let (header_place, body) = self.buffer[start..].split_at_mut(HEADER_BYTES);
         let header = Header {
-            key: record.key,
             follows_sync: offset == self.synced_bytes,
             padding_bytes: padding_bytes.try_into().expect("alignment is at most 64 KiB"),
-            body_bytes: body.len().try_into().expect("a record is under 4 GiB"),
-            tag: record.tag,
-            body_checksum: seal.body_checksum(body),
+            ..Header::of(seal, record.key, body)
         };
         header_place.copy_from_slice(&seal.encode_header(&header, offset));
         Extent::of(&header, offset)

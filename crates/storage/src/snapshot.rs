@@ -6,7 +6,7 @@
 use borsh::BorshDeserialize;
 
 use crate::disk::WriteMode;
-use crate::record::{Extent, HEADER_BYTES, Key, Kind, Record};
+use crate::record::{Extent, Key, Kind, Record};
 use crate::record_file::RecordFile;
 use crate::volume::{Draft, Volume};
 use crate::{Error, Store};
@@ -63,17 +63,9 @@ pub struct SnapshotReader {
 
 impl SnapshotReader {
     pub(crate) fn open(file: RecordFile) -> Result<Self, Error> {
-        let size_bytes = file.size_bytes()?;
-        let damaged = || Error::damaged(file.name(), size_bytes);
-        let tail = file.read_bytes(size_bytes.saturating_sub(8), 8)?;
-        let offset = u64::try_from_slice(&tail).map_err(|_| damaged())?;
-        // The offset is unchecked so far, so only the header there may say how much to read.
-        let header = file.read_bytes(offset.min(size_bytes), HEADER_BYTES as u64)?;
-        let header = file.seal().decode_header(&header, offset);
-        let header = header.filter(|header| header.key.kind == Kind::SnapshotContents);
-        let record = file.read(Extent::of(&header.ok_or_else(damaged)?, offset))?;
-        let (chunks, _) =
-            <(Vec<Extent>, u64)>::try_from_slice(&record.body).map_err(|_| damaged())?;
+        let (record, extent) = file.read_last(Kind::SnapshotContents)?;
+        let (chunks, _) = <(Vec<Extent>, u64)>::try_from_slice(&record.body)
+            .map_err(|_| Error::damaged(file.name(), extent.offset))?;
         Ok(Self { file, chunks })
     }
 

@@ -1,4 +1,4 @@
-//! A disk together with what every file on it shares: the salt and the [`Fuse`].
+//! A disk together with what every file on it shares: the key and the [`Fuse`].
 
 use std::io;
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crate::Error;
 use crate::disk::{Disk, File, WriteMode};
 use crate::fuse::Fuse;
-use crate::record::Seal;
+use crate::record::FolderKey;
 use crate::record_file::{RecordFile, RecordWriter};
 
 /// The ending of a file that is still being written, and means nothing after a restart.
@@ -16,21 +16,21 @@ const DRAFT_ENDING: &str = ".draft";
 #[derive(Clone)]
 pub struct Volume {
     disk: Arc<dyn Disk>,
-    salt: u64,
+    key: FolderKey,
     fuse: Fuse,
 }
 
 impl Volume {
-    pub fn new(disk: Arc<dyn Disk>, salt: u64) -> Self {
-        Self { disk, salt, fuse: Fuse::default() }
+    pub fn new(disk: Arc<dyn Disk>, key: FolderKey) -> Self {
+        Self { disk, key, fuse: Fuse::default() }
     }
 
-    pub fn seal(&self, name: &str) -> Seal {
-        Seal::new(self.salt, name)
+    pub fn key(&self) -> FolderKey {
+        self.key
     }
 
     fn records(&self, name: &str, file: Arc<dyn File>) -> RecordFile {
-        RecordFile::new(name, self.seal(name), file, self.fuse.clone())
+        RecordFile::new(name, self.key.seal(name), file, self.fuse.clone())
     }
 
     pub fn list(&self) -> Result<Vec<String>, Error> {

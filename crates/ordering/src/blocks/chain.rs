@@ -25,7 +25,7 @@ impl BatchKey {
 
     /// Sorts before every batch that is still in force at `time`.
     pub fn first_at(time: Timestamp) -> Self {
-        Self(time, BatchDigest([0; 32]))
+        Self(time, BatchDigest::MIN)
     }
 }
 

@@ -1,32 +1,28 @@
-//! A run: the sorted entries of some segments, in a file that is searched where it lies.
+//! A run: the index of some consecutive segments, in a file that never changes.
 //!
-//! The file is a row of pages of one size, each a checksummed record. The last is marked, so a
-//! file that has lost its end is known to be damaged.
+//! A *leaf* holds pages of sorted entries. A *branch* holds only a list of other runs, which are
+//! in the archive. Both end with their [`Contents`], twice, so that one damaged sector does not
+//! hide which keys the run is about.
 
-use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::Entry;
+use super::{Entry, KeyRanges};
 use crate::Error;
 use crate::disk::WriteMode;
-use crate::record::{Extent, HEADER_BYTES, Key, Kind, Record};
+use crate::record::{Extent, Key, Kind, Record};
 use crate::record_file::RecordFile;
+use crate::scan::Scan;
 use crate::volume::{Draft, Volume};
 
 const FILE_PREFIX: &str = "index-";
-const PAGE_BYTES: usize = 1024;
-/// An entry takes at most 54 bytes, and the count before them four.
-const ENTRIES_PER_PAGE: usize = (PAGE_BYTES - HEADER_BYTES - 4) / 54;
-const PAGES_PER_WRITE: usize = 256;
-/// How many levels of a run's binary search are remembered, in 9 KB at most.
-const SIGNPOSTED_LEVELS: u32 = 8;
-/// The tag of a run's last page.
-const LAST_PAGE: u64 = 1;
+/// About 16 KB.
+const ENTRIES_PER_PAGE: usize = 256;
+/// A run is synced in steps of this size: one large flush would hold up the log's syncs.
+const SYNC_STEP_BYTES: u64 = 1 << 20;
 
-fn file_name(segments: &Range<u64>) -> String {
+pub fn file_name(segments: &Range<u64>) -> String {
     format!("{FILE_PREFIX}{:010}-{:010}", segments.start, segments.end)
 }
 
@@ -35,23 +31,51 @@ fn parse_file_name(name: &str) -> Option<Range<u64>> {
     Some(start.parse().ok()?..end.parse().ok()?)
 }
 
+/// What a run consists of.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum Contents {
+    /// Each page's first key, and where the page lies.
+    Leaf(Vec<(Key, Extent)>),
+    /// Oldest first.
+    Branch(Vec<RunSummary>),
+}
+
+/// Enough to tell whether a run matters to a search, and to read it from the archive if it does.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RunSummary {
+    pub segments: Range<u64>,
+    /// Zero for a leaf. A branch is one above the highest of its children.
+    pub level: u8,
+    pub keys: KeyRanges,
+    /// Where the two copies of its contents lie.
+    pub contents: [Extent; 2],
+}
+
+/// The body of each of a run's last two records.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Footer {
+    pub contents: Contents,
+    level: u8,
+    keys: KeyRanges,
+    is_second_copy: bool,
+    own_offset: u64,
+}
+
+/// Decodes a record of the run in the file called `name`.
+pub fn decode<T: BorshDeserialize>(name: &str, record: &Record) -> Result<T, Error> {
+    T::try_from_slice(&record.body).map_err(|_| Error::damaged(name, 0))
+}
+
+/// A run in the data folder.
 pub struct Run {
-    file: RecordFile,
-    segments: Range<u64>,
-    page_count: u64,
-    /// The first keys of the pages that searches come to first, as a binary heap from index 1.
-    signposts: Box<[OnceLock<Key>]>,
+    pub file: RecordFile,
+    pub summary: RunSummary,
+    pub contents: Contents,
 }
 
 impl Run {
-    fn new(file: RecordFile, segments: Range<u64>, page_count: u64) -> Self {
-        let signpost_count = page_count.next_power_of_two().min(1 << SIGNPOSTED_LEVELS);
-        let signposts = (0..signpost_count).map(|_| OnceLock::new()).collect();
-        Self { file, segments, page_count, signposts }
-    }
-
-    /// The runs on disk, oldest first. Those that are damaged, or that a finished merge left
-    /// behind, are removed.
+    /// The runs on disk, oldest first. Those that a finished merge left behind are removed. One
+    /// that cannot be read is passed over, and stays until a rebuilt run covers it.
     pub fn load_all(volume: &Volume) -> Result<Vec<Self>, Error> {
         let mut listed: Vec<_> =
             volume.list()?.iter().filter_map(|name| parse_file_name(name)).collect();
@@ -59,160 +83,135 @@ impl Run {
         let mut runs: Vec<Self> = Vec::new();
         for segments in listed {
             let name = file_name(&segments);
-            let is_covered = runs.last().is_some_and(|run| segments.start < run.segments.end);
-            let file = if is_covered { None } else { volume.open(&name)? };
-            match file.map(|file| Self::check(file, segments)) {
-                Some(Ok(run)) => runs.push(run),
-                None | Some(Err(Error::Damaged { .. })) => volume.remove(&name)?,
-                Some(Err(error)) => return Err(error),
+            if runs.last().is_some_and(|run| segments.start < run.summary.segments.end) {
+                volume.remove(&name)?;
+            } else if let Some(file) = volume.open(&name)? {
+                match Self::load(file, segments) {
+                    Ok(run) => runs.push(run),
+                    Err(error @ Error::Damaged { .. }) => {
+                        tracing::warn!(%error, "an index run will be rebuilt");
+                    }
+                    Err(error) => return Err(error),
+                }
             }
         }
         Ok(runs)
     }
 
-    fn check(file: RecordFile, segments: Range<u64>) -> Result<Self, Error> {
-        let last_page = (file.size_bytes()? / PAGE_BYTES as u64).saturating_sub(1);
-        let extent = page_extent(last_page);
-        if file.read(extent)?.tag != LAST_PAGE {
-            return Err(Error::damaged(file.name(), extent.offset));
-        }
-        Ok(Self::new(file, segments, last_page + 1))
+    fn load(file: RecordFile, segments: Range<u64>) -> Result<Self, Error> {
+        let (record, extent) = match file.read_last(Kind::IndexContents) {
+            Err(error @ Error::Damaged { .. }) => {
+                let bytes = file.read_all_but_bad_sectors()?;
+                let mut records = Scan::of(file.seal(), &bytes).records.into_iter();
+                let found = records
+                    .find(|it| it.header.key.kind == Kind::IndexContents && it.body.is_some());
+                let extent = found.ok_or(error)?.extent;
+                (file.read(extent)?, extent)
+            }
+            outcome => outcome?,
+        };
+        let footer = decode(file.name(), &record)?;
+        Ok(Self::new(file, segments, footer, extent))
+    }
+
+    fn new(file: RecordFile, segments: Range<u64>, footer: Footer, extent: Extent) -> Self {
+        let Footer { contents, level, keys, is_second_copy, .. } = footer;
+        let size_bytes = u64::from(extent.size_bytes);
+        let first = extent.offset - if is_second_copy { size_bytes } else { 0 };
+        let copies = [first, first + size_bytes].map(|offset| Extent { offset, ..extent });
+        Self { file, summary: RunSummary { segments, level, keys, contents: copies }, contents }
+    }
+
+    /// Writes a branch over `children`, which are consecutive.
+    pub fn write_branch(volume: &Volume, children: Vec<RunSummary>) -> Result<Self, Error> {
+        let segments = children[0].segments.start..children[children.len() - 1].segments.end;
+        let level = children.iter().map(|child| child.level + 1).max().unwrap_or(1);
+        let keys = KeyRanges::union(children.iter().map(|child| &child.keys));
+        RunWriter { keys, ..RunWriter::create(volume, segments)? }
+            .publish(level, Contents::Branch(children))
     }
 
     pub fn name(&self) -> &str {
         self.file.name()
     }
 
-    pub fn segments(&self) -> Range<u64> {
-        self.segments.clone()
+    pub fn size_bytes(&self) -> u64 {
+        self.summary.contents[1].end()
     }
 
-    /// The last entry whose key is at most `key`.
-    pub fn last_up_to(&self, key: &Key) -> Result<Option<Entry>, Error> {
-        let page = self.page_for(key)?;
-        let body = self.file.read(page_extent(page))?.body;
-        let (unread, mut last) = (&mut &body[..], None);
-        for _ in 0..self.decode::<u32>(page, unread)? {
-            let entry: Entry = self.decode(page, unread)?;
-            if entry.key > *key {
-                break;
-            }
-            last = Some(entry);
-        }
-        Ok(last)
+    /// Whether `bytes` has every page of this run intact, and at least one copy of its contents.
+    pub fn is_usable_copy(&self, bytes: &[u8]) -> bool {
+        let is_intact = |extent: &Extent| {
+            let record = bytes.get(extent.offset as usize..extent.end() as usize);
+            record.is_some_and(|it| {
+                Record::decode(self.file.seal(), extent.offset, it.into()).is_some()
+            })
+        };
+        self.summary.contents.iter().any(is_intact) && self.page_extents().all(is_intact)
     }
 
-    /// The last page that starts at or before `key`, or else the first.
-    fn page_for(&self, key: &Key) -> Result<u64, Error> {
-        let (mut pages, mut signpost) = (0..self.page_count, 1);
-        while pages.end - pages.start > 1 {
-            let middle = pages.start.midpoint(pages.end);
-            let is_later = self.first_key(middle, self.signposts.get(signpost))? <= *key;
-            pages = if is_later { middle..pages.end } else { pages.start..middle };
-            signpost = 2 * signpost + usize::from(is_later);
-        }
-        Ok(pages.start)
+    fn page_extents(&self) -> impl Iterator<Item = &Extent> {
+        let pages = if let Contents::Leaf(pages) = &self.contents { &pages[..] } else { &[] };
+        pages.iter().map(|(_, extent)| extent)
     }
 
-    fn first_key(&self, page: u64, signpost: Option<&OnceLock<Key>>) -> Result<Key, Error> {
-        if let Some(&first) = signpost.and_then(OnceLock::get) {
-            return Ok(first);
-        }
-        let body = self.file.read(page_extent(page))?.body;
-        let (_count, first) = self.decode::<(u32, Key)>(page, &mut &body[..])?;
-        Ok(signpost.map_or(first, |signpost| *signpost.get_or_init(|| first)))
+    pub fn page(&self, extent: Extent) -> Result<Vec<Entry>, Error> {
+        decode(self.name(), &self.file.read(extent)?)
     }
 
-    fn page(&self, page: u64) -> Result<Vec<Entry>, Error> {
-        self.decode(page, &mut &self.file.read(page_extent(page))?.body[..])
-    }
-
-    fn decode<T: BorshDeserialize>(&self, page: u64, unread: &mut &[u8]) -> Result<T, Error> {
-        T::deserialize(unread).map_err(|_| Error::damaged(self.name(), page_extent(page).offset))
+    /// Every page, in order. A branch has none.
+    pub fn pages(&self) -> impl Iterator<Item = Result<Vec<Entry>, Error>> {
+        self.page_extents().map(|&extent| self.page(extent))
     }
 }
 
-fn page_extent(page: u64) -> Extent {
-    Extent { offset: page * PAGE_BYTES as u64, size_bytes: PAGE_BYTES as u32 }
-}
-
-/// Walks a run in the order of its keys.
-pub struct Cursor {
-    run: Arc<Run>,
-    next_page: u64,
-    entries: VecDeque<Entry>,
-}
-
-impl Cursor {
-    /// Starts at the first entry whose key is at least `key`.
-    pub fn at(run: Arc<Run>, key: &Key) -> Result<Self, Error> {
-        let mut cursor = Self { next_page: run.page_for(key)?, run, entries: VecDeque::new() };
-        cursor.advance()?;
-        while cursor.peek().is_some_and(|entry| entry.key < *key) {
-            cursor.advance()?;
-        }
-        Ok(cursor)
-    }
-
-    pub fn peek(&self) -> Option<Entry> {
-        self.entries.front().copied()
-    }
-
-    pub fn advance(&mut self) -> Result<(), Error> {
-        self.entries.pop_front();
-        if self.entries.is_empty() && self.next_page < self.run.page_count {
-            self.entries = self.run.page(self.next_page)?.into();
-            self.next_page += 1;
-        }
-        Ok(())
-    }
-}
-
-/// Writes a run from entries that come in the order of their keys.
+/// Writes a leaf from entries that come in the order of their keys.
 pub struct RunWriter {
     draft: Draft,
     segments: Range<u64>,
-    entries: Vec<Entry>,
-    pages: Vec<Record>,
+    keys: KeyRanges,
+    pages: Vec<(Key, Extent)>,
+    page: Vec<Entry>,
 }
 
 impl RunWriter {
     pub fn create(volume: &Volume, segments: Range<u64>) -> Result<Self, Error> {
         let draft = volume.draft(&file_name(&segments), WriteMode::Buffered)?;
-        Ok(Self { draft, segments, entries: Vec::new(), pages: Vec::new() })
+        Ok(Self { draft, segments, keys: KeyRanges::default(), pages: vec![], page: vec![] })
     }
 
     pub fn push(&mut self, entry: Entry) -> Result<(), Error> {
-        // A page is closed only when more follows, so the last page is empty only in an empty run.
-        if self.entries.len() == ENTRIES_PER_PAGE {
-            self.close_page(0);
-        }
-        self.entries.push(entry);
-        if self.pages.len() == PAGES_PER_WRITE { self.write_pages() } else { Ok(()) }
-    }
-
-    /// Flushes what has been written, so that finishing a large run is not one long stall.
-    pub fn sync(&mut self) -> Result<(), Error> {
-        self.draft.writer.sync()
+        self.keys.push(&entry.key);
+        self.page.push(entry);
+        if self.page.len() == ENTRIES_PER_PAGE { self.write_page() } else { Ok(()) }
     }
 
     pub fn finish(mut self) -> Result<Run, Error> {
-        self.close_page(LAST_PAGE);
-        self.write_pages()?;
-        let page_count = self.draft.writer.size_bytes() / PAGE_BYTES as u64;
-        Ok(Run::new(self.draft.publish()?, self.segments, page_count))
+        self.write_page()?;
+        let pages = std::mem::take(&mut self.pages);
+        self.publish(0, Contents::Leaf(pages))
     }
 
-    fn close_page(&mut self, tag: u64) {
-        let mut page = Record::encoding(Key::numbered(Kind::IndexPage, 0), &self.entries);
-        page.body.resize(PAGE_BYTES - HEADER_BYTES, 0);
-        self.pages.push(Record { tag, ..page });
-        self.entries.clear();
+    fn write_page(&mut self) -> Result<(), Error> {
+        let Some(first) = self.page.first().map(|entry| entry.key) else { return Ok(()) };
+        let record = Record::encoding(Key::numbered(Kind::IndexPage, 0), &self.page);
+        let writer = &mut self.draft.writer;
+        self.pages.push((first, writer.append(&[&record])?[0]));
+        self.page.clear();
+        if writer.unsynced_bytes() >= SYNC_STEP_BYTES { writer.sync() } else { Ok(()) }
     }
 
-    fn write_pages(&mut self) -> Result<(), Error> {
-        self.draft.writer.append(&Vec::from_iter(&self.pages))?;
-        self.pages.clear();
-        Ok(())
+    fn publish(self, level: u8, contents: Contents) -> Result<Run, Error> {
+        let Self { mut draft, segments, keys, .. } = self;
+        let mut footer = Footer { contents, level, keys, is_second_copy: false, own_offset: 0 };
+        let mut append_copy = |is_second_copy| {
+            (footer.is_second_copy, footer.own_offset) =
+                (is_second_copy, draft.writer.size_bytes());
+            let record = Record::encoding(Key::numbered(Kind::IndexContents, 0), &footer);
+            draft.writer.append(&[&record]).map(|extents| extents[0])
+        };
+        append_copy(false)?;
+        let extent = append_copy(true)?;
+        Ok(Run::new(draft.publish()?, segments, footer, extent))
     }
 }

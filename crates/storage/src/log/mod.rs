@@ -6,6 +6,7 @@
 //!
 //! Readers take no lock that is ever held across a write to the disk.
 
+mod archiving;
 mod read_ahead;
 mod reading;
 mod recovery;
@@ -18,11 +19,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use borsh::BorshDeserialize;
 use parking_lot::{Mutex, RwLock};
 
+use self::archiving::Archiving;
 pub use self::recovery::Recovery;
 pub(crate) use self::segments::FILE_PREFIX;
 use self::segments::Segments;
 use self::upkeep::Upkeep;
-use crate::index::{Entry, Index};
+use crate::index::{ArchivedRuns, Entry, Index};
 use crate::record::{Extent, Kind, Location, Record};
 use crate::record_file::RecordWriter;
 use crate::volume::Volume;
@@ -36,6 +38,8 @@ pub struct Log {
     volume: Volume,
     options: Options,
     segments: Segments,
+    archived_runs: ArchivedRuns,
+    archiving: Archiving,
     /// Writes the open segment, which is only created when there is something to write.
     writer: Mutex<Option<RecordWriter>>,
     state: RwLock<State>,
@@ -128,11 +132,7 @@ impl State {
     fn publish(&mut self, group: &[&Record], extents: Vec<Extent>, staged_count: usize) {
         let segment = self.index.open_segment();
         for (record, extent) in group.iter().zip(extents) {
-            self.index.extend(Entry::for_record(
-                record.key,
-                record.tag,
-                Location { segment, extent },
-            ));
+            self.index.insert(Entry::for_record(record.key, Location { segment, extent }));
             self.released.extend(released_location(record.key.kind, &record.body));
         }
         let drained = self.staged.drain(..staged_count);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::Log;
 use crate::Error;
-use crate::index::Entry;
+use crate::index::{Entry, Hit, Outcome, Search};
 use crate::record::{HEADER_BYTES, Key, Location, Record};
 
 /// How many segments a reader that meets a damaged index run scans itself. Any more are left
@@ -25,10 +25,12 @@ impl Log {
             return Ok(staged);
         }
         match self.last_entry(&keys)? {
-            Some(entry) if staged.as_ref().is_none_or(|record| record.key < entry.key) => entry
-                .location
-                .map(|location| self.segments.read(location).map(Arc::new))
-                .transpose(),
+            Some(Hit { entry, folder })
+                if staged.as_ref().is_none_or(|record| record.key < entry.key) =>
+            {
+                let read = |location| self.segments.read(folder, entry.key, location);
+                Ok(entry.location.map(read).transpose()?.map(Arc::new))
+            }
             _ => Ok(staged),
         }
     }
@@ -36,20 +38,24 @@ impl Log {
     /// The greatest key in `keys` that has a record, be it damaged or not.
     pub fn last_key(&self, keys: RangeInclusive<Key>) -> Result<Option<Key>, Error> {
         let staged = self.last_staged(&keys).map(|record| record.key);
-        Ok(staged.max(self.last_entry(&keys)?.map(|entry| entry.key)))
+        Ok(staged.max(self.last_entry(&keys)?.map(|hit| hit.entry.key)))
     }
 
-    /// Where the durable record under `key` lies.
-    pub fn locate(&self, key: Key) -> Result<Option<Location>, Error> {
-        Ok(self.last_entry(&(key..=key))?.and_then(|entry| entry.location))
+    /// Whether there is a durable record under `key`.
+    pub fn holds(&self, key: Key) -> Result<bool, Error> {
+        Ok(self.last_entry(&(key..=key))?.is_some_and(|hit| hit.entry.location.is_some()))
     }
 
-    /// The index's entries for `keys`, in order.
-    pub fn entries(&self, keys: RangeInclusive<Key>) -> Result<Vec<Entry>, Error> {
-        self.healing(|| {
-            let view = self.state.read().index.view_of_all(&keys);
-            view.all()
-        })
+    /// Where the durable record under `key` lies, if this data folder wrote it.
+    pub fn locate_own(&self, key: Key) -> Result<Option<Location>, Error> {
+        let hit = self.last_entry(&(key..=key))?;
+        let own = hit.filter(|hit| hit.folder.salt == self.volume.key().salt);
+        Ok(own.and_then(|hit| hit.entry.location))
+    }
+
+    /// The entries for `keys` that this data folder wrote, in order.
+    pub fn own_entries(&self, keys: RangeInclusive<Key>) -> Result<Vec<Entry>, Error> {
+        self.search(|| self.state.read().index.search_all_own(&keys))?.all()
     }
 
     /// The start of a record's body, for a caller that has its own way to check it.
@@ -61,7 +67,8 @@ impl Log {
         let Location { segment, extent } = location;
         let body_bytes = extent.size_bytes.saturating_sub(HEADER_BYTES as u32);
         let offset = extent.offset + HEADER_BYTES as u64;
-        self.segments.read_bytes(segment, offset, body_bytes.min(most_bytes).into())
+        let size_bytes = body_bytes.min(most_bytes).into();
+        self.segments.read_bytes(self.volume.key(), segment, offset, size_bytes)
     }
 
     /// Ask this before the index: a record that is synced in between is then seen twice,
@@ -72,17 +79,14 @@ impl Log {
         candidates.max_by_key(|record| record.key).cloned()
     }
 
-    fn last_entry(&self, keys: &RangeInclusive<Key>) -> Result<Option<Entry>, Error> {
-        self.healing(|| {
-            let view = self.state.read().index.view_of_last(keys);
-            view.last()
-        })
+    fn last_entry(&self, keys: &RangeInclusive<Key>) -> Result<Option<Hit>, Error> {
+        self.search(|| self.state.read().index.search_last(keys))?.last()
     }
 
-    /// Runs a query of the index, rebuilding from the log whatever it finds damaged there.
-    fn healing<T>(&self, query: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
+    /// Runs a search, rebuilding from the log whatever local run it finds damaged.
+    pub(super) fn search(&self, begin: impl Fn() -> Search) -> Result<Outcome, Error> {
         loop {
-            match query() {
+            match begin().run(&self.archived_runs) {
                 Err(Error::Damaged { file, .. }) => {
                     let mut upkeep = self.upkeep.lock();
                     self.drop_run(&mut upkeep, &file)?;

@@ -1,10 +1,13 @@
 //! Opening the log: only segments that no index run covers are read, which is normally the last.
 
+use std::sync::Arc;
+
 use parking_lot::{Mutex, RwLock};
 
 use super::segments::{FILE_PREFIX, Segments};
-use super::{Log, State};
-use crate::index::Index;
+use super::{Archiving, Log, State};
+use crate::catalog::Inheritance;
+use crate::index::{ArchivedRuns, Index};
 use crate::scan::Scan;
 use crate::volume::Volume;
 use crate::{Error, Options};
@@ -24,11 +27,14 @@ impl Log {
         volume.sync_names()?;
         volume.remove_drafts()?;
         let local = volume.list_numbered(FILE_PREFIX)?;
-        let index = Index::load(&volume, local.last().map_or(0, |last| last + 1))?;
+        let mut index = Index::load(&volume, local.last().map_or(0, |last| last + 1))?;
+        index.inheritance = Inheritance::load(&volume)?.map(Arc::new);
         let unindexed_tail = local.last().copied().filter(|last| !index.has_run_for(*last));
         let state = State { staged: Vec::new(), staged_bytes: 0, index, released: Vec::new() };
         let log = Self {
             segments: Segments::new(volume.clone(), &options),
+            archived_runs: ArchivedRuns::new(options.archive.clone()),
+            archiving: Archiving::default(),
             volume,
             options,
             writer: Mutex::default(),

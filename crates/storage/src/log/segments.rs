@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use lru::LruCache;
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::read_ahead::ReadAhead;
-use crate::record::{Location, Record};
+use crate::archive::put_and_compare;
+use crate::record::{FolderKey, Key, Location, Record};
 use crate::record_file::RecordFile;
 use crate::volume::Volume;
 use crate::{Archive, Error, Options};
@@ -48,35 +48,47 @@ impl Segments {
         Ok(file.inspect(|file| drop(open_files.put(segment, file.clone()))))
     }
 
-    /// The record at `location`, checked.
-    pub fn read(&self, Location { segment, extent }: Location) -> Result<Record, Error> {
+    /// The record under `key` at `location`, checked. `folder` is the data folder that wrote it.
+    pub fn read(&self, folder: FolderKey, key: Key, location: Location) -> Result<Record, Error> {
+        let Location { segment, extent } = location;
         let name = file_name(segment);
-        let bytes = self.read_bytes(segment, extent.offset, extent.size_bytes.into())?;
-        Record::decode(self.volume.seal(&name), extent.offset, bytes)
+        let bytes = self.read_bytes(folder, segment, extent.offset, extent.size_bytes.into())?;
+        Record::decode(folder.seal(&name), extent.offset, bytes)
+            // A data folder that was restored from a backup writes its later segments anew.
+            .filter(|record| record.key == key)
             .ok_or_else(|| Error::damaged(&name, extent.offset))
             .inspect_err(|_| self.read_ahead.forget())
     }
 
     /// A part of a segment, unchecked.
-    pub fn read_bytes(&self, segment: u64, offset: u64, size_bytes: u64) -> Result<Vec<u8>, Error> {
-        match (self.local(segment)?, &self.archive) {
+    pub fn read_bytes(
+        &self,
+        folder: FolderKey,
+        segment: u64,
+        offset: u64,
+        size_bytes: u64,
+    ) -> Result<Vec<u8>, Error> {
+        let is_own = folder.salt == self.volume.key().salt;
+        let name = file_name(segment);
+        match (if is_own { self.local(segment)? } else { None }, &self.archive) {
             (Some(file), _) => file.read_bytes(offset, size_bytes),
             (None, Some(archive)) => self
                 .read_ahead
-                .read(archive.as_ref(), &self.object_name(segment), offset..offset + size_bytes)
-                .map_err(|error| Error::reading(&file_name(segment), offset, &error)),
-            (None, None) => Err(Error::damaged(&file_name(segment), offset)),
+                .read(archive.as_ref(), &folder.object_name(&name), offset..offset + size_bytes)
+                .map_err(|error| Error::reading(&name, offset, &error)),
+            (None, None) => Err(Error::damaged(&name, offset)),
         }
     }
 
     /// A whole segment, unchecked. One that is nowhere to be found reads as empty.
     pub fn read_all(&self, segment: u64) -> Result<Vec<u8>, Error> {
+        let name = file_name(segment);
         let outcome = match (self.local(segment)?, &self.archive) {
-            (Some(file), _) => file.read_all(),
+            (Some(file), _) => file.read_all_but_bad_sectors(),
             (None, Some(archive)) => archive
-                .get(&self.object_name(segment))
-                .map_err(|error| Error::reading(&file_name(segment), 0, &error)),
-            (None, None) => Err(Error::damaged(&file_name(segment), 0)),
+                .get(&self.volume.key().object_name(&name))
+                .map_err(|error| Error::reading(&name, 0, &error)),
+            (None, None) => Err(Error::damaged(&name, 0)),
         };
         match outcome {
             Err(error @ Error::Damaged { .. }) => {
@@ -90,24 +102,10 @@ impl Segments {
     /// Copies a closed segment to the archive, reads it back, and only then removes the file.
     pub fn move_to(&self, archive: &dyn Archive, segment: u64) -> Result<(), Error> {
         let Some(file) = self.local(segment)? else { return Ok(()) };
-        let object = self.object_name(segment);
-        let failed =
-            |reason: String| Error::Unavailable(format!("cannot archive {object}: {reason}"));
-        let bytes = file.read_all()?;
-        let checksum = xxh3_128(&bytes);
-        let stored = archive.put(&object, bytes).and_then(|()| archive.get(&object));
-        if xxh3_128(&stored.map_err(|error| failed(error.to_string()))?) != checksum {
-            return Err(failed("it read back changed".into()));
-        }
+        let object = self.volume.key().object_name(file.name());
+        put_and_compare(archive, &object, file.read_all_but_bad_sectors()?)?;
         self.volume.remove(file.name())?;
         self.open_files.lock().pop(&segment);
         Ok(())
-    }
-
-    /// Each data folder has a prefix of its own, so that validators can share a bucket and a
-    /// wiped one overwrites nothing. It is derived from the salt and does not give it away.
-    fn object_name(&self, segment: u64) -> String {
-        let folder = self.volume.seal("archive").body_checksum(b"prefix");
-        format!("{folder:016x}/{}", file_name(segment))
     }
 }

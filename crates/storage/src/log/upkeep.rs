@@ -1,23 +1,18 @@
-//! The work that can wait: reclaiming space, writing and merging index runs, archiving.
+//! The work that can wait: reclaiming space, and writing, merging and rebuilding index runs.
 //!
 //! Every step is bounded by about one segment's size, and a crash after any of them, or in the
 //! middle of one, costs only that work.
 
-use std::collections::BTreeMap;
-
-use super::segments::{FILE_PREFIX, file_name};
+use super::segments::file_name;
 use super::{Log, released_location};
 use crate::Error;
-use crate::index::{Entry, Merge, RunWriter, Table};
+use crate::index::{Entry, Run, RunWriter, Table, merge};
 use crate::record::Location;
 use crate::scan::Scan;
 
 /// Whoever holds this may change the closed part of the index.
 #[derive(Default)]
-pub struct Upkeep {
-    /// Merges under way, by how many segments they span. Small ones overtake large ones.
-    merges: BTreeMap<u64, Merge>,
-}
+pub struct Upkeep;
 
 impl Log {
     /// Does the most urgent step of upkeep, and says whether there was one.
@@ -27,7 +22,7 @@ impl Log {
             return Ok(true);
         }
         // A merge may lack space and a rebuild the archive, and neither may hold up the other.
-        let merged = self.merge_some(&mut upkeep);
+        let merged = self.merge_once(&mut upkeep);
         Ok(self.rebuild_one_segment(&mut upkeep)? | merged?)
     }
 
@@ -58,39 +53,31 @@ impl Log {
         Ok(true)
     }
 
-    fn merge_some(&self, upkeep: &mut Upkeep) -> Result<bool, Error> {
-        let Some((segments, runs)) = self.state.read().index.smallest_merge() else {
+    fn merge_once(&self, upkeep: &mut Upkeep) -> Result<bool, Error> {
+        let Some(runs) = self.state.read().index.smallest_merge(self.options.run_segments) else {
             return Ok(false);
         };
-        let span = segments.end - segments.start;
-        // A merge is a second copy of its runs for a while, and must not eat into the reserve.
-        self.volume.require_space(self.options.reserve_bytes / 2)?;
-        let merge = upkeep.merges.remove(&span);
-        let merge = merge.map_or_else(|| Merge::start(&self.volume, segments, runs), Ok);
-        match merge.and_then(|merge| self.advance(merge)) {
-            Ok(unfinished) => upkeep.merges.extend(unfinished.map(|merge| (span, merge))),
+        // A merge is a second copy of its runs for a moment, and must not eat into the reserve.
+        let copy_bytes: u64 = runs.iter().map(|run| run.size_bytes()).sum();
+        self.volume.require_space(self.options.reserve_bytes / 2 + copy_bytes)?;
+        match merge(&self.volume, &runs) {
+            Ok(run) => self.install_run(upkeep, run)?,
             Err(Error::Damaged { file, .. }) => self.drop_run(upkeep, &file)?,
             Err(error) => return Err(error),
         }
         Ok(true)
     }
 
-    /// Takes a merge one step on, and gives it back unless that finished it.
-    fn advance(&self, mut merge: Merge) -> Result<Option<Merge>, Error> {
-        if merge.step()? {
-            return Ok(Some(merge));
-        }
-        let run = merge.finish()?;
+    /// Puts a run in place of all that it covers, and removes the files of those.
+    pub(super) fn install_run(&self, _: &mut Upkeep, run: Run) -> Result<(), Error> {
         let replaced = self.state.write().index.install_run(run);
-        replaced.iter().try_for_each(|run| self.volume.remove(run.name()))?;
-        Ok(None)
+        replaced.iter().try_for_each(|run| self.volume.remove(run.name()))
     }
 
     /// Forgets a damaged run, which leaves its segments to be indexed again.
-    pub(super) fn drop_run(&self, upkeep: &mut Upkeep, name: &str) -> Result<(), Error> {
+    pub(super) fn drop_run(&self, _: &mut Upkeep, name: &str) -> Result<(), Error> {
         if self.state.write().index.drop_run(name) {
             tracing::warn!(run = name, "an index run is damaged; rebuilding it from the log");
-            upkeep.merges.clear();
             self.volume.remove(name)?;
             self.volume.sync_names()?;
         }
@@ -106,7 +93,7 @@ impl Log {
         let Some(segment) = self.newest_unindexed() else { return Ok(false) };
         let name = file_name(segment);
         let bytes = self.segments.read_all(segment)?;
-        let scan = Scan::of(self.volume.seal(&name), &bytes);
+        let scan = Scan::of(self.volume.key().seal(&name), &bytes);
         for offset in scan.gaps {
             tracing::error!(file = name, offset, "records are lost to damage");
             self.has_lost_records.store(true, std::sync::atomic::Ordering::Relaxed);
@@ -116,8 +103,8 @@ impl Log {
         // A record with a damaged body is indexed too, so that reading it says "damaged".
         for found in scan.records {
             let location = Location { segment, extent: found.extent };
-            let entries = Entry::for_record(found.header.key, found.header.tag, location);
-            table.extend(entries.map(|entry| (entry.key, entry.location)));
+            let entry = Entry::for_record(found.header.key, location);
+            table.insert(entry.key, entry.location);
             released
                 .extend(found.body.and_then(|body| released_location(found.header.key.kind, body)));
         }
@@ -125,19 +112,5 @@ impl Log {
         state.index.install_table(segment, table);
         state.released.extend(released);
         Ok(true)
-    }
-
-    /// Moves the oldest local segment to the archive if it is due, and says whether it was.
-    ///
-    /// When the disk is nearly full, every segment but the newest is due.
-    pub fn archive_one_segment(&self) -> Result<bool, Error> {
-        let Some(archive) = &self.options.archive else { return Ok(false) };
-        let is_short_of_space = self.volume.available_bytes()? < 4 * self.options.reserve_bytes;
-        let keep = if is_short_of_space { 1 } else { self.options.local_segments.max(1) };
-        let local = self.volume.list_numbered(FILE_PREFIX)?;
-        let due = &local[..local.len().saturating_sub(keep as usize)];
-        let has_run = |segment: &&u64| self.state.read().index.has_run_for(**segment);
-        let Some(&segment) = due.iter().find(has_run) else { return Ok(false) };
-        self.segments.move_to(archive.as_ref(), segment).map(|()| true)
     }
 }

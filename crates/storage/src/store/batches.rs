@@ -16,11 +16,7 @@ use crate::record::{Key, Kind, Record};
 const HEADER_PREFIX_BYTES: u32 = 128;
 
 fn key(digest: BatchDigest) -> Key {
-    Key { kind: Kind::Batch, name: digest.0 }
-}
-
-fn key_by_expiry(header: &BatchHeader) -> Key {
-    Key::numbered_with(Kind::BatchByExpiry, header.expiry.0, &header.digest().0)
+    Key::numbered_with(Kind::Batch, digest.expiry().0, &digest.0)
 }
 
 impl Store {
@@ -29,7 +25,6 @@ impl Store {
     pub fn write_batches(&self, batches: &[Batch]) -> Result<(), Error> {
         self.require_room_for_bulk(batches.iter().map(|batch| batch.payload().len() as u64).sum())?;
         let to_record = |batch: &Batch| Record {
-            tag: batch.header().expiry.0,
             bulk: batch.payload().clone(),
             ..Record::new(key(batch.digest()), batch.encoding_before_payload())
         };
@@ -43,21 +38,26 @@ impl Store {
         if let Some(batch) = self.cache.get(&digest) {
             return Ok(Some(batch));
         }
-        let batch = self.log.get(key(digest))?.map(|record| decode(&record)).transpose()?;
-        Ok(batch.inspect(|batch| self.cache.add_read(batch)))
+        let Some(record) = self.log.get(key(digest))? else { return Ok(None) };
+        let batch: Batch = decode(&record)?;
+        if batch.digest() != digest {
+            return Err(Error::damaged(&format!("batch {digest}"), 0));
+        }
+        self.cache.add_read(&batch);
+        Ok(Some(batch))
     }
 
     /// Whether the batch was stored. Only reading it shows whether it is still intact.
     pub fn has_batch(&self, digest: BatchDigest) -> Result<bool, Error> {
-        Ok(self.log.locate(key(digest))?.is_some())
+        self.log.holds(key(digest))
     }
 
     /// Gives up a batch that has expired uncommitted. It is gone, and its space comes back,
     /// only once the commits that were put before this call are durable too.
     pub fn release(&self, digest: BatchDigest) -> Result<(), Error> {
         self.cache.remove(&digest);
-        let Some(location) = self.log.locate(key(digest))? else { return Ok(()) };
-        self.log.stage(Record::encoding(Key { kind: Kind::Release, name: digest.0 }, &location))
+        let Some(location) = self.log.locate_own(key(digest))? else { return Ok(()) };
+        self.log.stage(Record::encoding(Key { kind: Kind::Release, ..key(digest) }, &location))
     }
 
     /// The stored batches that no block up to `height` names, in the order of their expiry,
@@ -73,14 +73,13 @@ impl Store {
         let Some(recent) = self.recently_committed(height, max_lifetime)? else {
             return Ok(Vec::new());
         };
-        let first = Key::numbered(Kind::BatchByExpiry, (recent.newest - max_lifetime).0);
-        let last = Key { kind: Kind::BatchByExpiry, name: [u8::MAX; 32] };
+        let first = Key::numbered(Kind::Batch, (recent.newest - max_lifetime).0);
+        let last = Key { kind: Kind::Batch, name: [u8::MAX; 40] };
         let mut headers = Vec::new();
-        for entry in self.log.entries(first..=last)? {
+        for entry in self.log.own_entries(first..=last)? {
             if !recent.batches.contains(&entry.key)
                 && let Some(header) = self.header_behind(entry)?
                 && header.not_before >= recent.complete_from
-                && self.has_batch(header.digest())?
             {
                 headers.push(header);
             }
@@ -100,7 +99,7 @@ impl Store {
                 return Ok((walked < height).then_some(recent));
             };
             let named = block.certificates().iter();
-            recent.batches.extend(named.map(|certificate| key_by_expiry(&certificate.statement)));
+            recent.batches.extend(named.map(|certificate| key(certificate.statement.digest())));
             recent.newest = recent.newest.max(block.timestamp());
             recent.complete_from = block.timestamp();
             if block.timestamp() < recent.newest - 2 * max_lifetime {
@@ -117,7 +116,7 @@ impl Store {
         let prefix =
             intact(self.log.read_unchecked_prefix(location, HEADER_PREFIX_BYTES).map(Some))?;
         let header = prefix.and_then(|bytes| BatchHeader::deserialize(&mut &*bytes).ok());
-        Ok(header.filter(|header| key_by_expiry(header) == entry.key))
+        Ok(header.filter(|header| key(header.digest()) == entry.key))
     }
 }
 

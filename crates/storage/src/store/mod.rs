@@ -1,5 +1,6 @@
 //! The typed face of the log.
 
+mod archiving;
 mod batches;
 mod cache;
 mod chain;
@@ -41,9 +42,9 @@ impl Store {
     ///
     /// A disk with another identity or format is refused before anything on it is changed.
     pub fn open(disk: Arc<dyn Disk>, identity: Identity, options: Options) -> Result<Self, Error> {
-        let salt = identity.claim(disk.as_ref())?;
+        let key = identity.claim(disk.as_ref(), &options.secret)?;
         let cache = Arc::new(BatchCache::new(options.cache_bytes));
-        let (log, recovery) = Log::open(Volume::new(disk, salt), options)?;
+        let (log, recovery) = Log::open(Volume::new(disk, key), options)?;
         Ok(Self { log: Arc::new(log), cache, recovery })
     }
 
@@ -82,18 +83,6 @@ impl Store {
         let synced = self.sync();
         let has_worked = self.log.maintain()?;
         synced.map(|()| has_worked)
-    }
-
-    /// Moves one old segment to the archive if one is due, and says whether one was.
-    ///
-    /// This waits for the archive, so give it a thread that nothing else depends on.
-    pub fn archive_one_segment(&self) -> Result<bool, Error> {
-        self.log.archive_one_segment()
-    }
-
-    /// Frees every thread that is waiting for the archive, for good, so that a validator can stop.
-    pub fn close_archive(&self) {
-        self.log.options().archive.iter().for_each(|archive| archive.close());
     }
 
     /// The free space on the disk, the reserve included.

@@ -1,0 +1,211 @@
+//! Moving old segments and their index to the archive, and taking an archive up again.
+//!
+//! All of this waits for the archive, so none of it is part of a start or of ordinary upkeep.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use super::Log;
+use super::segments::FILE_PREFIX;
+use crate::archive::put_and_compare;
+use crate::catalog::{ArchivedFolder, Catalog, Checkpoint, Inheritance};
+use crate::index::{Run, RunSummary};
+use crate::record::{Key, Kind, Record};
+use crate::{Archive, Error};
+
+#[derive(Default)]
+pub struct Archiving {
+    /// The segments that are on their way to the archive now.
+    moving: Mutex<BTreeSet<u64>>,
+    /// `None` until the archive has been asked for its catalog.
+    known: Mutex<Option<Known>>,
+    /// The archive of an earlier data folder, which has been found and not taken up yet.
+    offered: Mutex<Option<Arc<Inheritance>>>,
+}
+
+/// What the archive is known to hold.
+struct Known {
+    catalog: Option<Catalog>,
+    /// Those of the runs in the data folder that it has a copy of.
+    copied: Vec<RunSummary>,
+    /// Runs of the catalog that were wanted back, and turned out to be damaged there.
+    unusable: Vec<RunSummary>,
+}
+
+impl Log {
+    /// Moves the oldest local segment that is due and that no other thread is moving.
+    ///
+    /// When the disk is nearly full, every segment but the newest is due.
+    pub fn archive_one_segment(&self) -> Result<bool, Error> {
+        let Some(archive) = &self.options.archive else { return Ok(false) };
+        let is_short_of_space = self.volume.available_bytes()? < 4 * self.options.reserve_bytes;
+        let keep = if is_short_of_space { 1 } else { self.options.local_segments.max(1) };
+        let mut moving = self.archiving.moving.lock();
+        let local = self.volume.list_numbered(FILE_PREFIX)?;
+        let due = &local[..local.len().saturating_sub(keep as usize)];
+        let has_run = |segment: u64| self.state.read().index.has_run_for(segment);
+        let Some(&segment) = due.iter().find(|&&it| has_run(it) && moving.insert(it)) else {
+            return Ok(false);
+        };
+        drop(moving);
+        let moved = self.segments.move_to(archive.as_ref(), segment);
+        self.archiving.moving.lock().remove(&segment);
+        moved.map(|()| true)
+    }
+
+    /// Does one step of keeping the archive's part of the index and its catalog up to date.
+    pub fn archive_index(&self) -> Result<bool, Error> {
+        let Some(archive) = self.options.archive.as_deref() else { return Ok(false) };
+        let mut known = self.archiving.known.lock();
+        let known = match &mut *known {
+            Some(known) => known,
+            unknown => unknown.insert(self.fetch_catalog(archive)?),
+        };
+        if self.restore_one_run(known)? {
+            return Ok(true);
+        }
+        let segment_count = self.volume.list_numbered(FILE_PREFIX)?.first().copied().unwrap_or(0);
+        let runs = self.state.read().index.runs_below(segment_count);
+        let Some(runs) = runs.filter(|runs| !runs.is_empty()) else { return Ok(false) };
+        known.copied.retain(|copied| runs.iter().any(|run| run.summary == *copied));
+        if self.write_one_branch(known, segment_count)? {
+            return Ok(true);
+        }
+        match runs.iter().find(|run| !known.copied.contains(&run.summary)) {
+            Some(run) => self.copy_run(archive, known, run).map(|()| true),
+            None => self.publish_catalog(archive, known, segment_count, &runs).map(|()| false),
+        }
+    }
+
+    fn fetch_catalog(&self, archive: &dyn Archive) -> Result<Known, Error> {
+        let catalog = Catalog::fetch(archive, self.volume.key())?;
+        let own = catalog.as_ref().and_then(|catalog| catalog.own_part(self.volume.key()));
+        if let Some(Catalog { folders, checkpoint: Some(checkpoint) }) = catalog.clone()
+            && own.is_none()
+            && self.inherited().is_none()
+        {
+            *self.archiving.offered.lock() = Some(Arc::new(Inheritance { folders, checkpoint }));
+        }
+        let copied = own.map(|own| own.runs.clone()).unwrap_or_default();
+        Ok(Known { catalog, copied, unusable: Vec::new() })
+    }
+
+    /// Brings back a run that the data folder has lost, which spares a scan of its segments.
+    fn restore_one_run(&self, known: &mut Known) -> Result<bool, Error> {
+        let own = known.catalog.as_ref().and_then(|catalog| catalog.own_part(self.volume.key()));
+        let Some(own) = own else { return Ok(false) };
+        // After the data folder was restored from a backup, later runs describe other segments.
+        let first_local = self.volume.list_numbered(FILE_PREFIX)?.first().copied().unwrap_or(0);
+        let is_wanted = |run: &&RunSummary| {
+            run.segments.end <= first_local.min(own.segment_count)
+                && !known.unusable.contains(run)
+                && self.state.read().index.lacks(&run.segments)
+        };
+        let Some(wanted) = own.runs.iter().rev().find(is_wanted) else { return Ok(false) };
+        // This holds upkeep up, which would otherwise wait for the archive to rebuild the same run.
+        let mut upkeep = self.upkeep.lock();
+        if self.state.read().index.lacks(&wanted.segments) {
+            match self.archived_runs.download(&self.volume, wanted) {
+                Ok(run) => self.install_run(&mut upkeep, run)?,
+                Err(Error::Damaged { .. }) => {
+                    known.copied.retain(|copied| copied != wanted);
+                    known.unusable.push(wanted.clone());
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(true)
+    }
+
+    /// A run leaves the data folder only after all its segments have, so reads of what is still
+    /// local never depend on the archive.
+    fn write_one_branch(&self, known: &Known, segment_count: u64) -> Result<bool, Error> {
+        let is_ready =
+            |run: &RunSummary| run.segments.end <= segment_count && known.copied.contains(run);
+        let mut upkeep = self.upkeep.lock();
+        let Some(children) = self.state.read().index.next_branch(is_ready) else {
+            return Ok(false);
+        };
+        self.install_run(&mut upkeep, Run::write_branch(&self.volume, children)?).map(|()| true)
+    }
+
+    /// A damaged run is rebuilt instead, because nothing would repair it in the archive.
+    fn copy_run(&self, archive: &dyn Archive, known: &mut Known, run: &Run) -> Result<(), Error> {
+        let bytes = run.file.read_all_but_bad_sectors()?;
+        if !run.is_usable_copy(&bytes) {
+            return self.drop_run(&mut self.upkeep.lock(), run.name());
+        }
+        put_and_compare(archive, &self.volume.key().object_name(run.name()), bytes)?;
+        known.copied.push(run.summary.clone());
+        Ok(())
+    }
+
+    fn publish_catalog(
+        &self,
+        archive: &dyn Archive,
+        known: &mut Known,
+        segment_count: u64,
+        runs: &[Arc<Run>],
+    ) -> Result<(), Error> {
+        let (folder, checkpoint) = (self.volume.key(), self.last_checkpoint_below(segment_count)?);
+        let runs: Vec<_> = runs.iter().map(|run| run.summary.clone()).collect();
+        let is_news = |old: &Catalog| match old.own_part(folder) {
+            Some(own) => own.runs != runs || old.checkpoint != checkpoint,
+            // A wiped validator may be wiped again before it is whole. It then needs the old one.
+            None => checkpoint.map(|it| it.height) >= old.checkpoint.map(|it| it.height),
+        };
+        if known.catalog.as_ref().is_none_or(is_news) {
+            let mut folders = vec![ArchivedFolder { salt: folder.salt, segment_count, runs }];
+            let inheritance = self.state.read().index.inheritance.clone();
+            folders.extend(inheritance.iter().flat_map(|it| it.folders.clone()));
+            let catalog = Catalog { folders, checkpoint };
+            catalog.publish(archive, folder)?;
+            known.catalog = Some(catalog);
+        }
+        Ok(())
+    }
+
+    /// A checkpoint is stored under the number of the last segment that it depends on.
+    pub fn put_checkpoint(&self, checkpoint: Checkpoint) -> Result<(), Error> {
+        self.write(&[])?;
+        let segment = self.state.read().index.open_segment();
+        self.stage(Record::encoding(Key::numbered(Kind::Checkpoint, segment), &checkpoint))
+    }
+
+    /// One that is damaged is passed over for the one before.
+    fn last_checkpoint_below(&self, mut segment_count: u64) -> Result<Option<Checkpoint>, Error> {
+        while let Some(last) = segment_count.checked_sub(1) {
+            let keys = Key::numbered(Kind::Checkpoint, 0)..=Key::numbered(Kind::Checkpoint, last);
+            let hit = self.search(|| self.state.read().index.search_last_own(&keys))?.last()?;
+            let Some(key) = hit.map(|hit| hit.entry.key) else { break };
+            match self.get(key) {
+                Ok(Some(record)) => return Ok(borsh::from_slice(&record.body).ok()),
+                Ok(None) | Err(Error::Damaged { .. }) => segment_count = key.number(),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn offered(&self) -> Option<Checkpoint> {
+        self.archiving.offered.lock().as_ref().map(|offered| offered.checkpoint)
+    }
+
+    pub fn inherited(&self) -> Option<Checkpoint> {
+        self.state.read().index.inheritance.as_ref().map(|inheritance| inheritance.checkpoint)
+    }
+
+    /// Takes up the offered archive if its history has the record `agreed`, and else forgets it.
+    pub fn settle_offer(&self, agreed: Checkpoint) -> Result<bool, Error> {
+        let mut offered = self.archiving.offered.lock();
+        let accepted = offered.clone().filter(|offered| offered.checkpoint == agreed);
+        if let Some(inheritance) = &accepted {
+            inheritance.save(&self.volume)?;
+            self.state.write().index.inheritance = Some(inheritance.clone());
+        }
+        *offered = None;
+        Ok(accepted.is_some())
+    }
+}

@@ -1,0 +1,51 @@
+//! The archive: filling it, and taking it up again after a wipe.
+
+use super::Store;
+use crate::{Checkpoint, Error};
+
+impl Store {
+    /// Moves one old segment to the archive if one is due, and says whether one was.
+    ///
+    /// This waits for the archive, so give it a thread that nothing else depends on. Several
+    /// threads may call it at once, and each then moves another segment.
+    pub fn archive_one_segment(&self) -> Result<bool, Error> {
+        self.log.archive_one_segment()
+    }
+
+    /// Does one step of moving the old part of the index to the archive, and of keeping the
+    /// archive's catalog up to date. The first call also looks for an earlier data folder's archive.
+    ///
+    /// Call it every few seconds, and again at once while it returns `true`. It waits for the
+    /// archive too.
+    pub fn archive_index(&self) -> Result<bool, Error> {
+        self.log.archive_index()
+    }
+
+    /// Frees every thread that is waiting for the archive, for good, so that a validator can stop.
+    pub fn close_archive(&self) {
+        self.log.options().archive.iter().for_each(|archive| archive.close());
+    }
+
+    /// Notes that all history up to `checkpoint` has been put. Once that is all in the archive,
+    /// a validator that loses this data folder can take the archive up from there.
+    pub fn put_checkpoint(&self, checkpoint: Checkpoint) -> Result<(), Error> {
+        self.log.put_checkpoint(checkpoint)
+    }
+
+    /// How far the archive of this validator's earlier data folders goes, if one has been found
+    /// and is neither taken up nor refused yet. Nothing is read from it until it is taken up.
+    pub fn earlier_archive(&self) -> Option<Checkpoint> {
+        self.log.offered()
+    }
+
+    /// Takes up the [earlier archive](Self::earlier_archive) for good if it ends at `agreed`, and
+    /// otherwise refuses it. `agreed` must come from the network's log. Says whether it took it up.
+    pub fn take_up_archive(&self, agreed: Checkpoint) -> Result<bool, Error> {
+        self.log.settle_offer(agreed)
+    }
+
+    /// How far the archive goes that this data folder has taken up.
+    pub fn inherited(&self) -> Option<Checkpoint> {
+        self.log.inherited()
+    }
+}
