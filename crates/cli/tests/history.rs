@@ -140,7 +140,8 @@ fn archived_history_stays_readable_and_passes_an_audit_from_the_stream_and_from_
     bank.assert_audit_fails(&["--data", "validator-0/data"], "incomplete");
     bank.assert_audit_fails(&["--data", "validator-0"], "not a data folder");
 
-    let archive = fs::read_dir(bank.path("archive")).unwrap().next().unwrap().unwrap().path();
+    let mut archived = fs::read_dir(bank.path("archive")).unwrap().map(|it| it.unwrap().path());
+    let archive = archived.find(|path| path.is_dir()).unwrap();
     for object in fs::read_dir(archive).unwrap().map(|object| object.unwrap().path()) {
         let change_memos = |byte| if byte == 7 { 8 } else { byte };
         fs::write(

@@ -105,7 +105,10 @@ impl Node {
         crew.spawn("prepare", |parts| threads::prepare(parts, prepared))?;
         crew.spawn("executor", |parts| threads::execute(parts, executor, ready))?;
         crew.spawn_at(Priority::Background, "keeper", |parts| threads::keep(parts, keeper))?;
-        crew.spawn_at(Priority::Background, "archive", threads::archive)?;
+        for _ in 0..tidewater_archive::PARALLEL_SEGMENTS {
+            crew.spawn_at(Priority::Background, "archive", threads::archive_segments)?;
+        }
+        crew.spawn_at(Priority::Background, "archive", threads::archive_index)?;
         crew.spawn("receipts", |parts| parts.admission.hand_out_receipts())?;
         crew.spawn("serve", threads::serve)?;
         spawn_workers(&mut crew, cores)?;
@@ -178,7 +181,8 @@ fn open_store(
     sizes: &Sizes,
 ) -> Result<Store, NodeError> {
     let (network, validator) = (identity.committee.network(), identity.signer.index());
-    let options = Options { cache_bytes: sizes.cache_bytes, ..config.archive.store_options()? };
+    let (cache_bytes, secret) = (sizes.cache_bytes, identity.keys.storage_secret());
+    let options = Options { cache_bytes, secret, ..config.archive.store_options()? };
     let store = Store::open(disk, tidewater_storage::Identity { network, validator }, options)?;
     tracing::info!(recovery = ?store.recovery(), "opened the data folder");
     Ok(store)

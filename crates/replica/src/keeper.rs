@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use tidewater_protocol::Height;
-use tidewater_storage::Error;
+use tidewater_storage::{Checkpoint, Error};
 use tidewater_validator::Missing;
 
 use crate::shared::{Shared, unless_fatal};
 use crate::snapshot::{Step, Taking};
 use crate::sweep::Sweep;
 
-/// The newest, and one to fall back on or for a joining peer to finish reading.
+/// The newest, and one to fall back on.
 const SNAPSHOTS_KEPT: usize = 2;
 /// Filling in the past waits while execution is this many blocks behind the present.
 const MAX_LAG_WHILE_FILLING: u64 = 40;
@@ -40,6 +40,9 @@ impl Keeper {
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
     pub fn step(&mut self) -> Result<bool, Error> {
         self.start_sweeps();
+        let now = self.shared.ledger.read().head().timestamp;
+        self.shared.loans.lock().expire(&self.shared.store, now);
+        unless_fatal(self.take_up_archive())?;
         let is_busy = unless_fatal(self.step_snapshot())? == Some(true)
             || advance(&mut self.rebuild, &self.shared)?
             || self.step_fill()?;
@@ -59,11 +62,37 @@ impl Keeper {
     /// How many old blocks must still be fetched after a join, or checked after damage, if that has
     /// changed since the last call. The validator must be told, after every [`Self::step`].
     pub fn take_refill(&mut self) -> Option<u64> {
+        let blocks = self.blocks_to_refill();
+        (self.reported_refill.replace(blocks) != Some(blocks)).then_some(blocks)
+    }
+
+    fn blocks_to_refill(&self) -> u64 {
         let left = [&self.fill, &self.scrub].into_iter().flatten().map(Sweep::remaining);
         let blocks: u64 = left.map(|heights| heights.end.0.saturating_sub(heights.start.0)).sum();
         // Damage that no scrub has begun to look for counts too.
-        let blocks = blocks.max(self.shared.trouble.lock().is_damaged.into());
-        (self.reported_refill.replace(blocks) != Some(blocks)).then_some(blocks)
+        blocks.max(self.shared.trouble.lock().is_damaged.into())
+    }
+
+    /// After a wipe, the fill stops where this validator's earlier archive ends (E15).
+    ///
+    /// The archive is believed only once the fill has come down to it, and the chain of execution
+    /// records from the peers' snapshot leads to the very record that the archive ends with.
+    fn take_up_archive(&mut self) -> Result<(), Error> {
+        let Some(fill) = &mut self.fill else { return Ok(()) };
+        let store = &self.shared.store;
+        if let Some(Checkpoint { height, .. }) = store.earlier_archive()
+            && let Some(above) = self.shared.stored_record(height.next())
+        {
+            if store.take_up_archive(Checkpoint { height, record: above.previous })? {
+                tracing::info!(up_to_height = height.0, "took up this validator's earlier archive");
+            } else {
+                tracing::error!("the archive holds another history than the network; ignoring it");
+            }
+        }
+        if let Some(inherited) = store.inherited() {
+            fill.skip_up_to(inherited.height);
+        }
+        Ok(())
     }
 
     fn start_sweeps(&mut self) {
@@ -109,11 +138,17 @@ impl Keeper {
         let Some(mut taking) = self.taking.take() else { return Ok(false) };
         let step = taking.step(&self.shared)?;
         if step == Step::Complete {
-            let height = taking.publish()?;
-            tracing::info!(height = height.0, "took a snapshot");
+            let checkpoint = taking.publish()?;
+            tracing::info!(height = checkpoint.height.0, "took a snapshot");
             let store = &self.shared.store;
-            let mut old = store.snapshots()?.into_iter().rev().skip(SNAPSHOTS_KEPT);
+            // A later one did not load at the start, and must not push out those that would.
+            let mut old = store.snapshots()?;
+            old.retain(|&height| height <= checkpoint.height);
+            let mut old = old.into_iter().rev().skip(SNAPSHOTS_KEPT);
             old.try_for_each(|height| store.remove_snapshot(height))?;
+            if self.blocks_to_refill() == 0 {
+                store.put_checkpoint(checkpoint)?;
+            }
         } else {
             self.taking = Some(taking);
         }

@@ -83,6 +83,7 @@ impl Replica {
             pinned: Mutex::default(),
             unfilled: Mutex::new(unfilled),
             installing: Mutex::default(),
+            loans: Mutex::default(),
             trouble: Mutex::default(),
         });
         Ok(Self {
@@ -103,6 +104,8 @@ impl Replica {
 }
 
 /// The newest snapshot that loads, or else genesis.
+///
+/// One that does not load stays, because the error may pass. Newer ones replace it in time.
 fn newest_state(
     store: &Store,
     committee: &Committee,
@@ -111,10 +114,7 @@ fn newest_state(
     for height in store.snapshots()?.into_iter().rev() {
         match snapshot::load(store, height, Ledger::new(committee, opening)) {
             Ok(state) => return Ok(state),
-            Err(error) => {
-                tracing::warn!(height = height.0, %error, "discarding a snapshot");
-                unless_fatal(store.remove_snapshot(height))?;
-            }
+            Err(error) => tracing::warn!(height = height.0, %error, "passing over a snapshot"),
         }
     }
     Ok(State::at_genesis(Ledger::new(committee, opening)))

@@ -12,7 +12,7 @@ use tidewater_validator::{Missing, RecordsWanted};
 
 use crate::fresh::FreshBlocks;
 use crate::record::Record;
-use crate::snapshot::{Installing, Pinned};
+use crate::snapshot::{Installing, Loans, Pinned};
 use crate::upcoming::Upcoming;
 
 /// Anything beyond this is reported by the next reader to meet it.
@@ -36,6 +36,8 @@ pub(crate) struct Shared {
     pub unfilled: Mutex<Range<Height>>,
     /// A peer's snapshot, which the log writer is writing.
     pub installing: Mutex<Option<Installing>>,
+    /// The snapshots that peers are downloading. Readers add them, and the keeper ends them.
+    pub loans: Mutex<Loans>,
     /// Our own next snapshot, on its way from the executor to the keeper.
     pub pinned: Mutex<Option<Pinned>>,
     /// On its way from any worker to the keeper.
@@ -129,7 +131,8 @@ impl Shared {
         record
     }
 
-    fn stored_record(&self, height: Height) -> Option<Record> {
+    /// The same, but one that is absent is not reported.
+    pub fn stored_record(&self, height: Height) -> Option<Record> {
         codec::decode(&self.found(self.store.execution(height))?).ok()
     }
 

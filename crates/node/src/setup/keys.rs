@@ -69,6 +69,11 @@ impl ValidatorKeys {
         self.link_seed.into()
     }
 
+    /// What keys the checksums of its data folder and its archive.
+    pub fn storage_secret(&self) -> [u8; 32] {
+        Digest::of("storage secret", &self.signing_seed).0
+    }
+
     /// The public half of [`Self::link_secret`], which genesis lists.
     pub fn link_key(&self) -> LinkKey {
         LinkKey(self.link_secret().verification_key().to_bytes())

@@ -3,7 +3,7 @@
 use std::sync::mpsc::{Receiver, SyncSender};
 use std::time::{Duration, Instant};
 
-use tidewater_replica::{Executor, Keeper, LogWriter, Prepared, VoteWriter};
+use tidewater_replica::{Error, Executor, Keeper, LogWriter, Prepared, VoteWriter};
 use tidewater_validator::{Execution, Input};
 
 use super::{Stop, gathering};
@@ -88,20 +88,30 @@ pub(crate) fn keep(parts: &Parts, mut keeper: Keeper) -> Result<(), Stop> {
     }
 }
 
-/// On a thread of its own, because an object store can keep it waiting for minutes.
-pub(crate) fn archive(parts: &Parts) -> Result<(), Stop> {
-    let Parts { mailboxes, metrics, store, .. } = parts;
+/// Several threads do this at once, because one connection to an object store is too slow.
+pub(crate) fn archive_segments(parts: &Parts) -> Result<(), Stop> {
+    archive(parts, || {
+        let has_moved = parts.store.archive_one_segment()?;
+        parts.metrics.archived_segments.inc_by(has_moved.into());
+        Ok(has_moved)
+    })
+}
+
+pub(crate) fn archive_index(parts: &Parts) -> Result<(), Stop> {
+    archive(parts, || parts.store.archive_index())
+}
+
+/// Needs a thread of its own, because an object store can keep a step waiting for minutes.
+fn archive(parts: &Parts, step: impl Fn() -> Result<bool, Error>) -> Result<(), Stop> {
+    let Parts { mailboxes, metrics, .. } = parts;
     loop {
-        match store.archive_one_segment() {
-            Ok(true) => {
-                metrics.archived_segments.inc();
-                mailboxes.rest(Duration::ZERO)?;
-            }
+        match step() {
+            Ok(true) => mailboxes.rest(Duration::ZERO)?,
             Ok(false) => mailboxes.rest(ARCHIVE_INTERVAL)?,
             Err(error) if error.is_fatal() => return Err(error.into()),
             Err(error) => {
                 metrics.archive_failures.inc();
-                tracing::warn!(%error, "old segments stay in the data folder for now");
+                tracing::warn!(%error, "old history stays in the data folder for now");
                 mailboxes.rest(ARCHIVE_INTERVAL)?;
             }
         }

@@ -1,9 +1,10 @@
 //! The reads that the validator asks for, nearly all on behalf of its peers.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use tidewater_protocol::{Batch, BatchDigest, Commit, Height, ValidatorIndex, codec};
-use tidewater_storage::Error;
+use tidewater_storage::{Error, SnapshotReader};
 use tidewater_validator::{Assignment, Description, HistoryReply, HistoryRequest, Loaded, Read};
 
 use super::Reader;
@@ -37,7 +38,7 @@ impl Reader {
             },
             Read::Results { peer, heights } => self.results(peer, heights, has_time),
             Read::History { peer, request } => {
-                Loaded::History { peer, reply: self.past(request, has_time) }
+                Loaded::History { peer, reply: self.past(peer, request, has_time) }
             }
         }
     }
@@ -106,7 +107,7 @@ impl Reader {
         Loaded::Results { peer, certified, uncertified }
     }
 
-    fn past(&self, request: HistoryRequest, has_time: HasTime) -> Option<HistoryReply> {
+    fn past(&self, peer: ValidatorIndex, request: HistoryRequest, has_time: HasTime) -> Option<HistoryReply> {
         Some(match request {
             HistoryRequest::Offers => {
                 let heights = self.shared.store.snapshots().ok()?.into_iter().rev();
@@ -116,14 +117,21 @@ impl Reader {
             HistoryRequest::Description(height) => {
                 HistoryReply::Description(Box::new(self.description(height)?))
             }
+            HistoryRequest::Hold(height) => return self.lend(peer, height).and(None),
             HistoryRequest::Piece(height, index) => {
-                let file = self.shared.found(self.shared.store.snapshot(height))?;
+                let file = self.lend(peer, height)?;
                 HistoryReply::Piece(height, index, self.shared.found(file.chunk(index as usize))?)
             }
             HistoryRequest::Records(heights) => {
                 HistoryReply::Records(self.records(heights, has_time))
             }
         })
+    }
+
+    fn lend(&self, peer: ValidatorIndex, height: Height) -> Option<Arc<SnapshotReader>> {
+        let now = self.head().timestamp;
+        let lent = self.shared.loans.lock().lend(&self.shared.store, now, peer, height);
+        self.shared.found(lent)
     }
 
     fn description(&self, height: Height) -> Option<Description> {

@@ -8,6 +8,7 @@
 
 mod install;
 mod load;
+mod loans;
 mod schedule;
 mod take;
 
@@ -21,6 +22,7 @@ use tidewater_validator::Description;
 
 pub(crate) use self::install::{Installing, install};
 pub(crate) use self::load::{State, load, read_trailer};
+pub(crate) use self::loans::Loans;
 pub(crate) use self::schedule::Schedule;
 pub(crate) use self::take::{Step, Taking};
 

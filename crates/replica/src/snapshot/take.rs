@@ -2,7 +2,7 @@
 
 use tidewater_ledger::Capture;
 use tidewater_protocol::{Digest, Height, codec};
-use tidewater_storage::{Error, SnapshotWriter};
+use tidewater_storage::{Checkpoint, Error, SnapshotWriter};
 use tidewater_validator::{Description, Manifest};
 
 use super::{Item, Pinned, Trailer};
@@ -132,7 +132,8 @@ impl Taking {
     }
 
     /// Makes the snapshot visible, after syncing the records and runs that lie below it.
-    pub fn publish(self) -> Result<Height, Error> {
-        self.writer.finish().map(|()| self.manifest.head.height)
+    pub fn publish(self) -> Result<Checkpoint, Error> {
+        let Manifest { head, record, .. } = self.manifest;
+        self.writer.finish().map(|()| Checkpoint { height: head.height, record })
     }
 }

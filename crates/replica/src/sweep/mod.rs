@@ -38,6 +38,11 @@ impl Sweep {
             ..self.runs.sealers().map(Height::next).fold(self.heights.end, Height::max)
     }
 
+    /// Leaves out the blocks up to `height`, which have been made whole in another way.
+    pub fn skip_up_to(&mut self, height: Height) {
+        self.heights.start = self.heights.start.max(height.next());
+    }
+
     pub fn is_done(&self) -> bool {
         self.remaining().is_empty()
     }

@@ -17,12 +17,14 @@ use crate::{Archive, Error};
 /// At the target rate a leaf's contents take 75 KB and a page 20 KB, so both caches hold 6 MB.
 const CACHED: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 
+/// An object, and an offset in it.
+type Place = (String, u64);
+
 pub struct ArchivedRuns {
     archive: Option<Arc<dyn Archive>>,
     /// By object.
     contents: Mutex<LruCache<String, Arc<Contents>>>,
-    /// By object and offset.
-    pages: Mutex<LruCache<(String, u64), Arc<Vec<Entry>>>>,
+    pages: Mutex<LruCache<Place, Arc<Vec<Entry>>>>,
 }
 
 impl ArchivedRuns {

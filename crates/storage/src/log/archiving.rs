@@ -35,13 +35,16 @@ struct Known {
 }
 
 impl Log {
+    pub fn is_short_of_space(&self) -> bool {
+        self.volume.require_space(4 * self.options.reserve_bytes).is_err()
+    }
+
     /// Moves the oldest local segment that is due and that no other thread is moving.
     ///
     /// When the disk is nearly full, every segment but the newest is due.
     pub fn archive_one_segment(&self) -> Result<bool, Error> {
         let Some(archive) = &self.options.archive else { return Ok(false) };
-        let is_short_of_space = self.volume.available_bytes()? < 4 * self.options.reserve_bytes;
-        let keep = if is_short_of_space { 1 } else { self.options.local_segments.max(1) };
+        let keep = if self.is_short_of_space() { 1 } else { self.options.local_segments.max(1) };
         let mut moving = self.archiving.moving.lock();
         let local = self.volume.list_numbered(FILE_PREFIX)?;
         let due = &local[..local.len().saturating_sub(keep as usize)];

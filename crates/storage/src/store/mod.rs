@@ -95,6 +95,11 @@ impl Store {
         self.require_room_for_bulk(0).is_err()
     }
 
+    /// Whether the disk is close to full, so that whatever can go should go.
+    pub fn is_short_of_space(&self) -> bool {
+        self.log.is_short_of_space()
+    }
+
     pub(crate) fn require_room_for_bulk(&self, bytes: u64) -> Result<(), Error> {
         self.log.volume().require_space(self.log.options().reserve_bytes.saturating_add(bytes))
     }

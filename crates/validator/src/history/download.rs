@@ -2,6 +2,8 @@
 //!
 //! Each peer is asked for one piece at a time, and for another only once it has delivered. So
 //! the fast do most of the work, and a silent or lying peer costs one wait.
+//!
+//! Peers keep the snapshot for as long as they hear from us, so a download may take any time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -17,7 +19,9 @@ const WINDOW: u32 = 16;
 const PATIENCE: Duration = Duration::from_millis(1_500);
 /// So many times as many peers are asked after each wait in vain (C4).
 const WIDENING: usize = 3;
-/// After this long without a piece, the peers have probably moved on to newer snapshots.
+/// How often every source is reminded to keep the snapshot. It does so for 30 s.
+const RENEWAL: Duration = Duration::from_secs(5);
+/// After this long without a piece, the sources have probably lost the snapshot.
 const GIVE_UP: Duration = Duration::from_secs(6);
 
 pub(super) struct Download {
@@ -35,6 +39,7 @@ pub(super) struct Download {
     written: u32,
     /// How many peers are asked at once for the piece that the disk needs next.
     width: usize,
+    renew_at: Timestamp,
     give_up_at: Timestamp,
 }
 
@@ -50,6 +55,7 @@ impl Download {
             given: 0,
             written: 0,
             width: 1,
+            renew_at: now + PATIENCE,
             give_up_at: now + GIVE_UP,
         }
     }
@@ -101,10 +107,10 @@ impl Download {
         (index, bytes): (u32, Vec<u8>),
         actions: &mut Vec<Action>,
     ) {
-        let Some((owed, due)) = self.asked.remove(&peer) else { return };
-        if owed == index
-            && Digest::blake3(&bytes) == self.description.manifest.pieces[owed as usize]
-        {
+        // Any other piece may be a second answer to a request that was repeated.
+        let Some(&(_, due)) = self.asked.get(&peer).filter(|owed| owed.0 == index) else { return };
+        self.asked.remove(&peer);
+        if Digest::blake3(&bytes) == self.description.manifest.pieces[index as usize] {
             if due == Timestamp::NEVER {
                 self.idle.push_back(peer);
             } else {
@@ -153,10 +159,29 @@ impl Download {
             self.width = (self.width * WIDENING).min(self.sources.len());
         }
         self.ask(now, actions);
+        if self.renew_at <= now {
+            self.renew_at = now + RENEWAL;
+            self.renew(actions);
+        }
         now < self.give_up_at
     }
 
+    /// An overdue request is sent again. It or its answer may have been lost, and a long download
+    /// would otherwise run out of sources.
+    fn renew(&self, actions: &mut Vec<Action>) {
+        let height = self.height();
+        let idle = self.idle.iter().map(|&peer| (peer, HistoryRequest::Hold(height)));
+        let overdue = self.asked.iter().filter(|(_, (_, due))| *due == Timestamp::NEVER);
+        let again = overdue.map(|(&peer, &(owed, _))| (peer, HistoryRequest::Piece(height, owed)));
+        for (peer, request) in idle.chain(again) {
+            actions.push(Action::send_to(peer, HistoryMessage::Request(request)));
+        }
+    }
+
     pub fn next_wake(&self) -> Timestamp {
-        self.asked.values().map(|&(_, due)| due).fold(self.give_up_at, Timestamp::min)
+        self.asked
+            .values()
+            .map(|&(_, due)| due)
+            .fold(self.give_up_at.min(self.renew_at), Timestamp::min)
     }
 }

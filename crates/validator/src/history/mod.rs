@@ -50,6 +50,8 @@ pub enum HistoryRequest {
     Piece(Height, u32),
     /// Send me the execution records of these blocks, newest first.
     Records(RangeInclusive<Height>),
+    /// Keep this snapshot for me a while longer, as asking for a piece does. There is no reply.
+    Hold(Height),
 }
 
 /// Answers the [`HistoryRequest`] of the same name.

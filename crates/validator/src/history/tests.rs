@@ -46,7 +46,7 @@ fn holding(description: Description, piece: fn(u32) -> Option<Vec<u8>>) -> Peer 
         HistoryRequest::Piece(height, index) => {
             piece(index).map(|bytes| HistoryReply::Piece(height, index, bytes))
         }
-        HistoryRequest::Records(_) => None,
+        HistoryRequest::Records(_) | HistoryRequest::Hold(_) => None,
     })
 }
 
