@@ -2,8 +2,9 @@
 //!
 //! [`MemoryDisk`] is for the simulator and for tests: every failure follows from a seed.
 //! [`FaultyDisk`] wraps the real disk of a real validator process, and [`corrupt_folder`]
-//! damages that process's files from outside.
+//! damages that process's files from outside. [`MemoryArchive`] stands for an object store.
 
+mod archive;
 mod content;
 mod corruption;
 mod faulty;
@@ -11,6 +12,7 @@ mod memory;
 mod packer;
 mod packing;
 
+pub use archive::{Health, MemoryArchive};
 pub use corruption::corrupt_folder;
 pub use faulty::{Controls, Effects, FaultyDisk};
 pub use memory::{Image, MemoryDisk};

@@ -13,6 +13,9 @@ use tidewater_storage::disk::{Disk, File, WriteMode};
 use crate::content::Content;
 use crate::{Packer, corruption};
 
+/// What a real disk reports for a sector that it cannot read.
+const EIO: i32 = 5;
+
 pub(crate) type Inode = Arc<Mutex<Content>>;
 type Names = BTreeMap<String, Inode>;
 
@@ -39,6 +42,7 @@ struct Device {
     unsynced_changes: Vec<NameChange>,
     capacity_bytes: Option<u64>,
     operations_left: Option<u64>,
+    reads_before_failure: Option<u64>,
     written_bytes: u64,
     read_bytes: u64,
 }
@@ -101,6 +105,16 @@ impl MemoryDisk {
     /// Lets so many more writes and syncs succeed and fails all after them, or ends that.
     pub fn fail_after(&self, operations: Option<u64>) {
         self.device.lock().operations_left = operations;
+    }
+
+    /// Lets so many more reads succeed, and fails the next one alone with an I/O error.
+    pub fn fail_one_read(&self, after_reads: u64) {
+        self.device.lock().reads_before_failure = Some(after_reads);
+    }
+
+    /// Calls that failure off, and says whether it was still to come.
+    pub fn cancel_read_failure(&self) -> bool {
+        self.device.lock().reads_before_failure.take().is_some()
     }
 
     /// Changes `count` bytes, each drawn evenly from all that are stored. Returns how many.
@@ -170,6 +184,13 @@ impl Device {
         }
         self.operations_left = self.operations_left.map(|left| left - 1);
         Ok(())
+    }
+
+    fn begin_read(&mut self, size_bytes: usize) -> io::Result<()> {
+        self.read_bytes += size_bytes as u64;
+        let left = self.reads_before_failure.take();
+        self.reads_before_failure = left.and_then(|left| left.checked_sub(1));
+        if left == Some(0) { Err(io::Error::from_raw_os_error(EIO)) } else { Ok(()) }
     }
 
     fn change_name(
@@ -262,7 +283,7 @@ impl File for MemoryFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.device.lock().read_bytes += buffer.len() as u64;
+        self.device.lock().begin_read(buffer.len())?;
         self.inode.lock().read(offset as usize, buffer)
     }
 

@@ -6,6 +6,7 @@
 use tidewater_protocol::{CAP_BYTES_PER_TRANSFER, Genesis, Lane};
 
 use super::{MIB, Sizes};
+use crate::NodeConfig;
 
 /// Code, stacks, the allocator's slack, blocks, votes, and the store's buffers and open index.
 const PROGRAM_BYTES: u64 = 160 * MIB;
@@ -37,9 +38,10 @@ const STRANGERS_BYTES: u64 = 128 * 4 * MIB;
 
 pub(super) fn by_part(
     sizes: &Sizes,
+    config: &NodeConfig,
     genesis: &Genesis,
     opening_accounts: u64,
-) -> [(&'static str, u64); 6] {
+) -> [(&'static str, u64); 7] {
     let new_accounts = LEAST_NEW_ACCOUNTS.max(opening_accounts / 4);
     [
         ("program", PROGRAM_BYTES),
@@ -48,6 +50,7 @@ pub(super) fn by_part(
         ("batches", batches_bytes(sizes, genesis)),
         ("peers", peers_bytes(sizes, genesis)),
         ("clients", clients_bytes(sizes)),
+        ("archive", archive_bytes(config)),
     ]
 }
 
@@ -83,6 +86,12 @@ fn peers_bytes(sizes: &Sizes, genesis: &Genesis) -> u64 {
             + liars * lane.max_message_bytes().max(limits.intake_bytes) as u64
     };
     Lane::ALL.into_iter().map(lane_bytes).sum()
+}
+
+/// Each segment on its way to the archive is in memory whole, and so is one run of the index.
+fn archive_bytes(config: &NodeConfig) -> u64 {
+    (tidewater_archive::PARALLEL_SEGMENTS as u64 + 1)
+        * (u64::from(config.archive.segment_kib) << 10)
 }
 
 fn clients_bytes(sizes: &Sizes) -> u64 {

@@ -22,7 +22,7 @@ pub struct MemoryPlan {
     pub(crate) sizes: Sizes,
     pub(crate) bound_bytes: u64,
     /// The most that each part may take.
-    pub(crate) parts: [(&'static str, u64); 6],
+    pub(crate) parts: [(&'static str, u64); 7],
 }
 
 impl MemoryPlan {
@@ -55,7 +55,7 @@ impl MemoryPlan {
 
     fn at_step(step: u32, config: &NodeConfig, genesis: &Genesis, opening_accounts: usize) -> Self {
         let sizes = Sizes::new(f64::from(step) / f64::from(STEPS), config, genesis);
-        let parts = costs::by_part(&sizes, genesis, opening_accounts as u64);
+        let parts = costs::by_part(&sizes, config, genesis, opening_accounts as u64);
         let total_bytes: u64 = parts.iter().map(|(_, bytes)| bytes).sum();
         Self { sizes, bound_bytes: total_bytes.next_multiple_of(MIB), parts }
     }

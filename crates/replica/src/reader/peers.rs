@@ -107,7 +107,12 @@ impl Reader {
         Loaded::Results { peer, certified, uncertified }
     }
 
-    fn past(&self, peer: ValidatorIndex, request: HistoryRequest, has_time: HasTime) -> Option<HistoryReply> {
+    fn past(
+        &self,
+        peer: ValidatorIndex,
+        request: HistoryRequest,
+        has_time: HasTime,
+    ) -> Option<HistoryReply> {
         Some(match request {
             HistoryRequest::Offers => {
                 let heights = self.shared.store.snapshots().ok()?.into_iter().rev();

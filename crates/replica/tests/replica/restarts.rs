@@ -2,10 +2,11 @@
 
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::Height;
+use tidewater_replica::Replica;
 use tidewater_validator::{HistoryRequest, VotingRecord, Write};
 
 use crate::history::{BLOCKS, History};
-use crate::rig::Rig;
+use crate::rig::{CONFIG, Rig};
 
 #[test]
 fn a_power_loss_at_any_height_costs_a_short_replay_and_changes_no_answer() {
@@ -33,6 +34,22 @@ fn a_power_loss_at_any_height_costs_a_short_replay_and_changes_no_answer() {
         assert!(rig.answers_like(&peer) && !rig.supply(&peer));
         assert_eq!(rig.ask(HistoryRequest::Offers), peer.ask(HistoryRequest::Offers), "E13");
     }
+}
+
+#[test]
+fn a_passing_read_error_at_a_start_deletes_no_snapshot() {
+    let history = History::new();
+    let rig = Rig::at(&history, 50);
+    let snapshots = rig.store.snapshots().unwrap();
+    let (committee, opening) = (&history.network.committee, &history.network.opening_balances);
+    let mut fallbacks = 0;
+    for read in 0..12 {
+        rig.disk.fail_one_read(read);
+        let opened = Replica::open(rig.store.clone(), committee.clone(), opening, CONFIG);
+        fallbacks += u32::from(opened.is_ok_and(|it| it.restored.executed_height == snapshots[0]));
+        assert_eq!(rig.store.snapshots().unwrap(), snapshots);
+    }
+    assert!(fallbacks > 0, "no failed read was of a snapshot");
 }
 
 #[test]

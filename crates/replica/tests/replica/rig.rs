@@ -13,7 +13,7 @@ use tidewater_validator::{
 use crate::history::{BLOCKS, History};
 
 /// A snapshot every ten seconds, which is 20 blocks.
-const CONFIG: Config = Config { snapshot_interval_bytes: 2_900_000 };
+pub const CONFIG: Config = Config { snapshot_interval_bytes: 2_900_000 };
 
 pub struct Rig<'a> {
     pub history: &'a History,
@@ -26,10 +26,14 @@ pub struct Rig<'a> {
 
 impl<'a> Rig<'a> {
     pub fn open(history: &'a History, disk: MemoryDisk) -> Self {
+        Self::open_with(history, disk, Options::tiny())
+    }
+
+    pub fn open_with(history: &'a History, disk: MemoryDisk, options: Options) -> Self {
         let network = &history.network;
         let identity =
             Identity { network: network.committee.network(), validator: ValidatorIndex(0) };
-        let store = Store::open(Arc::new(disk.clone()), identity, Options::tiny()).unwrap();
+        let store = Store::open(Arc::new(disk.clone()), identity, options).unwrap();
         let (committee, opening) = (network.committee.clone(), &network.opening_balances);
         let replica = Replica::open(store.clone(), committee, opening, CONFIG).unwrap();
         Self { history, disk, store, replica, asked: Vec::new() }
@@ -43,7 +47,7 @@ impl<'a> Rig<'a> {
 
     pub fn after_power_loss(self, seed: u64) -> Self {
         self.disk.power_loss(seed);
-        Self::open(self.history, self.disk)
+        Self::open_with(self.history, self.disk, self.store.options().clone())
     }
 
     pub fn reader(&self) -> &Reader {

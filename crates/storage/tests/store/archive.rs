@@ -1,67 +1,15 @@
 //! Old segments leave the disk only once the archive really has them, and stay readable.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Barrier};
 
-use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use tidewater_lab_disk::MemoryDisk;
+use tidewater_lab_disk::{Health, MemoryArchive, MemoryDisk};
 use tidewater_storage::{Archive, Disk, Error, Options, Store};
 
 use crate::fixtures::*;
 
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Mood {
-    #[default]
-    Sound,
-    Unreachable,
-    /// Changes a byte of what it is given.
-    Careless,
-}
-
-#[derive(Default)]
-struct MoodyArchive {
-    mood: Mutex<Mood>,
-    range_requests: Mutex<usize>,
-    objects: Mutex<BTreeMap<String, Vec<u8>>>,
-}
-
-impl MoodyArchive {
-    fn reach(&self) -> io::Result<MutexGuard<'_, BTreeMap<String, Vec<u8>>>> {
-        let is_up = *self.mood.lock() != Mood::Unreachable;
-        is_up.then(|| self.objects.lock()).ok_or(io::ErrorKind::TimedOut.into())
-    }
-
-    fn object(&self, name: &str) -> io::Result<MappedMutexGuard<'_, Vec<u8>>> {
-        let object = MutexGuard::try_map(self.reach()?, |objects| objects.get_mut(name));
-        object.map_err(|_| io::ErrorKind::NotFound.into())
-    }
-}
-
-impl Archive for MoodyArchive {
-    fn put(&self, name: &str, mut bytes: Vec<u8>) -> io::Result<()> {
-        bytes[0] ^= u8::from(*self.mood.lock() == Mood::Careless);
-        self.reach()?.insert(name.into(), bytes);
-        Ok(())
-    }
-
-    fn get(&self, name: &str) -> io::Result<Vec<u8>> {
-        Ok(self.object(name)?.clone())
-    }
-
-    fn get_range(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
-        *self.range_requests.lock() += 1;
-        let object = self.object(name)?;
-        Ok(object[range.start as usize..object.len().min(range.end as usize)].to_vec())
-    }
-
-    fn close(&self) {
-        *self.mood.lock() = Mood::Unreachable;
-    }
-}
-
-fn open_archiving(disk: &MemoryDisk, archive: &Arc<MoodyArchive>) -> Store {
+fn open_archiving(disk: &MemoryDisk, archive: &Arc<MemoryArchive>) -> Store {
     open_with(disk, Options { archive: Some(archive.clone()), local_segments: 2, ..options() })
 }
 
@@ -88,28 +36,28 @@ fn archived_batches_are_read_through_the_same_calls_and_checked() {
 
 #[test]
 fn an_archive_that_is_down_or_careless_loses_nothing_and_stops_nothing() {
-    let (disk, archive) = (MemoryDisk::new(0), Arc::<MoodyArchive>::default());
+    let (disk, archive) = (MemoryDisk::new(0), Arc::<MemoryArchive>::default());
     let store = open_archiving(&disk, &archive);
     let batches = fill(&store, 40);
-    for mood in [Mood::Unreachable, Mood::Careless] {
-        *archive.mood.lock() = mood;
+    for health in [Health::Unreachable, Health::Careless] {
+        *archive.health.lock() = health;
         assert!(matches!(archive_all(&store), Err(Error::Unavailable(_))));
         assert_eq!(files(&disk, "segment-").len(), 10);
     }
-    *archive.mood.lock() = Mood::Sound;
+    *archive.health.lock() = Health::Sound;
     archive_all(&store).unwrap();
 
-    *archive.mood.lock() = Mood::Unreachable;
+    *archive.health.lock() = Health::Unreachable;
     let store = open_archiving(&disk, &archive);
     assert!(matches!(store.batch(batches[0].digest()), Err(Error::Unavailable(_))));
     store.write_batches(&[batch(99)]).unwrap();
-    *archive.mood.lock() = Mood::Sound;
+    *archive.health.lock() = Health::Sound;
     assert_holds(&store, &batches);
 }
 
 #[test]
 fn reading_on_through_the_archive_takes_few_requests_and_keeps_no_garbled_bytes() {
-    let (disk, archive) = (MemoryDisk::new(0), Arc::<MoodyArchive>::default());
+    let (disk, archive) = (MemoryDisk::new(0), Arc::<MemoryArchive>::default());
     let archiving =
         Options { archive: Some(archive.clone()), local_segments: 1, ..Options::default() };
     let options = Options { segment_bytes: 3 << 20, ..archiving };
@@ -171,4 +119,38 @@ fn a_wiped_validator_does_not_overwrite_what_it_archived_before() {
         disk.restore(&image);
         assert_holds(&open_archiving(&disk, &archive), &batches);
     }
+}
+
+/// Takes no object until four are being put at once.
+struct Gathering(MemoryArchive, Barrier);
+
+impl Archive for Gathering {
+    fn put(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+        self.1.wait();
+        self.0.put(name, bytes)
+    }
+
+    fn get(&self, name: &str) -> io::Result<Vec<u8>> {
+        self.0.get(name)
+    }
+
+    fn get_range(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
+        self.0.get_range(name, range)
+    }
+
+    fn close(&self) {}
+}
+
+#[test]
+fn threads_that_archive_at_once_each_move_another_segment() {
+    let disk = MemoryDisk::new(0);
+    let archive = Arc::new(Gathering(MemoryArchive::default(), Barrier::new(4)));
+    let store = open_with(&disk, Options { archive: Some(archive), ..options() });
+    let batches = fill(&store, 40);
+    let before = files(&disk, "segment-");
+    std::thread::scope(|scope| {
+        (0..4).for_each(|_| _ = scope.spawn(|| assert!(store.archive_one_segment().unwrap())));
+    });
+    assert_eq!(files(&disk, "segment-"), before[4..]);
+    assert_holds(&store, &batches);
 }

@@ -1,5 +1,6 @@
 //! The store's guarantees, on a disk that fails in every way that the `Disk` trait allows.
 
+mod ageing;
 mod archive;
 mod contents;
 mod crashes;

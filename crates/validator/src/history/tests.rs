@@ -175,6 +175,42 @@ fn f_silent_sources_in_a_row_do_not_end_a_download() {
 }
 
 #[test]
+fn a_long_download_keeps_every_source_and_repeats_lost_requests() {
+    let mut description = description(&TestNetwork::new(4));
+    description.manifest.pieces = (0..200).map(|it| Digest::blake3(&piece(it))).collect();
+    let (mut download, mut actions) = (Download::new(START, description.into()), Vec::new());
+    download.add_sources(START, (1..41).map(ValidatorIndex), &mut actions);
+    // Every third request is lost. No peer may go unasked for 30 s, or it would drop the snapshot.
+    let (mut asked_at, mut answers) = ([START; 41], std::collections::VecDeque::new());
+    let mut requests = 0;
+    for now in (1..2_000).map(|second| START + Duration::from_secs(second)) {
+        for action in std::mem::take(&mut actions) {
+            match action {
+                Action::Restart => return,
+                Action::Write(Write::Snapshot(SnapshotWrite::Piece(_, index, _))) => {
+                    download.on_written(now, index, &mut actions);
+                }
+                Action::Write(_) => download.on_written(now, 200, &mut actions),
+                Action::Send { to: Recipients::One(peer), message: Message::History(message) } => {
+                    asked_at[peer.as_usize()] = now;
+                    if let HistoryMessage::Request(HistoryRequest::Piece(_, index)) = message {
+                        requests += 1;
+                        answers.extend((requests % 3 != 0).then_some((peer, index)));
+                    }
+                }
+                other => panic!("unexpected {other:?}"),
+            }
+        }
+        for (peer, index) in answers.drain(..) {
+            download.on_piece(now, peer, (index, piece(index)), &mut actions);
+        }
+        assert!(download.tick(now, &mut actions), "it gave up");
+        assert!(asked_at[1..].iter().all(|&at| now < at + Duration::from_secs(30)));
+    }
+    panic!("it never finished");
+}
+
+#[test]
 fn f_vouchers_are_not_enough_however_often_they_say_it() {
     let network = TestNetwork::new(4);
     let script = Script::new(&network, [honest(&network), silent(), silent()]).run_for(30);

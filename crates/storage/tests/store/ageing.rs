@@ -1,0 +1,308 @@
+//! D5, D8 and D9: an old store costs no more than a young one, and survives the loss of its disk.
+
+use std::sync::Arc;
+
+use tidewater_lab_disk::{Health, MemoryArchive, MemoryDisk};
+use tidewater_protocol::{Digest, Height, Position};
+use tidewater_storage::{Checkpoint, Disk, Error, IdLookup, Options, Store};
+
+use crate::fixtures::*;
+
+const BLOCKS_PER_SEGMENT: u64 = 80;
+
+/// A validator whose every segment holds the execution records of the next few blocks.
+struct Ledger {
+    disk: MemoryDisk,
+    archive: Arc<MemoryArchive>,
+    options: Options,
+    store: Store,
+    height: u64,
+}
+
+fn checkpoint(height: u64) -> Checkpoint {
+    Checkpoint { height: Height(height), record: Digest::blake3(&height.to_le_bytes()) }
+}
+
+impl Ledger {
+    fn aged(segments: u64, run_segments: u64) -> Self {
+        let (disk, archive) = (MemoryDisk::new(0), Arc::<MemoryArchive>::default());
+        let options =
+            Options { archive: Some(archive.clone()), run_segments, secret: [1; 32], ..options() };
+        let store = open_with(&disk, options.clone());
+        let mut ledger = Self { disk, archive, options, store, height: 0 };
+        ledger.grow(segments);
+        ledger
+    }
+
+    fn write_segment(&mut self) -> Result<(), Error> {
+        for height in self.height + 1..=self.height + BLOCKS_PER_SEGMENT {
+            self.store.put_execution(Height(height), height.to_le_bytes().into())?;
+        }
+        self.store.put_checkpoint(checkpoint(self.height + BLOCKS_PER_SEGMENT))?;
+        self.height += BLOCKS_PER_SEGMENT;
+        Ok(())
+    }
+
+    fn grow(&mut self, segments: u64) {
+        for _ in 0..segments {
+            self.write_segment().unwrap();
+            self.keep_up().unwrap();
+        }
+    }
+
+    fn keep_up(&self) -> Result<(), Error> {
+        let store = &self.store;
+        while store.maintain()? | store.archive_one_segment()? | store.archive_index()? {}
+        Ok(())
+    }
+
+    fn restart(&mut self) {
+        self.store = open_with(&self.disk, self.options.clone());
+    }
+
+    /// Starts on an empty disk, and returns what the archive offers.
+    fn wipe(&mut self) -> Option<Checkpoint> {
+        self.disk.restore(&Default::default());
+        self.restart();
+        self.store.archive_index().unwrap();
+        self.store.earlier_archive()
+    }
+
+    /// Whether the record is there. It must not have changed.
+    fn has(&self, height: u64) -> Result<bool, Error> {
+        let record = self.store.execution(Height(height))?;
+        Ok(record.inspect(|record| assert_eq!(*record, height.to_le_bytes())).is_some())
+    }
+
+    #[track_caller]
+    fn assert_whole(&self) {
+        (1..=self.height).step_by(7).for_each(|it| assert!(self.has(it).unwrap(), "height {it}"));
+    }
+}
+
+#[test]
+fn the_data_folder_a_start_and_a_look_up_stay_small() {
+    let mut ledger = Ledger::aged(0, 4);
+    let (mut most_bytes, mut most_files) = (0, 0);
+    for _ in 0..1_200 {
+        ledger.grow(1);
+        most_bytes = most_bytes.max(ledger.disk.used_bytes());
+        most_files = most_files.max(ledger.disk.list().unwrap().len());
+    }
+    assert!(files(&ledger.disk, "index-").contains(&"index-0000000000-0000001024".to_owned()));
+    assert!(most_bytes < 500_000 && most_files < 45, "{most_bytes} bytes, {most_files} files");
+
+    let requests_before = ledger.archive.requests();
+    ledger.restart();
+    let read_before = ledger.disk.read_bytes();
+    assert!(!ledger.has(ledger.height + 1).unwrap());
+    assert!(!ledger.store.has_batch(batch(0).digest()).unwrap());
+    assert_eq!(ledger.disk.read_bytes(), read_before, "a miss of a new key reads nothing");
+    assert_eq!(ledger.archive.requests(), requests_before);
+
+    assert!(ledger.has(5).unwrap());
+    assert_eq!(ledger.archive.requests() - requests_before, 4, "branch, leaf, page and record");
+    ledger.assert_whole();
+}
+
+#[test]
+fn a_merge_that_does_not_fit_leaves_the_disk_as_it_was() {
+    let disk = MemoryDisk::new(0);
+    let store = open(&disk);
+    let write_segment = |segment: u64| {
+        let heights = (segment * 900..).take(900).map(Height);
+        heights.for_each(|height| store.put_execution(height, vec![1]).unwrap());
+        store.sync().unwrap();
+    };
+    for segment in 0..63 {
+        write_segment(segment);
+        settle(&store);
+    }
+    // Enough for the smaller merges and for more batches, but not for a second copy of the index.
+    disk.set_capacity(Some(disk.used_bytes() + options().reserve_bytes + 1_500_000));
+    write_segment(63);
+    let outcome = std::iter::repeat_with(|| store.maintain()).find(|it| !matches!(it, Ok(true)));
+    assert!(matches!(outcome, Some(Err(Error::Full))));
+    assert!(!disk.list().unwrap().iter().any(|name| name.ends_with(".draft")));
+    store.write_batches(&[batch(1)]).unwrap();
+
+    disk.set_capacity(None);
+    settle(&store);
+    assert_eq!(files(&disk, "index-")[0], "index-0000000000-0000000064");
+}
+
+#[test]
+fn a_damaged_run_holds_up_only_its_own_keys_and_comes_back_from_the_archive() {
+    let mut ledger = Ledger::aged(70, 256);
+    ledger.store.put_ids(77, &[([5; 16], Position(9))]).unwrap();
+    ledger.store.sync().unwrap();
+    flip(&ledger.disk, "index-0000000000-0000000064", 100);
+    ledger.restart();
+
+    assert!(matches!(ledger.has(1), Err(Error::Unavailable(_))));
+    assert_eq!(ledger.store.find_id(77, &[5; 16]).unwrap(), IdLookup::Found(Position(9)));
+    assert!(!ledger.has(ledger.height + 1).unwrap());
+    assert!(!ledger.store.has_batch(batch(0).digest()).unwrap());
+
+    let requests_before = ledger.archive.requests();
+    while ledger.store.archive_index().unwrap() {}
+    assert!(ledger.has(1).unwrap() && ledger.archive.requests() - requests_before < 8);
+    ledger.assert_whole();
+}
+
+#[test]
+fn any_one_changed_byte_leaves_a_branch_readable() {
+    let mut ledger = Ledger::aged(24, 1);
+    let branch = "index-0000000000-0000000016";
+    for offset in (0..ledger.disk.open(branch).unwrap().size_bytes().unwrap() as usize).step_by(5) {
+        flip(&ledger.disk, branch, offset);
+        ledger.restart();
+        assert!(ledger.has(1).unwrap(), "byte {offset}");
+        flip(&ledger.disk, branch, offset);
+    }
+}
+
+#[test]
+fn an_index_that_is_lost_whole_comes_back_without_a_scan_of_the_archive() {
+    let mut ledger = Ledger::aged(300, 1);
+    files(&ledger.disk, "index-").iter().for_each(|run| ledger.disk.remove(run).unwrap());
+    ledger.restart();
+    assert!(matches!(ledger.has(1), Err(Error::Unavailable(_))));
+
+    let requests_before = ledger.archive.requests();
+    ledger.keep_up().unwrap();
+    assert!(ledger.archive.requests() - requests_before < 50);
+    ledger.assert_whole();
+}
+
+#[test]
+fn a_damaged_page_in_the_archive_costs_its_own_records_until_they_are_written_again() {
+    let ledger = Ledger::aged(80, 4);
+    ledger.archive.tamper("index-0000000000-0000000004", |bytes| bytes[100] ^= 1);
+    let is_lost = |height: &u64| matches!(ledger.has(*height), Err(Error::Damaged { .. }));
+    let lost: Vec<u64> = (1..=ledger.height).filter(is_lost).collect();
+    assert_eq!(lost, Vec::from_iter(1..=256));
+
+    for height in lost {
+        ledger.store.put_execution(Height(height), height.to_le_bytes().into()).unwrap();
+    }
+    ledger.keep_up().unwrap();
+    ledger.assert_whole();
+}
+
+#[test]
+fn what_is_still_in_the_data_folder_is_read_without_the_archive() {
+    let mut ledger = Ledger::aged(0, 1);
+    for _ in 0..40 {
+        ledger.grow(1);
+        *ledger.archive.health.lock() = Health::Unreachable;
+        let local = ledger.height.saturating_sub(2 * BLOCKS_PER_SEGMENT) + 1..=ledger.height;
+        assert!(local.into_iter().all(|height| ledger.has(height).unwrap()));
+        *ledger.archive.health.lock() = Health::Sound;
+    }
+}
+
+#[test]
+fn power_may_be_lost_at_any_point_while_runs_move_to_the_archive() {
+    let mut ledger = Ledger::aged(18, 1);
+    let (image, objects) = (ledger.disk.image(), ledger.archive.objects.lock().clone());
+    let height = ledger.height;
+    for point in 0.. {
+        ledger.disk.restore(&image);
+        (*ledger.archive.objects.lock(), ledger.height) = (objects.clone(), height);
+        ledger.restart();
+        ledger.disk.fail_after(Some(point));
+        let outcome =
+            (0..3).try_for_each(|_| ledger.write_segment().and_then(|()| ledger.keep_up()));
+        ledger.disk.power_loss(point);
+        ledger.restart();
+        ledger.assert_whole();
+        ledger.keep_up().unwrap();
+        ledger.assert_whole();
+        if outcome.is_ok() {
+            assert_eq!(files(&ledger.disk, "index-")[0], "index-0000000000-0000000016");
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_validator_takes_up_its_archive_after_every_wipe() {
+    let mut ledger = Ledger::aged(0, 4);
+    for segments in [70, 9, 30] {
+        ledger.grow(segments);
+        let offered = ledger.wipe().unwrap();
+        assert!(ledger.height - offered.height.0 <= 4 * BLOCKS_PER_SEGMENT, "only what was local");
+        assert!(!ledger.has(1).unwrap(), "nothing is read before it is taken up");
+
+        assert!(ledger.store.take_up_archive(checkpoint(offered.height.0)).unwrap());
+        let end = std::mem::replace(&mut ledger.height, offered.height.0);
+        ledger.disk.power_loss(0);
+        ledger.restart();
+        ledger.assert_whole();
+        // What was never archived is absent, although the last run may speak of it.
+        assert!(!ledger.has(end).unwrap());
+    }
+}
+
+#[test]
+fn a_wipe_before_history_is_whole_again_does_not_lose_the_archive() {
+    let mut ledger = Ledger::aged(30, 4);
+    let offered = ledger.wipe();
+    fill(&ledger.store, 60);
+    ledger.keep_up().unwrap();
+    assert!(offered.is_some() && ledger.wipe() == offered);
+}
+
+#[test]
+fn an_archive_of_another_history_or_key_or_with_a_changed_catalog_is_not_taken_up() {
+    let mut ledger = Ledger::aged(30, 4);
+    let offered = ledger.wipe().unwrap();
+    let other_history = Checkpoint { record: Digest::default(), ..offered };
+    assert!(!ledger.store.take_up_archive(other_history).unwrap());
+    assert!(ledger.store.earlier_archive().is_none() && !ledger.has(1).unwrap());
+
+    let catalog = ledger.archive.objects.lock().keys().find(|it| !it.contains('/')).cloned();
+    let flip_catalog = |ledger: &Ledger| {
+        ledger.archive.tamper(catalog.as_ref().unwrap(), |bytes| bytes[80] ^= 1);
+    };
+    flip_catalog(&ledger);
+    assert_eq!(ledger.wipe(), None);
+    flip_catalog(&ledger);
+    assert_eq!(ledger.wipe(), Some(offered));
+    ledger.options.secret = [2; 32];
+    assert_eq!(ledger.wipe(), None);
+}
+
+#[test]
+fn whoever_runs_the_archive_cannot_forge_a_record() {
+    // The forger has the same salt and the same code. It lacks only the secret.
+    let ledger = Ledger::aged(8, 4);
+    let forger = MemoryDisk::new(0);
+    let store = open(&forger);
+    store.put_execution(Height(1), b"a forgery".into()).unwrap();
+    store.sync().unwrap();
+    let mut forged = Vec::new();
+    forger.tamper("segment-0000000000", |bytes| forged.clone_from(bytes)).unwrap();
+
+    ledger.archive.tamper("segment-0000000000", |bytes| bytes.clone_from(&forged));
+    assert!(matches!(ledger.has(1), Err(Error::Damaged { .. })));
+}
+
+#[test]
+fn a_passing_read_error_at_a_start_loses_no_record() {
+    let disk = MemoryDisk::new(0);
+    let batches = fill(&open(&disk), 22);
+    disk.remove("index-0000000004-0000000005").unwrap();
+    let image = disk.image();
+    for read in 0.. {
+        disk.restore(&image);
+        disk.fail_one_read(read);
+        _ = Store::open(Arc::new(disk.clone()), IDENTITY, options());
+        if disk.cancel_read_failure() {
+            assert!(read > 5);
+            break;
+        }
+        assert_holds(&open(&disk), &batches);
+    }
+}

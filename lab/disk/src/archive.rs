@@ -1,0 +1,81 @@
+//! An object store in memory.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use tidewater_storage::Archive;
+
+/// How a [`MemoryArchive`] behaves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Health {
+    /// It works.
+    #[default]
+    Sound,
+    /// Every call fails.
+    Unreachable,
+    /// It changes a byte of what it is given.
+    Careless,
+}
+
+/// An archive that a test can look into, count the requests of, and break.
+#[derive(Default)]
+pub struct MemoryArchive {
+    /// How it behaves from now on.
+    pub health: Mutex<Health>,
+    /// How often a part of an object was read.
+    pub range_requests: Mutex<usize>,
+    /// How often a whole object was read.
+    pub whole_requests: Mutex<usize>,
+    /// What it holds.
+    pub objects: Mutex<BTreeMap<String, Vec<u8>>>,
+}
+
+impl MemoryArchive {
+    /// How many reads of any kind there have been.
+    pub fn requests(&self) -> usize {
+        *self.range_requests.lock() + *self.whole_requests.lock()
+    }
+
+    /// Changes every object whose name ends with `ending`. There must be one.
+    pub fn tamper(&self, ending: &str, change: impl FnMut(&mut Vec<u8>)) {
+        let mut objects = self.objects.lock();
+        assert!(objects.keys().any(|name| name.ends_with(ending)), "no object is called {ending}");
+        objects.iter_mut().filter(|it| it.0.ends_with(ending)).map(|it| it.1).for_each(change);
+    }
+
+    fn reach(&self) -> io::Result<MutexGuard<'_, BTreeMap<String, Vec<u8>>>> {
+        let is_up = *self.health.lock() != Health::Unreachable;
+        is_up.then(|| self.objects.lock()).ok_or(io::ErrorKind::TimedOut.into())
+    }
+
+    fn object(&self, name: &str) -> io::Result<MappedMutexGuard<'_, Vec<u8>>> {
+        let object = MutexGuard::try_map(self.reach()?, |objects| objects.get_mut(name));
+        object.map_err(|_| io::ErrorKind::NotFound.into())
+    }
+}
+
+impl Archive for MemoryArchive {
+    fn put(&self, name: &str, mut bytes: Vec<u8>) -> io::Result<()> {
+        bytes[0] ^= u8::from(*self.health.lock() == Health::Careless);
+        self.reach()?.insert(name.into(), bytes);
+        Ok(())
+    }
+
+    fn get(&self, name: &str) -> io::Result<Vec<u8>> {
+        *self.whole_requests.lock() += 1;
+        Ok(self.object(name)?.clone())
+    }
+
+    fn get_range(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
+        *self.range_requests.lock() += 1;
+        let object = self.object(name)?;
+        let [start, end] = [range.start, range.end].map(|at| object.len().min(at as usize));
+        Ok(object[start..end].to_vec())
+    }
+
+    fn close(&self) {
+        *self.health.lock() = Health::Unreachable;
+    }
+}
