@@ -26,7 +26,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let segments: u64 = segments.parse()?;
     let threads = threads.first().map_or(Ok(PARALLEL_SEGMENTS), |it| it.parse())?;
-    let (home, port) = (tempfile::tempdir_in(parent)?, claim_ports(1).ok_or("no port is free")?.start);
+    let (home, port) =
+        (tempfile::tempdir_in(parent)?, claim_ports(1).ok_or("no port is free")?.start);
     let _server = S3Server::start(&home.path().join("s3"), port);
     let relay = TcpListener::bind("127.0.0.1:0")?;
     std::fs::write(home.path().join("s3.key"), S3Server::CREDENTIALS)?;

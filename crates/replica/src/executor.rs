@@ -21,8 +21,6 @@ use crate::snapshot::{Pinned, Schedule};
 /// Executes blocks, in order.
 pub struct Executor {
     shared: Arc<Shared>,
-    /// The hash of the last final block's record.
-    last_record: Digest,
     schedule: Schedule,
     /// The ledger's tentative blocks, oldest first.
     tentative: VecDeque<Tentative>,
@@ -35,8 +33,8 @@ struct Tentative {
 }
 
 impl Executor {
-    pub(crate) fn new(shared: Arc<Shared>, last_record: Digest, schedule: Schedule) -> Self {
-        Self { shared, last_record, schedule, tentative: VecDeque::new() }
+    pub(crate) fn new(shared: Arc<Shared>, schedule: Schedule) -> Self {
+        Self { shared, schedule, tentative: VecDeque::new() }
     }
 
     /// Carries out an assignment. A committed block that is not the next is ignored.
@@ -79,7 +77,7 @@ impl Executor {
         let Some(record) = unless_fatal(self.store(&block, &self.tentative[0]))? else {
             return Ok(Some(Execution::Blocked { height, lost: Vec::new() }));
         };
-        self.last_record = record;
+        *self.shared.last_record.lock() = (height, record);
         Ok(Some(Execution::Done(self.finalize(block))))
     }
 
@@ -134,7 +132,7 @@ impl Executor {
         }
         let record_bytes = codec::encode(&Record {
             results: *outcome.executed.results(),
-            previous: self.last_record,
+            previous: self.shared.last_record.lock().1,
             sealed: runs.iter().map(SealedRun::of).collect(),
             batches: outcome.records.clone(),
         });
@@ -163,7 +161,8 @@ impl Executor {
         let mut ledger = self.shared.ledger.write();
         ledger.finalize();
         if is_snapshot_due && let Some(capture) = ledger.pin() {
-            *self.shared.pinned.lock() = Some(Pinned { capture, record: self.last_record });
+            let (_, record) = *self.shared.last_record.lock();
+            *self.shared.pinned.lock() = Some(Pinned { capture, record });
         }
         Executed { results, is_certified: certified.is_some() }
     }

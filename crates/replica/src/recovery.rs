@@ -78,6 +78,7 @@ impl Replica {
             upcoming: Upcoming::new(store.options().cache_bytes / 4),
             store,
             ledger: RwLock::new(ledger),
+            last_record: Mutex::new((head.height, record)),
             fresh: RwLock::default(),
             durable_height: AtomicU64::new(tip(&commits).0),
             pinned: Mutex::default(),
@@ -96,7 +97,7 @@ impl Replica {
             },
             votes: VoteWriter::new(shared.clone(), voting_log),
             writer: LogWriter::new(shared.clone()),
-            executor: Executor::new(shared.clone(), record, schedule),
+            executor: Executor::new(shared.clone(), schedule),
             reader: Reader::new(shared.clone()),
             keeper: Keeper::new(shared),
         })

@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_ledger::{Instruction, Ledger};
-use tidewater_protocol::{Batch, Block, BlockResults, Certificate, Committee, Height, codec};
+use tidewater_protocol::{
+    Batch, Block, BlockResults, Certificate, Committee, Digest, Height, codec,
+};
 use tidewater_storage::{Error, Store};
 use tidewater_validator::{Missing, RecordsWanted};
 
@@ -28,6 +30,8 @@ pub(crate) struct Shared {
     pub upcoming: Upcoming,
     /// Written by the executor, one batch at a time. The keeper only unpins it.
     pub ledger: RwLock<Ledger>,
+    /// The last final block, and the hash of its record. Written by the executor.
+    pub last_record: Mutex<(Height, Digest)>,
     /// The executor adds blocks, and their signatures are added as they come.
     pub fresh: RwLock<FreshBlocks>,
     /// The height of the newest synced commit. Written by the log writer.
@@ -136,17 +140,21 @@ impl Shared {
         codec::decode(&self.found(self.store.execution(height))?).ok()
     }
 
-    /// A peer's copy can be checked only against an intact record above it.
+    /// A peer's copy can be checked only against an intact record above it, or else against the
+    /// hash of the last record, which is in memory.
     fn report_lost_records(&self, height: Height) {
         let unfilled = self.unfilled.lock().clone();
         let is_unfilled = unfilled.contains(&height);
         // The records that a join jumped over come in order, so searching among them is futile.
         let reach = if is_unfilled { 1 } else { MAX_DAMAGED_STRETCH };
-        let above = height.next().0..=self.executed_height().min(height + reach).0;
-        if let Some(intact) = above.map(Height).find_map(|above| self.stored_record(above)) {
-            let oldest = if is_unfilled { unfilled.start } else { height };
-            let heights = oldest..=intact.results.height - 1;
-            self.report(Missing::Records(RecordsWanted { heights, newest: intact.previous }));
+        let last = *self.last_record.lock();
+        let above = height.next().0..=last.0.min(height + reach).0;
+        let intact = above.map(Height).find_map(|above| self.stored_record(above));
+        let known = intact.map(|intact| (intact.results.height - 1, intact.previous));
+        let is_last_near = (height..=height + reach).contains(&last.0);
+        if let Some((newest_height, newest)) = known.or(is_last_near.then_some(last)) {
+            let heights = if is_unfilled { unfilled.start } else { height }..=newest_height;
+            self.report(Missing::Records(RecordsWanted { heights, newest }));
         }
     }
 }
