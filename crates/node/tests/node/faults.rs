@@ -3,15 +3,18 @@
 use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
 
-use tidewater_client::{Lookup, Reason};
+use tidewater_client::{Lookup, ReadError, Reason};
 use tidewater_dissemination::Message::Push;
 use tidewater_lab_disk::{Controls, FaultyDisk};
 use tidewater_node::{Hooks, NodeError};
-use tidewater_protocol::{Batch, Committee, Recipients, Signer, Timestamp, ValidatorIndex};
+use tidewater_protocol::{
+    Batch, Committee, Currency, Recipients, Signer, Timestamp, ValidatorIndex,
+};
 use tidewater_validator::{Action, Evidence, Input, Machine, Message, ResultsMessage, Status};
 
-use crate::harness::{Testnet, wait_until};
+use crate::harness::{Testnet, payer, wait_until};
 
 type Edit = fn(&mut Action, &Committee, &dyn Signer);
 
@@ -87,7 +90,7 @@ fn proof_of_a_lie_is_kept_shown_and_stands_on_genesis_alone() {
 
 /// The batch itself gets its shares once it has been offered and pushed again, to one peer at a time.
 fn inflate_first_pushes(action: &mut Action, _: &Committee, _: &dyn Signer) {
-    if let Action::Send { to: Recipients::All, message: Message::Dissemination(Push(batch)) } =
+    if let Action::Send { to: Recipients::Some(_), message: Message::Dissemination(Push(batch)) } =
         action
     {
         let (header, first) = (*batch.header(), batch.transfers().next().unwrap());
@@ -143,4 +146,24 @@ fn one_broken_thread_stops_the_whole_node_and_frees_its_folder() {
     let ending = testnet.nodes[0].take().unwrap().run_until(std::future::pending());
     assert!(matches!(ending, Err(NodeError::Panicked("core"))));
     testnet.start_the_rest();
+}
+
+/// To a client, validators that live a minute in the past are like a liar and an honest validator
+/// that is cut off: f+1 true signatures on a balance that may have changed since.
+#[test]
+fn a_balance_with_enough_signatures_is_not_confirmed_if_its_block_is_old() {
+    static IS_IN_THE_PAST: AtomicBool = AtomicBool::new(true);
+    let mut testnet = Testnet::write(4);
+    for index in 0..4 {
+        let lag = || Duration::from_secs(if IS_IN_THE_PAST.load(Relaxed) { 60 } else { 0 });
+        let wall_clock = Arc::new(move || SystemTime::now() - lag());
+        testnet.start(index, Hooks { wall_clock, ..Hooks::default() });
+    }
+    testnet.start_the_rest();
+    let confirm =
+        || testnet.with_client(async |it| it.confirmed_balance(payer().id(), Currency::USD).await);
+    wait_until("it is refused as stale", || matches!(confirm(), Err(ReadError::Stale(_))));
+
+    IS_IN_THE_PAST.store(false, Relaxed);
+    wait_until("it is confirmed", || confirm().is_ok());
 }

@@ -123,13 +123,18 @@ impl Testnet {
         payer().sign(&self.order()).unwrap()
     }
 
-    /// Asks one validator alone, over a new connection.
-    pub fn ask<T>(&self, index: usize, question: impl AsyncFnOnce(&Validator) -> T) -> T {
+    /// Uses a new client, with connections of its own.
+    pub fn with_client<T>(&self, act: impl AsyncFnOnce(&Client) -> T) -> T {
         self.runtime.block_on(async {
             let network = tidewater_client::Network::new(&self.genesis).unwrap();
-            let client = Client::new(network, ClientConfig::of(&self.genesis)).unwrap();
-            question(client.validator(ValidatorIndex(index as u16)).unwrap()).await
+            act(&Client::new(network, ClientConfig::of(&self.genesis)).unwrap()).await
         })
+    }
+
+    /// Asks one validator alone, over a new connection.
+    pub fn ask<T>(&self, index: usize, question: impl AsyncFnOnce(&Validator) -> T) -> T {
+        let index = ValidatorIndex(index as u16);
+        self.with_client(async |client| question(client.validator(index).unwrap()).await)
     }
 
     /// Submits once, and returns what came of each transfer, in their order.
