@@ -163,7 +163,7 @@ impl NodeBackend {
     }
 
     /// Runs `read` on a thread that may wait for the disk, or take its time to sign.
-    async fn read<T: Send + 'static>(
+    pub(crate) async fn read<T: Send + 'static>(
         &self,
         caller: &Caller,
         read: impl FnOnce(&Reader, &Identity) -> Result<T, ReadError> + Send + 'static,

@@ -1,6 +1,8 @@
 //! The web console, in a real browser, on real validators.
 
 use serde_json::{Value, json};
+use tidewater_client::Answer;
+use tidewater_protocol::{Currency, Height};
 
 use crate::browser::Browser;
 use crate::harness::{ALICE, BOB, Folder, Localnet, curl, eventually, signal};
@@ -78,15 +80,15 @@ fn transfers_and_wallets_are_found_and_a_memo_is_only_text() {
 
     browser.visit(&format!("{}/#find={rejected}", console(&localnet, 0)));
     browser.expect("#finding", "Rejected: insufficient funds");
-    browser.expect("#finding output", "18,446,744,073,709,551,615 USD");
+    browser.expect("#finding output", "184,467,440,737,095,516.15 USD");
 
     look_up(&browser, &applied, "Applied");
     assert_eq!(browser.texts(".memo"), [format!("{MARKUP}\u{fffd}")]);
     browser.click("#finding dd a");
     browser.expect("#finding h2", "Wallet");
     browser.expect("#finding", &folder.wallet(ALICE).id().to_string());
-    browser.expect("#finding output", "99,996,266 USD");
-    assert_eq!(browser.texts("#finding td.number"), ["1,234", "", "2,500", ""]);
+    browser.expect("#finding output", "999,962.66 USD");
+    assert_eq!(browser.texts("#finding td.number"), ["12.34", "", "25.00", ""]);
     browser.expect("#finding td.name", MARKUP);
     assert_eq!(browser.evaluate("return document.querySelector('s, dialog img')"), Value::Null);
 
@@ -94,6 +96,56 @@ fn transfers_and_wallets_are_found_and_a_memo_is_only_text() {
     look_up(&browser, &u64::MAX.to_string(), "No such transfer");
     look_up(&browser, &"ff".repeat(32), "No such transfer");
     look_up(&browser, MARKUP, "64 hexadecimal digits");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn blocks_open_histories_have_pages_and_a_saved_receipt_verifies() {
+    let folder = Folder::new();
+    let localnet = folder.localnet(1);
+    let (client, alice, bob) = (folder.client(), folder.wallet(ALICE), folder.wallet(BOB).id());
+    let sign = |_| alice.sign(&client.order(bob, Currency::USD, 1)).unwrap();
+    // One request becomes one batch, and so goes into one block.
+    let answers = client.validators()[0].submit(&[(); 13].map(sign)).await.unwrap();
+    let Answer::Settled(receipt) = &answers[0] else { panic!("no receipt") };
+    let height = receipt.results.statement.height;
+    tokio::task::block_in_place(|| browse(&folder, &localnet, height));
+}
+
+fn browse(folder: &Folder, localnet: &Localnet, height: Height) {
+    let browser = Browser::start();
+    browser.visit(console(localnet, 0));
+    browser.expect("#blocks td.height a", "");
+    browser.evaluate("document.querySelector('#blocks td.height a').click()");
+    browser.expect("#finding h2", "Block");
+    look_up(&browser, &format!("block {height}"), "0.01 USD from tw1");
+    assert_eq!(browser.texts("#finding td.position").len(), 12);
+    browser.click("#finding nav a");
+    eventually("the second page is shown", || browser.texts("#finding td.position") == ["13"]);
+
+    // Whatever the command prints can be pasted here.
+    let log = folder.run("log --limit 1").output;
+    let printed: Vec<_> = log.split_whitespace().filter(|word| word.len() > 24).collect();
+    let [id, _alice, bob] = printed[..] else { panic!("{log}") };
+    look_up(&browser, &bob[..12], "has 61 characters");
+    look_up(&browser, bob, "1,000,025.13 USD");
+    assert_eq!(browser.texts("#finding td.position").len(), 12);
+    browser.click("#finding nav a");
+    eventually("the older page is shown", || browser.texts("#finding td.position") == ["1", "0"]);
+    assert!(browser.texts("#finding nav a").is_empty());
+
+    look_up(&browser, id, "first payment");
+    let save = "return fetch(document.querySelector('a[download]').href).then((it) => it.text())";
+    folder.write("saved.json", browser.evaluate(save).as_str().unwrap());
+    assert_eq!(folder.run("--json receipt verify saved.json").json(0)["id"], id);
+
+    let draft = format!("payment draft --leg {ALICE} {BOB} 1 USD --leg {ALICE} {BOB} 2 MXN");
+    let signed = folder.run(&format!("payment sign {} --key {ALICE}", folder.run(&draft).output));
+    folder.run(&format!("--json submit {}", signed.output)).json(3);
+    look_up(&browser, "14", "Rejected: insufficient funds, in leg 1");
+    browser.expect("#finding output", "1.00 USD, 2.00 MXN");
+    folder.run(&format!("--json wallet freeze {BOB} --key localnet/wallets/issuer.key")).json(0);
+    look_up(&browser, "15", &format!("Freeze USD of {bob}"));
+    look_up(&browser, bob, "USD, frozen");
 }
 
 #[test]

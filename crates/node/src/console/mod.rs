@@ -1,4 +1,4 @@
-//! The web console: one page, compiled into the binary, and the two calls that feed it.
+//! The web console: one page, compiled into the binary, and the calls that feed it.
 //!
 //! What it guarantees:
 //!
@@ -17,17 +17,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
-use axum::extract::{Query, State};
+use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use parking_lot::Mutex;
-use serde::Deserialize;
-use tidewater_api::{Caller, Unavailable};
+use tidewater_api::{Caller, Unavailable, json};
+use tidewater_protocol::TransferId;
 use tokio::sync::Semaphore;
 
-use self::look_up::{Finding, look_up};
+use self::look_up::{Finder, Finding, Search};
 use self::overview::Overview;
 use crate::backend::NodeBackend;
 use crate::parts::Parts;
@@ -57,16 +57,12 @@ struct Console {
     look_up_turn: Semaphore,
 }
 
-#[derive(Deserialize)]
-struct Search {
-    text: String,
-}
-
 pub(crate) fn routes(parts: Arc<Parts>) -> Router {
     let console = Console { parts, overview: Mutex::default(), look_up_turn: Semaphore::new(1) };
     let calls = Router::new()
         .route("/console/overview", get(overview))
-        .route("/console/look-up", get(search));
+        .route("/console/look-up", get(search))
+        .route("/console/receipt/{id}", get(receipt));
     let all = FILES.into_iter().fold(calls, |router, (path, kind, content)| {
         router.route(path, get(([(header::CONTENT_TYPE, kind)], content)))
     });
@@ -94,12 +90,29 @@ async fn overview(State(console): State<Arc<Console>>) -> impl IntoResponse {
 
 async fn search(
     State(console): State<Arc<Console>>,
-    Query(Search { text }): Query<Search>,
+    Query(search): Query<Search>,
 ) -> Result<Json<Finding>, (StatusCode, String)> {
-    let explain = |error: Unavailable| (StatusCode::SERVICE_UNAVAILABLE, error.to_string());
-    let _turn = console.look_up_turn.try_acquire().map_err(|_| explain(Unavailable::Busy))?;
-    look_up(&NodeBackend(console.parts.clone()), &Caller::local(), text.trim())
-        .await
-        .map(Json)
-        .map_err(explain)
+    console.in_turn(console.finder().find(&search)).await
+}
+
+async fn receipt(
+    State(console): State<Arc<Console>>,
+    Path(id): Path<TransferId>,
+) -> Result<Json<json::Answer>, (StatusCode, String)> {
+    console.in_turn(console.finder().receipt(id)).await
+}
+
+impl Console {
+    fn finder(&self) -> Finder {
+        Finder { backend: NodeBackend(self.parts.clone()), caller: Caller::local() }
+    }
+
+    async fn in_turn<T>(
+        &self,
+        look_up: impl Future<Output = Result<T, Unavailable>>,
+    ) -> Result<Json<T>, (StatusCode, String)> {
+        let explain = |error: Unavailable| (StatusCode::SERVICE_UNAVAILABLE, error.to_string());
+        let _turn = self.look_up_turn.try_acquire().map_err(|_| explain(Unavailable::Busy))?;
+        look_up.await.map(Json).map_err(explain)
+    }
 }

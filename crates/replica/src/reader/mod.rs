@@ -82,6 +82,11 @@ impl Reader {
         *self.shared.ledger.read().head()
     }
 
+    /// What executing the block at `height` gave.
+    pub fn results_at(&self, height: Height) -> Result<BlockResults, ReadError> {
+        self.history.results(height)
+    }
+
     /// Screens transfers, each given with its id, all under one lock.
     pub fn screen<'a>(
         &self,

@@ -7,6 +7,9 @@ const round = (value, maximumFractionDigits) =>
 
 export const count = (value) => round(value, 0);
 
+/** An amount such as "1234.50", which may be too large for a number. */
+export const decimal = (text) => text.replace(/^\d+/, (whole) => count(BigInt(whole)));
+
 export const plural = (value, noun) => `${count(value)} ${noun}${value === 1 ? "" : "s"}`;
 
 export const compact = (value) => value.toLocaleString("en-US", { notation: "compact" });

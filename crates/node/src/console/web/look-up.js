@@ -4,71 +4,127 @@ import { element, fill, foreign, table } from "./dom.js";
 import * as format from "./format.js";
 
 const EXCUSES = {
-  nothing: "No such transfer is in the log so far, and no such wallet has money or a history.",
-  malformed: "An id is 64 hexadecimal digits, and a position is a whole number.",
+  nothing: "No such transfer or block is in the log so far, and no such wallet has money or a history.",
+  malformed:
+    "A transfer's id is 64 hexadecimal digits, an address begins with tw1, a position is a whole number, " +
+    "and a block is written as “block 77”.",
 };
 
 const dialog = document.querySelector("#finding");
-const wanted = () => new URLSearchParams(location.hash.slice(1)).get("find");
-const link = (text, label = text) => element("a", { href: `#find=${text}` }, label);
-const amount = (digits) => format.count(BigInt(digits));
+const wanted = () => location.hash.slice(1);
+const amount = ({ amount, currency }) => `${format.decimal(amount)} ${currency}`;
+const short = (wallet) => link(wallet, `${wallet.slice(0, 12)}…`);
 const message = (title, text) => [element("h2", {}, title), element("p", {}, text)];
 
+export const link = (find, label = find, page = {}) =>
+  element("a", { href: `#${new URLSearchParams({ find, ...page })}` }, label);
+
 function facts(entries) {
-  const pair = ([term, value]) => [element("dt", {}, term), element("dd", {}, value)];
+  const pair = ([term, value]) => [element("dt", {}, term), element("dd", {}, ...[value].flat())];
   return element("dl", {}, ...Object.entries(entries).flatMap(pair));
 }
 
+/** What a transfer does, as facts. */
+function deeds({ legs, action }, party = link) {
+  const leg = (it) => [`${amount(it)} from `, party(it.from), " to ", party(it.to)];
+  if (legs.length === 1) return { Payment: leg(legs[0]) };
+  if (legs.length) return Object.fromEntries(legs.map((it, index) => [`Leg ${index}`, leg(it)]));
+  if (action?.kind === "freeze") {
+    return { Order: [`${action.frozen ? "Freeze" : "Thaw"} ${action.currency} of `, party(action.wallet)] };
+  }
+  if (action?.kind !== "change") return { Order: "Of a kind that this version does not know" };
+  const [[name, value]] = Object.entries(action.setting);
+  return { Order: [`Set the ${name.replace("_", " ")} of `, party(action.wallet), ` to ${value}`] };
+}
+
+function outcome({ rejection }) {
+  return element("b", { class: rejection ? "bad" : "good" }, rejection ? `Rejected: ${rejection}` : "Applied");
+}
+
 function transfer(line) {
-  const [tone, outcome] = line.rejection ? ["bad", `Rejected: ${line.rejection}`] : ["good", "Applied"];
+  const file = { href: `console/receipt/${line.id}`, download: `receipt-${line.position}.json` };
   return [
     element("h2", {}, "Transfer"),
-    element("output", {}, `${amount(line.amount)} `, element("small", {}, `${line.currency} minor units`)),
+    element("output", {}, line.legs.map(amount).join(", ")),
     facts({
-      Outcome: element("b", { class: tone }, outcome),
+      Outcome: outcome(line),
       Id: element("code", {}, line.id),
-      From: link(line.sender),
-      To: link(line.payee),
-      Reference: element("code", {}, line.reference),
-      Position: `${format.count(line.position)}, in block ${format.count(line.height)}`,
+      ...deeds(line),
+      Reference: element("code", {}, foreign(line.reference)),
+      Position: [`${format.count(line.position)}, in `, link(`block ${line.height}`)],
       Time: `${format.dateAndTime(line.timestamp)} UTC`,
       Memo: element("div", { class: "memo" }, line.memo ? foreign(line.memo) : format.NONE),
+      Receipt: element("a", file, "Save the receipt"),
     }),
   ];
 }
 
-function account(wallet, { currency, balance, height, lines }) {
-  const other = (line) => (line.sender === wallet ? line.payee : line.sender);
+function page(columns, rows, more) {
+  const position = ["Position", "position", (row) => link(row.id, format.count(row.position))];
+  if (!rows.length) return [element("p", {}, "No transfers.")];
+  return [table([position, ...columns], rows), element("nav", {}, more)];
+}
+
+function account(wallet, { balance, settings, lines, next }) {
+  const { currency, height, frozen } = settings;
+  const isOurs = (leg) => leg.currency === currency && [leg.from, leg.to].includes(wallet);
+  const rows = lines.flatMap((line) => line.legs.filter(isOurs).map((leg) => ({ ...line, ...leg })));
   const columns = [
-    ["Position", "position", (line) => link(line.id, format.count(line.position))],
-    ["Time (UTC)", "date", (line) => format.dateAndTime(line.timestamp)],
-    ["Other party", "party", (line) => link(other(line), `${other(line).slice(0, 12)}…`)],
-    ["Memo", "name", (line) => foreign(line.memo)],
-    ["Paid", "number", (line) => (line.sender === wallet ? amount(line.amount) : "")],
-    ["Received", "number", (line) => (line.payee === wallet ? amount(line.amount) : "")],
+    ["Time (UTC)", "date", (row) => format.dateAndTime(row.timestamp)],
+    ["Other party", "party", (row) => short(row.from === wallet ? row.to : row.from)],
+    ["Memo", "name", (row) => foreign(row.memo)],
+    ["Paid", "number", (row) => (row.from === wallet ? format.decimal(row.amount) : "")],
+    ["Received", "number", (row) => (row.to === wallet ? format.decimal(row.amount) : "")],
   ];
-  const unit = element("small", {}, `${currency} minor units, after block ${format.count(height)}`);
-  const statement = lines.length ? table(columns, lines) : element("p", {}, "No transfers yet.");
-  return [element("output", {}, `${amount(balance)} `, unit), statement];
+  const unit = element("small", {}, `${currency}${frozen ? ", frozen" : ""}, after block ${format.count(height)}`);
+  const older = next == null ? "" : link(wallet, "Older transfers", { currency, cursor: next });
+  return [element("output", {}, `${format.decimal(balance)} `, unit), ...page(columns, rows, older)];
 }
 
 function wallet({ id, accounts }) {
-  const heading = [element("h2", {}, "Wallet"), element("code", {}, id)];
-  return [...heading, ...accounts.flatMap((it) => account(id, it))];
+  const { signing_key, recovery_key, consent } = accounts[0].settings;
+  const control = facts({
+    Address: element("code", {}, id),
+    "Signing key": element("code", {}, signing_key),
+    "Recovery key": element("code", {}, recovery_key ?? format.NONE),
+    Consent: consent ? "It must sign the payments that credit it" : "Not required",
+  });
+  return [element("h2", {}, "Wallet"), control, ...accounts.flatMap((it) => account(id, it))];
 }
 
-async function find(text) {
-  const response = await fetch(`console/look-up?${new URLSearchParams({ text })}`);
+function block({ results, lines, next }) {
+  const deed = (parts) => element("p", {}, ...[parts].flat());
+  const columns = [
+    ["What it does", "deeds", (line) => Object.values(deeds(line, short)).map(deed)],
+    ["Outcome", "date", outcome],
+  ];
+  const more = next == null ? "" : link(`block ${results.height}`, "More transfers", { cursor: next });
+  return [
+    element("h2", {}, `Block ${format.count(results.height)}`),
+    facts({
+      Time: `${format.dateAndTime(results.timestamp)} UTC`,
+      Digest: element("code", {}, results.block),
+      Transfers: format.count(results.entry_count),
+    }),
+    ...page(columns, lines, more),
+  ];
+}
+
+async function find(hash) {
+  const search = new URLSearchParams(hash);
+  search.set("text", search.get("find") ?? "");
+  const response = await fetch(`console/look-up?${search}`);
   if (!response.ok) throw new Error(await response.text());
   const finding = await response.json();
-  return { transfer, wallet }[finding.kind]?.(finding) ?? message("Not found", EXCUSES[finding.kind]);
+  if (finding.kind === "bad_address") return message("Not an address", `Give it whole: ${finding.why}.`);
+  return { transfer, wallet, block }[finding.kind]?.(finding) ?? message("Not found", EXCUSES[finding.kind]);
 }
 
 async function show() {
-  const text = wanted();
-  if (!text) return dialog.close();
-  const parts = await find(text).catch((error) => message("No answer", error.message));
-  if (text !== wanted()) return;
+  const hash = wanted();
+  if (!hash) return dialog.close();
+  const parts = await find(hash).catch((error) => message("No answer", error.message));
+  if (hash !== wanted()) return;
   fill("#finding div", ...parts);
   if (!dialog.open) dialog.showModal();
 }

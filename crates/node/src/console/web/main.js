@@ -3,7 +3,7 @@
 
 import { element, fill, foreign, table } from "./dom.js";
 import * as format from "./format.js";
-import { listenForLookUps } from "./look-up.js";
+import { link, listenForLookUps } from "./look-up.js";
 import { showTraffic } from "./traffic.js";
 import { isSound, showValidators } from "./validators.js";
 
@@ -73,7 +73,7 @@ function showFigures(overview) {
 
 function showBlocks({ blocks, validators }) {
   const columns = [
-    ["Height", "height", (block) => format.count(block.height)],
+    ["Height", "height", (block) => link(`block ${block.height}`, format.count(block.height))],
     ["Time", "time", (block) => format.preciseTime(block.timestamp)],
     ["Leader", "name", (block) => foreign(validators[block.proposer].name)],
     ["Transfers", "number", (block) => format.count(block.transfers)],
