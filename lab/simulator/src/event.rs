@@ -52,21 +52,11 @@ pub enum Event {
 
 /// Something for a process to do.
 pub enum Task {
-    /// A frame has reached the host.
     Receive(Frame),
-    /// A lane's thread has read it.
-    Decoded(Frame),
-    /// The core gets it.
-    Deliver(Frame),
-    /// Queue this for the core.
+    /// An input for the core.
     Tell(Box<Input>),
-    /// The core gets this.
-    Feed(Box<Input>),
-    /// A client's request has reached the host.
     Request(Box<Request>),
-    /// The API's thread has read it.
-    Submit(Box<Request>),
-    /// Admission wants a worker.
+    /// Admission wants a worker to check signatures.
     CallWorker,
     Checked(Box<Checked<Caller>>),
     HandOutReceipts(Box<Verified<CertifiedResults>>),
@@ -80,12 +70,17 @@ pub enum Task {
     LogRested,
     Execute,
     Keep,
-    /// The core's timer has run out.
     Wake,
-    /// The core looks at its clock.
-    Tick,
     /// The cores work for a step.
     Step,
+}
+
+impl Task {
+    /// Whether no thread has spent time on it yet when it comes off the agenda.
+    pub fn comes_from_outside(&self) -> bool {
+        use Task::*;
+        matches!(self, Receive(_) | Tell(_) | Request(_) | CallWorker | Wake)
+    }
 }
 
 pub enum ClientEvent {

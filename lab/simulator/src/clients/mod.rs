@@ -127,8 +127,9 @@ impl Clients {
             ClientEvent::Arrival => {
                 let payment = self.payments.next().expect("its arrival was scheduled");
                 let order = Order::new(&payment, self.flights.len(), world);
-                if let Some(process) = &mut hosts[HostId::first(order.home).index()].process {
-                    process.charge_for_client(world.scenario.weight());
+                let process = hosts[HostId::first(order.home).index()].process.as_mut();
+                if let Some(machine) = process.and_then(|process| process.machine.as_mut()) {
+                    machine.sign_and_verify_transfer(world);
                 }
                 self.launch(order, false, hosts, world);
                 self.await_arrival(world);

@@ -4,7 +4,6 @@ mod clock;
 mod door;
 mod machine;
 mod process;
-mod stages;
 mod workers;
 
 use std::time::Duration;

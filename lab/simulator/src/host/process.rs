@@ -8,40 +8,31 @@ use std::time::Duration;
 use rand::RngExt;
 use tidewater_adversary::{Adversary, ClientLies, Kit};
 use tidewater_checker::Promise;
-use tidewater_protocol::{Block, CertifiedResults, Timestamp, TransferOrder, Verified};
+use tidewater_protocol::{CertifiedResults, Timestamp, TransferOrder, Verified};
 use tidewater_replica::{Error, Reader, Replica};
 use tidewater_scenario::FaultKind;
 use tidewater_storage::{Identity, Store};
 use tidewater_testkit::stand_in;
 use tidewater_validator::{
-    Action, Assignment, Event, Execution, Input, Job, Machine as _, Readiness, Status, Validator,
-    Write,
+    Action, Event, Execution, Input, Machine as _, Readiness, Status, Validator, Write,
 };
 
 use super::clock::Clock;
 use super::door::Door;
-use super::machine::{Machine, Pools, Thread, Work, costs};
-use super::stages::Stages;
+use super::machine::{Machine, costs};
 use super::workers::Workers;
 use super::{Condition, Host};
-use crate::event::{HostId, Request, Task};
+use crate::event::{HostId, Task};
 use crate::surroundings::Surroundings;
 
 /// A machine that wants this many ticks at one instant would keep a real core busy.
 const MOST_TICKS_AT_ONCE: u32 = 1000;
 
-/// The least time between two syncs of the log, for each member of a committee of ten or more.
-const SYNC_GAP_PER_VALIDATOR: Duration = Duration::from_micros(50);
-
 pub struct Process {
     id: HostId,
     validator: Adversary,
     /// Absent on an ideal host.
-    machine: Option<Machine>,
-    pools: Pools,
-    stages: Stages,
-    /// When the last sync of the log began, and whether its thread now waits for the next turn.
-    log_synced_at: Timestamp,
+    pub machine: Option<Machine>,
     is_log_resting: bool,
     pub store: Store,
     pub reader: Reader,
@@ -76,9 +67,6 @@ impl Process {
         let mut process = Self {
             id,
             machine: Machine::new(id, world),
-            pools: Pools::default(),
-            stages: Stages::new(id.validator),
-            log_synced_at: Timestamp(0),
             is_log_resting: false,
             validator: Adversary::new(Box::new(validator), kit.clone(), host.plot.clone()),
             door: Door::new(id, ClientLies::new(kit, host.plot.clone()), world),
@@ -104,7 +92,7 @@ impl Process {
         world.set_running(id, true);
         process.schedule(Task::Keep, 0..=100_000, world);
         process.feed(Input::Tick, world);
-        process.schedule_step(world);
+        process.machine.iter_mut().for_each(|machine| machine.schedule_step(world));
         Ok(process)
     }
 
@@ -133,115 +121,78 @@ impl Process {
         task: Task,
         world: &mut Surroundings<'_>,
     ) -> Result<(), Error> {
-        self.do_task(task, world)?;
-        self.schedule_step(world);
+        match (task, &mut self.machine) {
+            (Task::Wake, _) if self.wake_at > world.now() => {}
+            (Task::Step, Some(machine)) => {
+                machine.begin_step(world);
+                while let Some(task) = self.machine.as_mut().and_then(|it| it.next_task(world)) {
+                    self.finish(task, world)?;
+                }
+            }
+            (task, Some(machine)) if task.comes_from_outside() => machine.queue(task, world),
+            (task, _) => self.finish(task, world)?,
+        }
+        self.machine.iter_mut().for_each(|machine| machine.schedule_step(world));
         Ok(())
     }
 
-    fn do_task(&mut self, task: Task, world: &mut Surroundings<'_>) -> Result<(), Error> {
-        match (task, &mut self.machine) {
-            (Task::Step, _) => self.step(world)?,
-            (Task::Receive(frame), Some(machine)) => machine.enter_tunnel(frame),
-            (Task::Decoded(frame), Some(machine)) => {
-                machine.queue(Thread::Core, costs::CORE_US, Task::Deliver(frame));
-            }
-            (Task::Receive(frame) | Task::Decoded(frame) | Task::Deliver(frame), _) => {
+    /// Does a task whose time has been spent.
+    fn finish(&mut self, task: Task, world: &mut Surroundings<'_>) -> Result<(), Error> {
+        match task {
+            Task::Receive(frame) => {
                 let (from, message) = (frame.from.validator, Rc::unwrap_or_clone(frame.message));
                 self.feed(Input::Message { from, message }, world);
             }
-            (Task::Tell(input), _) => self.tell(*input, world),
-            (Task::Feed(input), _) => self.feed(*input, world),
-            (Task::Request(request), Some(machine)) => receive(machine, self.id, request, world),
-            (Task::Request(request) | Task::Submit(request), _) => {
+            Task::Tell(input) => self.feed(*input, world),
+            Task::Request(request) => {
                 self.at_door(world, |door, now, world| door.submit(now, *request, world));
             }
-            (Task::CallWorker, Some(_)) => self.pools.push(Work::Admission),
-            (Task::CallWorker, None) => self.at_door(world, |door, now, world| {
-                let checked = door.check(now, world);
-                door.on_checked(now, checked);
-            }),
-            (Task::Checked(checked), _) => {
+            Task::CallWorker => self.check_submissions(world),
+            Task::Checked(checked) => {
                 self.at_door(world, |door, now, _| door.on_checked(now, *checked));
             }
-            (Task::HandOutReceipts(results), _) => self.hand_out_receipts(&results, world),
-            (Task::Run(job), _) => self.tell(Input::Done(job.run(&world.committee)), world),
-            (Task::Read(read), _) => self.tell(Input::Loaded(self.reader.read(*read)), world),
-            (Task::AwaitDisk(task), _) => self.await_disk(*task, world),
-            (Task::SyncVotes, _) => self.sync_votes(world)?,
-            (Task::SyncLog, _) => self.sync_log(world)?,
-            (Task::LogRested, _) => {
+            Task::HandOutReceipts(results) => self.hand_out_receipts(&results, world),
+            Task::Run(job) => self.tell(Input::Done(job.run(&world.committee)), world),
+            Task::Read(read) => self.tell(Input::Loaded(self.reader.read(*read)), world),
+            Task::AwaitDisk(sync) => self.await_disk(*sync, world),
+            Task::SyncVotes => self.sync_votes(world)?,
+            Task::SyncLog => self.sync_log(world)?,
+            Task::LogRested => {
                 self.is_log_resting = false;
                 self.begin_syncs(world);
             }
-            (Task::Execute, _) => self.execute(world)?,
-            (Task::Keep, _) => self.keep(world)?,
-            (Task::Wake, Some(_)) if self.wake_at > world.now() => {}
-            (Task::Wake, Some(machine)) => machine.queue(Thread::Core, costs::CORE_US, Task::Tick),
-            (Task::Wake | Task::Tick, _) => self.wake(world),
+            Task::Execute => self.execute(world)?,
+            Task::Keep => self.keep(world)?,
+            Task::Wake => self.wake(world),
+            Task::Step => unreachable!("only a host with cores has steps"),
         }
         Ok(())
-    }
-
-    fn schedule_step(&mut self, world: &mut Surroundings<'_>) {
-        self.start_jobs(world);
-        if let Some(machine) = &mut self.machine {
-            machine.schedule_step(world);
-        }
-    }
-
-    fn step(&mut self, world: &mut Surroundings<'_>) -> Result<(), Error> {
-        self.machine.iter_mut().for_each(|machine| machine.begin_step(world));
-        while let Some(task) = self.machine.as_mut().and_then(|machine| machine.next_task(world)) {
-            self.do_task(task, world)?;
-            self.start_jobs(world);
-        }
-        Ok(())
-    }
-
-    /// Gives idle workers their next jobs. A job's cost is known only once it has run, so it runs
-    /// at once, and the core hears of it when the worker has spent that time.
-    fn start_jobs(&mut self, world: &mut Surroundings<'_>) {
-        let Some(machine) = &mut self.machine else { return };
-        while self.pools.has_urgent()
-            && let Some(thread) = machine.idle_thread(Thread::Verifier)
-        {
-            if let Some(Work::Job(job)) = self.pools.take_urgent() {
-                run_job(machine, thread, *job, world);
-            } else {
-                let now = self.clock.read(world.now());
-                let (checked, cost_us) = metered(world, || self.door.check(now, world));
-                machine.queue(thread, costs::JOB_US + cost_us, Task::Checked(checked.into()));
-                self.door.carry_out(now, self.readiness.is_caught_up(), &self.reader, world);
-            }
-        }
-        while self.pools.has_bulk()
-            && let Some(thread) = machine.idle_thread(Thread::Checker)
-        {
-            let mut jobs = self.pools.take_bulk(world.scenario.weight());
-            let check = || Job::check_jointly(jobs.iter_mut(), &world.committee);
-            machine.charge(thread, metered(world, check).1);
-            jobs.into_iter().for_each(|job| run_job(machine, thread, job, world));
-        }
     }
 
     /// Gives the core an input.
     fn tell(&mut self, input: Input, world: &mut Surroundings<'_>) {
         match &mut self.machine {
-            Some(machine) => machine.queue(Thread::Core, costs::CORE_US, Task::Feed(input.into())),
+            Some(machine) => machine.queue(Task::Tell(input.into()), world),
             None => self.feed(input, world),
         }
     }
 
-    /// Has `task` done once `thread` has spent this time. On an ideal host any time may pass.
-    fn work(&mut self, thread: Thread, cost_us: f64, task: Task, world: &mut Surroundings<'_>) {
+    /// Gives a task to another thread. On an ideal host it takes a random short time.
+    fn work(&mut self, task: Task, world: &mut Surroundings<'_>) {
         match &mut self.machine {
-            Some(machine) => machine.queue(thread, cost_us, task),
+            Some(machine) => machine.queue(task, world),
             None => self.schedule(task, 0..=world.scenario.hardware.work_us, world),
         }
     }
 
-    fn charge(&mut self, thread: Thread, cost_us: f64) {
-        self.machine.iter_mut().for_each(|machine| machine.charge(thread, cost_us));
+    fn check_submissions(&mut self, world: &mut Surroundings<'_>) {
+        let now = self.clock.read(world.now());
+        let (checked, cost_us) = costs::measure(world, || self.door.check(now, world));
+        match &mut self.machine {
+            Some(machine) => machine.go_on(cost_us, Task::Checked(checked.into())),
+            None => self.door.on_checked(now, checked),
+        }
+        self.answer_clients(world);
     }
 
     fn at_door(
@@ -249,8 +200,12 @@ impl Process {
         world: &mut Surroundings<'_>,
         event: impl FnOnce(&mut Door, Timestamp, &mut Surroundings<'_>),
     ) {
+        event(&mut self.door, self.clock.read(world.now()), world);
+        self.answer_clients(world);
+    }
+
+    fn answer_clients(&mut self, world: &mut Surroundings<'_>) {
         let now = self.clock.read(world.now());
-        event(&mut self.door, now, world);
         self.door.carry_out(now, self.readiness.is_caught_up(), &self.reader, world);
     }
 
@@ -261,12 +216,7 @@ impl Process {
     ) {
         self.reader.on_certified(results);
         self.door.on_certified(results, &self.reader);
-        self.at_door(world, |_, _, _| {});
-    }
-
-    /// The client beside this validator signs a transfer, and will verify its receipt.
-    pub fn charge_for_client(&mut self, weight: f64) {
-        self.charge(Thread::Client, costs::CLIENT_US_PER_TRANSFER * weight);
+        self.answer_clients(world);
     }
 
     fn wake(&mut self, world: &mut Surroundings<'_>) {
@@ -303,9 +253,7 @@ impl Process {
             world.meter.effect(FaultKind::FullDisk, "writes refused", u64::from(!written.synced));
             self.tell(Input::Written(written), world);
         }
-        let size = world.scenario.validators as u32;
-        let rested_at = self.log_synced_at + SYNC_GAP_PER_VALIDATOR * size.min(200);
-        if self.machine.is_some() && size >= 10 && rested_at > world.now() {
+        if let Some(rested_at) = self.machine.as_ref().and_then(|it| it.log_rests_until(world)) {
             self.is_log_resting = true;
             world.assign(rested_at, self.id, Task::LogRested);
         }
@@ -344,16 +292,16 @@ impl Process {
         world.detail(self.id, format_args!("<- {input:?}"));
         let mut actions = std::mem::take(&mut self.actions);
         let now = self.clock.read(world.now());
-        if self.machine.is_some() {
-            self.stages.on_input(world.now(), &input, &mut world.profile);
+        if let Some(machine) = &mut self.machine {
+            machine.stages.on_input(world.now(), &input, &mut world.profile);
+            let handle = || self.validator.handle(now, input, &mut actions);
+            let ((), signing_us) = costs::measure(world, handle);
+            machine.on_actions(&actions, signing_us, world);
+        } else {
+            self.validator.handle(now, input, &mut actions);
         }
-        let ((), cost_us) = metered(world, || self.validator.handle(now, input, &mut actions));
-        self.charge(Thread::Core, cost_us);
         for action in actions.drain(..) {
             world.detail(self.id, format_args!("-> {action:?}"));
-            if self.machine.is_some() {
-                self.stages.on_action(world.now(), &action, &mut world.profile);
-            }
             self.carry_out(action, world);
         }
         self.actions = actions;
@@ -375,11 +323,8 @@ impl Process {
                     None => world.transmit(frame),
                 });
             }
-            Action::Run(job) if self.machine.is_some() => self.pools.push(Work::Job(job.into())),
-            Action::Run(job) => self.work(Thread::Core, 0.0, Task::Run(job.into()), world),
-            Action::Read(read) => {
-                self.work(Thread::Serve, costs::READ_US, Task::Read(read.into()), world);
-            }
+            Action::Run(job) => self.work(Task::Run(job.into()), world),
+            Action::Read(read) => self.work(Task::Read(read.into()), world),
             Action::Persist(record) => self.workers.votes.push(record),
             Action::Write(write) => {
                 if let Write::Batch(batch) = &write {
@@ -388,15 +333,11 @@ impl Process {
                 self.workers.writes.push(write);
             }
             Action::Execute(block) => {
-                let part = match block {
-                    Assignment::Final(_) => 1.0,
-                    Assignment::Tentative(_) => 1.0 - costs::STORING_PART,
-                    Assignment::Confirm(_) => costs::STORING_PART,
-                };
-                let transfers = part * real_transfers(block.block(), world);
+                match &mut self.machine {
+                    Some(machine) => machine.execute(&block, world),
+                    None => self.work(Task::Execute, world),
+                }
                 self.workers.blocks.push_back(block);
-                self.work(Thread::Executor, costs::EXECUTE.of(transfers), Task::Execute, world);
-                self.charge(Thread::Keeper, costs::KEEPER_US_PER_TRANSFER * transfers);
             }
             Action::Restart => self.wants_restart = true,
             Action::Report(event) => self.report(event, world),
@@ -408,16 +349,10 @@ impl Process {
             Event::Admission { ticket, verdicts } => {
                 self.at_door(world, |door, now, _| door.on_verdicts(now, ticket, &verdicts));
             }
-            Event::ResultsCertified(results) => {
-                let entries = f64::from(results.statement.entry_count) * world.scenario.weight();
-                match &mut self.machine {
-                    Some(machine) => {
-                        let task = Task::HandOutReceipts(results.into());
-                        machine.queue(Thread::Api, costs::RECEIPTS.of(entries), task);
-                    }
-                    None => self.hand_out_receipts(&results, world),
-                }
-            }
+            Event::ResultsCertified(results) => match &mut self.machine {
+                Some(machine) => machine.queue(Task::HandOutReceipts(results.into()), world),
+                None => self.hand_out_receipts(&results, world),
+            },
             Event::Readiness(readiness) => {
                 world.note(format_args!("{} is {readiness:?}", self.id));
                 self.readiness = readiness;
@@ -443,27 +378,16 @@ impl Process {
 
     fn begin_syncs(&mut self, world: &mut Surroundings<'_>) {
         if self.workers.votes.begin(false) {
-            self.begin_sync(Thread::Votes, costs::VOTING_RECORD_US, Task::SyncVotes, world);
+            match &mut self.machine {
+                Some(machine) => machine.write_votes(),
+                None => self.await_disk(Task::SyncVotes, world),
+            }
         }
         if !self.is_log_resting && self.workers.writes.begin(false) {
-            self.log_synced_at = world.now();
-            let size = |it: &Write| if let Write::Batch(it) = it { it.payload().len() } else { 0 };
-            let size_bytes: usize = self.workers.writes.syncing().iter().map(size).sum();
-            let cost_us = costs::LOG.of(size_bytes as f64 * world.scenario.weight());
-            self.begin_sync(Thread::Log, cost_us, Task::SyncLog, world);
-        }
-    }
-
-    fn begin_sync(
-        &mut self,
-        thread: Thread,
-        cost_us: f64,
-        sync: Task,
-        world: &mut Surroundings<'_>,
-    ) {
-        match &mut self.machine {
-            Some(machine) => machine.queue(thread, cost_us, Task::AwaitDisk(sync.into())),
-            None => self.await_disk(sync, world),
+            match &mut self.machine {
+                Some(machine) => machine.write_log(self.workers.writes.syncing(), world),
+                None => self.await_disk(Task::SyncLog, world),
+            }
         }
     }
 
@@ -479,31 +403,6 @@ impl Process {
         let at = world.soon(in_us);
         world.assign(at, self.id, task);
     }
-}
-
-/// Does `work`, and says what its signatures would have cost.
-fn metered<T>(world: &Surroundings<'_>, work: impl FnOnce() -> T) -> (T, f64) {
-    let (result, counts) = world.meter.count_signatures(work);
-    (result, costs::of_signatures(counts, world.scenario.weight()))
-}
-
-fn run_job(machine: &mut Machine, thread: Thread, job: Job, world: &Surroundings<'_>) {
-    let (outcome, cost_us) = metered(world, || job.run(&world.committee));
-    machine.queue(thread, costs::JOB_US + cost_us, Task::Tell(Input::Done(outcome).into()));
-}
-
-fn receive(machine: &mut Machine, host: HostId, request: Box<Request>, world: &Surroundings<'_>) {
-    let weight = world.scenario.weight();
-    if request.caller.home != host.validator {
-        // Its receipt goes back, and is about as large.
-        machine.charge_packet(2.0 * request.transfer.bytes().len() as f64 * weight);
-    }
-    machine.queue(Thread::Api, costs::API.of(weight), Task::Submit(request));
-}
-
-fn real_transfers(block: &Block, world: &Surroundings<'_>) -> f64 {
-    let counts = block.certificates().iter().map(|it| f64::from(it.statement.transfer_count));
-    counts.sum::<f64>() * world.scenario.weight()
 }
 
 fn kit(host: &Host, world: &Surroundings<'_>) -> Kit {

@@ -3,9 +3,8 @@
 //! The figures are fitted to 100 validators with an even load of 150,000 transfers a second, on
 //! virtual machines with AMD EPYC processors. `docs/simulator.md` says where each comes from.
 
-use tidewater_protocol::Lane;
-
 use crate::meter::SignatureCounts;
+use crate::surroundings::Surroundings;
 
 /// The cost of one call, and of each thing in it.
 #[derive(Clone, Copy)]
@@ -65,16 +64,16 @@ pub const CLIENT_US_PER_TRANSFER: f64 = 8.5;
 /// The load generator's timers and its checks of signed results, in cores.
 pub const CLIENT_CORES: f64 = 0.1;
 
-/// The signature work that was counted, where one transfer stands for `weight`.
-pub fn of_signatures(counts: SignatureCounts, weight: f64) -> f64 {
+/// Does `work`, and says what the signatures that it made and checked would have cost.
+pub fn measure<T>(world: &Surroundings<'_>, work: impl FnOnce() -> T) -> (T, f64) {
+    let (result, counts) = world.meter.count_signatures(work);
+    (result, of_signatures(counts, world.scenario.weight()))
+}
+
+fn of_signatures(counts: SignatureCounts, weight: f64) -> f64 {
     let SignatureCounts { signed, summed, checks, claims, transfer_checks, transfers } = counts;
     BLS_SIGN_US * signed as f64
         + BLS_ADD_US * summed as f64
         + BLS_CHECK.calls(checks as f64, claims as f64)
         + CLIENT_SIGNATURES.calls(transfer_checks as f64, transfers as f64 * weight)
-}
-
-/// What may wait for one peer, in the link's queue and the socket's buffer together.
-pub fn outbox_bytes(lane: Lane) -> u64 {
-    if lane == Lane::Repair { 16 << 20 } else { 8 << 20 }
 }

@@ -121,6 +121,10 @@ impl<T> Cpu<T> {
         self.threads[thread].backlog_us
     }
 
+    pub fn core_count(&self) -> usize {
+        self.cores.len()
+    }
+
     pub fn is_idle(&self, thread: usize) -> bool {
         !self.threads[thread].has_work()
     }

@@ -1,131 +1,58 @@
 //! A host with a few cores, on which the node's threads take the time that they take on real ones.
 //!
-//! ```text
-//! core ─► lane's thread ─► tunnel ─► network ─► tunnel ─► lane's thread ─► core
-//! ```
-//!
-//! The code under test runs when its turn in a thread's queue has come. The tunnel is the single
-//! thread that carries all traffic of the hosts that were measured.
+//! The process hands a task in, and gets it back once the right thread has spent its cost. Only
+//! then does the code under test run. Jobs are the exception: their cost is known only from the
+//! signatures that they check, so they run first, and their outcome waits.
 
 pub mod costs;
 mod cpu;
+mod neighbours;
 mod pools;
+mod stages;
+mod thread;
+mod traffic;
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use rand::RngExt;
-use tidewater_protocol::{Lane, Timestamp};
+use tidewater_protocol::Timestamp;
+use tidewater_validator::{Action, Assignment, Input, Job, Write};
 
 pub use self::cpu::ThreadTime;
 use self::cpu::{Cpu, STEP_US};
-pub use self::pools::{Pools, Work};
+use self::neighbours::Neighbours;
+use self::pools::{Pools, Work};
+use self::stages::Stages;
+use self::thread::Thread;
+use self::traffic::Traffic;
 use crate::event::{HostId, Task};
 use crate::surroundings::{Frame, Surroundings};
 
-/// TCP sends no more payload while the queue on its way is this long. Votes still join the queue.
-const LONGEST_TUNNEL_QUEUE_US: f64 = 50_000.0;
-/// Other virtual machines take this share of a host's cores on average, so many steps at a time.
-/// The share is drawn anew for each spell, and is now and then several times the average.
-const MEAN_STOLEN_SHARE: f64 = 0.1;
-const MOST_STOLEN_SHARE: f64 = 0.5;
-const STOLEN_STEPS: u32 = 8;
-const SPELL: Duration = Duration::from_secs(2);
-/// Linux's weights for the niceness of 5 and of 10 that the node gives these threads.
-const CHECKER_WEIGHT: f64 = 0.33;
-const KEEPER_WEIGHT: f64 = 0.11;
-
-/// The node's threads by the names that its metrics give them, and two that run beside it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Thread {
-    Tunnel,
-    Client,
-    Link(Lane),
-    Core,
-    Log,
-    Votes,
-    Executor,
-    Serve,
-    Keeper,
-    Api,
-    Verifier(usize),
-    Checker(usize),
-}
-
-impl Thread {
-    const SINGLE: [(Self, &str); 12] = [
-        (Self::Tunnel, "tunnel"),
-        (Self::Client, "client"),
-        (Self::Link(Lane::Control), "link-control"),
-        (Self::Link(Lane::Batches), "link-batches"),
-        (Self::Link(Lane::Repair), "link-repair"),
-        (Self::Core, "core"),
-        (Self::Log, "log"),
-        (Self::Votes, "votes"),
-        (Self::Executor, "executor"),
-        (Self::Serve, "serve"),
-        (Self::Keeper, "keeper"),
-        (Self::Api, "api"),
-    ];
-
-    /// In the order of [`Self::index`]. Each pool has a thread for each core.
-    fn all(cores: usize) -> impl Iterator<Item = (Self, &'static str)> {
-        let pooled = |it| [(Self::Verifier(it), "verifier"), (Self::Checker(it), "checker")];
-        Self::SINGLE.into_iter().chain((0..cores).flat_map(pooled))
-    }
-
-    fn index(self) -> usize {
-        match self {
-            Self::Tunnel => 0,
-            Self::Client => 1,
-            Self::Link(lane) => 2 + lane as usize,
-            Self::Core => 5,
-            Self::Log => 6,
-            Self::Votes => 7,
-            Self::Executor => 8,
-            Self::Serve => 9,
-            Self::Keeper => 10,
-            Self::Api => 11,
-            Self::Verifier(number) => Self::SINGLE.len() + 2 * number,
-            Self::Checker(number) => Self::SINGLE.len() + 2 * number + 1,
-        }
-    }
-
-    fn weight(self) -> f64 {
-        match self {
-            Self::Checker(_) => CHECKER_WEIGHT,
-            Self::Keeper => KEEPER_WEIGHT,
-            _ => 1.0,
-        }
-    }
-}
+/// The least time between two syncs of the log, for each member of a committee of ten or more.
+const SYNC_GAP_PER_VALIDATOR: Duration = Duration::from_micros(50);
 
 /// What happens when a thread has done a piece of work.
 enum Next {
     Written(Frame),
     Tunnelled(Frame),
-    Perform(Task),
-}
-
-/// What waits for one peer on one lane.
-#[derive(Clone, Copy, Default)]
-struct Outbox {
-    unwritten_frames: u32,
-    unsent_bytes: u64,
+    /// The task passes to the core.
+    Queue(Task),
+    /// This verifier is free to check submissions.
+    CheckSubmissions(Thread),
+    Finish(Task),
 }
 
 pub struct Machine {
     id: HostId,
-    cores: usize,
     cpu: Cpu<Next>,
-    outboxes: Vec<[Outbox; 3]>,
-    /// Payload that TCP holds back, on its way in or out, until the tunnel has room.
-    held_back: VecDeque<Frame>,
-    is_tunnel_awake: bool,
-    is_step_scheduled: bool,
+    traffic: Traffic,
+    pools: Pools,
+    neighbours: Neighbours,
+    pub stages: Stages,
+    /// The verifier that has just been given submissions to check.
+    checking_thread: Thread,
+    log_written_at: Timestamp,
     measured_until: Timestamp,
-    stolen_share: f64,
-    spell_ends_at: Timestamp,
+    is_step_scheduled: bool,
 }
 
 impl Machine {
@@ -135,65 +62,101 @@ impl Machine {
         let weights = Thread::all(cores).map(|(thread, _)| thread.weight());
         Some(Self {
             id,
-            cores,
             cpu: Cpu::new(cores, world.scenario.slowness(id.validator), weights),
-            outboxes: vec![Default::default(); world.scenario.validators],
-            held_back: VecDeque::new(),
-            is_tunnel_awake: false,
-            is_step_scheduled: false,
+            traffic: Traffic::new(world.scenario.validators),
+            pools: Pools::default(),
+            neighbours: Neighbours::default(),
+            stages: Stages::new(id.validator),
+            checking_thread: Thread::Verifier(0),
+            log_written_at: Timestamp(0),
             measured_until: world.now(),
-            stolen_share: 0.0,
-            spell_ends_at: world.now(),
+            is_step_scheduled: false,
         })
     }
 
-    /// [`Self::next_task`] returns `task` once the thread has spent this time on it.
-    pub fn queue(&mut self, thread: Thread, cost_us: f64, task: Task) {
-        self.cpu.push(thread.index(), cost_us, Next::Perform(task));
+    /// Gives a task to the thread that does it in the node.
+    pub fn queue(&mut self, task: Task, world: &Surroundings<'_>) {
+        let weight = world.scenario.weight();
+        let (thread, cost_us) = match task {
+            Task::Receive(frame) => return self.traffic.enter_tunnel(frame, &mut self.cpu),
+            Task::Run(job) => return self.pools.push(Work::Job(job)),
+            Task::CallWorker => return self.pools.push(Work::Admission),
+            Task::Request(ref request) => {
+                if request.caller.home != self.id.validator {
+                    // Its receipt goes back, and is about as large.
+                    let size_bytes = 2.0 * request.transfer.bytes().len() as f64 * weight;
+                    self.cpu.charge(Thread::Tunnel.index(), costs::TUNNEL.of(size_bytes));
+                    self.cpu.interrupt(costs::KERNEL.of(size_bytes));
+                }
+                (Thread::Api, costs::API.of(weight))
+            }
+            Task::HandOutReceipts(ref results) => {
+                (Thread::Api, costs::RECEIPTS.of(f64::from(results.statement.entry_count) * weight))
+            }
+            Task::Read(_) => (Thread::Serve, costs::READ_US),
+            _ => (Thread::Core, costs::CORE_US),
+        };
+        self.spend(thread, cost_us, task);
     }
 
-    /// Gives a thread work that nothing waits for.
-    pub fn charge(&mut self, thread: Thread, cost_us: f64) {
-        self.cpu.charge(thread.index(), cost_us);
+    /// After [`Task::CallWorker`]: the same thread spends this time, and then `task` is due.
+    pub fn go_on(&mut self, cost_us: f64, task: Task) {
+        self.spend(self.checking_thread, costs::JOB_US + cost_us, task);
     }
 
-    /// Pays for a packet between a client and a validator on different hosts.
-    pub fn charge_packet(&mut self, size_bytes: f64) {
-        self.charge(Thread::Tunnel, costs::TUNNEL.of(size_bytes));
-        self.cpu.interrupt(costs::KERNEL.of(size_bytes));
+    /// Says whether there was room for the frame.
+    pub fn send(&mut self, frame: Frame) -> bool {
+        self.traffic.send(frame, &mut self.cpu)
     }
 
-    /// A thread of this pool that has nothing to do.
-    pub fn idle_thread(&self, pool: fn(usize) -> Thread) -> Option<Thread> {
-        (0..self.cores).map(pool).find(|thread| self.cpu.is_idle(thread.index()))
+    /// The core has handled an input, and has signed for so long.
+    pub fn on_actions(&mut self, all: &[Action], signing_us: f64, world: &mut Surroundings<'_>) {
+        self.cpu.charge(Thread::Core.index(), signing_us);
+        all.iter()
+            .for_each(|action| self.stages.on_action(world.now(), action, &mut world.profile));
     }
 
-    /// Says whether there was room for the frame. Frames that wait together share a packet.
-    pub fn send(&mut self, mut frame: Frame) -> bool {
-        let outbox = self.outbox(&frame);
-        if outbox.unsent_bytes >= costs::outbox_bytes(frame.lane) {
-            return false;
-        }
-        frame.shares_packet = outbox.unwritten_frames > 0;
-        outbox.unwritten_frames += 1;
-        outbox.unsent_bytes += u64::from(frame.real_bytes);
-        let cost_us = frame.cost_us(costs::SEND);
-        self.cpu.push(Thread::Link(frame.lane).index(), cost_us, Next::Written(frame));
-        true
+    pub fn execute(&mut self, assignment: &Assignment, world: &Surroundings<'_>) {
+        let part = match assignment {
+            Assignment::Final(_) => 1.0,
+            Assignment::Tentative(_) => 1.0 - costs::STORING_PART,
+            Assignment::Confirm(_) => costs::STORING_PART,
+        };
+        let batches = assignment.block().certificates().iter();
+        let count: f64 = batches.map(|it| f64::from(it.statement.transfer_count)).sum();
+        let transfers = part * count * world.scenario.weight();
+        self.spend(Thread::Executor, costs::EXECUTE.of(transfers), Task::Execute);
+        self.cpu.charge(Thread::Keeper.index(), costs::KEEPER_US_PER_TRANSFER * transfers);
     }
 
-    /// Takes a frame from the network, or from a lane's thread.
-    pub fn enter_tunnel(&mut self, frame: Frame) {
-        if frame.lane != Lane::Control && (!self.held_back.is_empty() || self.is_tunnel_full()) {
-            self.held_back.push_back(frame);
-        } else {
-            self.tunnel(frame);
-        }
+    pub fn write_votes(&mut self) {
+        self.spend(Thread::Votes, costs::VOTING_RECORD_US, Task::AwaitDisk(Task::SyncVotes.into()));
+    }
+
+    pub fn write_log(&mut self, writes: &[Write], world: &Surroundings<'_>) {
+        let size = |it: &Write| if let Write::Batch(it) = it { it.payload().len() } else { 0 };
+        let size_bytes = writes.iter().map(size).sum::<usize>() as f64 * world.scenario.weight();
+        self.spend(Thread::Log, costs::LOG.of(size_bytes), Task::AwaitDisk(Task::SyncLog.into()));
+        self.log_written_at = world.now();
+    }
+
+    /// When the log's thread may write again, unless it may now.
+    pub fn log_rests_until(&self, world: &Surroundings<'_>) -> Option<Timestamp> {
+        let size = world.scenario.validators as u32;
+        let rested_at = self.log_written_at + SYNC_GAP_PER_VALIDATOR * size.min(200);
+        (size >= 10 && rested_at > world.now()).then_some(rested_at)
+    }
+
+    /// The client on this host signs a transfer, and will verify its receipt.
+    pub fn sign_and_verify_transfer(&mut self, world: &Surroundings<'_>) {
+        let cost_us = costs::CLIENT_US_PER_TRANSFER * world.scenario.weight();
+        self.cpu.charge(Thread::Client.index(), cost_us);
     }
 
     /// To be called after anything that may have given a thread work.
     pub fn schedule_step(&mut self, world: &mut Surroundings<'_>) {
-        if !self.is_step_scheduled && (self.cpu.has_work() || !self.held_back.is_empty()) {
+        self.start_jobs(world);
+        if !self.is_step_scheduled && (self.cpu.has_work() || self.traffic.is_holding_back()) {
             self.is_step_scheduled = true;
             let at = Timestamp((world.now().0 / STEP_US + 1) * STEP_US);
             world.assign(at, self.id, Task::Step);
@@ -201,83 +164,85 @@ impl Machine {
     }
 
     pub fn begin_step(&mut self, world: &mut Surroundings<'_>) {
-        if self.spell_ends_at <= world.now() {
-            self.spell_ends_at = world.now() + SPELL.mul_f64(world.random.random_range(0.5..1.5));
-            let exponential = -(1.0 - world.random.random::<f64>()).ln();
-            self.stolen_share = (MEAN_STOLEN_SHARE * exponential).min(MOST_STOLEN_SHARE);
-        }
-        for core in 0..self.cores {
-            if world.random.random_bool(self.stolen_share / f64::from(STOLEN_STEPS)) {
-                self.cpu.steal(core, STOLEN_STEPS);
-            }
-        }
-        while !self.is_tunnel_full()
-            && let Some(frame) = self.held_back.pop_front()
-        {
-            self.tunnel(frame);
-        }
+        self.neighbours.take_cores(&mut self.cpu, world);
+        self.traffic.begin_step(&mut self.cpu);
         self.cpu.begin_step();
     }
 
     /// The next task whose time has been spent. After `None`, the step is over.
     pub fn next_task(&mut self, world: &mut Surroundings<'_>) -> Option<Task> {
+        self.start_jobs(world);
         while let Some(next) = self.cpu.next_finished() {
             match next {
-                Next::Written(frame) => {
-                    self.outbox(&frame).unwritten_frames -= 1;
-                    self.enter_tunnel(frame);
-                }
+                Next::Written(frame) => self.traffic.on_written(frame, &mut self.cpu),
                 Next::Tunnelled(frame) if frame.from == self.id => {
-                    self.outbox(&frame).unsent_bytes -= u64::from(frame.real_bytes);
+                    self.traffic.on_sent(&frame);
                     world.transmit(frame);
                 }
                 Next::Tunnelled(frame) => {
-                    let cost_us = frame.cost_us(costs::RECEIVE);
-                    self.queue(Thread::Link(frame.lane), cost_us, Task::Decoded(frame));
+                    let (lane, cost_us) = (frame.lane, traffic::cost_us(&frame, costs::RECEIVE));
+                    let next = Next::Queue(Task::Receive(frame));
+                    self.cpu.push(Thread::Link(lane).index(), cost_us, next);
                 }
-                Next::Perform(task) => return Some(task),
+                Next::Queue(task) => {
+                    self.spend(Thread::Core, costs::CORE_US, task);
+                    self.start_jobs(world);
+                }
+                Next::CheckSubmissions(thread) => {
+                    self.checking_thread = thread;
+                    return Some(Task::CallWorker);
+                }
+                Next::Finish(task) => return Some(task),
             }
         }
-        (self.is_step_scheduled, self.is_tunnel_awake) = (false, false);
+        self.is_step_scheduled = false;
+        self.traffic.end_step();
         None
     }
 
-    /// Tells the meter what the threads have had since the last call, and runs the client's timers.
+    /// Records what the threads have had since the last call, and runs the client's timers.
     pub fn measure(&mut self, world: &mut Surroundings<'_>) {
-        let time = world.now().since(std::mem::replace(&mut self.measured_until, world.now()));
-        self.charge(Thread::Client, costs::CLIENT_CORES * micros(time));
+        let since = std::mem::replace(&mut self.measured_until, world.now());
+        let up_us = world.now().since(since).as_micros() as f64;
+        self.cpu.charge(Thread::Client.index(), costs::CLIENT_CORES * up_us);
+        let names = Thread::all(self.cpu.core_count()).map(|(_, name)| name);
         let (times, kernel_us) = self.cpu.take_times();
         let kernel = ("kernel", ThreadTime { ran_us: kernel_us, waited_us: 0.0 });
-        let named = Thread::all(self.cores).map(|(_, name)| name).zip(times);
-        let times: Vec<_> = named.chain([kernel]).collect();
-        world.profile.on_cpu(world.agenda.now(), self.id.validator, micros(time), &times);
+        let times: Vec<_> = names.zip(times).chain([kernel]).collect();
+        world.profile.on_cpu(world.agenda.now(), self.id.validator, up_us, &times);
     }
 
-    fn outbox(&mut self, frame: &Frame) -> &mut Outbox {
-        &mut self.outboxes[frame.to.validator.as_usize()][frame.lane as usize]
+    fn spend(&mut self, thread: Thread, cost_us: f64, task: Task) {
+        self.cpu.push(thread.index(), cost_us, Next::Finish(task));
     }
 
-    fn is_tunnel_full(&self) -> bool {
-        !self.cpu.is_idle(Thread::Tunnel.index())
-            && self.cpu.backlog_us(Thread::Tunnel.index()) > LONGEST_TUNNEL_QUEUE_US
-    }
-
-    fn tunnel(&mut self, frame: Frame) {
-        let tunnel = Thread::Tunnel.index();
-        if self.cpu.is_idle(tunnel) && !std::mem::replace(&mut self.is_tunnel_awake, true) {
-            self.cpu.charge(tunnel, costs::TUNNEL_WAKE_US);
+    /// Gives idle workers their next jobs.
+    fn start_jobs(&mut self, world: &Surroundings<'_>) {
+        while self.pools.has_urgent()
+            && let Some(thread) = self.idle_thread(Thread::Verifier)
+        {
+            match self.pools.take_urgent() {
+                Some(Work::Job(job)) => self.run(thread, *job, world),
+                _ => self.cpu.push(thread.index(), 0.0, Next::CheckSubmissions(thread)),
+            }
         }
-        self.cpu.interrupt(frame.cost_us(costs::KERNEL));
-        self.cpu.push(tunnel, frame.cost_us(costs::TUNNEL), Next::Tunnelled(frame));
+        while self.pools.has_bulk()
+            && let Some(thread) = self.idle_thread(Thread::Checker)
+        {
+            let mut jobs = self.pools.take_bulk(world.scenario.weight());
+            let check = || Job::check_jointly(jobs.iter_mut(), &world.committee);
+            self.cpu.charge(thread.index(), costs::measure(world, check).1);
+            jobs.into_iter().for_each(|job| self.run(thread, job, world));
+        }
     }
-}
 
-impl Frame {
-    fn cost_us(&self, cost: costs::Cost) -> f64 {
-        cost.calls(f64::from(!self.shares_packet), self.real_bytes.into())
+    fn idle_thread(&self, pool: fn(usize) -> Thread) -> Option<Thread> {
+        (0..self.cpu.core_count()).map(pool).find(|thread| self.cpu.is_idle(thread.index()))
     }
-}
 
-fn micros(time: Duration) -> f64 {
-    time.as_micros() as f64
+    fn run(&mut self, thread: Thread, job: Job, world: &Surroundings<'_>) {
+        let (outcome, cost_us) = costs::measure(world, || job.run(&world.committee));
+        let next = Next::Queue(Task::Tell(Input::Done(outcome).into()));
+        self.cpu.push(thread.index(), costs::JOB_US + cost_us, next);
+    }
 }

@@ -1,0 +1,39 @@
+//! Other virtual machines on the same hardware, which take cores away for a moment.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use tidewater_protocol::Timestamp;
+
+use super::cpu::Cpu;
+use crate::surroundings::Surroundings;
+
+/// The share of a host's time that they take is drawn anew for each spell. It is now and then
+/// several times the mean.
+const MEAN_SHARE: f64 = 0.1;
+const MOST_SHARE: f64 = 0.5;
+const SPELL: Duration = Duration::from_secs(2);
+/// How long they keep a core.
+const STEPS: u32 = 8;
+
+#[derive(Default)]
+pub struct Neighbours {
+    share: f64,
+    spell_ends_at: Timestamp,
+}
+
+impl Neighbours {
+    /// To be called before each step.
+    pub fn take_cores<T>(&mut self, cpu: &mut Cpu<T>, world: &mut Surroundings<'_>) {
+        if self.spell_ends_at <= world.now() {
+            self.spell_ends_at = world.now() + SPELL.mul_f64(world.random.random_range(0.5..1.5));
+            let exponential = -(1.0 - world.random.random::<f64>()).ln();
+            self.share = (MEAN_SHARE * exponential).min(MOST_SHARE);
+        }
+        for core in 0..cpu.core_count() {
+            if world.random.random_bool(self.share / f64::from(STEPS)) {
+                cpu.steal(core, STEPS);
+            }
+        }
+    }
+}
