@@ -94,6 +94,11 @@ impl Run {
         within.count() as f64 / (seconds.end - seconds.start)
     }
 
+    /// The cores that the mean honest validator used, if the hosts have any.
+    pub fn cores(&self) -> f64 {
+        self.profile.mean_usage().cores()
+    }
+
     /// The sum of one figure over the honest validators.
     pub fn total(&self, figure: impl Fn(&Traffic) -> u64) -> u64 {
         self.traffic.iter().map(figure).sum()

@@ -117,7 +117,7 @@ pub fn p99(scenario: &Scenario, run: &Run, limit_s: f64) -> Vec<Figure> {
 pub fn even(scenario: &Scenario, run: &Run) -> Vec<Figure> {
     let mut figures = p99(scenario, run, 0.9);
     figures.push(at_most("p50_s", run.wait_s(0.5, run.sent_in(measured(scenario))), 0.65));
-    figures.push(at_most("cores_per_validator", run.profile.mean_usage().cores(), 1.3));
+    figures.push(at_most("cores_per_validator", run.cores(), 1.3));
     figures
 }
 
@@ -167,5 +167,5 @@ fn worst_second(run: &Run, seconds: Range<f64>) -> f64 {
 }
 
 fn at_most(name: &'static str, value: f64, limit: f64) -> Figure {
-    Figure(name, value, 0.0..limit.next_up())
+    Figure(name, value, 0.0..limit)
 }
