@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! payments ─► signing threads ─► a queue for each client ─► SDK ─► record
-//!             (up to 2 s ahead)   (released at the intended time)
+//!             (2 s or more ahead) (released at the intended time)
 //! ```
 //!
 //! The loop is open: no answer, however late, delays another transfer's intended time.

@@ -17,6 +17,8 @@ use crate::clock;
 const WINDOW_US: u64 = 50_000;
 const WINDOW_TRANSFERS: usize = 50_000;
 const AHEAD: Duration = Duration::from_secs(2);
+/// Until the load starts, the host has CPU to spare. This many take about 700 MB.
+const MOST_SIGNED_BEFORE_START: usize = 1_000_000;
 
 type Payments = Box<dyn Iterator<Item = Result<Payment, tidewater_scenario::Error>> + Send>;
 
@@ -61,9 +63,11 @@ pub(super) fn feed(
         |row: &Result<Payment, _>| !matches!(row, Ok(it) if !queues.contains_key(&it.home));
     let mut payments = payments.inspect(|_| rows += 1).filter(is_ours).peekable();
     while let Some(first) = payments.next().transpose()? {
-        std::thread::sleep(clock::until((start - AHEAD).0 + first.at_us));
+        if offered >= MOST_SIGNED_BEFORE_START || clock::now_us() >= start.0 {
+            std::thread::sleep(clock::until((start - AHEAD).0 + first.at_us));
+        }
         // A generator that has fallen behind catches up in larger windows, which cost less.
-        let end_us = clock::now_us().saturating_sub((start - AHEAD).0) + WINDOW_US;
+        let end_us = clock::now_us().saturating_sub((start - AHEAD).0).max(first.at_us) + WINDOW_US;
         let is_in_window =
             |next: &Result<Payment, _>| matches!(next, Ok(one) if one.at_us < end_us);
         let rest = std::iter::from_fn(|| payments.next_if(is_in_window)).take(WINDOW_TRANSFERS);
