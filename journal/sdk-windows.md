@@ -20,11 +20,11 @@ rescued, since that validator taught us what latency was normal. Seeded plots th
 - **Patch again:** send scouts for "behind" too. It would have been the third exception to a rule that let one validator's word
   keep us from another. Not built.
 - **Never let it.** Each validator gets a window that only its own conduct changes, and a transfer waits only while all are
-  full. That is [C1 to C8](../docs/api.md#how-the-rust-sdk-fails-over) (379c63b). The panel of substitutes, the rates, the scouts and
+  full. That is C1 to C8, [since revised](sdk-spreading.md) (379c63b). The panel of substitutes, the rates, the scouts and
   the retry schedule went. The code is no shorter, but the bound now rests on four small parts (windows, laps,
   probes, setbacks), and the tuned judgements can only end an attempt sooner or stake more.
 
-`PLOTS=0..30000 cargo test -p tidewater-client --lib c8_ -- --nocapture` gives the longest wait in each plot:
+`PLOTS=0..30000 cargo test -p tidewater-client --lib f12_ -- --nocapture` gives the longest wait in each plot:
 
 | | seeds | median | 99th percentile | worst | over 20 s, or never |
 |---|--:|--:|--:|--:|--:|

@@ -133,8 +133,8 @@ impl Driver {
             // A full or closed link loses the attempt, as a silent validator would.
             let _ = link.try_send(outgoing);
         }
-        for slot in self.dispatcher.check_ups.drain(..) {
-            link::check_up(slot, self.validators[slot].clone(), self.news.clone());
+        for slot in self.dispatcher.health_checks.drain(..) {
+            link::health_check(slot, self.validators[slot].clone(), self.news.clone());
         }
         for (id, waiter, failure) in self.dispatcher.failures.drain(..) {
             waiter.complete(id, Err(failure), Instant::now());

@@ -17,7 +17,7 @@ use crate::{Network, ReadError, Validator};
 /// As many of the largest transfers as fit in a request, with their framing.
 pub(crate) const TRANSFERS_PER_MESSAGE: usize = MAX_REQUEST_BYTES / (Transfer::MAX_BYTES + 8);
 
-/// What a link or a check-up tells the driver. `Closed` is the last word of each link.
+/// What a link or a health check tells the driver. `Closed` is the last word of each link.
 pub(crate) enum News {
     Answers(Answers),
     Closed { lied: bool },
@@ -54,7 +54,11 @@ pub(crate) fn open(
 }
 
 /// Asks for the validator's status, only to learn whether it is there.
-pub(crate) fn check_up(slot: Slot, validator: Arc<Validator>, news: mpsc::Sender<(Slot, News)>) {
+pub(crate) fn health_check(
+    slot: Slot,
+    validator: Arc<Validator>,
+    news: mpsc::Sender<(Slot, News)>,
+) {
     tokio::spawn(async move {
         let is_alive = validator.status().await.err().is_none_or(|it| it.is_declined_for_now());
         let _ = news.send((slot, News::Checked { is_alive })).await;

@@ -14,7 +14,7 @@ impl<W> Dispatcher<W> {
     pub fn settled(&mut self, slot: Slot, id: TransferId, now: Instant) -> Option<(W, Vec<W>)> {
         self.heard(slot, now);
         let flight = self.take_flight(id)?;
-        self.tempo.settled(flight.first_sent_at, now);
+        self.timing.settled(flight.first_sent_at, now);
         self.laps.came_back(flight.probe.map_or(flight.first_sent_at, |(_, at)| at));
         self.give_credit(slot, &flight, now);
         flight.objectors().for_each(|slanderer| self.blame(slanderer, Record::lost, now));
@@ -74,15 +74,11 @@ impl<W> Dispatcher<W> {
     fn give_credit(&mut self, bringer: Slot, flight: &Flight<W>, now: Instant) {
         let Some(current) = flight.current else { return };
         let (earner, sent_at) = flight.probe.unwrap_or((current.slot, current.sent_at));
-        let is_proof = !flight.is_hedged && now - sent_at <= self.tempo.tolerance;
-        self.balancer[earner].served(sent_at, is_proof, now);
+        self.balancer[earner].served(sent_at, now);
         self.balancer.budget.earn();
-        self.tempo.returned(sent_at);
-        let track = &mut self.tracks[current.slot];
+        self.timing.returned(sent_at);
         if current.slot == bringer && !flight.copied {
-            track.progressed(sent_at, now);
-        } else if earner != current.slot && track.has_been_silent_for(self.tempo.tolerance, now) {
-            self.blame(current.slot, Record::was_slow, now);
+            self.tracks[bringer].progressed(sent_at, now);
         }
     }
 

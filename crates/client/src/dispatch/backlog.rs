@@ -1,4 +1,4 @@
-//! The transfers that wait here because no endpoint has room (C1).
+//! The transfers that wait here because no endpoint has room (F6).
 //!
 //! They leave in the order of their deadlines, which is oldest first when all are given the same
 //! time, and new ones queue behind them. The order is the client's own affair: no validator is told

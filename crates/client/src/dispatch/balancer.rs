@@ -1,4 +1,4 @@
-//! Which endpoint gets a transfer.
+//! Which endpoint gets a transfer (F1, F2).
 //!
 //! Traffic goes to the preferred endpoint. While that is failing or full, or the client has more
 //! than one validator can take, it is spread over all that have room. Neighbours tend to fail
@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 use smallvec::SmallVec;
 
 use super::budget::RetryBudget;
-use super::pulse::Pulses;
+use super::health::HealthChecks;
 use super::record::Record;
 
 /// Transfers go to one endpoint in runs, of this part of an equal share. One message each would
@@ -27,25 +27,10 @@ pub type Slot = usize;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
     is_over_window: bool,
-    was_tried: bool,
     is_ejected: bool,
     is_stuck: bool,
     is_unproven: bool,
     held: usize,
-}
-
-/// What a transfer has been through.
-#[derive(Clone, Copy)]
-pub(super) struct Need<'a> {
-    pub tried: &'a [Slot],
-    /// It has waited in vain once, and should not be risked on an unknown endpoint.
-    pub was_lost: bool,
-}
-
-impl Need<'_> {
-    fn suits(self, slot: Slot, record: &Record, now: Instant) -> bool {
-        !self.tried.contains(&slot) && (!self.was_lost || record.is_proven(now))
-    }
 }
 
 /// The endpoint that gets the next few transfers.
@@ -58,7 +43,7 @@ struct Run {
 
 #[derive(Debug)]
 pub(super) struct Balancer {
-    pub pulses: Pulses,
+    pub health: HealthChecks,
     pub budget: RetryBudget,
     records: Vec<Record>,
     /// How many endpoints are honest, at least.
@@ -71,7 +56,7 @@ impl Balancer {
     pub fn new(endpoints: usize, max_faulty: usize, seed: u64, now: Instant) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         Self {
-            pulses: Pulses::new(endpoints, &mut rng, now),
+            health: HealthChecks::new(endpoints, &mut rng, now),
             budget: RetryBudget::FULL,
             records: vec![Record::new(now); endpoints],
             honest_count: endpoints.saturating_sub(max_faulty).max(1),
@@ -83,18 +68,19 @@ impl Balancer {
     /// Whether an endpoint is in good order and has room.
     pub fn is_ready(&self, slot: Slot, on_trust: usize, now: Instant) -> bool {
         let record = &self[slot];
-        let is_failing = record.is_ejected(now) || record.is_stuck || self.pulses.is_mute(slot);
+        let is_failing = record.is_ejected(now) || record.is_stuck || self.health.is_down(slot);
         !is_failing && record.backoff_until <= now && record.has_room(on_trust, now)
     }
 
     /// The best endpoint that has room. The client has `open` transfers in all.
-    pub fn choose(&mut self, need: Need<'_>, open: usize, now: Instant) -> Option<Slot> {
-        if let Some(slot) = self.continue_run(need, now) {
+    /// A transfer that `was_lost` has waited long enough, and goes to a proven endpoint if it can.
+    pub fn choose(&mut self, was_lost: bool, open: usize, now: Instant) -> Option<Slot> {
+        if let Some(slot) = self.continue_run(was_lost, now) {
             return Some(slot);
         }
-        self.pulses.want_survey();
+        self.health.want_survey();
         let (share, on_trust) = (open.div_ceil(self.honest_count), 2 * self.median_held() + 1);
-        let ranked = |slot| Some((self.rank(slot, need, share, on_trust, now)?, slot));
+        let ranked = |slot| Some((self.rank(slot, was_lost, share, on_trust, now)?, slot));
         let ranks: SmallVec<[_; 128]> = self.awake(now).filter_map(ranked).collect();
         let (best, _) = *ranks.iter().min()?;
         let mut equals = ranks.iter().filter(|(rank, _)| *rank == best);
@@ -106,9 +92,9 @@ impl Balancer {
         Some(slot)
     }
 
-    fn continue_run(&mut self, need: Need<'_>, now: Instant) -> Option<Slot> {
+    fn continue_run(&mut self, was_lost: bool, now: Instant) -> Option<Slot> {
         let run =
-            self.run.filter(|run| run.left > 0 && need.suits(run.slot, &self[run.slot], now))?;
+            self.run.filter(|run| run.left > 0 && (!was_lost || self[run.slot].is_proven(now)))?;
         self.run = Some(Run { left: run.left - 1, ..run });
         self.is_ready(run.slot, run.on_trust, now).then_some(run.slot)
     }
@@ -117,7 +103,7 @@ impl Balancer {
     fn rank(
         &self,
         slot: Slot,
-        need: Need<'_>,
+        was_lost: bool,
         share: usize,
         on_trust: usize,
         now: Instant,
@@ -128,10 +114,9 @@ impl Balancer {
         let may_exceed = || record.is_busy(now) && held < record.window.size + excess();
         (!is_over_window || may_exceed()).then(|| Rank {
             is_over_window,
-            was_tried: need.tried.contains(&slot),
             is_ejected: record.is_ejected(now),
             is_stuck: record.is_stuck,
-            is_unproven: need.was_lost && !record.is_proven(now),
+            is_unproven: was_lost && !record.is_proven(now),
             held,
         })
     }
@@ -139,7 +124,7 @@ impl Balancer {
     /// Up to `count` endpoints at random, whatever their record or room, so that liars cannot
     /// steer the draw.
     pub fn draw(&mut self, count: usize, except: &[Slot], now: Instant) -> Vec<Slot> {
-        self.pulses.want_survey();
+        self.health.want_survey();
         let mut slots: Vec<Slot> = self.awake(now).filter(|it| !except.contains(it)).collect();
         slots.partial_shuffle(&mut self.rng, count).0.to_vec()
     }
@@ -153,7 +138,7 @@ impl Balancer {
 
     fn awake(&self, now: Instant) -> impl Iterator<Item = Slot> {
         let is_awake =
-            move |it: &Slot| self[*it].backoff_until <= now && self.pulses.is_there(*it, now);
+            move |it: &Slot| self[*it].backoff_until <= now && self.health.is_there(*it, now);
         (0..self.records.len()).filter(is_awake)
     }
 }

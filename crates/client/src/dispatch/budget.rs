@@ -1,4 +1,4 @@
-//! What the client may send to busy endpoints beyond their windows.
+//! What the client may send to busy endpoints beyond their windows (F4).
 //!
 //! Windows alone get every transfer through, but grow only by rounds of receipts. A client that
 //! has just lost its validator would wait several of them, while other clients take all the room.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidewater_protocol::TransferId;
 use tidewater_rpc::{Reason, Refusal};
 
-use super::setbacks::Setbacks;
+use super::hedging::Hedging;
 use super::{Outgoing, Slot};
 use crate::Failure;
 
@@ -22,7 +22,7 @@ pub(super) struct Flight<W> {
     /// the signature, so theirs may be sound where ours are not.
     pub fellows: Vec<(Bytes, W)>,
     pub deadline: Instant,
-    pub favourite: Slot,
+    pub preferred: Slot,
     pub handed_in_at: Instant,
     /// When the oldest copy was sent that may still be alive.
     pub first_sent_at: Instant,
@@ -34,9 +34,7 @@ pub(super) struct Flight<W> {
     pub tried: Vec<Slot>,
     /// Whether a copy may be alive anywhere but at the current endpoint.
     pub copied: bool,
-    /// Whether the current attempt went to several endpoints at once.
-    pub is_hedged: bool,
-    pub setbacks: Setbacks,
+    pub hedging: Hedging,
     /// The endpoints that called it invalid, each with its reason.
     pub objections: Vec<(Slot, Reason)>,
     /// The last word on it, if that was a refusal.
@@ -51,21 +49,20 @@ pub(super) struct Sending {
 }
 
 impl<W> Flight<W> {
-    pub fn new(bytes: Bytes, waiter: W, deadline: Instant, favourite: Slot, now: Instant) -> Self {
+    pub fn new(bytes: Bytes, waiter: W, deadline: Instant, preferred: Slot, now: Instant) -> Self {
         Self {
             bytes,
             waiter,
             fellows: Vec::new(),
             deadline,
-            favourite,
+            preferred,
             handed_in_at: now,
             first_sent_at: now,
             current: None,
             probe: None,
             tried: Vec::new(),
             copied: false,
-            is_hedged: false,
-            setbacks: Setbacks::default(),
+            hedging: Hedging::default(),
             objections: Vec::new(),
             refusal: None,
         }
@@ -85,9 +82,7 @@ impl<W> Flight<W> {
             self.first_sent_at = sending.sent_at;
         }
         (self.current, self.probe, self.refusal) = (Some(sending), None, None);
-        let breadth = self.setbacks.begin_attempt(lap);
-        self.is_hedged = breadth > 1;
-        breadth
+        self.hedging.begin_attempt(lap)
     }
 
     pub fn note_tried(&mut self, slot: Slot) {

@@ -1,7 +1,7 @@
-//! A clock that runs only while the network is shown to move (C5).
+//! A clock that runs only while the network is shown to move (F9).
 //!
 //! A *lap* ends when a transfer that set out during it has come back, and no sooner than one
-//! patience after it began. So laps last as long as the quickest way into the log takes. A stall
+//! timeout after it began. So laps last as long as the quickest way into the log takes. A stall
 //! stops them, overload stretches them, and a slow validator cannot.
 
 use std::time::{Duration, Instant};
@@ -27,9 +27,9 @@ impl Laps {
         self.youngest_back = self.youngest_back.max(set_out_at);
     }
 
-    pub fn advance(&mut self, patience: Duration, now: Instant) {
+    pub fn advance(&mut self, timeout: Duration, now: Instant) {
         let start = self.starts[MOST_WHOLE_LAPS];
-        if self.youngest_back > start && now - start >= patience {
+        if self.youngest_back > start && now - start >= timeout {
             self.starts.rotate_left(1);
             self.starts[MOST_WHOLE_LAPS] = now;
             self.number += 1;

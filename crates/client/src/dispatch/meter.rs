@@ -1,4 +1,4 @@
-//! Whether this client offers more than one validator can put in batches of its own.
+//! Whether this client offers more than one validator can put in batches of its own (F2).
 
 use std::time::{Duration, Instant};
 

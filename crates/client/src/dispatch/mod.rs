@@ -1,6 +1,6 @@
 //! Decides where each transfer goes, and when it goes again.
 //!
-//! The dispatcher does no I/O and reads no clock. It keeps rules C1 to C8 of `docs/api.md`, and so
+//! The dispatcher does no I/O and reads no clock. It keeps rules F1 to F12 of `docs/failover.md`, and so
 //! guarantees that
 //!
 //! - every transfer handed in ends exactly once, at the latest shortly after
@@ -15,12 +15,12 @@ mod backlog;
 mod balancer;
 mod budget;
 mod flight;
+mod health;
+mod hedging;
 mod laps;
 mod meter;
 mod place;
-mod pulse;
 mod record;
-mod setbacks;
 #[cfg(test)]
 mod tests;
 mod track;
@@ -41,7 +41,7 @@ pub use self::balancer::Slot;
 use self::flight::Flight;
 use self::laps::Laps;
 use self::meter::Meter;
-use self::track::{Tempo, Track};
+use self::track::{Timing, Track};
 use crate::{Counters, Failure};
 
 /// How often the dispatcher looks at the clock while transfers are out.
@@ -93,7 +93,7 @@ pub struct Dispatcher<W> {
     tracks: Vec<Track>,
     balancer: Balancer,
     meter: Meter,
-    tempo: Tempo,
+    timing: Timing,
     laps: Laps,
     backlog: Backlog,
     /// Those that pass by the windows, and have found nobody to ask. They wait for the next sweep.
@@ -102,6 +102,7 @@ pub struct Dispatcher<W> {
     latest_refusal: Option<(Refusal, Instant)>,
     /// This many endpoints include an honest one, or are all there are.
     one_honest: usize,
+    /// Whether it has others to turn to, should a validator shed what it is sent.
     can_spread: bool,
     probed_at: Instant,
     probes_due: usize,
@@ -112,7 +113,7 @@ pub struct Dispatcher<W> {
     /// Output: what to send.
     pub sends: Vec<Outgoing>,
     /// Output: the endpoints to ask for their status. Each must be answered by `checked`.
-    pub check_ups: Vec<Slot>,
+    pub health_checks: Vec<Slot>,
     /// Output: transfers that ended without a receipt.
     pub failures: Vec<(TransferId, W, Failure)>,
 }
@@ -131,7 +132,7 @@ impl<W> Dispatcher<W> {
             tracks: (0..endpoints).map(|_| Track::default()).collect(),
             balancer: Balancer::new(endpoints, max_faulty, seed, now),
             meter: Meter::new(parameters, now),
-            tempo: Tempo::INITIAL,
+            timing: Timing::INITIAL,
             laps: Laps::new(now),
             backlog: Backlog::default(),
             parked: Vec::new(),
@@ -144,7 +145,7 @@ impl<W> Dispatcher<W> {
             next_serial: 0,
             counters: Counters::default(),
             sends: Vec::new(),
-            check_ups: Vec::new(),
+            health_checks: Vec::new(),
             failures: Vec::new(),
         }
     }
@@ -157,24 +158,17 @@ impl<W> Dispatcher<W> {
     /// Takes on a transfer.
     pub fn submit(&mut self, order: Order<W>, now: Instant) {
         let Order { id, bytes, deadline, start, waiter } = order;
-        let (favourite, all) = match start {
+        let (preferred, all) = match start {
             Start::Prefer(wanted) => (wanted.unwrap_or(0), Vec::new()),
             Start::AllOf(slots) => (0, slots),
         };
         let flight = match self.flights.entry(id) {
             Entry::Occupied(known) => return known.into_mut().fellows.push((bytes, waiter)),
-            Entry::Vacant(new) => new.insert(Flight::new(bytes, waiter, deadline, favourite, now)),
+            Entry::Vacant(new) => new.insert(Flight::new(bytes, waiter, deadline, preferred, now)),
         };
         self.counters.submitted += 1;
         self.meter.add(flight.bytes.len(), now);
-        let Some((first, others)) = all.split_first() else { return self.place(id, now) };
-        flight.copied = !others.is_empty();
-        let sent_before = self.sends.len();
-        self.sends.extend(others.iter().map(|slot| flight.outgoing(id, *slot)));
-        self.send(id, *first, now);
-        // With few endpoints there is nowhere else to go, and the validator must hand it on.
-        let is_sheddable = self.meter.is_over(now) && self.can_spread;
-        self.sends[sent_before..].iter_mut().for_each(|it| it.is_sheddable = is_sheddable);
+        if all.is_empty() { self.place(id, now) } else { self.send_to_all(id, &all, now) }
     }
 
     /// To be called every [`TICK`].

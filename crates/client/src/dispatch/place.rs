@@ -4,7 +4,6 @@ use std::time::Instant;
 
 use tidewater_protocol::TransferId;
 
-use super::balancer::Need;
 use super::flight::Sending;
 use super::track::Attempt;
 use super::{Dispatcher, Slot};
@@ -12,18 +11,33 @@ use super::{Dispatcher, Slot};
 impl<W> Dispatcher<W> {
     /// Sends a transfer that is at no endpoint, unless it must wait its turn.
     pub(super) fn place(&mut self, id: TransferId, now: Instant) {
-        let is_its_turn = !self.backlog.has_hopeful(self.tempo.usual_latency(), now);
+        let is_its_turn = !self.backlog.has_hopeful(self.timing.usual_latency(), now);
         if !(is_its_turn && self.try_to_send(id, now)) {
             self.backlog.hold(id, self.flights[&id].deadline);
         }
     }
 
-    /// Lets the backlog go, until no endpoint has room (C1).
+    /// Makes the first attempt where the caller has said (F3).
+    pub(super) fn send_to_all(&mut self, id: TransferId, slots: &[Slot], now: Instant) {
+        let Some(flight) = self.flights.get_mut(&id) else { return };
+        let watched = slots.iter().copied().find(|slot| !self.balancer.health.is_down(*slot));
+        let sent_before = self.sends.len();
+        for &slot in slots.iter().filter(|slot| Some(**slot) != watched) {
+            flight.copied = true;
+            self.sends.push(flight.outgoing(id, slot));
+        }
+        let Some(watched) = watched else { return self.place(id, now) };
+        self.send(id, watched, now);
+        let is_sheddable = self.meter.is_over(now) && self.can_spread;
+        self.sends[sent_before..].iter_mut().for_each(|it| it.is_sheddable = is_sheddable);
+    }
+
+    /// Lets the backlog go, until no endpoint has room (F6).
     pub(super) fn release(&mut self, now: Instant) {
         while let Some(id) = self.backlog.take_expired(now) {
             self.expire(id, now);
         }
-        while let Some(id) = self.backlog.take_next(self.tempo.usual_latency(), now) {
+        while let Some(id) = self.backlog.take_next(self.timing.usual_latency(), now) {
             if !self.try_to_send(id, now) {
                 return self.backlog.hold(id, self.flights[&id].deadline);
             }
@@ -46,18 +60,12 @@ impl<W> Dispatcher<W> {
             self.seek_another_opinion(id, now);
             return true;
         }
-        let is_new_there = !flight.tried.contains(&flight.favourite);
-        let target = if is_new_there
-            && !self.meter.is_over(now)
-            && self.balancer.is_ready(flight.favourite, usize::MAX, now)
-        {
-            Some(flight.favourite)
+        let preferred = flight.preferred;
+        let may_go_there = !flight.tried.contains(&preferred) && !self.meter.is_over(now);
+        let target = if may_go_there && self.balancer.is_ready(preferred, usize::MAX, now) {
+            Some(preferred)
         } else {
-            self.balancer.choose(
-                Need { tried: &flight.tried, was_lost: flight.copied },
-                self.flights.len(),
-                now,
-            )
+            self.balancer.choose(flight.copied, self.flights.len(), now)
         };
         target.inspect(|slot| self.send(id, *slot, now)).is_some()
     }
@@ -77,12 +85,12 @@ impl<W> Dispatcher<W> {
         let Some(flight) = self.flights.get_mut(&id) else { return };
         let serial = self.next_serial;
         self.next_serial += 1;
-        let breadth = flight.set_out(Sending { slot, serial, sent_at: now }, self.laps.number);
+        let fan_out = flight.set_out(Sending { slot, serial, sent_at: now }, self.laps.number);
         self.tracks[slot].attempts.push_back(Attempt { id, sent_at: now, serial });
         self.balancer[slot].window.held += 1;
         self.sends.push(flight.outgoing(id, slot));
-        if breadth > 1 {
-            for hedge in self.balancer.draw(breadth.min(self.one_honest) - 1, &[slot], now) {
+        if fan_out > 1 {
+            for hedge in self.balancer.draw(fan_out.min(self.one_honest) - 1, &[slot], now) {
                 self.copy(id, hedge);
             }
         }
@@ -103,7 +111,7 @@ impl<W> Dispatcher<W> {
             flight.note_tried(slot);
             // An invalid transfer must hear f+1 objections, and each is sought at random anyway.
             if flight.refusal.is_none_or(|refusal| refusal.reason.is_about_timing()) {
-                flight.setbacks.end_attempt(self.laps.number);
+                flight.hedging.end_attempt(self.laps.number);
             }
             flight.copied |= may_yet_succeed;
             self.balancer[slot].window.held -= 1;

@@ -1,4 +1,4 @@
-//! What one endpoint has done for this client, and to it.
+//! What one endpoint has done for this client, and to it (F5).
 
 use std::time::{Duration, Instant};
 
@@ -44,7 +44,7 @@ pub(super) struct Record {
 impl Record {
     pub fn new(now: Instant) -> Self {
         Self {
-            window: Window::new(now),
+            window: Window::INITIAL,
             backoff_until: now,
             is_stuck: false,
             proven_until: now,
@@ -60,7 +60,7 @@ impl Record {
         now < self.ejected_until
     }
 
-    /// Whether it has just earned a receipt in good time.
+    /// Whether it has just earned a receipt.
     pub fn is_proven(&self, now: Instant) -> bool {
         now < self.proven_until
     }
@@ -75,13 +75,10 @@ impl Record {
         self.window.held < self.window.size || (is_trusted && self.window.held < on_trust)
     }
 
-    /// The endpoint got a transfer at `sent_at`, and it has settled.
-    pub fn served(&mut self, sent_at: Instant, is_proof: bool, now: Instant) {
+    /// It has earned a receipt for what it was sent at `sent_at`.
+    pub fn served(&mut self, sent_at: Instant, now: Instant) {
         self.window.widen(sent_at, self.is_busy(now));
-        self.fruitless_since = None;
-        if is_proof {
-            self.proven_until = now + PROOF_LIFETIME;
-        }
+        (self.proven_until, self.fruitless_since) = (now + PROOF_LIFETIME, None);
     }
 
     /// It has refused a transfer for a reason of timing.

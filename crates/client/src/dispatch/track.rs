@@ -3,18 +3,18 @@
 //! Lateness alone proves nothing: the whole network may be slow, and then a
 //! repeat only adds to the trouble, once for every validator. The evidence
 //! used here is *overtaking*, as in TCP's RACK: a transfer is in danger when
-//! one sent after it has come back. These are the quick judgements of C4. They only ever end an
-//! attempt sooner than C5 would, so no bound rests on them.
+//! one sent after it has come back. This is F8. It only ever ends an attempt sooner than F9
+//! would, so no bound rests on it.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use tidewater_protocol::TransferId;
 
-const LEAST_PATIENCE: Duration = Duration::from_millis(400);
-/// Patience before any receipt has come, and the most there ever is: an
+const LEAST_TIMEOUT: Duration = Duration::from_millis(400);
+/// The timeout before any receipt has come, and the most there ever is: an
 /// endpoint must not be able to teach us that seconds are normal.
-const MOST_PATIENCE: Duration = Duration::from_millis(1200);
+const LONGEST_TIMEOUT: Duration = Duration::from_millis(1200);
 /// A latency that was measured longer ago than this no longer counts.
 const LATENCY_MEMORY: Duration = Duration::from_secs(5);
 
@@ -29,21 +29,21 @@ pub(super) struct Attempt {
 
 /// How the network as a whole has been answering this client.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Tempo {
+pub(super) struct Timing {
     /// The age at which an attempt is late.
-    pub patience: Duration,
+    pub timeout: Duration,
     /// The same without its upper limit, for when everybody is slow.
-    pub tolerance: Duration,
+    pub long_timeout: Duration,
     /// When the youngest transfer that has come back was first sent, and when it came.
     frontier: Option<(Instant, Instant)>,
     /// When the oldest attempt was made that has come back since the endpoints were last judged.
     pub oldest_returned: Option<Instant>,
 }
 
-impl Tempo {
+impl Timing {
     pub const INITIAL: Self = Self {
-        patience: MOST_PATIENCE,
-        tolerance: MOST_PATIENCE,
+        timeout: LONGEST_TIMEOUT,
+        long_timeout: LONGEST_TIMEOUT,
         frontier: None,
         oldest_returned: None,
     };
@@ -51,12 +51,12 @@ impl Tempo {
     pub fn settled(&mut self, first_sent_at: Instant, now: Instant) {
         // A stale frontier gives way even to an older transfer: once nothing new
         // is being sent, those are the only sign that the network moves.
-        let current = self.frontier.filter(|(_, seen_at)| now - *seen_at < self.patience);
+        let current = self.frontier.filter(|(_, seen_at)| now - *seen_at < self.timeout);
         self.frontier = current.max(Some((first_sent_at, now)));
     }
 
     pub fn usual_latency(&self) -> Duration {
-        self.tolerance / 2
+        self.long_timeout / 2
     }
 
     pub fn returned(&mut self, sent_at: Instant) {
@@ -71,13 +71,6 @@ impl Tempo {
         (frontier >= sent_at && seen_at > trouble_at).then_some(frontier)
     }
 
-    /// How long an endpoint may say nothing. The usual latency is learned from
-    /// endpoints that answer, so the latest overtaker may know better.
-    fn allowance(&self) -> Duration {
-        let latest = self.frontier.map(|(sent_at, seen_at)| 2 * (seen_at - sent_at));
-        latest.map_or(self.tolerance, |latest| latest.clamp(self.patience, self.tolerance))
-    }
-
     /// Follows the median endpoint, which a slow minority cannot move.
     pub fn update(&mut self, tracks: &[Track], now: Instant) {
         let recent = |track: &&Track| track.progress_at.is_some_and(|at| now - at < LATENCY_MEMORY);
@@ -87,8 +80,8 @@ impl Tempo {
         }
         let middle = (latencies.len() - 1) / 2;
         let usual = *latencies.select_nth_unstable(middle).1;
-        self.tolerance = (usual * 2).max(LEAST_PATIENCE);
-        self.patience = self.tolerance.min(MOST_PATIENCE);
+        self.long_timeout = (usual * 2).max(LEAST_TIMEOUT);
+        self.timeout = self.long_timeout.min(LONGEST_TIMEOUT);
     }
 }
 
@@ -129,19 +122,19 @@ impl Track {
     }
 
     /// Judges the front of the queue, which must be a live attempt.
-    pub fn judge(&mut self, tempo: &Tempo, now: Instant) -> Verdict {
+    pub fn judge(&mut self, timing: &Timing, now: Instant) -> Verdict {
         let oldest = self.attempts.front().map(|attempt| attempt.sent_at);
-        let Some(sent_at) = oldest.filter(|sent_at| now - *sent_at > tempo.patience) else {
+        let Some(sent_at) = oldest.filter(|sent_at| now - *sent_at > timing.timeout) else {
             self.overtaken_at = None;
             return Verdict::Wait;
         };
-        if tempo.oldest_returned.is_some_and(|at| at <= sent_at + tempo.patience / 4) {
+        if timing.oldest_returned.is_some_and(|at| at <= sent_at + timing.timeout / 4) {
             self.matched_at = Some(now);
         }
-        let stopped_at = self.progress_at.filter(|at| now - *at > tempo.patience);
-        let late_at = sent_at + tempo.patience;
-        let trouble_at = stopped_at.map_or(late_at, |at| late_at.max(at + tempo.patience / 2));
-        let Some(overtaker) = tempo.overtaker(sent_at, trouble_at) else {
+        let stopped_at = self.progress_at.filter(|at| now - *at > timing.timeout);
+        let late_at = sent_at + timing.timeout;
+        let trouble_at = stopped_at.map_or(late_at, |at| late_at.max(at + timing.timeout / 2));
+        let Some(overtaker) = timing.overtaker(sent_at, trouble_at) else {
             self.overtaken_at = None;
             return Verdict::Wait;
         };
@@ -154,24 +147,18 @@ impl Track {
             return Verdict::Wait;
         }
         // After a stall the youngest transfers may be quick while the rest are still on their way.
-        let is_draining = self.matched_at.is_some_and(|at| now - at < tempo.patience / 2);
-        // A slow network brings its receipts in fits, so there a pause must be longer to mean anything.
-        let pause = grace.max(tempo.patience * 3 / 4).max(tempo.allowance() / 2);
-        let is_silent = self.has_been_silent_for(pause, now);
-        if now - sent_at > tempo.allowance() && is_silent && !is_draining {
+        let is_draining = self.matched_at.is_some_and(|at| now - at < timing.timeout / 2);
+        let is_silent = self.progress_at.is_none_or(|at| now - at > timing.long_timeout * 3 / 4);
+        if now - sent_at > timing.long_timeout && is_silent && !is_draining {
             self.overtaken_at = None;
             return Verdict::LostUpTo(now);
         }
-        match self.frontier.and_then(|at| at.checked_sub(tempo.tolerance)) {
+        match self.frontier.and_then(|at| at.checked_sub(timing.long_timeout)) {
             Some(passed_over) if sent_at <= passed_over && !is_draining => {
                 Verdict::LostUpTo(passed_over)
             }
-            _ if self.frontier.is_some_and(|own| overtaker > own + tempo.patience) => Verdict::Slow,
+            _ if self.frontier.is_some_and(|own| overtaker > own + timing.timeout) => Verdict::Slow,
             _ => Verdict::Wait,
         }
-    }
-
-    pub fn has_been_silent_for(&self, time: Duration, now: Instant) -> bool {
-        self.progress_at.is_none_or(|at| now - at > time)
     }
 }

@@ -18,20 +18,20 @@ type Fault = fn(&mut Record, Instant);
 impl<W> Dispatcher<W> {
     /// The endpoint said something, whatever it was.
     pub(super) fn heard(&mut self, slot: Slot, now: Instant) {
-        self.balancer.pulses.heard(slot, now);
+        self.balancer.health.heard(slot, now);
     }
 
-    /// A check-up has ended.
+    /// A health check has ended.
     pub fn checked(&mut self, slot: Slot, is_alive: bool, now: Instant) {
-        self.balancer.pulses.check_up_ended(slot);
+        self.balancer.health.health_check_ended(slot);
         if is_alive {
             self.heard(slot, now);
         }
     }
 
     pub(super) fn watch(&mut self, now: Instant) {
-        self.tempo.update(&self.tracks, now);
-        self.laps.advance(self.tempo.patience, now);
+        self.timing.update(&self.tracks, now);
+        self.laps.advance(self.timing.timeout, now);
         for slot in 0..self.tracks.len() {
             match self.judge(slot, now) {
                 Verdict::Wait => {}
@@ -39,22 +39,22 @@ impl<W> Dispatcher<W> {
                 Verdict::LostUpTo(limit) => self.rescue(slot, limit, Record::lost, now),
             }
         }
-        self.tempo.oldest_returned = None;
-        self.take_pulses(now);
+        self.timing.oldest_returned = None;
+        self.check_health(now);
     }
 
-    fn take_pulses(&mut self, now: Instant) {
-        for slot in self.balancer.pulses.find_mute(self.tempo.usual_latency(), now) {
+    fn check_health(&mut self, now: Instant) {
+        for slot in self.balancer.health.find_down(self.timing.usual_latency(), now) {
             if !self.tracks[slot].attempts.is_empty() {
                 self.disconnected(slot, now);
             }
         }
         let is_awaited = |slot: &Slot| {
             let oldest = self.tracks[*slot].attempts.front();
-            oldest.is_some_and(|attempt| now - attempt.sent_at > self.tempo.patience / 2)
+            oldest.is_some_and(|attempt| now - attempt.sent_at > self.timing.timeout / 2)
         };
         let awaited: Vec<Slot> = (0..self.tracks.len()).filter(is_awaited).collect();
-        self.check_ups.extend(self.balancer.pulses.start_check_ups(&awaited, now));
+        self.health_checks.extend(self.balancer.health.start_health_checks(&awaited, now));
     }
 
     fn judge(&mut self, slot: Slot, now: Instant) -> Verdict {
@@ -62,10 +62,10 @@ impl<W> Dispatcher<W> {
             self.tracks[slot].attempts.pop_front();
         }
         let oldest = self.tracks[slot].attempts.front().map(|attempt| attempt.sent_at);
-        self.balancer[slot].is_stuck = oldest.is_some_and(|at| now - at > self.tempo.tolerance);
+        self.balancer[slot].is_stuck = oldest.is_some_and(|at| now - at > self.timing.long_timeout);
         let hopeless =
             self.laps.hopeless_up_to().filter(|limit| oldest.is_some_and(|at| at <= *limit));
-        hopeless.map_or_else(|| self.tracks[slot].judge(&self.tempo, now), Verdict::LostUpTo)
+        hopeless.map_or_else(|| self.tracks[slot].judge(&self.timing, now), Verdict::LostUpTo)
     }
 
     fn is_live(&self, attempt: &Attempt) -> bool {
@@ -73,12 +73,12 @@ impl<W> Dispatcher<W> {
         current.is_some_and(|sending| sending.serial == attempt.serial)
     }
 
-    /// Copies a few transfers elsewhere while nothing shows that the network moves (C6). They are
+    /// Copies a few transfers elsewhere while nothing shows that the network moves (F10). They are
     /// the *youngest*: whichever copy of one comes back, it has overtaken all the older ones.
     pub(super) fn probe(&mut self, now: Instant) {
-        let patience = self.tempo.patience;
-        let is_round_due = now - self.probed_at >= patience;
-        if !self.laps.has_no_news_of(patience, now) || !(is_round_due || self.probes_due > 0) {
+        let timeout = self.timing.timeout;
+        let is_round_due = now - self.probed_at >= timeout;
+        if !self.laps.has_no_news_of(timeout, now) || !(is_round_due || self.probes_due > 0) {
             return;
         }
         let candidates = self.youngest_behind_late_ones(now);
@@ -97,7 +97,7 @@ impl<W> Dispatcher<W> {
             let flight = &self.flights[&attempt.id];
             let since =
                 if flight.objections.is_empty() { flight.handed_in_at } else { attempt.sent_at };
-            now - since > self.tempo.patience
+            now - since > self.timing.timeout
         };
         let mut ids = Vec::new();
         for track in &self.tracks {
@@ -116,7 +116,7 @@ impl<W> Dispatcher<W> {
         let Some(current) = flight.current else { return false };
         let avoided = [&flight.tried[..], &[current.slot]].concat();
         // A client that knows only one endpoint can but send there again.
-        let is_all_we_have = self.tracks.len() == 1 && now - current.sent_at > self.tempo.patience;
+        let is_all_we_have = self.tracks.len() == 1 && now - current.sent_at > self.timing.timeout;
         let doubted = if is_all_we_have { &[][..] } else { &[current.slot] };
         let untried = self.balancer.draw(1, &avoided, now).pop();
         let Some(slot) = untried.or_else(|| self.balancer.draw(1, doubted, now).pop()) else {

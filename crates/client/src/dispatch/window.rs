@@ -1,4 +1,4 @@
-//! How many transfers one endpoint may hold.
+//! How many transfers one endpoint may hold (F4).
 //!
 //! Even a refusal costs a validator CPU, and a censor refuses nothing. So an endpoint is sent as
 //! much as it brings receipts for. Nothing that another endpoint says or does narrows this window,
@@ -6,8 +6,6 @@
 
 use std::time::Instant;
 
-/// The window of an endpoint that has done nothing yet.
-const INITIAL: usize = 16;
 /// While nothing is refused, a full window triples with each round of receipts.
 const RISE_PER_RECEIPT: usize = 2;
 /// For a busy endpoint that holds only while its window is this small. Otherwise it grows by a
@@ -20,20 +18,19 @@ pub(super) struct Window {
     pub held: usize,
     pub size: usize,
     receipts: usize,
-    narrowed_at: Instant,
+    narrowed_at: Option<Instant>,
 }
 
 impl Window {
-    pub fn new(now: Instant) -> Self {
-        Self { held: 0, size: INITIAL, receipts: 0, narrowed_at: now }
-    }
+    pub const INITIAL: Self = Self { held: 0, size: 16, receipts: 0, narrowed_at: None };
 
     /// The endpoint has earned a receipt for what it was sent at `sent_at`.
     pub fn widen(&mut self, sent_at: Instant, is_busy: bool) {
         self.receipts = self.receipts.wrapping_add(1);
         let size = self.size.max(self.held);
         let rise = match is_busy {
-            true if sent_at < self.narrowed_at => 0,
+            // What it took before it refused shows no room for more.
+            true if Some(sent_at) < self.narrowed_at => 0,
             true if size >= SMALL => {
                 usize::from(self.receipts.is_multiple_of(RECEIPTS_PER_CAREFUL_RISE))
             }
@@ -46,6 +43,6 @@ impl Window {
 
     /// Cuts it to what the endpoint holds.
     pub fn narrow(&mut self, now: Instant) {
-        (self.size, self.narrowed_at) = (self.held.max(1), now);
+        (self.size, self.narrowed_at) = (self.held.max(1), Some(now));
     }
 }

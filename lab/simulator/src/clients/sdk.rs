@@ -166,7 +166,7 @@ impl Sdk {
             }
             self.streams[slot] = Some(stream);
         }
-        for slot in std::mem::take(&mut self.dispatcher.check_ups) {
+        for slot in std::mem::take(&mut self.dispatcher.health_checks) {
             self.ask_status(slot, hosts, world);
         }
         if !self.dispatcher.is_idle() && !std::mem::replace(&mut self.is_tick_scheduled, true) {

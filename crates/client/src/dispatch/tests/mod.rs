@@ -3,8 +3,8 @@
 
 mod backlog;
 mod fleet;
+mod health;
 mod plots;
-mod pulses;
 mod spreading;
 mod starvation;
 mod world;

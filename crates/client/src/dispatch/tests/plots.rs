@@ -14,7 +14,7 @@ use super::world::{Conduct, World};
 
 const USUAL_SEEDS: Range<u64> = 0..400;
 const LOAD_MS: u64 = 12_000;
-/// C8, for up to 100 validators whose transfers take under a patience.
+/// F12, for up to 100 validators whose transfers take under a timeout.
 const LONGEST_WAIT_MS: u64 = 20_000;
 
 struct Plot {
@@ -143,7 +143,7 @@ fn seeds() -> Range<u64> {
 }
 
 #[test]
-fn c8_whatever_f_validators_do_every_transfer_gets_its_receipt_in_time() {
+fn f12_whatever_f_validators_do_every_transfer_gets_its_receipt_in_time() {
     let mut waits_ms: Vec<(u64, u64)> =
         seeds().map(|seed| (Plot::draw(seed).run(), seed)).collect();
     waits_ms.sort_unstable();
@@ -155,6 +155,6 @@ fn c8_whatever_f_validators_do_every_transfer_gets_its_receipt_in_time() {
 
 /// In these the whole backlog has had setbacks. They took 17 and 20 s while that earned no room.
 #[test]
-fn c2_windows_widen_also_for_transfers_that_went_to_several_endpoints() {
+fn f4_windows_widen_also_for_transfers_that_went_to_several_endpoints() {
     assert!([3834, 21061].into_iter().all(|seed| Plot::draw(seed).run() < 10_000));
 }

@@ -54,7 +54,7 @@ fn a_burst_at_a_validator_that_trickles_receipts_is_rescued_as_a_whole() {
 
 /// The honest have all failed once, so every liar would be tried before them, for two seconds each.
 #[test]
-fn c7_liars_that_serve_all_but_one_transfer_cannot_keep_it_among_themselves() {
+fn f11_liars_that_serve_all_but_one_transfer_cannot_keep_it_among_themselves() {
     for seed in SEEDS {
         let mut world = World::new(100, seed);
         world.conduct.fill(Conduct::Dead);
@@ -74,7 +74,7 @@ fn c7_liars_that_serve_all_but_one_transfer_cannot_keep_it_among_themselves() {
 }
 
 #[test]
-fn c2_a_liar_that_is_ever_busy_does_not_cap_what_a_large_client_sends_to_the_honest() {
+fn f4_a_liar_that_is_ever_busy_does_not_cap_what_a_large_client_sends_to_the_honest() {
     let mut world = World::new(4, 0);
     world.conduct[0] = Conduct::Refuses(Refusal::busy(Duration::from_millis(200)));
     for _ in 0..8000 {
@@ -86,7 +86,7 @@ fn c2_a_liar_that_is_ever_busy_does_not_cap_what_a_large_client_sends_to_the_hon
 }
 
 #[test]
-fn c2_honest_validators_whose_receipts_are_slow_and_uneven_keep_their_windows() {
+fn f4_honest_validators_whose_receipts_are_slow_and_uneven_keep_their_windows() {
     for (seed, size) in (0..3).flat_map(|seed| [(seed, 4), (seed, 7)]) {
         let mut world = World::new(size, seed);
         world.latency_ms = 700..15_000;
@@ -97,7 +97,7 @@ fn c2_honest_validators_whose_receipts_are_slow_and_uneven_keep_their_windows() 
 }
 
 #[test]
-fn c2_after_an_outage_of_everyone_the_backlog_leaves_with_the_first_receipt() {
+fn f4_after_an_outage_of_everyone_the_backlog_leaves_with_the_first_receipt() {
     for size in [1, 4] {
         let mut world = World::new(size, 0);
         for (conduct, for_ms) in
@@ -112,7 +112,7 @@ fn c2_after_an_outage_of_everyone_the_backlog_leaves_with_the_first_receipt() {
 }
 
 #[test]
-fn c3_in_a_crowd_an_old_client_stakes_no_more_on_its_validator_than_a_young_one() {
+fn f4_in_a_crowd_an_old_client_stakes_no_more_on_its_validator_than_a_young_one() {
     let staked_after = |age_ms| {
         let mut world = World::new(4, 0);
         world.conduct[0] = Conduct::Refuses(Refusal::busy(Duration::from_millis(200)));

@@ -76,7 +76,7 @@ pub struct World {
     pub is_via_home: bool,
     /// Every sending: when, and to whom.
     pub sendings: Vec<(u64, Slot)>,
-    pub check_up_count: usize,
+    pub health_check_count: usize,
     /// For each transfer, when it was handed in.
     pub submitted_at_ms: Vec<u64>,
     /// For each transfer that has ended, its latency or its failure.
@@ -105,7 +105,7 @@ impl World {
             home: 0,
             is_via_home: false,
             sendings: Vec::new(),
-            check_up_count: 0,
+            health_check_count: 0,
             submitted_at_ms: Vec::new(),
             endings: BTreeMap::new(),
             dispatcher: Dispatcher::new(
@@ -213,8 +213,8 @@ impl World {
                 self.receive(slot, id);
             }
         }
-        for slot in std::mem::take(&mut self.dispatcher.check_ups) {
-            self.check_up_count += 1;
+        for slot in std::mem::take(&mut self.dispatcher.health_checks) {
+            self.health_check_count += 1;
             match self.conduct[slot] {
                 Conduct::Silent => self.after(CALL_TIMEOUT_MS, Event::Checked(slot, false)),
                 Conduct::Dead => self.after(ROUND_TRIP_MS, Event::Checked(slot, false)),

@@ -1,15 +1,15 @@
-//! When a transfer goes to several endpoints at once (C7).
+//! When a transfer goes to several endpoints at once (F11).
 //!
 //! Liars may serve everything but one transfer, and so keep the best of reputes. A transfer that
 //! fails again and again while others get through therefore stops relying on anybody's repute.
 
 /// To how many endpoints a transfer goes after its first setbacks. From then on it is f+1.
-const BREADTHS: [usize; 3] = [1, 2, 8];
+const FAN_OUTS: [usize; 3] = [1, 2, 8];
 /// Prompt refusals are common under honest overload, so it takes this many to make a setback.
 const REFUSALS_PER_SETBACK: u8 = 8;
 
 #[derive(Debug, Default)]
-pub(super) struct Setbacks {
+pub(super) struct Hedging {
     count: usize,
     /// Whether the last has yet to be answered by a broader attempt.
     is_new: bool,
@@ -19,13 +19,13 @@ pub(super) struct Setbacks {
     attempt_began_in_lap: u64,
 }
 
-impl Setbacks {
+impl Hedging {
     /// Says how many endpoints are to have this attempt.
     pub fn begin_attempt(&mut self, lap: u64) -> usize {
         self.lap.get_or_insert(lap);
         self.attempt_began_in_lap = lap;
         if std::mem::take(&mut self.is_new) {
-            BREADTHS.get(self.count - 1).copied().unwrap_or(usize::MAX)
+            FAN_OUTS.get(self.count - 1).copied().unwrap_or(usize::MAX)
         } else {
             1
         }

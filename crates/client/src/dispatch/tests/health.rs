@@ -27,6 +27,18 @@ fn a_region_that_loses_power_is_left_within_a_second_although_the_network_stalls
 }
 
 #[test]
+fn f3_transfers_that_must_try_a_dead_validator_first_do_not_wait_for_it() {
+    let mut world = World::new(100, 0);
+    world.is_via_home = true;
+    world.offer(1, 3000);
+    world.conduct[..33].fill(Conduct::Silent);
+    world.offer(1, 10_000);
+    world.drain();
+    assert!(world.sendings.iter().filter(|(_, slot)| *slot == 0).count() >= 13_000);
+    assert!(world.latency_ms(1.0, 5000) < 1000, "{}", world.latency_ms(1.0, 5000));
+}
+
+#[test]
 fn those_who_left_a_dead_validator_spread_over_many() {
     let mut world = World::new(100, 0);
     world.offer(1, 5000);
@@ -51,10 +63,10 @@ fn refused_transfers_wait_for_busy_validators_and_do_not_flee_to_the_dead() {
 }
 
 #[test]
-fn a_busy_client_of_a_healthy_network_needs_hardly_any_check_up() {
+fn a_busy_client_of_a_healthy_network_needs_hardly_any_health_check() {
     let mut world = World::new(100, 0);
     world.offer(1, 20_000);
-    assert!(world.check_up_count <= 1);
+    assert!(world.health_check_count <= 1);
 }
 
 #[test]

@@ -1,8 +1,8 @@
-//! Which endpoints are alive.
+//! Which endpoints are alive (F7).
 //!
 //! A host that has lost power closes no connection and refuses nothing. By its transfers alone it
 //! looks like a stalled network, and to a refused transfer it looks like a validator with room.
-//! A *check-up* tells them apart: it asks for the validator's status, which costs next to nothing
+//! A *health check* tells them apart: it asks for the validator's status, which costs next to nothing
 //! and is answered however the network fares. An answer proves life and no more, since liars
 //! answer too.
 
@@ -16,9 +16,9 @@ use super::{Slot, TICK};
 /// An endpoint that owes us receipts is checked once it has been quiet for this long.
 const QUIET: Duration = Duration::from_millis(250);
 const LEAST_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A mute endpoint is checked again after a quarter of its silence, up to this, or sooner in a survey.
+/// An endpoint that is down is checked again after a quarter of its silence, up to this, or sooner in a survey.
 const MOST_CHECK_INTERVAL: Duration = Duration::from_secs(15);
-const LEAST_PATIENCE: Duration = Duration::from_millis(450);
+const LEAST_TIMEOUT: Duration = Duration::from_millis(450);
 /// A first call must open a connection, which takes up to three round trips.
 const FIRST_CALL_FACTOR: u32 = 3;
 /// A survey leaves out those that were heard from within this time.
@@ -29,16 +29,16 @@ const SURVEYED_PER_TICK: usize = 8;
 const LONGEST_TICK: Duration = TICK.saturating_mul(4);
 
 #[derive(Clone, Debug, Default)]
-struct Pulse {
+struct Health {
     heard_at: Option<Instant>,
     checked_at: Option<Instant>,
     is_being_checked: bool,
-    /// When the first check-up since we last heard from it began.
+    /// When the first health check since we last heard from it began.
     doubted_at: Option<Instant>,
-    is_mute: bool,
+    is_down: bool,
 }
 
-impl Pulse {
+impl Health {
     fn has_been_quiet_for(&self, time: Duration, now: Instant) -> bool {
         self.heard_at.is_none_or(|at| now - at >= time)
     }
@@ -55,8 +55,8 @@ impl Pulse {
 }
 
 #[derive(Debug)]
-pub(super) struct Pulses {
-    endpoints: Vec<Pulse>,
+pub(super) struct HealthChecks {
+    endpoints: Vec<Health>,
     /// A random order, since the nearest may all be liars.
     survey_order: Vec<Slot>,
     /// When anybody was last heard from.
@@ -65,31 +65,31 @@ pub(super) struct Pulses {
     wants_survey: bool,
 }
 
-impl Pulses {
+impl HealthChecks {
     pub fn new(endpoints: usize, rng: &mut impl Rng, now: Instant) -> Self {
         let mut survey_order: Vec<Slot> = (0..endpoints).collect();
         survey_order.shuffle(rng);
-        let endpoints = vec![Pulse::default(); endpoints];
+        let endpoints = vec![Health::default(); endpoints];
         Self { endpoints, survey_order, heard_at: None, ticked_at: now, wants_survey: false }
     }
 
-    pub fn is_mute(&self, slot: Slot) -> bool {
-        self.endpoints[slot].is_mute
+    pub fn is_down(&self, slot: Slot) -> bool {
+        self.endpoints[slot].is_down
     }
 
-    /// Whether it is worth sending to: it is not mute, nor on its way there.
+    /// Whether it is worth sending to: it is not down, nor on its way there.
     pub fn is_there(&self, slot: Slot, now: Instant) -> bool {
-        let pulse = &self.endpoints[slot];
-        !(pulse.is_mute || pulse.is_being_checked && pulse.doubt(now) >= LEAST_PATIENCE / 2)
+        let health = &self.endpoints[slot];
+        !(health.is_down || health.is_being_checked && health.doubt(now) >= LEAST_TIMEOUT / 2)
     }
 
     pub fn heard(&mut self, slot: Slot, now: Instant) {
-        let pulse = &mut self.endpoints[slot];
-        (pulse.heard_at, pulse.doubted_at, pulse.is_mute) = (Some(now), None, false);
+        let health = &mut self.endpoints[slot];
+        (health.heard_at, health.doubted_at, health.is_down) = (Some(now), None, false);
         self.heard_at = Some(now);
     }
 
-    pub fn check_up_ended(&mut self, slot: Slot) {
+    pub fn health_check_ended(&mut self, slot: Slot) {
         self.endpoints[slot].is_being_checked = false;
     }
 
@@ -98,42 +98,42 @@ impl Pulses {
         self.wants_survey = true;
     }
 
-    /// Those that have just turned out to be mute: they have left a check-up unanswered for a part
+    /// Those that have just turned out to be down: they have left a health check unanswered for a part
     /// of the `usual_latency` of transfers, and meanwhile somebody else has been heard.
-    pub fn find_mute(&mut self, usual_latency: Duration, now: Instant) -> Vec<Slot> {
+    pub fn find_down(&mut self, usual_latency: Duration, now: Instant) -> Vec<Slot> {
         let own_pause =
             (now - std::mem::replace(&mut self.ticked_at, now)).saturating_sub(LONGEST_TICK);
-        let patience = LEAST_PATIENCE.max(usual_latency * 2 / 3);
+        let timeout = LEAST_TIMEOUT.max(usual_latency * 2 / 3);
         let mut found = Vec::new();
-        for (slot, pulse) in self.endpoints.iter_mut().enumerate().filter(|(_, it)| !it.is_mute) {
-            let Some(doubted_at) = &mut pulse.doubted_at else { continue };
+        for (slot, health) in self.endpoints.iter_mut().enumerate().filter(|(_, it)| !it.is_down) {
+            let Some(doubted_at) = &mut health.doubted_at else { continue };
             *doubted_at += own_pause;
-            let factor = if pulse.heard_at.is_some() { 1 } else { FIRST_CALL_FACTOR };
-            if now - *doubted_at >= patience * factor && self.heard_at > Some(*doubted_at) {
-                pulse.is_mute = true;
+            let factor = if health.heard_at.is_some() { 1 } else { FIRST_CALL_FACTOR };
+            if now - *doubted_at >= timeout * factor && self.heard_at > Some(*doubted_at) {
+                health.is_down = true;
                 found.push(slot);
             }
         }
         found
     }
 
-    /// Those to check now: the quiet among those that are `awaited`, the mute now and then, and
+    /// Those to check now: the quiet among those that are `awaited`, those that are down now and then, and
     /// in a survey those of which nothing is known. An awaited one that is slow to answer starts a
     /// survey, so that its transfers will have somewhere to go.
-    pub fn start_check_ups(&mut self, awaited: &[Slot], now: Instant) -> Vec<Slot> {
-        let is_slow = |slot: &Slot| self.endpoints[*slot].doubt(now) >= LEAST_PATIENCE / 3;
+    pub fn start_health_checks(&mut self, awaited: &[Slot], now: Instant) -> Vec<Slot> {
+        let is_slow = |slot: &Slot| self.endpoints[*slot].doubt(now) >= LEAST_TIMEOUT / 3;
         let is_surveying = std::mem::take(&mut self.wants_survey) || awaited.iter().any(is_slow);
         let mut surveyed = 0..if is_surveying { SURVEYED_PER_TICK } else { 0 };
         let mut started = Vec::new();
         for &slot in &self.survey_order {
-            let pulse = &mut self.endpoints[slot];
-            let is_wanted = pulse.is_due(is_surveying, now)
-                && (pulse.is_mute
-                    || (pulse.has_been_quiet_for(QUIET, now) && awaited.contains(&slot))
-                    || (pulse.has_been_quiet_for(FRESH_FOR, now) && surveyed.next().is_some()));
+            let health = &mut self.endpoints[slot];
+            let is_wanted = health.is_due(is_surveying, now)
+                && (health.is_down
+                    || (health.has_been_quiet_for(QUIET, now) && awaited.contains(&slot))
+                    || (health.has_been_quiet_for(FRESH_FOR, now) && surveyed.next().is_some()));
             if is_wanted {
-                (pulse.checked_at, pulse.is_being_checked) = (Some(now), true);
-                pulse.doubted_at.get_or_insert(now);
+                (health.checked_at, health.is_being_checked) = (Some(now), true);
+                health.doubted_at.get_or_insert(now);
                 started.push(slot);
             }
         }
