@@ -46,6 +46,7 @@ and [performance](../docs/performance.md) say how they stand now.
 - [The ledger: one thread, no database](ledger.md)
 - [One log, and an index of our own](segment-log-and-index.md)
 - [Snapshots, restarts and joining](snapshots-and-joining.md)
+- [Telling an operator when it is safe to touch the next validator](whole-history.md)
 - [Moving old segments to an object store](archive.md)
 - [One bound on memory](memory.md)
 - [Huge pages only for the ledger that is loaded at the start](huge-pages.md)
@@ -55,6 +56,8 @@ and [performance](../docs/performance.md) say how they stand now.
 - [Peer links: lanes, credit, and what a wake-up costs](peer-links.md)
 - [BBR or CUBIC, and what the hosts' tunnels really cost](congestion-control.md)
 - [The shape of the client API](client-api.md)
+- [Charging work to whoever asked for it](charging-for-work.md)
+- [Two processes with one key](two-processes-one-key.md)
 - [When the SDK sends a transfer again](sdk-failover.md)
 - [A backlog leaves oldest first](backlog.md)
 - [A window for each validator](sdk-windows.md)
