@@ -33,6 +33,7 @@ def test_every_command_of_the_guide(localnet: Localnet) -> None:
         "APPLIED at position 7",
         "the payee sees 4.00 USD",
         "APPLIED at position 8",
+        "2000 of 2000 applied",
         "TxSts>ACSC<",
         "852.50 MXN at block",
         "{'APPLIED': 200}",

@@ -1,9 +1,10 @@
 //! What the founders agree on beforehand.
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use serde::Deserialize;
 use tidewater_protocol::{
-    Currency, CurrencyRules, Genesis, Member, OpeningBalance, OpeningBalances, Parameters, WalletId,
+    Currency, CurrencyRules, Genesis, Member, OpeningBalance, OpeningBalances, Parameters,
+    PublicKey, WalletId,
 };
 
 #[derive(Deserialize)]
@@ -12,9 +13,29 @@ pub struct Charter {
     pub name: String,
     /// Left out, those that suit the committee's size.
     parameters: Option<Parameters>,
-    currencies: Vec<CurrencyRules>,
+    currencies: Vec<Listing>,
     #[serde(default)]
     opening_balances: Vec<Grant>,
+}
+
+/// A currency. Founders write every amount as a decimal, such as `"1.00"`.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Listing {
+    currency: Currency,
+    exponent: u8,
+    issuer: WalletId,
+    recovery_key: PublicKey,
+    reserve: String,
+}
+
+impl Listing {
+    fn rules(self) -> anyhow::Result<CurrencyRules> {
+        let Self { currency, exponent, issuer, recovery_key, reserve } = self;
+        let rules = CurrencyRules { currency, exponent, issuer, recovery_key, reserve: 0 };
+        let reserve = rules.parse_amount(&reserve).context(format!("the reserve of {currency}"))?;
+        Ok(CurrencyRules { reserve, ..rules })
+    }
 }
 
 #[derive(Deserialize)]
@@ -22,25 +43,27 @@ pub struct Charter {
 struct Grant {
     wallet: WalletId,
     currency: Currency,
-    amount: u64,
+    amount: String,
 }
 
 impl Charter {
     /// The same charter and members give the same bytes, in whatever order they come.
-    pub fn found(mut self, mut members: Vec<Member>) -> anyhow::Result<(Genesis, OpeningBalances)> {
-        self.currencies.sort_by_key(|rules| rules.currency);
+    pub fn found(self, mut members: Vec<Member>) -> anyhow::Result<(Genesis, OpeningBalances)> {
+        let mut currencies: Vec<_> =
+            self.currencies.into_iter().map(Listing::rules).collect::<Result<_, _>>()?;
+        currencies.sort_by_key(|rules| rules.currency);
         members.sort_by(|one, other| one.name.cmp(&other.name));
         for pair in members.windows(2) {
             ensure!(pair[0].name != pair[1].name, "two entries are named {}", pair[0].name);
         }
         let mut balances = Vec::new();
         for Grant { wallet, currency, amount } in self.opening_balances {
-            let rules = self.currencies.iter().find(|rules| rules.currency == currency);
-            let may_hold = rules.is_some_and(|rules| rules.issuer != wallet) && !wallet.is_weak();
-            ensure!(
-                may_hold,
-                "{wallet} cannot hold {currency}: no such currency, or no such holder"
-            );
+            let rules = currencies.iter().find(|rules| rules.currency == currency);
+            let rules = rules.filter(|rules| rules.issuer != wallet && !wallet.is_weak());
+            let rules = rules.with_context(|| {
+                format!("{wallet} cannot hold {currency}: no such currency, or no such holder")
+            })?;
+            let amount = rules.parse_amount(&amount).context(format!("the balance of {wallet}"))?;
             balances.push(OpeningBalance { wallet, currency, amount });
         }
         let balances = OpeningBalances::new(balances)?;
@@ -48,7 +71,7 @@ impl Charter {
         let genesis = Genesis {
             name: self.name,
             parameters: self.parameters.unwrap_or(usual_parameters),
-            currencies: self.currencies,
+            currencies,
             opening_balances: balances.digest(),
             validators: members,
         };

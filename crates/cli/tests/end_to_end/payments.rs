@@ -1,6 +1,6 @@
 //! Payments of several legs, the control of a wallet, and idempotency.
 
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
 
@@ -40,6 +40,23 @@ fn an_exchange_passed_around_as_a_file_applies_whole_and_once() {
     folder.assert_balance(&format!("{MARIA} --currency MXN"), 42_625);
     folder.assert_balance(PROVIDER, 100_002_500);
     folder.run(&format!("{} --out {BOB}", exchange("1"))).assert_fails_with("something else");
+}
+
+#[test]
+fn at_a_terminal_nothing_is_signed_until_it_has_been_shown_and_agreed_to() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    folder.run(&format!("--json {} --out exchange", exchange("426.25"))).json(0);
+    let sign = format!("{} payment sign exchange --key {ALICE}", env!("CARGO_BIN_EXE_tidewater"));
+    for (answer, missing) in [("n", 2), ("y", 1)] {
+        let typing = format!("echo {answer} | script --command '{sign}' /dev/null");
+        let terminal =
+            Command::new("sh").args(["-c", &typing]).current_dir(folder.path("")).output();
+        let shown = String::from_utf8(terminal.unwrap().stdout).unwrap();
+        assert!(shown.split_once("Sign it?").unwrap().0.contains("426.25 MXN"), "{shown}");
+        let state = folder.run("--json payment show exchange").json(0);
+        assert_eq!(state["missing"].as_array().unwrap().len(), missing);
+    }
 }
 
 #[test]

@@ -70,6 +70,16 @@ class ClientTest extends NetworkTest {
   }
 
   @Test
+  void aNetworkThatHasStalledConfirmsNoBalanceForLong() throws Exception {
+    assertEquals(BOBS_BALANCE, balance(bob, "USD"));
+    // The two that are left are f+1, so they could sign their last balance for ever.
+    network.signal("KILL", 2);
+    network.signal("KILL", 3);
+    Thread.sleep(21_000);
+    assertThrows(UnavailableException.class, () -> balance(bob, "USD"));
+  }
+
+  @Test
   void noLieGetsThrough() throws Exception {
     JsonNode old = Json.MAPPER.readTree(client.submit(aliceToBob(1)).toJson());
     JsonNode signature = old.at("/results/signature");

@@ -30,13 +30,15 @@ record Bank(
     Provider provider,
     Map<String, Address> banks,
     String salt) {
+  private static final Status UETR_IN_USE =
+      Status.rejected("AM05", "this UETR was used for another payment");
 
   Status settle(Instruction instruction) throws IOException, InterruptedException {
     Reference reference = Reference.of(instruction.uetr());
     Bytes memo = instruction.hash(salt);
     Optional<Transfer> earlier = outbox.find(wallet.address(), reference);
     if (earlier.isPresent() && !earlier.get().order().memo().equals(memo)) {
-      return Status.rejected(Status.DUPLICATE, "this UETR was used for another payment");
+      return UETR_IN_USE;
     }
     List<Leg> legs;
     try {
@@ -51,8 +53,10 @@ record Bank(
       var order = client.draft(legs).withReference(reference).withMemo(memo);
       order = order.withDeadline(Instant.now().plus(provider.quoteLife()));
       return Status.of(outbox.submit(order, this::collectSignatures));
-    } catch (NoReceiptException.ReferenceInUse atAnotherRate) {
-      return outcomeOf(outbox.find(wallet.address(), reference).orElseThrow());
+    } catch (NoReceiptException.ReferenceInUse conflict) {
+      // It is this payment at an earlier rate, unless another gateway has just taken the UETR.
+      Transfer stored = outbox.find(wallet.address(), reference).orElseThrow();
+      return stored.order().memo().equals(memo) ? outcomeOf(stored) : UETR_IN_USE;
     } catch (NoReceiptException | UnavailableException | Provider.Declined doubt) {
       // A provider that declines holds our signature, and can still submit.
       return Status.pending(doubt.getMessage());

@@ -8,7 +8,6 @@ import tidewater.Receipt;
 
 /** What the pacs.002 says about one transaction, in ISO 20022's external codes. */
 record Status(String code, String reason, String detail) {
-  static final String DUPLICATE = "AM05";
   static final String NARRATIVE = "NARR";
   private static final int MAX_DETAIL = 105;
 
