@@ -58,6 +58,10 @@ and [performance](../docs/performance.md) say how they stand now.
 - [The shape of the client API](client-api.md)
 - [Charging work to whoever asked for it](charging-for-work.md)
 - [Two processes with one key](two-processes-one-key.md)
+- [A Java SDK in plain Java](java-sdk.md)
+- [Paying each reference once](outbox.md)
+- [Which height a client should trust](recent-balances.md)
+- [Whole addresses, in place of a search by prefix](whole-addresses.md)
 - [When the SDK sends a transfer again](sdk-failover.md)
 - [A backlog leaves oldest first](backlog.md)
 - [A window for each validator](sdk-windows.md)

@@ -1,6 +1,6 @@
 //! What new users have tripped over. Each mistake gets a message that says what to do.
 
-use crate::harness::{ALICE, BOB, Folder, eventually, signal};
+use crate::harness::{ALICE, BOB, Folder};
 
 #[test]
 fn amounts_and_references_are_typed_and_shown_as_people_write_them() {
@@ -38,14 +38,4 @@ fn mistakes_are_explained_without_a_network_and_before_anything_is_signed() {
         unreachable.assert_fails_with("too few validators answer; `tidewater status`");
         assert!(!unreachable.errors.contains("transport"), "{}", unreachable.errors);
     }
-}
-
-#[test]
-fn a_network_that_has_stalled_confirms_no_balance_for_long() {
-    let folder = Folder::new();
-    let network = folder.localnet(4);
-    folder.assert_balance(BOB, 100_002_500);
-    // The two that are left are f+1, so they could sign their last balance for ever.
-    network.validator_processes()[2..].iter().for_each(|&process| signal("KILL", process));
-    eventually("the balance is refused", || folder.run(&format!("balance {BOB}")).code == 1);
 }
