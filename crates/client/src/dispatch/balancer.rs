@@ -23,13 +23,24 @@ const RUNS_PER_SHARE: usize = 4;
 /// An endpoint's index in the client's order of preference.
 pub type Slot = usize;
 
+/// Which endpoints suit a transfer best, among those that work and have room.
+#[derive(Clone, Copy)]
+pub(super) enum Wish {
+    /// It leaves a validator that is in trouble, and whose neighbours may be too.
+    Any,
+    /// It is spread only because there are so many. The least preferred third would set its tail.
+    Near,
+    /// It has waited in vain once, and should not be risked again.
+    Proven,
+}
+
 /// How fit an endpoint is for a transfer. The least is the best.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
     is_over_window: bool,
     is_ejected: bool,
     is_stuck: bool,
-    is_unproven: bool,
+    is_unsuited: bool,
     held: usize,
 }
 
@@ -73,14 +84,13 @@ impl Balancer {
     }
 
     /// The best endpoint that has room. The client has `open` transfers in all.
-    /// A transfer that `was_lost` has waited long enough, and goes to a proven endpoint if it can.
-    pub fn choose(&mut self, was_lost: bool, open: usize, now: Instant) -> Option<Slot> {
-        if let Some(slot) = self.continue_run(was_lost, now) {
+    pub fn choose(&mut self, wish: Wish, open: usize, now: Instant) -> Option<Slot> {
+        if let Some(slot) = self.continue_run(wish, now) {
             return Some(slot);
         }
         self.health.want_survey();
         let (share, on_trust) = (open.div_ceil(self.honest_count), 2 * self.median_held() + 1);
-        let ranked = |slot| Some((self.rank(slot, was_lost, share, on_trust, now)?, slot));
+        let ranked = |slot| Some((self.rank(slot, wish, share, on_trust, now)?, slot));
         let ranks: SmallVec<[_; 128]> = self.awake(now).filter_map(ranked).collect();
         let (best, _) = *ranks.iter().min()?;
         let mut equals = ranks.iter().filter(|(rank, _)| *rank == best);
@@ -92,9 +102,8 @@ impl Balancer {
         Some(slot)
     }
 
-    fn continue_run(&mut self, was_lost: bool, now: Instant) -> Option<Slot> {
-        let run =
-            self.run.filter(|run| run.left > 0 && (!was_lost || self[run.slot].is_proven(now)))?;
+    fn continue_run(&mut self, wish: Wish, now: Instant) -> Option<Slot> {
+        let run = self.run.filter(|run| run.left > 0 && self.suits(run.slot, wish, now))?;
         self.run = Some(Run { left: run.left - 1, ..run });
         self.is_ready(run.slot, run.on_trust, now).then_some(run.slot)
     }
@@ -103,7 +112,7 @@ impl Balancer {
     fn rank(
         &self,
         slot: Slot,
-        was_lost: bool,
+        wish: Wish,
         share: usize,
         on_trust: usize,
         now: Instant,
@@ -116,7 +125,7 @@ impl Balancer {
             is_over_window,
             is_ejected: record.is_ejected(now),
             is_stuck: record.is_stuck,
-            is_unproven: was_lost && !record.is_proven(now),
+            is_unsuited: !self.suits(slot, wish, now),
             held,
         })
     }
@@ -127,6 +136,14 @@ impl Balancer {
         self.health.want_survey();
         let mut slots: Vec<Slot> = self.awake(now).filter(|it| !except.contains(it)).collect();
         slots.partial_shuffle(&mut self.rng, count).0.to_vec()
+    }
+
+    fn suits(&self, slot: Slot, wish: Wish, now: Instant) -> bool {
+        match wish {
+            Wish::Any => true,
+            Wish::Near => slot < self.honest_count,
+            Wish::Proven => self[slot].is_proven(now),
+        }
     }
 
     /// What the middle endpoint holds. Liars can make it neither large nor small.

@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use tidewater_protocol::TransferId;
 
+use super::balancer::Wish;
 use super::flight::Sending;
 use super::track::Attempt;
 use super::{Dispatcher, Slot};
@@ -60,12 +61,17 @@ impl<W> Dispatcher<W> {
             self.seek_another_opinion(id, now);
             return true;
         }
-        let preferred = flight.preferred;
-        let may_go_there = !flight.tried.contains(&preferred) && !self.meter.is_over(now);
+        let (preferred, is_spreading) = (flight.preferred, self.meter.is_over(now));
+        let may_go_there = !is_spreading && !flight.tried.contains(&preferred);
+        let wish = match flight.copied {
+            true => Wish::Proven,
+            false if is_spreading => Wish::Near,
+            false => Wish::Any,
+        };
         let target = if may_go_there && self.balancer.is_ready(preferred, usize::MAX, now) {
             Some(preferred)
         } else {
-            self.balancer.choose(flight.copied, self.flights.len(), now)
+            self.balancer.choose(wish, self.flights.len(), now)
         };
         target.inspect(|slot| self.send(id, *slot, now)).is_some()
     }
