@@ -50,3 +50,4 @@ The hard part was deciding when to say `RJCT`, because a bank refunds its custom
   the salted hash in the memo, and waits for the first order to settle or expire.
 
 The test kills the gateway five times with SIGKILL: after the bank has signed, after the provider has, and while the payment is under way. The rate changes between runs.
+To see that it can fail, we gave each process an outbox of its own: it then found payments made twice.
