@@ -53,7 +53,7 @@ impl Audit {
     pub fn new(committee: Arc<Committee>, opening: &OpeningBalances) -> Self {
         let summary = Summary {
             height: Height(0),
-            block: committee.genesis_block().digest,
+            block: committee.root().digest,
             batches: 0,
             transfers: 0,
             applied: 0,

@@ -41,7 +41,7 @@ impl History {
         let options = Options { cache_bytes: 0, ..Options::default() };
         let store = Store::open(Arc::new(disk.clone()), identity, options).unwrap();
         let batches = [batch(&[1, OPENING_BALANCE]), batch(&[1, 2])];
-        let first = NETWORK.block(NETWORK.committee.genesis_block(), at(1), &batches);
+        let first = NETWORK.block(NETWORK.committee.root(), at(1), &batches);
         store.write_batches(&batches).unwrap();
         store.put_commit(&NETWORK.commit(std::slice::from_ref(&first))).unwrap();
         Self { disk, store, first }
@@ -142,7 +142,7 @@ fn a_block_must_be_committed_by_a_quorum() {
 #[test]
 fn a_block_must_extend_the_one_before_it() {
     let history = History::new();
-    let rival = NETWORK.block(NETWORK.committee.genesis_block(), at(1), &[]);
+    let rival = NETWORK.block(NETWORK.committee.root(), at(1), &[]);
     // Rewriting the first block alone leaves a chain that the second's proof does not cover.
     let error =
         history.audit_commit(&NETWORK.commit(&[NETWORK.block(rival.reference(), at(2), &[])]));

@@ -70,7 +70,7 @@ fn main() -> Result<(), ChunkError> {
     let opening = ledger.clone();
 
     let (mut random, mut spent) = (ChaCha8Rng::seed_from_u64(1), Spent::default());
-    let (mut tip, mut slowest) = (network.committee.genesis_block(), Duration::ZERO);
+    let (mut tip, mut slowest) = (network.committee.root(), Duration::ZERO);
     for now in (0..BLOCKS).map(|number| START + BLOCK_INTERVAL * number) {
         let batches: Vec<_> =
             (0..BATCHES_PER_BLOCK).map(|_| random_batch(&network, now, &mut random)).collect();

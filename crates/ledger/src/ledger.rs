@@ -45,7 +45,7 @@ impl Ledger {
     pub fn new(committee: &Committee, opening: &OpeningBalances) -> Self {
         let head = BlockResults {
             height: Height(0),
-            block: committee.genesis_block().digest,
+            block: committee.root().digest,
             timestamp: Timestamp(0),
             first_position: Position(0),
             entry_count: 0,

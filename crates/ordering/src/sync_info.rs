@@ -27,7 +27,7 @@ impl SyncInfo {
 
     /// What the highest QC says.
     pub(crate) fn certified_vote(&self, committee: &Committee) -> Vote {
-        self.certified.as_ref().map_or_else(|| Vote::genesis(committee), |qc| qc.statement)
+        self.certified.as_ref().map_or_else(|| Vote::root(committee), |qc| qc.statement)
     }
 
     /// The rank of the highest certified block.

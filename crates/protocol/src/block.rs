@@ -160,11 +160,11 @@ pub struct Vote {
 }
 
 impl Vote {
-    /// Stands for the root of the chain, which is certified without any signature.
-    pub fn genesis(committee: &Committee) -> Self {
+    /// Stands for the epoch's root, which is certified without any signature.
+    pub fn root(committee: &Committee) -> Self {
         Self {
-            block: committee.genesis_block(),
-            timestamp: Timestamp(0),
+            block: committee.root(),
+            timestamp: committee.root_timestamp(),
             next_proposer: ValidatorIndex(0),
             closes_round: true,
             draw: 0,

@@ -1,19 +1,19 @@
 //! Who the validators are, and how many of them it takes.
 
 use crate::{
-    BlockDigest, BlockRef, Currency, CurrencyRules, Digest, Epoch, Genesis, Height, NetworkId,
-    Parameters, Round, Statement, Threshold, Transfer, TransferError, ValidatorIndex, Verified,
-    Verifier, codec,
+    BlockDigest, BlockRef, Configuration, Currency, CurrencyRules, Digest, Epoch, Genesis,
+    GenesisError, Handover, Height, NetworkId, Parameters, Round, Statement, Threshold, Timestamp,
+    Transfer, TransferError, ValidatorIndex, Verified, Verifier, codec,
 };
 
-/// A checked genesis, in the form that the protocol uses.
+/// One epoch's checked configuration, in the form that the protocol uses.
 pub struct Committee {
     genesis_hash: Digest,
     network: NetworkId,
     epoch: Epoch,
-    size: usize,
-    parameters: Parameters,
-    currencies: Vec<CurrencyRules>,
+    configuration: Configuration,
+    root: BlockRef,
+    root_timestamp: Timestamp,
     verifier: Box<dyn Verifier>,
 }
 
@@ -24,15 +24,35 @@ impl Committee {
     /// The committee of `genesis`, with signatures judged by `verifier`.
     /// Real networks use [`Genesis::committee`].
     pub fn new(genesis: &Genesis, verifier: Box<dyn Verifier>) -> Self {
+        let genesis_hash = genesis.hash();
         Self {
-            genesis_hash: genesis.hash(),
+            genesis_hash,
             network: genesis.network(),
             epoch: Epoch(0),
-            size: genesis.validators.len(),
-            parameters: genesis.parameters.clone(),
-            currencies: genesis.currencies.clone(),
+            configuration: genesis.configuration(),
+            root: BlockRef {
+                round: Round(0),
+                height: Height(0),
+                digest: BlockDigest(genesis_hash.0),
+            },
+            root_timestamp: Timestamp(0),
             verifier,
         }
+    }
+
+    /// The committee that `handover` names, on the same network. The caller vouches for the
+    /// handover; [`Epochs`](crate::Epochs) verifies one.
+    pub fn after(&self, handover: &Handover) -> Result<Self, GenesisError> {
+        let Handover { epoch, last, configuration } = handover.clone();
+        Ok(Self {
+            genesis_hash: self.genesis_hash,
+            network: self.network,
+            epoch,
+            verifier: self.verifier.for_members(&configuration.validators)?,
+            configuration,
+            root: BlockRef { round: Round(0), height: last.height, digest: last.block },
+            root_timestamp: last.timestamp,
+        })
     }
 
     /// The hash of the genesis that it came from.
@@ -40,9 +60,20 @@ impl Committee {
         self.genesis_hash
     }
 
-    /// The root of the chain. It is final without any proof, and its timestamp is zero.
-    pub fn genesis_block(&self) -> BlockRef {
-        BlockRef { round: Round(0), height: Height(0), digest: BlockDigest(self.genesis_hash.0) }
+    /// The block that this epoch extends: genesis, or the last block of the epoch before. It is
+    /// final without any proof, and counts as of round 0.
+    pub fn root(&self) -> BlockRef {
+        self.root
+    }
+
+    /// The timestamp of [`Self::root`]. That of genesis is zero.
+    pub fn root_timestamp(&self) -> Timestamp {
+        self.root_timestamp
+    }
+
+    /// The members and the rules.
+    pub fn configuration(&self) -> &Configuration {
+        &self.configuration
     }
 
     /// The network that every signature names.
@@ -57,43 +88,43 @@ impl Committee {
 
     /// The limits.
     pub fn parameters(&self) -> &Parameters {
-        &self.parameters
+        &self.configuration.parameters
     }
 
     /// The rules of every currency that the network carries.
     pub fn currencies(&self) -> &[CurrencyRules] {
-        &self.currencies
+        &self.configuration.currencies
     }
 
     /// The rules of one currency, if the network carries it.
     pub fn currency(&self, currency: Currency) -> Option<&CurrencyRules> {
-        self.currencies.iter().find(|rules| rules.currency == currency)
+        self.currencies().iter().find(|rules| rules.currency == currency)
     }
 
     /// How many validators there are: n.
     pub fn size(&self) -> usize {
-        self.size
+        self.configuration.validators.len()
     }
 
     /// Every validator.
     pub fn members(&self) -> impl ExactSizeIterator<Item = ValidatorIndex> + Clone + use<> {
-        (0..self.size as u16).map(ValidatorIndex)
+        (0..self.size() as u16).map(ValidatorIndex)
     }
 
     /// Whether there is such a validator.
     pub fn contains(&self, validator: ValidatorIndex) -> bool {
-        validator.as_usize() < self.size
+        validator.as_usize() < self.size()
     }
 
     /// How many validators may crash or lie: f.
     pub fn max_faulty(&self) -> usize {
-        (self.size - 1) / 3
+        (self.size() - 1) / 3
     }
 
     /// The fewest validators of which any two sets share an honest one. This
     /// is 2f+1 when n is 3f+1, and more than that for the sizes in between.
     pub fn quorum(&self) -> usize {
-        (self.size + self.max_faulty()) / 2 + 1
+        (self.size() + self.max_faulty()) / 2 + 1
     }
 
     /// The fewest validators among which one is sure to be honest: f+1.
@@ -141,6 +172,6 @@ impl Committee {
 
 impl std::fmt::Debug for Committee {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "Committee({} on {:?})", self.size, self.network)
+        write!(formatter, "Committee({} on {:?})", self.size(), self.network)
     }
 }

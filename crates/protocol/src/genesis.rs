@@ -1,15 +1,14 @@
 //! The one file that defines a network, and the only one that a client must trust.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, byte_string};
 use crate::{
-    Committee, Currency, Digest, Parameters, ProductionVerifier, PublicKey, Signature,
-    ValidatorPublicKey, WalletId, amount,
+    Committee, Configuration, Currency, Digest, Parameters, ProductionVerifier, PublicKey,
+    Signature, ValidatorPublicKey, WalletId, amount,
 };
 
 byte_string! {
@@ -28,6 +27,8 @@ byte_string! {
 pub struct Genesis {
     /// For people, and to tell otherwise equal networks apart.
     pub name: String,
+    /// The version of the protocol.
+    pub version: u32,
     /// The limits.
     pub parameters: Parameters,
     /// The currencies that it carries.
@@ -40,7 +41,17 @@ pub struct Genesis {
 }
 
 /// One currency's rules.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize
+)]
 #[serde(deny_unknown_fields)]
 pub struct CurrencyRules {
     /// Which currency.
@@ -60,7 +71,7 @@ impl CurrencyRules {
     /// The largest exponent at which one whole unit is still a small part of 2^64.
     const MAX_EXPONENT: u8 = 18;
 
-    fn broken_rule(&self, all: &[Self]) -> Option<String> {
+    pub(crate) fn broken_rule(&self, all: &[Self]) -> Option<String> {
         let disagrees =
             |it: &Self| it.issuer == self.issuer && it.recovery_key != self.recovery_key;
         let rule = if self.issuer.is_weak() || self.recovery_key.is_weak() {
@@ -79,7 +90,7 @@ impl CurrencyRules {
 }
 
 /// One validator's entry.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
     /// The firm that runs it.
@@ -97,6 +108,9 @@ pub struct Member {
     pub peer_address: String,
     /// The URL of its client API.
     pub client_url: String,
+    /// The key, kept offline, with which the firm signs changes to the network. It is what
+    /// identifies a member from one epoch to the next.
+    pub governance_key: PublicKey,
 }
 
 /// Why a genesis cannot be used.
@@ -133,34 +147,18 @@ impl Genesis {
 
     /// Checks every rule and key, and gives the committee to verify signatures against.
     pub fn committee(&self) -> Result<Arc<Committee>, GenesisError> {
-        self.check()?;
+        self.configuration().check()?;
         let verifier = ProductionVerifier::new(&self.validators)?;
         Ok(Arc::new(Committee::new(self, Box::new(verifier))))
     }
 
-    fn check(&self) -> Result<(), GenesisError> {
-        self.parameters.check()?;
-        let (members, currencies) = (self.validators.iter(), self.currencies.iter());
-        let broken_rule = if !(1..=Committee::MAX_SIZE).contains(&members.len()) {
-            format!("there must be from 1 to {} validators", Committee::MAX_SIZE)
-        } else if !distinct(members.clone().map(|member| member.public_key))
-            || !distinct(members.map(|member| member.link_key))
-        {
-            "two validators share a key".into()
-        } else if !distinct(currencies.clone().map(|rules| rules.currency)) {
-            "a currency is listed twice".into()
-        } else if let Some(rule) =
-            currencies.clone().find_map(|it| it.broken_rule(&self.currencies))
-        {
-            rule
-        } else {
-            return Ok(());
-        };
-        Err(GenesisError::Invalid(broken_rule))
+    /// The configuration of epoch 0.
+    pub fn configuration(&self) -> Configuration {
+        Configuration {
+            version: self.version,
+            parameters: self.parameters.clone(),
+            currencies: self.currencies.clone(),
+            validators: self.validators.clone(),
+        }
     }
-}
-
-fn distinct<T: Ord>(mut items: impl Iterator<Item = T>) -> bool {
-    let mut seen = BTreeSet::new();
-    items.all(|item| seen.insert(item))
 }

@@ -18,8 +18,10 @@ mod batch;
 mod block;
 pub mod codec;
 mod committee;
+mod configuration;
 mod digest;
 mod genesis;
+mod handover;
 mod merkle;
 mod numbers;
 mod opening_balances;
@@ -44,8 +46,10 @@ pub use block::{
     QuorumCertificate, Rank, Vote,
 };
 pub use committee::Committee;
+pub use configuration::{Configuration, FIRST_VERSION};
 pub use digest::Digest;
 pub use genesis::{CurrencyRules, Genesis, GenesisError, LinkKey, Member, NetworkId};
+pub use handover::{CertifiedHandover, Epochs, Handover, HandoverError};
 pub use merkle::{MerklePath, MerkleTree};
 pub use numbers::{Epoch, Height, Position, Round, ValidatorIndex};
 pub use opening_balances::{OpeningBalance, OpeningBalances, OpeningBalancesError};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{GenesisError, Lane, Transfer};
@@ -23,7 +23,7 @@ const CORES_FOR_SHORTEST_INTERVALS: f64 = 2.5;
 const LONGEST_INTERVAL_MS: u32 = 2_000;
 
 /// The limits that genesis sets.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
     /// How far ahead a transfer's deadline may lie. Bounds the ids to remember.

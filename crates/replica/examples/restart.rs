@@ -56,7 +56,7 @@ fn execute(network: &TestNetwork, replica: &mut Replica, block: Prepared) -> Res
 
 fn fill(network: &TestNetwork, folder: &Path, random: &mut impl Rng) -> Result<(), Error> {
     let (mut replica, store) = open(network, folder)?;
-    let mut tip = network.committee.genesis_block();
+    let mut tip = network.committee.root();
     for now in (0..BLOCKS).map(|number| START + BLOCK_INTERVAL * number) {
         let batches: Vec<_> =
             (0..BATCHES_PER_BLOCK).map(|_| random_batch(network, now, random)).collect();

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tidewater_dissemination::Message::{HandOff, Push, Served};
 use tidewater_protocol::{
-    Batch, BatchDigest, Claim, Committee, Genesis, Recipients, Signature, Signer, Timestamp,
-    Transfer, ValidatorIndex, Verifier,
+    Batch, BatchDigest, Claim, Committee, Genesis, GenesisError, Member, Recipients, Signature,
+    Signer, Timestamp, Transfer, ValidatorIndex, Verifier,
 };
 use tidewater_scenario::FaultKind;
 use tidewater_testkit::stand_in::StandInVerifier;
@@ -189,6 +189,10 @@ impl Signer for Counted<Arc<dyn Signer>> {
 }
 
 impl Verifier for Counted<StandInVerifier> {
+    fn for_members(&self, members: &[Member]) -> Result<Box<dyn Verifier>, GenesisError> {
+        Ok(Box::new(Counted(StandInVerifier::of(members), self.1.clone())))
+    }
+
     fn aggregate(&self, signatures: &[Signature]) -> Option<Signature> {
         self.1.summed.fetch_add(signatures.len() as u64, Relaxed);
         self.0.aggregate(signatures)

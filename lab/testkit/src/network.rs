@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewater_protocol::{
     Action, Batch, Block, BlockHeader, BlockRef, Certified, Commit, CommitVote, Committee,
-    Currency, CurrencyRules, Digest, Genesis, Leg, LinkKey, Member, OpeningBalance,
+    Currency, CurrencyRules, Digest, FIRST_VERSION, Genesis, Leg, LinkKey, Member, OpeningBalance,
     OpeningBalances, Order, Parameters, Reference, Signatory, Signature, Signer, Statement, Tally,
     Timestamp, Transfer, TransferOrder, ValidatorIndex, ValidatorKey, ValidatorPublicKey, Verified,
     WalletId, WalletKey,
@@ -77,6 +77,7 @@ impl Keys {
             link_key: LinkKey(Digest::of("test link", &index).0),
             peer_address: format!("bank-{index}.invalid:7000"),
             client_url: format!("http://bank-{index}.invalid:7001"),
+            governance_key: self.wallet(TestNetwork::GOVERNANCE_KEYS + u64::from(index.0)),
         };
         (member, signer)
     }
@@ -93,6 +94,8 @@ impl TestNetwork {
     pub const PESO_ISSUER: u64 = u64::MAX - 1;
     /// The number of both issuers' recovery key.
     pub const ISSUERS_RECOVERY_KEY: u64 = u64::MAX - 2;
+    /// The number of the wallet key that is the first member's governance key. The others follow.
+    pub const GOVERNANCE_KEYS: u64 = 1 << 48;
     /// So many of the first wallets open with pesos as well as dollars.
     pub const PROVIDERS: u64 = 4;
     /// Both currencies' reserve.
@@ -151,6 +154,7 @@ impl TestNetwork {
         };
         let genesis = Genesis {
             name: "test".into(),
+            version: FIRST_VERSION,
             parameters,
             currencies: vec![
                 rules(Currency::USD, Self::ISSUER),

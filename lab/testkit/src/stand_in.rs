@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Claim, Digest, Genesis, Signature, Signer, Transfer, TransferOrder, ValidatorIndex,
-    ValidatorPublicKey, Verifier, WalletId,
+    Claim, Digest, Genesis, GenesisError, Member, Signature, Signer, Transfer, TransferOrder,
+    ValidatorIndex, ValidatorPublicKey, Verifier, WalletId,
 };
 
 /// The signer for one validator.
@@ -52,7 +52,12 @@ pub struct StandInVerifier {
 impl StandInVerifier {
     /// For the validators of `genesis`. One whose public key is all zeros has the usual key.
     pub fn new(genesis: &Genesis) -> Self {
-        let keys = (0..).map(ValidatorIndex).zip(&genesis.validators).map(|(index, member)| {
+        Self::of(&genesis.validators)
+    }
+
+    /// For a later committee.
+    pub fn of(members: &[Member]) -> Self {
+        let keys = (0..).map(ValidatorIndex).zip(members).map(|(index, member)| {
             let chosen = from_signature(&Signature(member.public_key.0));
             chosen.filter(|&key| key != 0).unwrap_or_else(|| usual_key(index))
         });
@@ -67,6 +72,10 @@ impl StandInVerifier {
 }
 
 impl Verifier for StandInVerifier {
+    fn for_members(&self, members: &[Member]) -> Result<Box<dyn Verifier>, GenesisError> {
+        Ok(Box::new(Self::of(members)))
+    }
+
     fn aggregate(&self, signatures: &[Signature]) -> Option<Signature> {
         let (first, rest) = signatures.split_first()?;
         let add = |sum: u64, signature| Some(sum.wrapping_add(from_signature(signature)?));

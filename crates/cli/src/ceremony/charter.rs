@@ -3,8 +3,8 @@
 use anyhow::{Context, ensure};
 use serde::Deserialize;
 use tidewater_protocol::{
-    Currency, CurrencyRules, Genesis, Member, OpeningBalance, OpeningBalances, Parameters,
-    PublicKey, WalletId,
+    Currency, CurrencyRules, FIRST_VERSION, Genesis, Member, OpeningBalance, OpeningBalances,
+    Parameters, PublicKey, WalletId,
 };
 
 #[derive(Deserialize)]
@@ -70,6 +70,7 @@ impl Charter {
         let usual_parameters = Parameters::for_machines(members.len(), Parameters::USUAL_CORES);
         let genesis = Genesis {
             name: self.name,
+            version: FIRST_VERSION,
             parameters: self.parameters.unwrap_or(usual_parameters),
             currencies,
             opening_balances: balances.digest(),

@@ -13,13 +13,13 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
-use tidewater_node::{NodeConfig, ValidatorKeys};
-use tidewater_protocol::{Digest, Genesis, Member};
+use tidewater_node::{Network, NodeConfig, ValidatorKeys};
+use tidewater_protocol::{Digest, Genesis, Member, PublicKey};
 
 use self::charter::Charter;
 use self::entry::Entry;
-use crate::files;
 use crate::output::{self, Ending, Output};
+use crate::{files, wallet_file};
 
 #[derive(Subcommand)]
 pub enum Ceremony {
@@ -59,6 +59,10 @@ pub struct Join {
     /// Where clients reach it.
     #[arg(long, value_name = "URL")]
     client_url: String,
+    /// The firm's governance key, from `tidewater wallet new` on an offline machine or from an HSM.
+    /// Without this, one is made beside the validator's keys.
+    #[arg(long, value_name = "ADDRESS")]
+    governance_key: Option<PublicKey>,
     /// The validator's folder.
     #[arg(long, default_value = ".")]
     dir: PathBuf,
@@ -78,6 +82,15 @@ impl Join {
             ensure!(!path.exists(), "{} exists already; choose another --dir", path.display());
         }
 
+        let mut rows = Vec::new();
+        let governance_key = match self.governance_key {
+            Some(key) => key,
+            None => {
+                let path = self.dir.join(Network::GOVERNANCE_KEY_FILE);
+                rows.push([path.display().to_string(), "move offline, and back up".into()]);
+                wallet_file::create(&path, None)?.wallet
+            }
+        };
         let keys = ValidatorKeys::generate();
         let member = Member {
             name: self.name,
@@ -87,16 +100,18 @@ impl Join {
             link_key: keys.link_key(),
             peer_address: self.peer_address,
             client_url: self.client_url,
+            governance_key,
         };
         let [keys_path, config_path, entry_path] = &paths;
         config.write(config_path)?;
         keys.write(keys_path)?;
         files::create_json(entry_path, &Entry::sign(self.network, member, &keys), files::PUBLIC)?;
         let notes = ["keep secret, and back up", "review", "send to the other founders"];
-        let rows =
-            paths.iter().zip(notes).map(|(at, note)| [at.display().to_string(), note.into()]);
+        rows.extend(
+            paths.iter().zip(notes).map(|(at, note)| [at.display().to_string(), note.into()]),
+        );
         let value = json!({ "keys": keys_path, "config": config_path, "entry": entry_path });
-        output.show(&value, output::table(&rows.collect::<Vec<_>>()))
+        output.show(&value, output::table(&rows))
     }
 }
 

@@ -280,8 +280,7 @@ fn d12_a_proposed_batch_goes_to_the_disk_at_once_and_its_queued_check_is_dropped
     cluster.waiting_jobs = Some(VecDeque::new());
     cluster.deliver(0, 3, Message::Push(batch.clone()));
     cluster.deliver(1, 3, Message::Push(forgery.clone()));
-    let block =
-        cluster.network.block(cluster.network.committee.genesis_block(), cluster.now, &[batch]);
+    let block = cluster.network.block(cluster.network.committee.root(), cluster.now, &[batch]);
     cluster.input(3, |machine, now, out| machine.on_seen(now, block.certificates(), out));
     assert_eq!(cluster.nodes[3].stored.len(), 1);
 
@@ -378,7 +377,7 @@ fn d14_in_good_times_fresh_batches_leave_a_backlog_half_of_the_budget() {
 fn d14_an_old_batch_that_has_only_just_been_committed_is_no_backlog() {
     let mut serving = Serving::new();
     let Serving { cluster, old, .. } = &mut serving;
-    let genesis = cluster.network.committee.genesis_block();
+    let genesis = cluster.network.committee.root();
     let block = cluster.network.block(genesis, cluster.now, std::slice::from_ref(old));
     cluster.input(0, |machine, now, out| machine.on_committed(now, &block, out));
     serving.author(ms(200));
@@ -392,7 +391,7 @@ fn d13_a_server_gets_the_time_that_its_floor_takes_over_a_backlog() {
         let mut cluster = Cluster::new(100);
         let batch = cluster.batch(1, 1_000);
         cluster.wait(ms(ordered_after));
-        let genesis = cluster.network.committee.genesis_block();
+        let genesis = cluster.network.committee.root();
         let block = cluster.network.block(genesis, cluster.now, &[batch]);
         cluster.wait(ms(known_after));
         cluster.lose(|_| true);

@@ -32,7 +32,7 @@ impl Books {
 
     pub fn on(network: TestNetwork) -> Self {
         let ledger = Ledger::new(&network.committee, &network.opening_balances);
-        Self { tip: network.committee.genesis_block(), network, ledger, runs: Vec::new() }
+        Self { tip: network.committee.root(), network, ledger, runs: Vec::new() }
     }
 
     /// A transfer that differs from all others by `serial`, with a deadline after [`START`].

@@ -2,7 +2,9 @@
 
 use std::fmt::Display;
 use std::fs;
+use std::fs::OpenOptions;
 use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 /// A file or folder cannot be used.
@@ -45,4 +47,12 @@ pub(crate) fn write_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<(), 
     path.parent().map_or(Ok(()), fs::create_dir_all).in_file(path)?;
     let mut file = fs::File::create(path).in_file(path)?;
     file.write_all(contents.as_ref()).and_then(|()| file.sync_all()).in_file(path)
+}
+
+/// Writes a JSON file for its owner alone. It never replaces one.
+pub(crate) fn write_secret(path: &Path, secret: &impl serde::Serialize) -> Result<(), FileError> {
+    let text = serde_json::to_string_pretty(secret).expect("keys are plain data") + "\n";
+    let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
+    let mut file = file.in_file(path)?;
+    file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).in_file(path)
 }

@@ -1,17 +1,15 @@
 //! A validator's two secret keys, and the file that holds them.
 
-use std::fs::{self, OpenOptions};
-use std::io::Write;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{Digest, Genesis, LinkKey, ValidatorIndex, ValidatorKey};
 
-use super::files::{FileError, InFile, parse_file};
+use super::files::{FileError, InFile, parse_file, write_secret};
 
 const FORMAT: &str = "tidewater-validator-keys-1";
-const OWNER_ONLY: u32 = 0o600;
 
 /// The BLS key with which a validator signs, and the Ed25519 key of its peer links.
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,10 +51,7 @@ impl ValidatorKeys {
 
     /// Writes a key file for its owner alone. It never replaces one.
     pub fn write(&self, path: &Path) -> Result<(), FileError> {
-        let text = serde_json::to_string_pretty(self).expect("keys are plain data") + "\n";
-        let file = OpenOptions::new().write(true).create_new(true).mode(OWNER_ONLY).open(path);
-        let mut file = file.in_file(path)?;
-        file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).in_file(path)
+        write_secret(path, self)
     }
 
     /// The key that signs votes, batches and results.

@@ -3,19 +3,21 @@
 //!
 //! ```text
 //! genesis.json  opening-balances.bin
-//! validator-0/  node.toml  validator.key  data/
+//! validator-0/  node.toml  validator.key  governance.key  data/
 //! validator-1/  ...
 //! ```
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
+use serde_json::json;
 use tidewater_api::ApiConfig;
 use tidewater_protocol::{
-    CurrencyRules, Genesis, Member, OpeningBalances, Parameters, ValidatorIndex,
+    CurrencyRules, Digest, FIRST_VERSION, Genesis, Member, OpeningBalances, Parameters, PublicKey,
+    ValidatorIndex, WalletKey,
 };
 
-use super::files::{FileError, write_file};
+use super::files::{FileError, write_file, write_secret};
 use super::{NodeConfig, ValidatorKeys};
 
 /// What a network is made from. The same plan always gives the same files.
@@ -58,24 +60,37 @@ pub struct Network {
     /// Each validator's settings, which may be changed before writing.
     pub configs: Vec<NodeConfig>,
     keys: Vec<ValidatorKeys>,
+    seed: [u8; 32],
     opening_balances: OpeningBalances,
 }
 
 impl Network {
+    /// The name of the file with a member's governance key, which has the form of a wallet's.
+    pub const GOVERNANCE_KEY_FILE: &str = "governance.key";
+
+    /// The secret of a member's governance key, in a network that was made from `seed`.
+    pub fn governance_seed(seed: &[u8; 32], member: usize) -> [u8; 32] {
+        Digest::of("governance key", &(seed, member)).0
+    }
+
     /// Makes the keys, genesis and settings. Validators on one host share its cores evenly.
     pub fn new(plan: NetworkPlan) -> Self {
         let indices = (0..).map(ValidatorIndex).take(plan.sites.len());
         let keys: Vec<_> = indices.map(|index| ValidatorKeys::derive(&plan.seed, index)).collect();
-        let members = plan.sites.iter().zip(&keys).enumerate();
+        let members = plan.sites.iter().zip(&keys).enumerate().map(|(index, (site, keys))| {
+            let governance_key = WalletKey::from_seed(&Self::governance_seed(&plan.seed, index));
+            site.member(index, keys, governance_key.id())
+        });
         let genesis = Genesis {
             name: plan.name,
+            version: FIRST_VERSION,
             parameters: plan.parameters,
             currencies: plan.currencies,
             opening_balances: plan.opening_balances.digest(),
-            validators: members.map(|(index, (site, keys))| site.member(index, keys)).collect(),
+            validators: members.collect(),
         };
         let configs = plan.sites.iter().map(|site| site.config(&plan.sites)).collect();
-        Self { genesis, configs, keys, opening_balances: plan.opening_balances }
+        Self { genesis, configs, keys, seed: plan.seed, opening_balances: plan.opening_balances }
     }
 
     /// Where the genesis of a network in `folder` is.
@@ -108,6 +123,10 @@ impl Network {
             }
             self.configs[validator.as_usize()].write(&path)?;
             self.keys[validator.as_usize()].write(&keys_path)?;
+            let seed = Self::governance_seed(&self.seed, validator.as_usize());
+            let key =
+                json!({ "wallet": WalletKey::from_seed(&seed).id(), "seed": hex::encode(seed) });
+            write_secret(&path.with_file_name(Self::GOVERNANCE_KEY_FILE), &key)?;
         }
         write_file(&folder.join(names.opening_balances), self.opening_balances.bytes())?;
         write_file(&Self::genesis_path(folder), self.genesis.to_json())
@@ -121,7 +140,7 @@ impl Site {
         Self { region: "local".into(), host, peer_port, api_port, admin_port }
     }
 
-    fn member(&self, index: usize, keys: &ValidatorKeys) -> Member {
+    fn member(&self, index: usize, keys: &ValidatorKeys, governance_key: PublicKey) -> Member {
         let signing_key = keys.signing_key();
         Member {
             name: format!("validator-{index}"),
@@ -131,6 +150,7 @@ impl Site {
             link_key: keys.link_key(),
             peer_address: format!("{}:{}", self.host, self.peer_port),
             client_url: format!("http://{}:{}", self.host, self.api_port),
+            governance_key,
         }
     }
 

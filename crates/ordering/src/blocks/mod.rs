@@ -38,7 +38,7 @@ pub(crate) struct BlockStore {
 
 impl BlockStore {
     pub fn new(restored: &Restored, view: &View) -> Self {
-        let mut chain = Chain::new(view.committee.genesis_block(), &restored.blocks);
+        let mut chain = Chain::new(view.committee.root(), &restored.blocks);
         restored.records.iter().flat_map(|it| &it.block).for_each(|block| chain.insert(block));
         let mut store = Self {
             chain,

@@ -200,7 +200,7 @@ mod tests {
         let keys = TestNetwork::new(4);
         let (liar, honest) = (ValidatorIndex(0), ValidatorIndex(1));
         let vote = |voter, height| {
-            let block = BlockRef { height: Height(height), ..keys.committee.genesis_block() };
+            let block = BlockRef { height: Height(height), ..keys.committee.root() };
             keys.signer(voter).sign(&keys.committee, CommitVote(block))
         };
         let mut ballots = Ballots::new(&keys.committee);

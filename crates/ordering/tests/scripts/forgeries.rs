@@ -37,7 +37,7 @@ fn assert_ignored(forge: impl FnOnce(&Network, ValidatorIndex) -> SyncInfo) {
 #[test]
 fn a_certificate_for_round_zero_needs_signatures_like_any_other() {
     assert_ignored(|network, _| {
-        let mut statement = Vote::genesis(&network.keys.committee);
+        let mut statement = Vote::root(&network.keys.committee);
         statement.next_proposer = ValidatorIndex(3);
         let (signers, signature) = (SignerSet::default(), Signature([0; 96]));
         let forged = SyncInfo {

@@ -90,8 +90,15 @@ pub struct ProductionVerifier {
 impl ProductionVerifier {
     /// Checks each member's key and proof of possession.
     pub fn new(members: &[Member]) -> Result<Self, GenesisError> {
+        Self::with_keys(members, |member| member.public_key.proven_by(&member.proof_of_possession))
+    }
+
+    fn with_keys(
+        members: &[Member],
+        key_of: impl Fn(&Member) -> Option<bls::PublicKey>,
+    ) -> Result<Self, GenesisError> {
         let proven_key = |member: &Member| {
-            member.public_key.proven_by(&member.proof_of_possession).ok_or_else(|| {
+            key_of(member).ok_or_else(|| {
                 GenesisError::Invalid(format!(
                     "{} has not proven that it holds its key",
                     member.name
@@ -138,6 +145,11 @@ impl ProductionVerifier {
 }
 
 impl Verifier for ProductionVerifier {
+    fn for_members(&self, members: &[Member]) -> Result<Box<dyn Verifier>, GenesisError> {
+        let key_of = |member: &Member| bls::PublicKey::key_validate(&member.public_key.0).ok();
+        Ok(Box::new(Self::with_keys(members, key_of)?))
+    }
+
     fn aggregate(&self, signatures: &[Signature]) -> Option<Signature> {
         let (first, rest) = signatures.split_first()?;
         let mut sum = AggregateSignature::from_signature(&point(first)?);

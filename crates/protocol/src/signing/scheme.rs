@@ -1,7 +1,9 @@
 //! The boundary behind which the cryptography lives.
 
 use crate::codec::byte_string;
-use crate::{Committee, Share, Signed, SignerSet, Statement, Transfer, ValidatorIndex};
+use crate::{
+    Committee, GenesisError, Member, Share, Signed, SignerSet, Statement, Transfer, ValidatorIndex,
+};
 
 byte_string! {
     /// One validator's BLS signature, or the sum of several: a point of G1.
@@ -45,6 +47,10 @@ pub struct Claim {
 
 /// Holds a committee's public keys.
 pub trait Verifier: Send + Sync {
+    /// A verifier of the same kind for a later committee, whose proofs of possession the committee
+    /// before it has checked.
+    fn for_members(&self, members: &[Member]) -> Result<Box<dyn Verifier>, GenesisError>;
+
     /// Adds signatures up without checking them. Fails if there are none, or
     /// if one is not a signature at all.
     fn aggregate(&self, signatures: &[Signature]) -> Option<Signature>;

@@ -29,6 +29,8 @@ pub enum Kind {
     Snapshot = 9,
     /// A leader's or a candidate's block.
     Proposal = 10,
+    /// The end of an epoch, and the configuration of the next.
+    Handover = 11,
     /// A wallet's keys and other settings.
     Settings = 16,
 }

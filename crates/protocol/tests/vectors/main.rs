@@ -27,6 +27,7 @@ fn genesis() -> Genesis {
         link_key: LinkKey(wallet(0xc0 + index).id().0),
         peer_address: format!("bank-{index}.example:7401"),
         client_url: format!("https://bank-{index}.example:7400"),
+        governance_key: wallet(0xd0 + index).id(),
     };
     let parameters = Parameters {
         max_deadline_ahead_ms: 60_000,
@@ -49,6 +50,7 @@ fn genesis() -> Genesis {
     };
     Genesis {
         name: "vectors".into(),
+        version: FIRST_VERSION,
         parameters,
         currencies: vec![rules(Currency::USD, 9, 100), rules(Currency::MXN, 8, 2000)],
         opening_balances: OpeningBalances::default().digest(),

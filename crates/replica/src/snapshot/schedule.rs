@@ -61,7 +61,7 @@ mod tests {
         let network = TestNetwork::new(4);
         for (gap_ms, every) in [(10, 80), (500, 20), (5_000, 10)] {
             let mut schedule = Schedule::new(80 * BLOCK_WORK, START);
-            let parent = BlockRef { height: Height(7), ..network.committee.genesis_block() };
+            let parent = BlockRef { height: Height(7), ..network.committee.root() };
             let due = (1..=160).filter(|number| {
                 let timestamp = START + Duration::from_millis(gap_ms * number);
                 schedule.count(&network.block(parent, timestamp, &[]))

@@ -40,7 +40,7 @@ impl History {
         let mut history = Self { network, blocks, batches, logged, late };
         for number in 1..=BLOCKS {
             let batches = if number % 5 == 0 { Vec::new() } else { history.make_batches(number) };
-            let genesis = history.network.committee.genesis_block();
+            let genesis = history.network.committee.root();
             let parent = history.blocks.last().map_or(genesis, |block| block.reference());
             let timestamp = START + Duration::from_millis(number * 500);
             history.blocks.push(history.network.block(parent, timestamp, &batches));

@@ -12,7 +12,7 @@ use crate::fixtures::*;
 
 /// Blocks one second apart from `START` on, each naming the batches that it is given.
 fn chain(contents: &[&[Batch]]) -> Vec<Arc<Block>> {
-    let mut parent = NETWORK.committee.genesis_block();
+    let mut parent = NETWORK.committee.root();
     let next = |(second, batches): (u64, &&[Batch])| {
         let block = NETWORK.block(parent, START + Duration::from_secs(second), batches);
         parent = block.reference();

@@ -73,7 +73,7 @@ pub struct Script {
 
 impl Script {
     pub fn new(seed: u64) -> Self {
-        let (random, tip) = (ChaCha8Rng::seed_from_u64(seed), NETWORK.committee.genesis_block());
+        let (random, tip) = (ChaCha8Rng::seed_from_u64(seed), NETWORK.committee.root());
         Self { random, steps: 0, tip, items: vec![], durable: 0, votes: vec![], snapshots: vec![] }
     }
 
@@ -144,7 +144,7 @@ impl Script {
         self.durable = kept;
         self.tip = match store.last_commit().unwrap() {
             Some(commit) => commit.tip(),
-            None => NETWORK.committee.genesis_block(),
+            None => NETWORK.committee.root(),
         };
 
         let (_, history) = store.open_voting_log().unwrap();

@@ -17,7 +17,7 @@ impl Script {
     /// A validator at `committed`, in a network that has committed five blocks.
     fn new(committed: u64) -> Self {
         let network = TestNetwork::new(10);
-        let mut parent = network.committee.genesis_block();
+        let mut parent = network.committee.root();
         let commit = |_| {
             let block = network.block(parent, START, &[]);
             parent = block.reference();

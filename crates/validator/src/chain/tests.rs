@@ -6,8 +6,7 @@ use super::*;
 /// A chain with three commits of one block each, and each block's one batch.
 fn three_commits() -> (Chain, Vec<Batch>) {
     let network = TestNetwork::new(4);
-    let (mut chain, mut parent) =
-        (Chain::new(&Restored::default()), network.committee.genesis_block());
+    let (mut chain, mut parent) = (Chain::new(&Restored::default()), network.committee.root());
     let batches: Vec<_> =
         (1..=3).map(|n| network.batch(0, START, &[network.transfer(0, 1, n)])).collect();
     for batch in batches.chunks(1) {
@@ -74,7 +73,7 @@ fn commits_are_written_again_from_the_first_that_failed() {
 fn branch(network: &TestNetwork, count: u64, salt: u64) -> (Vec<Arc<Block>>, Vec<Batch>) {
     let batch = |n| network.batch(0, START, &[network.transfer(0, 1, 100 * salt + n)]);
     let batches: Vec<_> = (1..=count).map(batch).collect();
-    let mut parent = network.committee.genesis_block();
+    let mut parent = network.committee.root();
     let next = |batch| {
         let block = network.block(parent, START, batch);
         parent = block.reference();

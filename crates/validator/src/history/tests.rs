@@ -20,7 +20,7 @@ fn piece(index: u32) -> Vec<u8> {
 }
 
 fn description(network: &TestNetwork) -> Description {
-    let block = network.block(network.committee.genesis_block(), START, &[]);
+    let block = network.block(network.committee.root(), START, &[]);
     let head = BlockResults {
         height: HEIGHT,
         block: block.digest(),
@@ -148,7 +148,7 @@ fn no_kind_of_liar_in_any_seat_spoils_a_join() {
             holding(unproven, |index| Some(piece(index)))
         },
         |network| {
-            let other = network.block(network.committee.genesis_block(), Timestamp(1), &[]);
+            let other = network.block(network.committee.root(), Timestamp(1), &[]);
             let anchor = network.commit(&[other]).into_inner();
             holding(Description { anchor, ..description(network) }, |index| Some(piece(index)))
         },

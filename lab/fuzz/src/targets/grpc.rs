@@ -30,7 +30,7 @@ pub fn examples() -> Vec<Vec<u8>> {
         ..Default::default()
     };
     let batches = vec![NETWORK.batch(0, START, std::slice::from_ref(&transfer))];
-    let block = NETWORK.block(NETWORK.committee.genesis_block(), START, &batches);
+    let block = NETWORK.block(NETWORK.committee.root(), START, &batches);
     let blocks = BlockPage {
         commit: NETWORK.commit(&[block]).into_inner(),
         results: vec![receipt.results.clone()],

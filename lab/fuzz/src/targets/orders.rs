@@ -49,7 +49,7 @@ pub fn run(input: &[u8]) -> bool {
     let transfers: Vec<_> = transfers.iter().map(sign).filter(is_sound).collect();
 
     let mut ledger = genesis_ledger();
-    ledger.begin_block(&NETWORK.block(NETWORK.committee.genesis_block(), START, &[]));
+    ledger.begin_block(&NETWORK.block(NETWORK.committee.root(), START, &[]));
     let lines = ledger.apply(&transfers.iter().map(Instruction::from).collect::<Vec<_>>());
     let logged =
         transfers.into_iter().zip(lines).filter_map(|(it, line)| Some((it, line.outcome()?)));

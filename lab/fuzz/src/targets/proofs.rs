@@ -34,7 +34,7 @@ pub(super) fn settled() -> (Transfer, Receipt) {
     let tree = MerkleTree::new((0..3).map(|index| entry(index).leaf()).collect());
     let results = BlockResults {
         height: Height(1),
-        block: NETWORK.committee.genesis_block().digest,
+        block: NETWORK.committee.root().digest,
         timestamp: START,
         first_position: Position(0),
         entry_count: 3,
@@ -53,8 +53,7 @@ pub(super) fn settled() -> (Transfer, Receipt) {
 pub fn examples() -> Vec<Vec<u8>> {
     let (transfer, receipt) = settled();
     let batch = NETWORK.batch(0, START, std::slice::from_ref(&transfer));
-    let block =
-        NETWORK.block(NETWORK.committee.genesis_block(), START, std::slice::from_ref(&batch));
+    let block = NETWORK.block(NETWORK.committee.root(), START, std::slice::from_ref(&batch));
     let legs = vec![NETWORK.leg(8, 0, Currency::USD, 5), NETWORK.leg(0, 9, Currency::MXN, 100)];
     let proofs = [
         Proof::Transfer(transfer),

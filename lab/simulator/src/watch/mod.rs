@@ -177,7 +177,7 @@ impl Watch {
             }
             None => {
                 let tip = self.chain.last().map(|tip| tip.reference());
-                if !block.is_child_of(&tip.unwrap_or(self.committee.genesis_block())) {
+                if !block.is_child_of(&tip.unwrap_or(self.committee.root())) {
                     self.accuse(
                         validator,
                         Promise::OneLog,

@@ -105,10 +105,12 @@ def _encode(document: Json) -> bytes:
         + unhex(it["link_key"], 32)
         + text(it["peer_address"])
         + text(it["client_url"])
+        + address_bytes(it["governance_key"])
         for it in document["validators"]
     ]
     return (
         text(document["name"])
+        + uint(document["version"], 4)
         + b"".join(uint(parameters[name], size) for name, size in _PARAMETERS.items())
         + sequence(currencies)
         + unhex(document["opening_balances"], 32)

@@ -234,8 +234,7 @@ impl Cluster {
                 certificates.insert((header.not_before, header.digest()), certificate);
             }
         }
-        let parent =
-            self.blocks.last().map_or(self.network.committee.genesis_block(), |it| it.reference());
+        let parent = self.blocks.last().map_or(self.network.committee.root(), |it| it.reference());
         let header: BlockHeader = *self.network.block(parent, self.now, &[]).header();
         Arc::new(Block::new(header, certificates.into_values().collect()))
     }

@@ -26,7 +26,7 @@ fn certificate(author: u16, number: u64) -> Verified<Certificate> {
 
 fn block(batches: &[(u16, u64)]) -> Block {
     let keys = TestNetwork::new(4);
-    let header: BlockHeader = *keys.block(keys.committee.genesis_block(), START, &[]).header();
+    let header: BlockHeader = *keys.block(keys.committee.root(), START, &[]).header();
     let certify = |&(author, number): &(u16, u64)| certificate(author, number).into_inner();
     Block::new(header, batches.iter().map(certify).collect())
 }

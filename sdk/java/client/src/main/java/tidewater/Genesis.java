@@ -35,6 +35,7 @@ public final class Genesis {
 
   Genesis(JsonNode document) {
     var out = new Encoder().text("tidewater genesis").text(Json.text(document.path("name")));
+    out.uint(Json.unsigned(document.path("version"), 32).longValue(), 4);
     JsonNode parameters = document.path("parameters");
     InvalidProofException.unless(
         parameters.size() == PARAMETERS.size(), "the parameters are those of another version");
@@ -107,6 +108,7 @@ public final class Genesis {
     out.bytes(Json.bytes(node.path("proof_of_possession"), Committee.SIGNATURE_SIZE));
     out.bytes(Json.bytes(node.path("link_key"), 32));
     out.text(Json.text(node.path("peer_address"))).text(url);
+    out.address(Json.address(node.path("governance_key")));
     endpoints.add(new Endpoint(endpoints.size(), URI.create(url)));
   }
 }

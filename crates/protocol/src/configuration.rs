@@ -1,0 +1,57 @@
+//! What is fixed for the length of one epoch.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Committee, CurrencyRules, GenesisError, Member, Parameters};
+
+/// The protocol version with which new networks are founded.
+pub const FIRST_VERSION: u32 = 1;
+
+/// One epoch's members and rules. Genesis holds the first, and each handover the next.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Configuration {
+    /// The version of the protocol.
+    pub version: u32,
+    /// The limits.
+    pub parameters: Parameters,
+    /// The currencies that the network carries.
+    pub currencies: Vec<CurrencyRules>,
+    /// The committee, in the order of their indices.
+    pub validators: Vec<Member>,
+}
+
+impl Configuration {
+    /// Checks every rule but the proofs of possession.
+    pub fn check(&self) -> Result<(), GenesisError> {
+        self.parameters.check()?;
+        let (members, currencies) = (self.validators.iter(), self.currencies.iter());
+        let ed25519_keys = members.clone().flat_map(|it| [it.link_key.0, it.governance_key.0]);
+        let broken_rule = if self.version < FIRST_VERSION {
+            format!("the version must be at least {FIRST_VERSION}")
+        } else if !(1..=Committee::MAX_SIZE).contains(&members.len()) {
+            format!("there must be from 1 to {} validators", Committee::MAX_SIZE)
+        } else if !distinct(members.clone().map(|it| it.public_key)) || !distinct(ed25519_keys) {
+            "two validators share a key, or one key has two uses".into()
+        } else if let Some(member) = members.clone().find(|it| it.governance_key.is_weak()) {
+            format!("anyone could sign with the governance key of {}", member.name)
+        } else if !distinct(currencies.clone().map(|rules| rules.currency)) {
+            "a currency is listed twice".into()
+        } else if let Some(rule) =
+            currencies.clone().find_map(|it| it.broken_rule(&self.currencies))
+        {
+            rule
+        } else {
+            return Ok(());
+        };
+        Err(GenesisError::Invalid(broken_rule))
+    }
+}
+
+fn distinct<T: Ord>(mut items: impl Iterator<Item = T>) -> bool {
+    let mut seen = BTreeSet::new();
+    items.all(|item| seen.insert(item))
+}

@@ -1,0 +1,108 @@
+//! How one committee names the next, so that trust in genesis carries over to every epoch.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BlockResults, Certified, Committee, Configuration, Digest, Epoch, GenesisError, Height, Kind,
+    NetworkId, SignatureError, Statement, codec,
+};
+
+/// "I have executed and synced this block. It is the last of my epoch, and this comes next."
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Handover {
+    /// The epoch that begins. The committee of the one before signs.
+    pub epoch: Epoch,
+    /// The last block of the epoch that ends, and its results.
+    pub last: BlockResults,
+    /// The configuration of the epoch that begins.
+    pub configuration: Configuration,
+}
+
+impl Handover {
+    /// What people compare, so as to start from this handover instead of from genesis.
+    pub fn hash(&self, network: NetworkId) -> Digest {
+        Digest::sha256(&codec::encode(&("tidewater handover", network, self)))
+    }
+}
+
+impl Statement for Handover {
+    const KIND: Kind = Kind::Handover;
+}
+
+/// A handover, signed by a quorum of the committee that it ends.
+pub type CertifiedHandover = Certified<Handover>;
+
+/// Why a handover is not believed.
+#[derive(Debug, thiserror::Error)]
+pub enum HandoverError {
+    /// It is not the next one.
+    #[error("the handover begins epoch {found}, but the next epoch is {expected}")]
+    WrongEpoch {
+        /// The epoch that it begins.
+        found: Epoch,
+        /// The epoch after the newest that is known.
+        expected: Epoch,
+    },
+    /// A quorum of the committee before it did not sign it.
+    #[error(transparent)]
+    Signature(#[from] SignatureError),
+    /// It names keys that cannot be used.
+    #[error(transparent)]
+    Configuration(#[from] GenesisError),
+}
+
+/// Every epoch from a trusted one to the newest that is known. Each handover has been verified.
+#[derive(Clone, Debug)]
+pub struct Epochs {
+    first: Arc<Committee>,
+    handovers: Vec<Arc<CertifiedHandover>>,
+    newest: Arc<Committee>,
+}
+
+impl Epochs {
+    /// Starts from the committee of genesis, or from a later one that is trusted.
+    pub fn new(first: Arc<Committee>) -> Self {
+        Self { newest: first.clone(), first, handovers: Vec::new() }
+    }
+
+    /// Verifies the next handover, and moves on to the epoch that it begins.
+    pub fn extend(&mut self, handover: CertifiedHandover) -> Result<(), HandoverError> {
+        let (found, expected) = (handover.statement.epoch, self.newest.epoch().next());
+        if found != expected {
+            return Err(HandoverError::WrongEpoch { found, expected });
+        }
+        handover.check(&self.newest)?;
+        self.newest = Arc::new(self.newest.after(&handover.statement)?);
+        self.handovers.push(Arc::new(handover));
+        Ok(())
+    }
+
+    /// The committee of the newest epoch. Only its answers are to be believed.
+    pub fn newest(&self) -> &Arc<Committee> {
+        &self.newest
+    }
+
+    /// The handovers that begin the epochs after `epoch`, oldest first.
+    pub fn handovers_after(&self, epoch: Epoch) -> &[Arc<CertifiedHandover>] {
+        &self.handovers[self.handovers.partition_point(|it| it.statement.epoch <= epoch)..]
+    }
+
+    /// The committee of any known epoch. For a past one this takes milliseconds, so keep it.
+    pub fn committee(&self, epoch: Epoch) -> Option<Arc<Committee>> {
+        if let Some(kept) = [&self.newest, &self.first].into_iter().find(|it| it.epoch() == epoch) {
+            return Some(kept.clone());
+        }
+        let handover = self.handovers.iter().find(|it| it.statement.epoch == epoch)?;
+        self.first.after(&handover.statement).ok().map(Arc::new)
+    }
+
+    /// The epoch of the block at `height`, as far as the known handovers tell.
+    pub fn epoch_at(&self, height: Height) -> Epoch {
+        let ended = self.handovers.iter().take_while(|it| it.statement.last.height < height);
+        ended.last().map_or(self.first.epoch(), |it| it.statement.epoch)
+    }
+}

@@ -1,0 +1,51 @@
+//! Following the chain of handovers from genesis.
+
+use tidewater_protocol::*;
+use tidewater_testkit::{START, TestNetwork};
+
+/// A handover from `committee` at `height`, to the first `size` founders.
+fn handover(committee: &Committee, height: u64, size: usize) -> Handover {
+    let mut configuration = committee.configuration().clone();
+    configuration.validators.truncate(size);
+    let last = BlockResults {
+        height: Height(height),
+        block: BlockDigest([height as u8; 32]),
+        timestamp: START,
+        first_position: Position(0),
+        entry_count: 1,
+        root: Digest::default(),
+    };
+    Handover { epoch: committee.epoch().next(), last, configuration }
+}
+
+fn signed(network: &TestNetwork, by: &Committee, it: Handover, count: u16) -> CertifiedHandover {
+    let signers: SignerSet = (0..count).map(ValidatorIndex).collect();
+    let shares = signers.iter().map(|signer| network.signer(signer).share(by, &it).signature);
+    let signature = by.verifier().aggregate(&shares.collect::<Vec<_>>()).unwrap();
+    Certified { statement: it, signers, signature }
+}
+
+#[test]
+fn each_handover_is_judged_by_the_committee_that_it_ends() {
+    let network = TestNetwork::with_real_keys(7);
+    let (founders, mut epochs) = (&network.committee, Epochs::new(network.committee.clone()));
+    let first = handover(founders, 10, 4);
+    assert!(epochs.extend(signed(&network, founders, first.clone(), 4)).is_err(), "no quorum");
+    epochs.extend(signed(&network, founders, first.clone(), 5)).unwrap();
+    assert!(epochs.extend(signed(&network, founders, first.clone(), 5)).is_err(), "a replay");
+
+    let four = epochs.newest().clone();
+    assert_eq!((four.epoch(), four.quorum(), four.root().digest), (Epoch(1), 3, first.last.block));
+    let second = handover(&four, 20, 1);
+    let retired = signed(&network, founders, second.clone(), 4);
+    assert!(epochs.extend(retired).is_err(), "signed in the name of the epoch before");
+    let skipping = Handover { epoch: Epoch(3), ..second.clone() };
+    assert!(epochs.extend(signed(&network, &four, skipping, 3)).is_err());
+    epochs.extend(signed(&network, &four, second, 3)).unwrap();
+
+    let at = [1, 10, 11, 20, 21].map(|height| epochs.epoch_at(Height(height)).0);
+    assert_eq!(at, [0, 0, 1, 1, 2]);
+    let sizes = [0, 1, 2, 3].map(|epoch| epochs.committee(Epoch(epoch)).map(|it| it.size()));
+    assert_eq!(sizes, [Some(7), Some(4), Some(1), None]);
+    assert_eq!([0, 1, 2].map(|epoch| epochs.handovers_after(Epoch(epoch)).len()), [2, 1, 0]);
+}
