@@ -71,3 +71,4 @@ and [performance](../docs/performance.md) say how they stand now.
 - [A simulator that can fail](simulator.md)
 - [A load generator that leaves the machine to the validators](load-generator.md)
 - [Checking a run that is too large to move](checking-from-outside.md)
+- [Slow log writes did not bring the collapse back](slow-log-writes.md)
