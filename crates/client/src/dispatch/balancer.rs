@@ -28,7 +28,7 @@ pub type Slot = usize;
 pub(super) enum Wish {
     /// It leaves a validator that is in trouble, and whose neighbours may be too.
     Any,
-    /// It is spread only because there are so many. The least preferred third would set its tail.
+    /// It is spread only for lack of room. The least preferred third would set its tail.
     Near,
     /// It has waited in vain once, and should not be risked again.
     Proven,

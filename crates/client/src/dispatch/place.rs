@@ -65,7 +65,7 @@ impl<W> Dispatcher<W> {
         let may_go_there = !is_spreading && !flight.tried.contains(&preferred);
         let wish = match flight.copied {
             true => Wish::Proven,
-            false if is_spreading => Wish::Near,
+            false if is_spreading || self.balancer[preferred].is_busy(now) => Wish::Near,
             false => Wish::Any,
         };
         let target = if may_go_there && self.balancer.is_ready(preferred, usize::MAX, now) {
