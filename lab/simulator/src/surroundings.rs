@@ -17,6 +17,7 @@ use tidewater_validator::{Input, Message};
 
 use crate::Scenario;
 use crate::agenda::Agenda;
+use crate::clients;
 use crate::event::{Answer, Caller, ClientEvent, Event, HostId, Task};
 use crate::meter::{Meter, payload_bytes, repairs};
 use crate::network::{Dropped, Load, Network};
@@ -72,7 +73,7 @@ pub struct Surroundings<'a> {
 impl<'a> Surroundings<'a> {
     pub fn new(scenario: &'a Scenario, trace: Option<&'a Trace>) -> Self {
         let size = scenario.validators;
-        let wallets = scenario.workload.wallets.into();
+        let wallets = u64::from(scenario.workload.wallets) + clients::FUNDED_WALLETS;
         let mut keys = TestNetwork::with(size, wallets, scenario.parameters.clone());
         if let Some(fault) = scenario.faults.faults.iter().find(|it| it.kind == CancelKeys) {
             keys = keys.with_cancelling_keys(&fault.who.resolve(size, scenario.seed, &[]));

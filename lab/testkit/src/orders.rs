@@ -63,7 +63,7 @@ impl<R: Rng> Draw<'_, R> {
     }
 
     fn change(&mut self, currency: Currency) -> (Signers, Action) {
-        let wallet = self.wallet(currency);
+        let wallet = self.target();
         let now = self.settings_of(wallet, currency);
         let (key, sequence) = match now.recovery_key.filter(|_| self.random.random()) {
             Some(key) => (key, now.recovery_sequence),
@@ -83,7 +83,7 @@ impl<R: Rng> Draw<'_, R> {
     }
 
     fn freeze(&mut self, currency: Currency) -> (Signers, Action) {
-        let wallet = self.wallet(currency);
+        let wallet = self.target();
         let now = self.settings_of(wallet, currency);
         let sequence = now.freeze_sequence ^ u64::from(self.errs());
         let frozen = self.random.random_ratio(1, 3);
@@ -109,6 +109,11 @@ impl<R: Rng> Draw<'_, R> {
 
     fn wallet(&mut self, currency: Currency) -> u64 {
         if self.random.random_ratio(1, 6) { issuer_of(currency) } else { self.pick(self.wallets) }
+    }
+
+    /// A wallet to change or freeze. It is never the dollar's issuer, on whom other traffic relies.
+    fn target(&mut self) -> u64 {
+        self.wallet(Currency::MXN)
     }
 
     fn currency(&mut self) -> Currency {

@@ -8,6 +8,7 @@
 mod orders;
 mod questions;
 mod sdk;
+mod wallets;
 
 use std::collections::BTreeMap;
 use std::iter::Peekable;
@@ -16,13 +17,17 @@ use std::time::Duration;
 use rand::RngExt;
 use tidewater_checker::{Ending, Record, Submission};
 use tidewater_client::{Failure, Reason};
-use tidewater_protocol::{SignerSet, Timestamp, Transfer, TransferId, ValidatorIndex};
+use tidewater_protocol::{
+    Action, Outcome, SignerSet, Timestamp, Transfer, TransferId, ValidatorIndex,
+};
 use tidewater_scenario::Payment;
 use tidewater_validator::ClientId;
 
 use self::orders::Order;
 pub use self::questions::{believe, lookup};
 use self::sdk::Sdk;
+pub use self::wallets::FUNDED_WALLETS;
+use self::wallets::WalletOwners;
 use crate::event::{Answer, Caller, ClientEvent, Event, HostId, Request, Task};
 use crate::host::Host;
 use crate::surroundings::Surroundings;
@@ -53,6 +58,7 @@ pub struct Flight {
 pub struct Clients {
     origin: Timestamp,
     payments: Peekable<Box<dyn Iterator<Item = Payment>>>,
+    owners: WalletOwners,
     /// By home, for those that have sent anything.
     sdks: BTreeMap<ValidatorIndex, Sdk>,
     /// The flights that SDKs have.
@@ -71,6 +77,7 @@ impl Clients {
         let mut clients = Self {
             origin: world.now(),
             payments: orders::payments(world.scenario).peekable(),
+            owners: WalletOwners::new(world.scenario),
             sdks: BTreeMap::new(),
             by_id: BTreeMap::new(),
             flights: Vec::new(),
@@ -114,6 +121,46 @@ impl Clients {
         self.flights[flight].transfer.clone()
     }
 
+    /// How often each kind of order has had a receipt, for the report.
+    pub fn order_counts(&self) -> [(&'static str, u64); 4] {
+        let count = |is_wanted: fn(&Action, Outcome) -> bool| {
+            let has_it =
+                |flight: &&Flight| match (flight.submission.ending, flight.transfer.action()) {
+                    (Ending::Settled { outcome, .. }, Ok(action)) => is_wanted(&action, outcome),
+                    _ => false,
+                };
+            self.flights
+                .iter()
+                .filter(|it| it.transfer.plain_leg().is_none())
+                .filter(has_it)
+                .count() as u64
+        };
+        [
+            (
+                "payments of several legs",
+                count(
+                    |it, outcome| matches!((it, outcome), (Action::Pay { legs }, Outcome::Applied) if legs.len() > 1),
+                ),
+            ),
+            (
+                "payments undone",
+                count(|_, outcome| matches!(outcome, Outcome::Rejected { leg: 1.., .. })),
+            ),
+            (
+                "wallets changed",
+                count(|it, outcome| {
+                    matches!((it, outcome), (Action::Change { .. }, Outcome::Applied))
+                }),
+            ),
+            (
+                "freezes and thaws",
+                count(|it, outcome| {
+                    matches!((it, outcome), (Action::Freeze { .. }, Outcome::Applied))
+                }),
+            ),
+        ]
+    }
+
     pub fn failovers(&self) -> u64 {
         self.sdks.values().map(Sdk::failovers).sum()
     }
@@ -131,7 +178,10 @@ impl Clients {
                 if let Some(machine) = process.and_then(|process| process.machine.as_mut()) {
                     machine.sign_and_verify_transfer(world);
                 }
-                self.launch(order, false, hosts, world);
+                let wallet_order = self.owners.draw(order.home, hosts, world);
+                for order in [order].into_iter().chain(wallet_order) {
+                    self.launch(order, false, hosts, world);
+                }
                 self.await_arrival(world);
             }
             ClientEvent::Retry(caller) if self.is_latest(caller) => {

@@ -2,11 +2,11 @@
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use tidewater_checker::{self as checker, Ending, Promise};
+use tidewater_checker::{self as checker, Ending, Promise, Record};
 use tidewater_protocol::{
-    Currency, Expired, Receipt, SignerSet, Tally, TransferId, ValidatorIndex,
+    Currency, Expired, Height, Receipt, SignerSet, Tally, TransferId, ValidatorIndex, WalletId,
 };
-use tidewater_replica::Lookup;
+use tidewater_replica::{Lookup, Reader};
 use tidewater_scenario::FaultKind;
 
 use super::Clients;
@@ -80,7 +80,7 @@ pub(super) fn resolve(
 }
 
 impl Clients {
-    /// Asks some honest validators about old transfers and balances, whatever state they are in.
+    /// Asks some honest validators about old transfers and accounts, whatever state they are in.
     /// They may have no answer, but one that they give must be true.
     pub fn audit(&mut self, hosts: &[Host], world: &mut Surroundings<'_>) {
         for _ in 0..4 {
@@ -94,11 +94,31 @@ impl Clients {
             if let Some(answer) = lookup(id, validator, process, world) {
                 self.record.lookups.push(checker::Lookup { validator: validator.0, id, answer });
             }
-            if let Ok((balance, _)) =
-                process.reader.balance(flight.transfer.sender(), Currency::USD, None)
-            {
-                self.record.balances.push((validator.0, balance));
+            let legs = flight
+                .transfer
+                .legs()
+                .flat_map(|it| [(it.from, it.currency), (it.to, it.currency)]);
+            for (wallet, currency) in legs.chain([(flight.transfer.sender(), Currency::USD)]) {
+                ask_about(wallet, currency, validator.0, &process.reader, &mut self.record);
             }
         }
     }
+}
+
+/// Asks for an account as it is, and as it was before its latest transfer.
+fn ask_about(
+    wallet: WalletId,
+    currency: Currency,
+    validator: u16,
+    reader: &Reader,
+    record: &mut Record,
+) {
+    let opening = || {
+        let latest = reader.statement(wallet, currency, None, 1).ok()?.entries.pop()?.receipt;
+        let height = Height(latest.results.statement.height.0 - 1);
+        reader.balance_before(wallet, currency, height, latest.entry().position).ok()
+    };
+    let balances = reader.balance(wallet, currency, None).into_iter().chain(opening());
+    record.balances.extend(balances.map(|(balance, _)| (validator, balance)));
+    record.settings.extend(reader.settings(wallet, currency, None).map(|it| (validator, it)));
 }

@@ -110,6 +110,7 @@ impl<'a> World<'a> {
         let mut profile = std::mem::take(&mut self.around.profile);
         profile.failovers = clients.failovers();
         profile.usage.retain(|&validator, _| self.around.watch.is_honest(validator));
+        let order_counts = clients.order_counts();
         let flights = clients.close();
         let mut firsts = flights.iter().filter(|flight| !flight.is_repeat);
         let submissions: Vec<_> = firsts.clone().map(|flight| flight.submission).collect();
@@ -142,7 +143,9 @@ impl<'a> World<'a> {
                 ("joins from a snapshot", meter.snapshot_joins),
                 ("authors muted", meter.mutes),
             ]
-            .into(),
+            .into_iter()
+            .chain(order_counts)
+            .collect(),
             held_bytes,
             profile,
             figures: Default::default(),

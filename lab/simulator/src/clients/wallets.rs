@@ -1,0 +1,58 @@
+//! Clients who make payments of several legs, change keys, demand consent, and freeze accounts.
+//!
+//! They come on top of the workload, with wallets and luck of their own. A wallet whose key has been
+//! replaced would have the workload's plain transfers refused until their deadlines.
+
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewater_protocol::{Reference, ValidatorIndex};
+use tidewater_validator::ClientId;
+
+use super::orders::Order;
+use crate::Scenario;
+use crate::event::HostId;
+use crate::host::Host;
+use crate::surroundings::Surroundings;
+
+/// Genesis funds this many of their wallets, which come after the workload's.
+pub const FUNDED_WALLETS: u64 = 4;
+const WALLETS: u64 = FUNDED_WALLETS + 1;
+/// An order with a stale key is refused until it expires, which must not look like a stall (P6).
+const LIFETIME: Duration = Duration::from_secs(3);
+
+pub struct WalletOwners {
+    wallets: Vec<u64>,
+    random: ChaCha8Rng,
+}
+
+impl WalletOwners {
+    pub fn new(scenario: &Scenario) -> Self {
+        let first = u64::from(scenario.workload.wallets);
+        let mut random = ChaCha8Rng::seed_from_u64(scenario.seed);
+        random.set_stream(u64::MAX);
+        Self { wallets: (first..first + WALLETS).collect(), random }
+    }
+
+    /// An order to go with one payment in four. It relies on what the validator at `home` has
+    /// executed, which may be out of date.
+    pub fn draw(
+        &mut self,
+        home: ValidatorIndex,
+        hosts: &[Host],
+        world: &Surroundings<'_>,
+    ) -> Option<Order> {
+        let is_due = world.scenario.has_odd_clients && self.random.random_ratio(1, 4);
+        let reader = &hosts[HostId::first(home).index()].awake().filter(|_| is_due)?.reader;
+        let settings =
+            |wallet, currency| reader.settings(wallet, currency, None).expect("of the head");
+        let (signers, action) = world.keys.random_order(&self.wallets, &settings, &mut self.random);
+        let mut order = world.keys.draft(&signers, action);
+        (order.reference, order.deadline) =
+            (Reference(self.random.random()), world.now() + LIFETIME);
+        let (transfer, client) =
+            (world.keys.cosign(&signers, &order), ClientId(2 * u64::from(home.0)));
+        Some(Order { transfer, client, home, via: Vec::new() })
+    }
+}
