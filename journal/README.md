@@ -44,6 +44,7 @@ and [performance](../docs/performance.md) say how they stand now.
 ## Ledger, disk and memory
 
 - [The ledger: one thread, no database](ledger.md)
+- [Payments of several legs, wallet control and reserves](payments.md)
 - [One log, and an index of our own](segment-log-and-index.md)
 - [Snapshots, restarts and joining](snapshots-and-joining.md)
 - [Telling an operator when it is safe to touch the next validator](whole-history.md)
