@@ -92,12 +92,14 @@ pub enum FaultKind {
     SlowLeader,
     /// Makes it seem that no voter can be spared, and drags for the longer time which that earns.
     StretchPatience,
-    /// Uses up every time limit in turn, as leader and in each recovery round that it wins.
+    /// Uses up every time limit in turn, as leader and after each election that it wins.
     Stall,
-    /// The same, timed for leaders that get no overtime, and with each ticket shown late.
+    /// The same, timed for the usual timeout, and with each ticket shown late.
     StallClosely,
     /// The same, but ends each round by showing one voter an invalid block.
     MisleadOne,
+    /// Begins like a stall, and keeps each election that it wins from committing for as long as it can.
+    SpoilElections,
     /// Has keys that add up to zero, and sends true timeouts whose sum therefore never verifies.
     CancelKeys,
     /// Never proposes, and sends badly signed timeouts, one liar after another.

@@ -11,7 +11,7 @@ use tidewater_protocol::{Rank, ValidatorIndex};
 use tidewater_scenario::FaultKind::CancelKeys as KIND;
 use tidewater_validator::{Machine, Message};
 
-use super::{Heed, Outgoing, Tactic, canvass};
+use super::{Heed, Outgoing, Tactic, canvass, hide_certificates};
 use crate::agent::Agent;
 
 const INTERVAL: Duration = Duration::from_millis(100);
@@ -25,6 +25,7 @@ impl Tactic for CancelKeys {
     }
 
     fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
+        hide_certificates(outgoing);
         canvass(agent, agent.me(), &mut outgoing.message);
         match outgoing.message {
             Message::Ordering(

@@ -10,7 +10,7 @@ use tidewater_protocol::{Round, ValidatorIndex};
 use tidewater_scenario::FaultKind::ForgeTimeouts as KIND;
 use tidewater_validator::Message;
 
-use super::{Heed, Outgoing, Tactic, canvass};
+use super::{Heed, Outgoing, Tactic, canvass, hide_certificates};
 use crate::agent::Agent;
 
 /// The time from one colluder's forgery to the next: their guess at how long a check takes.
@@ -29,6 +29,7 @@ impl Tactic for ForgeTimeouts {
     }
 
     fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
+        hide_certificates(outgoing);
         canvass(agent, agent.me(), &mut outgoing.message);
         match &mut outgoing.message {
             Message::Ordering(Proposal(_)) => outgoing.to.clear(),

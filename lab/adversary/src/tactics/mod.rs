@@ -16,6 +16,7 @@ mod replay;
 mod silent_leader;
 mod slow_leader;
 mod split_votes;
+mod spoil_elections;
 mod stall;
 mod stretch_patience;
 mod swap_data;
@@ -88,6 +89,7 @@ pub(crate) fn for_kind(kind: FaultKind) -> Box<dyn Tactic> {
         FaultKind::Stall => Box::new(stall::Stall::new(stall::BOLD)),
         FaultKind::StallClosely => Box::new(stall::Stall::new(stall::CLOSE)),
         FaultKind::MisleadOne => Box::new(stall::Stall::new(stall::MISLEADING)),
+        FaultKind::SpoilElections => Box::<spoil_elections::SpoilElections>::default(),
         FaultKind::CancelKeys => Box::new(cancel_keys::CancelKeys),
         FaultKind::ForgeTimeouts => Box::<forge_timeouts::ForgeTimeouts>::default(),
         FaultKind::FreezeTime => Box::<freeze_time::FreezeTime>::default(),
@@ -103,5 +105,18 @@ pub(crate) fn for_kind(kind: FaultKind) -> Box<dyn Tactic> {
 fn canvass(agent: &Agent, speaker: ValidatorIndex, message: &mut Message) {
     if let Message::Ordering(ordering::Message::Pong(pong)) = message {
         pong.quorum_round_trip_us = agent.colludes_with(speaker).then_some(1);
+    }
+}
+
+/// Keeps back the certificates that a liar's honest machine makes. It knows the liar's true
+/// timeout, and would rescue the others with a TC that they cannot make themselves.
+fn hide_certificates(outgoing: &mut Outgoing) {
+    match &mut outgoing.message {
+        Message::Ordering(ordering::Message::SyncInfo(_)) => outgoing.to.clear(),
+        Message::Ordering(
+            ordering::Message::Pong(ordering::Pong { sync_info, .. })
+            | ordering::Message::Timeout { sync_info, .. },
+        ) => *sync_info = Default::default(),
+        _ => {}
     }
 }

@@ -1,4 +1,4 @@
-//! Keeps all receipts back for as long as it can: the worst attack on P6 that we know.
+//! Keeps all receipts back for as long as it can.
 //!
 //! The colluders answer no pings and cast no votes, so that every honest vote is needed. Whichever
 //! of them leads, or wins an election, makes empty blocks until the waiting certificates are nearly
@@ -23,7 +23,14 @@ pub struct Daring {
     winners_hold: Duration,
     first_hold: Duration,
     /// How late a ticket is shown.
-    ticket_delay: Duration,
+    pub ticket_delay: Duration,
+}
+
+impl Daring {
+    /// The same timing, counted as another kind of fault.
+    pub const fn named(self, kind: FaultKind) -> Self {
+        Self { kind, ..self }
+    }
 }
 
 /// Counts on the long timeout for certificates that are kept out.
@@ -41,7 +48,7 @@ pub const CLOSE: Daring = Daring {
     ticket_delay: Duration::from_millis(220),
 };
 /// The same, but the one voter's block is invalid, so that it casts no vote which others could see.
-pub const MISLEADING: Daring = Daring { kind: FaultKind::MisleadOne, ..CLOSE };
+pub const MISLEADING: Daring = CLOSE.named(FaultKind::MisleadOne);
 /// Whether that block breaks a rule, and whether its signature is false.
 const FLAWS: [(bool, bool); 3] = [(true, false), (false, true), (true, true)];
 /// In a smaller committee, the first leader holds certificates back no longer than a winner.

@@ -22,7 +22,7 @@ const ACCIDENTS: [FaultKind; 11] = [
     ClockSkew,
 ];
 const LOST_MEMORY: [FaultKind; 3] = [Wipe, Rollback, CorruptDisk];
-const LIES: [FaultKind; 23] = [
+const LIES: [FaultKind; 24] = [
     Withhold,
     SwapData,
     SwapData,
@@ -38,6 +38,7 @@ const LIES: [FaultKind; 23] = [
     Stall,
     StallClosely,
     MisleadOne,
+    SpoilElections,
     CancelKeys,
     ForgeTimeouts,
     FreezeTime,

@@ -121,7 +121,9 @@ impl Watch {
             Message::Ordering(ordering::Message::Proposal(proposal)) => {
                 self.pledges.on_proposed(&proposal.block, &self.committee);
                 let sync_info = &proposal.sync_info;
-                let lock = sync_info.timed_out.as_ref().map(|tc| tc.highest());
+                // Worked out here, since the validators' own way of finding it is under test.
+                let groups = sync_info.timed_out.iter().flat_map(|tc| &tc.groups);
+                let lock = groups.map(|group| group.statement.highest).max();
                 if lock.is_some_and(|lock| lock > sync_info.certified_rank()) {
                     self.below_lock.insert(proposal.block.digest());
                 } else if let Some(qc) = &sync_info.certified
