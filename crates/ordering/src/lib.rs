@@ -14,7 +14,7 @@
 //!
 //! - Votes go to everyone, and a second vote commits. One honest leader suffices.
 //! - A round holds many blocks, and its leader names the next.
-//! - After a timeout everyone proposes, and a lottery picks the leader, so
+//! - After a timeout everyone proposes, and an election by lot picks the leader, so
 //!   thirty-three dead leaders in a row cost no more than one.
 //! - Every start is treated as if the disk might be old.
 //!

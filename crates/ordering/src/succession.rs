@@ -13,9 +13,9 @@ use crate::context::View;
 
 /// A badly placed leader stays this long, so that noisy measurements cannot keep the lead moving.
 pub(crate) const MIN_TENURE: Duration = Duration::from_secs(2);
-/// An election's winner stays this long for each leader that has failed of late.
-const STAY_PER_FAILURE: Duration = Duration::from_secs(32);
-const MOST_FAILURES_COUNTED: u32 = 4;
+/// An election's winner stays this long if one leader has failed of late, and if more have.
+const STAY_AFTER_ONE_FAILURE: Duration = Duration::from_secs(32);
+const STAY_AFTER_MORE_FAILURES: Duration = Duration::from_secs(128);
 /// How long the last leader to fail is kept out of elections.
 const BAR: Duration = Duration::from_secs(10);
 /// How long failures are remembered.
@@ -95,8 +95,11 @@ impl Succession {
             self.last_deposed.is_some_and(is_it)
         };
         let failed = view.committee.members().filter(|&it| self.has_failed(it, view.now));
-        let count = failed.filter(|&it| !has_died(it)).count() as u32;
-        MIN_TENURE.max(STAY_PER_FAILURE * count.min(MOST_FAILURES_COUNTED))
+        match failed.filter(|&it| !has_died(it)).count() {
+            0 => MIN_TENURE,
+            1 => STAY_AFTER_ONE_FAILURE,
+            _ => STAY_AFTER_MORE_FAILURES,
+        }
     }
 
     fn has_failed(&self, validator: ValidatorIndex, now: Timestamp) -> bool {

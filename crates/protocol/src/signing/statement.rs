@@ -17,7 +17,7 @@ pub enum Kind {
     CommitVote = 3,
     /// Giving up on a round.
     Timeout = 4,
-    /// A lot drawn for the right to propose in a recovery round.
+    /// A lot drawn for the right to propose in an election.
     Ticket = 5,
     /// A block's results.
     Results = 6,

@@ -22,13 +22,14 @@ const ACCIDENTS: [FaultKind; 11] = [
     ClockSkew,
 ];
 const LOST_MEMORY: [FaultKind; 3] = [Wipe, Rollback, CorruptDisk];
-const LIES: [FaultKind; 24] = [
+const LIES: [FaultKind; 25] = [
     Withhold,
     SwapData,
     SwapData,
     Flood,
     FloodWithinCap,
     JunkParcels,
+    ReadHistory,
     Replay,
     Forge,
     Censor,

@@ -12,6 +12,8 @@ pub struct Ballots {
     commit_votes: BTreeMap<Rank, BlockDigest>,
     /// For each round given up, the lowest rank that it reported.
     timeouts: BTreeMap<Round, Rank>,
+    /// The last round in which it voted before its last start.
+    voted_before_start: Round,
     written: Memory,
     synced: Memory,
 }
@@ -54,6 +56,7 @@ impl Ballots {
     pub fn on_start(&mut self, newest_record: Option<&[u8]>) -> Result<(), String> {
         let (before, found) = (self.synced, newest_record.map(Memory::of).unwrap_or_default());
         (self.written, self.synced) = (found, found);
+        self.voted_before_start = self.votes.keys().last().map_or(Round(0), |rank| rank.round);
         if found.covers(before) {
             Ok(())
         } else {
@@ -71,6 +74,9 @@ impl Ballots {
             Message::Vote(vote) => {
                 let block = vote.statement.block;
                 cast(&mut self.votes, block, "votes")?;
+                if block.round <= self.voted_before_start {
+                    return Err(format!("voted for {block:?} in a round from before its start"));
+                }
                 Memory { voted: block.rank(), ..Memory::default() }
             }
             Message::CommitVote(vote) => {
