@@ -1,23 +1,28 @@
 //! Gathers shares until they make a certificate (D9).
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
-use tidewater_protocol::{BatchDigest, BatchHeader, Committee, Share, SignerSet, Tally};
+use tidewater_protocol::{
+    Bans, BatchDigest, BatchHeader, Committee, Share, SignerSet, Tally, Timestamp, ValidatorIndex,
+};
 
 use crate::action::Step;
-use crate::job::{Assembled, Work};
+use crate::job::Work;
 
 /// While this many jobs run, full tallies wait and are then checked together, for less.
 const MOST_JOBS: usize = 3;
 const MOST_TALLIES_IN_A_JOB: usize = 16;
 
-#[derive(Default)]
+/// Finding a third of liars again delays every batch for a second or so, and should be rare.
+const LIARS_BAN: Duration = Duration::from_secs(600);
+
 pub(crate) struct Collector {
     counts: BTreeMap<BatchDigest, Count>,
     full: VecDeque<BatchDigest>,
     jobs: usize,
-    /// Each has sent a bad share. Links are authenticated, so that is certain.
-    liars: SignerSet,
+    /// Each has sent a false signature. Links are authenticated, so that is certain.
+    liars: Bans,
 }
 
 struct Count {
@@ -27,6 +32,15 @@ struct Count {
 }
 
 impl Collector {
+    pub fn new() -> Self {
+        Self {
+            counts: BTreeMap::new(),
+            full: VecDeque::new(),
+            jobs: 0,
+            liars: Bans::new(LIARS_BAN),
+        }
+    }
+
     /// Adds a share, and says whether it is the one that makes a quorum.
     pub fn add(
         &mut self,
@@ -35,7 +49,7 @@ impl Collector {
         header: &BatchHeader,
         share: Share,
     ) -> bool {
-        if self.liars.contains(share.signer) {
+        if self.liars().contains(share.signer) {
             return false;
         }
         let new = || Count { tally: Tally::new(*header), is_submitted: false };
@@ -45,14 +59,23 @@ impl Collector {
         makes_quorum
     }
 
-    /// Those that have sent us a bad share. Their shares are ignored until we restart.
+    /// Those whose shares are ignored.
     pub fn liars(&self) -> &SignerSet {
-        &self.liars
+        self.liars.banned()
+    }
+
+    /// Drops a liar's shares, and says whether it is news that it lies.
+    pub fn ban(&mut self, now: Timestamp, liar: ValidatorIndex) -> bool {
+        let is_news = self.liars.ban(liar, now);
+        if is_news {
+            self.counts.values_mut().for_each(|count| count.tally.remove(self.liars.banned()));
+        }
+        is_news
     }
 
     /// Those whose share we have for a batch, or do not want.
     pub fn heard_from(&self, digest: &BatchDigest) -> SignerSet {
-        let mut heard = self.liars.clone();
+        let mut heard = self.liars().clone();
         heard.extend(self.signers(digest).into_iter().flat_map(SignerSet::iter));
         heard
     }
@@ -73,6 +96,7 @@ impl Collector {
     }
 
     pub fn start_jobs(&mut self, step: &mut Step) {
+        self.liars.end_bans(step.now);
         while self.jobs < MOST_JOBS && !self.full.is_empty() {
             let digests = self.full.drain(..self.full.len().min(MOST_TALLIES_IN_A_JOB));
             let tallies: Vec<_> = digests
@@ -85,13 +109,10 @@ impl Collector {
         }
     }
 
-    pub fn job_finished(&mut self, committee: &Committee, assembled: &Assembled) {
+    /// The caller has banned the liars that the job found.
+    pub fn job_finished(&mut self, committee: &Committee, spoiled: &[BatchDigest]) {
         self.jobs -= 1;
-        if !assembled.liars.is_empty() {
-            self.liars.extend(assembled.liars.iter());
-            self.counts.values_mut().for_each(|count| count.tally.remove(&assembled.liars));
-        }
-        for &digest in &assembled.spoiled {
+        for &digest in spoiled {
             if let Some(count) = self.counts.get_mut(&digest) {
                 count.is_submitted = false;
                 self.submit_if_full(committee, digest);

@@ -37,6 +37,8 @@ pub enum Action {
         /// The height that a quorum has proven final.
         proven: Height,
     },
+    /// This peer has sent a false signature, or voted twice.
+    Liar(ValidatorIndex),
     /// A validator voted twice.
     Evidence(Verified<DoubleVote>),
 }

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::{Block, Committee, Recipients, Round, Timestamp, ValidatorIndex, Vote};
+use tidewater_protocol::{
+    Bans, Block, Committee, Recipients, Round, Timestamp, ValidatorIndex, Vote,
+};
 
 use crate::job::Task;
 use crate::peers::Peers;
 use crate::safety::Safety;
-use crate::suspects::Suspects;
 use crate::timing::Timing;
 use crate::{Action, Job, Message, SyncInfo};
 
@@ -25,7 +26,7 @@ pub(crate) struct View {
     pub safety: Safety,
     pub timing: Timing,
     pub peers: Peers,
-    pub suspects: Suspects,
+    pub suspects: Bans,
 }
 
 impl View {

@@ -40,7 +40,6 @@ mod proposals;
 mod proposer;
 mod safety;
 mod succession;
-mod suspects;
 mod sync_info;
 mod timeout;
 mod timing;

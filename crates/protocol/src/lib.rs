@@ -14,6 +14,7 @@ mod action;
 mod address;
 pub mod amount;
 mod attestation;
+mod bans;
 mod batch;
 mod block;
 pub mod codec;
@@ -40,6 +41,7 @@ mod wallet;
 pub use action::{Action, Leg, Setting, Signatory};
 pub use address::{AddressError, PublicKey, WalletId};
 pub use attestation::{Balance, Expired, Settings};
+pub use bans::Bans;
 pub use batch::{Batch, BatchDigest, BatchError, BatchHeader, Certificate, Excused};
 pub use block::{
     Block, BlockDigest, BlockHeader, BlockRef, Commit, CommitCertificate, CommitError, CommitVote,

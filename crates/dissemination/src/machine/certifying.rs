@@ -1,6 +1,6 @@
 //! From shares to a certificate, and what an author does when they do not come (D8 to D10).
 
-use tidewater_protocol::{BatchDigest, Share, ValidatorIndex};
+use tidewater_protocol::{BatchDigest, Share, Timestamp, ValidatorIndex};
 
 use super::Dissemination;
 use crate::action::Step;
@@ -9,6 +9,20 @@ use crate::job::Assembled;
 use crate::{Action, BatchShare};
 
 impl Dissemination {
+    /// Notes a peer that has sent a false signature elsewhere. Votes come far more often than
+    /// shares for our own batches, so ordering finds a forger first (D9).
+    pub fn on_liar(&mut self, now: Timestamp, liar: ValidatorIndex, out: &mut Vec<Action>) {
+        self.step(now, out, |this, step| this.ban_signer(step, liar));
+    }
+
+    fn ban_signer(&mut self, step: &Step, liar: ValidatorIndex) {
+        if self.collector.ban(step.now, liar) {
+            self.presence.forget(liar);
+            // It may be a checker of batches that are on their way.
+            self.author.checkers.failed(step);
+        }
+    }
+
     pub(super) fn on_shares(&mut self, step: &Step, signer: ValidatorIndex, shares: &[BatchShare]) {
         let is_leading = self.short_cut.leader == Some(self.limits.me);
         for &BatchShare { digest, signature } in shares {
@@ -58,12 +72,8 @@ impl Dissemination {
     }
 
     pub(super) fn on_assembled(&mut self, step: &mut Step, assembled: Assembled) {
-        self.collector.job_finished(&self.committee, &assembled);
-        for liar in assembled.liars.iter() {
-            self.presence.forget(liar);
-            // It may be a checker of batches that are on their way.
-            self.author.checkers.failed(step);
-        }
+        assembled.liars.iter().for_each(|liar| self.ban_signer(step, liar));
+        self.collector.job_finished(&self.committee, &assembled.spoiled);
         for certificate in assembled.certificates {
             let digest = certificate.statement.digest();
             if self.holdings.get(&digest).is_some_and(|held| held.stage() < Stage::Committed) {

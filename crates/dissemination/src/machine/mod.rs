@@ -108,7 +108,7 @@ impl Dissemination {
             holdings,
             intake: Intake::new(&limits),
             writes: Writes::new(limits.config.unsynced_bytes),
-            collector: Collector::default(),
+            collector: Collector::new(),
             short_cut: ShortCut::default(),
             early_shares: EarlyShares::new(limits.size),
             fetcher: Fetcher::new(&limits),

@@ -58,7 +58,10 @@ impl Ordering {
         if outcome.has_checked {
             self.view.timing.on_job_done(outcome.issued_at, now);
         }
-        outcome.liars.iter().for_each(|liar| self.suspect(liar));
+        for liar in outcome.liars.iter() {
+            self.suspect(liar);
+            self.out.push(Action::Liar(liar));
+        }
         self.on_finding(*outcome.finding);
         self.finish(actions);
     }

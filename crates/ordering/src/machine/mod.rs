@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Committee, Height, Signer, SignerSet, Timestamp, ValidatorIndex, Verified,
+    Bans, Committee, Height, Signer, SignerSet, Timestamp, ValidatorIndex, Verified,
 };
 
 use crate::blocks::BlockStore;
@@ -25,10 +25,12 @@ use crate::proposals::{ProposalInbox, Slots};
 use crate::proposer::Proposer;
 use crate::safety::Safety;
 use crate::succession::{Contender, Succession};
-use crate::suspects::Suspects;
 use crate::timing::Timing;
 use crate::votes::{SyncInbox, TimeoutCollector, VoteCollector};
 use crate::{Config, Restored, Status};
+
+/// Short enough that a validator which has been repaired can help to make a quorum within P6.
+const BAN: Duration = Duration::from_secs(8);
 
 /// One validator's part in agreeing on the order of blocks.
 ///
@@ -79,7 +81,7 @@ impl Ordering {
             safety,
             timing: Timing::new(config, &committee),
             peers: Peers::new(&committee, now),
-            suspects: Suspects::default(),
+            suspects: Bans::new(BAN),
             committee,
         };
         let mut votes = VoteCollector::new(&view.committee);

@@ -92,6 +92,9 @@ impl Validator {
             }
             Asked::Commit(commit) => self.on_commit(now, commit, actions),
             Asked::Behind { proven } => self.catch_up.on_behind(now, proven),
+            Asked::Liar(liar) => {
+                self.dissemination.on_liar(now, liar, &mut self.from_dissemination)
+            }
             Asked::Evidence(votes) => {
                 let evidence = Evidence::DoubleVote(votes.into_inner());
                 actions.push(Action::Report(Event::Evidence(Box::new(evidence))));

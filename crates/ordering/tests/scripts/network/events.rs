@@ -118,7 +118,7 @@ impl Network {
                 Certificate::check_all(&certificates, &self.keys.committee)
                     .expect("V4: they are sound");
             }
-            Action::Seen(_) | Action::Voted(_) => {}
+            Action::Seen(_) | Action::Voted(_) | Action::Liar(_) => {}
         }
     }
 
