@@ -6,9 +6,10 @@ use tidewater_protocol::{CAP_BYTES_PER_TRANSFER, Committee, Parameters, Validato
 
 use crate::Config;
 
-/// Of the rate cap. It carries half the cap as far as execution over a wide-area network, so a sudden
-/// load is not refused, and all of it as far as a certificate when the farthest validators must sign.
+/// Of the rate cap: enough for half the cap over a wide-area network, so a sudden load is not refused.
 const INITIAL_WINDOW: Duration = Duration::from_millis(750);
+/// Of the rate cap: the longest round trip between continents. More would only queue in the network.
+const UNCERTIFIED_WINDOW: Duration = Duration::from_millis(350);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
@@ -108,9 +109,13 @@ impl Limits {
         self.config.target_delay + 2 * self.batch_interval
     }
 
-    /// What an author may have in flight before anything of its own has executed, and the most that
-    /// it ever has uncertified (D4).
+    /// What an author may have in flight before anything of its own has executed (D4).
     pub fn initial_window_bytes(&self) -> u64 {
         self.bytes_in(INITIAL_WINDOW.div_f64(self.slowdown)).max(1)
+    }
+
+    /// With this much on its way to a quorum, an author seals no more (D4).
+    pub fn uncertified_window_bytes(&self) -> u64 {
+        self.bytes_in(UNCERTIFIED_WINDOW).clamp(1, self.initial_window_bytes())
     }
 }

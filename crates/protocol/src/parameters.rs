@@ -16,9 +16,9 @@ pub const CAP_BYTES_PER_TRANSFER: u64 = 400;
 const BATCH_INTERVAL_PER_VALIDATOR_MS: u32 = 1;
 const LEAST_BLOCK_INTERVAL_MS: u32 = 5;
 
-/// At the shortest intervals those fixed costs take about a core, which should be well under half
+/// At the shortest intervals those fixed costs take about a core, which should be under a third
 /// of what a validator has.
-const CORES_FOR_SHORTEST_INTERVALS: f64 = 2.5;
+const CORES_FOR_SHORTEST_INTERVALS: f64 = 3.2;
 /// Longer intervals than this would not leave time to replace a leader within P6's ten seconds.
 const LONGEST_INTERVAL_MS: u32 = 2_000;
 
@@ -76,8 +76,11 @@ impl Parameters {
     /// The same limits, with intervals for validators that have `cores` each, which may be less
     /// than one. Cores beyond the first count for less, since the transfers will want them.
     pub fn for_machines(size: usize, cores: f64) -> Self {
-        let factor = CORES_FOR_SHORTEST_INTERVALS / cores.min(cores.sqrt());
-        Self::for_committee_of(size).slowed_by(factor.max(1.0))
+        Self::for_committee_of(size).slowed_by(Self::interval_factor(cores))
+    }
+
+    fn interval_factor(cores: f64) -> f64 {
+        (CORES_FOR_SHORTEST_INTERVALS / cores.min(cores.sqrt())).max(1.0)
     }
 
     /// Multiplies both intervals.
@@ -93,10 +96,13 @@ impl Parameters {
         Duration::from_millis(BATCH_INTERVAL_PER_VALIDATOR_MS.into()) * size.max(1) as u32
     }
 
-    /// How many times the shortest batch interval this network's is, and at least 1. Machines that
+    /// This network's batch interval over that for the usual cores, and at least 1. Machines that
     /// need a longer interval are slower at everything, so timeouts are multiplied by this.
     pub fn slowdown(&self, size: usize) -> f64 {
-        self.batch_interval().div_duration_f64(Self::shortest_batch_interval(size)).max(1.0)
+        let factor = Self::interval_factor(Self::USUAL_CORES);
+        self.batch_interval()
+            .div_duration_f64(Self::shortest_batch_interval(size).mul_f64(factor))
+            .max(1.0)
     }
 
     /// How much of an author's time a transfer of this size takes, at the rate cap.

@@ -32,7 +32,9 @@ impl Author {
         if size_bytes == limits.max_batch_bytes {
             return earliest;
         }
-        earliest.max(self.sealed_at + self.interval(limits))
+        // A quorum that is short of CPU needs fewer batches, and its delay shows that (D3).
+        let for_quorum = self.queueing_delay.min(2 * limits.batch_interval);
+        earliest.max(self.sealed_at + self.interval(limits).max(for_quorum))
     }
 
     /// Hands off what is more than our share, and seals a batch if one is due.
@@ -77,7 +79,7 @@ impl Author {
 
     /// Whether another batch would only queue, in the network or for peers' checks.
     fn is_congested(&self, limits: &Limits) -> bool {
-        self.batches.uncertified_bytes() >= limits.initial_window_bytes()
+        self.batches.uncertified_bytes() >= limits.uncertified_window_bytes()
     }
 
     /// The batch interval, doubling as the last half of our count is used up, so

@@ -97,10 +97,9 @@ impl Server {
         has_room
     }
 
-    /// Notes that a batch of ours from `sealed_at` has just got its certificate.
-    pub fn own_batch_certified(&mut self, step: &Step, sealed_at: Timestamp) {
-        let usual = step.limits.quorum_round_trip + step.limits.scaled(USUAL_CERTIFYING);
-        if step.now.since(sealed_at) > usual {
+    /// Notes that a batch of ours took this much longer than a round trip to be certified.
+    pub fn own_batch_certified(&mut self, step: &Step, queueing_delay: Duration) {
+        if queueing_delay > step.limits.scaled(USUAL_CERTIFYING) {
             self.yields_until = step.now + YIELD_FOR;
         }
     }

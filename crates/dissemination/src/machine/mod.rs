@@ -207,7 +207,7 @@ impl Dissemination {
         self.next_wake
     }
 
-    /// Says how long a round trip to a quorum takes from here (D14).
+    /// Says how long a round trip to a quorum takes from here (D3, D14).
     pub fn set_quorum_round_trip(&mut self, round_trip: Duration) {
         self.limits.quorum_round_trip = round_trip;
     }

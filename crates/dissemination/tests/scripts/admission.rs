@@ -71,6 +71,33 @@ fn d3_a_lone_transfer_is_sealed_at_once_and_the_next_ones_share_a_batch() {
 }
 
 #[test]
+fn d3_the_interval_follows_a_slow_quorum_up_to_twice_its_length_and_comes_back() {
+    let mut cluster = Cluster::with(4, |limits| limits.batch_interval_ms = 100);
+    cluster.input(0, |machine, _, _| machine.set_quorum_round_trip(ms(200)));
+    for (certified_after_ms, interval_ms) in [(250, 100), (350, 150), (700, 200), (250, 100)] {
+        cluster.run(ms(1_000));
+        (1..4).for_each(|at| cluster.set_disk(at, Disk::Stuck));
+        cluster.submit_one(0);
+        cluster.wait(ms(certified_after_ms));
+        cluster.submit_one(0);
+        cluster.lose(|sent| sent.message.kind() == "shares");
+        let first = cluster.batches_by(0).iter().rev().nth(1).unwrap().digest();
+        let header = *cluster.nodes[0].stored[&first].header();
+        cluster.certified = vec![(0, cluster.network.certify(header).into_inner())];
+        cluster.commit();
+
+        cluster.sent.clear();
+        cluster.submit_one(0);
+        cluster.wait(ms(interval_ms - 1));
+        assert_eq!(cluster.batches_by(0).len(), 0);
+        cluster.wait(ms(1));
+        assert_eq!(cluster.batches_by(0).len(), 1);
+        cluster.heal();
+        (1..4).for_each(|at| cluster.set_disk(at, Disk::Prompt));
+    }
+}
+
+#[test]
 fn d3_a_transfer_whose_deadline_passes_in_the_queue_is_left_out() {
     let mut cluster = Cluster::new(10);
     cluster.submit_one(0);
@@ -121,7 +148,7 @@ fn d4_while_nothing_commits_an_author_goes_on_to_half_of_its_window_and_then_ref
 #[test]
 fn d4_on_slow_machines_little_waits_for_checks_however_much_was_executed_before() {
     let mut cluster = Cluster::with(4, |limits| {
-        (limits.author_rate_bytes_per_s, limits.batch_interval_ms) = (1_000_000, 14);
+        (limits.author_rate_bytes_per_s, limits.batch_interval_ms) = (1_000_000, 22);
     });
     let offer = |cluster: &mut Cluster, steps| {
         for _ in 0..steps {
