@@ -1,4 +1,4 @@
-//! Which peers have shown signs of life lately. Only ever a hint.
+//! Which peers have shown signs of life lately, and how far away they are. Only ever a hint.
 
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ const RECOUNT_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) struct Presence {
     /// Our own entry stays zero, so we are never chosen as our own peer.
     live_until: Vec<Timestamp>,
+    round_trips: Vec<Option<Duration>>,
     live_validators: usize,
     recount_at: Timestamp,
 }
@@ -17,11 +18,29 @@ pub(crate) struct Presence {
 impl Presence {
     pub fn new(committee_size: usize) -> Self {
         let live_until = vec![Timestamp(0); committee_size];
-        Self { live_until, live_validators: committee_size, recount_at: Timestamp(0) }
+        Self {
+            live_until,
+            round_trips: vec![None; committee_size],
+            live_validators: committee_size,
+            recount_at: Timestamp(0),
+        }
     }
 
     pub fn heard(&mut self, now: Timestamp, peer: ValidatorIndex) {
         self.live_until[peer.as_usize()] = now + LIVE_FOR;
+    }
+
+    pub fn set_round_trip(&mut self, peer: ValidatorIndex, round_trip: Option<Duration>) {
+        self.round_trips[peer.as_usize()] = round_trip;
+    }
+
+    pub fn round_trip(&self, peer: ValidatorIndex) -> Option<Duration> {
+        self.round_trips[peer.as_usize()]
+    }
+
+    /// How much longer than a round trip a peer took to answer.
+    pub fn lateness(&self, peer: ValidatorIndex, answered_after: Duration) -> Duration {
+        answered_after.saturating_sub(self.round_trip(peer).unwrap_or_default())
     }
 
     pub fn forget(&mut self, peer: ValidatorIndex) {

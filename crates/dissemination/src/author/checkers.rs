@@ -4,6 +4,9 @@
 //! were not excused. The choice decides only how much work the committee does,
 //! and whether the batch gets its certificate.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use tidewater_protocol::{Committee, Excused, SignerSet, Timestamp, ValidatorIndex};
 
 use crate::action::Step;
@@ -20,12 +23,18 @@ pub(crate) struct Checkers {
     /// The first quorum to sign our last batch, which is likely to be up and near.
     prompt: Vec<ValidatorIndex>,
     prompt_until: Timestamp,
+    /// How much longer than a round trip each peer's last share took.
+    lateness: BTreeMap<ValidatorIndex, Duration>,
     cautious_until: Timestamp,
     /// Where the next choice begins, so that the work goes round.
     start: usize,
 }
 
 impl Checkers {
+    pub fn signed(&mut self, signer: ValidatorIndex, lateness: Duration) {
+        self.lateness.insert(signer, lateness);
+    }
+
     pub fn answered(&mut self, step: &Step, signers: &SignerSet) {
         self.prompt = signers.iter().filter(|&signer| signer != step.limits.me).collect();
         self.prompt_until = step.now + step.limits.target_delay();
@@ -53,7 +62,8 @@ impl Checkers {
     fn all_but_a_few(&self, step: &Step, committee: &Committee) -> Excused {
         let others = committee.max_faulty() + committee.one_honest() / NEEDED_FOR_EACH_SPARE;
         let is_spared = |peer| Some(peer) == self.leader && self.prompt.len() > others;
-        let free = self.in_turn(&self.prompt, step).filter(|&peer| !is_spared(peer));
+        let (slow, quick) = self.slow_and_quick(&self.prompt);
+        let free = self.in_turn(&quick, step).chain(slow).filter(|&peer| !is_spared(peer));
         let named = free.take(others).chain([step.limits.me]);
         Excused::all_but(named)
     }
@@ -74,8 +84,23 @@ impl Checkers {
             .filter(is_other)
             .partition(|&peer| presence.is_live(step.now, peer));
         let leader = self.leader.filter(|&leader| leader != step.limits.me);
-        let others = self.in_turn(&live, step).chain(self.in_turn(&absent, step));
+        let (slow, quick) = self.slow_and_quick(&live);
+        let others =
+            slow.into_iter().chain(self.in_turn(&quick, step)).chain(self.in_turn(&absent, step));
         Excused::only(leader.into_iter().chain(others).take(spare / places))
+    }
+
+    /// A peer is slow if its last share was over twice as late as the middle one's. With a third
+    /// down, every certificate and every block waits for the slowest peer, so it is spared the work.
+    fn slow_and_quick(
+        &self,
+        peers: &[ValidatorIndex],
+    ) -> (Vec<ValidatorIndex>, Vec<ValidatorIndex>) {
+        let lateness = |peer: &ValidatorIndex| self.lateness.get(peer).copied().unwrap_or_default();
+        let mut all: Vec<_> = peers.iter().map(lateness).collect();
+        all.sort_unstable();
+        let middle = all.get(all.len() / 2).copied().unwrap_or_default();
+        peers.iter().partition(|peer| lateness(peer) > 2 * middle)
     }
 
     /// Neighbouring authors and consecutive batches begin far apart.

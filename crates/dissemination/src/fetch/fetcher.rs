@@ -143,12 +143,14 @@ impl Fetcher {
         self.pushes.pushed(now, author, date);
     }
 
-    pub fn set_round_trip(&mut self, peer: ValidatorIndex, round_trip: Option<Duration>) {
-        self.sources.set_round_trip(peer, round_trip);
-    }
-
-    pub fn delivered(&mut self, now: Timestamp, peer: ValidatorIndex, digest: &BatchDigest) {
-        self.sources.delivered(now, peer, self.when_asked_of(peer, digest));
+    pub fn delivered(
+        &mut self,
+        now: Timestamp,
+        presence: &Presence,
+        peer: ValidatorIndex,
+        digest: &BatchDigest,
+    ) {
+        self.sources.delivered(now, presence, peer, self.when_asked_of(peer, digest));
     }
 
     pub fn lacking(&mut self, now: Timestamp, peer: ValidatorIndex, digest: &BatchDigest) {
@@ -170,7 +172,7 @@ impl Fetcher {
         self.end_graces(step);
         if self.watch_at <= step.now {
             self.watch_at = step.now + WATCH_INTERVAL;
-            self.give_up_on_stalls(step);
+            self.give_up_on_stalls(step, presence);
         }
         if !self.ready.is_empty() && self.ask_at <= step.now {
             self.ask_at = step.now + if has_room { ASK_INTERVAL } else { WATCH_INTERVAL };
@@ -200,11 +202,11 @@ impl Fetcher {
         }
     }
 
-    fn give_up_on_stalls(&mut self, step: &Step) {
+    fn give_up_on_stalls(&mut self, step: &Step, presence: &Presence) {
         self.sources.review(step.now);
         let mut stalled = SignerSet::default();
         for &Asked { peer, asked_at, turn_at } in self.asked.values() {
-            if self.sources.is_overdue(step, peer, turn_at) && stalled.insert(peer) {
+            if self.sources.is_overdue(step, presence, peer, turn_at) && stalled.insert(peer) {
                 self.sources.timed_out(step.now, peer, asked_at);
             }
         }

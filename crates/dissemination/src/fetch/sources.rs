@@ -27,7 +27,6 @@ const LATENESS_MEMORY: Duration = Duration::from_secs(5);
 #[derive(Clone, Default)]
 struct Source {
     asked_bytes: u64,
-    round_trip: Option<Duration>,
     delivered_at: Timestamp,
     /// How much longer than a round trip its answers have lately taken.
     lateness: Duration,
@@ -66,10 +65,6 @@ impl Sources {
         self.asked_bytes
     }
 
-    pub fn set_round_trip(&mut self, peer: ValidatorIndex, round_trip: Option<Duration>) {
-        self.peers[peer.as_usize()].round_trip = round_trip;
-    }
-
     pub fn asked(&mut self, peer: ValidatorIndex, size_bytes: u64) {
         self.asked_bytes += size_bytes;
         self.peers[peer.as_usize()].asked_bytes += size_bytes;
@@ -82,10 +77,16 @@ impl Sources {
 
     /// It sent a batch, which it was asked for at `asked_at` if we still wait for that. A late
     /// answer counts too, since it tells the most about how long answers take.
-    pub fn delivered(&mut self, now: Timestamp, peer: ValidatorIndex, asked_at: Option<Timestamp>) {
+    pub fn delivered(
+        &mut self,
+        now: Timestamp,
+        presence: &Presence,
+        peer: ValidatorIndex,
+        asked_at: Option<Timestamp>,
+    ) {
         let source = &mut self.peers[peer.as_usize()];
         let Some(asked_at) = source.silent_since.take().or(asked_at) else { return };
-        let lateness = now.since(asked_at).saturating_sub(source.round_trip.unwrap_or_default());
+        let lateness = presence.lateness(peer, now.since(asked_at));
         source.lateness = lateness.max((source.lateness * 3 + lateness) / 4);
         (source.delivered_at, self.delivered_at) = (now, now);
         self.picker.answered(now, peer);
@@ -119,16 +120,28 @@ impl Sources {
 
     /// Whether a request of `asked_at` has had its time. Each answer to another renews that time,
     /// but only up to double.
-    pub fn is_overdue(&self, step: &Step, peer: ValidatorIndex, asked_at: Timestamp) -> bool {
+    pub fn is_overdue(
+        &self,
+        step: &Step,
+        presence: &Presence,
+        peer: ValidatorIndex,
+        asked_at: Timestamp,
+    ) -> bool {
         let source = &self.peers[peer.as_usize()];
-        let timeout = self.timeout(step, source, asked_at);
+        let timeout = self.timeout(step, source, presence.round_trip(peer), asked_at);
         source.delivered_at.clamp(asked_at, asked_at + timeout) + timeout <= step.now
     }
 
-    fn timeout(&self, step: &Step, source: &Source, asked_at: Timestamp) -> Duration {
+    fn timeout(
+        &self,
+        step: &Step,
+        source: &Source,
+        round_trip: Option<Duration>,
+        asked_at: Timestamp,
+    ) -> Duration {
         let queueing = Duration::from_secs_f64(self.asked_bytes as f64 / POOR_RATE_BYTES_PER_S);
         let longest = step.limits.scaled(LONGEST_TIMEOUT) + queueing;
-        let Some(round_trip) = source.round_trip else { return longest };
+        let Some(round_trip) = round_trip else { return longest };
         let sending = Duration::from_secs_f64(source.asked_bytes as f64 / POOR_LINK_BYTES_PER_S);
         // While nothing at all arrives, it may be our own link that is slow.
         let receiving = if self.delivered_at > asked_at { Duration::ZERO } else { queueing };

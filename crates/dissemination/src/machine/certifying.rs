@@ -34,6 +34,11 @@ impl Dissemination {
                 continue;
             };
             let is_ours = held.header.author == self.limits.me;
+            if is_ours {
+                let lateness =
+                    self.presence.lateness(signer, step.now.since(held.header.not_before));
+                self.author.checkers.signed(signer, lateness);
+            }
             if held.stage() == Stage::Uncertified && (is_ours || is_leading) {
                 let makes_quorum = self.collector.add(&self.committee, digest, &held.header, share);
                 if makes_quorum && is_ours {

@@ -212,9 +212,11 @@ impl Dissemination {
         self.limits.quorum_round_trip = round_trip;
     }
 
-    /// Says how long a round trip usually takes to each peer that has answered of late (D13).
+    /// Says how long a round trip usually takes to each peer that has answered of late (D8, D13).
     pub fn set_round_trips(&mut self, round_trip_to: impl Fn(ValidatorIndex) -> Option<Duration>) {
-        self.limits.peers().for_each(|peer| self.fetcher.set_round_trip(peer, round_trip_to(peer)));
+        self.limits
+            .peers()
+            .for_each(|peer| self.presence.set_round_trip(peer, round_trip_to(peer)));
     }
 
     /// Names who will propose the next block. It gets every share, and makes

@@ -77,7 +77,7 @@ impl Dissemination {
         lacking: &[BatchDigest],
     ) {
         for batch in batches {
-            self.fetcher.delivered(step.now, from, &batch.digest());
+            self.fetcher.delivered(step.now, &self.presence, from, &batch.digest());
             self.take_if_wanted(step, batch);
         }
         for digest in lacking {
