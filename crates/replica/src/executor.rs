@@ -137,6 +137,7 @@ impl Executor {
             batches: outcome.records.clone(),
         });
         let digest = Digest::blake3(&record_bytes);
+        self.shared.store.put_marks(outcome.executed.results())?;
         self.shared.store.put_execution(block.height(), record_bytes)?;
         Ok(digest)
     }

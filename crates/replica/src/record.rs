@@ -66,6 +66,11 @@ impl BatchRecord {
 }
 
 impl Record {
+    /// The results in an encoded record, without decoding the rest.
+    pub fn results_in(mut bytes: &[u8]) -> Option<BlockResults> {
+        <(Digest, BlockResults)>::deserialize(&mut bytes).ok().map(|(_, results)| results)
+    }
+
     /// The batches that added any entry.
     pub fn places(&self) -> impl Iterator<Item = BatchPlace> {
         let mut next_position = self.results.first_position;

@@ -7,6 +7,7 @@ use tidewater_protocol::{Batch, Height};
 use tidewater_storage::Error;
 use tidewater_validator::{Write, Written};
 
+use crate::record::Record;
 use crate::shared::{Shared, unless_fatal};
 use crate::snapshot;
 
@@ -41,6 +42,9 @@ impl LogWriter {
                 }
                 Write::Records(records) => {
                     for (height, bytes) in records {
+                        if let Some(results) = Record::results_in(&bytes) {
+                            unless_fatal(store.put_marks(&results))?;
+                        }
                         unless_fatal(store.put_execution(height, bytes))?;
                     }
                 }

@@ -20,6 +20,7 @@ use tidewater_testkit::{START, TestNetwork};
 type Outcome<T = ()> = Result<T, Box<dyn Error>>;
 
 const SEGMENT_US: u64 = 800_000;
+const INDEX_PAGE: u8 = 10;
 const LOOK_UPS: u64 = 300;
 
 struct Bench {
@@ -142,7 +143,7 @@ impl Bench {
     fn damage_a_page(&self, folder: &Path) -> Outcome {
         let size_bytes = |name: &String| folder.join(name).metadata().map_or(0, |it| it.len());
         let runs = index_files(folder)?.into_iter();
-        let name = runs.filter(|name| first_byte(folder, name) == 10).max_by_key(size_bytes);
+        let name = runs.filter(|name| first_byte(folder, name) == INDEX_PAGE).max_by_key(size_bytes);
         let name = name.ok_or("there is no leaf")?;
         let mut bytes = std::fs::read(folder.join(&name))?;
         bytes[100] ^= 1;
@@ -150,12 +151,16 @@ impl Bench {
 
         let first: u64 = name.split('-').nth(1).ok_or("a run's name has a start")?.parse()?;
         let (store, before, began) = (self.open(folder)?, self.archive.requests(), Instant::now());
-        for segment in first..first + 40 {
-            while store.has_batch(self.batch(segment, 0).digest()).is_err() {
+        let mut waits = 0;
+        for number in 0..40 * self.batches_per_segment {
+            let batch = self.batch(first + number % 40, number / 40);
+            while store.has_batch(batch.digest()).is_err() {
                 assert_eq!(store.execution(Height(self.segments))?, None, "new keys are answered");
-                _ = store.archive_index()? | store.maintain()?;
+                store.maintain()?;
+                waits += 1;
             }
         }
+        assert!(waits > 0, "no look-up met the damage");
         let requests = self.archive.requests() - before;
         println!("a damaged page of {name}: {:.1?} and {requests} requests", began.elapsed());
         Ok(())

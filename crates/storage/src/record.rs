@@ -32,12 +32,18 @@ pub enum Kind {
     SnapshotContents = 12,
     IndexContents = 13,
     Catalog = 14,
+    PositionMark = 15,
+    TimeMark = 16,
+}
+
+impl Kind {
+    const LAST: u8 = Self::TimeMark as u8;
 }
 
 /// What a record is found by.
 ///
-/// Every name in the log starts with a number that rises with time: a height, an expiry or a
-/// bucket of deadlines. It is big-endian, so names sort as their numbers do. This is what lets a
+/// Every name in the log starts with a number that rises with time: a height, a position, a time
+/// or a bucket. It is big-endian, so names sort as their numbers do. This is what lets a
 /// look-up pass over all but a few minutes of history without reading anything.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Key {
@@ -157,7 +163,7 @@ impl Seal {
     pub fn decode_header(self, bytes: &[u8], offset: u64) -> Option<Header> {
         let (fields, checksum) = bytes.get(..HEADER_BYTES)?.split_at(CHECKED_HEADER_BYTES);
         // A scan past damage tries every offset, so the cheap test comes first.
-        if !(Kind::Batch as u8..=Kind::Catalog as u8).contains(&fields[0])
+        if !(1..=Kind::LAST).contains(&fields[0])
             || checksum != self.header_checksum(fields, offset)
         {
             return None;

@@ -1,7 +1,6 @@
 //! Finding things on the disk, and making results trees again from what is stored.
 //!
-//! There is no index from positions or times to heights. Both only rise with height, so the
-//! records themselves are bisected. Whatever should be on the disk and is not gets reported.
+//! Whatever should be on the disk and is not gets reported.
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -10,7 +9,8 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use tidewater_ledger::{ExecutedBatch, Line};
 use tidewater_protocol::{
-    Block, BlockResults, CertifiedResults, Height, Inclusion, MerkleTree, Position, Transfer,
+    Block, BlockResults, CertifiedResults, Height, Inclusion, MerkleTree, Position, Timestamp,
+    Transfer,
 };
 use tidewater_storage::Error;
 use tidewater_validator::Missing;
@@ -83,14 +83,37 @@ impl History {
         self.results.get_or_make(height, || Ok(self.record(height)?.results))
     }
 
+    /// The first executed block whose timestamp is at least `time`.
+    pub fn first_block_from(&self, time: Timestamp) -> Result<Height, ReadError> {
+        let before = self.shared.found(self.shared.store.block_before(time));
+        self.first_block(before.map(Height::next), |results| results.timestamp >= time)
+    }
+
+    /// The executed block that holds the entry at `position`.
+    pub fn block_holding(&self, position: Position) -> Result<Height, ReadError> {
+        let fresh = self.shared.fresh.read().holding(position).map(|it| it.block.height());
+        let guess = fresh.or_else(|| self.shared.found(self.shared.store.block_holding(position)));
+        self.first_block(guess, |results| results.next_position() > position)
+    }
+
     /// The first executed block that `has_reached` holds for. It must hold for all after it too.
-    pub fn first_block(
+    ///
+    /// Unless `guess` is right, the records are bisected. That takes some thirty reads in an old log.
+    fn first_block(
         &self,
+        guess: Option<Height>,
         has_reached: impl Fn(&BlockResults) -> bool,
     ) -> Result<Height, ReadError> {
         let head = *self.shared.ledger.read().head();
         if !has_reached(&head) {
             return Err(ReadError::Behind);
+        }
+        let has = |height| self.results(height).map(|results| has_reached(&results));
+        if let Some(guess) = guess.filter(|&guess| guess <= head.height)
+            && has(guess) == Ok(true)
+            && (guess == Height(1) || has(guess - 1) == Ok(false))
+        {
+            return Ok(guess);
         }
         // Going bit by bit, every search probes the same round heights first, which stay cached.
         // A block that cannot be read is stepped over upwards, since history fills from the top.
@@ -119,7 +142,7 @@ impl History {
 
     /// The batch that holds the entry at `position`.
     pub fn batch_holding(&self, position: Position) -> Result<Arc<StoredBatch>, ReadError> {
-        let block = self.block(self.first_block(|results| results.next_position() > position)?)?;
+        let block = self.block(self.block_holding(position)?)?;
         let begun = block.record.places().take_while(|place| place.first_position <= position);
         self.batch(&block, begun.last().ok_or(ReadError::Behind)?)
     }

@@ -48,7 +48,7 @@ impl Reader {
             Some(IdLookup::NoRun) | None => {}
         }
         // Either the bucket was empty or its run is lost. The block that sealed it knows which.
-        let sealer = self.history.first_block(|results| results.timestamp >= bucket.end())?;
+        let sealer = self.history.first_block_from(bucket.end())?;
         if self.history.record(sealer)?.sealed.iter().all(|run| run.bucket != bucket) {
             return Ok(None);
         }

@@ -5,6 +5,7 @@ mod batches;
 mod cache;
 mod chain;
 mod ids;
+mod marks;
 
 use std::sync::Arc;
 
