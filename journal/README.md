@@ -50,6 +50,7 @@ and [performance](../docs/performance.md) say how they stand now.
 - [Snapshots, restarts and joining](snapshots-and-joining.md)
 - [Telling an operator when it is safe to touch the next validator](whole-history.md)
 - [Moving old segments to an object store](archive.md)
+- [An index that does not grow old, and an archive that survives a wipe](ageing.md)
 - [One bound on memory](memory.md)
 - [Huge pages only for the ledger that is loaded at the start](huge-pages.md)
 

@@ -1,20 +1,27 @@
 //! Measures how fast segments move to S3: `archiver_speed FOLDER SEGMENTS [THREADS]`.
 //!
-//! The store is a real S3 server behind a relay, which adds 30 ms to every request and holds
-//! every connection to 100 MB/s. Segments have their default size, and are written beforehand.
+//! The store keeps objects in memory and answers the real S3 client over HTTP. Each request takes
+//! 30 ms, and its bytes move at 100 MB/s. (The S3 server of the tests needs more CPU than the
+//! archiver does, so it would measure itself.) Segments have their default size.
 
+use std::collections::HashMap;
 use std::error::Error;
-use std::io::{self, Read, Write};
-use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread::{self, sleep};
+use std::thread;
 use std::time::{Duration, Instant};
 
+use axum::body::Bytes;
+use axum::extract::{Request, State};
+use axum::http::{Method, header};
+use axum::response::IntoResponse;
+use parking_lot::Mutex;
 use tidewater_archive::{ArchiveConfig, PARALLEL_SEGMENTS};
 use tidewater_protocol::{Height, NetworkId, ValidatorIndex};
 use tidewater_storage::{Folder, Identity, Store};
-use tidewater_testkit::{S3Server, claim_ports};
+use tidewater_testkit::S3Server;
+use tokio::net::TcpListener;
+
+type Objects = Arc<Mutex<HashMap<String, Bytes>>>;
 
 const LATENCY: Duration = Duration::from_millis(30);
 const BYTES_PER_S: f64 = 100e6;
@@ -26,19 +33,18 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let segments: u64 = segments.parse()?;
     let threads = threads.first().map_or(Ok(PARALLEL_SEGMENTS), |it| it.parse())?;
-    let (home, port) =
-        (tempfile::tempdir_in(parent)?, claim_ports(1).ok_or("no port is free")?.start);
-    let _server = S3Server::start(&home.path().join("s3"), port);
-    let relay = TcpListener::bind("127.0.0.1:0")?;
+    let (home, runtime) = (tempfile::tempdir_in(parent)?, tokio::runtime::Runtime::new()?);
+    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0"))?;
     std::fs::write(home.path().join("s3.key"), S3Server::CREDENTIALS)?;
     let config = ArchiveConfig {
         location: "s3://bucket".into(),
-        endpoint: format!("http://{}", relay.local_addr()?),
+        endpoint: format!("http://{}", listener.local_addr()?),
         credentials: Some(home.path().join("s3.key")),
         local_segments: 1,
         ..ArchiveConfig::default()
     };
-    thread::spawn(move || relay.incoming().try_for_each(|client| connect(client?, port)));
+    let routes = axum::Router::new().fallback(answer).with_state(Objects::default());
+    runtime.spawn(axum::serve(listener, routes).into_future());
 
     let options = config.store_options()?;
     let segment_bytes = options.segment_bytes;
@@ -60,32 +66,18 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-fn connect(client: TcpStream, port: u16) -> io::Result<()> {
-    let server = TcpStream::connect(("127.0.0.1", port))?;
-    let (to_client, to_server) = (client.try_clone()?, server.try_clone()?);
-    let has_asked = Arc::new(AtomicBool::new(false));
-    let asks = has_asked.clone();
-    thread::spawn(move || carry(client, to_server, || asks.store(true, Ordering::Relaxed)));
-    thread::spawn(move || {
-        carry(server, to_client, || {
-            if has_asked.swap(false, Ordering::Relaxed) {
-                sleep(LATENCY);
-            }
-        })
-    });
-    Ok(())
-}
-
-fn carry(mut from: TcpStream, mut to: TcpStream, before_each: impl Fn()) -> io::Result<()> {
-    to.set_nodelay(true)?;
-    let (mut buffer, mut free_at) = (vec![0; 1 << 20], Instant::now());
-    while let size_bytes @ 1.. = from.read(&mut buffer)? {
-        before_each();
-        // A sleep that overruns by a few milliseconds is made up for, and idle time is not.
-        free_at = free_at.max(Instant::now() - Duration::from_millis(5));
-        free_at += Duration::from_secs_f64(size_bytes as f64 / BYTES_PER_S);
-        sleep(free_at.saturating_duration_since(Instant::now()));
-        to.write_all(&buffer[..size_bytes])?;
-    }
-    Ok(())
+/// Each object is read back once, and is then forgotten.
+async fn answer(State(objects): State<Objects>, request: Request) -> impl IntoResponse {
+    let (began, name) = (Instant::now(), request.uri().path().to_owned());
+    let (size_bytes, body) = if request.method() == Method::PUT {
+        let object = axum::body::to_bytes(request.into_body(), usize::MAX).await.expect("a body");
+        objects.lock().insert(name, object.clone());
+        (object.len(), Bytes::new())
+    } else {
+        let object = objects.lock().remove(&name).expect("it was put before");
+        (object.len(), object)
+    };
+    let duration = LATENCY + Duration::from_secs_f64(size_bytes as f64 / BYTES_PER_S);
+    tokio::time::sleep_until((began + duration).into()).await;
+    ([(header::ETAG, "\"1\""), (header::LAST_MODIFIED, "Fri, 01 Jan 2027 00:00:00 GMT")], body)
 }

@@ -11,4 +11,4 @@ pub use config::{ArchiveConfig, ConfigError};
 
 /// How many segments a validator moves at once. Each is written and then read back, so one
 /// connection of 100 MB/s moves only 45 MB/s, and the target load makes 83 MB/s.
-pub const PARALLEL_SEGMENTS: usize = 5;
+pub const PARALLEL_SEGMENTS: usize = 6;

@@ -143,7 +143,8 @@ impl Bench {
     fn damage_a_page(&self, folder: &Path) -> Outcome {
         let size_bytes = |name: &String| folder.join(name).metadata().map_or(0, |it| it.len());
         let runs = index_files(folder)?.into_iter();
-        let name = runs.filter(|name| first_byte(folder, name) == INDEX_PAGE).max_by_key(size_bytes);
+        let name =
+            runs.filter(|name| first_byte(folder, name) == INDEX_PAGE).max_by_key(size_bytes);
         let name = name.ok_or("there is no leaf")?;
         let mut bytes = std::fs::read(folder.join(&name))?;
         bytes[100] ^= 1;

@@ -32,6 +32,8 @@ struct Known {
     copied: Vec<RunSummary>,
     /// Runs of the catalog that were wanted back, and turned out to be damaged there.
     unusable: Vec<RunSummary>,
+    /// The count of archived segments, and the runs, when the catalog was last brought up to date.
+    settled: (u64, Vec<RunSummary>),
 }
 
 impl Log {
@@ -92,7 +94,7 @@ impl Log {
             *self.archiving.offered.lock() = Some(Arc::new(Inheritance { folders, checkpoint }));
         }
         let copied = own.map(|own| own.runs.clone()).unwrap_or_default();
-        Ok(Known { catalog, copied, unusable: Vec::new() })
+        Ok(Known { catalog, copied, unusable: Vec::new(), settled: (0, Vec::new()) })
     }
 
     /// Brings back a run that the data folder has lost, which spares a scan of its segments.
@@ -152,8 +154,12 @@ impl Log {
         segment_count: u64,
         runs: &[Arc<Run>],
     ) -> Result<(), Error> {
-        let (folder, checkpoint) = (self.volume.key(), self.last_checkpoint_below(segment_count)?);
         let runs: Vec<_> = runs.iter().map(|run| run.summary.clone()).collect();
+        let state = (segment_count, runs.clone());
+        if known.settled == state {
+            return Ok(());
+        }
+        let (folder, checkpoint) = (self.volume.key(), self.last_checkpoint_below(segment_count)?);
         let is_news = |old: &Catalog| match old.own_part(folder) {
             Some(own) => own.runs != runs || old.checkpoint != checkpoint,
             // A wiped validator may be wiped again before it is whole. It then needs the old one.
@@ -167,6 +173,7 @@ impl Log {
             catalog.publish(archive, folder)?;
             known.catalog = Some(catalog);
         }
+        known.settled = state;
         Ok(())
     }
 

@@ -123,6 +123,9 @@ fn a_merge_that_does_not_fit_leaves_the_disk_as_it_was() {
     write_segment(63);
     let outcome = std::iter::repeat_with(|| store.maintain()).find(|it| !matches!(it, Ok(true)));
     assert!(matches!(outcome, Some(Err(Error::Full))));
+    let written_before = disk.written_bytes();
+    assert!(matches!(store.maintain(), Err(Error::Full)));
+    assert_eq!(disk.written_bytes(), written_before, "it must not even begin");
     assert!(!disk.list().unwrap().iter().any(|name| name.ends_with(".draft")));
     store.write_batches(&[batch(1)]).unwrap();
 
