@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, value_parser};
 use indicatif::ProgressBar;
+use tidewater_protocol::Parameters;
 use tidewater_scenario::{FaultKind, FaultPlan, Wan};
 use tidewater_simulator::{Run, Scenario, Situation, Trace, run_seeds, simulate};
 
@@ -146,6 +147,11 @@ impl Sim {
             _ => Scenario::drawn(validators, seed),
         };
         if let Some(cores) = self.cores {
+            if self.hosts {
+                let suited = Parameters::for_machines(validators, cores.into());
+                scenario.parameters.batch_interval_ms = suited.batch_interval_ms;
+                scenario.parameters.block_interval_ms = suited.block_interval_ms;
+            }
             scenario = scenario.on_hosts(cores.into());
         }
         if let Some(factor) = self.shrink {
