@@ -53,6 +53,11 @@ impl Intake {
         self.checking.values_mut().for_each(|copies| _ = copies.remove(&peer));
     }
 
+    /// Whether any that were passed to the proposer may still wait.
+    pub fn has_passed(&self) -> bool {
+        !self.queues.is_empty()
+    }
+
     /// The certificates for the next job, if one may start.
     pub fn start_job(
         &mut self,

@@ -26,11 +26,16 @@ const MAX_MESSAGE_CERTIFICATES: usize = 256;
 const WARINESS: Duration = Duration::from_secs(5);
 /// One liar's complaint is enough to start that, so all together announce one in this time.
 const ANNOUNCEMENT_SPACING: Duration = Duration::from_millis(50);
+/// The proposer starts checks only this often in a block interval. A certificate costs over twice
+/// as much alone as in a group, and checking each as it comes would take a whole core.
+const CHECKS_PER_BLOCK: u32 = 8;
 
 #[derive(Debug)]
 pub(crate) struct Pool {
     queues: Queues,
     intake: Intake,
+    /// When a check of certificates was last started.
+    checked_at: Timestamp,
     /// Who the waiting certificates were last passed to.
     next_proposer: Option<ValidatorIndex>,
     /// When anyone last said that a certificate was overdue.
@@ -49,6 +54,7 @@ impl Pool {
         Self {
             queues: Queues::new(max_backlog),
             intake: Intake::new(max_backlog),
+            checked_at: Timestamp(0),
             next_proposer: None,
             overdue_at: None,
             offered_at: Timestamp(0),
@@ -150,11 +156,16 @@ impl Pool {
     /// Starts the checks of what peers have sent.
     pub fn check(&mut self, chain: &Chain, view: &View, out: &mut Outbox) {
         let is_proposer = self.next_proposer == Some(view.me);
+        let spacing = view.committee.parameters().block_interval() / CHECKS_PER_BLOCK;
+        if is_proposer && self.intake.has_passed() && !out.is_due(self.checked_at + spacing) {
+            return;
+        }
         let is_new = |batch: &BatchKey, certificate: &Certificate| {
             !chain.is_settled(batch) && self.queues.get(certificate).is_none()
         };
         while let Some(offers) = self.intake.start_job(is_proposer, is_new) {
             out.run(Task::Certificates(offers));
+            self.checked_at = view.now;
         }
     }
 
