@@ -72,6 +72,7 @@ and [performance](../docs/performance.md) say how they stand now.
 ## The lab
 
 - [A simulator that can fail](simulator.md)
+- [A simulator that sees what real hosts see](simulating-hosts.md)
 - [A load generator that leaves the machine to the validators](load-generator.md)
 - [Checking a run that is too large to move](checking-from-outside.md)
 - [Slow log writes did not bring the collapse back](slow-log-writes.md)
