@@ -65,7 +65,8 @@ One machine with 32 vCPUs (AMD EPYC) that ran nothing else, the two sides in tur
 | `--multi-leg 0.2`, cb28e88 | 3 | 53.5 (53.2 to 53.8) | 1.7 | 62 to 84 | 1,026 to 1,048 | 1.09 |
 
 The plain transfer costs 0.4% more by the medians and 1.2% by the means, which is within the noise. The executor's own 0.2 µs is outside the noise.
-With 100 validators a transfer costs less in total, so those 0.2 µs are a larger share of it. In this load no wallet has settings, so the
+With 100 validators each checks fewer signatures, and a transfer costs about 10 µs in all. There the same 0.2 to 0.3 µs would be 2 to 3%,
+which is at the limit. We did not measure that. In this load no wallet has settings, so the
 look-ups in that table always hit the cache. We did not measure a network in which most wallets have a recovery key.
 
 A fifth of two-currency payments costs 3.5% more. We had guessed over 10%, since there are 20% more signatures, and we did not find out why it is so much less.
