@@ -68,6 +68,7 @@ and [performance](../docs/performance.md) say how they stand now.
 - [When the SDK sends a transfer again](sdk-failover.md)
 - [A backlog leaves oldest first](backlog.md)
 - [A window for each validator](sdk-windows.md)
+- [A large bank spreads its transfers, and the SDK loses some rules](sdk-spreading.md)
 
 ## The lab
 
