@@ -132,6 +132,16 @@ fn acks_survive_a_power_loss_everywhere_and_disks_that_forget() {
 }
 
 #[test]
+fn payments_in_two_currencies_stay_whole_through_a_power_loss() {
+    let lab = Lab::new();
+    lab.write("faults.toml", "[[fault]]\nkind = 'power-loss'\nwho = 'all'\nat_s = 2\nfor_s = 1");
+    let report =
+        lab.bench("--validators 4 --rate 300 --seconds 6 --multi-leg 0.2 --faults faults.toml");
+    assert_eq!(report.faults[0].took_effect, Some(true), "{report}");
+    assert_eq!((report.acked, report.rejected), (report.offered, 0), "{report}");
+}
+
+#[test]
 fn acks_survive_when_every_validator_is_wiped_in_turn() {
     let report = assert_survives(12, &["wipe-in-turn all 2"]);
     assert_eq!(report.faults[0].effects["processes_restarted"], 4, "{report}");
