@@ -162,6 +162,9 @@ impl<C: Clone> Admission<C> {
                     self.withdraw(id, ticket, unless_behind(Reason::UnknownSender));
                 }
                 Screening::WrongKey => self.withdraw(id, ticket, unless_behind(Reason::WrongKey)),
+                Screening::WouldBeRejected => {
+                    self.withdraw(id, ticket, unless_behind(Reason::WouldBeRejected));
+                }
                 Screening::New => {
                     ids.push(id);
                     transfers.push(transfer);

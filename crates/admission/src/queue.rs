@@ -62,8 +62,10 @@ fn weight(transfers: &[(TransferId, Transfer)]) -> usize {
 fn first_group(transfers: &[(TransferId, Transfer)]) -> &[(TransferId, Transfer)] {
     let mut total = 0;
     let fits = |(_, transfer): &&(TransferId, Transfer)| {
+        // An amendment can weigh more than a group, and then has one to itself.
+        let is_first = total == 0;
         total += transfer.weight();
-        total <= GROUP_TRANSFERS
+        is_first || total <= GROUP_TRANSFERS
     };
     &transfers[..transfers.iter().take_while(fits).count()]
 }

@@ -1,6 +1,6 @@
 //! Transfers and amounts, in words. Addresses and ids are always whole, so that they can be pasted.
 
-use tidewater_protocol::{Action, Committee, Currency, Leg, Setting, Transfer};
+use tidewater_protocol::{Action, Committee, Currency, GovernanceEntry, Leg, Setting, Transfer};
 
 /// Such as `25.00 USD`.
 pub fn amount(committee: &Committee, currency: Currency, amount: u64) -> String {
@@ -26,6 +26,12 @@ pub fn action(committee: &Committee, transfer: &Transfer) -> Vec<String> {
         Ok(Action::Freeze { wallet, currency, frozen, .. }) => {
             format!("{} the {currency} account of {wallet}", if frozen { "freeze" } else { "thaw" })
         }
+        Ok(Action::Govern { entry }) => match *entry {
+            GovernanceEntry::Amend(it) => format!("amendment {}", it.document.number),
+            GovernanceEntry::GoWithout(_) => "an order to go without some members".into(),
+            GovernanceEntry::ChangeKeys(_) => "a member's new keys or addresses".into(),
+            GovernanceEntry::Ready(it) => format!("a validator is ready for {}", it.subject),
+        },
         Err(_) => "something that this version does not know".into(),
     }]
 }

@@ -15,7 +15,7 @@ use tidewater_protocol::{
 use crate::controls::Control;
 use crate::table::{Key, Row, RowNumber, Table};
 
-/// Accounts are numbered in the order in which they were opened, the issuers' first.
+/// Accounts are numbered in the order in which they were opened.
 pub(crate) type AccountNumber = RowNumber;
 
 /// The part of an account that changes.
@@ -61,7 +61,7 @@ pub(crate) struct Accounts {
     pub table: Table<Account, 256>,
     /// How many accounts genesis opened.
     pub opening_count: AccountNumber,
-    currencies: Vec<CurrencyRules>,
+    pub currencies: Vec<CurrencyRules>,
 }
 
 impl Accounts {
@@ -83,7 +83,8 @@ impl Accounts {
     }
 
     pub fn open(&mut self, wallet: WalletId, currency: Currency) -> AccountNumber {
-        self.table.push(Account::new(wallet, currency, 0))
+        let balance = if self.issues(wallet, currency) { u64::MAX } else { 0 };
+        self.table.push(Account::new(wallet, currency, balance))
     }
 
     pub fn find(&self, wallet: &WalletId, currency: Currency) -> Option<AccountNumber> {
@@ -96,7 +97,11 @@ impl Accounts {
     }
 
     pub fn is_issuer(&self, account: AccountNumber) -> bool {
-        (account as usize) < self.currencies.len()
+        self.issues(self.table[account].wallet, self.table[account].currency)
+    }
+
+    fn issues(&self, wallet: WalletId, currency: Currency) -> bool {
+        self.currencies.iter().any(|rules| rules.currency == currency && rules.issuer == wallet)
     }
 
     /// What an account in this currency must keep, if the network carries it.
@@ -107,7 +112,7 @@ impl Accounts {
     /// The part of the account's balance that cannot be spent (E7).
     pub fn locked(&self, account: AccountNumber, control: Option<&Control>) -> u64 {
         let currency = self.table[account].currency;
-        let for_itself = account >= self.opening_count;
+        let for_itself = account >= self.opening_count && !self.is_issuer(account);
         let for_settings = control.is_some_and(|it| it.reserve_currency == Some(currency));
         match u64::from(for_itself) + u64::from(for_settings) {
             0 => 0,

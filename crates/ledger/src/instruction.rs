@@ -1,6 +1,6 @@
 //! The part of a transfer that execution reads.
 
-use tidewater_protocol::{Action, Batch, Leg, Signatory, Transfer, TransferId, WalletId};
+use tidewater_protocol::{Action, Batch, Leg, Signatory, Transfer, TransferId, WalletId, codec};
 
 /// A transfer without its memo and signatures, and with its id worked out.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,8 +30,8 @@ impl Instruction {
 
     /// The memory that it takes.
     pub fn size_bytes(&self) -> usize {
-        let Body::Order { signers, .. } = &self.body else { return size_of::<Self>() };
-        size_of::<(Self, Action)>() + size_of_val(&**signers) + size_of_val(self.legs())
+        let Body::Order { signers, action } = &self.body else { return size_of::<Self>() };
+        size_of::<(Self, Action)>() + size_of_val(&**signers) + codec::encoded_size(action)
     }
 
     /// The wallets that it debits or credits.

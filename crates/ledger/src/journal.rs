@@ -89,7 +89,7 @@ impl Journal {
         &mut standing.balance
     }
 
-    /// Replaces a wallet's control, once in the latest position.
+    /// Replaces a wallet's control, as of the latest position.
     pub fn put_control(&mut self, controls: &mut Controls, control: Control) {
         let (row, changes_end) = (controls.find_or_add(control.wallet), self.next_position());
         let before =
@@ -132,7 +132,9 @@ impl Journal {
     pub fn control_before<'a>(&'a self, mut control: &'a Control) -> &'a Control {
         while control.changes_end > self.first_position {
             let index = self.controls.partition_point(|(end, ..)| *end < control.changes_end);
-            control = &self.controls[index].2;
+            // A handover can change several controls as of one position.
+            let mut earlier = self.controls[index..].iter().map(|(.., it)| it);
+            control = earlier.find(|it| it.wallet == control.wallet).expect("it was recorded");
         }
         control
     }

@@ -1,10 +1,11 @@
 //! The ledger itself: blocks go in, and are made final or rolled back.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Block, BlockResults, Committee, Digest, Height, OpeningBalances, Outcome, Position, Signatory,
-    Timestamp,
+    Block, BlockResults, Committee, Digest, Governance, Height, OpeningBalances, Outcome, Position,
+    Signatory, Timestamp,
 };
 
 use crate::accounts::Accounts;
@@ -28,6 +29,8 @@ const LOOK_AHEAD: usize = 64;
 pub struct Ledger {
     pub(crate) accounts: Accounts,
     pub(crate) controls: Controls,
+    /// As the tip, or the block that is being executed, leaves it.
+    pub(crate) governance: Arc<Governance>,
     pub(crate) seen: SeenIds,
     pub(crate) recent: RecentBlocks,
     /// The last final block.
@@ -54,6 +57,7 @@ impl Ledger {
         Self {
             accounts: Accounts::new(committee.currencies(), opening),
             controls: Controls::new(committee.currencies()),
+            governance: Arc::new(Governance::new(committee)),
             seen: SeenIds::default(),
             recent: RecentBlocks::default(),
             head,
@@ -74,7 +78,11 @@ impl Ledger {
         let transfers = headers.map(|header| header.transfer_count as usize).sum();
         let journal = Journal::new(self.tip.next_position(), self.lengths(), transfers);
         let (height, timestamp) = (block.height(), block.timestamp());
-        self.recent.push(RecentBlock { height, timestamp, parent: self.tip, journal });
+        let (parent, governance_before) = (self.tip, self.governance.clone());
+        self.recent.push(RecentBlock { height, timestamp, parent, journal, governance_before });
+        if self.governance.has_lapsed(timestamp) {
+            Arc::make_mut(&mut self.governance).drop_amendment();
+        }
     }
 
     fn advance_horizon(&mut self) {
@@ -112,8 +120,13 @@ impl Ledger {
             return Line::Skipped;
         }
         journal.begin_entry();
-        let mut entry =
-            Entry { accounts: &mut self.accounts, controls: &mut self.controls, journal };
+        let mut entry = Entry {
+            accounts: &mut self.accounts,
+            controls: &mut self.controls,
+            governance: &mut self.governance,
+            journal,
+            timestamp: *timestamp,
+        };
         let outcome = match &instruction.body {
             Body::Plain(leg) => {
                 entry.pay(&[Signatory::first_key_of(leg.from)], std::slice::from_ref(leg))
@@ -149,6 +162,9 @@ impl Ledger {
         let finished = (block.height, block.journal.next_position());
         assert_eq!((results.height, results.next_position()), finished, "another block's results");
         self.tip = results;
+        if self.governance.is_handover_due(results.timestamp) {
+            self.hand_over();
+        }
     }
 
     /// Makes the oldest tentative block final, and lets readers see it (E15).
@@ -166,6 +182,7 @@ impl Ledger {
     pub fn roll_back(&mut self) {
         while let Some(block) = self.recent.pop_above(self.head.height) {
             block.journal.undo(&mut self.accounts, &mut self.controls);
+            self.set_governance(block.governance_before);
         }
         self.seen.truncate(self.head.next_position());
         self.tip = self.head;

@@ -16,6 +16,7 @@
 
 mod accounts;
 mod controls;
+mod epochs;
 mod instruction;
 mod journal;
 mod ledger;

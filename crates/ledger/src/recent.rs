@@ -1,8 +1,9 @@
 //! The latest blocks' journals, by which any account or control is wound back to a recent height.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
-use tidewater_protocol::{BlockResults, Height, Position, Timestamp};
+use tidewater_protocol::{BlockResults, Governance, Height, Position, Timestamp};
 
 use crate::journal::Journal;
 
@@ -12,6 +13,8 @@ pub(crate) struct RecentBlock {
     pub timestamp: Timestamp,
     pub parent: BlockResults,
     pub journal: Journal,
+    /// As the parent left it. Few blocks change it, so nearly all share one.
+    pub governance_before: Arc<Governance>,
 }
 
 /// Consecutive blocks, oldest first. The newest may be tentative, and the last still executing.

@@ -3,19 +3,26 @@
 //! A transfer takes effect whole or not at all. Its signatures and fields were checked before it
 //! was ordered. Only what depends on state is judged here.
 
+use std::sync::Arc;
+
 use tidewater_protocol::{
-    Action, Currency, Leg, Outcome, PublicKey, Rejection, Setting, Signatory, WalletId,
+    Action, Currency, Governance, Leg, Outcome, PublicKey, Rejection, Setting, Signatory,
+    Timestamp, WalletId,
 };
 
 use crate::accounts::{AccountNumber, Accounts};
 use crate::controls::{Control, Controls, Freeze, Role};
+use crate::epochs::check_new_issuers;
 use crate::journal::Journal;
 
 /// The state that one position may change, and the journal in which that position has begun.
 pub(crate) struct Entry<'a> {
     pub accounts: &'a mut Accounts,
     pub controls: &'a mut Controls,
+    pub governance: &'a mut Arc<Governance>,
     pub journal: &'a mut Journal,
+    /// The block's.
+    pub timestamp: Timestamp,
 }
 
 /// Whether `key` signs the payments of `wallet` (E17).
@@ -35,6 +42,13 @@ impl Entry<'_> {
             }
             Action::Freeze { wallet, currency, sequence, frozen } => {
                 self.freeze(signers[0], wallet, currency, sequence, frozen)
+            }
+            Action::Govern { ref entry } => {
+                check_new_issuers(entry, self.governance, self.controls)
+                    .and_then(|()| {
+                        Arc::make_mut(self.governance).apply(signers[0].key, entry, self.timestamp)
+                    })
+                    .map_err(Rejection::from)
             }
         };
         result.map_or_else(Outcome::rejected, |()| Outcome::Applied)

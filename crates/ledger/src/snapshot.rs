@@ -4,8 +4,10 @@
 //! through the recent journals while later blocks execute. Chunks hold only what differs from
 //! the opening balances, so restoring starts from those, or from any earlier state of the ledger.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{BlockResults, Currency, Position, WalletId};
+use tidewater_protocol::{BlockResults, Currency, Position, WalletId, codec};
 
 use crate::accounts::{AccountNumber, Standing};
 use crate::controls::Control;
@@ -19,6 +21,9 @@ use crate::{Bucket, Fingerprint, Ledger, varint};
 const CHUNK_ROWS: RowNumber = 14_000;
 /// The same for controls, whose rows are longer.
 const CHUNK_CONTROLS: RowNumber = 2_000;
+
+/// The same in bytes.
+const CHUNK_BYTES: usize = 512 << 10;
 
 /// One piece of a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,6 +40,11 @@ enum Contents {
     Ids(Bucket, Vec<PackedId>),
     /// Those that have changed since genesis.
     Controls(Vec<(RowNumber, Control)>),
+    /// A part of its encoding. These chunks come first, since they say who the issuers are.
+    Governance {
+        part: Vec<u8>,
+        is_last: bool,
+    },
 }
 
 /// Ids are most of a busy ledger's snapshot, so their positions are kept short.
@@ -56,6 +66,8 @@ pub struct ChunkError;
 pub struct Capture {
     head: BlockResults,
     lengths: Lengths,
+    /// What is left of its encoding.
+    governance: Vec<u8>,
     next_account: AccountNumber,
     next_control: RowNumber,
     next_id: (Bucket, RowNumber),
@@ -70,10 +82,18 @@ impl Capture {
     /// The next chunk of the ledger that was pinned, until there are no more.
     pub fn next_chunk(&mut self, ledger: &Ledger) -> Option<Chunk> {
         assert_eq!(ledger.pinned, Some(self.head.height), "the ledger is pinned for this capture");
-        self.next_accounts(ledger)
+        self.next_governance()
+            .or_else(|| self.next_accounts(ledger))
             .or_else(|| self.next_controls(ledger))
             .or_else(|| self.next_ids(ledger))
             .map(Chunk)
+    }
+
+    fn next_governance(&mut self) -> Option<Contents> {
+        let part: Vec<u8> =
+            self.governance.drain(..CHUNK_BYTES.min(self.governance.len())).collect();
+        let is_last = self.governance.is_empty();
+        (!part.is_empty()).then_some(Contents::Governance { part, is_last })
     }
 
     fn next_accounts(&mut self, ledger: &Ledger) -> Option<Contents> {
@@ -128,6 +148,7 @@ impl Ledger {
         Some(Capture {
             head: self.head,
             lengths: self.final_lengths(),
+            governance: codec::encode(self.governance()),
             next_control: 0,
             next_account: 0,
             next_id: (Bucket::at(self.head.timestamp), 0),
@@ -150,14 +171,26 @@ impl Ledger {
         self.tip = head;
         (self.seen, self.recent) = (SeenIds::default(), RecentBlocks::default());
         (self.head, self.horizon, self.pinned) = (head, (head.height, head.timestamp), None);
+        let mut governance = Vec::new();
         for chunk in chunks {
-            self.absorb(chunk?.0)?;
+            self.absorb(chunk?.0, &mut governance)?;
+        }
+        if governance.is_empty() {
+            return Err(ChunkError.into());
         }
         Ok(self)
     }
 
-    fn absorb(&mut self, contents: Contents) -> Result<(), ChunkError> {
+    fn absorb(&mut self, contents: Contents, governance: &mut Vec<u8>) -> Result<(), ChunkError> {
         match contents {
+            Contents::Governance { part, is_last } => {
+                governance.extend(part);
+                if is_last {
+                    self.set_governance(Arc::new(
+                        codec::decode(governance).map_err(|_| ChunkError)?,
+                    ));
+                }
+            }
             Contents::Accounts { opened, moved } => {
                 for (number, wallet, currency) in opened {
                     if number == self.accounts.table.len() {

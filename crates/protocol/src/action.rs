@@ -6,7 +6,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Committee, Currency, CurrencyRules, PublicKey, TransferError, WalletId, amount};
+use crate::{
+    Committee, Currency, CurrencyRules, GovernanceEntry, PublicKey, TransferError, WalletId, amount,
+};
 
 /// One movement of money.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -78,6 +80,11 @@ pub enum Action {
         /// Whether it is to be frozen.
         frozen: bool,
     },
+    /// Changes the network itself.
+    Govern {
+        /// How.
+        entry: Box<GovernanceEntry>,
+    },
 }
 
 impl Leg {
@@ -137,6 +144,7 @@ impl Action {
                 check_strength([wallet])?;
                 check_signers(signers, rules_of(currency, committee)?.issuer, &[])
             }
+            Self::Govern { ref entry } => entry.check(signers),
         }
     }
 }

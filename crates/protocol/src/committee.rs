@@ -118,13 +118,13 @@ impl Committee {
 
     /// How many validators may crash or lie: f.
     pub fn max_faulty(&self) -> usize {
-        (self.size() - 1) / 3
+        self.configuration.max_faulty()
     }
 
     /// The fewest validators of which any two sets share an honest one. This
     /// is 2f+1 when n is 3f+1, and more than that for the sizes in between.
     pub fn quorum(&self) -> usize {
-        (self.size() + self.max_faulty()) / 2 + 1
+        self.configuration.quorum()
     }
 
     /// The fewest validators among which one is sure to be honest: f+1.

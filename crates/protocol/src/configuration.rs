@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Committee, CurrencyRules, GenesisError, Member, Parameters};
+use crate::{Committee, CurrencyRules, GenesisError, Member, Parameters, PublicKey, WalletId};
 
 /// The protocol version with which new networks are founded.
 pub const FIRST_VERSION: u32 = 1;
@@ -25,6 +25,26 @@ pub struct Configuration {
 }
 
 impl Configuration {
+    /// How many validators may crash or lie: f.
+    pub fn max_faulty(&self) -> usize {
+        (self.validators.len() - 1) / 3
+    }
+
+    /// See [`Committee::quorum`].
+    pub fn quorum(&self) -> usize {
+        (self.validators.len() + self.max_faulty()) / 2 + 1
+    }
+
+    /// The member with this governance key.
+    pub fn member(&self, governance_key: PublicKey) -> Option<&Member> {
+        self.validators.iter().find(|it| it.governance_key == governance_key)
+    }
+
+    /// Whether the wallet issues any currency.
+    pub fn is_issuer(&self, wallet: WalletId) -> bool {
+        self.currencies.iter().any(|rules| rules.issuer == wallet)
+    }
+
     /// Checks every rule but the proofs of possession.
     pub fn check(&self) -> Result<(), GenesisError> {
         self.parameters.check()?;

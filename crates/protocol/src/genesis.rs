@@ -21,6 +21,18 @@ byte_string! {
     LinkKey, 32
 }
 
+impl From<PublicKey> for LinkKey {
+    fn from(key: PublicKey) -> Self {
+        Self(key.0)
+    }
+}
+
+impl From<LinkKey> for PublicKey {
+    fn from(key: LinkKey) -> Self {
+        Self(key.0)
+    }
+}
+
 /// A network's founding document.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -41,17 +53,8 @@ pub struct Genesis {
 }
 
 /// One currency's rules.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CurrencyRules {
     /// Which currency.
@@ -90,7 +93,8 @@ impl CurrencyRules {
 }
 
 /// One validator's entry.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
     /// The firm that runs it.

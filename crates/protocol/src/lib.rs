@@ -22,6 +22,7 @@ mod committee;
 mod configuration;
 mod digest;
 mod genesis;
+mod governance;
 mod handover;
 mod merkle;
 mod numbers;
@@ -51,6 +52,11 @@ pub use committee::Committee;
 pub use configuration::{Configuration, FIRST_VERSION};
 pub use digest::Digest;
 pub use genesis::{CurrencyRules, Genesis, GenesisError, LinkKey, Member, NetworkId};
+pub use governance::{
+    Amendment, Applicant, Approval, Approved, Change, Document, Ed25519Signature, GoWithout,
+    Governance, GovernanceEntry, GovernanceError, KeyChange, KeyProof, PendingAmendment,
+    PendingKeyChange, Ready,
+};
 pub use handover::{CertifiedHandover, Epochs, Handover, HandoverError};
 pub use merkle::{MerklePath, MerkleTree};
 pub use numbers::{Epoch, Height, Position, Round, ValidatorIndex};
@@ -66,6 +72,7 @@ pub use routing::{Lane, Recipients};
 pub use signing::{
     Certified, Claim, Kind, ProductionVerifier, Share, Signature, SignatureError, Signed, Signer,
     SignerSet, Statement, Tally, Threshold, ValidatorKey, ValidatorPublicKey, Verified, Verifier,
+    verify_key_proofs,
 };
 pub use time::Timestamp;
 pub use transfer::{Reference, Transfer, TransferError, TransferId, TransferOrder};

@@ -11,7 +11,8 @@ use std::ops::Range;
 
 use crate::transfer::{SIGNATURE_BYTES, field};
 use crate::{
-    Action, Leg, NetworkId, Reference, Signatory, Timestamp, Transfer, TransferError, codec,
+    Action, GovernanceEntry, Leg, NetworkId, Reference, Signatory, Timestamp, Transfer,
+    TransferError, codec,
 };
 
 /// Like that of a plain transfer, with another letter.
@@ -29,12 +30,13 @@ const MAX_SIGNERS: usize = 2 * Action::MAX_LEGS;
 /// A payment's kind and its number of legs.
 const LEGS_AT: usize = 5;
 const PAY: u8 = 0;
+const GOVERN: u8 = 3;
 pub(crate) const MAX_BYTES_WITHOUT_MEMO: usize = SIGNERS_AT
     + MAX_SIGNERS * (SIGNER_BYTES + SIGNATURE_BYTES)
     + LEGS_AT
     + Action::MAX_LEGS * Leg::BYTES;
 
-/// A payment of several legs, a change to a wallet's settings or a freeze, before it is signed.
+/// Any action with its signers, before it is signed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Order {
     /// The only network on which it is valid.
@@ -57,7 +59,10 @@ impl Order {
     pub fn unsigned(&self) -> Result<Transfer, TransferError> {
         let action = codec::encode(&self.action);
         let memo_size = u16::try_from(self.memo.len()).map_err(|_| TransferError::MemoTooLong)?;
-        let action_size = u16::try_from(action.len()).map_err(|_| TransferError::TooManyLegs)?;
+        let action_size = u16::try_from(action.len()).map_err(|_| match self.action {
+            Action::Pay { .. } => TransferError::TooManyLegs,
+            _ => TransferError::Malformed("no action has this size"),
+        })?;
         let signer_count =
             u8::try_from(self.signers.len()).map_err(|_| TransferError::SurplusSignature)?;
         let mut bytes = codec::encode(&(TAG, self.network, self.reference, self.deadline));
@@ -103,11 +108,29 @@ impl Layout {
             Err(TransferError::MissingSignature)
         } else if signer_count > MAX_SIGNERS {
             Err(TransferError::SurplusSignature)
-        } else if !(Transfer::MIN_BYTES..=Transfer::MAX_BYTES).contains(&size) {
+        } else if !(Transfer::MIN_BYTES..=layout.max_bytes(bytes)).contains(&size) {
             Err(TransferError::Malformed("no action has this size"))
         } else {
             Ok(size)
         }
+    }
+
+    fn max_bytes(&self, bytes: &[u8]) -> usize {
+        if self.governs(bytes) { Transfer::MAX_GOVERNANCE_BYTES } else { Transfer::MAX_BYTES }
+    }
+
+    fn governs(&self, bytes: &[u8]) -> bool {
+        bytes[self.action.clone()].first() == Some(&GOVERN)
+    }
+
+    /// The governance entry, if the action is one and is well formed.
+    pub fn governance_entry(&self, bytes: &[u8]) -> Option<GovernanceEntry> {
+        self.governs(bytes).then(|| codec::decode(&bytes[self.action.clone()][1..]).ok())?
+    }
+
+    pub fn weight(&self, bytes: &[u8]) -> usize {
+        let inside = self.governance_entry(bytes).map_or(self.legs(bytes).len(), |it| it.weight());
+        self.signer_count().max(inside)
     }
 
     pub fn signer_count(&self) -> usize {

@@ -32,17 +32,35 @@ pub enum Rejection {
     /// The credited wallet must sign, and is not among the signers.
     #[error("the payee must sign too")]
     ConsentRequired = 6,
-    /// The change or freeze does not carry the next sequence number.
+    /// The change, freeze or governance entry does not carry the next sequence number.
     #[error("the sequence number is not the next one")]
     WrongSequence = 7,
     /// The account to be frozen or thawed does not exist.
     #[error("there is no such account")]
     NoAccount = 8,
+    /// Too few members have signed the governance entry.
+    #[error("too few members have signed")]
+    ShortOfSignatures = 9,
+    /// The amendment's expiry has passed.
+    #[error("the amendment has lapsed")]
+    Lapsed = 10,
+    /// A key that should be new is in use, or has been.
+    #[error("a key is in use, or has been used before")]
+    KeyReused = 11,
+    /// The network could not work with the change.
+    #[error("the network could not work with the change")]
+    Unworkable = 12,
+    /// What the entry refers to is not pending, or has its answer already.
+    #[error("nothing is waiting for this entry")]
+    NotAwaited = 13,
+    /// A key that should be a member's is not.
+    #[error("a key is not a member's")]
+    NotAMember = 14,
 }
 
 impl Rejection {
     /// Every reason, in the order of their numbers.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 14] = [
         Self::InsufficientFunds,
         Self::Overflow,
         Self::BelowReserve,
@@ -51,6 +69,12 @@ impl Rejection {
         Self::ConsentRequired,
         Self::WrongSequence,
         Self::NoAccount,
+        Self::ShortOfSignatures,
+        Self::Lapsed,
+        Self::KeyReused,
+        Self::Unworkable,
+        Self::NotAwaited,
+        Self::NotAMember,
     ];
 }
 

@@ -23,7 +23,8 @@ const CORES_FOR_SHORTEST_INTERVALS: f64 = 3.2;
 const LONGEST_INTERVAL_MS: u32 = 2_000;
 
 /// The limits that genesis sets.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
     /// How far ahead a transfer's deadline may lie. Bounds the ids to remember.
@@ -46,6 +47,8 @@ pub struct Parameters {
     pub batch_interval_ms: u32,
     /// The least time between a leader's blocks.
     pub block_interval_ms: u32,
+    /// The least time between two handovers that only change members' own keys or addresses.
+    pub key_change_interval_ms: u32,
 }
 
 impl Parameters {
@@ -70,6 +73,7 @@ impl Parameters {
             author_window_batches: (4_096 / size).max(128) as u32,
             batch_interval_ms,
             block_interval_ms: (batch_interval_ms / 2).max(LEAST_BLOCK_INTERVAL_MS),
+            key_change_interval_ms: 600_000,
         }
     }
 
@@ -136,6 +140,27 @@ impl Parameters {
         Duration::from_millis(self.max_batch_lifetime_ms.into())
     }
 
+    /// Refuses limits that could keep out the amendment that would correct them (G5). Founders can
+    /// start again from a bad genesis, but a running network cannot.
+    pub(crate) fn check_room_to_amend(&self) -> Result<(), String> {
+        let ranges = [
+            ("max_deadline_ahead_ms", self.max_deadline_ahead_ms.into(), 10_000..=600_000),
+            ("max_clock_skew_ms", self.max_clock_skew_ms.into(), 250..=5_000),
+            ("max_batch_lifetime_ms", self.max_batch_lifetime_ms.into(), 10_000..=300_000),
+            ("max_batch_bytes", self.max_batch_bytes.into(), 1 << 16..=2 << 20),
+            ("max_block_certificates", self.max_block_certificates.into(), 64..=2_048),
+            ("author_rate_bytes_per_s", self.author_rate_bytes_per_s, 100_000..=10_000_000_000),
+            ("author_window_bytes", self.author_window_bytes, 1 << 20..=100_000_000_000),
+            ("author_window_batches", self.author_window_batches.into(), 16..=65_536),
+        ];
+        match ranges.into_iter().find(|(_, value, range)| !range.contains(value)) {
+            Some((name, _, range)) => {
+                Err(format!("{name} must be from {} to {}", range.start(), range.end()))
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Refuses limits under which the network could not make progress.
     pub(crate) fn check(&self) -> Result<(), GenesisError> {
         let batch_bytes = self.max_batch_bytes as usize;
@@ -147,7 +172,7 @@ impl Parameters {
             ),
             (self.max_deadline_ahead_ms > 0, "max_deadline_ahead_ms must be positive"),
             (self.max_batch_lifetime_ms > 0, "max_batch_lifetime_ms must be positive"),
-            (batch_bytes >= Transfer::MAX_BYTES, "max_batch_bytes must fit the largest transfer"),
+            (batch_bytes >= Transfer::MAX_BYTES, "max_batch_bytes must fit the largest payment"),
             (batch_bytes <= Lane::Batches.max_message_bytes() / 2, "max_batch_bytes is too large"),
             (
                 (1..=2_048).contains(&self.max_block_certificates),

@@ -19,7 +19,8 @@ use bytes::Bytes;
 use crate::codec::{self, byte_string};
 use crate::order::{self, Layout};
 use crate::{
-    Action, Committee, Currency, Digest, Leg, NetworkId, PublicKey, Signatory, Timestamp, WalletId,
+    Action, Committee, Currency, Digest, GovernanceEntry, KeyProof, Leg, NetworkId, PublicKey,
+    Signatory, Timestamp, WalletId,
 };
 
 /// The length of the format letter and network id together, then that letter.
@@ -137,7 +138,9 @@ impl Transfer {
     pub const MAX_MEMO_BYTES: usize = 4096;
     /// The size of the smallest transfer: a plain one without a memo.
     pub const MIN_BYTES: usize = MEMO_AT + SIGNATURE_BYTES;
-    /// The size of the largest: a payment with the most legs and signers, and the longest memo.
+    /// The size of the largest governance entry. Its weight grows with its size.
+    pub const MAX_GOVERNANCE_BYTES: usize = 64_000;
+    /// The size of the largest other: a payment with the most legs and signers, and the longest memo.
     pub const MAX_BYTES: usize = order::MAX_BYTES_WITHOUT_MEMO + Self::MAX_MEMO_BYTES;
 
     /// Reads a transfer that fills `bytes` exactly.
@@ -212,6 +215,9 @@ impl Transfer {
         if let Some(leg) = self.plain_leg() {
             return leg.check(committee);
         }
+        if self.0.len() > committee.parameters().max_batch_bytes as usize {
+            return Err(TransferError::Malformed("it is larger than a batch"));
+        }
         self.action()?.check(&self.signers().collect::<Vec<_>>(), committee)?;
         self.missing_signers().next().map_or(Ok(()), |_| Err(TransferError::MissingSignature))
     }
@@ -238,6 +244,16 @@ impl Transfer {
             .map_err(|_| TransferError::Malformed("unknown or malformed action"))
     }
 
+    /// The governance entry that it carries, if it does.
+    pub fn governance_entry(&self) -> Option<GovernanceEntry> {
+        self.order()?.governance_entry(&self.0)
+    }
+
+    /// The signatures inside its action, which a verifier checks as well as those of its signers.
+    pub fn key_proofs(&self) -> Vec<KeyProof> {
+        self.governance_entry().map_or_else(Vec::new, |entry| entry.proofs(self.network()))
+    }
+
     /// The one leg of a plain transfer, or `None` for an order.
     pub fn plain_leg(&self) -> Option<Leg> {
         self.order().is_none().then(|| leg(&field(&self.0, SENDER_AT)))?
@@ -261,7 +277,7 @@ impl Transfer {
 
     /// The weight of the transfer that `bytes` begins with, whose layout has been checked.
     pub(crate) fn weigh(bytes: &[u8]) -> usize {
-        layout_of(bytes).map_or(1, |order| order.signer_count().max(order.legs(bytes).len()))
+        layout_of(bytes).map_or(1, |order| order.weight(bytes))
     }
 
     /// Who must sign. There is at least one.

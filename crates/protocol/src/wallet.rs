@@ -66,7 +66,8 @@ impl WalletKey {
         transfer.with_signature(self.id(), &self.signature(transfer.signed_bytes()))
     }
 
-    fn signature(&self, signed_bytes: &[u8]) -> [u8; 64] {
+    /// Signs bytes that begin with a tag and a network id, as those of transfers and documents do.
+    pub fn signature(&self, signed_bytes: &[u8]) -> [u8; 64] {
         let (namespace, message) = Transfer::split_namespace(signed_bytes);
         self.0.sign(namespace, message).as_ref().try_into().expect("a signature has 64 bytes")
     }

@@ -76,6 +76,8 @@ pub enum Reason {
         "a signer's key may not do this for its wallet; keys can change, so wait until the transfer has expired before signing anew"
     )]
     WrongKey,
+    #[error("the network would reject this governance entry; `tidewater governance show` says why")]
+    WouldBeRejected,
 }
 
 impl Reason {

@@ -130,6 +130,8 @@ impl<'a> Replay<'a> {
                     frozen,
                 )
             }
+            // It moves no money.
+            Action::Govern { .. } => return Some(true),
         };
         Some(match (result, claimed) {
             (Ok(()), Outcome::Applied) => true,

@@ -4,6 +4,7 @@
 //! cost next to nothing. The shipped binary does not depend on this crate.
 
 mod chosen_key;
+mod governance;
 mod network;
 mod orders;
 mod ports;

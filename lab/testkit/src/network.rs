@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use tidewater_protocol::{
     Action, Batch, Block, BlockHeader, BlockRef, Certified, Commit, CommitVote, Committee,
-    Currency, CurrencyRules, Digest, FIRST_VERSION, Genesis, Leg, LinkKey, Member, OpeningBalance,
+    Currency, CurrencyRules, Digest, FIRST_VERSION, Genesis, Leg, Member, OpeningBalance,
     OpeningBalances, Order, Parameters, Reference, Signatory, Signature, Signer, Statement, Tally,
-    Timestamp, Transfer, TransferOrder, ValidatorIndex, ValidatorKey, ValidatorPublicKey, Verified,
-    WalletId, WalletKey,
+    Timestamp, Transfer, TransferOrder, ValidatorIndex, ValidatorKey, Verified, WalletId,
+    WalletKey,
 };
 
 use crate::chosen_key;
@@ -33,17 +33,17 @@ pub struct TestNetwork {
     /// The committee to verify against.
     pub committee: Arc<Committee>,
     signers: Vec<Arc<dyn Signer>>,
-    keys: Keys,
+    pub(crate) keys: Keys,
 }
 
 #[derive(Clone, Copy)]
-enum Keys {
+pub(crate) enum Keys {
     Real,
     StandIn,
 }
 
 impl Keys {
-    fn wallet(self, number: u64) -> WalletId {
+    pub fn wallet(self, number: u64) -> WalletId {
         match self {
             Self::Real => wallet_key(number).id(),
             Self::StandIn => stand_in::wallet(number),
@@ -59,27 +59,49 @@ impl Keys {
         }
     }
 
-    fn member(self, index: ValidatorIndex) -> (Member, Arc<dyn Signer>) {
-        let (public_key, proof_of_possession, signer) = match self {
+    /// The Ed25519 signature of the wallet key with this number.
+    pub fn sign(self, key: u64, message: &[u8]) -> [u8; 64] {
+        match self {
+            Self::Real => wallet_key(key).signature(message),
+            Self::StandIn => stand_in::transfer_signature(self.wallet(key), message),
+        }
+    }
+
+    pub fn validator_key(member: u16, generation: u16) -> ValidatorKey {
+        ValidatorKey::from_seed(&match generation {
+            0 => Digest::of("test validator", &member).0,
+            _ => Digest::of("test validator", &(member, generation)).0,
+        })
+    }
+
+    pub fn signer(self, member: u16, generation: u16, index: ValidatorIndex) -> Arc<dyn Signer> {
+        match self {
+            Self::Real => Self::validator_key(member, generation).into_signer(index),
+            Self::StandIn => stand_in::keys_of(member, generation, index).0,
+        }
+    }
+
+    /// With the proof of possession that genesis takes.
+    pub fn member(self, number: u16, generation: u16) -> Member {
+        let (public_key, proof_of_possession) = match self {
             Self::Real => {
-                let key = ValidatorKey::from_seed(&Digest::of("test validator", &index).0);
-                (key.public_key(), key.proof_of_possession(), key.into_signer(index))
+                let key = Self::validator_key(number, generation);
+                (key.public_key(), key.proof_of_possession())
             }
             Self::StandIn => {
-                (ValidatorPublicKey([0; 96]), Signature([0; 96]), stand_in::signer(index))
+                (stand_in::keys_of(number, generation, ValidatorIndex(0)).1, Signature([0; 96]))
             }
         };
-        let member = Member {
-            name: format!("bank-{index}"),
+        Member {
+            name: format!("bank-{number}"),
             region: "test".into(),
             public_key,
             proof_of_possession,
-            link_key: LinkKey(Digest::of("test link", &index).0),
-            peer_address: format!("bank-{index}.invalid:7000"),
-            client_url: format!("http://bank-{index}.invalid:7001"),
-            governance_key: self.wallet(TestNetwork::GOVERNANCE_KEYS + u64::from(index.0)),
-        };
-        (member, signer)
+            link_key: self.link_key(number, generation),
+            peer_address: format!("bank-{number}.invalid:7000"),
+            client_url: format!("http://bank-{number}.invalid:7001"),
+            governance_key: self.wallet(TestNetwork::GOVERNANCE_KEYS + u64::from(number)),
+        }
     }
 }
 
@@ -96,6 +118,8 @@ impl TestNetwork {
     pub const ISSUERS_RECOVERY_KEY: u64 = u64::MAX - 2;
     /// The number of the wallet key that is the first member's governance key. The others follow.
     pub const GOVERNANCE_KEYS: u64 = 1 << 48;
+    /// The same for link keys.
+    pub const LINK_KEYS: u64 = 1 << 49;
     /// So many of the first wallets open with pesos as well as dollars.
     pub const PROVIDERS: u64 = 4;
     /// Both currencies' reserve.
@@ -143,8 +167,11 @@ impl TestNetwork {
         let pesos = (0..wallets.min(Self::PROVIDERS)).map(|number| fund(Currency::MXN, number));
         let funded = dollars.chain(pesos).collect();
         let opening_balances = OpeningBalances::new(funded).expect("the wallets are distinct");
-        let (validators, signers) =
-            (0..).map(ValidatorIndex).take(size).map(|index| keys.member(index)).unzip();
+        let (validators, signers) = (0..)
+            .map(ValidatorIndex)
+            .take(size)
+            .map(|it| (keys.member(it.0, 0), keys.signer(it.0, 0, it)))
+            .unzip();
         let rules = |currency, issuer| CurrencyRules {
             currency,
             exponent: 2,
@@ -225,15 +252,8 @@ impl TestNetwork {
 
     /// Signs an order with the keys of these signers, which are given as for [`Self::draft`].
     pub fn cosign(&self, signers: &[(u64, u64)], order: &Order) -> Transfer {
-        let sign = |transfer: Transfer, &(_, key): &(u64, u64)| match self.keys {
-            Keys::Real => wallet_key(key).cosign(&transfer),
-            Keys::StandIn => {
-                let key = self.wallet(key);
-                transfer.with_signature(
-                    key,
-                    &stand_in::transfer_signature(key, transfer.signed_bytes()),
-                )
-            }
+        let sign = |transfer: Transfer, &(_, key): &(u64, u64)| {
+            transfer.with_signature(self.wallet(key), &self.keys.sign(key, transfer.signed_bytes()))
         };
         let signed = order.unsigned().and_then(|unsigned| signers.iter().try_fold(unsigned, sign));
         signed.expect("the order is within the limits, and lists these signers")

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Claim, Digest, Genesis, GenesisError, Member, Signature, Signer, Transfer, TransferOrder,
-    ValidatorIndex, ValidatorPublicKey, Verifier, WalletId,
+    Claim, Digest, Genesis, GenesisError, KeyProof, Member, Signature, Signer, Transfer,
+    TransferOrder, ValidatorIndex, ValidatorPublicKey, Verifier, WalletId,
 };
 
 /// The signer for one validator.
@@ -19,6 +19,27 @@ pub fn signer(index: ValidatorIndex) -> Arc<dyn Signer> {
 pub(crate) fn chosen(index: ValidatorIndex, key: i64) -> (Arc<dyn Signer>, ValidatorPublicKey) {
     let key = key.cast_unsigned();
     (Arc::new(StandInSigner { index, key }), ValidatorPublicKey(to_signature(key).0))
+}
+
+/// The signer and the public key of a member's keys of some generation, whatever its index.
+pub(crate) fn keys_of(
+    member: u16,
+    generation: u16,
+    index: ValidatorIndex,
+) -> (Arc<dyn Signer>, ValidatorPublicKey) {
+    let key = usual_key(ValidatorIndex(member)) ^ (u64::from(generation) << 1);
+    chosen(index, key.cast_signed())
+}
+
+pub(crate) fn prove_possession(key: ValidatorPublicKey, message: &[u8]) -> Signature {
+    to_signature(checksum(&[&key.0, message].concat()))
+}
+
+fn is_good(proof: &KeyProof) -> bool {
+    match proof {
+        KeyProof::Ed25519(key, message, it) => it.0 == transfer_signature(*key, message),
+        KeyProof::Possession(key, message, it) => *it == prove_possession(*key, message),
+    }
 }
 
 /// Signs a transfer as `sender`.
@@ -95,6 +116,7 @@ impl Verifier for StandInVerifier {
             transfer
                 .signatures()
                 .all(|(by, signature)| signature == transfer_signature(by.key, bytes))
+                && transfer.key_proofs().iter().all(is_good)
         })
     }
 }

@@ -57,6 +57,12 @@ pub enum Rejection {
     ConsentRequired,
     WrongSequence,
     NoAccount,
+    ShortOfSignatures,
+    Lapsed,
+    KeyReused,
+    Unworkable,
+    NotAwaited,
+    NotAMember,
 }
 
 /// A key that signs, and the wallet for which it does.

@@ -55,7 +55,8 @@ fn outcomes_balances_and_settings_are_those_of_an_independent_replay() {
             "{seed}"
         );
     }
-    assert!(Rejection::ALL.map(Outcome::rejected).iter().all(|it| outcomes.contains(it)));
+    let of_payments = Rejection::ALL.into_iter().take(Rejection::NoAccount as usize);
+    assert!(of_payments.map(Outcome::rejected).all(|it| outcomes.contains(&it)));
     assert!(outcomes.iter().any(|it| matches!(it, Outcome::Rejected { leg: 4.., .. })));
 }
 

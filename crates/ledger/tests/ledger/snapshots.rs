@@ -29,7 +29,7 @@ fn after_two_waves() -> Books {
 fn later_blocks_do_not_show_in_a_snapshot() {
     let mut books = after_two_waves();
     let undisturbed = books.snapshot(|_| {});
-    assert_eq!(undisturbed.len(), 6);
+    assert_eq!(undisturbed.len(), 7);
 
     let (height, mut number) = (books.tip.height, 1);
     let disturbed = books.snapshot(|books| {
@@ -73,6 +73,12 @@ fn a_restored_ledger_carries_on_exactly_like_the_original() {
 #[test]
 fn a_snapshot_with_a_chunk_missing_is_an_error() {
     let mut books = after_two_waves();
-    let chunks = books.snapshot(|_| {}).into_iter().skip(1).map(Ok);
-    assert_eq!(Books::new().ledger.restore(*books.ledger.head(), chunks).err(), Some(ChunkError));
+    // The first holds the governance, and the second opens accounts.
+    for missing in 0..2 {
+        let mut chunks = books.snapshot(|_| {});
+        chunks.remove(missing);
+        let restored =
+            Books::new().ledger.restore(*books.ledger.head(), chunks.into_iter().map(Ok));
+        assert_eq!(restored.err(), Some(ChunkError));
+    }
 }

@@ -14,7 +14,7 @@ mod tally;
 mod verified;
 
 pub use certified::{Certified, Share, SignatureError, Signed};
-pub use production::{ProductionVerifier, ValidatorKey, ValidatorPublicKey};
+pub use production::{ProductionVerifier, ValidatorKey, ValidatorPublicKey, verify_key_proofs};
 pub use scheme::{Claim, Signature, Signer, Verifier};
 pub use signer_set::SignerSet;
 pub use statement::{Kind, Statement, Threshold};

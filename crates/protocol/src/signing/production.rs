@@ -11,7 +11,8 @@ use tidewater_ed25519::SignedMessage;
 
 use crate::codec::byte_string;
 use crate::{
-    Claim, GenesisError, Member, Signature, Signer, SignerSet, Transfer, ValidatorIndex, Verifier,
+    Claim, GenesisError, KeyProof, Member, Signature, Signer, SignerSet, Transfer, ValidatorIndex,
+    Verifier,
 };
 
 const SIGNATURE_SUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -32,9 +33,9 @@ byte_string! {
 
 impl ValidatorPublicKey {
     /// The key as a point, if it is a sound one and `proof` shows that its secret is known.
-    fn proven_by(&self, proof: &Signature) -> Option<bls::PublicKey> {
+    fn proven_by(&self, message: &[u8], proof: &Signature) -> Option<bls::PublicKey> {
         let key = bls::PublicKey::key_validate(&self.0).ok()?;
-        let verdict = point(proof)?.verify(true, &self.0, POSSESSION_SUITE, &[], &key, false);
+        let verdict = point(proof)?.verify(true, message, POSSESSION_SUITE, &[], &key, false);
         (verdict == BLST_ERROR::BLST_SUCCESS).then_some(key)
     }
 }
@@ -56,7 +57,12 @@ impl ValidatorKey {
 
     /// Proof for genesis that the owner of the public key knows its secret.
     pub fn proof_of_possession(&self) -> Signature {
-        Signature(self.0.sign(&self.public_key().0, POSSESSION_SUITE, &[]).serialize())
+        self.prove_possession(&self.public_key().0)
+    }
+
+    /// The same proof over a message that contains the public key, and says more.
+    pub fn prove_possession(&self, message: &[u8]) -> Signature {
+        Signature(self.0.sign(message, POSSESSION_SUITE, &[]).serialize())
     }
 
     /// Signs as the validator at `index`.
@@ -90,7 +96,9 @@ pub struct ProductionVerifier {
 impl ProductionVerifier {
     /// Checks each member's key and proof of possession.
     pub fn new(members: &[Member]) -> Result<Self, GenesisError> {
-        Self::with_keys(members, |member| member.public_key.proven_by(&member.proof_of_possession))
+        Self::with_keys(members, |member| {
+            member.public_key.proven_by(&member.public_key.0, &member.proof_of_possession)
+        })
     }
 
     fn with_keys(
@@ -166,13 +174,30 @@ impl Verifier for ProductionVerifier {
     fn verify_transfers(&self, transfers: &[Transfer]) -> bool {
         let mut messages = Vec::with_capacity(transfers.len());
         messages.extend(transfers.iter().flat_map(signed_messages));
-        match tidewater_ed25519::BatchVerifier::available().next() {
-            Some(verifier) if messages.len() >= LEAST_SIGNATURES_IN_BULK => {
-                verifier.verify(&messages)
+        verify_ed25519(&messages) && transfers.iter().all(|it| verify_key_proofs(&it.key_proofs()))
+    }
+}
+
+fn verify_ed25519(messages: &[SignedMessage]) -> bool {
+    match tidewater_ed25519::BatchVerifier::available().next() {
+        Some(verifier) if messages.len() >= LEAST_SIGNATURES_IN_BULK => verifier.verify(messages),
+        _ => verify_by_library(messages),
+    }
+}
+
+/// Whether all of these real signatures are good. The cheap ones are checked first.
+pub fn verify_key_proofs(proofs: &[KeyProof]) -> bool {
+    let (mut messages, mut possessions) = (Vec::new(), Vec::new());
+    for proof in proofs {
+        match proof {
+            KeyProof::Ed25519(key, message, signature) => {
+                messages.push(SignedMessage { key: key.0, signature: signature.0, message });
             }
-            _ => verify_by_library(&messages),
+            KeyProof::Possession(key, message, proof) => possessions.push((key, message, proof)),
         }
     }
+    (messages.is_empty() || verify_ed25519(&messages))
+        && possessions.iter().all(|(key, message, proof)| key.proven_by(message, proof).is_some())
 }
 
 fn signed_messages(transfer: &Transfer) -> impl Iterator<Item = SignedMessage<'_>> {

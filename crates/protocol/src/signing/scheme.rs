@@ -59,6 +59,7 @@ pub trait Verifier: Send + Sync {
     /// A claim without signers, or with one outside the committee, is false.
     fn verify(&self, claims: &[Claim]) -> bool;
 
-    /// Whether every transfer is signed by all of its signers.
+    /// Whether every transfer is signed by all of its signers, and its
+    /// [key proofs](Transfer::key_proofs) are good.
     fn verify_transfers(&self, transfers: &[Transfer]) -> bool;
 }

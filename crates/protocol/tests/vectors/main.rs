@@ -40,6 +40,7 @@ fn genesis() -> Genesis {
         author_window_batches: 512,
         batch_interval_ms: 125,
         block_interval_ms: 62,
+        key_change_interval_ms: 600_000,
     };
     let rules = |currency, issuer: u8, reserve| CurrencyRules {
         currency,

@@ -184,8 +184,10 @@ pub fn signed_reads() -> (Balance, Settings) {
 }
 
 pub fn outcomes() -> Vec<Value> {
-    let rejections =
-        (0..).zip(Rejection::ALL).map(|(leg, reason)| Outcome::Rejected { reason, leg });
+    let rejections = (0..8)
+        .chain([0; 24])
+        .zip(Rejection::ALL)
+        .map(|(leg, reason)| Outcome::Rejected { reason, leg });
     let describe = |outcome: Outcome| {
         assert_eq!(Outcome::from_code(outcome.code()), Some(outcome));
         assert_eq!(serde_json::from_value::<Outcome>(json!(outcome)).unwrap(), outcome);

@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use tidewater_ledger::Sighting;
 use tidewater_protocol::{
-    BlockResults, CertifiedResults, Currency, Height, Position, Receipt, Settings, Transfer,
-    TransferId, Verified, WalletId,
+    BlockResults, CertifiedResults, Currency, Governance, Height, Position, Receipt, Settings,
+    Transfer, TransferId, Verified, WalletId,
 };
 
 pub use self::entries::Statement;
@@ -66,6 +66,8 @@ pub enum Screening {
     NoWallet,
     /// It is not in the log, and a signer's key may not do this for its wallet just now.
     WrongKey,
+    /// It is not in the log, and is a governance entry that would be rejected just now.
+    WouldBeRejected,
     /// It is in the log: see [`Reader::receipt`].
     Logged(Position),
     /// Execution has passed its deadline: see [`Reader::transfer`].
@@ -75,6 +77,11 @@ pub enum Screening {
 impl Reader {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         Self { history: Arc::new(History::new(shared.clone())), shared }
+    }
+
+    /// What is in force and what is pending, after the last executed block.
+    pub fn governance(&self) -> Arc<Governance> {
+        self.shared.ledger.read().governance().clone()
     }
 
     /// The last executed block. Its `next_position` is the length of the log.
@@ -95,9 +102,13 @@ impl Reader {
         let ledger = self.shared.ledger.read();
         let has_wallet =
             |transfer: &Transfer| transfer.signers().any(|it| ledger.has_wallet(&it.wallet));
-        let screen = |(id, transfer)| match ledger.sight(&id) {
+        let screen = |(id, transfer): (_, &Transfer)| match ledger.sight(&id) {
             Sighting::At(position) => Screening::Logged(position),
             Sighting::Never | Sighting::Archived(_) => Screening::Late,
+            Sighting::NotYet if let Some(entry) = transfer.governance_entry() => {
+                let verdict = ledger.check_governance(transfer.sender(), &entry);
+                verdict.map_or(Screening::WouldBeRejected, |()| Screening::New)
+            }
             Sighting::NotYet if !has_wallet(transfer) => Screening::NoWallet,
             Sighting::NotYet if !ledger.is_authorized(transfer) => Screening::WrongKey,
             Sighting::NotYet => Screening::New,

@@ -25,6 +25,7 @@ _PARAMETERS = {
     "author_window_batches": 4,
     "batch_interval_ms": 4,
     "block_interval_ms": 4,
+    "key_change_interval_ms": 4,
 }
 
 

@@ -30,6 +30,12 @@ class Outcome(Enum):
     CONSENT_REQUIRED = 6
     WRONG_SEQUENCE = 7
     NO_ACCOUNT = 8
+    SHORT_OF_SIGNATURES = 9
+    LAPSED = 10
+    KEY_REUSED = 11
+    UNWORKABLE = 12
+    NOT_AWAITED = 13
+    NOT_A_MEMBER = 14
 
 
 @dataclass(frozen=True)

@@ -25,7 +25,8 @@ public final class Genesis {
           Map.entry("author_window_bytes", 8),
           Map.entry("author_window_batches", 4),
           Map.entry("batch_interval_ms", 4),
-          Map.entry("block_interval_ms", 4));
+          Map.entry("block_interval_ms", 4),
+          Map.entry("key_change_interval_ms", 4));
 
   private final Map<String, Currency> currencies = new LinkedHashMap<>();
   private final List<Endpoint> endpoints = new ArrayList<>();

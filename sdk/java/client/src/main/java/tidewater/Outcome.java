@@ -15,7 +15,13 @@ public enum Outcome {
   FROZEN,
   CONSENT_REQUIRED,
   WRONG_SEQUENCE,
-  NO_ACCOUNT;
+  NO_ACCOUNT,
+  SHORT_OF_SIGNATURES,
+  LAPSED,
+  KEY_REUSED,
+  UNWORKABLE,
+  NOT_AWAITED,
+  NOT_A_MEMBER;
 
   static Outcome rejection(String name) {
     for (Outcome outcome : values()) {

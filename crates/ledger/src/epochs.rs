@@ -1,0 +1,103 @@
+//! The ledger's part in governance: it keeps the state, and says which block ends an epoch.
+//!
+//! The ledger moves into the next epoch as it finishes the last block. It cannot tell in which epoch
+//! a block was ordered, so its caller must drop the old epoch's later blocks.
+
+use std::sync::Arc;
+
+use tidewater_protocol::{
+    BlockResults, Change, Governance, GovernanceEntry, GovernanceError, Handover, PublicKey,
+    WalletId,
+};
+
+use crate::Ledger;
+use crate::controls::{Control, Controls};
+
+impl Ledger {
+    /// What is in force and what is pending, after the last final block.
+    pub fn governance(&self) -> &Arc<Governance> {
+        let tentative = self.recent.at(self.head.height.next());
+        tentative.map_or(&self.governance, |block| &block.governance_before)
+    }
+
+    /// The handover, if the last final block is the last of its epoch.
+    pub fn head_handover(&self) -> Option<Handover> {
+        handover_after(&self.head, self.governance())
+    }
+
+    /// The handover, if the last finished block, tentative or final, is the last of its epoch.
+    pub fn tip_handover(&self) -> Option<Handover> {
+        handover_after(&self.tip, &self.governance)
+    }
+
+    /// Says why an entry would be rejected, if it came right after the last final block.
+    pub fn check_governance(
+        &self,
+        submitter: PublicKey,
+        entry: &GovernanceEntry,
+    ) -> Result<(), GovernanceError> {
+        check_new_issuers(entry, self.governance(), &self.controls)?;
+        self.governance().check(submitter, entry, self.head.timestamp)
+    }
+
+    pub(crate) fn set_governance(&mut self, governance: Arc<Governance>) {
+        self.accounts.currencies.clone_from(&governance.configuration().currencies);
+        self.governance = governance;
+    }
+
+    /// Ends the epoch with the tip, and makes the changes that touch wallets (G7, G12).
+    pub(crate) fn hand_over(&mut self) {
+        let mut issuers: Vec<_> = self.accounts.currencies.iter().map(|it| it.issuer).collect();
+        let changes = Arc::make_mut(&mut self.governance).hand_over(self.tip);
+        self.set_governance(self.governance.clone());
+        for change in changes {
+            match change {
+                Change::AddCurrency { rules, .. } => {
+                    self.accounts.open(rules.issuer, rules.currency);
+                    if !issuers.contains(&rules.issuer) {
+                        issuers.push(rules.issuer);
+                        let control = self.controls.get(&rules.issuer);
+                        let signing_key = control.map_or(rules.issuer, |it| it.signing_key);
+                        self.set_keys(rules.issuer, signing_key, rules.recovery_key);
+                    }
+                }
+                Change::ResetIssuer { issuer, signing_key, recovery_key } => {
+                    self.set_keys(issuer, signing_key, recovery_key);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Only an entry can make an amendment ready, so this block has a position to record it under.
+    fn set_keys(&mut self, wallet: WalletId, signing_key: PublicKey, recovery_key: PublicKey) {
+        let before = self.controls.get(&wallet).cloned().unwrap_or_else(|| Control::new(wallet));
+        let control = Control { signing_key, recovery_key: Some(recovery_key), ..before };
+        let block = self.recent.newest().expect("a block has begun");
+        block.journal.put_control(&mut self.controls, control);
+    }
+}
+
+fn handover_after(block: &BlockResults, governance: &Governance) -> Option<Handover> {
+    (governance.root() == Some(block)).then(|| governance.handover())?
+}
+
+/// A wallet consents to become an issuer with its first key. That proves nothing once the wallet has
+/// replaced the key, perhaps because it was stolen (G7).
+pub(crate) fn check_new_issuers(
+    entry: &GovernanceEntry,
+    governance: &Governance,
+    controls: &Controls,
+) -> Result<(), GovernanceError> {
+    let GovernanceEntry::Amend(amendment) = entry else { return Ok(()) };
+    for change in &amendment.document.changes {
+        if let Change::AddCurrency { rules, .. } = change
+            && !governance.configuration().is_issuer(rules.issuer)
+            && controls.get(&rules.issuer).is_some_and(Control::has_settings)
+        {
+            let reason = format!("{} has changed its settings; use a new wallet", rules.issuer);
+            return Err(GovernanceError::Unworkable(reason));
+        }
+    }
+    Ok(())
+}

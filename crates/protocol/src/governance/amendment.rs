@@ -1,0 +1,150 @@
+//! What a quorum of the members can change, and the configuration that results.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use super::error::{GovernanceError, unworkable};
+use super::proof::{Applicant, Document, Ed25519Signature};
+use crate::{Configuration, CurrencyRules, Digest, Parameters, PublicKey, Timestamp, WalletId};
+
+/// Changes to the network that take effect together, or not at all.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Amendment {
+    /// One more than the number of amendments that the network has accepted (G2).
+    pub number: u64,
+    /// The hash of the last amendment that took effect, or of genesis.
+    pub previous: Digest,
+    /// It lapses unless it takes effect in a block dated no later than this.
+    pub expiry: Timestamp,
+    /// Made in this order. Without any, it only withdraws the amendment that is pending.
+    pub changes: Vec<Change>,
+}
+
+impl Document for Amendment {
+    const KIND: u8 = 1;
+}
+
+/// One part of an amendment. Members are named by their governance keys.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Change {
+    /// Adds a member.
+    Admit(Box<Applicant>),
+    /// Removes a member.
+    Remove(PublicKey),
+    /// Gives a member another governance key.
+    ReplaceGovernanceKey {
+        /// The key that it has.
+        member: PublicKey,
+        /// The key that it gets.
+        new_key: PublicKey,
+    },
+    /// Adds a currency.
+    AddCurrency {
+        /// Its issuer and rules.
+        rules: CurrencyRules,
+        /// The issuer's signature on `rules`. A wallet that is an issuer already needs none (G7).
+        consent: Option<Ed25519Signature>,
+    },
+    /// Replaces both keys of an issuer. Its wallet id stays.
+    ResetIssuer {
+        /// Whose.
+        issuer: WalletId,
+        /// Its new signing key.
+        signing_key: PublicKey,
+        /// Its new recovery key.
+        recovery_key: PublicKey,
+    },
+    /// Replaces the parameters.
+    SetParameters(Parameters),
+    /// Raises the version of the protocol to this.
+    RaiseVersion(u32),
+}
+
+impl Amendment {
+    /// Those whom it admits.
+    pub fn applicants(&self) -> impl Iterator<Item = &Applicant> {
+        self.changes.iter().filter_map(|change| match change {
+            Change::Admit(applicant) => Some(&**applicant),
+            _ => None,
+        })
+    }
+
+    /// Whether it admits the member with this governance key.
+    pub fn admits(&self, member: PublicKey) -> bool {
+        self.applicants().any(|it| it.member.governance_key == member)
+    }
+
+    /// The configuration that it makes of `current`, not yet checked as a whole. Newcomers take the
+    /// places of those who leave, so that as few members as possible change their index.
+    pub fn applied_to(&self, current: &Configuration) -> Result<Configuration, GovernanceError> {
+        let mut next = current.clone();
+        let mut leavers = Vec::new();
+        for change in &self.changes {
+            change.make(&mut next, &mut leavers)?;
+        }
+        let mut newcomers = self.applicants().map(|it| it.member.clone());
+        let places = next.validators.into_iter().enumerate();
+        next.validators = places
+            .filter_map(
+                |(place, it)| if leavers.contains(&place) { newcomers.next() } else { Some(it) },
+            )
+            .collect();
+        next.validators.extend(newcomers);
+        Ok(next)
+    }
+}
+
+impl Change {
+    fn make(
+        &self,
+        next: &mut Configuration,
+        leavers: &mut Vec<usize>,
+    ) -> Result<(), GovernanceError> {
+        let place_of = |key: PublicKey| {
+            let place = next.validators.iter().position(|it| it.governance_key == key);
+            place.filter(|it| !leavers.contains(it)).ok_or(GovernanceError::NotAMember(key))
+        };
+        match *self {
+            Self::Admit(_) => {}
+            Self::Remove(member) => leavers.push(place_of(member)?),
+            Self::ReplaceGovernanceKey { member, new_key } => {
+                let place = place_of(member)?;
+                next.validators[place].governance_key = new_key;
+            }
+            Self::AddCurrency { rules, consent } => {
+                if consent.is_none() && !next.is_issuer(rules.issuer) {
+                    return Err(unworkable(format!(
+                        "{} has not agreed to be an issuer",
+                        rules.issuer
+                    )));
+                }
+                next.currencies.push(rules);
+            }
+            Self::ResetIssuer { issuer, signing_key, recovery_key } => {
+                if !next.is_issuer(issuer) {
+                    return Err(unworkable(format!("{issuer} is not an issuer")));
+                }
+                if signing_key.is_weak() || signing_key == recovery_key {
+                    return Err(unworkable("an issuer needs two sound keys that differ"));
+                }
+                let currencies = next.currencies.iter_mut().filter(|it| it.issuer == issuer);
+                currencies.for_each(|rules| rules.recovery_key = recovery_key);
+            }
+            Self::SetParameters(ref parameters) => {
+                parameters.check_room_to_amend().map_err(unworkable)?;
+                next.parameters = parameters.clone();
+            }
+            Self::RaiseVersion(version) => {
+                if version <= next.version {
+                    return Err(unworkable(format!("the version is {} already", next.version)));
+                }
+                next.version = version;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,153 @@
+//! The four kinds of governance entry, and all that can be checked of them without state (G1).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use super::amendment::{Amendment, Change};
+use super::proof::{Applicant, Approval, Approved, Document, KeyProof};
+use crate::{
+    Action, Digest, NetworkId, Order, PublicKey, Reference, Signatory, Timestamp, TransferError,
+    codec,
+};
+
+/// Checking a BLS proof of possession takes about as long as checking this many transfers.
+const POSSESSION_WEIGHT: usize = 128;
+/// Every signature hashes the whole document again. So many bytes hashed count as one transfer.
+const HASHED_BYTES_PER_WEIGHT: usize = 4_096;
+
+/// An entry in the log that is about the network itself.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(clippy::large_enum_variant, reason = "an action holds it in a box")]
+pub enum GovernanceEntry {
+    /// Signed by a quorum of the members.
+    Amend(Approved<Amendment>),
+    /// Signed by a quorum of the members.
+    GoWithout(Approved<GoWithout>),
+    /// Signed by the member whose keys change.
+    ChangeKeys(Approved<KeyChange>),
+    /// Signed, as a transfer, by a validator's link key.
+    Ready(Ready),
+}
+
+/// "The pending amendment need not wait for these members."
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GoWithout {
+    /// The amendment's hash.
+    pub amendment: Digest,
+    /// Their governance keys in the next committee.
+    pub members: Vec<PublicKey>,
+}
+
+impl Document for GoWithout {
+    const KIND: u8 = 2;
+}
+
+/// A member's own change of its validator keys, its addresses or its region.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeyChange {
+    /// How many such changes by this governance key the network has accepted before.
+    pub sequence: u64,
+    /// The member's whole new entry. Its name and governance key stay as they are.
+    pub applicant: Applicant,
+}
+
+impl Document for KeyChange {
+    const KIND: u8 = 3;
+}
+
+/// "I am running, have caught up, and support what is pending."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Ready {
+    /// The hash of the pending amendment, or of the validator's own key change.
+    pub subject: Digest,
+    /// Whether the validator holds every block since genesis.
+    pub is_history_whole: bool,
+}
+
+impl GovernanceEntry {
+    /// The order that carries it into the log. `submitter` signs that order. For [`Self::Ready`] it
+    /// is the validator's link key. For the others any key will do, and it needs no wallet.
+    pub fn order(self, network: NetworkId, submitter: PublicKey, deadline: Timestamp) -> Order {
+        Order {
+            network,
+            reference: Reference([0; 16]),
+            deadline,
+            signers: vec![Signatory::first_key_of(submitter)],
+            action: Action::Govern { entry: Box::new(self) },
+            memo: Vec::new(),
+        }
+    }
+
+    /// The signatures of governance keys.
+    pub fn approvals(&self) -> &[Approval] {
+        match self {
+            Self::Amend(it) => &it.approvals,
+            Self::GoWithout(it) => &it.approvals,
+            Self::ChangeKeys(it) => &it.approvals,
+            Self::Ready(_) => &[],
+        }
+    }
+
+    /// Every signature inside it.
+    pub fn proofs(&self, network: NetworkId) -> Vec<KeyProof> {
+        let mut proofs = match self {
+            Self::Amend(it) => it.proofs(network),
+            Self::GoWithout(it) => it.proofs(network),
+            Self::ChangeKeys(it) => it.proofs(network),
+            Self::Ready(_) => Vec::new(),
+        };
+        for change in self.changes() {
+            if let Change::AddCurrency { rules, consent: Some(signature) } = change {
+                let message = rules.message(network).into();
+                proofs.push(KeyProof::Ed25519(rules.issuer, message, *signature));
+            }
+        }
+        proofs.extend(self.applicants().flat_map(|it| it.proofs(network)));
+        proofs
+    }
+
+    /// How many plain transfers it counts as, which follows the work of checking it.
+    pub(crate) fn weight(&self) -> usize {
+        let signatures = 1 + self.approvals().len();
+        let document_bytes = codec::encoded_size(self) - size_of_val(self.approvals());
+        signatures
+            + signatures * document_bytes / HASHED_BYTES_PER_WEIGHT
+            + self.changes().len()
+            + self.applicants().count() * POSSESSION_WEIGHT
+    }
+
+    /// Nothing here depends on the committee, so an entry in flight stays sound across a handover.
+    pub(crate) fn check(&self, signers: &[Signatory]) -> Result<(), TransferError> {
+        let approvals = self.approvals();
+        let link_keys = self.applicants().map(|it| PublicKey::from(it.member.link_key));
+        if signers.len() > 1 || !approvals.is_sorted_by(|one, next| one.key < next.key) {
+            Err(TransferError::SurplusSignature)
+        } else if signers.iter().any(|it| it.wallet != it.key) {
+            Err(TransferError::Malformed("a governance entry is signed for no wallet"))
+        } else if approvals.iter().map(|it| it.key).chain(link_keys).any(|it| it.is_weak()) {
+            Err(TransferError::WeakKey)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn changes(&self) -> &[Change] {
+        if let Self::Amend(amendment) = self { &amendment.document.changes } else { &[] }
+    }
+
+    fn applicants(&self) -> Box<dyn Iterator<Item = &Applicant> + '_> {
+        match self {
+            Self::Amend(it) => Box::new(it.document.applicants()),
+            Self::ChangeKeys(it) => Box::new(std::iter::once(&it.document.applicant)),
+            Self::GoWithout(_) | Self::Ready(_) => Box::new(std::iter::empty()),
+        }
+    }
+}
