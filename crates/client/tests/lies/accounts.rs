@@ -1,0 +1,138 @@
+//! Balances, settings, and statements that are proven complete.
+
+use std::time::{Duration, SystemTime};
+
+use tidewater_client::{
+    BalanceAnswer, BalanceQuery, ReadError, SettingsAnswer, SettingsQuery, StatementPage,
+};
+use tidewater_protocol::{Balance, Currency, Height, Settings, Timestamp};
+use tidewater_rpc::proto;
+use tidewater_testkit::TestNetwork;
+
+use crate::script::{Script, client_of, is_believed, payment, share, time_of};
+
+/// Wallet 1 has had a cent in each block up to this one.
+const PAID_UNTIL: u64 = 4;
+
+/// Wallet 1's true balance. The blocks after [`PAID_UNTIL`] are of this moment.
+fn balance_at(keys: &TestNetwork, height: u64, now: Timestamp) -> Balance {
+    let (wallet, currency, count) = (keys.wallet(1), Currency::USD, height.min(PAID_UNTIL));
+    let timestamp = if height > PAID_UNTIL { now } else { time_of(height) };
+    Balance { wallet, currency, amount: count, count, height: Height(height), timestamp }
+}
+
+/// A validator that says it is at `height`, and signs each balance after `change` has seen it.
+fn validator(
+    keys: &TestNetwork,
+    (index, height): (u16, u64),
+    now: Timestamp,
+    change: fn(&mut Balance),
+) -> Script {
+    let (script, keys) = (Script::default().at_height(keys, height), keys.clone());
+    script.on("GetBalance", move |request: proto::GetBalanceRequest| {
+        let height = BalanceQuery::try_from(request).unwrap().height.unwrap();
+        let mut balance = balance_at(&keys, height.0, now);
+        change(&mut balance);
+        let share = Some(share(&keys, index, &balance));
+        vec![proto::GetBalanceResponse::from(BalanceAnswer { balance, cursor: None, share })]
+    })
+}
+
+#[tokio::test]
+async fn an_answer_is_for_the_height_asked_and_signed_by_the_validator_asked() {
+    let keys = TestNetwork::new(4);
+    let (wallet, currency, height) = (keys.wallet(1), Currency::USD, Some(Height(2)));
+    let balance = |height| balance_at(&keys, height, Timestamp(0));
+    let settings = |height| Settings {
+        wallet,
+        currency,
+        signing_key: wallet,
+        recovery_key: None,
+        consent: false,
+        sequence: 0,
+        recovery_sequence: 0,
+        locked: 0,
+        frozen: false,
+        freeze_sequence: 0,
+        height: Height(height),
+        timestamp: time_of(height),
+    };
+    // The height in the answer, then who signed, and for which height.
+    for (said, signature, is_true) in [
+        (2, Some((0, 2)), true),
+        (1, Some((0, 1)), false),
+        (2, Some((0, 1)), false),
+        (2, Some((1, 2)), false),
+        (2, None, false),
+    ] {
+        let signed = signature.map(|(signer, height)| share(&keys, signer, &balance(height)));
+        let of_balance = BalanceAnswer { balance: balance(said), cursor: None, share: signed };
+        let signed = signature.map(|(signer, height)| share(&keys, signer, &settings(height)));
+        let of_settings = SettingsAnswer { settings: settings(said), share: signed };
+        let script = Script::default()
+            .always("GetBalance", proto::GetBalanceResponse::from(of_balance))
+            .always("GetSettings", proto::GetSettingsResponse::from(of_settings));
+        let validator = client_of(&keys, [script]).await.validators()[0].clone();
+
+        let query = BalanceQuery { wallet, currency, height, next: None, signed: true };
+        assert_eq!(is_believed(validator.balance(query).await), is_true, "{said} {signature:?}");
+        let query = SettingsQuery { wallet, currency, height, signed: true };
+        assert_eq!(is_believed(validator.settings(query).await), is_true, "{said} {signature:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_liar_moves_neither_the_height_nor_the_amount_of_a_confirmed_balance() {
+    let (keys, now) = (TestNetwork::new(4), SystemTime::now().into());
+    for claimed_height in [1, 1_000] {
+        let liar = validator(&keys, (0, claimed_height), now, |it| it.amount += 1);
+        let honest = [1, 2].map(|index| validator(&keys, (index, 10), now, |_| {}));
+        let client = client_of(&keys, [liar].into_iter().chain(honest)).await;
+        let confirm = async || client.confirmed_balance(keys.wallet(1), Currency::USD).await;
+        assert_eq!(confirm().await.unwrap().statement, balance_at(&keys, 10, now));
+
+        let newer = payment(&keys, 11);
+        client.network().verify(newer.transfer.id(), newer.receipt.unwrap()).unwrap();
+        assert_eq!(confirm().await.unwrap().statement.height, newer.height);
+    }
+}
+
+#[tokio::test]
+async fn a_balance_that_is_old_or_that_one_validator_alone_signs_is_not_confirmed() {
+    let (keys, now) = (TestNetwork::new(4), Timestamp::from(SystemTime::now()));
+    let confirm = async |scripts: Vec<Script>| {
+        client_of(&keys, scripts).await.confirmed_balance(keys.wallet(1), Currency::USD).await
+    };
+    let signing = |index, time| validator(&keys, (index, 10), time, |_| {});
+    assert!(confirm(vec![signing(0, now), signing(1, now)]).await.is_ok());
+
+    let earlier = now - Duration::from_secs(21);
+    let stale = confirm(vec![signing(0, earlier), signing(1, earlier)]).await;
+    assert!(matches!(stale, Err(ReadError::Stale(_))));
+    let alone = confirm(vec![signing(0, now), Script::default().at_height(&keys, 10)]).await;
+    assert!(matches!(alone, Err(ReadError::Unconfirmed)));
+    assert!(confirm(vec![signing(0, now)]).await.is_err());
+}
+
+#[tokio::test]
+async fn a_statement_with_a_transfer_left_out_is_refused() {
+    let (keys, now) = (TestNetwork::new(4), SystemTime::now().into());
+    // The first height wanted, the heights shown, and how many lines the statement has.
+    for (since, shown, lines) in [
+        (0, &[4, 3, 2, 1][..], Some(4)),
+        (3, &[4, 3, 2, 1], Some(2)),
+        (0, &[4, 3, 1], None),
+        (3, &[4, 2], None),
+        (3, &[3, 2], None),
+        (3, &[4], None),
+    ] {
+        let records = shown.iter().map(|height| payment(&keys, height - 1)).collect();
+        let page = proto::GetStatementResponse::from(StatementPage { records, next_cursor: None });
+        let script =
+            |index| validator(&keys, (index, 10), now, |_| {}).always("GetStatement", page.clone());
+        let client = client_of(&keys, [0, 1].map(script)).await;
+        let since = Some(time_of(since));
+        let statement = client.statement(keys.wallet(1), Currency::USD, since, None).await;
+        assert_eq!(statement.ok().map(|it| it.lines.len()), lines, "{shown:?}");
+    }
+}

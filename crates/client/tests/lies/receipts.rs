@@ -1,0 +1,191 @@
+//! Receipts and "expired", by every way in which they reach a client.
+
+use futures_util::StreamExt;
+use tidewater_client::{
+    Answer, LogQuery, LogRecord, Lookup, Network, Resolution, Route, StatementPage, StatementQuery,
+    Submission,
+};
+use tidewater_protocol::{
+    Currency, Expired, Outcome, Position, Receipt, Rejection, Signature, ValidatorIndex,
+};
+use tidewater_rpc::proto;
+use tidewater_testkit::TestNetwork;
+
+use crate::script::{Script, client_of, is_believed, payment, record, share};
+
+const REJECTED: Outcome = Outcome::Rejected { reason: Rejection::InsufficientFunds, leg: 0 };
+
+/// A true record, and three lies that are made from it.
+fn truth_and_lies(keys: &TestNetwork) -> (LogRecord, [LogRecord; 3]) {
+    let truth = payment(keys, 0);
+    let forge = |mut receipt: Receipt, change: &dyn Fn(&mut Receipt)| {
+        change(&mut receipt);
+        LogRecord::proven(truth.transfer.clone(), receipt)
+    };
+    let applied = truth.receipt.clone().unwrap();
+    let rejected = record(keys, 0, truth.transfer.clone(), REJECTED).receipt.unwrap();
+    let lies = [
+        forge(rejected.clone(), &|it| it.inclusion.entry.outcome = Outcome::Applied),
+        forge(applied.clone(), &|it| it.results.signature = rejected.results.signature),
+        forge(applied, &|it| {
+            it.results = keys.signed_by(it.results.statement, [ValidatorIndex(0)])
+        }),
+    ];
+    (truth, lies)
+}
+
+fn page(records: &[LogRecord]) -> proto::LogPage {
+    records.to_vec().into()
+}
+
+fn looked_up(lookup: Lookup) -> Script {
+    Script::default().always("GetTransfer", proto::GetTransferResponse::from(lookup))
+}
+
+/// A validator that gives this record in answer to every question.
+fn telling(record: &LogRecord) -> Script {
+    let (receipt, records) = (record.receipt.clone().unwrap(), vec![record.clone()]);
+    let statement = StatementPage { records: records.clone(), next_cursor: None };
+    looked_up(Lookup::Settled(record.transfer.clone(), receipt.clone()))
+        .always("Submit", proto::SubmitResponse::from(&[Answer::Settled(receipt)][..]))
+        .always("GetLog", page(&records))
+        .always("FollowLog", page(&records))
+        .always("GetStatement", proto::GetStatementResponse::from(statement))
+}
+
+#[tokio::test]
+async fn no_call_takes_a_forged_receipt() {
+    let keys = TestNetwork::new(4);
+    let (truth, lies) = truth_and_lies(&keys);
+    let from = Position(0);
+    let newest = StatementQuery::newest(keys.wallet(1), Currency::USD, 9);
+    for record in lies.iter().chain([&truth]) {
+        let client = client_of(&keys, [telling(record)]).await;
+        let validator = &client.validators()[0];
+        let mut pages = validator.clone().follow(from, true).await.unwrap();
+        let verdicts = [
+            is_believed(validator.submit(std::slice::from_ref(&truth.transfer)).await),
+            is_believed(validator.transfer(truth.transfer.id()).await),
+            is_believed(validator.log(LogQuery { from, limit: 9, proofs: true }).await),
+            is_believed(validator.statement(StatementQuery { proofs: true, ..newest }).await),
+            is_believed(pages.next().await.unwrap()),
+        ];
+        assert_eq!(verdicts, [*record == truth; 5], "{record:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_pipeline_goes_past_a_forged_receipt_to_the_true_one() {
+    let keys = TestNetwork::new(4);
+    let (truth, lies) = truth_and_lies(&keys);
+    for lie in &lies {
+        let scripts = [lie, &truth].map(|record| telling(record).at_height(&keys, 1));
+        let (submitter, mut completions) = client_of(&keys, scripts).await.pipeline();
+        let (transfer, route) = (truth.transfer.clone(), Route::Any);
+        submitter.submit(vec![Submission { transfer, route, tag: 0 }]).await;
+        let receipt = completions.next().await.unwrap().remove(0).result.unwrap();
+        assert_eq!(Some(receipt.into_inner()), truth.receipt);
+    }
+}
+
+#[test]
+fn a_verified_block_vouches_for_its_own_results_only() {
+    let keys = TestNetwork::new(4);
+    let (network, truth) = (Network::of(keys.committee.clone()), payment(&keys, 0));
+    let (id, receipt) = (truth.transfer.id(), truth.receipt.unwrap());
+    assert_eq!(*network.verify(id, receipt.clone()).unwrap(), receipt);
+    assert!(network.verify(payment(&keys, 1).transfer.id(), receipt.clone()).is_err());
+
+    let mut other_results = record(&keys, 0, truth.transfer, REJECTED).receipt.unwrap();
+    other_results.results.signature = receipt.results.signature;
+    assert!(network.verify(id, other_results).is_err());
+
+    let mut unsigned = receipt.clone();
+    unsigned.results.signature = Signature([0; 96]);
+    assert_eq!(*network.verify(id, unsigned).unwrap(), receipt, "it gets the true signature");
+}
+
+#[tokio::test]
+async fn a_page_of_the_log_has_the_positions_and_proofs_that_were_asked_for() {
+    let keys = TestNetwork::new(4);
+    let log = [0, 1, 2, 3].map(|position| payment(&keys, position));
+    let unproven = LogRecord { receipt: None, ..log[2].clone() };
+    for (records, is_true) in [
+        ([&log[1], &log[2]], true),
+        ([&log[2], &log[3]], false),
+        ([&log[1], &log[3]], false),
+        ([&log[1], &log[1]], false),
+        ([&log[1], &unproven], false),
+    ] {
+        let records = records.map(Clone::clone);
+        let script = Script::default().always("GetLog", page(&records));
+        let pages: Vec<_> = records.chunks(1).map(page).collect();
+        let client = client_of(&keys, [script.on("FollowLog", move |()| pages.clone())]).await;
+        let answer = client.log(Position(1), 2).await;
+        assert_eq!(answer.as_deref().ok(), is_true.then_some(&records[..]));
+
+        let pages = client.validators()[0].clone().follow(Position(1), true).await.unwrap();
+        assert_eq!(pages.map(is_believed).all(async |it| it).await, is_true);
+    }
+}
+
+#[tokio::test]
+async fn a_transfer_has_expired_only_when_f_plus_one_validators_sign_that() {
+    let keys = TestNetwork::new(4);
+    let (settled, other) = (payment(&keys, 0), payment(&keys, 1));
+    let id = settled.transfer.id();
+    let expired = |signer, id| looked_up(Lookup::Expired(share(&keys, signer, &Expired { id })));
+    let pending = || looked_up(Lookup::Pending);
+    for (scripts, expected) in [
+        ([expired(0, id), pending(), expired(2, id)], "expired"),
+        ([expired(0, id), pending(), pending()], "pending"),
+        ([expired(0, id), expired(2, id), pending()], "pending"),
+        ([expired(0, id), expired(1, other.transfer.id()), pending()], "pending"),
+        ([expired(0, id), telling(&other), pending()], "pending"),
+        ([expired(0, id), pending(), telling(&settled)], "settled"),
+    ] {
+        let found = match client_of(&keys, scripts).await.lookup(id).await.unwrap() {
+            Resolution::Expired(proof) => proof.check(&keys.committee).map(|()| "expired").unwrap(),
+            Resolution::Settled(..) => "settled",
+            Resolution::Pending => "pending",
+        };
+        assert_eq!(found, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_statement_holds_the_wallets_applied_transfers_and_leads_back() {
+    let keys = TestNetwork::new(4);
+    let [first, second] = [1, 2].map(|position| payment(&keys, position));
+    let anothers = record(&keys, 1, keys.transfer(2, 3, 1), Outcome::Applied);
+    let rejected = record(&keys, 1, first.transfer.clone(), REJECTED);
+    for (asked, records, next, is_true) in [
+        (Some(2), &[&second, &first][..], Some(0), true),
+        (None, &[], None, true),
+        (None, &[&second, &anothers], None, false),
+        (None, &[&second, &rejected], None, false),
+        (None, &[&first, &second], None, false),
+        (None, &[&second], Some(2), false),
+        (Some(1), &[&second], None, false),
+        (Some(1), &[], None, false),
+        (None, &[], Some(0), false),
+    ] {
+        let records = records.iter().copied().cloned().collect();
+        let page = StatementPage { records, next_cursor: next.map(Position) };
+        let script =
+            Script::default().always("GetStatement", proto::GetStatementResponse::from(page));
+        let newest = StatementQuery::newest(keys.wallet(1), Currency::USD, 9);
+        let query = StatementQuery { proofs: true, cursor: asked.map(Position), ..newest };
+        let answer = client_of(&keys, [script]).await.validators()[0].statement(query).await;
+        assert_eq!(is_believed(answer), is_true, "from {asked:?} to {next:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_validator_of_another_network_is_not_listened_to() {
+    let keys = TestNetwork::new(4);
+    for (served, is_ours) in [(&keys, true), (&TestNetwork::new(5), false)] {
+        let client = client_of(&keys, [Script::default().at_height(served, 1)]).await;
+        assert_eq!(is_believed(client.validators()[0].status().await), is_ours);
+    }
+}

@@ -1,0 +1,128 @@
+//! Scripted validators, and a short log for them to lie about.
+
+use std::fmt::Debug;
+use std::future::ready;
+use std::time::Duration;
+
+use axum::extract::Request;
+use futures_util::{StreamExt, stream};
+use prost::Message;
+use tidewater_client::{Client, ClientConfig, Endpoint, LogRecord, Network, NodeStatus, ReadError};
+use tidewater_protocol::{
+    Basis, BlockDigest, BlockResults, Height, Inclusion, LogEntry, MerkleTree, Outcome, Position,
+    Receipt, Round, Share, Statement, Timestamp, Transfer, ValidatorIndex,
+};
+use tidewater_rpc::proto;
+use tidewater_testkit::{START, TestNetwork};
+use tonic::Streaming;
+use tonic_prost::ProstCodec;
+
+/// What one validator answers. It declines every other call.
+#[derive(Clone, Default)]
+pub struct Script(axum::Router);
+
+impl Script {
+    /// Answers each request of `method` with these messages.
+    pub fn on<Question, Reply>(
+        self,
+        method: &str,
+        answer: impl Fn(Question) -> Vec<Reply> + Clone + Send + Sync + 'static,
+    ) -> Self
+    where
+        Question: Message + Default + 'static,
+        Reply: Message + 'static,
+    {
+        let service = tower::service_fn(move |request: tonic::Request<Streaming<Question>>| {
+            let answer = answer.clone();
+            let reply = move |question: Result<_, _>| {
+                stream::iter(question.map(&answer).unwrap_or_default()).map(Ok)
+            };
+            ready(Ok(tonic::Response::new(request.into_inner().flat_map(reply))))
+        });
+        let call = async move |request: Request| {
+            tonic::server::Grpc::new(ProstCodec::default()).streaming(service, request).await
+        };
+        Self(self.0.route(&format!("/tidewater.v1.Tidewater/{method}"), axum::routing::post(call)))
+    }
+
+    /// Answers `method` with this message, whatever is asked.
+    pub fn always(self, method: &str, reply: impl Message + Clone + 'static) -> Self {
+        self.on(method, move |()| vec![reply.clone()])
+    }
+
+    /// Says that it has executed the block at `height`.
+    pub fn at_height(self, keys: &TestNetwork, height: u64) -> Self {
+        let status = NodeStatus {
+            network: keys.committee.network(),
+            validator: ValidatorIndex(0),
+            caught_up: true,
+            round: Round(1),
+            committed_height: Height(height),
+            executed_height: Height(height),
+            executed_timestamp: START,
+            log_length: Position(0),
+            connected_peers: 3,
+            leaders: Vec::new(),
+            history_whole: true,
+            refill_blocks: 0,
+            whole_members: 4,
+        };
+        self.always("GetStatus", proto::NodeStatus::from(status))
+    }
+}
+
+/// A client of the first few validators, which it prefers in this order.
+pub async fn client_of(keys: &TestNetwork, scripts: impl IntoIterator<Item = Script>) -> Client {
+    let mut endpoints = Vec::new();
+    for (index, Script(router)) in (0..).map(ValidatorIndex).zip(scripts) {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        endpoints.push(Endpoint::new(index, format!("http://{}", listener.local_addr().unwrap())));
+        tokio::spawn(axum::serve(listener, router).into_future());
+    }
+    Client::new(Network::of(keys.committee.clone()), ClientConfig::new(endpoints)).unwrap()
+}
+
+pub fn share(keys: &TestNetwork, signer: u16, statement: &impl Statement) -> Share {
+    keys.signer(ValidatorIndex(signer)).share(&keys.committee, statement)
+}
+
+/// Blocks are a second apart.
+pub fn time_of(height: u64) -> Timestamp {
+    Timestamp(0) + Duration::from_secs(height)
+}
+
+/// `transfer` at `position`, as the only entry of the block whose height is one more.
+pub fn record(
+    keys: &TestNetwork,
+    position: u64,
+    transfer: Transfer,
+    outcome: Outcome,
+) -> LogRecord {
+    let entry = LogEntry { id: transfer.id(), position: Position(position), outcome };
+    let tree = MerkleTree::new(vec![entry.leaf()]);
+    let results = BlockResults {
+        height: Height(position + 1),
+        block: BlockDigest([1; 32]),
+        timestamp: time_of(position + 1),
+        first_position: entry.position,
+        entry_count: 1,
+        root: tree.root(),
+    };
+    let results = keys.certify(results.vote(Basis::Committed)).into_inner();
+    let inclusion = Inclusion { entry, path: tree.path(0) };
+    LogRecord::proven(transfer, Receipt { inclusion, results })
+}
+
+/// The entry at `position` of a log in which wallet 0 pays wallet 1 one cent after another.
+pub fn payment(keys: &TestNetwork, position: u64) -> LogRecord {
+    let mut order = keys.order(1, 1);
+    order.memo = position.to_le_bytes().into();
+    record(keys, position, keys.sign(0, &order), Outcome::Applied)
+}
+
+/// Whether the SDK took an answer. Anything but that or calling it false fails the test.
+#[track_caller]
+pub fn is_believed(answer: Result<impl Debug, ReadError>) -> bool {
+    assert!(matches!(answer, Ok(_) | Err(ReadError::BadAnswer(_))), "{answer:?}");
+    answer.is_ok()
+}
