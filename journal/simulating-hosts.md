@@ -109,6 +109,21 @@ waited, and so paid a check's fixed cost for nearly each: 1.07 cores, against a 
 rose from 130 to 460 ms for a whole run. It now starts checks at most eight times a block. With a spacing of 8 ms, in two seeds, that wait fell
 from 143 to 109 ms and from 153 to 118, and the median by 27 and 41 ms. Hosts have not confirmed this yet.
 
+## What it predicts for d31ffbc
+
+Before any run of that code on hosts, with intervals of 160 and 80 ms, a weight of 64 and seed 0:
+
+| situation | a second | p50 / p99 ms | target |
+|---|---|---|---|
+| `hosts-loss`, 12 s | all | 706 / 930 | met |
+| `hosts-heal` | 255,000 afterwards | | met, but the old code's prediction was 40% too high |
+| `hosts-third-returns` | all | p99 1,776 while down, and up to 2,956 after the return | missed |
+| `hosts-liars`, 18 s | 131,000 | 2,361 / 5,241 | missed |
+| `hosts-capacity-third-down`, 15 s | 187,000 | 2,263 / 6,277 | missed |
+
+[The predictions for 300 validators](../docs/simulator.md#growth) are from the same commit, with weights from 4 to 64. In those runs
+the SDK sent a second copy of most transfers, because a normal wait was longer than it would ever wait.
+
 ## What we guessed wrong
 
 - That a fair share of four cores would give the waits that hosts show. It gave a third of them.
