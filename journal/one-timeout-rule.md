@@ -46,8 +46,16 @@ The old adversaries would have served clients by accident, since their honest ma
 | situation | validators | seeds | p50 / p99 / worst | over 10 s |
 |---|--:|--:|---|--:|
 | `leaders-spoil-elections` | 10 | 3,000 | 1.5 / 4.1 / 6.7 s | 0 |
+| | 31 | 1,000 | 2.2 / 5.2 / 7.5 s | 0 |
+| | 100 | 40 | 2.3 / 4.8 / 4.8 s | 0 |
+| `leaders-stall-closely` | 10 | 2,000 | 1.3 / 3.9 / 6.1 s | 0 |
+| | 31 | 600 | 2.0 / 4.4 / 6.8 s | 0 |
+| | 100 | 40 | 2.1 / 5.5 / 5.5 s | 0 |
 
 That is too few seeds to show one in 1,000 with 31 or 100 validators. By arithmetic it takes six or seven wins in a row: 1 in 729 to 1 in 2,187.
+
+With the simulator's model of hosts, 100 validators at 150,000 transfers a second used 1.58 cores each where they had used 1.57, and p99 moved by 10 ms or less (three seeds).
+When the leader died there, the gap fell from 1.19 to 0.96 s, and p99 stayed at 1.95 s (one seed). None of this has run on real hosts.
 
 ## What else went
 
