@@ -1,8 +1,11 @@
 //! Certificates with real BLS keys: what must pass, and the forgeries that must not.
 
+use std::collections::BTreeSet;
+
+use proptest::prelude::*;
 use tidewater_protocol::{
     BlockDigest, BlockRef, Certified, Claim, CommitVote, Height, Round, Share, Signature,
-    SignatureError, SignerSet, Tally, Timestamp, ValidatorIndex, Vote, codec,
+    SignatureError, Signed, SignerSet, Tally, Timestamp, ValidatorIndex, Vote, codec,
 };
 use tidewater_testkit::TestNetwork;
 
@@ -30,6 +33,9 @@ fn any_two_quorums_share_an_honest_validator_and_the_honest_make_one() {
         let committee = TestNetwork::new(size).committee;
         let (quorum, faulty) = (committee.quorum(), committee.max_faulty());
         assert!(2 * quorum - size > faulty, "quorums of {size} may share only liars");
+        assert!(
+            3 * faulty < size && size <= 3 * faulty + 3 && committee.one_honest() == faulty + 1
+        );
         assert!(quorum <= size - faulty, "the honest of {size} cannot make a quorum");
     }
 }
@@ -126,6 +132,10 @@ fn a_signer_set_has_one_encoding() {
     let set = SignerSet::from_iter(validators([0, 9]));
     assert_eq!(codec::encode(&set), [2, 0, 0, 0, 0b1, 0b10]);
     assert!(codec::decode::<SignerSet>(&[3, 0, 0, 0, 0b1, 0b10, 0]).is_err());
+    assert_eq!(
+        [128, 129].map(|size| SignerSet::from_bitmap(vec![1; size]).is_some()),
+        [true, false]
+    );
 }
 
 /// A check has one path for a single claim and another for several. Each must refuse each forgery.
@@ -213,5 +223,52 @@ fn keys_that_cancel_spoil_no_certificate_and_get_no_honest_validator_blamed() {
         }
         assert_eq!(tally.certify(committee, &mut liars).unwrap().check(committee), Ok(()));
         assert_eq!(liars, SignerSet::from_iter(validators([2])));
+    }
+}
+
+#[test]
+fn one_share_is_checked_against_its_signer_and_its_statement() {
+    let network = TestNetwork::with_real_keys(4);
+    let truth = network.signer(ValidatorIndex(1)).sign(&network.committee, vote(block(1)));
+    assert_eq!(truth.check(&network.committee), Ok(()));
+    let borrowed = Share { signer: ValidatorIndex(2), ..truth.share };
+    for lie in [Signed { share: borrowed, ..truth }, Signed { statement: vote(block(2)), ..truth }]
+    {
+        assert_eq!(lie.check(&network.committee), Err(SignatureError::Invalid));
+    }
+}
+
+#[test]
+fn a_tally_takes_one_share_from_each_signer_and_none_from_known_liars() {
+    let network = TestNetwork::new(4);
+    let (committee, mut tally) = (&network.committee, Tally::new(vote(block(1))));
+    let share = |signer, tag| network.signer(signer).share(committee, &vote(block(tag)));
+    assert!(committee.members().all(|signer| tally.add(share(signer, 1))));
+    assert!(!tally.add(share(ValidatorIndex(1), 2)));
+    assert_eq!(tally.share_of(ValidatorIndex(1)), Some(share(ValidatorIndex(1), 1)));
+
+    let certificate = tally.certify(committee, &mut validators([2]).into_iter().collect());
+    assert_eq!(Vec::from(certificate.unwrap().signers.clone()), validators([0, 1, 3]));
+    assert_eq!(tally.certify(committee, &mut validators([3]).into_iter().collect()), None);
+    assert_eq!(Vec::from(tally.signers().clone()), validators([0, 1]));
+}
+
+proptest! {
+    #[test]
+    fn a_signer_set_behaves_like_any_set(steps: Vec<(bool, u8)>) {
+        let (mut set, mut model) = (SignerSet::default(), BTreeSet::new());
+        for (is_added, number) in steps {
+            let validator = ValidatorIndex(u16::from(number % 16) * 3);
+            if is_added {
+                prop_assert_eq!(set.insert(validator), model.insert(validator));
+            } else {
+                prop_assert_eq!(set.remove(validator), model.remove(&validator));
+            }
+            prop_assert!(set.iter().eq(model.iter().copied()));
+            prop_assert_eq!((set.len(), set.is_empty()), (model.len(), model.is_empty()));
+            prop_assert_eq!(set.last(), model.last().copied());
+            prop_assert_eq!(&set, &SignerSet::from(Vec::from_iter(model.clone())));
+            prop_assert_eq!(&set, &codec::decode(&codec::encode(&set)).unwrap());
+        }
     }
 }

@@ -2,7 +2,10 @@
 
 use ed25519_consensus::{SigningKey, VerificationKey};
 use proptest::prelude::*;
-use tidewater_protocol::{Batch, Transfer, TransferError, WalletId, WalletKey, codec};
+use tidewater_protocol::{
+    Action, Batch, Currency, Leg, Order, Setting, Transfer, TransferError, TransferOrder, WalletId,
+    WalletKey, codec,
+};
 use tidewater_testkit::{START, TestNetwork};
 
 /// Every encoding of a point of small order, without its sign bit.
@@ -98,6 +101,59 @@ fn a_batch_with_another_payload_does_not_decode() {
     assert!(codec::decode::<Batch>(&bytes).unwrap().transfers().eq(transfers));
     *bytes.last_mut().unwrap() ^= 1;
     assert!(codec::decode::<Batch>(&bytes).is_err());
+}
+
+#[test]
+fn no_wallet_or_key_of_an_order_may_be_one_that_anyone_can_sign_for() {
+    let network = TestNetwork::new(1);
+    let (wallet, currency, sequence) = (network.wallet(0), Currency::USD, 0);
+    let pay = |to| Action::Pay { legs: vec![Leg { to, ..network.leg(0, 1, currency, 1) }] };
+    for weak in small_order_points() {
+        let mut weak_signer = network.draft(&[(0, 0)], pay(wallet));
+        weak_signer.signers[0].key = weak;
+        let setting = Setting::RecoveryKey(weak);
+        let freeze = Action::Freeze { wallet: weak, currency, sequence, frozen: true };
+        for order in [
+            weak_signer,
+            network.draft(&[(0, 0)], pay(weak)),
+            network.draft(&[(0, 0)], Action::Change { wallet, currency, sequence, setting }),
+            network.draft(&[(TestNetwork::ISSUER, TestNetwork::ISSUER)], freeze),
+        ] {
+            let verdict = order.unsigned().unwrap().check_fields(&network.committee);
+            assert_eq!(verdict, Err(TransferError::WeakKey), "{order:?}");
+        }
+    }
+}
+
+#[test]
+fn the_largest_transfers_parse_and_none_that_is_larger_or_cut_short() {
+    let network = TestNetwork::new(1);
+    let legs = (0..8).map(|it| network.leg(it, 8 + it, Currency::USD, 1)).collect();
+    let signers: Vec<_> = (0..17).map(|wallet| (wallet, wallet)).collect();
+    let (memo, action) = (vec![7; Transfer::MAX_MEMO_BYTES], Action::Pay { legs });
+    let order = Order { memo: memo.clone(), ..network.draft(&signers[..16], action.clone()) };
+    let order = network.cosign(&signers[..16], &order);
+    assert_eq!(order.bytes().len(), Transfer::MAX_BYTES);
+    let plain = network.sign(0, &TransferOrder { memo, ..network.order(1, 1) });
+    for (transfer, memo_size_at) in [(order, 42), (plain, 117)] {
+        assert_eq!(transfer.check_fields(&network.committee), Ok(()));
+        let bytes = transfer.bytes();
+        assert!((0..bytes.len()).all(|size| Transfer::parse(bytes.slice(..size)).is_err()));
+
+        let mut longer = [&bytes[..], &[0]].concat();
+        assert!(matches!(Transfer::parse(longer.clone().into()), Err(TransferError::Malformed(_))));
+        longer[memo_size_at] += 1;
+        assert_eq!(Transfer::parse(longer.into()), Err(TransferError::MemoTooLong));
+    }
+    assert_eq!(network.draft(&signers, action).unsigned(), Err(TransferError::SurplusSignature));
+}
+
+#[test]
+fn a_leg_touches_the_accounts_of_its_two_wallets_in_its_currency() {
+    let network = TestNetwork::new(1);
+    let (leg, [usd, mxn]) = (network.leg(0, 1, Currency::USD, 1), [Currency::USD, Currency::MXN]);
+    let touches = |(wallet, currency)| leg.touches(network.wallet(wallet), currency);
+    assert_eq!([(0, usd), (1, usd), (2, usd), (0, mxn)].map(touches), [true, true, false, false]);
 }
 
 proptest! {
