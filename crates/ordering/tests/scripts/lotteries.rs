@@ -1,5 +1,6 @@
 //! Liars that try to choose which lottery is drawn, or to win it again and again.
 
+use std::ops::Range;
 use std::sync::{Arc, mpsc};
 
 use tidewater_ordering::{Message, Proposal, Ticket};
@@ -111,12 +112,13 @@ fn l5_a_deposed_leader_cannot_win_the_lead_back_at_once() {
     }
 }
 
-/// Makes a candidate of `liar`'s out of an honest one, with its best ticket of so many `draws`.
-fn rival(network: &Network, honest: &Proposal, liar: u16, draws: u64) -> Message {
+/// Makes a candidate of `liar`'s out of an honest one, with its best ticket among the draws
+/// that are `ahead` of the true one by so many.
+fn rival(network: &Network, honest: &Proposal, liar: u16, ahead: Range<u64>) -> Message {
     let (proposer, header) = (ValidatorIndex(liar), *honest.block.header());
     let signer = network.keys.signer(proposer);
     let ticket = |draw| signer.share(&network.keys.committee, &Ticket(draw)).signature;
-    let draws = header.draw..header.draw + draws;
+    let draws = ahead.map(|ahead| header.draw + ahead);
     let draw = draws.min_by_key(|&draw| Ticket::lot(&ticket(draw))).unwrap();
     let block = Arc::new(Block::new(BlockHeader { draw, proposer, ..header }, Vec::new()));
     let proposal = network.proposal(block, honest.sync_info.clone());
@@ -125,7 +127,7 @@ fn rival(network: &Network, honest: &Proposal, liar: u16, draws: u64) -> Message
 
 /// Deposes twenty leaders. Each time a liar, chosen from who led, stands as `rival` has it and
 /// must get no vote.
-fn assert_never_voted_for(choose_liar: impl Fn(u16) -> u16, draws: u64) {
+fn assert_never_voted_for(choose_liar: impl Fn(u16) -> u16, ahead: Range<u64>) {
     let mut network = just_recovered();
     for _ in 0..20 {
         let liar = choose_liar(network.leader());
@@ -143,7 +145,7 @@ fn assert_never_voted_for(choose_liar: impl Fn(u16) -> u16, draws: u64) {
             network.inject_everywhere(from, Message::Complaint { round, overdue: None });
         }
         network.run(ms(20));
-        let candidate = rival(&network, &seen.try_recv().unwrap(), liar, draws);
+        let candidate = rival(&network, &seen.try_recv().unwrap(), liar, ahead.clone());
         network.inject_everywhere(liar, candidate);
         network.run(ms(500));
         assert_eq!(network.machine(0).status().round, round.next());
@@ -153,12 +155,12 @@ fn assert_never_voted_for(choose_liar: impl Fn(u16) -> u16, draws: u64) {
 
 #[test]
 fn l5_a_deposed_leader_that_stands_all_the_same_gets_no_vote() {
-    assert_never_voted_for(|deposed| deposed, 1);
+    assert_never_voted_for(|deposed| deposed, 0..1);
 }
 
 #[test]
 fn l5_a_ticket_for_another_draw_gets_no_vote() {
-    assert_never_voted_for(|deposed| (deposed + 1) % 4, 200);
+    assert_never_voted_for(|deposed| (deposed + 1) % 4, 1..200);
 }
 
 #[test]
