@@ -94,8 +94,29 @@ The dispatcher has 38 named constants where it had 46. It is hardly shorter (1,6
 
 - **Bursts.** Three times the rate for a second gives 2.3 s with the old dispatcher and 2.2 to 2.6 with the new ones, because the hosts run out of CPU.
   To let such a burst stay at home for a whole second gained nothing. To keep what is refused near did (2,507 to 2,240 ms).
-- **The heal.** With 31 simulated validators, both carry about 270,000 a second after 15 s without a quorum. Under 1% of the transfers are copied then, mostly as probes.
+- **The heal.** With 31 simulated validators, both carry about 270,000 a second after 15 s without a quorum. About 1% of the transfers are copied then, mostly as probes.
+  With 100 it looks much worse: see below.
 - **A third down or forging.** Every certificate then waits for the slowest honest host. See [the simulator's hosts](simulating-hosts.md).
+
+## The targets, in the simulator
+
+Both dispatchers on the validators of d31ffbc, with 100 hosts. One run each, with seed 0, in ms. None of this has been seen on real hosts.
+
+| run | before | after | target |
+|---|--:|--:|--:|
+| unequal banks with `via`, from idle: p99, and the worst client's | 1,174; 1,319 | 980; 1,090 | 1,500 |
+| the same: the worst second | 1,256 | 1,053 | 1,500 |
+| `hosts-bursts`: p99 | | 1,733 | 2,000 |
+| `hosts-forge`, 16 s: p99, and the share carried | 2,104; 93% | 2,282; 92% | 2,500; all |
+| `hosts-third-returns`: p99 from 5 to 12 s after the fault | 1,780 | about 1,400 | 1,600 |
+| the same: the worst second on their return | | 2,815 | 2,000 |
+| `hosts-heal`: receipts a second, from 2 to 5 s after the heal | 225,000 | 225,000 | 250,000 |
+| the same, from 2 to 9 s | | 248,000 | 250,000 |
+| the same: copies sent | 3.8 million | 9.0 million | no storm |
+
+**Open: hedged requests after a heal.** Those copies are mostly F11's. A transfer that is refused eight times goes to several validators at once, whatever their
+windows, and most of them refuse it too. These runs exaggerate that, since one simulated transfer stands for 64, and so the least window does too. With 31 validators and 16 for one,
+there were 139 such copies in all. But the new dispatcher makes over twice as many as the old, and we do not know why. To count 32 refusals for a setback only cut them to 6.6 million.
 
 ## The load generator
 
