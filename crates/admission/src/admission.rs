@@ -221,6 +221,11 @@ impl<C: Clone> Admission<C> {
         self.actions.push(Action::Accepted(origin.connection, accepted));
     }
 
+    /// The validator has entered a new epoch, as `me`. Those who wait for receipts wait on.
+    pub fn enter_epoch(&mut self, me: ValidatorIndex, parameters: &Parameters) {
+        (self.me, self.spare_room) = (me, SpareRoom::new(parameters));
+    }
+
     /// The validator has committed a block.
     pub fn on_committed(&mut self, now: Timestamp, block: &Block) {
         let headers = block.certificates().iter().map(|certificate| &certificate.statement);

@@ -16,7 +16,7 @@ use axum::http::{Method, header};
 use axum::response::IntoResponse;
 use parking_lot::Mutex;
 use tidewater_archive::{ArchiveConfig, PARALLEL_SEGMENTS};
-use tidewater_protocol::{Height, NetworkId, ValidatorIndex};
+use tidewater_protocol::{Height, NetworkId};
 use tidewater_storage::{Folder, Identity, Store};
 use tidewater_testkit::S3Server;
 use tokio::net::TcpListener;
@@ -48,7 +48,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let options = config.store_options()?;
     let segment_bytes = options.segment_bytes;
-    let identity = Identity { network: NetworkId([0; 16]), validator: ValidatorIndex(0) };
+    let identity = Identity { network: NetworkId([0; 16]), owner: 0 };
     let store = Store::open(Arc::new(Folder::open(home.path().join("data"))?), identity, options)?;
     for height in (0..=segments).map(Height) {
         store.put_execution(height, vec![7; segment_bytes as usize])?;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tempfile::TempDir;
 use tidewater_archive::{ArchiveConfig, ConfigError};
-use tidewater_protocol::{Batch, ValidatorIndex};
+use tidewater_protocol::Batch;
 use tidewater_storage::{Error, Folder, Identity, Store};
 use tidewater_testkit::{S3Server, START, TestNetwork};
 
@@ -32,8 +32,7 @@ impl Validator {
         config.resolve_paths(home.path());
         let options =
             tidewater_storage::Options { cache_bytes: 0, ..config.store_options().unwrap() };
-        let identity =
-            Identity { network: network.committee.network(), validator: ValidatorIndex(0) };
+        let identity = Identity { network: network.committee.network(), owner: 0 };
         let folder = Arc::new(Folder::open(home.path().join("data")).unwrap());
         Self {
             store: Store::open(folder, identity, options).unwrap(),

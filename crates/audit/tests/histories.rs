@@ -9,8 +9,8 @@ use tidewater_audit::{Audit, AuditError, Finding, Source, SourceError, Stretch, 
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{
     Action, Basis, Batch, BatchDigest, BatchError, Block, BlockResults, Commit, CommitVote,
-    Currency, Height, LogEntry, MerkleTree, Outcome, Position, Timestamp, Transfer, TransferError,
-    ValidatorIndex,
+    Currency, Epoch, Height, LogEntry, MerkleTree, Outcome, Position, Timestamp, Transfer,
+    TransferError, ValidatorIndex,
 };
 use tidewater_storage::{Identity, Options, Store};
 use tidewater_testkit::{OPENING_BALANCE, START, TestNetwork};
@@ -36,8 +36,7 @@ struct History {
 impl History {
     fn new() -> Self {
         let disk = MemoryDisk::new(0);
-        let identity =
-            Identity { network: NETWORK.committee.network(), validator: ValidatorIndex(0) };
+        let identity = Identity { network: NETWORK.committee.network(), owner: 0 };
         let options = Options { cache_bytes: 0, ..Options::default() };
         let store = Store::open(Arc::new(disk.clone()), identity, options).unwrap();
         let batches = [batch(&[1, OPENING_BALANCE]), batch(&[1, 2])];
@@ -99,7 +98,7 @@ fn finding_in(timestamp: Timestamp, batches: &[Batch]) -> Finding {
 fn a_sound_history_passes() {
     let history = History::new();
     let (block, results) = history.sound_second();
-    history.store.put_results(&NETWORK.certify(results.vote(Basis::Committed))).unwrap();
+    history.store.put_results(&NETWORK.certify(results.vote(Basis::Committed, Epoch(0)))).unwrap();
     let expected = Summary {
         height: Height(2),
         block: block.digest(),
@@ -118,14 +117,16 @@ fn results_must_be_those_of_replay_and_signed_by_enough() {
     let history = History::new();
     let (block, results) = history.sound_second();
     let forged = BlockResults { root: Default::default(), ..results };
-    history.store.put_results(&NETWORK.certify(forged.vote(Basis::Committed))).unwrap();
+    history.store.put_results(&NETWORK.certify(forged.vote(Basis::Committed, Epoch(0)))).unwrap();
     assert!(matches!(history.finding(block), Finding::Results));
 
     let history = History::new();
     let (block, results) = history.sound_second();
     history
         .store
-        .put_results(&NETWORK.signed_by(results.vote(Basis::Committed), [ValidatorIndex(0)]))
+        .put_results(
+            &NETWORK.signed_by(results.vote(Basis::Committed, Epoch(0)), [ValidatorIndex(0)]),
+        )
         .unwrap();
     assert!(matches!(history.finding(block), Finding::ResultsSignature(_)));
 }

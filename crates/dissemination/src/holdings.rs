@@ -5,10 +5,12 @@
 //! they expire, so that a late copy cannot pass for a new batch and later be
 //! released from under the log (D11).
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Signature, Timestamp, ValidatorIndex};
+use tidewater_protocol::{
+    Batch, BatchDigest, BatchHeader, Epoch, Signature, Timestamp, ValidatorIndex,
+};
 
 /// Where a batch's payload is.
 #[derive(Debug)]
@@ -84,15 +86,16 @@ pub(crate) struct Holdings {
     /// Never iterated.
     batches: HashMap<BatchDigest, Holding>,
     by_expiry: BTreeSet<(Timestamp, BatchDigest)>,
-    usage: Vec<Usage>,
+    usage: BTreeMap<(Epoch, ValidatorIndex), Usage>,
+    epoch: Epoch,
     /// The timestamp of the last committed block.
     committed_at: Timestamp,
 }
 
 impl Holdings {
-    pub fn new(committee_size: usize, committed_at: Timestamp) -> Self {
-        let (batches, by_expiry) = Default::default();
-        Self { batches, by_expiry, usage: vec![Usage::default(); committee_size], committed_at }
+    pub fn new(epoch: Epoch, committed_at: Timestamp) -> Self {
+        let (batches, by_expiry, usage) = Default::default();
+        Self { batches, by_expiry, usage, epoch, committed_at }
     }
 
     pub fn get(&self, digest: &BatchDigest) -> Option<&Holding> {
@@ -104,7 +107,7 @@ impl Holdings {
     }
 
     pub fn usage(&self, author: ValidatorIndex) -> Usage {
-        self.usage[author.as_usize()]
+        self.usage.get(&(self.epoch, author)).copied().unwrap_or_default()
     }
 
     /// Whether no block can name the batch any more.
@@ -125,7 +128,7 @@ impl Holdings {
         header: &BatchHeader,
         stage: Stage,
     ) -> &mut Holding {
-        let usage = &mut self.usage[header.author.as_usize()];
+        let usage = self.usage.entry((header.epoch, header.author)).or_default();
         let holding = self.batches.entry(digest).or_insert_with(|| {
             self.by_expiry.insert((header.expiry, digest));
             usage.add(header);
@@ -145,7 +148,8 @@ impl Holdings {
         let holding = self.batches.remove(digest)?;
         self.by_expiry.remove(&(holding.header.expiry, *digest));
         if holding.stage < Stage::Committed {
-            self.usage[holding.header.author.as_usize()].subtract(&holding.header);
+            let header = &holding.header;
+            self.usage.entry((header.epoch, header.author)).or_default().subtract(header);
         }
         Some(holding)
     }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{CAP_BYTES_PER_TRANSFER, Committee, Parameters, ValidatorIndex};
+use tidewater_protocol::{
+    BatchHeader, CAP_BYTES_PER_TRANSFER, Committee, Epoch, Parameters, ValidatorIndex,
+};
 
 use crate::Config;
 
@@ -19,6 +21,8 @@ pub(crate) struct Limits {
     /// See [`Parameters::slowdown`].
     slowdown: f64,
     pub quorum_round_trip: Duration,
+    pub epoch: Epoch,
+    /// Beyond the committee, if this validator only follows it.
     pub me: ValidatorIndex,
     pub size: usize,
     pub rate_bytes_per_s: u64,
@@ -36,6 +40,7 @@ impl Limits {
             batch_interval: parameters.batch_interval(),
             slowdown: parameters.slowdown(committee.size()),
             quorum_round_trip: Duration::ZERO,
+            epoch: committee.epoch(),
             me,
             size: committee.size(),
             rate_bytes_per_s: parameters.author_rate_bytes_per_s,
@@ -44,6 +49,16 @@ impl Limits {
             window_batches: parameters.author_window_batches.into(),
             batch_lifetime: parameters.max_batch_lifetime(),
         }
+    }
+
+    /// The member that made a batch. One of an earlier epoch has no author among these members: it
+    /// may be fetched, served and released, but is never signed and counts against nobody (H3).
+    pub fn author_of(&self, header: &BatchHeader) -> Option<ValidatorIndex> {
+        (header.epoch == self.epoch).then_some(header.author)
+    }
+
+    pub fn is_ours(&self, header: &BatchHeader) -> bool {
+        self.author_of(header) == Some(self.me)
     }
 
     pub fn peer_count(&self) -> u64 {

@@ -66,6 +66,10 @@ impl<Source: Copy + Ord, Item> FairQueue<Source, Item> {
         self.lines.is_empty()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Item> {
+        self.lines.values().flat_map(|line| &line.entries).map(|entry| &entry.item)
+    }
+
     pub fn has_room_for(&self, source: Source) -> bool {
         let own_bytes = self.lines.get(&source).map_or(0, |line| line.bytes);
         self.bytes + own_bytes < self.capacity_bytes

@@ -180,10 +180,10 @@ fn open_store(
     config: &NodeConfig,
     sizes: &Sizes,
 ) -> Result<Store, NodeError> {
-    let (network, validator) = (identity.committee.network(), identity.signer.index());
     let (cache_bytes, secret) = (sizes.cache_bytes, identity.keys.storage_secret());
+    let (network, owner) = (identity.committee.network(), identity.keys.owner());
     let options = Options { cache_bytes, secret, ..config.archive.store_options()? };
-    let store = Store::open(disk, tidewater_storage::Identity { network, validator }, options)?;
+    let store = Store::open(disk, tidewater_storage::Identity { network, owner }, options)?;
     tracing::info!(recovery = ?store.recovery(), "opened the data folder");
     Ok(store)
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Bans, Block, Committee, Recipients, Round, Timestamp, ValidatorIndex, Vote,
+    Bans, Block, Committee, Height, Recipients, Round, Timestamp, ValidatorIndex, Vote,
 };
 
 use crate::job::Task;
@@ -32,6 +32,16 @@ pub(crate) struct View {
 impl View {
     pub fn sync_info(&self) -> &Arc<SyncInfo> {
         self.safety.sync_info()
+    }
+
+    /// The height of the highest certified block, which at first is the committee's root.
+    pub fn certified_height(&self) -> Height {
+        self.safety.certified().block.height
+    }
+
+    /// The height of the highest block that is proven final, which at first is the root too.
+    pub fn proven_height(&self) -> Height {
+        self.sync_info().committed_rank().height.max(self.committee.root().height)
     }
 
     /// The block that the next one should extend: the highest certified, or a later one

@@ -96,10 +96,10 @@ impl Proposer {
 }
 
 fn may_propose(view: &View) -> bool {
-    let (tip, sync_info) = (view.tip(), view.sync_info());
+    let tip = view.tip();
     let opens_round = tip.block.round < view.round;
-    let is_within_window = tip.block.height < sync_info.certified_rank().height + MAX_UNCERTIFIED
-        && tip.block.height < sync_info.committed_rank().height + MAX_UNPROVEN;
+    let is_within_window = tip.block.height < view.certified_height() + MAX_UNCERTIFIED
+        && tip.block.height < view.proven_height() + MAX_UNPROVEN;
     view.leader == Some(view.me)
         && tip.next_proposer == view.me
         && tip.next_round() == view.round

@@ -7,8 +7,8 @@ use bytes::Bytes;
 
 use crate::codec::{self, byte_string};
 use crate::{
-    Certified, Committee, Digest, Kind, SignerSet, Statement, Threshold, Timestamp, Transfer,
-    TransferError, ValidatorIndex,
+    Certified, Committee, Digest, Epoch, Kind, SignerSet, Statement, Threshold, Timestamp,
+    Transfer, TransferError, ValidatorIndex,
 };
 
 byte_string! {
@@ -37,6 +37,8 @@ pub type Certificate = Certified<BatchHeader>;
 /// have checked that every transfer is signed by its sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct BatchHeader {
+    /// The only epoch whose blocks may name it, and in which `author` means anything.
+    pub epoch: Epoch,
     /// Who made the batch, and whose quota it uses.
     pub author: ValidatorIndex,
     /// The earliest timestamp of a block that may name it.
@@ -114,7 +116,9 @@ impl BatchHeader {
     pub fn check_limits(&self, committee: &Committee) -> Result<(), BatchError> {
         let parameters = committee.parameters();
         let latest_expiry = self.not_before + parameters.max_batch_lifetime();
-        if !committee.contains(self.author) {
+        if self.epoch != committee.epoch() {
+            Err(BatchError::OtherEpoch)
+        } else if !committee.contains(self.author) {
             Err(BatchError::UnknownAuthor)
         } else if self.transfer_count == 0 || self.size_bytes > parameters.max_batch_bytes {
             Err(BatchError::Size)
@@ -129,6 +133,9 @@ impl BatchHeader {
 /// Why a batch must not be signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BatchError {
+    /// It was made for another epoch.
+    #[error("the batch belongs to another epoch")]
+    OtherEpoch,
     /// The author is not in the committee.
     #[error("the author is not a validator")]
     UnknownAuthor,
@@ -161,7 +168,7 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// Packs transfers into a new batch.
+    /// Packs transfers into a new batch, of epoch 0 unless [`Self::in_epoch`] follows.
     pub fn seal<'a>(
         author: ValidatorIndex,
         not_before: Timestamp,
@@ -172,6 +179,7 @@ impl Batch {
         let weight: usize = parts.iter().map(|part| Transfer::weigh(part)).sum();
         let payload = Bytes::from(parts.concat());
         let header = BatchHeader {
+            epoch: Epoch(0),
             author,
             not_before,
             expiry,
@@ -187,6 +195,12 @@ impl Batch {
     /// The same transfers in a batch, with another name, that excuses these validators.
     pub fn excusing(self, excused: Excused) -> Self {
         let header = BatchHeader { excused, ..self.header };
+        Self { header, digest: header.digest(), payload: self.payload }
+    }
+
+    /// The same transfers in a batch, with another name, of this epoch.
+    pub fn in_epoch(self, epoch: Epoch) -> Self {
+        let header = BatchHeader { epoch, ..self.header };
         Self { header, digest: header.digest(), payload: self.payload }
     }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::merkle::LEAF_PREFIX;
 use crate::{
-    BlockDigest, Certified, Committee, Digest, Height, Kind, MerklePath, Outcome, Position,
+    BlockDigest, Certified, Committee, Digest, Epoch, Height, Kind, MerklePath, Outcome, Position,
     SignatureError, Statement, Threshold, Timestamp, TransferId, Verified,
 };
 
@@ -67,9 +67,9 @@ impl BlockResults {
         self.first_position + u64::from(self.entry_count)
     }
 
-    /// The statement that a validator signs about them.
-    pub fn vote(self, basis: Basis) -> ResultsVote {
-        ResultsVote { results: self, basis }
+    /// The statement that a validator of `epoch` signs about them.
+    pub fn vote(self, basis: Basis, epoch: Epoch) -> ResultsVote {
+        ResultsVote { results: self, basis, epoch }
     }
 }
 
@@ -94,6 +94,8 @@ pub struct ResultsVote {
     pub results: BlockResults,
     /// What the signer knows about the block.
     pub basis: Basis,
+    /// The signer's epoch. It is later than the block's if old results are signed again.
+    pub epoch: Epoch,
 }
 
 impl Statement for ResultsVote {

@@ -1,8 +1,8 @@
 //! A receipt proves its own entry, and nothing else.
 
 use tidewater_protocol::{
-    Basis, BlockDigest, BlockResults, Height, Inclusion, LogEntry, MerkleTree, Outcome, Position,
-    Receipt, ReceiptError, Rejection, ValidatorIndex,
+    Basis, BlockDigest, BlockResults, Epoch, Height, Inclusion, LogEntry, MerkleTree, Outcome,
+    Position, Receipt, ReceiptError, Rejection, ValidatorIndex,
 };
 use tidewater_testkit::{START, TestNetwork};
 
@@ -22,7 +22,7 @@ fn receipts(network: &TestNetwork, count: u32) -> Vec<Receipt> {
         entry_count: count,
         root: tree.root(),
     };
-    let results = network.certify(results.vote(Basis::Committed));
+    let results = network.certify(results.vote(Basis::Committed, Epoch(0)));
     let receipt = |(leaf, entry)| Receipt {
         inclusion: Inclusion { entry, path: tree.path(leaf) },
         results: (*results).clone(),

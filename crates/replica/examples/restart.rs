@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_protocol::{
-    Basis, Batch, Currency, Height, Parameters, Position, Timestamp, TransferOrder, ValidatorIndex,
+    Basis, Batch, Currency, Epoch, Height, Parameters, Position, Timestamp, TransferOrder,
 };
 use tidewater_replica::{Config, Error, Prepared, Reader, Replica};
 use tidewater_storage::{Folder, Identity, Options, Store};
@@ -25,7 +25,7 @@ const BATCHES_PER_BLOCK: u32 = 50;
 const TRANSFERS_PER_BATCH: u32 = 150;
 
 fn open(network: &TestNetwork, folder: &Path) -> Result<(Replica, Store), Error> {
-    let identity = Identity { network: network.committee.network(), validator: ValidatorIndex(0) };
+    let identity = Identity { network: network.committee.network(), owner: 0 };
     let store = Store::open(Arc::new(Folder::open(folder)?), identity, Options::default())?;
     let (committee, opening) = (network.committee.clone(), &network.opening_balances);
     Ok((Replica::open(store.clone(), committee, opening, Config::default())?, store))
@@ -48,7 +48,7 @@ fn execute(network: &TestNetwork, replica: &mut Replica, block: Prepared) -> Res
     };
     if !executed.is_certified {
         replica.writer.write(vec![Write::Results(
-            network.certify(executed.results.vote(Basis::Committed)),
+            network.certify(executed.results.vote(Basis::Committed, Epoch(0))),
         )])?;
     }
     Ok(())

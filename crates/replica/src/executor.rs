@@ -3,25 +3,30 @@
 //! Every block is first executed tentatively, in memory: ahead of its commit if we have voted for
 //! it (C6), and otherwise just after. Readers see none of it until it is committed and all of it is
 //! stored. Tentative blocks are rolled back when another block is committed in their place.
+//!
+//! Nothing is executed on top of an epoch's last block, not even tentatively, until the next epoch
+//! has been entered (H1). So the blocks that were ordered beyond it never have results to sign.
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Instruction};
-use tidewater_protocol::{Block, BlockResults, Certificate, Digest, codec};
+use tidewater_protocol::{Block, BlockResults, Certificate, Digest, Epoch, Handover, codec};
 use tidewater_storage::Error;
-use tidewater_validator::{Assignment, Executed, Execution};
+use tidewater_validator::{Assignment, Carryover, Executed, Execution, Restored};
 
-use crate::Prepared;
 use crate::record::{BatchRecord, Record, SealedRun};
 use crate::shared::{Shared, unless_fatal};
 use crate::snapshot::{Pinned, Schedule};
+use crate::{Prepared, recovery};
 
 /// Executes blocks, in order.
 pub struct Executor {
     shared: Arc<Shared>,
     schedule: Schedule,
+    /// The epoch of the validator that gives the assignments.
+    epoch: Epoch,
     /// The ledger's tentative blocks, oldest first.
     tentative: VecDeque<Tentative>,
 }
@@ -34,7 +39,24 @@ struct Tentative {
 
 impl Executor {
     pub(crate) fn new(shared: Arc<Shared>, schedule: Schedule) -> Self {
-        Self { shared, schedule, tentative: VecDeque::new() }
+        Self { epoch: shared.store.epoch(), shared, schedule, tentative: VecDeque::new() }
+    }
+
+    /// Whose assignments it carries out. Those of an earlier epoch must be dropped.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Moves on to the newest synced handover's epoch, and says what its validator starts from.
+    pub fn enter_epoch(&mut self, carryover: Carryover) -> Result<Restored, Error> {
+        self.roll_back();
+        self.epoch = self.shared.store.epoch();
+        let just_executed = self.shared.fresh.read().results();
+        Ok(Restored { carryover, just_executed, ..recovery::restore(&self.shared, None)? })
+    }
+
+    fn ends_our_epoch(&self, handover: Option<Handover>) -> bool {
+        handover.is_some_and(|handover| handover.epoch > self.epoch)
     }
 
     /// Carries out an assignment. A committed block that is not the next is ignored.
@@ -54,7 +76,12 @@ impl Executor {
         if parent == self.shared.ledger.read().head().block {
             self.roll_back();
         }
-        let can_run = parent == self.shared.ledger.read().tip().block
+        let (tip, handover) = {
+            let ledger = self.shared.ledger.read();
+            (ledger.tip().block, ledger.tip_handover())
+        };
+        let can_run = parent == tip
+            && !self.ends_our_epoch(handover)
             && prepared.len() == block.certificates().len();
         can_run.then(|| self.run(block, prepared).ok()).flatten()
     }
@@ -65,7 +92,8 @@ impl Executor {
         prepared: &[Vec<Instruction>],
     ) -> Result<Option<Execution>, Error> {
         let height = block.height();
-        if height != self.shared.executed_height().next() {
+        let is_beyond_last = self.ends_our_epoch(self.shared.ledger.read().head_handover());
+        if height != self.shared.executed_height().next() || is_beyond_last {
             return Ok(None);
         }
         if self.tentative.front().is_none_or(|it| it.executed.results().block != block.digest()) {
@@ -161,10 +189,23 @@ impl Executor {
 
         let mut ledger = self.shared.ledger.write();
         ledger.finalize();
-        if is_snapshot_due && let Some(capture) = ledger.pin() {
+        // A snapshot needs a commit of the newest epoch, for ordering to start from.
+        if is_snapshot_due
+            && results.height > self.shared.store.root_height()
+            && let Some(capture) = ledger.pin()
+        {
             let (_, record) = *self.shared.last_record.lock();
-            *self.shared.pinned.lock() = Some(Pinned { capture, record });
+            let lifetime = ledger.governance().configuration().parameters.max_batch_lifetime();
+            *self.shared.pinned.lock() = Some(Pinned { capture, record, lifetime });
         }
-        Executed { results, is_certified: certified.is_some() }
+        let handover = ledger.head_handover().inspect(|it| self.compare_with_certified(it));
+        let is_certified = certified.is_some_and(|it| it.statement.epoch == self.epoch);
+        Executed { results, is_certified, handover: handover.map(Box::new) }
+    }
+
+    fn compare_with_certified(&self, ours: &Handover) {
+        if let Some(certified) = self.shared.epochs.read().handovers_after(ours.epoch - 1).first() {
+            assert_eq!(*ours, certified.statement, "this ledger has diverged from a quorum's");
+        }
     }
 }

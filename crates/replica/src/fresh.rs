@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_ledger::ExecutedBlock;
-use tidewater_protocol::{Block, CertifiedResults, Height, Position};
+use tidewater_protocol::{Block, BlockResults, CertifiedResults, Height, Position};
 
 /// In block time. Signatures take one trip between validators, and this leaves time for retries.
 const FRESH_FOR: Duration = Duration::from_secs(3);
@@ -38,8 +38,14 @@ impl FreshBlocks {
 
     pub fn certify(&mut self, certified: &CertifiedResults) {
         if let Some(index) = self.index_of(certified.statement.height) {
-            self.0[index].certified.get_or_insert_with(|| Arc::new(certified.clone()));
+            let slot = &mut self.0[index].certified;
+            slot.take_if(|held| held.statement.epoch < certified.statement.epoch);
+            slot.get_or_insert_with(|| Arc::new(certified.clone()));
         }
+    }
+
+    pub fn results(&self) -> Vec<BlockResults> {
+        self.0.iter().map(|fresh| *fresh.executed.results()).collect()
     }
 
     pub fn at_height(&self, height: Height) -> Option<&FreshBlock> {

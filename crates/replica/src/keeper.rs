@@ -149,7 +149,7 @@ impl Keeper {
             if self.blocks_to_refill() == 0 {
                 store.put_checkpoint(checkpoint)?;
             }
-        } else {
+        } else if step != Step::Abandoned {
             self.taking = Some(taking);
         }
         Ok(step != Step::Waiting)

@@ -5,11 +5,11 @@
 //! missing or lies beyond the first damage.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_ledger::Ledger;
-use tidewater_protocol::{Commit, Committee, Height, OpeningBalances, Verified};
+use tidewater_protocol::{Commit, Committee, Epoch, Epochs, Height, OpeningBalances, Verified};
 use tidewater_storage::{Error, Store};
 use tidewater_validator::Restored;
 
@@ -54,47 +54,46 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Recovers from `store`, which may be empty, old or damaged.
+    /// Recovers from `store`, which may be empty, old or damaged. `founders` is the committee of
+    /// genesis; [`Reader::epochs`] gives the one to run with.
     pub fn open(
         store: Store,
-        committee: Arc<Committee>,
+        founders: Arc<Committee>,
         opening: &OpeningBalances,
         config: Config,
     ) -> Result<Self, Error> {
         let (voting_log, voting_history) = store.open_voting_log()?;
-        let State { ledger, record, commit, unfilled } = newest_state(&store, &committee, opening)?;
+        let State { ledger, record, commit, unfilled } = newest_state(&store, &founders, opening)?;
+        let head = *ledger.head();
         // The blocks in a peer's snapshot are nowhere else on the disk yet.
-        if let Some(commit) = commit.as_ref().filter(|_| unfilled.contains(&ledger.head().height)) {
-            unless_fatal(store.put_commit(commit))?;
+        if let Some(commit) = commit.as_ref().filter(|_| unfilled.contains(&head.height)) {
+            unless_fatal(put_snapshots_blocks(&store, commit, head.height))?;
         }
-        let mut commits = Vec::from_iter(commit);
-        extend_commits(&store, &mut commits)?;
+        let mut epochs = Epochs::new(founders);
+        for handover in store.handovers() {
+            epochs.extend(handover).expect("it was verified before it was stored");
+        }
 
-        let (head, lifetime) = (*ledger.head(), committee.parameters().max_batch_lifetime());
-        let unexecuted = unless_fatal(store.uncommitted_batches(head.height, lifetime))?;
         let schedule = Schedule::new(config.snapshot_interval_bytes, head.timestamp);
         let shared = Arc::new(Shared {
-            committee,
+            epochs: RwLock::new(epochs),
             upcoming: Upcoming::new(store.options().cache_bytes / 4),
             store,
             ledger: RwLock::new(ledger),
             last_record: Mutex::new((head.height, record)),
             fresh: RwLock::default(),
-            durable_height: AtomicU64::new(tip(&commits).0),
+            durable_height: AtomicU64::default(),
             pinned: Mutex::default(),
             unfilled: Mutex::new(unfilled),
             installing: Mutex::default(),
             loans: Mutex::default(),
             trouble: Mutex::default(),
         });
+        let votes =
+            voting_history.entries.into_iter().filter(|it| it.epoch == shared.store.epoch());
+        let voting_records = votes.map(|entry| entry.body).collect();
         Ok(Self {
-            restored: Restored {
-                voting_records: voting_history.entries.into_iter().map(|it| it.body).collect(),
-                executed_height: head.height,
-                executed_timestamp: head.timestamp,
-                commits,
-                unexecuted_batches: unexecuted.unwrap_or_default(),
-            },
+            restored: Restored { voting_records, ..restore(&shared, commit)? },
             votes: VoteWriter::new(shared.clone(), voting_log),
             writer: LogWriter::new(shared.clone()),
             executor: Executor::new(shared.clone(), schedule),
@@ -102,6 +101,41 @@ impl Replica {
             keeper: Keeper::new(shared),
         })
     }
+}
+
+fn put_snapshots_blocks(store: &Store, commit: &Commit, head: Height) -> Result<(), Error> {
+    if head > store.root_height() {
+        return store.put_commit(commit);
+    }
+    store.put_blocks(&commit.blocks[..commit.blocks.partition_point(|it| it.height() <= head)])
+}
+
+/// What a validator of the newest epoch starts from, but for its voting records. `snapshots_commit`
+/// is needed if the ledger's block is of that epoch.
+pub(crate) fn restore(
+    shared: &Shared,
+    snapshots_commit: Option<Verified<Commit>>,
+) -> Result<Restored, Error> {
+    let (store, epochs) = (&shared.store, shared.epochs.read().clone());
+    let (head, handover) = {
+        let ledger = shared.ledger.read();
+        (*ledger.head(), ledger.head_handover())
+    };
+    let lifetime = epochs.newest().parameters().max_batch_lifetime();
+    let unexecuted = unless_fatal(store.uncommitted_batches(head.height, lifetime))?;
+    let lasts = epochs.handovers_after(Epoch(0)).iter().map(|it| it.statement.last);
+    let mut restored = Restored {
+        executed_height: head.height,
+        executed_timestamp: head.timestamp,
+        handover: handover.map(Box::new),
+        last_blocks: lasts.map(|last| (last.height, last.block)).collect(),
+        commits: Vec::from_iter(snapshots_commit.filter(|_| head.height > store.root_height())),
+        unexecuted_batches: unexecuted.unwrap_or_default(),
+        ..Restored::default()
+    };
+    let newest = add_stored_blocks(store, &mut restored)?;
+    shared.durable_height.store(newest.0, Ordering::Release);
+    Ok(restored)
 }
 
 /// The newest snapshot that loads, or else genesis.
@@ -121,18 +155,25 @@ fn newest_state(
     Ok(State::at_genesis(Ledger::new(committee, opening)))
 }
 
-/// Adds the stored commits that follow `commits`, up to the first gap.
-fn extend_commits(store: &Store, commits: &mut Vec<Verified<Commit>>) -> Result<(), Error> {
+/// Adds the stored blocks that follow those in `restored`, up to the first gap, and returns the
+/// height of the newest.
+fn add_stored_blocks(store: &Store, restored: &mut Restored) -> Result<Height, Error> {
+    let mut newest = restored.commits.last().map_or(restored.executed_height, |it| it.tip().height);
     let mut weight = 0;
-    while weight < MAX_RESTORED_WEIGHT
-        && let Some(commit) = unless_fatal(store.commit_from(tip(commits).next(), 0))?.flatten()
-    {
-        weight += commit.blocks.iter().map(|block| 1 + block.certificates().len()).sum::<usize>();
-        commits.push(Verified::assume(commit));
+    while weight < MAX_RESTORED_WEIGHT {
+        let blocks = if newest < store.root_height() {
+            let Some(block) = unless_fatal(store.block(newest.next()))?.flatten() else { break };
+            restored.ended.push(block.clone());
+            vec![block]
+        } else {
+            let Some(commit) = unless_fatal(store.commit_from(newest.next(), 0))?.flatten() else {
+                break;
+            };
+            restored.commits.push(Verified::assume(commit.clone()));
+            commit.blocks
+        };
+        weight += blocks.iter().map(|block| 1 + block.certificates().len()).sum::<usize>();
+        newest = newest + blocks.len() as u64;
     }
-    Ok(())
-}
-
-fn tip(commits: &[Verified<Commit>]) -> Height {
-    commits.last().map_or(Height(0), |commit| commit.tip().height)
+    Ok(newest)
 }

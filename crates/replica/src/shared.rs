@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::{Mutex, RwLock};
 use tidewater_ledger::{Instruction, Ledger};
 use tidewater_protocol::{
-    Batch, Block, BlockResults, Certificate, Committee, Digest, Height, codec,
+    Batch, Block, BlockResults, Certificate, CertifiedResults, Digest, Epochs, Height, codec,
 };
 use tidewater_storage::{Error, Store};
 use tidewater_validator::{Missing, RecordsWanted};
@@ -24,7 +24,8 @@ const MAX_DAMAGED_STRETCH: u64 = 1_024;
 
 /// Each part has one writer, named beside it.
 pub(crate) struct Shared {
-    pub committee: Arc<Committee>,
+    /// The handovers that are synced. Written by the log writer.
+    pub epochs: RwLock<Epochs>,
     pub store: Store,
     /// Filled by the log writer, and emptied as blocks are prepared.
     pub upcoming: Upcoming,
@@ -110,14 +111,32 @@ impl Shared {
     pub fn block(&self, height: Height) -> Option<Arc<Block>> {
         let block = self.found(self.store.block(height));
         if block.is_none() && height <= self.durable_height() {
-            self.report(Missing::Commit(height));
+            if height > self.store.root_height() {
+                self.report(Missing::Commit(height));
+            } else if let Some(record) = self.record(height) {
+                self.report(Missing::Block(height, record.results.block));
+            }
         }
         block
     }
 
-    /// Whether a block has all the signatures that it needs, which is none if it has no entries.
+    /// Whether the newest committee made these signatures. Clients believe no others (H8).
+    pub fn is_current(&self, certified: &CertifiedResults) -> bool {
+        certified.statement.epoch == self.store.epoch()
+    }
+
+    /// The newest committee's signatures on a block's results, if they are stored.
+    pub fn signatures(&self, height: Height) -> Option<CertifiedResults> {
+        let stored = self.found(self.store.results(height)).map(|it| it.into_inner());
+        stored.filter(|certified| self.is_current(certified))
+    }
+
+    /// Whether a block has all the signatures that a whole history needs. That is none if it has no
+    /// entries, or if its epoch has ended: then they are made when a client asks.
     pub fn has_signatures(&self, results: &BlockResults) -> bool {
-        results.entry_count == 0 || self.found(self.store.results(results.height)).is_some()
+        results.entry_count == 0
+            || results.height <= self.store.root_height()
+            || self.signatures(results.height).is_some()
     }
 
     /// Reports the block that keeps a commit from being read, starting at `from`.

@@ -25,15 +25,19 @@ impl VoteWriter {
     /// If the disk is full they wait for the next call, which need not bring any more.
     pub fn persist(&mut self, records: Vec<VotingRecord>) -> Result<Option<u64>, Error> {
         self.unsynced.extend(records);
+        // Nobody waits for those of an epoch that has ended.
+        let epoch = self.shared.store.epoch();
+        self.unsynced.retain(|record| record.epoch == epoch);
         let Some(sequence) = self.unsynced.last().map(|record| record.sequence) else {
             return Ok(None);
         };
         unless_fatal(self.log.prune(self.shared.durable_height()))?;
 
-        let entries = self
-            .unsynced
-            .iter()
-            .map(|record| VotingEntry { keep_until: record.keep_until, body: record.body.clone() });
+        let entries = self.unsynced.iter().map(|record| VotingEntry {
+            epoch,
+            keep_until: record.keep_until,
+            body: record.body.clone(),
+        });
         let synced = unless_fatal(self.log.append(entries.collect()))?;
         Ok(synced.map(|()| {
             self.unsynced.clear();

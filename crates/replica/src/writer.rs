@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tidewater_protocol::{Batch, Height};
+use tidewater_protocol::{Batch, CertifiedHandover, Height};
 use tidewater_storage::Error;
 use tidewater_validator::{Write, Written};
 
@@ -26,7 +26,7 @@ impl LogWriter {
     pub fn write(&mut self, writes: Vec<Write>) -> Result<Vec<Written>, Error> {
         let store = &self.shared.store;
         let (mut batches, mut commits, mut commits_are_staged) = (Vec::new(), Vec::new(), true);
-        let mut answers = Vec::new();
+        let (mut answers, mut handovers) = (Vec::new(), None);
         for write in writes {
             match write {
                 Write::Batch(batch) => batches.push(batch),
@@ -35,6 +35,12 @@ impl LogWriter {
                     commits_are_staged =
                         commits_are_staged && unless_fatal(store.put_commit(&commit))?.is_some();
                 }
+                Write::Blocks(blocks) => {
+                    commits.extend(blocks.last().map(|newest| newest.height()));
+                    commits_are_staged =
+                        commits_are_staged && unless_fatal(store.put_blocks(&blocks))?.is_some();
+                }
+                Write::Handovers(newest) => handovers = Some(newest),
                 Write::Results(certified) => {
                     self.shared.fresh.write().certify(&certified);
                     // If these are lost, the first reader to miss them has them signed again.
@@ -60,7 +66,23 @@ impl LogWriter {
         }
         answers.extend(self.write_batches(&batches)?);
         answers.extend(self.sync_commits(commits, commits_are_staged)?);
+        if let Some(handovers) = handovers {
+            let synced = unless_fatal(self.write_handovers(&handovers))?.is_some();
+            answers.push(Written { synced, has_handovers: true, ..Written::default() });
+        }
         Ok(answers)
+    }
+
+    /// A try that the disk cut short has written the first few.
+    fn write_handovers(&self, handovers: &[Arc<CertifiedHandover>]) -> Result<(), Error> {
+        let Shared { store, epochs, .. } = &*self.shared;
+        for handover in handovers.iter().filter(|it| it.statement.epoch > store.epoch()) {
+            let mut extended = epochs.read().clone();
+            extended.extend((**handover).clone()).expect("the validator has verified it");
+            store.put_handover(handover)?;
+            *epochs.write() = extended;
+        }
+        Ok(())
     }
 
     fn write_batches(&self, batches: &[Batch]) -> Result<Option<Written>, Error> {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use proptest::prelude::*;
 use prost::Message;
 use tidewater_protocol::{
-    Basis, BlockDigest, BlockResults, Height, Inclusion, LogEntry, MerkleTree, Outcome, Position,
-    Receipt, TransferId,
+    Basis, BlockDigest, BlockResults, Epoch, Height, Inclusion, LogEntry, MerkleTree, Outcome,
+    Position, Receipt, TransferId,
 };
 use tidewater_rpc::*;
 use tidewater_testkit::{START, TestNetwork};
@@ -30,7 +30,7 @@ fn block(network: &TestNetwork, height: u64) -> Vec<LogRecord> {
         root: tree.root(),
     };
     let basis = if height.is_multiple_of(2) { Basis::Committed } else { Basis::CommitVoted };
-    let results = network.certify(results.vote(basis));
+    let results = network.certify(results.vote(basis, Epoch(0)));
     let record = |leaf: usize| {
         let inclusion = Inclusion { entry: entry(leaf), path: tree.path(leaf) };
         let receipt = Receipt { inclusion, results: results.clone().into_inner() };

@@ -64,7 +64,7 @@ fn main() -> Outcome {
 impl Bench {
     fn open(&self, folder: &Path) -> Outcome<Store> {
         let network = self.network.committee.network();
-        let identity = Identity { network, validator: ValidatorIndex(0) };
+        let identity = Identity { network, owner: 0 };
         // Each write closes a segment, and no read is answered from the cache of batches.
         let archive = Some(self.archive.clone() as _);
         let options = Options { archive, segment_bytes: 1, cache_bytes: 0, ..Options::default() };

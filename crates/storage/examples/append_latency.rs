@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
-use tidewater_protocol::{Batch, Height, TransferOrder, ValidatorIndex};
+use tidewater_protocol::{Batch, Height, TransferOrder};
 use tidewater_storage::{Folder, Identity, Options, Store, VotingEntry};
 use tidewater_testkit::{START, TestNetwork};
 
@@ -20,7 +20,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let (bytes_per_s, length) = (rate.parse::<f64>()? * 1e6, Duration::from_secs(seconds.parse()?));
     let network = TestNetwork::new(1);
-    let identity = Identity { network: network.committee.network(), validator: ValidatorIndex(0) };
+    let identity = Identity { network: network.committee.network(), owner: 0 };
     let folder = tempfile::tempdir_in(folder)?;
     let store = Store::open(Arc::new(Folder::open(folder.path())?), identity, Options::default())?;
 
@@ -69,7 +69,11 @@ fn vote(store: &Store, end: Instant) -> Vec<Duration> {
         sleep(Duration::from_millis(25));
         let start = Instant::now();
         votes
-            .append(vec![VotingEntry { keep_until: height, body: vec![1; 10_000] }])
+            .append(vec![VotingEntry {
+                epoch: Default::default(),
+                keep_until: height,
+                body: vec![1; 10_000],
+            }])
             .expect("a vote");
         votes.prune(height).expect("pruning");
         start.elapsed()

@@ -8,10 +8,8 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{Digest, Height, codec};
 
-use crate::disk::WriteMode;
 use crate::index::RunSummary;
 use crate::record::{FolderKey, Key, Kind, Record};
-use crate::scan::Scan;
 use crate::volume::Volume;
 use crate::{Archive, Error};
 
@@ -90,17 +88,11 @@ impl Catalog {
 impl Inheritance {
     /// Fails if both copies are damaged: without them, old history would be missing unnoticed.
     pub fn load(volume: &Volume) -> Result<Option<Self>, Error> {
-        let Some(file) = volume.open(INHERITANCE_FILE)? else { return Ok(None) };
-        let bytes = file.read_all_but_bad_sectors()?;
-        let mut copies = Scan::of(file.seal(), &bytes).records.into_iter();
-        let intact = copies.find_map(|copy| codec::decode(copy.body?).ok());
-        intact.map(Some).ok_or_else(|| Error::damaged(INHERITANCE_FILE, 0))
+        volume.load_either(INHERITANCE_FILE)
     }
 
     pub fn save(&self, volume: &Volume) -> Result<(), Error> {
-        let mut draft = volume.draft(INHERITANCE_FILE, WriteMode::Buffered)?;
-        let record = Record::encoding(Key::numbered(Kind::Catalog, 0), self);
-        draft.writer.append(&[&record, &record])?;
-        draft.publish().map(drop)
+        volume
+            .save_twice(INHERITANCE_FILE, &Record::encoding(Key::numbered(Kind::Catalog, 0), self))
     }
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use tidewater_protocol::{NetworkId, ValidatorIndex};
+use tidewater_protocol::NetworkId;
 
 /// A storage failure. The first three can be recovered from; see [`Error::is_fatal`].
 #[derive(Debug, thiserror::Error)]
@@ -68,13 +68,11 @@ pub enum Error {
     },
 
     /// The folder belongs to another validator of the same network.
-    #[error("the data folder belongs to validator {found}, but the key given is of {expected}")]
-    WrongValidator {
-        /// The validator that wrote the folder.
-        found: ValidatorIndex,
-        /// The validator that asked for it.
-        expected: ValidatorIndex,
-    },
+    #[error(
+        "the data folder belongs to another validator: the key given did not write it, and is not \
+         a successor of the key that did"
+    )]
+    WrongValidator,
 
     /// The folder does not say whose it is.
     #[error(

@@ -3,7 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{NetworkId, ValidatorIndex, codec};
+use tidewater_protocol::{NetworkId, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Error;
@@ -13,7 +13,7 @@ use crate::volume::draft_name;
 
 const FILE: &str = "identity";
 const MAGIC: [u8; 8] = *b"TIDEWATR";
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 /// The file holds two copies, a sector apart, because nothing can rebuild it.
 const COPY_BYTES: usize = 512;
 
@@ -22,8 +22,8 @@ const COPY_BYTES: usize = 512;
 pub struct Identity {
     /// The hash of the network's genesis.
     pub network: NetworkId,
-    /// The validator's place in the committee.
-    pub validator: ValidatorIndex,
+    /// Tells the validator from the others. It stays the same when its index and its keys change.
+    pub owner: u64,
 }
 
 /// Every later format must begin with the same two fields, to be refused clearly.
@@ -55,8 +55,8 @@ impl Identity {
         if found.network != self.network {
             return Err(Error::WrongNetwork { found: found.network, expected: self.network });
         }
-        if found.validator != self.validator {
-            return Err(Error::WrongValidator { found: found.validator, expected: self.validator });
+        if found.owner != self.owner {
+            return Err(Error::WrongValidator);
         }
         Ok(FolderKey { secret: label.secret, salt: label.salt })
     }

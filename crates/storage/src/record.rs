@@ -6,7 +6,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_protocol::codec;
+use tidewater_protocol::{Epoch, Height, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The length of a record's header, its own checksum included.
@@ -34,10 +34,11 @@ pub enum Kind {
     Catalog = 14,
     PositionMark = 15,
     TimeMark = 16,
+    Handover = 17,
 }
 
 impl Kind {
-    const LAST: u8 = Self::TimeMark as u8;
+    const LAST: u8 = Self::Handover as u8;
 }
 
 /// What a record is found by.
@@ -62,6 +63,16 @@ impl Key {
         let bytes = number.to_be_bytes().into_iter().chain(rest.iter().copied());
         name.iter_mut().zip(bytes).for_each(|(slot, byte)| *slot = byte);
         Self { kind, name }
+    }
+
+    /// A key for something that each epoch may have its own of, at one height.
+    pub fn in_epoch(kind: Kind, height: Height, epoch: Epoch) -> Self {
+        Self::numbered_with(kind, height.0, &epoch.0.to_be_bytes())
+    }
+
+    /// The epoch of a key that was made by [`Self::in_epoch`].
+    pub fn epoch(&self) -> Epoch {
+        Epoch(u32::from_be_bytes(std::array::from_fn(|index| self.name[8 + index])))
     }
 
     pub fn number(&self) -> u64 {

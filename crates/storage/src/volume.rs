@@ -3,11 +3,15 @@
 use std::io;
 use std::sync::Arc;
 
+use borsh::BorshDeserialize;
+use tidewater_protocol::codec;
+
 use crate::Error;
 use crate::disk::{Disk, File, WriteMode};
 use crate::fuse::Fuse;
-use crate::record::FolderKey;
+use crate::record::{FolderKey, Record};
 use crate::record_file::{RecordFile, RecordWriter};
+use crate::scan::Scan;
 
 /// The ending of a file that is still being written, and means nothing after a restart.
 const DRAFT_ENDING: &str = ".draft";
@@ -76,6 +80,22 @@ impl Volume {
     pub fn draft(&self, name: &str, mode: WriteMode) -> Result<Draft, Error> {
         let file = self.fuse.write("create", name, || self.disk.create(&draft_name(name), mode))?;
         Ok(Draft { writer: RecordWriter::new(self.records(name, file)), volume: self.clone() })
+    }
+
+    /// Writes a small file that holds `record` twice, so that one bad sector does not lose it.
+    pub fn save_twice(&self, name: &str, record: &Record) -> Result<(), Error> {
+        let mut draft = self.draft(name, WriteMode::Buffered)?;
+        draft.writer.append(&[record, record])?;
+        draft.publish().map(drop)
+    }
+
+    /// What [`Self::save_twice`] wrote, if there is such a file. Fails if both copies are damaged.
+    pub fn load_either<T: BorshDeserialize>(&self, name: &str) -> Result<Option<T>, Error> {
+        let Some(file) = self.open(name)? else { return Ok(None) };
+        let bytes = file.read_all_but_bad_sectors()?;
+        let mut copies = Scan::of(file.seal(), &bytes).records.into_iter();
+        let intact = copies.find_map(|copy| codec::decode(copy.body?).ok());
+        intact.map(Some).ok_or_else(|| Error::damaged(name, 0))
     }
 
     /// Removes a file that is no longer needed. It may come back after a power loss.

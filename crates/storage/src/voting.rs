@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use tidewater_protocol::Height;
+use tidewater_protocol::{Epoch, Height};
 
 use crate::Error;
 use crate::record::{Key, Kind, Record};
@@ -18,6 +18,8 @@ pub(crate) const FILE_PREFIX: &str = "votes-";
 /// Something that ordering wants back after a restart.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VotingEntry {
+    /// The epoch in which it was written, outside which it means nothing.
+    pub epoch: Epoch,
     /// The entry is needed until a block of this height is durably committed.
     pub keep_until: Height,
     /// Ordering's own bytes.
@@ -72,7 +74,7 @@ impl VotingLog {
     pub fn append(&mut self, entries: Vec<VotingEntry>) -> Result<(), Error> {
         let keep_until = entries.iter().map(|entry| entry.keep_until).max();
         let to_record = |entry: VotingEntry| {
-            Record::new(Key::numbered(Kind::Vote, entry.keep_until.0), entry.body)
+            Record::new(Key::in_epoch(Kind::Vote, entry.keep_until, entry.epoch), entry.body)
         };
         let records: Vec<_> = entries.into_iter().map(to_record).collect();
         let writer = self.writer_with_room()?;
@@ -123,9 +125,11 @@ impl VotingHistory {
         }
         self.damaged += scan.gaps.len();
         for found in scan.records {
-            let keep_until = Height(found.header.key.number());
+            let (keep_until, epoch) = (Height(found.header.key.number()), found.header.key.epoch());
             match found.body {
-                Some(body) => self.entries.push(VotingEntry { keep_until, body: body.to_vec() }),
+                Some(body) => {
+                    self.entries.push(VotingEntry { epoch, keep_until, body: body.to_vec() })
+                }
                 None => self.damaged += 1,
             }
         }

@@ -7,7 +7,7 @@ use tidewater_protocol::{
     BatchHeader, Block, CertifiedResults, Recipients, ValidatorIndex, Verified,
 };
 
-use crate::{Assignment, Evidence, Job, Message, Read, Readiness, VotingRecord, Write};
+use crate::{Assignment, Carryover, Evidence, Job, Message, Read, Readiness, VotingRecord, Write};
 
 /// One thing to do. Only a `Send` may be dropped; the validator itself bounds
 /// how many of the others are outstanding.
@@ -35,6 +35,9 @@ pub enum Action {
     /// Stop, open the disk again and start a new validator from it: it now holds
     /// a peer's snapshot. Whatever is in flight may be dropped, as in a crash.
     Restart,
+    /// A handover is synced, and this validator does nothing more. Drop the work that it has asked
+    /// for and the answers to it, and start a new one in the newest epoch, with this carryover.
+    EnterEpoch(Box<Carryover>),
 }
 
 impl Action {
@@ -61,7 +64,7 @@ pub enum Event {
     BatchCertified(BatchHeader),
     /// A leader proposed a sound block.
     Proposed(Arc<Block>),
-    /// A block is final.
+    /// A block is final in its epoch. If it lies beyond the epoch's last, it never enters the log.
     Committed(Arc<Block>),
     /// An executed block's receipts can be handed out.
     ResultsCertified(Verified<CertifiedResults>),

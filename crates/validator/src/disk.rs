@@ -3,18 +3,22 @@
 //! Writes are carried out in order, and so are voting records and executions,
 //! but the three streams and the reads are independent of one another.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Batch, BatchDigest, BatchHeader, Block, BlockResults, Certificate, CertifiedResults, Commit,
-    Height, Timestamp, ValidatorIndex, Verified,
+    Batch, BatchDigest, BatchHeader, Block, BlockDigest, BlockResults, Certificate,
+    CertifiedHandover, CertifiedResults, Commit, Epoch, Handover, Height, Timestamp,
+    ValidatorIndex, Verified,
 };
 
-use crate::{HistoryReply, HistoryRequest, RecordsWanted, SnapshotWrite};
+use crate::{Carryover, HistoryReply, HistoryRequest, RecordsWanted, SnapshotWrite};
 
 /// Something to sync to the voting log before a signature may leave.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VotingRecord {
+    /// Outside this epoch it means nothing.
+    pub epoch: Epoch,
     /// Rises with each record. Confirming one confirms all before it.
     pub sequence: u64,
     /// Unless it is the newest, the record may go once a commit at this height is synced.
@@ -30,6 +34,11 @@ pub enum Write {
     Batch(Batch),
     /// Final blocks. Their batches are kept for good.
     Commit(Verified<Commit>),
+    /// Consecutive blocks of ended epochs, oldest first, which a handover proves.
+    Blocks(Vec<Arc<Block>>),
+    /// The verified handovers that follow the newest on the disk. Nothing is written after them
+    /// until the next validator starts.
+    Handovers(Vec<Arc<CertifiedHandover>>),
     /// The signatures that a block's receipts need.
     Results(Verified<CertifiedResults>),
     /// Batches that expired without being committed.
@@ -47,11 +56,13 @@ pub struct Written {
     pub synced: bool,
     /// The batches in the group.
     pub batches: Vec<BatchDigest>,
-    /// The commits in the group, each by the height of its newest block.
+    /// The commits and runs of blocks in the group, each by the height of its newest block.
     pub commits: Vec<Height>,
     /// The steps of a snapshot in the group, by its height and their number.
     /// The end has the number after the last piece's.
     pub snapshot_steps: Vec<(Height, u32)>,
+    /// Whether this answers a [`Write::Handovers`]. That answer comes after all others.
+    pub has_handovers: bool,
 }
 
 /// Something to read back. Each is answered by exactly one [`Loaded`].
@@ -74,6 +85,15 @@ pub enum Read {
         peer: ValidatorIndex,
         /// The first commit is the one that holds the block at this height.
         from: Height,
+        /// Where to stop, once at least one has been read.
+        budget_bytes: usize,
+    },
+    /// Blocks of ended epochs, from the highest down, for a peer that is catching up.
+    Ancestors {
+        /// Who asked.
+        peer: ValidatorIndex,
+        /// Which.
+        heights: RangeInclusive<Height>,
         /// Where to stop, once at least one has been read.
         budget_bytes: usize,
     },
@@ -114,11 +134,18 @@ pub enum Loaded {
         /// What was found, up to the first gap.
         commits: Vec<Commit>,
     },
+    /// Answers [`Read::Ancestors`].
+    Ancestors {
+        /// Who asked.
+        peer: ValidatorIndex,
+        /// What was found, newest first, down to the first gap.
+        blocks: Vec<Arc<Block>>,
+    },
     /// Answers [`Read::Results`].
     Results {
         /// Who asked.
         peer: ValidatorIndex,
-        /// Those whose signatures are stored.
+        /// Those for which this epoch's signatures are stored.
         certified: Vec<CertifiedResults>,
         /// Those that were executed here but have no signatures yet.
         uncertified: Vec<BlockResults>,
@@ -153,7 +180,8 @@ impl Assignment {
 
 /// What came of an [`Assignment`].
 ///
-/// The executor ignores any committed block but the one after the last that it executed.
+/// The executor ignores any committed block but the one after the last that it executed, and
+/// any block beyond the last of its epoch.
 /// It may be given a block before that block's commit has been written.
 #[derive(Clone, Debug)]
 pub enum Execution {
@@ -172,12 +200,14 @@ pub enum Execution {
 }
 
 /// An executed block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Executed {
     /// What came of it.
     pub results: BlockResults,
     /// Whether their signatures are already stored, from before a restart.
     pub is_certified: bool,
+    /// What comes next, if it is the last block of its epoch.
+    pub handover: Option<Box<Handover>>,
 }
 
 /// Something that a reader needed and did not find intact. Peers can supply it.
@@ -187,7 +217,9 @@ pub enum Missing {
     Batch(Certificate),
     /// The commit that holds the block at this height.
     Commit(Height),
-    /// The signatures on an executed block's results.
+    /// The block of an ended epoch that has this height and this name.
+    Block(Height, BlockDigest),
+    /// This epoch's signatures on an executed block's results.
     Signatures(BlockResults),
     /// The records of blocks that were executed, or jumped over by a join.
     Records(RecordsWanted),
@@ -196,22 +228,33 @@ pub enum Missing {
 /// What a validator finds on its disk when it starts. The default is an empty disk.
 #[derive(Clone, Debug, Default)]
 pub struct Restored {
-    /// The bodies of the voting records that are still kept, oldest first.
+    /// The bodies of this epoch's voting records that are still kept, oldest first.
     pub voting_records: Vec<Vec<u8>>,
-    /// The height up to which the ledger has executed: that of its snapshot.
+    /// The height up to which the ledger has executed.
     pub executed_height: Height,
     /// The timestamp of the block at that height.
     pub executed_timestamp: Timestamp,
-    /// Consecutive commits up to the newest. They reach back to genesis, or to
-    /// a block at least a batch lifetime older than `executed_timestamp`.
+    /// What comes next, if that block is the last of its epoch.
+    pub handover: Option<Box<Handover>>,
+    /// The last block of each ended epoch, as the handovers name it.
+    pub last_blocks: Vec<(Height, BlockDigest)>,
+    /// The consecutive blocks of ended epochs that follow the executed one.
+    pub ended: Vec<Arc<Block>>,
+    /// Consecutive commits up to the newest, if that is of this epoch. They reach back to the
+    /// epoch's root, or to a block at least a batch lifetime older than `executed_timestamp`.
     pub commits: Vec<Verified<Commit>>,
     /// The stored batches that no block up to `executed_height` names.
     pub unexecuted_batches: Vec<BatchHeader>,
+    /// The blocks that were executed just before this epoch was entered. Clients may still be
+    /// waiting for their receipts.
+    pub just_executed: Vec<BlockResults>,
+    /// What the validator of the epoch before has left, if it ran in this process.
+    pub carryover: Carryover,
 }
 
 impl Restored {
-    /// The blocks of [`Self::commits`], oldest first.
+    /// The blocks of [`Self::ended`] and of [`Self::commits`], oldest first.
     pub fn blocks(&self) -> impl Iterator<Item = &Arc<Block>> {
-        self.commits.iter().flat_map(|commit| &commit.blocks)
+        self.ended.iter().chain(self.commits.iter().flat_map(|commit| &commit.blocks))
     }
 }

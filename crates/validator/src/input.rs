@@ -1,6 +1,6 @@
 //! Everything that can happen to a validator.
 
-use tidewater_protocol::{BatchHeader, Transfer, ValidatorIndex, Verified};
+use tidewater_protocol::{BatchHeader, Epochs, Transfer, ValidatorIndex, Verified};
 
 use crate::{ClientId, Execution, JobOutcome, Loaded, Message, Missing, Written};
 
@@ -18,7 +18,8 @@ pub enum Input {
     },
     /// A message arrived.
     Message {
-        /// Who sent it, as proven by the link.
+        /// Who sent it, as proven by the link. It is in our epoch. An index beyond the committee
+        /// is a guest's: a newcomer or a leaver, which may only ask for things.
         from: ValidatorIndex,
         /// What it says, which may be a lie.
         message: Message,
@@ -30,8 +31,12 @@ pub enum Input {
         /// What it begins with.
         header: BatchHeader,
     },
-    /// A link came up, so what was sent to that peer before may have been lost.
+    /// A link came up, or the peer came into our epoch, so what was sent before may have been lost.
     Connected(ValidatorIndex),
+    /// Handovers have been verified, which may lead beyond our epoch.
+    Epochs(Epochs),
+    /// Our own signed declaration that we are ready for a pending change, to be put in the log.
+    Declare(Transfer),
     /// A job finished.
     Done(JobOutcome),
     /// The voting records up to this sequence number are synced.

@@ -4,7 +4,10 @@ use tidewater_dissemination as dissemination;
 use tidewater_ordering as ordering;
 use tidewater_protocol::{Committee, ValidatorIndex};
 
-use crate::{ChainCheck, CheckedChain, CheckedResults, ResultsCheck};
+use crate::{
+    ChainCheck, CheckedChain, CheckedHandover, CheckedResults, HandoverCheck, ResultsAnswer,
+    ResultsCheck, Signing,
+};
 
 /// Work for any thread. Jobs may finish in any order, but each must finish.
 #[derive(Debug)]
@@ -17,6 +20,10 @@ pub enum Job {
     Chain(ChainCheck),
     /// Checks signatures on results.
     Results(ResultsCheck),
+    /// Signs the results of blocks of ended epochs again, for a peer.
+    Signing(Signing),
+    /// Checks signatures on the handover.
+    Handover(Box<HandoverCheck>),
 }
 
 /// What a [`Job`] found.
@@ -30,6 +37,10 @@ pub enum JobOutcome {
     Chain(CheckedChain),
     /// From [`Job::Results`].
     Results(CheckedResults),
+    /// From [`Job::Signing`].
+    Signing(ResultsAnswer),
+    /// From [`Job::Handover`].
+    Handover(Box<CheckedHandover>),
 }
 
 impl Job {
@@ -40,6 +51,8 @@ impl Job {
             Self::Ordering(job) => JobOutcome::Ordering(job.run(committee)),
             Self::Chain(job) => JobOutcome::Chain(job.run(committee)),
             Self::Results(job) => JobOutcome::Results(job.run(committee)),
+            Self::Signing(job) => JobOutcome::Signing(job.run(committee)),
+            Self::Handover(job) => JobOutcome::Handover(Box::new(job.run(committee))),
         }
     }
 
@@ -62,7 +75,8 @@ impl Job {
             Self::Dissemination(job) => job.origin(),
             Self::Chain(job) => Some(job.peer),
             Self::Results(ResultsCheck::Certificates(peer, _)) => Some(*peer),
-            Self::Ordering(_) | Self::Results(ResultsCheck::Shares(_)) => None,
+            Self::Signing(job) => Some(job.answer.peer),
+            Self::Ordering(_) | Self::Handover(_) | Self::Results(ResultsCheck::Shares(_)) => None,
         }
     }
 
@@ -73,6 +87,8 @@ impl Job {
             Self::Ordering(_) => "ordering",
             Self::Chain(_) => "check-chain",
             Self::Results(_) => "check-results",
+            Self::Signing(_) => "sign-results",
+            Self::Handover(_) => "check-handover",
         }
     }
 }

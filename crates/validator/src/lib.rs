@@ -14,12 +14,16 @@
 //! other. This crate joins them, and adds the parts that lie between and
 //! after them: the chain of blocks on their way to the disk and the ledger,
 //! catching up, joining from a snapshot, and the signatures on results.
+//!
+//! A [`Validator`] lives for one epoch. When a handover is synced it asks its driver for a new one,
+//! which starts as after any restart. Outside the committee it only follows, and signs nothing.
 
 mod action;
 mod catch_up;
 mod chain;
 mod disk;
 mod evidence;
+mod handover;
 mod history;
 mod input;
 mod job;
@@ -37,6 +41,7 @@ pub use disk::{
     Assignment, Executed, Execution, Loaded, Missing, Read, Restored, VotingRecord, Write, Written,
 };
 pub use evidence::{Evidence, EvidenceError};
+pub use handover::{Carryover, CheckedHandover, HandoverCheck, HandoverMessage};
 pub use history::{
     Description, HistoryMessage, HistoryReply, HistoryRequest, HistoryStatus, Manifest, Offer,
     RecordsWanted, SnapshotWrite,
@@ -46,6 +51,6 @@ pub use job::{Job, JobOutcome};
 pub use machine::{Config, Machine, Status};
 pub use message::Message;
 pub use readiness::Readiness;
-pub use results::{CheckedResults, ResultsCheck, ResultsMessage};
+pub use results::{CheckedResults, ResultsAnswer, ResultsCheck, ResultsMessage, Signing};
 pub use tidewater_dissemination::{ClientId, Config as DisseminationConfig};
 pub use validator::Validator;

@@ -5,7 +5,7 @@ use tidewater_dissemination as dissemination;
 use tidewater_ordering as ordering;
 use tidewater_protocol::{BatchHeader, Lane, codec};
 
-use crate::{CatchUpMessage, HistoryMessage, HistoryReply, ResultsMessage};
+use crate::{CatchUpMessage, HandoverMessage, HistoryMessage, HistoryReply, ResultsMessage};
 
 /// How the encoding of a push begins: it is the first kind of message of the first group.
 const PUSH_TAGS: [u8; 2] = [0, 0];
@@ -23,6 +23,8 @@ pub enum Message {
     Results(ResultsMessage),
     /// About snapshots and old execution records.
     History(HistoryMessage),
+    /// About the end of the epoch.
+    Handover(HandoverMessage),
 }
 
 impl Message {
@@ -31,10 +33,10 @@ impl Message {
         match self {
             Self::Dissemination(message) => message.lane(),
             Self::Ordering(message) => message.lane(),
-            Self::CatchUp(CatchUpMessage::Reply(_)) | Self::History(HistoryMessage::Reply(_)) => {
-                Lane::Repair
-            }
-            Self::CatchUp(CatchUpMessage::Request(_))
+            Self::CatchUp(CatchUpMessage::Reply(_) | CatchUpMessage::Ancestors(_))
+            | Self::History(HistoryMessage::Reply(_)) => Lane::Repair,
+            Self::CatchUp(CatchUpMessage::Request(_) | CatchUpMessage::AncestorsRequest(_))
+            | Self::Handover(_)
             | Self::Results(_)
             | Self::History(HistoryMessage::Request(_) | HistoryMessage::Whole(_)) => Lane::Control,
         }
@@ -52,7 +54,7 @@ impl Message {
                 let payload_bytes: usize = headers.iter().map(|it| it.size_bytes as usize).sum();
                 Some(payload_bytes + 2 * codec::encoded_size(self))
             }
-            Self::CatchUp(CatchUpMessage::Request(_))
+            Self::CatchUp(CatchUpMessage::Request(_) | CatchUpMessage::AncestorsRequest(_))
             | Self::History(HistoryMessage::Request(_)) => Some(Lane::Repair.max_message_bytes()),
             _ => None,
         }
@@ -65,6 +67,10 @@ impl Message {
             Self::Ordering(message) => message.kind(),
             Self::CatchUp(CatchUpMessage::Request(_)) => "chain-request",
             Self::CatchUp(CatchUpMessage::Reply(_)) => "chain",
+            Self::CatchUp(CatchUpMessage::AncestorsRequest(_)) => "ancestors-request",
+            Self::CatchUp(CatchUpMessage::Ancestors(_)) => "ancestors",
+            Self::Handover(HandoverMessage::Share(_)) => "handover-share",
+            Self::Handover(HandoverMessage::Declaration(_)) => "declaration",
             Self::Results(ResultsMessage::Shares(_)) => "result-shares",
             Self::Results(ResultsMessage::Request(_)) => "results-request",
             Self::Results(ResultsMessage::Certificates(_)) => "results",
@@ -79,6 +85,12 @@ impl Message {
 impl From<CatchUpMessage> for Message {
     fn from(message: CatchUpMessage) -> Self {
         Self::CatchUp(message)
+    }
+}
+
+impl From<HandoverMessage> for Message {
+    fn from(message: HandoverMessage) -> Self {
+        Self::Handover(message)
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewater_protocol::{Height, Timestamp};
 
 use crate::Refusal;
-use crate::chain::Chain;
+use crate::chain::{Chain, Tip};
 
 /// Even an idle network commits every two seconds, so this long without means being cut off.
 const MAX_SILENCE: Duration = Duration::from_secs(5);
@@ -46,8 +46,8 @@ impl Readiness {
     }
 }
 
-/// What readiness is judged by. It compares no clock of ours with a peer's.
-#[derive(Debug, Default)]
+/// What readiness is judged by. A member compares no clock of its own with a peer's.
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Vitals {
     /// The first committed block known to be newer than our start.
     rejoined_at: Option<Height>,
@@ -63,6 +63,20 @@ impl Vitals {
 
     pub fn on_committed(&mut self, now: Timestamp) {
         self.silent_from = now + MAX_SILENCE;
+    }
+
+    /// A follower hears no votes. All that shows it to be current is the date of a new commit.
+    pub fn on_followed(&mut self, now: Timestamp, committed: Tip) {
+        if now.since(committed.timestamp) < MAX_SILENCE {
+            self.on_rejoined(committed.height);
+            self.on_committed(now);
+        }
+    }
+
+    /// A validator that was running stays as ready as it was, if it has executed the `root`. So it
+    /// goes on taking transfers while the new committee elects its first leader.
+    pub fn enter_epoch(&mut self, root: Height) {
+        self.rejoined_at = self.rejoined_at.map(|_| root);
     }
 
     pub fn on_rejoined(&mut self, committed: Height) {

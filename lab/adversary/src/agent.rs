@@ -196,7 +196,7 @@ impl Agent {
         transfers: impl IntoIterator<Item = &'a Transfer>,
     ) -> Batch {
         let expiry = date + self.committee().parameters().max_batch_lifetime();
-        Batch::seal(self.me(), date, expiry, transfers)
+        Batch::seal(self.me(), date, expiry, transfers).in_epoch(self.committee().epoch())
     }
 
     /// Pushes a batch that the honest machine knows nothing of, and tries to get it certified.

@@ -34,7 +34,7 @@ pub fn open_replica(
     disk: &MemoryDisk,
     validator: ValidatorIndex,
 ) -> Result<(Store, Replica), Error> {
-    let identity = Identity { network: NETWORK.committee.network(), validator };
+    let identity = Identity { network: NETWORK.committee.network(), owner: validator.0.into() };
     let store = Store::open(
         Arc::new(disk.clone()),
         identity,
@@ -84,7 +84,9 @@ impl Member {
             Action::Execute(assignment) => {
                 Vec::from_iter(executor.execute(reader.prepare(assignment))?.map(Input::Execution))
             }
-            Action::Send { .. } | Action::Report(_) | Action::Restart => Vec::new(),
+            Action::Send { .. } | Action::Report(_) | Action::Restart | Action::EnterEpoch(_) => {
+                Vec::new()
+            }
         })
     }
 }
@@ -150,7 +152,9 @@ impl Cluster {
         let mut actions = Vec::new();
         while let Some((index, input)) = self.inputs.pop_front() {
             self.members[index.as_usize()].validator.handle(self.now, input, &mut actions);
-            let restarts = actions.iter().any(|action| matches!(action, Action::Restart));
+            let restarts = actions
+                .iter()
+                .any(|action| matches!(action, Action::Restart | Action::EnterEpoch(_)));
             for action in actions.drain(..) {
                 if let Action::Send { to, message } = &action {
                     if let Some((liar, lie)) = meddler(index, message) {

@@ -165,6 +165,8 @@ pub struct BlockResults {
     entry_count: u32,
     root: String,
     basis: Basis,
+    /// The signers' epoch.
+    epoch: u32,
 }
 
 /// What the signers knew about the block, and so how many must have signed: f+1 if `committed`,

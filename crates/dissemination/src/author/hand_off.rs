@@ -73,6 +73,10 @@ impl HandOff {
         self.places.contains_key(id)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Pending> {
+        self.parcels.values().flat_map(|parcel| parcel.transfers.iter().flatten()).map(|it| &it.0)
+    }
+
     pub fn has_room(&self, limits: &Limits) -> bool {
         let initial_bytes = limits.initial_window_bytes() * limits.peer_count() / 4;
         self.window.in_flight_bytes()

@@ -99,6 +99,12 @@ impl Author {
         self.window.in_flight_bytes()
     }
 
+    pub fn unfinished(&self) -> Vec<Verified<Transfer>> {
+        let queued = self.hand_off.iter().chain(self.handed_in.iter()).chain(self.local.iter());
+        let batched = self.batches.iter().flat_map(Batch::transfers).map(Verified::assume);
+        batched.chain(queued.map(|pending| pending.transfer.clone())).collect()
+    }
+
     /// Queues what there is room for (D1, D2).
     pub fn submit(
         &mut self,

@@ -37,6 +37,10 @@ impl OwnBatches {
         self.batches.len() as u64
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Batch> {
+        self.batches.values().map(|own| &own.batch)
+    }
+
     pub fn insert(&mut self, batch: Batch, ids: Vec<TransferId>) {
         self.uncertified.insert(batch.header().not_before, batch.digest());
         let own = OwnBatch { batch, ids, offered_to: SignerSet::default(), is_certified: false };

@@ -110,6 +110,7 @@ impl Author {
         let expiry = step.now + step.limits.batch_lifetime;
         let transfers = taken.iter().map(|pending| &*pending.transfer);
         let batch = Batch::seal(step.limits.me, step.now, expiry, transfers)
+            .in_epoch(step.limits.epoch)
             .excusing(self.checkers.choose(step, committee, presence));
         self.adopt(batch.clone(), taken.iter().map(|pending| pending.id).collect());
         Some(batch)

@@ -196,8 +196,8 @@ impl Fetcher {
                 continue;
             }
             self.ready.insert(want.rank, digest);
-            if !has_been_away {
-                self.pushes.waited_in_vain(header.author);
+            if !has_been_away && let Some(author) = step.limits.author_of(header) {
+                self.pushes.waited_in_vain(author);
             }
         }
     }

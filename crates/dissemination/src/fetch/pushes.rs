@@ -60,7 +60,8 @@ impl Pushes {
         header: &BatchHeader,
         wanted_at: Timestamp,
     ) -> Timestamp {
-        let (author, limits) = (self.authors[header.author.as_usize()], &step.limits);
+        let Some(author) = step.limits.author_of(header) else { return wanted_at };
+        let (author, limits) = (self.authors[author.as_usize()], &step.limits);
         if author.is_withholding || author.reached >= header.not_before {
             return wanted_at;
         }

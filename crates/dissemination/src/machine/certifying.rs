@@ -33,7 +33,7 @@ impl Dissemination {
                 }
                 continue;
             };
-            let is_ours = held.header.author == self.limits.me;
+            let is_ours = self.limits.is_ours(&held.header);
             if is_ours {
                 let lateness =
                     self.presence.lateness(signer, step.now.since(held.header.not_before));

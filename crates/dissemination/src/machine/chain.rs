@@ -19,8 +19,7 @@ impl Dissemination {
                 let digest = header.digest();
                 // Our own batch stays uncertified here until ordering has had its
                 // certificate from us, since this proposal may come to nothing.
-                let is_ours =
-                    header.author == this.limits.me && this.holdings.get(&digest).is_some();
+                let is_ours = this.limits.is_ours(header) && this.holdings.get(&digest).is_some();
                 if !is_ours && !this.holdings.has_expired(header) {
                     this.certified(step, digest, header, Stage::Certified);
                     this.want(step, digest, certificate, Urgency::Seen);
@@ -40,7 +39,7 @@ impl Dissemination {
                 holding.committed_at = block.timestamp();
                 this.want(step, digest, certificate, Urgency::Committed);
                 this.fetcher.committed(now, &digest, block.timestamp());
-                if certificate.statement.author == this.limits.me {
+                if this.limits.is_ours(&certificate.statement) {
                     this.author.recall(&certificate.statement);
                 }
             }

@@ -22,6 +22,7 @@ use crate::intake::Intake;
 use crate::job::{Finding, Work};
 use crate::limits::Limits;
 use crate::presence::Presence;
+use crate::queue::Pending;
 use crate::short_cut::{EarlyShares, ShortCut};
 use crate::writes::Writes;
 use crate::{Action, Admission, ClientId, Config, Message, Outcome, Parcel};
@@ -86,7 +87,7 @@ impl Dissemination {
         out: &mut Vec<Action>,
     ) -> Self {
         let limits = Limits::new(&committee, signer.index(), config);
-        let mut holdings = Holdings::new(limits.size, restored.executed_at);
+        let mut holdings = Holdings::new(limits.epoch, restored.executed_at);
         for header in &restored.executed {
             holdings.raise(header.digest(), header, Stage::Executed).payload = Payload::Stored;
         }
@@ -94,7 +95,7 @@ impl Dissemination {
             holdings.raise(header.digest(), header, Stage::Uncertified).payload = Payload::Stored;
         }
         let mut author = Author::new(now, &limits);
-        let is_ours = |header: &&BatchHeader| header.author == limits.me;
+        let is_ours = |header: &&BatchHeader| limits.is_ours(header);
         restored.executed.iter().filter(is_ours).for_each(|own| author.recall(own));
         // No peer has taken what we sealed by a clock that was far ahead, or noted its date (D19).
         // What is less far ahead may be real, and our clock behind.
@@ -157,6 +158,38 @@ impl Dissemination {
                 let transfers = this.author.hand_off.declined(now, from, number);
                 this.author.retry(now, transfers);
             }
+        });
+    }
+
+    /// Answers a [`Message::Fetch`] from a validator that follows the committee without being in it.
+    pub fn on_guest_fetch(
+        &mut self,
+        now: Timestamp,
+        guest: ValidatorIndex,
+        headers: &[BatchHeader],
+        out: &mut Vec<Action>,
+    ) {
+        self.step(now, out, |this, step| this.on_fetch(step, guest, headers));
+    }
+
+    /// Every transfer that was accepted here and has not been seen executed.
+    pub fn unfinished(&self) -> Vec<Verified<Transfer>> {
+        self.author.unfinished()
+    }
+
+    /// Queues transfers that must not be refused for lack of room, such as those that were
+    /// [unfinished](Self::unfinished) when the epoch before ended (H4). Any that break this epoch's
+    /// limits are left out, since peers would take us for a liar.
+    pub fn enqueue(
+        &mut self,
+        now: Timestamp,
+        mut transfers: Vec<Verified<Transfer>>,
+        out: &mut Vec<Action>,
+    ) {
+        let latest = now + self.committee.parameters().max_deadline_ahead();
+        transfers.retain(|it| it.deadline() <= latest && it.check_fields(&self.committee).is_ok());
+        self.step(now, out, |this, _| {
+            this.author.retry(now, transfers.into_iter().map(Pending::new))
         });
     }
 

@@ -71,14 +71,14 @@ impl Dissemination {
         header: &BatchHeader,
         out: &mut Vec<Action>,
     ) {
-        if header.author == from {
+        if self.limits.author_of(header) == Some(from) {
             self.step(now, out, |this, step| this.stop_flood(step, header));
         }
     }
 
     pub(super) fn on_push(&mut self, step: &mut Step, from: ValidatorIndex, batch: Batch) {
         let (digest, header) = (batch.digest(), *batch.header());
-        if header.author != from {
+        if self.limits.author_of(&header) != Some(from) {
             return;
         }
         self.fetcher.pushed(step.now, from, header.not_before);
@@ -128,8 +128,8 @@ impl Dissemination {
     ) {
         let (mut held, mut credit) = (Vec::new(), Vec::new());
         let mut used = self.holdings.usage(from);
-        let headers = headers.iter().take(MOST_OFFERED);
-        for header in headers.filter(|header| header.author == from) {
+        let (headers, limits) = (headers.iter().take(MOST_OFFERED), self.limits);
+        for header in headers.filter(|header| limits.author_of(header) == Some(from)) {
             let digest = header.digest();
             if self.holdings.get(&digest).is_some() {
                 self.start_signing(step, &digest);
@@ -219,7 +219,8 @@ impl Dissemination {
 
     /// Done as a batch arrives: a helper is not to blame for our own backlog of checks (D17).
     pub(super) fn look_for_parcels(&self, step: &mut Step, batch: &Batch) {
-        if self.author.hand_off.is_waiting_for(batch.header().author) {
+        let author = self.limits.author_of(batch.header());
+        if author.is_some_and(|author| self.author.hand_off.is_waiting_for(author)) {
             step.run(Work::List(batch.clone()));
         }
     }

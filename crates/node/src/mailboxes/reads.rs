@@ -25,9 +25,10 @@ impl Line {
         match *read {
             Read::OwnBatch(_) => Self::Own,
             Read::Batches { peer, .. } => Self::Batches(peer),
-            Read::Chain { peer, .. } | Read::Results { peer, .. } | Read::History { peer, .. } => {
-                Self::History(peer)
-            }
+            Read::Chain { peer, .. }
+            | Read::Ancestors { peer, .. }
+            | Read::Results { peer, .. }
+            | Read::History { peer, .. } => Self::History(peer),
         }
     }
 }

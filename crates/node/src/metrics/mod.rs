@@ -56,6 +56,7 @@ impl Traffic {
             Message::CatchUp(_) => "catch-up",
             Message::Results(_) => "results",
             Message::History(_) => "history",
+            Message::Handover(_) => "handover",
         };
         let labels = [("part", part), ("kind", message.kind())];
         self.messages.get_or_create(&labels).inc_by(copies as u64);

@@ -20,6 +20,9 @@ pub struct ValidatorKeys {
     signing_seed: [u8; 32],
     #[serde(with = "hex")]
     link_seed: [u8; 32],
+    /// That of the validator's first keys, if these are later ones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    storage_secret: Option<Digest>,
 }
 
 impl ValidatorKeys {
@@ -34,7 +37,18 @@ impl ValidatorKeys {
             format: FORMAT.into(),
             signing_seed: Digest::of("signing key", &(seed, validator)).0,
             link_seed: Digest::of("link key", &(seed, validator)).0,
+            storage_secret: None,
         }
+    }
+
+    /// Fresh keys for the same validator. They open its data folder and its archive.
+    pub fn successor(&self) -> Self {
+        self.succeeded_by(Self::generate())
+    }
+
+    /// Makes `next` a [successor](Self::successor) of these keys.
+    pub fn succeeded_by(&self, next: Self) -> Self {
+        Self { storage_secret: Some(Digest(self.storage_secret())), ..next }
     }
 
     /// Reads a key file, which only its owner may have access to.
@@ -66,7 +80,13 @@ impl ValidatorKeys {
 
     /// What keys the checksums of its data folder and its archive.
     pub fn storage_secret(&self) -> [u8; 32] {
-        Digest::of("storage secret", &self.signing_seed).0
+        self.storage_secret.unwrap_or_else(|| Digest::of("storage secret", &self.signing_seed)).0
+    }
+
+    /// What tells this validator's data folder from another's.
+    pub fn owner(&self) -> u64 {
+        let digest = Digest::of("folder owner", &self.storage_secret());
+        u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
     }
 
     /// The public half of [`Self::link_secret`], which genesis lists.

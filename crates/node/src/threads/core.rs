@@ -112,7 +112,7 @@ impl<'a> Core<'a> {
             Action::Read(read) => mailboxes.reads.put_quietly(|reads| reads.push(read)),
             Action::Execute(assignment) => mailboxes.executions.push(assignment),
             Action::Report(event) => self.report(event),
-            Action::Restart => self.must_restart = true,
+            Action::Restart | Action::EnterEpoch(_) => self.must_restart = true,
         }
     }
 

@@ -139,12 +139,11 @@ impl Ordering {
 
     /// A view for operators.
     pub fn status(&self) -> Status {
-        let sync_info = self.view.sync_info();
         Status {
             round: self.view.round,
             leader: self.view.leader,
-            certified: sync_info.certified_rank().height,
-            proven: sync_info.committed_rank().height,
+            certified: self.view.certified_height(),
+            proven: self.view.proven_height(),
             committed: self.blocks.chain().committed().height,
             failed_rounds: self.failed_rounds,
             waiting_certificates: self.pool.waiting_count(),

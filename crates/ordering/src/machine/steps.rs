@@ -109,7 +109,7 @@ impl Ordering {
         } else if let Some(ticket) = proposal.ticket {
             let Some(election) = &mut self.election else { return Some(proposal) };
             election.enter(&ticket, proposal);
-        } else if view.leader.is_none() || rank.height > certified.height + MAX_UNPROVEN {
+        } else if view.leader.is_none() || rank.height > view.certified_height() + MAX_UNPROVEN {
             return Some(proposal);
         } else {
             self.slots.on_proposal(&proposal, &mut self.blocks, view);

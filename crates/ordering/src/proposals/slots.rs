@@ -182,7 +182,7 @@ impl Slots {
         let height = tip.block.height.next();
         let may_vote = tip.next_round() == view.round
             && view.takes_part()
-            && height <= view.sync_info().committed_rank().height + MAX_VOTED_AHEAD;
+            && height <= view.proven_height() + MAX_VOTED_AHEAD;
         let is_next = |slot: &&mut Slot| slot.is_sound() && slot.block.is_child_of(&tip.block);
         let Some(slot) = self.slots.get_mut(&height).filter(|_| may_vote).filter(is_next) else {
             return Ok(None);

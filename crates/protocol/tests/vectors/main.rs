@@ -123,8 +123,8 @@ fn receipts(committee: &Committee, transfers: &[(u8, Transfer)]) -> Vec<Receipt>
         entry_count: 3,
         root: tree.root(),
     };
-    let committed = certify(committee, results.vote(Basis::Committed), &[1, 3]);
-    let commit_voted = certify(committee, results.vote(Basis::CommitVoted), &[0, 1, 3]);
+    let committed = certify(committee, results.vote(Basis::Committed, Epoch(0)), &[1, 3]);
+    let commit_voted = certify(committee, results.vote(Basis::CommitVoted, Epoch(0)), &[0, 1, 3]);
     let receipt = |(leaf, entry)| Receipt {
         inclusion: Inclusion { entry, path: tree.path(leaf) },
         results: if leaf == 2 { &commit_voted } else { &committed }.clone(),
@@ -154,10 +154,10 @@ fn forgeries(committee: &Committee, good: &Receipt, another: &Receipt) -> Vec<Va
         forge("sides swapped", &|it| it.inclusion.path.left_sides ^= 1),
         forge("height changed", &|it| it.results.statement.results.height.0 += 1),
         forge("only f+1 commit voters", &|it| {
-            it.results = certify(committee, results.vote(Basis::CommitVoted), &[1, 3]);
+            it.results = certify(committee, results.vote(Basis::CommitVoted, Epoch(0)), &[1, 3]);
         }),
         forge("f+1 commit voters passed off as having committed", &|it| {
-            it.results = certify(committee, results.vote(Basis::CommitVoted), &[1, 3]);
+            it.results = certify(committee, results.vote(Basis::CommitVoted, Epoch(0)), &[1, 3]);
             it.results.statement.basis = Basis::Committed;
         }),
         forge("only f signers", &|it| it.results = certify(committee, results, &[1])),

@@ -46,7 +46,7 @@ impl Reader {
     pub fn receipt(&self, position: Position) -> Result<Receipt, ReadError> {
         let fresh = self.shared.fresh.read().holding(position).cloned();
         let Some(fresh) = fresh else { return Ok(self.entry(position)?.receipt) };
-        let results = fresh.certified.as_deref().ok_or(ReadError::Uncertified)?.clone();
+        let results = self.history.certified(fresh.executed.results(), false)?;
         let inclusion = fresh.executed.inclusion(position).ok_or(ReadError::Behind)?;
         Ok(Receipt { inclusion, results })
     }
@@ -75,7 +75,7 @@ impl Reader {
 
     fn entries_of_one_batch(&self, from: Position, limit: usize) -> Result<Vec<Entry>, ReadError> {
         let batch = self.history.batch_holding(from)?;
-        let results = self.history.certified(&batch.block.record.results)?;
+        let results = self.history.certified(&batch.block.record.results, limit > 1)?;
         let entry = |offset: usize| Entry {
             transfer: batch.transfers[offset].clone(),
             receipt: Receipt { inclusion: batch.inclusion(offset), results: results.clone() },

@@ -171,29 +171,44 @@ impl History {
         fresh.batches().get(place.leaf).cloned()
     }
 
-    /// The signatures on an executed block's results.
-    pub fn certified(&self, results: &BlockResults) -> Result<CertifiedResults, ReadError> {
-        // A fresh block's signatures are being gathered already.
-        if let Some(fresh) = self.shared.fresh.read().at_height(results.height) {
-            return fresh.certified.as_deref().cloned().ok_or(ReadError::Uncertified);
+    /// The newest committee's signatures on an executed block's results. `is_reading_on` says that
+    /// the blocks after it will be wanted next.
+    pub fn certified(
+        &self,
+        results: &BlockResults,
+        is_reading_on: bool,
+    ) -> Result<CertifiedResults, ReadError> {
+        let (height, shared) = (results.height, &self.shared);
+        let is_of_newest_epoch = height > shared.store.root_height();
+        let fresh = shared.fresh.read().at_height(height).map(|it| it.certified.clone());
+        match fresh {
+            Some(Some(certified)) if shared.is_current(&certified) => {
+                return Ok((*certified).clone());
+            }
+            // Its signatures are being gathered already.
+            Some(_) if is_of_newest_epoch => return Err(ReadError::Uncertified),
+            _ => {}
         }
-        let read = self.shared.store.results(results.height);
+        let read = shared.store.results(height);
         // They are not lost, so nobody should wait while they are gathered again.
         if let Err(Error::Unavailable(_)) = read {
             return Err(ReadError::Behind);
         }
-        self.shared.found(read).map(|certified| certified.into_inner()).ok_or_else(|| {
-            self.report_unsigned_from(results.height);
+        let stored = shared.found(read).map(|certified| certified.into_inner());
+        stored.filter(|certified| shared.is_current(certified)).ok_or_else(|| {
+            // Signing an old block again takes work from the whole committee.
+            let ahead = if is_of_newest_epoch || is_reading_on { UNSIGNED_LOOK_AHEAD } else { 0 };
+            self.report_unsigned(height, height + ahead);
             ReadError::Uncertified
         })
     }
 
-    /// Signatures are lost in stretches, as when a validator crashes while it catches up. A
+    /// Signatures are lacking in stretches, as when a validator crashes while it catches up. A
     /// client that reads the log would otherwise wait a round trip for each block.
-    fn report_unsigned_from(&self, first: Height) {
-        let last = self.shared.executed_height().min(first + UNSIGNED_LOOK_AHEAD);
+    fn report_unsigned(&self, first: Height, last: Height) {
+        let last = self.shared.executed_height().min(last);
         for results in (first.0..=last.0).map_while(|height| self.results(Height(height)).ok()) {
-            if !self.shared.has_signatures(&results) {
+            if results.entry_count > 0 && self.shared.signatures(results.height).is_none() {
                 self.shared.report(Missing::Signatures(results));
             }
         }

@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use tidewater_ledger::Sighting;
 use tidewater_protocol::{
-    BlockResults, CertifiedResults, Currency, Governance, Height, Position, Receipt, Settings,
-    Transfer, TransferId, Verified, WalletId,
+    BlockResults, CertifiedResults, Currency, Epochs, Governance, Height, Position, Receipt,
+    Settings, Transfer, TransferId, Verified, WalletId,
 };
 
 pub use self::entries::Statement;
@@ -87,6 +87,11 @@ impl Reader {
     /// The last executed block. Its `next_position` is the length of the log.
     pub fn head(&self) -> BlockResults {
         *self.shared.ledger.read().head()
+    }
+
+    /// Genesis's committee and the synced handovers. The newest epoch is the one to run in.
+    pub fn epochs(&self) -> Epochs {
+        self.shared.epochs.read().clone()
     }
 
     /// What executing the block at `height` gave.

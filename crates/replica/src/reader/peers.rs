@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidewater_protocol::{Batch, BatchDigest, Commit, Height, ValidatorIndex, codec};
+use tidewater_protocol::{Batch, BatchDigest, Block, Commit, Height, ValidatorIndex, codec};
 use tidewater_storage::{Error, SnapshotReader};
 use tidewater_validator::{Assignment, Description, HistoryReply, HistoryRequest, Loaded, Read};
 
@@ -36,6 +36,9 @@ impl Reader {
                 peer,
                 commits: Vec::from_iter(self.chain(from, budget_bytes, has_time)),
             },
+            Read::Ancestors { peer, heights, budget_bytes } => {
+                Loaded::Ancestors { peer, blocks: self.ancestors(heights, budget_bytes, has_time) }
+            }
             Read::Results { peer, heights } => self.results(peer, heights, has_time),
             Read::History { peer, request } => {
                 Loaded::History { peer, reply: self.past(peer, request, has_time) }
@@ -94,13 +97,30 @@ impl Reader {
         self.shared.found(read)
     }
 
+    fn ancestors(
+        &self,
+        heights: RangeInclusive<Height>,
+        budget_bytes: usize,
+        has_time: HasTime,
+    ) -> Vec<Arc<Block>> {
+        let (mut blocks, mut size_bytes) = (Vec::new(), 0);
+        for height in in_time((heights.start().0..=heights.end().0).rev().map(Height), has_time) {
+            let Some(block) = self.shared.found(self.shared.store.block(height)) else { break };
+            size_bytes += codec::encoded_size(&block);
+            if size_bytes > budget_bytes && !blocks.is_empty() {
+                break;
+            }
+            blocks.push(block);
+        }
+        blocks
+    }
+
     fn results(&self, peer: ValidatorIndex, heights: Vec<Height>, has_time: HasTime) -> Loaded {
         let executed = Height(1)..=self.head().height;
         let (mut certified, mut uncertified) = (Vec::new(), Vec::new());
         for height in in_time(heights, has_time).filter(|height| executed.contains(height)) {
-            let stored = self.shared.found(self.shared.store.results(height));
-            match stored {
-                Some(results) => certified.push(results.into_inner()),
+            match self.shared.signatures(height) {
+                Some(results) => certified.push(results),
                 None => uncertified.extend(self.history.results(height).ok()),
             }
         }

@@ -15,7 +15,8 @@ pub(crate) struct State {
     pub ledger: Ledger,
     /// The hash of the record of the ledger's block.
     pub record: Digest,
-    /// From a batch lifetime before the ledger's block, to that block or a little beyond.
+    /// From a batch lifetime before the ledger's block, to that block or a little beyond. If the
+    /// block's epoch has ended, the proof and the blocks beyond are worthless.
     pub commit: Option<Verified<Commit>>,
     pub unfilled: Range<Height>,
 }
@@ -33,6 +34,8 @@ pub(crate) enum LoadError {
     Storage(#[from] Error),
     #[error("a part of it is absent or malformed")]
     Malformed,
+    #[error("the handover that begins its epoch is lost")]
+    UnknownEpoch,
     #[error(transparent)]
     Ledger(#[from] ChunkError),
 }
@@ -55,6 +58,10 @@ pub(crate) fn load(store: &Store, height: Height, ledger: Ledger) -> Result<Stat
         chunks
     });
     let ledger = ledger.restore(manifest.head, chunks)?;
+    let epoch = ledger.governance().epoch() - u32::from(ledger.head_handover().is_some());
+    if epoch > store.epoch() {
+        return Err(LoadError::UnknownEpoch);
+    }
 
     blocks.reverse();
     blocks.extend(anchor.blocks);

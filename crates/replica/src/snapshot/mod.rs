@@ -14,6 +14,7 @@ mod take;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ledger::{Capture, Chunk};
@@ -31,6 +32,8 @@ pub(crate) struct Pinned {
     pub capture: Capture,
     /// The hash of that height's record.
     pub record: Digest,
+    /// The longest life of a batch, as of that height.
+    pub lifetime: Duration,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -1,5 +1,7 @@
 //! Writing a snapshot, a little at a time, while execution goes on.
 
+use std::time::Duration;
+
 use tidewater_ledger::Capture;
 use tidewater_protocol::{Digest, Height, codec};
 use tidewater_storage::{Checkpoint, Error, SnapshotWriter};
@@ -20,6 +22,7 @@ const HURRY_AFTER_ENTRIES: u64 = 800_000;
 pub(crate) struct Taking {
     writer: SnapshotWriter,
     manifest: Manifest,
+    lifetime: Duration,
     stage: Stage,
     piece: Vec<Item>,
     piece_bytes: usize,
@@ -39,10 +42,13 @@ pub(crate) enum Step {
     Waiting,
     /// All is written, and [`Taking::publish`] comes next.
     Complete,
+    /// Its epoch has ended meanwhile, so it has no commit to start from. It must be dropped.
+    Abandoned,
 }
 
 impl Taking {
-    pub fn begin(shared: &Shared, Pinned { capture, record }: Pinned) -> Result<Self, Error> {
+    pub fn begin(shared: &Shared, pinned: Pinned) -> Result<Self, Error> {
+        let Pinned { capture, record, lifetime } = pinned;
         let head = *capture.head();
         // We have got there by ourselves, so a peer's copy is of no more use.
         shared.installing.lock().take_if(|installing| installing.height <= head.height);
@@ -50,6 +56,7 @@ impl Taking {
         Ok(Self {
             writer: writer.inspect_err(|_| shared.ledger.write().unpin(&capture))?,
             manifest: Manifest { head, record, pieces: Vec::new() },
+            lifetime,
             stage: Stage::Ledger(capture),
             piece: Vec::new(),
             piece_bytes: 0,
@@ -86,8 +93,7 @@ impl Taking {
                 let Some(block) = shared.block(height) else {
                     return Ok(Step::Waiting);
                 };
-                let lifetime = shared.committee.parameters().max_batch_lifetime();
-                let is_last = block.timestamp() + lifetime < head.timestamp;
+                let is_last = block.timestamp() + self.lifetime < head.timestamp;
                 self.stage = if is_last { Stage::Trailer } else { Stage::Blocks(height - 1) };
                 return self.push(Item::Block(block));
             }
@@ -120,6 +126,9 @@ impl Taking {
 
     fn write_trailer(&mut self, shared: &Shared) -> Result<Step, Error> {
         let height = self.manifest.head.height;
+        if height <= shared.store.root_height() {
+            return Ok(Step::Abandoned);
+        }
         let Some(anchor) = shared.found(shared.store.commit_from(height, 0)) else {
             shared.report_damaged_commit(height);
             return Ok(Step::Waiting);

@@ -28,7 +28,12 @@ fn reads_and_execution_go_on_without_any_room_and_votes_wait() {
     rig.disk.set_capacity(Some(rig.disk.used_bytes()));
 
     assert!(!rig.store_block(Height(61)));
-    let record = VotingRecord { sequence: 7, keep_until: Height(99), body: vec![1; 100] };
+    let record = VotingRecord {
+        epoch: Default::default(),
+        sequence: 7,
+        keep_until: Height(99),
+        body: vec![1; 100],
+    };
     assert_eq!(rig.replica.votes.persist(vec![record]).unwrap(), None);
     assert!(rig.replica.votes.is_waiting());
     for height in (21..=60).map(Height) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_lab_disk::{MemoryArchive, MemoryDisk};
 use tidewater_protocol::{
-    Action, Basis, Currency, Expired, Height, Outcome, Position, ValidatorIndex,
+    Action, Basis, Currency, Epoch, Expired, Height, Outcome, Position, ValidatorIndex,
 };
 use tidewater_replica::{Entry, Lookup, ReadError, Screening};
 use tidewater_storage::Options;
@@ -81,7 +81,8 @@ fn a_block_without_signatures_is_uncertified_and_ends_the_log() {
     };
     assert_eq!((certified.len(), uncertified), (1, vec![executed.results]));
 
-    reader.on_certified(&history.network.certify(executed.results.vote(Basis::Committed)));
+    reader
+        .on_certified(&history.network.certify(executed.results.vote(Basis::Committed, Epoch(0))));
     assert_eq!(rig.whole_log().len(), 8);
 }
 

@@ -76,7 +76,12 @@ fn voting_records_last_until_their_height_is_committed() {
     let mut rig = Rig::at(&history, 10);
     let body = |sequence| vec![sequence as u8; 4_000];
     for sequence in 1..=20 {
-        let record = VotingRecord { sequence, keep_until: Height(sequence), body: body(sequence) };
+        let record = VotingRecord {
+            epoch: Default::default(),
+            sequence,
+            keep_until: Height(sequence),
+            body: body(sequence),
+        };
         assert_eq!(rig.replica.votes.persist(vec![record]).unwrap(), Some(sequence));
     }
     let kept = rig.after_power_loss(0).replica.restored.voting_records;

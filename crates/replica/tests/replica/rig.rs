@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_lab_disk::MemoryDisk;
-use tidewater_protocol::{Basis, Height, Position, ValidatorIndex};
+use tidewater_protocol::{Basis, Epoch, Height, Position, ValidatorIndex};
 use tidewater_replica::{Config, Entry, Lookup, ReadError, Reader, Replica};
 use tidewater_storage::{Identity, Options, Store};
 use tidewater_validator::{
@@ -31,8 +31,7 @@ impl<'a> Rig<'a> {
 
     pub fn open_with(history: &'a History, disk: MemoryDisk, options: Options) -> Self {
         let network = &history.network;
-        let identity =
-            Identity { network: network.committee.network(), validator: ValidatorIndex(0) };
+        let identity = Identity { network: network.committee.network(), owner: 0 };
         let store = Store::open(Arc::new(disk.clone()), identity, options).unwrap();
         let (committee, opening) = (network.committee.clone(), &network.opening_balances);
         let replica = Replica::open(store.clone(), committee, opening, CONFIG).unwrap();
@@ -82,7 +81,7 @@ impl<'a> Rig<'a> {
             panic!("block {height} was not executed")
         };
         self.write([Write::Results(
-            self.history.network.certify(executed.results.vote(Basis::Committed)),
+            self.history.network.certify(executed.results.vote(Basis::Committed, Epoch(0))),
         )]);
         executed
     }
@@ -119,8 +118,9 @@ impl<'a> Rig<'a> {
                 Missing::Commit(height) => {
                     Write::Commit(network.commit(&[self.history.block(height)]))
                 }
+                Missing::Block(height, _) => Write::Blocks(vec![self.history.block(height)]),
                 Missing::Signatures(results) => {
-                    Write::Results(network.certify(results.vote(Basis::Committed)))
+                    Write::Results(network.certify(results.vote(Basis::Committed, Epoch(0))))
                 }
                 Missing::Records(wanted) => peer.records(wanted),
             };

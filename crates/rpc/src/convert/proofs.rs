@@ -1,7 +1,7 @@
 //! The parts of a receipt.
 
 use tidewater_protocol::{
-    Basis, BlockResults, CertifiedResults, Digest, Height, Inclusion, LogEntry, MerklePath,
+    Basis, BlockResults, CertifiedResults, Digest, Epoch, Height, Inclusion, LogEntry, MerklePath,
     Outcome, Position, Share, SignerSet, Timestamp,
 };
 
@@ -35,6 +35,7 @@ impl From<&CertifiedResults> for proto::CertifiedResults {
             root: copy(&results.root.0),
             signers: copy(certified.signers.bitmap()),
             signature: copy(&certified.signature.0),
+            epoch: results.epoch.0,
             basis: match results.basis {
                 Basis::Committed => proto::Basis::Committed.into(),
                 Basis::CommitVoted => proto::Basis::CommitVoted.into(),
@@ -62,7 +63,7 @@ impl TryFrom<proto::CertifiedResults> for CertifiedResults {
         };
         let signers = SignerSet::from_bitmap(message.signers.into()).ok_or(Malformed("signers"))?;
         let signature = fixed(&message.signature, "signature")?;
-        Ok(Self { statement: results.vote(basis), signers, signature })
+        Ok(Self { statement: results.vote(basis, Epoch(message.epoch)), signers, signature })
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use tidewater_protocol::{
-    Block, CertifiedResults, Commit, CommitCertificate, Height, Verified, codec,
+    Block, CertifiedResults, Commit, CommitCertificate, Epoch, Height, Verified, codec,
 };
 
 use super::{Store, decode};
@@ -17,27 +17,58 @@ use crate::record::{Key, Kind, Record};
 impl Store {
     /// Stages the blocks of a commit, and then its proof.
     pub fn put_commit(&self, commit: &Commit) -> Result<(), Error> {
-        for block in &commit.blocks {
-            self.log
-                .stage(Record::encoding(Key::numbered(Kind::Block, block.height().0), block))?;
-        }
-        let key = Key::numbered(Kind::CommitProof, commit.tip().height.0);
+        self.put_blocks(&commit.blocks)?;
+        let key = self.key_in_log(Kind::CommitProof, commit.tip().height);
         self.log.stage(Record::encoding(key, &commit.proof))
+    }
+
+    /// Stages blocks without a proof. Those of an epoch that has ended need none.
+    pub fn put_blocks(&self, blocks: &[Arc<Block>]) -> Result<(), Error> {
+        blocks.iter().try_for_each(|block| {
+            self.log.stage(Record::encoding(self.key_in_log(Kind::Block, block.height()), block))
+        })
+    }
+
+    /// Blocks of ended epochs from `first` on, up to the first gap: as many as fit in
+    /// `budget_bytes`, but at least one. Their hashes lead to a handover, which is their proof.
+    pub fn blocks_from(
+        &self,
+        first: Height,
+        budget_bytes: usize,
+    ) -> Result<Vec<Arc<Block>>, Error> {
+        let (mut blocks, mut size_bytes) = (Vec::new(), 0);
+        for height in (first.0..=self.root_height().0).map(Height) {
+            let block = match self.block(height) {
+                Ok(Some(block)) => block,
+                Err(error) if blocks.is_empty() => return Err(error),
+                Ok(None) | Err(_) => break,
+            };
+            size_bytes += codec::encoded_size(&block);
+            if size_bytes > budget_bytes && !blocks.is_empty() {
+                break;
+            }
+            blocks.push(block);
+        }
+        Ok(blocks)
     }
 
     /// The committed block at `height`.
     pub fn block(&self, height: Height) -> Result<Option<Arc<Block>>, Error> {
-        self.at_height(Kind::Block, height)
+        self.at(self.key_in_log(Kind::Block, height))
     }
 
     /// The proof for the block at `height`, if a commit ended there.
     pub fn commit_proof(&self, height: Height) -> Result<Option<CommitCertificate>, Error> {
-        self.at_height(Kind::CommitProof, height)
+        self.at(self.key_in_log(Kind::CommitProof, height))
     }
 
     /// The blocks from `first` on, and the proof for the last of them: as many as fit in
-    /// `budget_bytes`, but at least as far as the first proof.
+    /// `budget_bytes`, but at least as far as the first proof. For an epoch that has ended there
+    /// is none: see [`Self::blocks_from`].
     pub fn commit_from(&self, first: Height, budget_bytes: usize) -> Result<Option<Commit>, Error> {
+        if first <= self.root_height() {
+            return Ok(None);
+        }
         let mut blocks = Vec::new();
         let mut proven = None;
         let mut size_bytes = 0;
@@ -86,13 +117,15 @@ impl Store {
 
     /// The signed results of the block at `height`.
     pub fn results(&self, height: Height) -> Result<Option<Verified<CertifiedResults>>, Error> {
-        Ok(self.at_height(Kind::Results, height)?.map(Verified::assume))
+        Ok(self.at(Key::numbered(Kind::Results, height.0))?.map(Verified::assume))
     }
 
     /// The signed results of those of `commit`'s blocks that have any.
     pub fn results_of(&self, commit: &Commit) -> Result<Vec<CertifiedResults>, Error> {
-        let results =
-            commit.blocks.iter().map(|block| self.at_height(Kind::Results, block.height()));
+        let results = commit
+            .blocks
+            .iter()
+            .map(|block| self.at(Key::numbered(Kind::Results, block.height().0)));
         results.filter_map(Result::transpose).collect()
     }
 
@@ -112,16 +145,13 @@ impl Store {
         self.last_height(Kind::Execution, at_most)
     }
 
-    fn at_height<T: BorshDeserialize>(
-        &self,
-        kind: Kind,
-        height: Height,
-    ) -> Result<Option<T>, Error> {
-        self.log.get(Key::numbered(kind, height.0))?.map(|record| decode(&record)).transpose()
+    fn at<T: BorshDeserialize>(&self, key: Key) -> Result<Option<T>, Error> {
+        self.log.get(key)?.map(|record| decode(&record)).transpose()
     }
 
     fn last_height(&self, kind: Kind, at_most: Height) -> Result<Option<Height>, Error> {
-        let key = self.log.last_key(Key::numbered(kind, 0)..=Key::numbered(kind, at_most.0))?;
+        let last = Key::in_epoch(kind, at_most, Epoch(u32::MAX));
+        let key = self.log.last_key(Key::numbered(kind, 0)..=last)?;
         Ok(key.map(|key| Height(key.number())))
     }
 }

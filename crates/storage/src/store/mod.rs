@@ -4,13 +4,15 @@ mod archiving;
 mod batches;
 mod cache;
 mod chain;
+mod handovers;
 mod ids;
 mod marks;
 
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use tidewater_protocol::{Height, codec};
+use parking_lot::RwLock;
+use tidewater_protocol::{CertifiedHandover, Height, codec};
 
 use self::cache::BatchCache;
 pub use self::ids::{Fingerprint, IdLookup};
@@ -35,6 +37,7 @@ use crate::{
 pub struct Store {
     log: Arc<Log>,
     cache: Arc<BatchCache>,
+    handovers: Arc<RwLock<Vec<CertifiedHandover>>>,
     recovery: Recovery,
 }
 
@@ -46,7 +49,8 @@ impl Store {
         let key = identity.claim(disk.as_ref(), &options.secret)?;
         let cache = Arc::new(BatchCache::new(options.cache_bytes));
         let (log, recovery) = Log::open(Volume::new(disk, key), options)?;
-        Ok(Self { log: Arc::new(log), cache, recovery })
+        let handovers = Arc::new(RwLock::new(handovers::load(log.volume())?));
+        Ok(Self { log: Arc::new(log), cache, handovers, recovery })
     }
 
     /// What it was opened with.

@@ -3,12 +3,11 @@
 use std::sync::{Arc, LazyLock};
 
 use tidewater_lab_disk::MemoryDisk;
-use tidewater_protocol::{Batch, Height, NetworkId, Timestamp, TransferOrder, ValidatorIndex};
+use tidewater_protocol::{Batch, Height, NetworkId, Timestamp, TransferOrder};
 use tidewater_storage::{Disk, Identity, Options, Store, VotingEntry};
 use tidewater_testkit::{START, TestNetwork};
 
-pub const IDENTITY: Identity =
-    Identity { network: NetworkId([7; 16]), validator: ValidatorIndex(2) };
+pub const IDENTITY: Identity = Identity { network: NetworkId([7; 16]), owner: 2 };
 
 pub static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::new(4));
 
@@ -58,7 +57,11 @@ pub fn assert_holds(store: &Store, batches: &[Batch]) {
 }
 
 pub fn vote(height: u64) -> VotingEntry {
-    VotingEntry { keep_until: Height(height), body: height.to_le_bytes().repeat(20) }
+    VotingEntry {
+        epoch: Default::default(),
+        keep_until: Height(height),
+        body: height.to_le_bytes().repeat(20),
+    }
 }
 
 pub fn files(disk: &dyn Disk, prefix: &str) -> Vec<String> {

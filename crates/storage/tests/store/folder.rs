@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use tidewater_protocol::{Batch, Height, NetworkId, TransferOrder, ValidatorIndex};
+use tidewater_protocol::{Batch, Height, NetworkId, TransferOrder};
 use tidewater_storage::{Error, Folder, Identity, Options, Store};
 use tidewater_testkit::START;
 
@@ -49,8 +49,8 @@ fn a_folder_that_is_in_use_or_not_ours_is_refused_untouched() {
     let before = listing();
     let other_network = Identity { network: NetworkId([8; 16]), ..IDENTITY };
     assert!(matches!(open_as(path, other_network), Err(Error::WrongNetwork { .. })));
-    let other_validator = Identity { validator: ValidatorIndex(3), ..IDENTITY };
-    assert!(matches!(open_as(path, other_validator), Err(Error::WrongValidator { .. })));
+    let other_validator = Identity { owner: 3, ..IDENTITY };
+    assert!(matches!(open_as(path, other_validator), Err(Error::WrongValidator)));
 
     let identity_file = path.join("identity");
     let mut label = std::fs::read(&identity_file).unwrap();

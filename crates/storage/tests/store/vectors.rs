@@ -33,7 +33,13 @@ fn the_files_are_as_the_document_shows_them() {
     snapshot.write_chunk(b"wallets".to_vec()).unwrap();
     snapshot.finish().unwrap();
     let (mut votes, _) = open(&disk).open_voting_log().unwrap();
-    votes.append(vec![VotingEntry { keep_until: Height(6), body: b"voted".to_vec() }]).unwrap();
+    votes
+        .append(vec![VotingEntry {
+            epoch: Default::default(),
+            keep_until: Height(6),
+            body: b"voted".to_vec(),
+        }])
+        .unwrap();
 
     let dump = dump(&disk);
     assert!(include_str!("../../../../docs/storage.md").contains(&dump), "they are now:\n{dump}");

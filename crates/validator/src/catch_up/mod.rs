@@ -3,13 +3,22 @@
 //! No peer is believed (C3). A height to catch up to comes only from a verified
 //! certificate, and blocks are taken only under a quorum's commit votes. The
 //! batches that they name are fetched afterwards, by dissemination.
+//!
+//! The commit votes of an epoch that has ended prove nothing, since its keys are retired. Its blocks
+//! are taken only if their hashes lead to the block that a handover names (H5).
 
+mod ancestors;
 mod requester;
 mod server;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{Commit, Committee, Height, ValidatorIndex, Verified};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_protocol::{Block, Commit, Committee, Height, ValidatorIndex, Verified};
+
+pub(crate) use ancestors::AncestorFetcher;
 pub(crate) use requester::Requester;
 pub(crate) use server::Server;
 
@@ -20,6 +29,10 @@ pub enum CatchUpMessage {
     Request(Height),
     /// Consecutive commits, as many as I care to send.
     Reply(Vec<Commit>),
+    /// Send me these blocks of ended epochs, starting with the highest.
+    AncestorsRequest(RangeInclusive<Height>),
+    /// Consecutive blocks, newest first, as many as I care to send.
+    Ancestors(Vec<Arc<Block>>),
 }
 
 /// Checks the proofs in one peer's reply.
@@ -43,6 +56,10 @@ impl ChainCheck {
     }
 }
 
+/// Time for a round trip between continents and a full reply.
+const PATIENCE: Duration = Duration::from_millis(700);
+/// Damage beyond this is reported again by the next reader to meet it.
+const MAX_DAMAGED: usize = 1_024;
 /// The most commits in a reply, since each costs the asker a signature check.
 const MAX_REPLY_COMMITS: usize = 512;
 

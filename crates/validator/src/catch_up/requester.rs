@@ -2,26 +2,24 @@
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use tidewater_protocol::{
     Commit, Committee, Height, PeerPicker, Recipients, SignerSet, Timestamp, ValidatorIndex,
     Verified,
 };
 
-use super::{CatchUpMessage, ChainCheck, CheckedChain, MAX_REPLY_COMMITS};
+use super::{CatchUpMessage, ChainCheck, CheckedChain, MAX_DAMAGED, MAX_REPLY_COMMITS, PATIENCE};
 use crate::{Action, Job, Write};
-
-/// Time for a round trip between continents and a full reply.
-const PATIENCE: Duration = Duration::from_millis(700);
-/// Damage beyond this is reported again by the next reader to meet it.
-const MAX_DAMAGED: usize = 1_024;
 
 #[derive(Debug)]
 pub(crate) struct Requester {
     picker: PeerPicker,
     /// The highest block that a quorum is proven to have voted for.
     target: Height,
+    /// Outside the committee there is no ordering to say when we are behind, so we always ask (H6).
+    is_following: bool,
+    /// While following, every second request is for something damaged, if anything is.
+    is_turn_of_repair: bool,
     /// Committed heights that our disk has lost.
     damaged: BTreeSet<Height>,
     /// Peers that may each reply once.
@@ -40,14 +38,17 @@ fn heights(commit: &Commit) -> RangeInclusive<Height> {
 
 impl Requester {
     pub fn new(committee: &Committee, me: ValidatorIndex) -> Self {
+        let is_following = !committee.contains(me);
         Self {
             picker: PeerPicker::new(committee.size(), me),
             target: Height(0),
+            is_following,
+            is_turn_of_repair: false,
             damaged: BTreeSet::new(),
             asked: SignerSet::default(),
             checking: SignerSet::default(),
             liars: SignerSet::default(),
-            next_attempt: Timestamp::NEVER,
+            next_attempt: if is_following { Timestamp(0) } else { Timestamp::NEVER },
         }
     }
 
@@ -78,7 +79,9 @@ impl Requester {
         if now < self.next_attempt {
             return;
         }
-        let next = (committed < self.target).then_some(committed.next());
+        self.is_turn_of_repair = !self.is_turn_of_repair && !self.damaged.is_empty();
+        let is_behind = committed < self.target || (self.is_following && !self.is_turn_of_repair);
+        let next = is_behind.then_some(committed.next());
         let Some(from) = next.or(self.damaged.first().copied()) else {
             self.next_attempt = Timestamp::NEVER;
             return self.picker.narrow();

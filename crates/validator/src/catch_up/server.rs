@@ -1,6 +1,9 @@
 //! Answering peers that are catching up.
 
-use tidewater_protocol::{Commit, Height, Timestamp, ValidatorIndex, codec};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use tidewater_protocol::{Block, Commit, Height, Timestamp, ValidatorIndex, codec};
 
 use super::{CatchUpMessage, MAX_REPLY_COMMITS};
 use crate::turnstile::Turnstile;
@@ -11,16 +14,28 @@ const REPLY_BYTES: usize = 1 << 20;
 
 #[derive(Debug)]
 pub(crate) struct Server {
-    turnstile: Turnstile<Height>,
+    commits: Turnstile<Read>,
+    ancestors: Turnstile<Read>,
 }
 
 impl Server {
     pub fn new() -> Self {
-        Self { turnstile: Turnstile::new() }
+        Self { commits: Turnstile::new(), ancestors: Turnstile::new() }
     }
 
     pub fn on_request(&mut self, peer: ValidatorIndex, from: Height, actions: &mut Vec<Action>) {
-        actions.extend(self.turnstile.enter(peer, from).map(|from| read(peer, from)));
+        let read = Read::Chain { peer, from, budget_bytes: REPLY_BYTES };
+        actions.extend(self.commits.enter(peer, read).map(Action::Read));
+    }
+
+    pub fn on_ancestors_request(
+        &mut self,
+        peer: ValidatorIndex,
+        heights: RangeInclusive<Height>,
+        actions: &mut Vec<Action>,
+    ) {
+        let read = Read::Ancestors { peer, heights, budget_bytes: REPLY_BYTES };
+        actions.extend(self.ancestors.enter(peer, read).map(Action::Read));
     }
 
     pub fn on_loaded(
@@ -30,22 +45,31 @@ impl Server {
         mut commits: Vec<Commit>,
         actions: &mut Vec<Action>,
     ) {
-        self.turnstile.leave(now, peer, codec::encoded_size(&commits));
+        self.commits.leave(now, peer, codec::encoded_size(&commits));
         commits.truncate(MAX_REPLY_COMMITS);
         actions.push(Action::send_to(peer, CatchUpMessage::Reply(commits)));
     }
 
+    pub fn on_ancestors_loaded(
+        &mut self,
+        now: Timestamp,
+        peer: ValidatorIndex,
+        blocks: Vec<Arc<Block>>,
+        actions: &mut Vec<Action>,
+    ) {
+        self.ancestors.leave(now, peer, codec::encoded_size(&blocks));
+        actions.push(Action::send_to(peer, CatchUpMessage::Ancestors(blocks)));
+    }
+
     pub fn tick(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
-        while let Some((peer, from)) = self.turnstile.next_due(now) {
-            actions.push(read(peer, from));
+        while let Some((_, read)) =
+            self.commits.next_due(now).or_else(|| self.ancestors.next_due(now))
+        {
+            actions.push(Action::Read(read));
         }
     }
 
     pub fn next_wake(&self) -> Timestamp {
-        self.turnstile.next_wake()
+        self.commits.next_wake().min(self.ancestors.next_wake())
     }
-}
-
-fn read(peer: ValidatorIndex, from: Height) -> Action {
-    Action::Read(Read::Chain { peer, from, budget_bytes: REPLY_BYTES })
 }

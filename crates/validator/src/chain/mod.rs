@@ -4,6 +4,7 @@
 //! (C1, P4). Commits reach the disk in order: a group is written only after the one
 //! before it is synced, and is written again if the disk was full.
 
+mod early;
 mod speculation;
 
 use std::collections::VecDeque;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use tidewater_protocol::{BatchDigest, Block, Commit, Height, Timestamp, Verified};
 
+pub(crate) use self::early::EarlyCommits;
 use self::speculation::Speculation;
 use crate::{Action, Assignment, Restored, Write, Written};
 
@@ -59,6 +61,14 @@ impl Unexecuted {
 }
 
 #[derive(Debug)]
+struct Unwritten {
+    write: Write,
+    /// Of its newest block.
+    height: Height,
+    weight: usize,
+}
+
+#[derive(Debug)]
 pub(crate) struct Chain {
     committed: Tip,
     executed: Tip,
@@ -66,7 +76,9 @@ pub(crate) struct Chain {
     /// How many at the front of `unexecuted` the executor has been given.
     executing: usize,
     speculation: Speculation,
-    unwritten: VecDeque<Verified<Commit>>,
+    unwritten: VecDeque<Unwritten>,
+    /// The newest block that is synced, with all before it.
+    synced: Height,
     /// How many at the front of `unwritten` the disk has been given.
     writing: usize,
     /// After a failure, nothing is started until this time.
@@ -79,8 +91,8 @@ fn weight(block: &Block) -> usize {
     1 + block.certificates().len()
 }
 
-fn total_weight(commit: &Commit) -> usize {
-    commit.blocks.iter().map(|block| weight(block)).sum()
+fn total_weight(blocks: &[Arc<Block>]) -> usize {
+    blocks.iter().map(|block| weight(block)).sum()
 }
 
 impl Chain {
@@ -94,6 +106,7 @@ impl Chain {
             executing: 0,
             speculation: Speculation::default(),
             unwritten: VecDeque::new(),
+            synced: executed.height,
             writing: 0,
             paused_until: None,
             backlog: 0,
@@ -101,6 +114,7 @@ impl Chain {
         for block in restored.blocks().filter(|block| block.height() > executed.height) {
             chain.push(block.clone());
         }
+        chain.synced = chain.committed.height;
         chain
     }
 
@@ -110,6 +124,14 @@ impl Chain {
 
     pub fn executed(&self) -> Tip {
         self.executed
+    }
+
+    pub fn synced(&self) -> Height {
+        self.synced
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.unwritten.is_empty()
     }
 
     pub fn unexecuted(&self) -> impl Iterator<Item = &Arc<Block>> {
@@ -122,9 +144,19 @@ impl Chain {
 
     /// Takes the blocks that follow the newest committed one.
     pub fn extend(&mut self, commit: Verified<Commit>) {
-        commit.blocks.iter().for_each(|block| self.push(block.clone()));
-        self.backlog += total_weight(&commit);
-        self.unwritten.push_back(commit);
+        self.append(&commit.blocks.clone(), Write::Commit(commit));
+    }
+
+    /// The same, for blocks of ended epochs.
+    pub fn extend_ended(&mut self, blocks: &[Arc<Block>]) {
+        self.append(blocks, Write::Blocks(blocks.to_vec()));
+    }
+
+    fn append(&mut self, blocks: &[Arc<Block>], write: Write) {
+        blocks.iter().for_each(|block| self.push(block.clone()));
+        let (height, weight) = (self.committed.height, total_weight(blocks));
+        self.backlog += weight;
+        self.unwritten.push_back(Unwritten { write, height, weight });
     }
 
     fn push(&mut self, block: Arc<Block>) {
@@ -151,13 +183,9 @@ impl Chain {
         holds: impl Fn(&BatchDigest) -> bool,
         actions: &mut Vec<Action>,
     ) {
-        self.paused_until.take_if(|end| *end <= now);
+        self.write(now, actions);
         if self.paused_until.is_some() {
             return;
-        }
-        if self.writing == 0 {
-            self.writing = self.unwritten.len();
-            actions.extend(self.unwritten.iter().cloned().map(Write::Commit).map(Action::Write));
         }
         for next in self.unexecuted.iter_mut().take(MAX_EXECUTING).skip(self.executing) {
             if !next.is_complete(&holds) {
@@ -172,15 +200,24 @@ impl Chain {
         }
     }
 
+    /// Starts the writes alone.
+    pub fn write(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+        self.paused_until.take_if(|end| *end <= now);
+        if self.paused_until.is_none() && self.writing == 0 {
+            self.writing = self.unwritten.len();
+            actions.extend(self.unwritten.iter().map(|it| Action::Write(it.write.clone())));
+        }
+    }
+
     pub fn on_written(&mut self, now: Timestamp, written: &Written) {
         for &height in &written.commits {
             let oldest = self.unwritten.front().filter(|_| self.writing > 0);
-            if oldest.is_none_or(|oldest| oldest.tip().height != height) {
+            if oldest.is_none_or(|oldest| oldest.height != height) {
                 continue; // A repair of an older commit, or one that followed a failure.
             }
             if written.synced {
-                let commit = self.unwritten.pop_front().expect("it was just looked at");
-                self.backlog -= total_weight(&commit);
+                self.backlog -= self.unwritten.pop_front().expect("it was just looked at").weight;
+                self.synced = height;
                 self.writing -= 1;
             } else {
                 self.writing = 0;

@@ -151,9 +151,11 @@ impl Joiner {
 
     fn is_sound(&self, Description { manifest, anchor }: &Description) -> bool {
         let offer = manifest.offer();
+        // Then only the anchor's first block is used, and f+1 of this committee vouch for that.
+        let is_of_ended_epoch = offer.height <= self.committee.root().height;
         self.vouched().any(|vouched| vouched == offer)
             && anchor.blocks.first().is_some_and(|block| block.digest() == manifest.head.block)
-            && anchor.clone().verify(&self.committee).is_ok()
+            && (is_of_ended_epoch || anchor.clone().verify(&self.committee).is_ok())
     }
 
     /// Lets the download draw on every peer that offers its snapshot.

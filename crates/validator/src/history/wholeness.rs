@@ -45,6 +45,14 @@ pub(crate) struct Wholeness {
 }
 
 impl Wholeness {
+    pub fn new(refill_blocks: Option<u64>) -> Self {
+        Self { refill_blocks, ..Self::default() }
+    }
+
+    pub fn refill_blocks(&self) -> Option<u64> {
+        self.refill_blocks
+    }
+
     pub fn is_whole(&self) -> bool {
         self.is_whole
     }

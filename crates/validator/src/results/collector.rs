@@ -11,7 +11,7 @@ use tidewater_protocol::{
 
 use super::race::Race;
 use super::shares::Shares;
-use super::{CheckedResults, MAX_HEIGHTS, ResultsCheck, ResultsMessage};
+use super::{CheckedResults, MAX_HEIGHTS, ResultsAnswer, ResultsCheck, ResultsMessage, Signing};
 use crate::evidence::contradicts;
 use crate::{Action, Event, Evidence, Executed, Job, Write};
 
@@ -25,6 +25,11 @@ const RECENT_BLOCKS: usize = 64;
 const MAX_UNCERTIFIED: usize = 16_384;
 /// Longer than honest shares take to arrive, even with a third of them absent.
 const PATIENCE: Duration = Duration::from_millis(400);
+
+/// A reader's wishes for old blocks' signatures gather for this long, so that one request names many.
+const GATHERING: Duration = Duration::from_millis(20);
+/// Clients may still wait for blocks that are this close to the end of their epoch.
+const STILL_AWAITED: Duration = Duration::from_secs(3);
 
 /// A height whose final block we have not executed yet.
 #[derive(Debug, Default)]
@@ -94,18 +99,18 @@ impl Collector {
         actions: &mut Vec<Action>,
         note: impl FnOnce(&mut Upcoming),
     ) {
-        let me = self.signer.index();
+        let (me, epoch) = (self.signer.index(), self.committee.epoch());
         let Some(upcoming) = self.upcoming(height) else { return };
         note(upcoming);
         let is_due =
             |it: &BlockResults| it.entry_count > 0 && upcoming.commit_voted == Some(it.block);
         if let Some(results) = upcoming.speculated.filter(is_due)
-            && let vote = results.vote(Basis::CommitVoted)
+            && let vote = results.vote(Basis::CommitVoted, epoch)
             && upcoming.shares.get(me, vote).is_none()
         {
             let own = self.signer.sign(&self.committee, vote);
             self.on_share(own, actions);
-            actions.push(Action::send(Recipients::All, ResultsMessage::Shares(vec![own])));
+            broadcast(vec![own], actions);
         }
     }
 
@@ -114,18 +119,48 @@ impl Collector {
         kept.contains(&height).then(|| self.upcoming.entry(height).or_default())
     }
 
-    pub fn on_executed(&mut self, now: Timestamp, executed: Executed, actions: &mut Vec<Action>) {
-        let Executed { results, is_certified } = executed;
+    pub fn on_executed(&mut self, now: Timestamp, executed: &Executed, actions: &mut Vec<Action>) {
+        let results = executed.results;
         self.executed = results.height;
         self.race.on_executed(results.height);
-        let mut shares = self.upcoming.remove(&results.height).unwrap_or_default().shares;
-        if is_certified || results.entry_count == 0 {
-            return;
+        let shares = self.upcoming.remove(&results.height).unwrap_or_default().shares;
+        if !executed.is_certified {
+            let unsent = self.gather(now, results, shares, actions);
+            broadcast(unsent, actions);
         }
-        // Our share on the weaker basis is owed even now: a peer may be one short of a quorum.
+    }
+
+    /// Has the last blocks of the epoch before signed by this committee (H8).
+    pub fn take_over(
+        &mut self,
+        now: Timestamp,
+        blocks: &[BlockResults],
+        actions: &mut Vec<Action>,
+    ) {
+        let gather = |&results| self.gather(now, results, Shares::default(), actions);
+        let unsent = blocks.iter().flat_map(gather).collect();
+        broadcast(unsent, actions);
+    }
+
+    /// Seeks a block's certificate, if clients may be waiting for it, and returns our new shares.
+    fn gather(
+        &mut self,
+        now: Timestamp,
+        results: BlockResults,
+        mut shares: Shares,
+        actions: &mut Vec<Action>,
+    ) -> Vec<Signed<ResultsVote>> {
         let mut unsent = Vec::new();
-        for vote in BASES.map(|basis| results.vote(basis)) {
-            if shares.get(self.signer.index(), vote).is_none() {
+        if results.entry_count == 0
+            || results.timestamp + STILL_AWAITED < self.committee.root_timestamp()
+        {
+            return unsent;
+        }
+        // Our share on the weaker basis is owed even now: a peer may be one short of a quorum. For
+        // an ended epoch's block, nobody has sent a share of that kind with a commit vote.
+        let bases = &BASES[usize::from(self.is_of_ended_epoch(results.height))..];
+        for vote in bases.iter().map(|&basis| results.vote(basis, self.committee.epoch())) {
+            if self.is_member() && shares.get(self.signer.index(), vote).is_none() {
                 let own = self.signer.sign(&self.committee, vote);
                 shares.add(own);
                 unsent.push(own);
@@ -134,11 +169,17 @@ impl Collector {
                 break;
             }
         }
-        if !unsent.is_empty() {
-            actions.push(Action::send(Recipients::All, ResultsMessage::Shares(unsent)));
-        }
-        self.seek(now, results, shares);
+        self.seek(now + PATIENCE, results, shares);
         self.check_if_full(results.height, actions);
+        unsent
+    }
+
+    fn is_member(&self) -> bool {
+        self.committee.contains(self.signer.index())
+    }
+
+    fn is_of_ended_epoch(&self, height: Height) -> bool {
+        height <= self.committee.root().height
     }
 
     /// Our share for a final block that we executed, whose certificate we then seek too.
@@ -147,22 +188,44 @@ impl Collector {
         now: Timestamp,
         results: BlockResults,
         actions: &mut Vec<Action>,
-    ) -> Signed<ResultsVote> {
+    ) -> Option<Signed<ResultsVote>> {
         if !self.uncertified.contains_key(&results.height) {
-            self.seek(now, results, Shares::default());
+            // No share for an old block is on its way, so there is nothing to be patient for.
+            let wait = if self.is_of_ended_epoch(results.height) { GATHERING } else { PATIENCE };
+            self.seek(now + wait, results, Shares::default());
         }
-        let vote = results.vote(Basis::Committed);
+        self.is_member().then_some(())?;
+        let vote = results.vote(Basis::Committed, self.committee.epoch());
         let known = self.uncertified[&results.height].shares.get(self.signer.index(), vote);
         let own = known.unwrap_or_else(|| self.signer.sign(&self.committee, vote));
         self.on_share(own, actions);
-        own
+        Some(own)
     }
 
-    fn seek(&mut self, now: Timestamp, results: BlockResults, shares: Shares) {
+    /// Adds our shares for `uncertified` to an answer. If that takes a job, the job returns it.
+    pub fn complete(
+        &mut self,
+        now: Timestamp,
+        mut answer: ResultsAnswer,
+        mut uncertified: Vec<BlockResults>,
+        actions: &mut Vec<Action>,
+    ) -> Option<ResultsAnswer> {
+        uncertified.retain(|results| results.entry_count > 0 && self.is_member());
+        let (old, recent): (Vec<_>, _) =
+            uncertified.into_iter().partition(|it| self.is_of_ended_epoch(it.height));
+        answer.shares.extend(recent.into_iter().filter_map(|it| self.sign(now, it, actions)));
+        if old.is_empty() {
+            return Some(answer);
+        }
+        let signing = Signing { answer, results: old, signer: self.signer.clone() };
+        actions.push(Action::Run(Job::Signing(signing)));
+        None
+    }
+
+    fn seek(&mut self, overdue_at: Timestamp, results: BlockResults, shares: Shares) {
         if self.uncertified.len() == MAX_UNCERTIFIED {
             self.uncertified.pop_first();
         }
-        let overdue_at = now + PATIENCE;
         let block = Uncertified { results, shares, is_being_checked: false, overdue_at };
         self.uncertified.insert(results.height, block);
         self.next_request = self.next_request.min(overdue_at);
@@ -211,7 +274,8 @@ impl Collector {
     fn check_if_full(&mut self, height: Height, actions: &mut Vec<Action>) {
         let Some(block) = self.uncertified.get_mut(&height) else { return };
         let full = |basis| {
-            block.shares.full_tally(block.results.vote(basis), &self.liars, &self.committee)
+            let vote = block.results.vote(basis, self.committee.epoch());
+            block.shares.full_tally(vote, &self.liars, &self.committee)
         };
         if !block.is_being_checked
             && let Some(tally) = BASES.into_iter().find_map(full)
@@ -283,7 +347,7 @@ impl Collector {
             return;
         }
         let overdue: Vec<Height> = (self.uncertified.iter().rev())
-            .filter(|(_, block)| block.overdue_at <= now && !block.is_being_checked)
+            .filter(|(_, block)| block.overdue_at <= now + GATHERING && !block.is_being_checked)
             .map(|(&height, _)| height)
             .take(MAX_HEIGHTS)
             .collect();
@@ -292,11 +356,22 @@ impl Collector {
         if overdue.is_empty() {
             return self.picker.narrow();
         }
-        let peers = Recipients::Some(self.picker.next_attempt(now, |_| true));
+        // For an old block probably nobody has a certificate, and f+1 must each be asked to sign.
+        let peers = if overdue.last().is_some_and(|&oldest| self.is_of_ended_epoch(oldest)) {
+            Recipients::All
+        } else {
+            Recipients::Some(self.picker.next_attempt(now, |_| true))
+        };
         actions.push(Action::send(peers, ResultsMessage::Request(overdue)));
     }
 
     pub fn next_wake(&self) -> Timestamp {
         self.next_request
+    }
+}
+
+fn broadcast(shares: Vec<Signed<ResultsVote>>, actions: &mut Vec<Action>) {
+    if !shares.is_empty() {
+        actions.push(Action::send(Recipients::All, ResultsMessage::Shares(shares)));
     }
 }

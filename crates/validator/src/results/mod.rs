@@ -8,6 +8,9 @@
 //! One that still lacks signatures a little later, because it was slow, cut off or
 //! restarted, asks: a peer answers with the certificate if it has one, and with
 //! its own share if it has not. So a restart never strands a receipt.
+//!
+//! Clients believe only the newest committee. It signs the results of an ended epoch's block when
+//! somebody asks for them (H8).
 
 mod collector;
 mod race;
@@ -22,6 +25,7 @@ use tidewater_protocol::{
 
 pub(crate) use collector::Collector;
 pub(crate) use server::Server;
+pub use server::{ResultsAnswer, Signing};
 
 /// The most blocks that one message is about.
 const MAX_HEIGHTS: usize = 256;

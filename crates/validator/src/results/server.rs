@@ -1,12 +1,45 @@
 //! Answering peers that lack signatures on results.
 
+use std::fmt;
+use std::sync::Arc;
+
 use tidewater_protocol::{
-    CertifiedResults, Height, ResultsVote, Signed, Timestamp, ValidatorIndex, codec,
+    Basis, BlockResults, CertifiedResults, Committee, Height, ResultsVote, Signed, Signer,
+    Timestamp, ValidatorIndex, codec,
 };
 
 use super::{MAX_HEIGHTS, ResultsMessage};
 use crate::turnstile::Turnstile;
 use crate::{Action, Read};
+
+/// What a peer is to be told about the blocks that it has asked about.
+#[derive(Clone, Debug)]
+pub struct ResultsAnswer {
+    pub(crate) peer: ValidatorIndex,
+    pub(crate) certificates: Vec<CertifiedResults>,
+    pub(crate) shares: Vec<Signed<ResultsVote>>,
+}
+
+/// Adds our shares for blocks of ended epochs to an answer. A peer can ask for any number of those.
+pub struct Signing {
+    pub(crate) answer: ResultsAnswer,
+    pub(crate) results: Vec<BlockResults>,
+    pub(crate) signer: Arc<dyn Signer>,
+}
+
+impl Signing {
+    pub(crate) fn run(mut self, committee: &Committee) -> ResultsAnswer {
+        let votes = self.results.into_iter().map(|it| it.vote(Basis::Committed, committee.epoch()));
+        self.answer.shares.extend(votes.map(|vote| self.signer.sign(committee, vote)));
+        self.answer
+    }
+}
+
+impl fmt::Debug for Signing {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Signing({} results for {})", self.results.len(), self.answer.peer)
+    }
+}
 
 #[derive(Debug)]
 pub(crate) struct Server {
@@ -28,14 +61,8 @@ impl Server {
         actions.extend(self.turnstile.enter(peer, heights).map(|heights| read(peer, heights)));
     }
 
-    pub fn answer(
-        &mut self,
-        now: Timestamp,
-        peer: ValidatorIndex,
-        certificates: Vec<CertifiedResults>,
-        shares: Vec<Signed<ResultsVote>>,
-        actions: &mut Vec<Action>,
-    ) {
+    pub fn answer(&mut self, now: Timestamp, answer: ResultsAnswer, actions: &mut Vec<Action>) {
+        let ResultsAnswer { peer, certificates, shares } = answer;
         self.turnstile.leave(now, peer, codec::encoded_size(&(&certificates, &shares)));
         if !certificates.is_empty() {
             actions.push(Action::send_to(peer, ResultsMessage::Certificates(certificates)));

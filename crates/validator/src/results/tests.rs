@@ -1,4 +1,6 @@
-use tidewater_protocol::{Basis, BlockDigest, BlockRef, BlockResults, Digest, Position, Round};
+use tidewater_protocol::{
+    Basis, BlockDigest, BlockRef, BlockResults, Digest, Epoch, Position, Round,
+};
 use tidewater_testkit::{START, TestNetwork};
 
 use super::*;
@@ -51,14 +53,14 @@ impl Script {
     }
 
     fn executes(&mut self) {
-        let executed = Executed { results: TRUE, is_certified: false };
-        self.step(|collector, actions| collector.on_executed(START, executed, actions));
+        let executed = Executed { results: TRUE, is_certified: false, handover: None };
+        self.step(|collector, actions| collector.on_executed(START, &executed, actions));
     }
 
     fn signed(&self, signer: u16, results: BlockResults) -> Signed<ResultsVote> {
         self.network
             .signer(ValidatorIndex(signer))
-            .sign(&self.network.committee, results.vote(Basis::Committed))
+            .sign(&self.network.committee, results.vote(Basis::Committed, Epoch(0)))
     }
 
     fn speculates(&mut self, results: BlockResults) {
@@ -72,7 +74,7 @@ impl Script {
 
     fn hears_early(&mut self, peer: u16, results: BlockResults) {
         let (signer, vote) =
-            (self.network.signer(ValidatorIndex(peer)), results.vote(Basis::CommitVoted));
+            (self.network.signer(ValidatorIndex(peer)), results.vote(Basis::CommitVoted, Epoch(0)));
         self.hears(peer, signer.sign(&self.network.committee, vote));
     }
 
@@ -122,7 +124,10 @@ fn a_validator_is_outrun_only_by_a_majority_and_only_until_it_executes() {
 fn forged_and_borrowed_shares_do_not_count() {
     let mut script = Script::new();
     script.executes();
-    script.hears(1, Signed { statement: TRUE.vote(Basis::Committed), ..script.signed(1, FALSE) });
+    script.hears(
+        1,
+        Signed { statement: TRUE.vote(Basis::Committed, Epoch(0)), ..script.signed(1, FALSE) },
+    );
     script.hears(2, script.signed(5, TRUE));
     script.hears(3, script.signed(3, TRUE));
     assert!(script.certified.is_empty());
@@ -151,10 +156,12 @@ fn one_that_missed_the_shares_asks_for_the_certificate() {
 
     script.is_sent(
         5,
-        script.network.signed_by(FALSE.vote(Basis::Committed), [5, 6].map(ValidatorIndex)),
+        script
+            .network
+            .signed_by(FALSE.vote(Basis::Committed, Epoch(0)), [5, 6].map(ValidatorIndex)),
     );
     assert!(script.certified.is_empty());
-    script.is_sent(1, script.network.certify(TRUE.vote(Basis::Committed)).into_inner());
+    script.is_sent(1, script.network.certify(TRUE.vote(Basis::Committed, Epoch(0))).into_inner());
     assert_eq!(script.certified.len(), 1);
 }
 
@@ -163,7 +170,7 @@ fn one_that_missed_the_shares_asks_for_the_certificate() {
 fn a_validator_whose_ledger_has_diverged_stops() {
     let mut script = Script::new();
     script.executes();
-    script.is_sent(1, script.network.certify(FALSE.vote(Basis::Committed)).into_inner());
+    script.is_sent(1, script.network.certify(FALSE.vote(Basis::Committed, Epoch(0))).into_inner());
 }
 
 #[test]
@@ -175,7 +182,7 @@ fn r1_results_are_signed_early_only_with_a_commit_vote_for_the_same_block() {
     assert_eq!(script.take_signed(), []);
     script.speculates(TRUE);
     script.commit_votes(TRUE);
-    assert_eq!(script.take_signed(), [TRUE.vote(Basis::CommitVoted)]);
+    assert_eq!(script.take_signed(), [TRUE.vote(Basis::CommitVoted, Epoch(0))]);
 }
 
 #[test]
@@ -186,8 +193,8 @@ fn r2_a_quorum_of_early_signatures_spares_the_second_one() {
     (1..5).for_each(|peer| script.hears_early(peer, TRUE));
     assert!(script.certified.is_empty(), "the block is not final here yet");
     script.executes();
-    assert_eq!(script.take_signed(), [TRUE.vote(Basis::CommitVoted)]);
-    assert_eq!(script.certified[0].statement, TRUE.vote(Basis::CommitVoted));
+    assert_eq!(script.take_signed(), [TRUE.vote(Basis::CommitVoted, Epoch(0))]);
+    assert_eq!(script.certified[0].statement, TRUE.vote(Basis::CommitVoted, Epoch(0)));
     assert_eq!(script.certified[0].check(&script.network.committee), Ok(()));
 }
 
@@ -198,11 +205,11 @@ fn r2_early_signatures_short_of_a_quorum_fall_back_on_those_made_after_the_commi
     script.executes();
     assert_eq!(
         script.take_signed(),
-        [Basis::CommitVoted, Basis::Committed].map(|it| TRUE.vote(it))
+        [Basis::CommitVoted, Basis::Committed].map(|it| TRUE.vote(it, Epoch(0)))
     );
     assert!(script.certified.is_empty());
     (1..3).for_each(|peer| script.hears(peer, script.signed(peer, TRUE)));
-    assert_eq!(script.certified[0].statement, TRUE.vote(Basis::Committed));
+    assert_eq!(script.certified[0].statement, TRUE.vote(Basis::Committed, Epoch(0)));
 }
 
 #[test]

@@ -1,27 +1,36 @@
 //! The parts of a validator, and which of them hears of each input.
 
+mod leaving;
+mod messages;
 mod relay;
 mod start;
 
+use std::sync::Arc;
+
 use tidewater_dissemination::{self as dissemination, Admission, Dissemination};
 use tidewater_ordering::{self as ordering, Ordering};
-use tidewater_protocol::{Recipients, Timestamp, Transfer, ValidatorIndex, Verified};
-
-use crate::chain::Chain;
-use crate::readiness::Vitals;
-use crate::{
-    Action, CatchUpMessage, ClientId, Event, Execution, HistoryMessage, HistoryReply, Input,
-    JobOutcome, Loaded, Machine, Message, Missing, Refusal, ResultsMessage, Status, Written,
-    catch_up, history, results,
+use tidewater_protocol::{
+    Committee, Height, Recipients, Timestamp, Transfer, ValidatorIndex, Verified,
 };
 
-/// An honest validator.
+use crate::chain::{Chain, EarlyCommits};
+use crate::readiness::Vitals;
+use crate::{
+    Action, ClientId, Event, Execution, Input, JobOutcome, Loaded, Machine, Missing, Refusal,
+    ResultsAnswer, Status, Written, catch_up, handover, history, results,
+};
+
+/// An honest validator, for the length of one epoch.
 pub struct Validator {
+    committee: Arc<Committee>,
     me: ValidatorIndex,
     dissemination: Dissemination,
-    ordering: Ordering,
+    /// Only a member of the committee has one. Anyone else follows by catch-up (H6).
+    ordering: Option<Ordering>,
     chain: Chain,
+    early_commits: EarlyCommits,
     catch_up: catch_up::Requester,
+    ancestors: catch_up::AncestorFetcher,
     chain_server: catch_up::Server,
     results: results::Collector,
     results_server: results::Server,
@@ -30,6 +39,12 @@ pub struct Validator {
     history_server: history::Server,
     wholeness: history::Wholeness,
     vitals: Vitals,
+    handover: handover::Collector,
+    declarations: handover::Declarations,
+    /// Set once the epoch is known to have ended.
+    departure: Option<handover::Departure>,
+    /// Left from the start, which has nowhere to put actions.
+    from_start: Vec<Action>,
     /// What the two inner machines have asked for, until it is relayed.
     from_dissemination: Vec<dissemination::Action>,
     from_ordering: Vec<ordering::Action>,
@@ -37,41 +52,27 @@ pub struct Validator {
 
 impl Machine for Validator {
     fn handle(&mut self, now: Timestamp, input: Input, actions: &mut Vec<Action>) {
-        match input {
-            Input::Submit { ticket, client, transfers } => {
-                let verdicts = self.admit(now, client, transfers);
-                actions.push(Action::Report(Event::Admission { ticket, verdicts }));
-            }
-            Input::Message { from, message } => self.on_message(now, from, message, actions),
-            Input::Arriving { from, header } => {
-                self.dissemination.on_arriving(now, from, &header, &mut self.from_dissemination);
-            }
-            Input::Connected(peer) => {
-                self.dissemination.on_connected(now, peer, &mut self.from_dissemination);
-                self.ordering.on_connected(now, peer, &mut self.from_ordering);
-                self.joiner.poll(now, Recipients::One(peer), actions);
-                self.wholeness.on_connected(peer, actions);
-            }
-            Input::Done(outcome) => self.on_done(now, outcome, actions),
-            Input::Persisted(sequence) => {
-                self.ordering.on_persisted(now, sequence, &mut self.from_ordering);
-            }
-            Input::Written(written) => self.on_written(now, &written, actions),
-            Input::Loaded(loaded) => self.on_loaded(now, loaded, actions),
-            Input::Execution(execution) => self.on_execution(now, execution, actions),
-            Input::Missing(missing) => self.on_missing(now, missing, actions),
-            Input::Refill(blocks_left) => self.wholeness.on_refill(blocks_left),
-            Input::Tick => self.tick(now, actions),
+        actions.append(&mut self.from_start);
+        if self.departure.is_some() {
+            self.on_input_while_leaving(now, input, actions);
+        } else {
+            self.on_input(now, input, actions);
+            self.settle(now, actions);
         }
-        self.settle(now, actions);
+        self.leave(now, actions);
     }
 
     fn next_wake(&self) -> Timestamp {
-        if !self.from_dissemination.is_empty() {
-            return Timestamp(0); // Left from the start, which has nowhere to put actions.
+        if let Some(departure) = &self.departure {
+            return self.next_wake_while_leaving(departure);
         }
-        let growth = self.ordering.next_wake().min(self.catch_up.next_wake());
-        (if self.chain.has_room() { growth } else { Timestamp::NEVER })
+        if !self.from_dissemination.is_empty() || !self.from_start.is_empty() {
+            return Timestamp(0);
+        }
+        let if_room = |has_room, wake| if has_room { wake } else { Timestamp::NEVER };
+        let ordering = self.ordering.as_ref().map_or(Timestamp::NEVER, Ordering::next_wake);
+        if_room(self.has_room(), ordering.min(self.catch_up.next_wake()))
+            .min(if_room(self.chain.has_room(), self.ancestors.next_wake()))
             .min(self.dissemination.next_wake())
             .min(self.chain.next_wake())
             .min(self.chain_server.next_wake())
@@ -81,31 +82,99 @@ impl Machine for Validator {
             .min(self.history_server.next_wake())
             .min(self.wholeness.next_wake())
             .min(self.vitals.next_wake())
+            .min(self.handover.next_wake())
     }
 
     fn status(&self) -> Status {
+        let ordering = self.ordering.as_ref();
         Status {
             readiness: self.vitals.readiness(),
             committed: self.chain.committed(),
             executed: self.chain.executed(),
             history: self.wholeness.status(),
             uncertified_blocks: self.results.uncertified_blocks(),
-            upcoming_leaders: self.ordering.upcoming_leaders(),
+            upcoming_leaders: ordering.map(Ordering::upcoming_leaders).unwrap_or_default(),
             dissemination: self.dissemination.status(),
-            ordering: self.ordering.status(),
+            ordering: ordering.map(Ordering::status).unwrap_or_default(),
         }
     }
 }
 
 impl Validator {
+    fn on_input(&mut self, now: Timestamp, input: Input, actions: &mut Vec<Action>) {
+        match input {
+            Input::Submit { ticket, client, transfers } => {
+                let verdicts = self.admit(now, client, transfers);
+                actions.push(Action::Report(Event::Admission { ticket, verdicts }));
+            }
+            Input::Message { from, message } => self.on_message(now, from, message, actions),
+            Input::Arriving { from, header } if self.are_both_members(from) => {
+                self.dissemination.on_arriving(now, from, &header, &mut self.from_dissemination);
+            }
+            Input::Connected(peer) if self.committee.contains(peer) => {
+                self.dissemination.on_connected(now, peer, &mut self.from_dissemination);
+                self.order(|ordering, out| ordering.on_connected(now, peer, out));
+                self.joiner.poll(now, Recipients::One(peer), actions);
+                self.wholeness.on_connected(peer, actions);
+            }
+            Input::Arriving { .. } | Input::Connected(_) => {}
+            Input::Epochs(epochs) => {
+                self.depart(now, epochs.handovers_after(self.committee.epoch()))
+            }
+            Input::Declare(declaration) => self.declare(now, declaration, actions),
+            Input::Done(outcome) => self.on_done(now, outcome, actions),
+            Input::Persisted(sequence) => {
+                self.order(|ordering, out| ordering.on_persisted(now, sequence, out));
+            }
+            Input::Written(written) => self.on_written(now, &written, actions),
+            Input::Loaded(loaded) => self.on_loaded(now, loaded, actions),
+            Input::Execution(execution) => self.on_execution(now, execution, actions),
+            Input::Missing(missing) => self.on_missing(now, missing, actions),
+            Input::Refill(blocks_left) => self.wholeness.on_refill(blocks_left),
+            Input::Tick => self.tick(now, actions),
+        }
+    }
+
+    /// Gives ordering an input, if this validator is a member.
+    fn order(&mut self, input: impl FnOnce(&mut Ordering, &mut Vec<ordering::Action>)) {
+        if let Some(ordering) = &mut self.ordering {
+            input(ordering, &mut self.from_ordering);
+        }
+    }
+
+    fn are_both_members(&self, peer: ValidatorIndex) -> bool {
+        self.ordering.is_some() && self.committee.contains(peer)
+    }
+
+    /// Whether there is room for more of this epoch's commits (C2).
+    fn has_room(&self) -> bool {
+        self.chain.has_room() && self.early_commits.has_room()
+    }
+
+    /// The newest final block that we know of, even if the chain has yet to reach this epoch.
+    fn committed_height(&self) -> Height {
+        let in_chain = self.chain.committed().height.max(self.committee.root().height);
+        self.early_commits.newest().unwrap_or(in_chain)
+    }
+
+    fn declare(&mut self, now: Timestamp, declaration: Transfer, actions: &mut Vec<Action>) {
+        if self.ordering.is_some() {
+            let own = vec![Verified::assume(declaration)];
+            self.dissemination.enqueue(now, own, &mut self.from_dissemination);
+        } else {
+            self.declarations.pass_on(now, declaration, actions);
+        }
+    }
+
     fn admit(
         &mut self,
         now: Timestamp,
         client: ClientId,
         transfers: Vec<Verified<Transfer>>,
     ) -> Vec<Result<(), Refusal>> {
-        let outrun = self.results.race.is_outrun(now).then_some(Refusal::Behind);
-        if let Some(refusal) = self.vitals.readiness().refusal().or(outrun) {
+        let is_unfit = self.ordering.is_none() || self.results.race.is_outrun(now);
+        let unfit = is_unfit.then_some(Refusal::Behind);
+        if let Some(refusal) = self.vitals.readiness().refusal().or(unfit) {
             return vec![Err(refusal); transfers.len()];
         }
         let verdict = |admission| match admission {
@@ -118,68 +187,27 @@ impl Validator {
         admissions.into_iter().map(verdict).collect()
     }
 
-    fn on_message(
-        &mut self,
-        now: Timestamp,
-        peer: ValidatorIndex,
-        message: Message,
-        actions: &mut Vec<Action>,
-    ) {
-        match message {
-            Message::Dissemination(message) => {
-                self.dissemination.on_message(now, peer, message, &mut self.from_dissemination);
-            }
-            // With no room for more commits we act as if cut off, and catch up later.
-            Message::Ordering(_) if !self.chain.has_room() => {}
-            Message::Ordering(message) => {
-                self.dissemination.on_heard(now, peer);
-                self.ordering.on_message(now, peer, message, &mut self.from_ordering);
-            }
-            Message::CatchUp(CatchUpMessage::Request(from)) => {
-                self.chain_server.on_request(peer, from, actions);
-            }
-            Message::CatchUp(CatchUpMessage::Reply(commits)) => {
-                self.catch_up.on_reply(peer, commits, self.chain.committed().height, actions);
-            }
-            Message::Results(ResultsMessage::Shares(shares)) => {
-                self.results.on_shares(now, peer, shares, actions);
-            }
-            Message::Results(ResultsMessage::Request(heights)) => {
-                self.results_server.on_request(peer, &heights, actions);
-            }
-            Message::Results(ResultsMessage::Certificates(certificates)) => {
-                self.results.on_certificates(peer, certificates, actions);
-            }
-            Message::History(HistoryMessage::Whole(is_whole)) => {
-                self.wholeness.on_claim(now, peer, is_whole);
-            }
-            Message::History(HistoryMessage::Request(request)) => {
-                self.history_server.on_request(peer, request, actions);
-            }
-            Message::History(HistoryMessage::Reply(HistoryReply::Records(records))) => {
-                self.records.on_reply(now, peer, records, actions);
-            }
-            Message::History(HistoryMessage::Reply(reply)) => {
-                self.joiner.on_reply(now, peer, reply, actions);
-            }
-        }
-    }
-
     fn on_done(&mut self, now: Timestamp, outcome: JobOutcome, actions: &mut Vec<Action>) {
         match outcome {
             JobOutcome::Dissemination(outcome) => {
                 self.dissemination.on_outcome(now, outcome, &mut self.from_dissemination);
             }
             JobOutcome::Ordering(outcome) => {
-                self.ordering.on_outcome(now, outcome, &mut self.from_ordering);
+                self.order(|ordering, out| ordering.on_outcome(now, outcome, out));
             }
             JobOutcome::Chain(checked) => {
-                let committed = self.chain.committed().height;
+                let committed = self.committed_height();
                 for commit in self.catch_up.on_checked(now, checked, committed, actions) {
-                    self.ordering.adopt(now, commit, &mut self.from_ordering);
+                    self.adopt(now, commit, actions);
                 }
             }
             JobOutcome::Results(checked) => self.results.on_checked(now, checked, actions),
+            JobOutcome::Signing(answer) => self.results_server.answer(now, answer, actions),
+            JobOutcome::Handover(checked) => {
+                if let Some(certified) = self.handover.on_checked(*checked) {
+                    self.depart(now, &[Arc::new(certified.into_inner())]);
+                }
+            }
         }
     }
 
@@ -212,11 +240,14 @@ impl Validator {
             Loaded::Chain { peer, commits } => {
                 self.chain_server.on_loaded(now, peer, commits, actions);
             }
+            Loaded::Ancestors { peer, blocks } => {
+                self.chain_server.on_ancestors_loaded(now, peer, blocks, actions);
+            }
             Loaded::Results { peer, certified, uncertified } => {
-                let sign = |results| self.results.sign(now, results, actions);
-                let shares = uncertified.into_iter().filter(|it| it.entry_count > 0).map(sign);
-                let shares = shares.collect();
-                self.results_server.answer(now, peer, certified, shares, actions);
+                let answer = ResultsAnswer { peer, certificates: certified, shares: Vec::new() };
+                if let Some(answer) = self.results.complete(now, answer, uncertified, actions) {
+                    self.results_server.answer(now, answer, actions);
+                }
             }
             Loaded::History { peer, reply } => {
                 self.history_server.on_loaded(now, peer, reply, actions);
@@ -229,7 +260,8 @@ impl Validator {
             Execution::Done(executed) => {
                 let block = self.chain.on_executed(executed.results.height);
                 self.dissemination.on_executed(now, &block, &mut self.from_dissemination);
-                self.results.on_executed(now, executed, actions);
+                self.results.on_executed(now, &executed, actions);
+                executed.handover.into_iter().for_each(|it| self.handover.on_last_block(it));
             }
             Execution::Tentative(Some(results)) => self.results.on_speculated(results, actions),
             Execution::Tentative(None) => self.chain.on_speculation_failed(),
@@ -245,7 +277,10 @@ impl Validator {
             Missing::Batch(certificate) => {
                 self.dissemination.on_lost(now, &certificate, &mut self.from_dissemination);
             }
+            // It was reported before its epoch ended, and will be reported again as a block.
+            Missing::Commit(height) if height <= self.committee.root().height => {}
             Missing::Commit(height) => self.catch_up.on_damaged(now, height),
+            Missing::Block(height, digest) => self.ancestors.on_damaged(now, height, digest),
             Missing::Records(wanted) => self.records.on_missing(now, wanted, actions),
             Missing::Signatures(results) => {
                 self.results.sign(now, results, actions);
@@ -257,11 +292,14 @@ impl Validator {
         if self.dissemination.next_wake() <= now {
             self.dissemination.tick(now, &mut self.from_dissemination);
         }
-        if self.chain.has_room() {
-            if self.ordering.next_wake() <= now {
-                self.ordering.tick(now, &mut self.from_ordering);
+        if self.has_room() {
+            if self.ordering.as_ref().is_some_and(|ordering| ordering.next_wake() <= now) {
+                self.order(|ordering, out| ordering.tick(now, out));
             }
-            self.catch_up.tick(now, self.chain.committed().height, actions);
+            self.catch_up.tick(now, self.committed_height(), actions);
+        }
+        if self.chain.has_room() {
+            self.ancestors.tick(now, self.chain.committed().height, actions);
         }
         self.chain_server.tick(now, actions);
         self.results.tick(now, actions);

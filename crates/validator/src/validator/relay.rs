@@ -1,8 +1,10 @@
 //! What one part of a validator produces, another consumes.
 
+use std::sync::Arc;
+
 use tidewater_dissemination as dissemination;
 use tidewater_ordering as ordering;
-use tidewater_protocol::{Commit, Lane, Timestamp, Verified, codec};
+use tidewater_protocol::{Block, Commit, Lane, Timestamp, Verified, codec};
 
 use super::Validator;
 use crate::{Action, Event, Evidence, Job, Message, Read, VotingRecord, Write};
@@ -18,18 +20,23 @@ impl Validator {
                 self.relay_from_ordering(now, action, actions);
             }
         }
-        self.dissemination.set_leader(self.ordering.next_proposer());
         self.chain.advance(now, |digest| self.dissemination.holds(digest), actions);
-        let (committed, executed) = (self.chain.committed(), self.chain.executed());
-        self.ordering.set_execution_lag(committed.timestamp.since(executed.timestamp));
-        if let Some(height) = self.ordering.rejoined_at() {
-            self.vitals.on_rejoined(height);
+        if let Some(ordering) = &mut self.ordering {
+            self.dissemination.set_leader(ordering.next_proposer());
+            let (committed, executed) = (self.chain.committed(), self.chain.executed());
+            ordering.set_execution_lag(committed.timestamp.since(executed.timestamp));
+            ordering.rejoined_at().into_iter().for_each(|height| self.vitals.on_rejoined(height));
         }
-        let change = self.vitals.review(now, &self.chain, self.catch_up.target());
-        actions.extend(change.map(Event::Readiness).map(Action::Report));
+        self.review_readiness(now, actions);
         let is_caught_up = self.vitals.readiness().is_caught_up();
         self.joiner.observe(self.chain.executed(), is_caught_up);
         self.wholeness.review(now, is_caught_up, actions);
+        self.handover.advance(now, self.chain.synced(), actions);
+    }
+
+    pub(super) fn review_readiness(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+        let change = self.vitals.review(now, &self.chain, self.catch_up.target());
+        actions.extend(change.map(Event::Readiness).map(Action::Report));
     }
 
     fn relay_from_dissemination(
@@ -56,7 +63,7 @@ impl Validator {
                 if certificate.statement.author == self.me {
                     actions.push(Action::Report(Event::BatchCertified(certificate.statement)));
                 }
-                self.ordering.offer(now, certificate, &mut self.from_ordering);
+                self.order(|ordering, out| ordering.offer(now, certificate, out));
             }
         }
     }
@@ -81,6 +88,7 @@ impl Validator {
             }
             Asked::Run(job) => actions.push(Action::Run(Job::Ordering(job))),
             Asked::Persist(record) => actions.push(Action::Persist(VotingRecord {
+                epoch: self.committee.epoch(),
                 sequence: record.sequence,
                 keep_until: record.keep_until(),
                 body: codec::encode(&record),
@@ -102,16 +110,60 @@ impl Validator {
         }
     }
 
+    /// Takes a commit that catch-up has verified.
+    pub(super) fn adopt(
+        &mut self,
+        now: Timestamp,
+        commit: Verified<Commit>,
+        actions: &mut Vec<Action>,
+    ) {
+        if let Some(ordering) = &mut self.ordering {
+            return ordering.adopt(now, commit, &mut self.from_ordering);
+        }
+        let (mut commit, next) = (commit.into_inner(), self.committed_height().next());
+        commit.blocks.retain(|block| block.height() >= next);
+        if commit.blocks.first().is_some_and(|first| first.height() == next) {
+            self.on_commit(now, Verified::assume(commit), actions);
+        }
+    }
+
     fn on_commit(&mut self, now: Timestamp, commit: Verified<Commit>, actions: &mut Vec<Action>) {
-        for block in &commit.blocks {
+        if self.chain.committed().height < self.committee.root().height {
+            return self.early_commits.push(commit);
+        }
+        self.announce(now, &commit.blocks, actions);
+        self.chain.extend(commit);
+        let Some(ordering) = &self.ordering else {
+            return self.vitals.on_followed(now, self.chain.committed());
+        };
+        self.vitals.on_committed(now);
+        if let Some(own) = ordering.quorum_round_trip() {
+            self.dissemination.set_quorum_round_trip(own);
+        }
+        self.dissemination.set_round_trips(|peer| ordering.round_trip_to(peer));
+    }
+
+    /// Takes the next blocks of ended epochs, if there are any.
+    pub(super) fn on_ended_blocks(
+        &mut self,
+        now: Timestamp,
+        blocks: &[Arc<Block>],
+        actions: &mut Vec<Action>,
+    ) {
+        if blocks.is_empty() {
+            return;
+        }
+        self.announce(now, blocks, actions);
+        self.chain.extend_ended(blocks);
+        if self.chain.committed().height == self.committee.root().height {
+            self.early_commits.take().into_iter().for_each(|it| self.on_commit(now, it, actions));
+        }
+    }
+
+    fn announce(&mut self, now: Timestamp, blocks: &[Arc<Block>], actions: &mut Vec<Action>) {
+        for block in blocks {
             self.dissemination.on_committed(now, block, &mut self.from_dissemination);
             actions.push(Action::Report(Event::Committed(block.clone())));
         }
-        self.chain.extend(commit);
-        self.vitals.on_committed(now);
-        if let Some(own) = self.ordering.quorum_round_trip() {
-            self.dissemination.set_quorum_round_trip(own);
-        }
-        self.dissemination.set_round_trips(|peer| self.ordering.round_trip_to(peer));
     }
 }

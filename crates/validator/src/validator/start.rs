@@ -7,12 +7,12 @@ use tidewater_ordering::{self as ordering, Ordering};
 use tidewater_protocol::{Committee, Signer, Timestamp, codec};
 
 use super::Validator;
-use crate::chain::Chain;
-use crate::readiness::Vitals;
-use crate::{Config, Restored, catch_up, history, results};
+use crate::chain::{Chain, EarlyCommits};
+use crate::{Config, Restored, catch_up, handover, history, results};
 
 impl Validator {
-    /// A validator that carries on from `restored`, without trusting it to be recent.
+    /// A validator that carries on from `restored`, without trusting it to be recent. If the
+    /// signer's index is beyond the committee, it only follows.
     pub fn new(
         committee: Arc<Committee>,
         signer: Arc<dyn Signer>,
@@ -22,9 +22,9 @@ impl Validator {
     ) -> Self {
         let me = signer.index();
         let chain = Chain::new(&restored);
-        let executed = chain.executed();
+        let (committed, executed) = (chain.committed().height, chain.executed());
         let mut from_dissemination = Vec::new();
-        let mut dissemination = Dissemination::new(
+        let dissemination = Dissemination::new(
             committee.clone(),
             signer.clone(),
             config.dissemination,
@@ -32,32 +32,50 @@ impl Validator {
             now,
             &mut from_dissemination,
         );
-        for block in chain.unexecuted() {
-            dissemination.on_committed(now, block, &mut from_dissemination);
-        }
-        let for_ordering = for_ordering(&restored);
-        Self {
+        let ordering = committee.contains(me).then(|| {
+            let restored = for_ordering(&restored);
+            Ordering::new(committee.clone(), signer.clone(), config.ordering, restored, now)
+        });
+        let last_blocks = &restored.last_blocks;
+        let mut validator = Self {
             me,
             dissemination,
-            ordering: Ordering::new(
-                committee.clone(),
-                signer.clone(),
-                config.ordering,
-                for_ordering,
-                now,
-            ),
+            ordering,
             chain,
+            early_commits: EarlyCommits::default(),
             catch_up: catch_up::Requester::new(&committee, me),
+            ancestors: catch_up::AncestorFetcher::new(&committee, me, last_blocks, committed),
             chain_server: catch_up::Server::new(),
             joiner: history::Joiner::new(committee.clone(), me, config.join_lead, executed, now),
             records: history::RecordFetcher::new(&committee, me),
             history_server: history::Server::new(&committee),
-            results: results::Collector::new(committee, signer, restored.executed_height),
+            results: results::Collector::new(committee.clone(), signer.clone(), executed.height),
             results_server: results::Server::new(),
-            wholeness: history::Wholeness::default(),
-            vitals: Vitals::default(),
+            wholeness: history::Wholeness::new(restored.carryover.refill_blocks),
+            vitals: restored.carryover.vitals.clone(),
+            handover: handover::Collector::new(committee.clone(), signer),
+            declarations: handover::Declarations::new(committee.clone(), me),
+            departure: None,
+            from_start: Vec::new(),
             from_dissemination,
             from_ordering: Vec::new(),
+            committee,
+        };
+        validator.resume(now, restored);
+        validator
+    }
+
+    /// Takes up the work that was left unfinished.
+    fn resume(&mut self, now: Timestamp, restored: Restored) {
+        for block in self.chain.unexecuted() {
+            self.dissemination.on_committed(now, block, &mut self.from_dissemination);
+        }
+        restored.handover.into_iter().for_each(|handover| self.handover.on_last_block(handover));
+        self.vitals.enter_epoch(self.committee.root().height);
+        self.results.take_over(now, &restored.just_executed, &mut self.from_start);
+        let transfers = restored.carryover.transfers;
+        if self.ordering.is_some() && !transfers.is_empty() {
+            self.dissemination.enqueue(now, transfers, &mut self.from_dissemination);
         }
     }
 }
@@ -79,9 +97,14 @@ fn for_ordering(restored: &Restored) -> ordering::Restored {
     let decode = |body: &Vec<u8>| {
         codec::decode(body).expect("a voting record with a good checksum is one that we wrote")
     };
+    let mut records: Vec<ordering::VotingRecord> =
+        restored.voting_records.iter().map(decode).collect();
+    // A validator that lost a handover file has entered this epoch twice, and counted from 1 twice.
+    let restart = records.windows(2).rposition(|pair| pair[1].sequence <= pair[0].sequence);
+    records.drain(..restart.map_or(0, |before| before + 1));
     ordering::Restored {
-        records: restored.voting_records.iter().map(decode).collect(),
-        blocks: restored.blocks().cloned().collect(),
+        records,
+        blocks: restored.commits.iter().flat_map(|commit| &commit.blocks).cloned().collect(),
         proof: restored.commits.last().map(|commit| commit.proof.clone()),
     }
 }

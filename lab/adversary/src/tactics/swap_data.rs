@@ -51,7 +51,7 @@ fn look_alike(batch: &Batch) -> Batch {
         [only] => transfers.push(only.clone()),
         _ => transfers.reverse(),
     }
-    Batch::seal(author, not_before, expiry, &transfers)
+    Batch::seal(author, not_before, expiry, &transfers).in_epoch(batch.header().epoch)
 }
 
 /// Mostly swaps a commit's tip, and then all fits together but the signature on its proof.

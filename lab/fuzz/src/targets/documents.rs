@@ -1,6 +1,8 @@
 //! The files that one firm hands to another: genesis, opening balances, receipts and evidence.
 
-use tidewater_protocol::{Basis, BlockResults, Digest, Genesis, OpeningBalances, Receipt, Signed};
+use tidewater_protocol::{
+    Basis, BlockResults, Digest, Epoch, Genesis, OpeningBalances, Receipt, Signed,
+};
 use tidewater_validator::Evidence;
 
 use super::proofs::{NETWORK, settled};
@@ -8,8 +10,8 @@ use super::proofs::{NETWORK, settled};
 pub fn examples() -> Vec<Vec<u8>> {
     let (_, receipt) = settled();
     let certified = receipt.results.clone();
-    let statement =
-        BlockResults { entry_count: 4, ..certified.statement.results }.vote(Basis::Committed);
+    let statement = BlockResults { entry_count: 4, ..certified.statement.results }
+        .vote(Basis::Committed, Epoch(0));
     let share = NETWORK.signer(Default::default()).share(&NETWORK.committee, &statement);
     let signed = Signed { statement, share };
     vec![

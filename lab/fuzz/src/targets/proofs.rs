@@ -7,8 +7,8 @@ use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
-    Action, Basis, Batch, BlockResults, Certificate, Commit, Currency, Height, Inclusion, LogEntry,
-    MerkleTree, Outcome, Position, Receipt, Transfer, codec,
+    Action, Basis, Batch, BlockResults, Certificate, Commit, Currency, Epoch, Height, Inclusion,
+    LogEntry, MerkleTree, Outcome, Position, Receipt, Transfer, codec,
 };
 use tidewater_testkit::{START, TestNetwork};
 
@@ -45,7 +45,7 @@ pub(super) fn settled() -> (Transfer, Receipt) {
         transfers[1].clone(),
         Receipt {
             inclusion,
-            results: NETWORK.certify(results.vote(Basis::Committed)).into_inner(),
+            results: NETWORK.certify(results.vote(Basis::Committed, Epoch(0))).into_inner(),
         },
     )
 }

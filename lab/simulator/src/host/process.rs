@@ -50,7 +50,7 @@ pub struct Process {
 impl Process {
     pub(super) fn start(host: &Host, world: &mut Surroundings<'_>) -> Result<Self, Error> {
         let (id, scenario, committee) = (host.id, world.scenario, world.committee.clone());
-        let identity = Identity { network: committee.network(), validator: id.validator };
+        let identity = Identity { network: committee.network(), owner: id.validator.0.into() };
         let store = Store::open(Arc::new(host.disk.clone()), identity, scenario.storage.clone())?;
         let opening = &world.keys.opening_balances;
         let replica = Replica::open(store.clone(), committee.clone(), opening, scenario.replica)?;
@@ -339,7 +339,7 @@ impl Process {
                 }
                 self.workers.blocks.push_back(block);
             }
-            Action::Restart => self.wants_restart = true,
+            Action::Restart | Action::EnterEpoch(_) => self.wants_restart = true,
             Action::Report(event) => self.report(event, world),
         }
     }

@@ -177,6 +177,7 @@ def results_statement(results: Json) -> bytes:
         + uint(results["entry_count"], 4)
         + unhex(results["root"], 32)
         + _BASES[results["basis"]]
+        + uint(results["epoch"], 4)
     )
 
 

@@ -13,6 +13,7 @@ fn at(milliseconds: u64) -> Timestamp {
 
 fn certificate(author: u16, number: u64) -> Verified<Certificate> {
     TestNetwork::new(4).certify(BatchHeader {
+        epoch: Default::default(),
         author: ValidatorIndex(author),
         not_before: START,
         expiry: at(30_000 + number),

@@ -215,6 +215,7 @@ impl Network {
     pub fn certificate(&mut self, author: u16) -> Verified<Certificate> {
         self.counter += 1;
         self.keys.certify(BatchHeader {
+            epoch: self.keys.committee.epoch(),
             author: ValidatorIndex(author),
             not_before: self.now,
             expiry: self.now + self.keys.committee.parameters().max_batch_lifetime(),

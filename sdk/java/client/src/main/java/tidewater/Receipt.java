@@ -111,6 +111,7 @@ public final class Receipt {
         .uint(Json.unsigned(block.path("entry_count"), 32).longValue(), 4)
         .bytes(Json.bytes(block.path("root"), HASH_SIZE))
         .bool(!isCommitted(block))
+        .uint(Json.unsigned(block.path("epoch"), 32).longValue(), 4)
         .finish();
   }
 

@@ -1,0 +1,58 @@
+//! The certified handovers, each in a small file that never moves to the archive.
+//!
+//! They also decide which blocks are in the log. Ordering runs ahead of execution, so an epoch
+//! commits a few blocks beyond its last, and the next epoch uses those heights again. A block is
+//! stored under its height and its epoch. Once a handover is here, the blocks beyond the last are
+//! under a key that nobody asks for (H2).
+
+use tidewater_protocol::{CertifiedHandover, Epoch, Height};
+
+use super::Store;
+use super::chain::intact;
+use crate::Error;
+use crate::record::{Key, Kind, Record};
+use crate::volume::Volume;
+
+fn file_name(epoch: Epoch) -> String {
+    format!("handover-{:010}", epoch.0)
+}
+
+/// From the first, up to one that is absent or damaged. Peers can supply the rest.
+pub(super) fn load(volume: &Volume) -> Result<Vec<CertifiedHandover>, Error> {
+    let read = |epoch| intact(volume.load_either(&file_name(Epoch(epoch)))).transpose();
+    (1..).map_while(read).collect()
+}
+
+impl Store {
+    /// Makes the next handover durable. Blocks that are put from now on belong to its epoch, unless
+    /// they are no higher than its last block.
+    pub fn put_handover(&self, handover: &CertifiedHandover) -> Result<(), Error> {
+        let epoch = handover.statement.epoch;
+        assert_eq!(epoch, self.epoch().next(), "handovers are put in order");
+        let record = Record::encoding(Key::numbered(Kind::Handover, epoch.0.into()), handover);
+        self.log.volume().save_twice(&file_name(epoch), &record)?;
+        self.handovers.write().push(handover.clone());
+        Ok(())
+    }
+
+    /// Every handover, oldest first.
+    pub fn handovers(&self) -> Vec<CertifiedHandover> {
+        self.handovers.read().clone()
+    }
+
+    /// The epoch that the newest handover begins.
+    pub fn epoch(&self) -> Epoch {
+        Epoch(self.handovers.read().len() as u32)
+    }
+
+    /// The height of the last block of the epoch before the newest, or 0.
+    pub fn root_height(&self) -> Height {
+        self.handovers.read().last().map_or(Height(0), |newest| newest.statement.last.height)
+    }
+
+    /// The key of the block, or of the proof, that the log holds at `height`.
+    pub(super) fn key_in_log(&self, kind: Kind, height: Height) -> Key {
+        let ended = self.handovers.read().partition_point(|it| it.statement.last.height < height);
+        Key::in_epoch(kind, height, Epoch(ended as u32))
+    }
+}

@@ -1,0 +1,126 @@
+//! Fetching the blocks of ended epochs (H5).
+//!
+//! A block's hash covers its parent's, so blocks can be checked only from the top down, and they
+//! execute from the bottom up. We walk down from a handover's last block, and remember only where
+//! each reply ended. On the way back up, each stretch is fetched again. So memory stays small
+//! however long the way is, and the usual few blocks take one request.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use tidewater_protocol::{
+    Block, BlockDigest, Committee, Height, PeerPicker, Recipients, SignerSet, Timestamp,
+    ValidatorIndex,
+};
+
+use super::{CatchUpMessage, MAX_DAMAGED, PATIENCE};
+use crate::{Action, Write};
+
+#[derive(Debug)]
+pub(crate) struct AncestorFetcher {
+    picker: PeerPicker,
+    /// Blocks that are known to be in the log, and that our chain has yet to reach.
+    anchors: BTreeMap<Height, BlockDigest>,
+    /// Blocks that our chain has passed, and that the disk lacks.
+    damaged: BTreeMap<Height, BlockDigest>,
+    /// Peers that may each reply once.
+    asked: SignerSet,
+    next_attempt: Timestamp,
+}
+
+impl AncestorFetcher {
+    pub fn new(
+        committee: &Committee,
+        me: ValidatorIndex,
+        last_blocks: &[(Height, BlockDigest)],
+        committed: Height,
+    ) -> Self {
+        let anchors: BTreeMap<_, _> =
+            last_blocks.iter().copied().filter(|&(height, _)| height > committed).collect();
+        Self {
+            picker: PeerPicker::new(committee.size(), me),
+            next_attempt: if anchors.is_empty() { Timestamp::NEVER } else { Timestamp(0) },
+            anchors,
+            damaged: BTreeMap::new(),
+            asked: SignerSet::default(),
+        }
+    }
+
+    pub fn on_damaged(&mut self, now: Timestamp, height: Height, digest: BlockDigest) {
+        if self.damaged.len() < MAX_DAMAGED {
+            self.damaged.insert(height, digest);
+        }
+        if self.next_attempt == Timestamp::NEVER {
+            self.next_attempt = now;
+        }
+    }
+
+    pub fn tick(&mut self, now: Timestamp, committed: Height, actions: &mut Vec<Action>) {
+        if now < self.next_attempt {
+            return;
+        }
+        let Some(heights) = self.wanted(committed) else {
+            self.next_attempt = Timestamp::NEVER;
+            return self.picker.narrow();
+        };
+        self.next_attempt = now + PATIENCE;
+        let peers = self.picker.next_attempt(now, |_| true);
+        self.asked.extend(peers.iter().copied());
+        let request = CatchUpMessage::AncestorsRequest(heights);
+        actions.push(Action::send(Recipients::Some(peers), request));
+    }
+
+    /// From the chain's end to the nearest anchor, or else the highest run of damaged blocks.
+    fn wanted(&self, committed: Height) -> Option<RangeInclusive<Height>> {
+        if let Some(&nearest) = self.anchors.keys().next() {
+            return Some(committed.next()..=nearest);
+        }
+        let highest = *self.damaged.keys().next_back()?;
+        let run =
+            self.damaged.keys().rev().zip(0..).take_while(|&(&it, depth)| it + depth == highest);
+        Some(*run.last()?.0..=highest)
+    }
+
+    /// Repairs what was damaged, and returns the blocks that follow `committed`, oldest first.
+    pub fn on_reply(
+        &mut self,
+        now: Timestamp,
+        peer: ValidatorIndex,
+        blocks: Vec<Arc<Block>>,
+        committed: Height,
+        actions: &mut Vec<Action>,
+    ) -> Vec<Arc<Block>> {
+        let mut blocks = if self.asked.remove(peer) { self.proven(blocks) } else { Vec::new() };
+        let Some(newest) = blocks.last().map(|block| block.height()) else { return blocks };
+        self.picker.answered(now, peer);
+        self.next_attempt = now;
+        if newest <= committed {
+            blocks.retain(|block| self.damaged.remove(&block.height()).is_some());
+            actions.push(Action::Write(Write::Blocks(blocks)));
+            return Vec::new();
+        }
+        blocks.retain(|block| block.height() > committed);
+        if blocks[0].height() == committed.next() {
+            self.anchors = self.anchors.split_off(&newest.next());
+            return blocks;
+        }
+        self.anchors.insert(blocks[0].height() - 1, blocks[0].header().parent);
+        Vec::new()
+    }
+
+    /// Those of a reply that lead down from a block whose name we know, oldest first.
+    fn proven(&self, mut blocks: Vec<Arc<Block>>) -> Vec<Arc<Block>> {
+        let known = |height| self.anchors.get(&height).or(self.damaged.get(&height)).copied();
+        let mut expected = blocks.first().and_then(|newest| known(newest.height()));
+        let is_next =
+            |block: &&Arc<Block>| expected.replace(block.header().parent) == Some(block.digest());
+        blocks.truncate(blocks.iter().take_while(is_next).count());
+        blocks.reverse();
+        blocks
+    }
+
+    pub fn next_wake(&self) -> Timestamp {
+        self.next_attempt
+    }
+}

@@ -1,0 +1,107 @@
+//! Signing the handover, and gathering a quorum's signatures on it (H1).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_protocol::{
+    CertifiedHandover, Committee, Handover, Height, Recipients, Share, Signature, Signer,
+    SignerSet, Tally, Timestamp, ValidatorIndex, Verified,
+};
+
+use super::HandoverMessage;
+use crate::{Action, Job};
+
+/// A share may be lost, or reach a peer that then restarts. So it is repeated until the epoch ends.
+const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Makes a certified handover of shares.
+#[derive(Clone, Debug)]
+pub struct HandoverCheck(Tally<Handover>);
+
+/// What a [`HandoverCheck`] found.
+#[derive(Clone, Debug)]
+pub struct CheckedHandover {
+    certified: Option<Verified<CertifiedHandover>>,
+    liars: SignerSet,
+}
+
+impl HandoverCheck {
+    pub(crate) fn run(mut self, committee: &Committee) -> CheckedHandover {
+        let mut liars = SignerSet::default();
+        CheckedHandover { certified: self.0.certify(committee, &mut liars), liars }
+    }
+}
+
+pub(crate) struct Collector {
+    committee: Arc<Committee>,
+    signer: Arc<dyn Signer>,
+    /// Known once we have executed the epoch's last block.
+    handover: Option<Box<Handover>>,
+    /// The latest from each member, unchecked. Peers' may come long before we know the handover.
+    signatures: BTreeMap<ValidatorIndex, Signature>,
+    liars: SignerSet,
+    is_being_checked: bool,
+    repeat_at: Timestamp,
+}
+
+impl Collector {
+    pub fn new(committee: Arc<Committee>, signer: Arc<dyn Signer>) -> Self {
+        Self {
+            committee,
+            signer,
+            handover: None,
+            signatures: BTreeMap::new(),
+            liars: SignerSet::default(),
+            is_being_checked: false,
+            repeat_at: Timestamp::NEVER,
+        }
+    }
+
+    /// We have executed an epoch's last block. Only members sign, and only for their own epoch.
+    pub fn on_last_block(&mut self, handover: Box<Handover>) {
+        if handover.epoch == self.committee.epoch().next()
+            && self.committee.contains(self.signer.index())
+        {
+            self.handover = Some(handover);
+        }
+    }
+
+    pub fn on_share(&mut self, peer: ValidatorIndex, signature: Signature) {
+        if !self.liars.contains(peer) {
+            self.signatures.insert(peer, signature);
+        }
+    }
+
+    /// Signs once the last block is `synced`, so that the next committee can always fetch it.
+    pub fn advance(&mut self, now: Timestamp, synced: Height, actions: &mut Vec<Action>) {
+        let Some(handover) = self.handover.as_deref().filter(|it| it.last.height <= synced) else {
+            return;
+        };
+        if self.repeat_at == Timestamp::NEVER || self.repeat_at <= now {
+            self.repeat_at = now + REPEAT_INTERVAL;
+            let sign = || self.signer.share(&self.committee, handover).signature;
+            let own = *self.signatures.entry(self.signer.index()).or_insert_with(sign);
+            actions.push(Action::send(Recipients::All, HandoverMessage::Share(own)));
+        }
+        if !self.is_being_checked && self.signatures.len() >= self.committee.quorum() {
+            self.is_being_checked = true;
+            let mut tally = Tally::new(handover.clone());
+            for (&signer, &signature) in &self.signatures {
+                tally.add(Share { signer, signature });
+            }
+            actions.push(Action::Run(Job::Handover(Box::new(HandoverCheck(tally)))));
+        }
+    }
+
+    pub fn on_checked(&mut self, checked: CheckedHandover) -> Option<Verified<CertifiedHandover>> {
+        self.is_being_checked = checked.certified.is_some();
+        self.liars.extend(checked.liars.iter());
+        self.signatures.retain(|&signer, _| !checked.liars.contains(signer));
+        checked.certified
+    }
+
+    pub fn next_wake(&self) -> Timestamp {
+        self.repeat_at
+    }
+}

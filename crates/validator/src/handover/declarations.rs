@@ -1,0 +1,48 @@
+//! How a newcomer's declaration that it is ready reaches the log (H7).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_protocol::{Committee, PeerPicker, Timestamp, Transfer, ValidatorIndex, Verified};
+
+use super::HandoverMessage;
+use crate::Action;
+
+/// A guest's declaration costs a member one signature check, and room in a batch.
+const LEAST_GAP: Duration = Duration::from_millis(500);
+
+pub(crate) struct Declarations {
+    committee: Arc<Committee>,
+    picker: PeerPicker,
+    /// When each guest may next be heard.
+    open_at: BTreeMap<ValidatorIndex, Timestamp>,
+}
+
+impl Declarations {
+    pub fn new(committee: Arc<Committee>, me: ValidatorIndex) -> Self {
+        Self { picker: PeerPicker::new(committee.size(), me), committee, open_at: BTreeMap::new() }
+    }
+
+    /// Gives ours to a member, drawn anew each time. The driver repeats it until it has executed.
+    pub fn pass_on(&mut self, now: Timestamp, declaration: Transfer, actions: &mut Vec<Action>) {
+        if let Some(member) = self.picker.pick(now, |_| Some(())) {
+            actions.push(Action::send_to(member, HandoverMessage::Declaration(declaration)));
+        }
+    }
+
+    /// Checks a guest's. Anyone may submit any transfer, so only its cost matters here.
+    pub fn accept(
+        &mut self,
+        now: Timestamp,
+        guest: ValidatorIndex,
+        declaration: Transfer,
+    ) -> Option<Verified<Transfer>> {
+        let open_at = self.open_at.entry(guest).or_default();
+        if now < *open_at || declaration.weight() > 1 {
+            return None;
+        }
+        *open_at = now + LEAST_GAP;
+        self.committee.verify_transfers(vec![declaration]).pop()?.ok()
+    }
+}

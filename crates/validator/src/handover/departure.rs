@@ -1,0 +1,42 @@
+//! From holding a certified handover to having synced it (H2).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_protocol::{CertifiedHandover, Timestamp};
+
+use crate::{Action, Write, Written};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(Debug)]
+pub(crate) struct Departure {
+    handovers: Vec<Arc<CertifiedHandover>>,
+    /// `NEVER` while the disk has them.
+    write_at: Timestamp,
+}
+
+impl Departure {
+    pub fn new(now: Timestamp, handovers: Vec<Arc<CertifiedHandover>>) -> Self {
+        Self { handovers, write_at: now }
+    }
+
+    pub fn advance(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+        if self.write_at <= now {
+            self.write_at = Timestamp::NEVER;
+            actions.push(Action::Write(Write::Handovers(self.handovers.clone())));
+        }
+    }
+
+    /// Says whether the handovers are synced now. A full disk is tried again.
+    pub fn on_written(&mut self, now: Timestamp, written: &Written) -> bool {
+        if written.has_handovers && !written.synced {
+            self.write_at = now + RETRY_PAUSE;
+        }
+        written.has_handovers && written.synced
+    }
+
+    pub fn next_wake(&self) -> Timestamp {
+        self.write_at
+    }
+}

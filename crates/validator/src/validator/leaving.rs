@@ -1,0 +1,72 @@
+//! A validator's last moments, once it knows that its epoch has ended (H2).
+//!
+//! It sends nothing more, and signs nothing. It finishes writing its commits, so that no executed
+//! block is missing from the disk, and then writes the handovers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_protocol::{CertifiedHandover, Timestamp};
+
+use super::Validator;
+use crate::handover::Departure;
+use crate::{Action, Carryover, Event, Input, Refusal};
+
+/// About the time of two syncs and of starting the next validator.
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+impl Validator {
+    /// Takes the verified handovers that follow our epoch, if there are any.
+    pub(super) fn depart(&mut self, now: Timestamp, handovers: &[Arc<CertifiedHandover>]) {
+        if !handovers.is_empty() {
+            self.departure = Some(Departure::new(now, handovers.to_vec()));
+        }
+    }
+
+    pub(super) fn on_input_while_leaving(
+        &mut self,
+        now: Timestamp,
+        input: Input,
+        actions: &mut Vec<Action>,
+    ) {
+        match input {
+            Input::Submit { ticket, transfers, .. } => {
+                let busy = Err(Refusal::Busy { retry_after: RETRY_AFTER });
+                let verdicts = vec![busy; transfers.len()];
+                actions.push(Action::Report(Event::Admission { ticket, verdicts }));
+            }
+            Input::Refill(blocks_left) => self.wholeness.on_refill(blocks_left),
+            Input::Written(written) => {
+                self.chain.on_written(now, &written);
+                if self.departure.as_mut().is_some_and(|it| it.on_written(now, &written)) {
+                    actions.push(Action::EnterEpoch(Box::new(self.carryover())));
+                }
+            }
+            _ => {}
+        }
+        // A full disk can keep us here for long, and then we must not claim to be up to date.
+        self.review_readiness(now, actions);
+    }
+
+    pub(super) fn leave(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+        let Some(departure) = &mut self.departure else { return };
+        self.chain.write(now, actions);
+        if self.chain.is_synced() {
+            departure.advance(now, actions);
+        }
+    }
+
+    pub(super) fn next_wake_while_leaving(&self, departure: &Departure) -> Timestamp {
+        let disk =
+            if self.chain.is_synced() { departure.next_wake() } else { self.chain.next_wake() };
+        disk.min(self.vitals.next_wake())
+    }
+
+    fn carryover(&self) -> Carryover {
+        Carryover {
+            transfers: self.dissemination.unfinished(),
+            vitals: self.vitals.clone(),
+            refill_blocks: self.wholeness.refill_blocks(),
+        }
+    }
+}

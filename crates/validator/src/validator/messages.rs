@@ -1,0 +1,101 @@
+//! Which part hears of each message, and who may send which.
+
+use tidewater_dissemination as dissemination;
+use tidewater_protocol::{Timestamp, ValidatorIndex};
+
+use super::Validator;
+use crate::{
+    Action, CatchUpMessage, HandoverMessage, HistoryMessage, HistoryReply, Message, ResultsMessage,
+};
+
+impl Validator {
+    /// Anyone who is connected may ask for things. Only members' answers are heard, and only a
+    /// member hears what members say to agree (H6).
+    pub(super) fn on_message(
+        &mut self,
+        now: Timestamp,
+        peer: ValidatorIndex,
+        message: Message,
+        actions: &mut Vec<Action>,
+    ) {
+        match message {
+            Message::CatchUp(CatchUpMessage::Request(from)) => {
+                self.chain_server.on_request(peer, from, actions);
+            }
+            Message::CatchUp(CatchUpMessage::AncestorsRequest(heights)) => {
+                self.chain_server.on_ancestors_request(peer, heights, actions);
+            }
+            Message::Results(ResultsMessage::Request(heights)) => {
+                self.results_server.on_request(peer, &heights, actions);
+            }
+            Message::History(HistoryMessage::Request(request)) => {
+                self.history_server.on_request(peer, request, actions);
+            }
+            message if self.committee.contains(peer) => {
+                self.on_members(now, peer, message, actions)
+            }
+            message => self.on_guests(now, peer, message),
+        }
+    }
+
+    fn on_guests(&mut self, now: Timestamp, guest: ValidatorIndex, message: Message) {
+        let out = &mut self.from_dissemination;
+        match message {
+            Message::Dissemination(dissemination::Message::Fetch(headers)) => {
+                self.dissemination.on_guest_fetch(now, guest, &headers, out);
+            }
+            Message::Handover(HandoverMessage::Declaration(it)) if self.ordering.is_some() => {
+                let accepted = self.declarations.accept(now, guest, it);
+                self.dissemination.enqueue(now, Vec::from_iter(accepted), out);
+            }
+            _ => {}
+        }
+    }
+
+    fn on_members(
+        &mut self,
+        now: Timestamp,
+        peer: ValidatorIndex,
+        message: Message,
+        actions: &mut Vec<Action>,
+    ) {
+        use dissemination::Message::Served;
+        match message {
+            Message::Dissemination(it)
+                if self.ordering.is_some() || matches!(it, Served { .. }) =>
+            {
+                self.dissemination.on_message(now, peer, it, &mut self.from_dissemination);
+            }
+            // With no room for more commits we act as if cut off, and catch up later.
+            Message::Ordering(message) if self.has_room() => {
+                self.dissemination.on_heard(now, peer);
+                self.order(|ordering, out| ordering.on_message(now, peer, message, out));
+            }
+            Message::CatchUp(CatchUpMessage::Reply(commits)) => {
+                self.catch_up.on_reply(peer, commits, self.committed_height(), actions);
+            }
+            Message::CatchUp(CatchUpMessage::Ancestors(blocks)) => {
+                let committed = self.chain.committed().height;
+                let blocks = self.ancestors.on_reply(now, peer, blocks, committed, actions);
+                self.on_ended_blocks(now, &blocks, actions);
+            }
+            Message::Results(ResultsMessage::Shares(shares)) => {
+                self.results.on_shares(now, peer, shares, actions);
+            }
+            Message::Results(ResultsMessage::Certificates(certificates)) => {
+                self.results.on_certificates(peer, certificates, actions);
+            }
+            Message::History(HistoryMessage::Whole(is_whole)) => {
+                self.wholeness.on_claim(now, peer, is_whole);
+            }
+            Message::History(HistoryMessage::Reply(HistoryReply::Records(records))) => {
+                self.records.on_reply(now, peer, records, actions);
+            }
+            Message::History(HistoryMessage::Reply(reply)) => {
+                self.joiner.on_reply(now, peer, reply, actions);
+            }
+            Message::Handover(HandoverMessage::Share(share)) => self.handover.on_share(peer, share),
+            _ => {}
+        }
+    }
+}
