@@ -57,11 +57,11 @@ fn a_folder_that_is_in_use_or_not_ours_is_refused_untouched() {
     std::fs::remove_file(&identity_file).unwrap();
     assert!(matches!(open_as(path, IDENTITY), Err(Error::NoIdentity)));
 
-    label[8] = 4;
+    label[8] = 5;
     let checksum = xxhash_rust::xxh3::xxh3_64(&label[..504]);
     label[504..512].copy_from_slice(&checksum.to_le_bytes());
     std::fs::write(&identity_file, &label).unwrap();
-    assert!(matches!(open_as(path, IDENTITY), Err(Error::WrongFormat { found: 4, expected: 3 })));
+    assert!(matches!(open_as(path, IDENTITY), Err(Error::WrongFormat { found: 5, expected: 4 })));
     assert_eq!(listing(), before);
 
     label[0] = 0;
