@@ -9,8 +9,8 @@ use futures_util::{StreamExt, stream};
 use prost::Message;
 use tidewater_client::{Client, ClientConfig, Endpoint, LogRecord, Network, NodeStatus, ReadError};
 use tidewater_protocol::{
-    Basis, BlockDigest, BlockResults, Height, Inclusion, LogEntry, MerkleTree, Outcome, Position,
-    Receipt, Round, Share, Statement, Timestamp, Transfer, ValidatorIndex,
+    Basis, BlockDigest, BlockResults, Epoch, Height, Inclusion, LogEntry, MerkleTree, Outcome,
+    Position, Receipt, Round, Share, Statement, Timestamp, Transfer, ValidatorIndex,
 };
 use tidewater_rpc::proto;
 use tidewater_testkit::{START, TestNetwork};
@@ -108,7 +108,7 @@ pub fn record(
         entry_count: 1,
         root: tree.root(),
     };
-    let results = keys.certify(results.vote(Basis::Committed)).into_inner();
+    let results = keys.certify(results.vote(Basis::Committed, Epoch(0))).into_inner();
     let inclusion = Inclusion { entry, path: tree.path(0) };
     LogRecord::proven(transfer, Receipt { inclusion, results })
 }
