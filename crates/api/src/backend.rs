@@ -1,7 +1,11 @@
 //! What the API needs of a validator.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
-use tidewater_protocol::{Batch, BatchDigest, Genesis, Height, Position, Transfer, TransferId};
+use tidewater_protocol::{
+    Batch, BatchDigest, Genesis, Governance, Height, Position, Transfer, TransferId,
+};
 use tidewater_rpc::{
     BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
     SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
@@ -42,6 +46,9 @@ pub enum Unavailable {
 pub trait Backend: Send + Sync + 'static {
     /// The network's founding document.
     fn genesis(&self) -> &Genesis;
+
+    /// What is in force and what is pending, after the last block that it has executed.
+    fn governance(&self) -> Arc<Governance>;
 
     /// Takes transfers whose layout is sound and that are otherwise unchecked.
     /// Each must get exactly one [`Answers::send`], now or later, even if it

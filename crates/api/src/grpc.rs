@@ -111,6 +111,13 @@ impl Tidewater for Grpc {
         Ok(Response::new(batches.into()))
     }
 
+    async fn get_governance(
+        &self,
+        request: Request<proto::GetGovernanceRequest>,
+    ) -> Reply<proto::GetGovernanceResponse> {
+        Ok(Response::new(open(request).0.governance()?.as_ref().into()))
+    }
+
     async fn get_status(
         &self,
         request: Request<proto::GetStatusRequest>,

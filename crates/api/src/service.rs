@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{Stream, stream};
-use tidewater_protocol::{Batch, BatchDigest, Currency, Genesis, Height, Position, TransferId};
+use tidewater_protocol::{
+    Batch, BatchDigest, Currency, Genesis, Governance, Height, Position, TransferId, codec,
+};
 use tidewater_rpc::{
     BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, MAX_PAGE_RECORDS,
     NodeStatus, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
@@ -17,6 +19,7 @@ use crate::session::Session;
 use crate::{Backend, Caller, Unavailable};
 
 const DEFAULT_PAGE_RECORDS: usize = 100;
+const GOVERNANCE_BYTES_PER_READ: usize = 16 << 10;
 /// A statement's records lie far apart, so each is a read of its own.
 const MAX_STATEMENT_RECORDS: usize = 200;
 const MAX_PAGE_BYTES: usize = 1 << 20;
@@ -56,6 +59,17 @@ impl Service {
         Ok(self.backend.status())
     }
 
+    pub fn governance(&self) -> Result<Arc<Governance>, CallError> {
+        let governance = self.backend.governance();
+        self.call
+            .pay_for_reads(1 + codec::encoded_size(&governance) / GOVERNANCE_BYTES_PER_READ)?;
+        if self.backend.status().caught_up {
+            Ok(governance)
+        } else {
+            Err(Unavailable::Behind.into())
+        }
+    }
+
     pub async fn transfer(&self, id: TransferId) -> Result<Lookup, CallError> {
         self.call.pay_for_reads(1)?;
         Ok(self.backend.transfer(&self.caller, id).await?)
@@ -78,7 +92,9 @@ impl Service {
 
     /// A signed 0 in a mistyped currency would look like an empty account.
     fn check_currency(&self, currency: Currency) -> Result<(), CallError> {
-        let is_carried = self.backend.genesis().currencies.iter().any(|it| it.currency == currency);
+        let governance = self.backend.governance();
+        let is_carried =
+            governance.configuration().currencies.iter().any(|it| it.currency == currency);
         if is_carried { Ok(()) } else { Err(CallError::UnknownCurrency(currency)) }
     }
 

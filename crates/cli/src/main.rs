@@ -5,6 +5,7 @@ mod commands;
 mod connection;
 mod describe;
 mod files;
+mod governance;
 mod localnet;
 mod output;
 mod wallet_file;
@@ -73,6 +74,9 @@ enum Command {
     /// Found a network together with other firms.
     #[command(subcommand)]
     Genesis(ceremony::Ceremony),
+    /// Change a running network: its members, their keys, its currencies and its rules.
+    #[command(subcommand)]
+    Governance(governance::Command),
     /// Make a bearer token for a client of this validator's API.
     Credential(credential::Credential),
 }
@@ -100,6 +104,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<Ending> {
         Command::Evidence(command) => command.run(output),
         Command::Node(command) => command.run(),
         Command::Genesis(command) => command.run(output),
+        Command::Governance(command) => block_on(command.run(output)),
         Command::Credential(command) => command.run(output),
     }
 }

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
 use tidewater_protocol::{
-    Batch, BatchDigest, Expired, Height, Outcome, Position, Receipt, Share, Signed, Statement,
-    Transfer, TransferId, ValidatorIndex,
+    Batch, BatchDigest, Expired, Governance, Height, Outcome, Position, Receipt, Share, Signed,
+    Statement, Transfer, TransferId, ValidatorIndex,
 };
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
 use tidewater_rpc::{
@@ -70,6 +70,13 @@ impl Validator {
         let is_ours = status.network == self.network.committee().network();
         expect(is_ours, "it serves another network; check the genesis file")?;
         Ok(status)
+    }
+
+    /// What it says is in force, and pending.
+    pub async fn governance(&self) -> Result<Governance, ReadError> {
+        let request = self.request(proto::GetGovernanceRequest {});
+        let mut stub = self.stub().max_decoding_message_size(MAX_BLOCK_PAGE_BYTES);
+        Ok(self.call(stub.get_governance(request)).await?.try_into()?)
     }
 
     /// Sends transfers once, and waits for this validator's answer to each.

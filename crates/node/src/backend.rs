@@ -11,7 +11,9 @@ use tidewater_api::{
     LogRecord, Lookup, NodeStatus, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
     Unavailable, async_trait,
 };
-use tidewater_protocol::{Batch, BatchDigest, Genesis, Height, Position, Transfer, TransferId};
+use tidewater_protocol::{
+    Batch, BatchDigest, Genesis, Governance, Height, Position, Transfer, TransferId,
+};
 use tidewater_replica::{self as replica, Entry, ReadError, Reader};
 
 use crate::history;
@@ -28,6 +30,10 @@ pub(crate) struct NodeBackend(pub(crate) Arc<Parts>);
 impl Backend for NodeBackend {
     fn genesis(&self) -> &Genesis {
         &self.0.identity.genesis
+    }
+
+    fn governance(&self) -> Arc<Governance> {
+        self.0.queries.reader.governance()
     }
 
     fn submit(&self, client: ClientId, transfers: Vec<Transfer>, answers: Answers) {

@@ -41,6 +41,7 @@ fn declared() -> (Router, utoipa::openapi::OpenApi) {
             .routes(routes!(reads::log))
             .routes(routes!(reads::follow))
             .routes(routes!(reads::status))
+            .routes(routes!(reads::governance))
             .routes(routes!(reads::genesis))
             .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));

@@ -240,6 +240,22 @@ pub(super) async fn status(Extension(service): Extension<Service>) -> Reply<Node
     Ok(Json(service.status()?))
 }
 
+/// Read the configuration in force, and the changes that are pending.
+///
+/// This is one validator's word. Believe what f+1 of them say alike.
+#[utoipa::path(
+    get, path = "/v1/governance", tag = "validator",
+    responses(
+        (status = OK, description = "As in docs/governance.md", body = Object),
+        (status = "default", description = "The call failed", body = json::Problem),
+    ),
+)]
+pub(super) async fn governance(
+    Extension(service): Extension<Service>,
+) -> Result<Response, CallError> {
+    Ok(Json(&*service.governance()?).into_response())
+}
+
 /// Read the genesis file.
 ///
 /// Everything is verified against it, so compare its hash with one from a

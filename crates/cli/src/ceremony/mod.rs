@@ -12,6 +12,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
+use serde::Serialize;
 use serde_json::json;
 use tidewater_node::{Network, NodeConfig, ValidatorKeys};
 use tidewater_protocol::{Digest, Genesis, Member, PublicKey};
@@ -47,6 +48,20 @@ pub struct Join {
     /// The network's name in the charter.
     #[arg(long)]
     network: String,
+    #[command(flatten)]
+    firm: Firm,
+}
+
+impl Join {
+    fn run(self, output: Output) -> anyhow::Result<()> {
+        self.firm
+            .set_up("entry.json", output, |member, keys| Entry::sign(self.network, member, keys))
+    }
+}
+
+/// A founder, or a firm that joins later.
+#[derive(Args)]
+pub struct Firm {
     /// This firm's name.
     #[arg(long)]
     name: String,
@@ -68,15 +83,21 @@ pub struct Join {
     dir: PathBuf,
 }
 
-impl Join {
-    fn run(self, output: Output) -> anyhow::Result<()> {
+impl Firm {
+    /// Makes its keys and settings, and a public file of this name with what `sign` makes of them.
+    pub fn set_up<T: Serialize>(
+        self,
+        file_name: &str,
+        output: Output,
+        sign: impl FnOnce(Member, &ValidatorKeys) -> T,
+    ) -> anyhow::Result<()> {
         let port = self.peer_address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
         let port = port.context("--peer-address must be a host and a port")?;
         let is_url = ["https://", "http://"].iter().any(|it| self.client_url.starts_with(it));
         ensure!(is_url, "--client-url must begin with https:// or http://");
         let mut config = NodeConfig::default();
         config.peers.listen = SocketAddr::from((Ipv4Addr::UNSPECIFIED, port));
-        let paths = [&config.keys, &"node.toml".into(), &"entry.json".into()];
+        let paths = [&config.keys, &"node.toml".into(), &file_name.into()];
         let paths = paths.map(|name| self.dir.join(name));
         for path in &paths {
             ensure!(!path.exists(), "{} exists already; choose another --dir", path.display());
@@ -105,8 +126,8 @@ impl Join {
         let [keys_path, config_path, entry_path] = &paths;
         config.write(config_path)?;
         keys.write(keys_path)?;
-        files::create_json(entry_path, &Entry::sign(self.network, member, &keys), files::PUBLIC)?;
-        let notes = ["keep secret, and back up", "review", "send to the other founders"];
+        files::create_json(entry_path, &sign(member, &keys), files::PUBLIC)?;
+        let notes = ["keep secret, and back up", "review", "send to the other members"];
         rows.extend(
             paths.iter().zip(notes).map(|(at, note)| [at.display().to_string(), note.into()]),
         );

@@ -4,6 +4,7 @@
 mod accounts;
 mod canvass;
 mod follower;
+mod governance;
 mod history;
 
 use std::time::{Duration, SystemTime};

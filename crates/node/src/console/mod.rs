@@ -8,6 +8,7 @@
 //! - Names and memos are other people's text. The page only ever sets them as text, and its policy
 //!   makes the browser refuse markup from strings and anything from another origin.
 
+mod governance;
 mod look_up;
 mod overview;
 mod traffic;
@@ -38,13 +39,14 @@ const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; \
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// Each file's path, type and content.
-const FILES: [(&str, &str, &str); 9] = [
+const FILES: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("web/index.html")),
     ("/console/style.css", "text/css; charset=utf-8", include_str!("web/style.css")),
     ("/console/icon.svg", "image/svg+xml", include_str!("web/icon.svg")),
     ("/console/main.js", SCRIPT, include_str!("web/main.js")),
     ("/console/dom.js", SCRIPT, include_str!("web/dom.js")),
     ("/console/format.js", SCRIPT, include_str!("web/format.js")),
+    ("/console/governance.js", SCRIPT, include_str!("web/governance.js")),
     ("/console/traffic.js", SCRIPT, include_str!("web/traffic.js")),
     ("/console/validators.js", SCRIPT, include_str!("web/validators.js")),
     ("/console/look-up.js", SCRIPT, include_str!("web/look-up.js")),

@@ -6,6 +6,7 @@ use serde::Serialize;
 use tidewater_protocol::{Height, Position, Round, Timestamp, ValidatorIndex};
 use tidewater_validator::Readiness;
 
+use super::governance;
 use super::traffic::Traffic;
 use super::validators::{self, Row};
 use crate::metrics::BlockSummary;
@@ -26,6 +27,7 @@ pub(super) struct Overview<'a> {
     committed_at: Timestamp,
     log_length: Position,
     waiting_transfers: usize,
+    governance: governance::Summary,
     traffic: Traffic,
     validators: Vec<Row<'a>>,
     blocks: VecDeque<BlockSummary>,
@@ -54,6 +56,7 @@ impl<'a> Overview<'a> {
             log_length: parts.queries.reader.head().next_position(),
             waiting_transfers: parts.admission.waiting(),
             validators: validators::rows(parts, &status, &traffic),
+            governance: governance::Summary::of(&parts.queries.reader.governance()),
             traffic,
             blocks: past.blocks,
         }

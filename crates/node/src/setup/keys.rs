@@ -5,7 +5,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{Digest, Genesis, LinkKey, ValidatorIndex, ValidatorKey};
+use tidewater_protocol::{
+    Applicant, Digest, Genesis, LinkKey, Member, NetworkId, ValidatorIndex, ValidatorKey, WalletKey,
+};
 
 use super::files::{FileError, InFile, parse_file, write_secret};
 
@@ -76,6 +78,11 @@ impl ValidatorKeys {
     /// The key that authenticates peer links.
     pub fn link_secret(&self) -> ed25519_consensus::SigningKey {
         self.link_seed.into()
+    }
+
+    /// `member` with these keys, and with the proofs that a running network asks for.
+    pub fn applicant(&self, network: NetworkId, member: Member) -> Applicant {
+        Applicant::new(network, member, &self.signing_key(), &WalletKey::from_seed(&self.link_seed))
     }
 
     /// What keys the checksums of its data folder and its archive.

@@ -96,6 +96,26 @@ impl GovernanceEntry {
         }
     }
 
+    /// Adds a governance key's signature, unchecked. A declaration of readiness has none.
+    pub fn add_approval(&mut self, approval: Approval) {
+        match self {
+            Self::Amend(it) => it.add(approval),
+            Self::GoWithout(it) => it.add(approval),
+            Self::ChangeKeys(it) => it.add(approval),
+            Self::Ready(_) => {}
+        }
+    }
+
+    /// What governance keys sign. For a declaration of readiness that is nothing.
+    pub fn message(&self, network: NetworkId) -> Vec<u8> {
+        match self {
+            Self::Amend(it) => it.document.message(network),
+            Self::GoWithout(it) => it.document.message(network),
+            Self::ChangeKeys(it) => it.document.message(network),
+            Self::Ready(_) => Vec::new(),
+        }
+    }
+
     /// Every signature inside it.
     pub fn proofs(&self, network: NetworkId) -> Vec<KeyProof> {
         let mut proofs = match self {

@@ -11,6 +11,7 @@ mod error;
 mod judge;
 mod proof;
 mod state;
+mod words;
 
 pub use amendment::{Amendment, Change};
 pub use entry::{GoWithout, GovernanceEntry, KeyChange, Ready};

@@ -2,6 +2,7 @@
 //! implementations test against, so a change here breaks them all. If that is
 //! meant, run this test with `UPDATE_VECTORS=1` and revise `docs/formats.md`.
 
+mod governance;
 mod payments;
 
 use serde_json::{Value, json};
@@ -204,6 +205,7 @@ fn vectors() -> Value {
         "settings": statement(&committee, settings),
         "orders": payments::orders(&committee),
         "refused_orders": payments::refused_orders(&committee),
+        "governance": governance::entries(&committee),
         "outcomes": payments::outcomes(),
         "addresses": payments::addresses(),
         "bad_addresses": payments::bad_addresses(),

@@ -1,6 +1,6 @@
-//! Raw blocks and batches. They travel in the protocol's own encoding, which is what is hashed.
+//! Raw blocks, batches and governance. They travel in the protocol's own encoding, which is what is hashed.
 
-use tidewater_protocol::{Batch, BatchDigest, codec};
+use tidewater_protocol::{Batch, BatchDigest, Governance, codec};
 
 use super::{Malformed, copy, fixed};
 use crate::{BlockPage, proto};
@@ -56,5 +56,19 @@ impl TryFrom<proto::GetBatchesResponse> for Vec<Batch> {
             .iter()
             .map(|batch| codec::decode(batch).map_err(|_| Malformed("batch")))
             .collect()
+    }
+}
+
+impl From<&Governance> for proto::GetGovernanceResponse {
+    fn from(governance: &Governance) -> Self {
+        Self { governance: codec::encode(governance).into() }
+    }
+}
+
+impl TryFrom<proto::GetGovernanceResponse> for Governance {
+    type Error = Malformed;
+
+    fn try_from(message: proto::GetGovernanceResponse) -> Result<Self, Malformed> {
+        codec::decode(&message.governance).map_err(|_| Malformed("governance"))
     }
 }

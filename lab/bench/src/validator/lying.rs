@@ -9,7 +9,9 @@ use tidewater_api::{
     LogRecord, Lookup, NodeStatus, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
     Unavailable, async_trait,
 };
-use tidewater_protocol::{Batch, BatchDigest, Genesis, Height, Position, Transfer, TransferId};
+use tidewater_protocol::{
+    Batch, BatchDigest, Genesis, Governance, Height, Position, Transfer, TransferId,
+};
 
 /// Stands between an honest backend and its clients.
 pub(super) struct LyingBackend {
@@ -40,6 +42,10 @@ impl LyingBackend {
 impl Backend for LyingBackend {
     fn genesis(&self) -> &Genesis {
         self.honest.genesis()
+    }
+
+    fn governance(&self) -> Arc<Governance> {
+        self.honest.governance()
     }
 
     /// The transfers still go into the log, so that a client who believed the lie would be wrong.

@@ -3,6 +3,7 @@
 
 import { element, fill, foreign, table } from "./dom.js";
 import * as format from "./format.js";
+import { showGovernance } from "./governance.js";
 import { link, listenForLookUps } from "./look-up.js";
 import { showTraffic } from "./traffic.js";
 import { isSound, showValidators } from "./validators.js";
@@ -93,7 +94,7 @@ async function refresh() {
   setTimeout(refresh, REFRESH_MS);
   document.body.classList.toggle("stale", !overview);
   if (!overview) return showState("bad", "No answer from the validator");
-  for (const show of [showHeader, showFigures, showValidators, showBlocks, showTraffic]) {
+  for (const show of [showHeader, showFigures, showGovernance, showValidators, showBlocks, showTraffic]) {
     show(overview);
   }
 }

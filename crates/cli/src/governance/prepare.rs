@@ -1,0 +1,77 @@
+//! What a newcomer and a new issuer bring to an amendment. Both sign it themselves, beforehand.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use clap::Args;
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::{Currency, CurrencyRules, Document, Ed25519Signature, PublicKey};
+
+use crate::ceremony::Firm;
+use crate::connection::GenesisFile;
+use crate::output::{Ending, Output};
+use crate::{files, wallet_file};
+
+#[derive(Args)]
+pub struct Apply {
+    #[command(flatten)]
+    firm: Firm,
+    #[command(flatten)]
+    genesis: GenesisFile,
+}
+
+impl Apply {
+    pub fn run(self, output: Output) -> anyhow::Result<Ending> {
+        let network = self.genesis.read()?.network();
+        self.firm
+            .set_up("application.json", output, |member, keys| keys.applicant(network, member))?;
+        Ok(Ending::Success)
+    }
+}
+
+/// A currency, and its issuer's signature on it.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Listing {
+    pub rules: CurrencyRules,
+    pub consent: Ed25519Signature,
+}
+
+#[derive(Args)]
+pub struct NewCurrency {
+    /// Its code, such as EUR.
+    currency: Currency,
+    /// How many digits follow the decimal point.
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=18))]
+    exponent: u8,
+    /// What every account must keep, such as 1.00.
+    #[arg(long, value_name = "AMOUNT")]
+    reserve: String,
+    /// The key file of a new wallet, which becomes the issuer.
+    #[arg(long, value_name = "FILE")]
+    issuer: PathBuf,
+    /// The issuer's recovery key.
+    #[arg(long, value_name = "ADDRESS")]
+    recovery_key: PublicKey,
+    /// Where to write it.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    #[command(flatten)]
+    genesis: GenesisFile,
+}
+
+impl NewCurrency {
+    pub fn run(self, output: Output) -> anyhow::Result<Ending> {
+        let Self { currency, exponent, recovery_key, .. } = self;
+        let key = wallet_file::read(&self.issuer)?.key;
+        let rules =
+            CurrencyRules { currency, exponent, issuer: key.id(), recovery_key, reserve: 0 };
+        let reserve = rules.parse_amount(&self.reserve).context("--reserve is not an amount")?;
+        let rules = CurrencyRules { reserve, ..rules };
+        let consent = rules.approve(self.genesis.read()?.network(), &key).signature;
+        let listing = Listing { rules, consent };
+        files::create_json(&self.out, &listing, files::PUBLIC)?;
+        output.show(&listing, format!("Send {} to the members.", self.out.display()))?;
+        Ok(Ending::Success)
+    }
+}

@@ -1,0 +1,89 @@
+//! `tidewater governance status`.
+
+use std::time::SystemTime;
+
+use clap::Args;
+use tidewater_protocol::{Governance, Member, PendingAmendment, Timestamp};
+
+use super::list;
+use crate::connection::Connection;
+use crate::output::{self, Ending, Output};
+
+#[derive(Args)]
+pub struct Status {
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Status {
+    pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
+        let governance = self.connection.client()?.governance().await?;
+        let mut parts = vec![in_force(&governance)];
+        parts.extend(governance.pending_amendment().map(|it| amendment(&governance, it)));
+        parts.extend(key_changes(&governance));
+        if parts.len() == 1 {
+            parts.push("Nothing is pending.".into());
+        }
+        output.show(&governance, parts.join("\n\n"))?;
+        Ok(Ending::Success)
+    }
+}
+
+fn in_force(governance: &Governance) -> String {
+    let current = governance.configuration();
+    let mut rows = vec![["index", "name", "peers", "governance key"].map(String::from)];
+    rows.extend(current.validators.iter().enumerate().map(|(index, it)| {
+        let address = it.peer_address.escape_debug().to_string();
+        [index.to_string(), list([it]), address, it.governance_key.to_string()]
+    }));
+    let codes: Vec<_> = current.currencies.iter().map(|it| it.currency.to_string()).collect();
+    let start = governance.handover().map_or_else(String::new, |it| {
+        let hash = it.hash(governance.network());
+        format!("\nIt began after block {}, with the handover {hash}", it.last.height)
+    });
+    format!(
+        "Epoch {}, protocol version {}, currencies {}.{start}\n\n{}\n\n\
+         {} of the {} members may fail or lie. An amendment needs {} signatures.",
+        governance.epoch(),
+        current.version,
+        codes.join(", "),
+        output::table(&rows),
+        current.max_faulty(),
+        current.validators.len(),
+        current.quorum(),
+    )
+}
+
+fn amendment(governance: &Governance, pending: &PendingAmendment) -> String {
+    let (current, next) = (governance.configuration(), governance.next_configuration());
+    let (number, expiry) = (pending.amendment.number, output::date(pending.amendment.expiry));
+    let mut lines = vec![format!("Amendment {number} is pending, and lapses at {expiry}:")];
+    lines.extend(pending.amendment.changes.iter().flat_map(|it| it.describe(Some(current))));
+    let signers = pending.signers.iter().filter_map(|key| current.member(*key));
+    lines.push(format!("Signed by: {}", list(signers)));
+    let readiness = |member: &Member| pending.ready.get(&member.governance_key).copied();
+    let labels =
+        [(Some(true), "Ready"), (Some(false), "Ready, but still refilling"), (None, "Not ready")];
+    for (state, label) in labels {
+        let members: Vec<_> = next.validators.iter().filter(|it| readiness(it) == state).collect();
+        lines.extend((!members.is_empty()).then(|| format!("{label}: {}", list(members))));
+    }
+    if !pending.excused.is_empty() {
+        let excused = pending.excused.iter().filter_map(|key| next.member(*key));
+        lines.push(format!("It need not wait for: {}", list(excused)));
+    }
+    lines.extend(governance.obstacle().map(|it| format!("It waits, because {it}.")));
+    lines.join("\n")
+}
+
+fn key_changes(governance: &Governance) -> impl Iterator<Item = String> {
+    let due_at = governance.key_changes_due_at().max(Timestamp::from(SystemTime::now()));
+    governance.pending_key_changes().map(move |change| {
+        let lines = change.member.describe_change(Some(governance.configuration())).join("\n");
+        if change.is_ready {
+            format!("{lines}\nIt is ready, and takes effect at {}.", output::date(due_at))
+        } else {
+            format!("{lines}\nIt waits for a validator with these keys to be ready.")
+        }
+    })
+}

@@ -1,0 +1,185 @@
+//! Judging a proposal against the running network, submitting it, and waiting for its effect.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, bail};
+use clap::Args;
+use serde_json::json;
+use tidewater_client::Client;
+use tidewater_protocol::{
+    Governance, GovernanceEntry, GovernanceError, Member, Timestamp, Transfer, WalletId, WalletKey,
+};
+
+use super::list;
+use super::proposal::Proposal;
+use crate::commands::terms;
+use crate::connection::Connection;
+use crate::output::{Ending, Output};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Args)]
+struct Signed {
+    /// The proposal.
+    file: PathBuf,
+    /// The signature files that have been collected for it.
+    signatures: Vec<PathBuf>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Signed {
+    async fn open(&self) -> anyhow::Result<(Proposal, Client, Governance)> {
+        let mut proposal = Proposal::read(&self.file)?;
+        self.signatures.iter().try_for_each(|path| proposal.add_signature(path))?;
+        let client = self.connection.client()?;
+        let governance = client.governance().await?;
+        proposal.check_network(&governance)?;
+        Ok((proposal, client, governance))
+    }
+}
+
+impl Proposal {
+    /// The transfer that carries it. Any key may sign that, so one is made for the purpose.
+    pub fn transfer(&self, deadline: Timestamp) -> anyhow::Result<Transfer> {
+        let key = WalletKey::from_seed(&rand::random());
+        let order = self.entry.clone().order(self.network, key.id(), deadline);
+        let unsigned = order.unsigned().context("it is too large; split it in two")?;
+        Ok(key.cosign(&unsigned)?)
+    }
+
+    /// Signatures aside, then with them: a signer should hear first what else is wrong.
+    fn judge(&self, governance: &Governance) -> Result<(), GovernanceError> {
+        let verdict = governance.check(WalletId([0; 32]), &self.entry, SystemTime::now().into());
+        if let Err(GovernanceError::ShortOfSignatures { .. }) = verdict {
+            match &self.entry {
+                GovernanceEntry::Amend(it) => governance.check_changes(&it.document),
+                GovernanceEntry::GoWithout(it) => governance.check_go_without(&it.document),
+                GovernanceEntry::ChangeKeys(it) => governance.check_key_change(&it.document),
+                GovernanceEntry::Ready(_) => Ok(()),
+            }?;
+        }
+        verdict
+    }
+}
+
+#[derive(Args)]
+pub struct Show {
+    #[command(flatten)]
+    signed: Signed,
+}
+
+impl Show {
+    pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
+        let (proposal, _, governance) = self.signed.open().await?;
+        let current = governance.configuration();
+        let approvals = proposal.entry.approvals();
+        let has_signed =
+            |member: &&Member| approvals.iter().any(|it| it.key == member.governance_key);
+        let (signed, unsigned): (Vec<_>, Vec<_>) = current.validators.iter().partition(has_signed);
+        let mut lines = vec![proposal.text(Some(current))];
+        if let (GovernanceEntry::Amend(it), Some(pending)) =
+            (&proposal.entry, governance.pending_amendment())
+            && it.document.number > pending.amendment.number
+        {
+            lines.push(format!("It replaces the pending amendment {}.", pending.amendment.number));
+        }
+        lines.push(format!("Signed by: {}", list(signed.clone())));
+        if !matches!(proposal.entry, GovernanceEntry::ChangeKeys(_)) {
+            lines.push(format!("Not signed by: {}", list(unsigned)));
+        }
+        let strangers = approvals.iter().filter(|it| current.member(it.key).is_none());
+        lines.extend(strangers.map(|it| format!("{} has signed, but is not a member.", it.key)));
+        let problem = proposal.judge(&governance).err().map(|it| it.to_string());
+        lines.push(match &problem {
+            Some(problem) => format!("It would be rejected now: {problem}."),
+            None => "It can be submitted.".into(),
+        });
+        let value = json!({
+            "hash": proposal.hash(),
+            "message": hex::encode(proposal.message()),
+            "changes": proposal.entry.describe(Some(current)),
+            "signed": signed.iter().map(|it| &it.name).collect::<Vec<_>>(),
+            "problem": problem,
+        });
+        output.show(&value, lines.join("\n"))?;
+        Ok(Ending::Success)
+    }
+}
+
+#[derive(Args)]
+pub struct Submit {
+    #[command(flatten)]
+    signed: Signed,
+}
+
+impl Submit {
+    pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
+        let (proposal, client, governance) = self.signed.open().await?;
+        proposal.judge(&governance).context("not submitted, and nothing has changed")?;
+        let lifetime = governance.configuration().parameters.max_deadline_ahead() / 2;
+        let transfer = proposal.transfer(Timestamp::from(SystemTime::now()) + lifetime)?;
+        let verdict = terms::submit(&client, transfer).await;
+        let ending = verdict.show(client.network().committee(), output)?;
+        if ending == Ending::Success {
+            output.say("\nAccepted. `tidewater governance status` shows who is ready for it.")?;
+        }
+        Ok(ending)
+    }
+}
+
+#[derive(Args)]
+pub struct Wait {
+    /// The proposal.
+    file: PathBuf,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Wait {
+    pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
+        let (proposal, client) = (Proposal::read(&self.file)?, self.connection.client()?);
+        loop {
+            // Validators do not answer for a moment during the handover.
+            if let Ok(governance) = client.governance().await
+                && has_taken_effect(&proposal, &governance)?
+            {
+                let epoch = governance.epoch();
+                output
+                    .show(&json!({ "epoch": epoch }), format!("In force. The epoch is {epoch}."))?;
+                return Ok(Ending::Success);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+/// Fails if it never will.
+fn has_taken_effect(proposal: &Proposal, governance: &Governance) -> anyhow::Result<bool> {
+    proposal.check_network(governance)?;
+    let (hash, next) = (proposal.hash(), governance.draft(Vec::new(), Timestamp(0)));
+    let pending = governance.pending_amendment().map(|it| it.hash);
+    let (is_in_force, is_open) = match &proposal.entry {
+        GovernanceEntry::Amend(it) => {
+            let is_ahead = it.document.number >= next.number;
+            let has_withdrawn = it.document.changes.is_empty() && !is_ahead && pending.is_none();
+            (next.previous == hash || has_withdrawn, is_ahead || pending == Some(hash))
+        }
+        GovernanceEntry::GoWithout(it) => {
+            (next.previous == it.document.amendment, pending == Some(it.document.amendment))
+        }
+        GovernanceEntry::ChangeKeys(it) => {
+            let member = &it.document.applicant.member;
+            let now = governance.configuration().member(member.governance_key);
+            let is_ahead = it.document.sequence >= governance.next_sequence(member.governance_key);
+            let is_pending = governance.pending_key_changes().any(|it| it.hash == hash);
+            (now == Some(member), now.is_some() && (is_ahead || is_pending))
+        }
+        GovernanceEntry::Ready(_) => (false, false),
+    };
+    if !is_in_force && !is_open {
+        bail!("it has lapsed, or a later proposal has followed it; see `governance status`");
+    }
+    Ok(is_in_force)
+}

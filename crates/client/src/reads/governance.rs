@@ -1,0 +1,41 @@
+//! What is in force and what is pending, as enough validators tell it.
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tidewater_protocol::Governance;
+
+use crate::{Client, ReadError};
+
+/// The state can change while the validators are being asked.
+const ATTEMPTS: usize = 3;
+
+impl Client {
+    /// The network's configuration and what is pending. At least f+1 validators that have caught up
+    /// gave this same answer, so it is true and recent. It is not signed, so it rests on TLS.
+    pub async fn governance(&self) -> Result<Governance, ReadError> {
+        for _ in 0..ATTEMPTS {
+            if let Some(governance) = self.agreed_governance().await {
+                return Ok(governance);
+            }
+        }
+        Err(ReadError::Timeout)
+    }
+
+    async fn agreed_governance(&self) -> Option<Governance> {
+        let committee = self.network().committee();
+        let mut calls: FuturesUnordered<_> =
+            self.validators().iter().map(|validator| validator.governance()).collect();
+        let mut answers = Vec::new();
+        let count =
+            |all: &[Governance], one: &Governance| all.iter().filter(|it| *it == one).count();
+        while let Some(answer) = calls.next().await {
+            answers.extend(answer);
+            // Waiting for a quorum keeps the slowest few from deciding.
+            if answers.last().is_some_and(|it| count(&answers, it) >= committee.quorum()) {
+                return answers.pop();
+            }
+        }
+        let vouched = answers.iter().filter(|it| count(&answers, it) >= committee.one_honest());
+        vouched.max_by_key(|it| (it.epoch(), count(&answers, it))).cloned()
+    }
+}
