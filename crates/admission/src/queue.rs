@@ -196,6 +196,17 @@ mod tests {
     }
 
     #[test]
+    fn an_amendment_that_weighs_more_than_a_group_is_checked_alone() {
+        let network = TestNetwork::new(4);
+        let changes = (4..40).map(|member| network.admit(member)).collect();
+        let entry =
+            network.amend(&tidewater_protocol::Governance::new(&network.committee), changes);
+        let heavy = network.submission(entry, START);
+        assert!(heavy.weight() > GROUP_TRANSFERS);
+        assert_eq!(first_group(&[vec![(heavy.id(), heavy)], transfers(0)].concat()).len(), 1);
+    }
+
+    #[test]
     fn a_client_whose_transfers_stand_still_is_turned_away_and_no_other() {
         let (mut queue, later) = (Queue::new(CAPACITY_BYTES), START + 2 * LONGEST_WAIT);
         assert!(queue.join(START, ClientId(1), &(), transfers(0)).is_empty());

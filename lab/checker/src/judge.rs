@@ -6,8 +6,8 @@ use std::fmt::Debug;
 use hashbrown::HashSet;
 use rayon::prelude::*;
 use tidewater_protocol::{
-    Balance, Committee, Height, OpeningBalances, Outcome, Position, Settings, Timestamp, Transfer,
-    TransferId,
+    Balance, Committee, Handover, Height, OpeningBalances, Outcome, Position, Settings, Timestamp,
+    Transfer, TransferId,
 };
 
 use crate::Promise::{AckedIsSaved, AtMostOnce, HonestMoney, NoSilentLoss, NoSkipping, OneLog};
@@ -29,7 +29,9 @@ struct Claim {
 /// Reads a log from position 0, a page at a time.
 pub struct Judge<'a> {
     committee: &'a Committee,
-    replay: Replay<'a>,
+    replay: Replay,
+    /// Those that the log has not reached yet, the next one last.
+    handovers: Vec<Handover>,
     /// Claims and balances that the log has not reached yet, the next one last.
     claims: Vec<Claim>,
     balances: Vec<(u16, Balance)>,
@@ -66,6 +68,7 @@ impl<'a> Judge<'a> {
         Self {
             committee,
             settings,
+            handovers: Vec::new(),
             replay: Replay::new(committee, opening),
             seen: HashSet::with_capacity(claims.len()),
             claims,
@@ -77,6 +80,12 @@ impl<'a> Judge<'a> {
             has_real_signatures: false,
             findings: acked_but_not_found(record),
         }
+    }
+
+    /// The handovers that the validators certified, oldest first. The log does not show where an
+    /// epoch ends. Each must be what the governance entries before it lead to, and none be missing.
+    pub fn with_handovers(self, handovers: &[Handover]) -> Self {
+        Self { handovers: handovers.iter().rev().cloned().collect(), ..self }
     }
 
     /// Verifies only one part of the signatures that the record does not vouch for. This is for
@@ -97,7 +106,11 @@ impl<'a> Judge<'a> {
         let mut strangers = Vec::new();
         for entry in entries {
             let id = entry.transfer.id();
-            self.check_balances_below(entry.height);
+            if entry.height != self.last_block.0 {
+                self.check_that_epoch_goes_on();
+                self.close_blocks_below(entry.height);
+                self.replay.pass_time(entry.timestamp);
+            }
             self.check_place(entry, id);
             self.check_money(entry);
             if !self.check_claims(entry, id) && entry.position.0 % parts == part {
@@ -112,7 +125,7 @@ impl<'a> Judge<'a> {
     /// Ends the log, which is known to hold all blocks up to `height`. Balances from later
     /// heights cannot be judged.
     pub fn finish(mut self, height: Height) -> Vec<Violation> {
-        self.check_balances_below(height.next());
+        self.close_blocks_below(height.next());
         let end = self.next_position;
         for Claim { id, position, .. } in self.claims.into_iter().rev() {
             let detail = format_args!("{id} has a receipt for {position}; the log ends at {end}");
@@ -150,7 +163,9 @@ impl<'a> Judge<'a> {
         let signers: Vec<_> = transfer.signers().collect();
         let action =
             transfer.action().ok().filter(|_| transfer.network() == self.committee.network());
-        match action.and_then(|action| self.replay.step(&signers, &action, *outcome)) {
+        match action
+            .and_then(|action| self.replay.step(&signers, &action, *outcome, entry.timestamp))
+        {
             Some(true) => {}
             Some(false) => {
                 let detail = format_args!("position {position} is {outcome:?}, unlike the replay");
@@ -178,6 +193,30 @@ impl<'a> Judge<'a> {
             }
         }
         is_ours
+    }
+
+    /// A later block has entries, so a handover that was due has had to be certified.
+    fn check_that_epoch_goes_on(&mut self) {
+        let (last_height, last_time) = self.last_block;
+        let is_certified = self.handovers.last().is_some_and(|it| it.last.height == last_height);
+        if self.replay.is_handover_due(last_time) && !is_certified {
+            self.findings
+                .add(OneLog, format_args!("block {last_height} should have ended its epoch"));
+        }
+    }
+
+    fn close_blocks_below(&mut self, height: Height) {
+        while let Some(handover) = self.handovers.pop_if(|it| it.last.height < height) {
+            self.check_balances_below(handover.last.height);
+            if !self.replay.hand_over(&handover) {
+                let epoch = handover.epoch;
+                self.findings.add(
+                    OneLog,
+                    format_args!("the log does not lead to the handover into epoch {epoch}"),
+                );
+            }
+        }
+        self.check_balances_below(height);
     }
 
     fn check_balances_below(&mut self, height: Height) {

@@ -3,8 +3,9 @@
 use hashbrown::HashMap;
 use tidewater_protocol::Rejection::*;
 use tidewater_protocol::{
-    Action, Balance, Committee, Currency, CurrencyRules, Leg, OpeningBalances, Outcome, PublicKey,
-    Rejection, Setting, Settings, Signatory, WalletId,
+    Action, Balance, Change, Committee, Currency, CurrencyRules, Governance, GovernanceEntry,
+    Handover, Leg, OpeningBalances, Outcome, PublicKey, Rejection, Setting, Settings, Signatory,
+    Timestamp, WalletId,
 };
 
 type AccountId = (WalletId, Currency);
@@ -29,8 +30,9 @@ struct Wallet {
 }
 
 /// Who holds what, and who may spend it.
-pub(crate) struct Replay<'a> {
-    committee: &'a Committee,
+pub(crate) struct Replay {
+    /// The validators' own code, unlike the rest. Its tests are in the ledger.
+    governance: Governance,
     accounts: HashMap<AccountId, Account>,
     /// Those that have had a setting.
     wallets: HashMap<WalletId, Wallet>,
@@ -53,11 +55,12 @@ fn unless_any<const N: usize>(leg: u8, faults: [(bool, Rejection); N]) -> Result
     if reasons.is_empty() { Ok(()) } else { Err((leg, reasons)) }
 }
 
-impl<'a> Replay<'a> {
-    pub fn new(committee: &'a Committee, opening: &OpeningBalances) -> Self {
+impl Replay {
+    pub fn new(committee: &Committee, opening: &OpeningBalances) -> Self {
         let accounts = HashMap::with_capacity(opening.iter().len());
+        let governance = Governance::new(committee);
         let mut replay =
-            Self { committee, accounts, wallets: HashMap::new(), totals: HashMap::new() };
+            Self { governance, accounts, wallets: HashMap::new(), totals: HashMap::new() };
         for it in opening.iter() {
             replay.accounts.insert(
                 (it.wallet, it.currency),
@@ -65,13 +68,81 @@ impl<'a> Replay<'a> {
             );
             *replay.totals.entry(it.currency).or_default() += u128::from(it.amount);
         }
-        for rules in committee.currencies() {
-            replay.accounts.insert((rules.issuer, rules.currency), Account::default());
-            let issuer =
-                Wallet { recovery_key: Some(rules.recovery_key), ..replay.wallet(rules.issuer) };
-            replay.wallets.insert(rules.issuer, issuer);
-        }
+        committee.currencies().iter().for_each(|rules| replay.add_issuer(rules, true));
         replay
+    }
+
+    fn add_issuer(&mut self, rules: &CurrencyRules, is_new: bool) {
+        self.accounts.insert((rules.issuer, rules.currency), Account::default());
+        if is_new {
+            let issuer =
+                Wallet { recovery_key: Some(rules.recovery_key), ..self.wallet(rules.issuer) };
+            self.wallets.insert(rules.issuer, issuer);
+        }
+    }
+
+    fn rules(&self, currency: Currency) -> Option<CurrencyRules> {
+        self.governance
+            .configuration()
+            .currencies
+            .iter()
+            .find(|it| it.currency == currency)
+            .copied()
+    }
+
+    /// Moves on to a block with this timestamp.
+    pub fn pass_time(&mut self, now: Timestamp) {
+        if self.governance.has_lapsed(now) {
+            self.governance.drop_amendment();
+        }
+    }
+
+    /// Whether a block with this timestamp that leaves things as they are must end its epoch.
+    pub fn is_handover_due(&self, now: Timestamp) -> bool {
+        self.governance.is_handover_due(now)
+    }
+
+    /// Ends the epoch, and says whether the log so far leads to this very handover.
+    pub fn hand_over(&mut self, claimed: &Handover) -> bool {
+        self.pass_time(claimed.last.timestamp);
+        let was_due = self.is_handover_due(claimed.last.timestamp);
+        let mut before = self.governance.configuration().clone();
+        for change in self.governance.hand_over(claimed.last) {
+            match change {
+                Change::AddCurrency { rules, .. } => {
+                    self.add_issuer(&rules, !before.is_issuer(rules.issuer));
+                    before.currencies.push(rules);
+                }
+                Change::ResetIssuer { issuer, signing_key, recovery_key } => {
+                    let recovery_key = Some(recovery_key);
+                    self.wallets.insert(
+                        issuer,
+                        Wallet { signing_key, recovery_key, ..self.wallet(issuer) },
+                    );
+                }
+                _ => {}
+            }
+        }
+        was_due && self.governance.handover().as_ref() == Some(claimed)
+    }
+
+    fn govern(
+        &mut self,
+        submitter: PublicKey,
+        entry: &GovernanceEntry,
+        now: Timestamp,
+    ) -> Result<(), Failure> {
+        let takes_over_wallet = |change: &Change| {
+            matches!(change, Change::AddCurrency { rules, .. } if self.wallets.contains_key(&rules.issuer)
+                && !self.governance.configuration().is_issuer(rules.issuer))
+        };
+        if let GovernanceEntry::Amend(amendment) = entry {
+            unless_any(
+                0,
+                [(amendment.document.changes.iter().any(takes_over_wallet), Unworkable)],
+            )?;
+        }
+        self.governance.apply(submitter, entry, now).map_err(|error| (0, vec![error.into()]))
     }
 
     /// What a validator should have said in place of `said`, if the replay is at its height.
@@ -107,11 +178,11 @@ impl<'a> Replay<'a> {
         signers: &[Signatory],
         action: &Action,
         claimed: Outcome,
+        now: Timestamp,
     ) -> Option<bool> {
         let result = match *action {
             Action::Pay { ref legs } => {
-                let is_sound =
-                    |leg: &Leg| leg.amount > 0 && self.committee.currency(leg.currency).is_some();
+                let is_sound = |leg: &Leg| leg.amount > 0 && self.rules(leg.currency).is_some();
                 ((1..=8).contains(&legs.len()) && legs.iter().all(is_sound)).then_some(())?;
                 self.pay(signers, legs)
             }
@@ -119,10 +190,10 @@ impl<'a> Replay<'a> {
                 let has_signed = |key| signers[1..].contains(&Signatory { wallet, key });
                 (signers[0].wallet == wallet && setting.new_key().is_none_or(has_signed))
                     .then_some(())?;
-                self.change(signers[0], self.committee.currency(currency)?, sequence, setting)
+                self.change(signers[0], &self.rules(currency)?, sequence, setting)
             }
             Action::Freeze { wallet, currency, sequence, frozen } => {
-                let issuer = self.committee.currency(currency)?.issuer;
+                let issuer = self.rules(currency)?.issuer;
                 self.freeze(
                     self.is_signed_by(issuer, signers),
                     (wallet, currency),
@@ -130,8 +201,7 @@ impl<'a> Replay<'a> {
                     frozen,
                 )
             }
-            // It moves no money.
-            Action::Govern { .. } => return Some(true),
+            Action::Govern { ref entry } => self.govern(signers[0].key, entry, now),
         };
         Some(match (result, claimed) {
             (Ok(()), Outcome::Applied) => true,
@@ -165,7 +235,7 @@ impl<'a> Replay<'a> {
         leg: &Leg,
     ) -> Result<(), Failure> {
         let Leg { from, to, currency, amount } = *leg;
-        let rules = self.committee.currency(currency).expect("it was checked");
+        let rules = self.rules(currency).expect("it was checked");
         let (mints, redeems) = (from == rules.issuer, to == rules.issuer);
         let [payer, payee] = [from, to].map(|wallet| self.drafted(draft, (wallet, currency)));
         let issued: i128 = draft.issued.iter().filter(|it| it.0 == currency).map(|it| it.1).sum();

@@ -8,7 +8,8 @@ use tidewater_checker::{
     check_recovery, judge,
 };
 use tidewater_protocol::{
-    Action, Balance, Currency, Height, Outcome, Position, Rejection, Setting, Timestamp, Transfer,
+    Action, Balance, BlockResults, Currency, CurrencyRules, Digest, Governance, Handover, Height,
+    Outcome, Position, Rejection, Setting, Timestamp, Transfer,
 };
 use tidewater_testkit::{OPENING_BALANCE, START, TestNetwork};
 
@@ -264,4 +265,52 @@ fn only_waiting_that_a_quorum_could_have_ended_is_a_gap() {
     let mut merged = Progress::new(START, &stalled, &[]);
     merged.merge(&Progress::new(START, &[wait(2, 14, 15)], &[]));
     assert_eq!(check_recovery(&merged), None);
+}
+
+#[test]
+fn a_handover_must_be_what_the_log_leads_to_and_brings_its_currency() {
+    let (mut run, euro) = (Run::sound(), "EUR".parse().unwrap());
+    let network = run.network.clone();
+    let rules = CurrencyRules {
+        currency: euro,
+        issuer: network.wallet(500),
+        ..network.genesis.currencies[0]
+    };
+    let mut governance = Governance::new(&network.committee);
+    let mut govern = |governance: &mut Governance, height, transfer: Transfer| {
+        governance
+            .apply(transfer.sender(), &transfer.governance_entry().unwrap(), at(height))
+            .unwrap();
+        run.commit(height, transfer, Outcome::Applied);
+    };
+    let amendment = network.amend(&governance, vec![network.add_currency(rules, 500)]);
+    govern(&mut governance, 5, network.submission(amendment, at(30)));
+    for declaration in network.declarations(&governance, at(30)) {
+        govern(&mut governance, 6, declaration);
+    }
+    let legs = vec![network.leg(500, 0, euro, 1_000)];
+    run.commit(7, network.signed(&[(500, 500)], Action::Pay { legs }), Outcome::Applied);
+    governance.hand_over(BlockResults {
+        height: Height(6),
+        block: network.committee.root().digest,
+        timestamp: at(6),
+        first_position: Position(5),
+        entry_count: 4,
+        root: Digest::default(),
+    });
+
+    let broken = |handovers: &[Handover]| {
+        let judge = Judge::new(&network.committee, &network.opening_balances, &run.record);
+        let mut judge = judge.with_handovers(handovers);
+        judge.read(&run.logs[0]);
+        judge.finish(Height(7)).into_iter().map(|it| it.promise).collect::<Vec<_>>()
+    };
+    let sound = governance.handover().unwrap();
+    assert_eq!(broken(std::slice::from_ref(&sound)), []);
+    assert!(broken(&[]).contains(&OneLog));
+    let mut other = sound.clone();
+    other.configuration.validators.pop();
+    assert_eq!(broken(&[other]), [OneLog]);
+    let early = Handover { last: BlockResults { height: Height(5), ..sound.last }, ..sound };
+    assert!(broken(&[early]).contains(&OneLog));
 }

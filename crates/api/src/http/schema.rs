@@ -77,9 +77,26 @@ pub struct Signatory {
 #[derive(Deserialize, ToSchema)]
 #[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Action {
-    Pay { legs: Vec<Leg> },
-    Change { wallet: String, currency: String, sequence: u64, setting: Setting },
-    Freeze { wallet: String, currency: String, sequence: u64, frozen: bool },
+    Pay {
+        legs: Vec<Leg>,
+    },
+    Change {
+        wallet: String,
+        currency: String,
+        sequence: u64,
+        setting: Setting,
+    },
+    Freeze {
+        wallet: String,
+        currency: String,
+        sequence: u64,
+        frozen: bool,
+    },
+    /// See docs/governance.md.
+    Govern {
+        #[schema(value_type = Object)]
+        entry: serde_json::Value,
+    },
 }
 
 /// One movement of money.

@@ -25,6 +25,9 @@ pub enum Wallet {
     New {
         /// The key file to create. Only you will be able to read it.
         file: PathBuf,
+        /// The key is to act for this existing wallet, as after a reset of an issuer's keys.
+        #[arg(long = "for", value_name = "WALLET", value_parser = wallet_file::parse_wallet)]
+        wallet: Option<WalletId>,
     },
     /// Print the address of the wallet that a key file acts for.
     Show {
@@ -59,7 +62,11 @@ impl Wallet {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         match self {
             Self::Open(open) => open.run(output).await,
-            Self::New { file } => show(&wallet_file::create(&file, None)?, output),
+            Self::New { file, wallet } => {
+                let file = wallet_file::create(&file, wallet)?;
+                output.show(&file.signatory(), file.key.id())?;
+                Ok(Ending::Success)
+            }
             Self::Show { file } => show(&wallet_file::read(&file)?, output),
             Self::Settings(account) => settings(account, output).await,
             Self::ReplaceKey(new) => new.run(Setting::SigningKey, output).await,

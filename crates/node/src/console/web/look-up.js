@@ -29,6 +29,9 @@ function deeds({ legs, action }, party = link) {
   const leg = (it) => [`${amount(it)} from `, party(it.from), " to ", party(it.to)];
   if (legs.length === 1) return { Payment: leg(legs[0]) };
   if (legs.length) return Object.fromEntries(legs.map((it, index) => [`Leg ${index}`, leg(it)]));
+  if (action?.kind === "govern") {
+    return { Order: `Governance: ${Object.keys(action.entry)[0].replace("_", " ")}` };
+  }
   if (action?.kind === "freeze") {
     return { Order: [`${action.frozen ? "Freeze" : "Thaw"} ${action.currency} of `, party(action.wallet)] };
   }
