@@ -54,6 +54,10 @@ and [performance](../docs/performance.md) say how they stand now.
 - [One bound on memory](memory.md)
 - [Huge pages only for the ledger that is loaded at the start](huge-pages.md)
 
+## Epochs
+
+- [Deciding: amendments, key changes and readiness](governance.md)
+
 ## Links and clients
 
 - [Peer links: lanes, credit, and what a wake-up costs](peer-links.md)
