@@ -48,6 +48,15 @@ empty group, for ever. We saw this by reading, before any heavy entry existed.
 The link key. It is an online Ed25519 key, so a declaration is an ordinary order of weight 1. A BLS signature would add a pairing check and
 prove nothing more: both keys proved themselves when they were registered, and they are replaced together.
 
+## What we got wrong at first
+
+Reading our own first version as an attacker found two more.
+
+- Judging a declaration worked out the next configuration, which copies every member's entry. A declaration weighs 1, so while
+  an amendment was pending, liars could have kept the executor busy with false ones. The pending amendment now keeps that configuration.
+- The commands believed the state once f+1 validators gave exactly the same answer. A member that replaces its pending key change in every
+  block makes all answers differ, and so could have hindered the drafting of its own removal. Each member's change is now compared by itself.
+
 ## Left open
 
 - A liar can force a handover every 10 minutes. Each adds about 40 kB to the chain that every client fetches, until he is removed.

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Action, Currency, Governance, Leg, Outcome, PublicKey, Rejection, Setting, Signatory,
-    Timestamp, WalletId,
+    Action, Currency, Governance, GovernanceEntry, GovernanceError, Leg, Outcome, PublicKey,
+    Rejection, Setting, Signatory, Timestamp, WalletId,
 };
 
 use crate::accounts::{AccountNumber, Accounts};
@@ -43,13 +43,7 @@ impl Entry<'_> {
             Action::Freeze { wallet, currency, sequence, frozen } => {
                 self.freeze(signers[0], wallet, currency, sequence, frozen)
             }
-            Action::Govern { ref entry } => {
-                check_new_issuers(entry, self.governance, self.controls)
-                    .and_then(|()| {
-                        Arc::make_mut(self.governance).apply(signers[0].key, entry, self.timestamp)
-                    })
-                    .map_err(Rejection::from)
-            }
+            Action::Govern { ref entry } => self.govern(signers[0].key, entry).map_err(Into::into),
         };
         result.map_or_else(Outcome::rejected, |()| Outcome::Applied)
     }
@@ -151,6 +145,17 @@ impl Entry<'_> {
         control.set_freeze(currency, freeze);
         self.journal.put_control(self.controls, control);
         Ok(())
+    }
+
+    fn govern(
+        &mut self,
+        submitter: PublicKey,
+        entry: &GovernanceEntry,
+    ) -> Result<(), GovernanceError> {
+        check_new_issuers(entry, self.governance, self.controls)?;
+        // The block's first change copies the whole state, which a rejected entry must not cause.
+        self.governance.check(submitter, entry, self.timestamp)?;
+        Arc::make_mut(self.governance).apply(submitter, entry, self.timestamp)
     }
 
     /// A copy, so that a rejected order leaves the table as it was.

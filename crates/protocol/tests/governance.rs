@@ -110,3 +110,27 @@ fn one_amendment_can_replace_a_third_of_a_hundred_members_and_weighs_accordingly
     let batch = network.batch(0, START, &[transfer]);
     batch.check_fields(&network.committee).and(batch.check_signatures(&network.committee)).unwrap();
 }
+
+#[test]
+fn a_member_that_keeps_changing_its_keys_cannot_keep_validators_from_agreeing_on_the_rest() {
+    let network = TestNetwork::new(4);
+    let mut state = Governance::new(&network.committee);
+    let apply =
+        |state: &mut Governance, entry| state.apply(network.wallet(0), &entry, START).unwrap();
+    let mut lie = state.clone();
+    let entry = network.change_keys(&state, network.applicant(0, 1));
+    apply(&mut state, entry);
+    let settled = state.clone();
+    let mut answers = Vec::new();
+    for generation in 1..=3 {
+        let entry = network.change_keys(&state, network.applicant(3, generation));
+        apply(&mut state, entry);
+        answers.push(state.clone());
+    }
+    let entry = network.amend(&lie, vec![Change::RaiseVersion(2)]);
+    apply(&mut lie, entry);
+    answers.push(lie);
+    assert_eq!(Governance::agreed(&answers, 2), Some(settled));
+    assert_eq!(Governance::agreed(&answers[2..], 2), None);
+    assert_eq!(Governance::agreed(&[state.clone(), state.clone()], 2), Some(state));
+}

@@ -26,16 +26,15 @@ impl Client {
         let mut calls: FuturesUnordered<_> =
             self.validators().iter().map(|validator| validator.governance()).collect();
         let mut answers = Vec::new();
-        let count =
-            |all: &[Governance], one: &Governance| all.iter().filter(|it| *it == one).count();
         while let Some(answer) = calls.next().await {
             answers.extend(answer);
             // Waiting for a quorum keeps the slowest few from deciding.
-            if answers.last().is_some_and(|it| count(&answers, it) >= committee.quorum()) {
-                return answers.pop();
+            if answers.len() >= committee.quorum()
+                && let Some(agreed) = Governance::agreed(&answers, committee.one_honest())
+            {
+                return Some(agreed);
             }
         }
-        let vouched = answers.iter().filter(|it| count(&answers, it) >= committee.one_honest());
-        vouched.max_by_key(|it| (it.epoch(), count(&answers, it))).cloned()
+        Governance::agreed(&answers, committee.one_honest())
     }
 }

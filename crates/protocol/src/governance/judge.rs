@@ -6,7 +6,7 @@ use super::amendment::{Amendment, Change};
 use super::entry::{GoWithout, GovernanceEntry, KeyChange, Ready};
 use super::error::{GovernanceError, unworkable};
 use super::proof::{Approval, Approved};
-use super::state::{Governance, fingerprints};
+use super::state::{Governance, PendingAmendment, fingerprints};
 use crate::{Digest, GenesisError, Member, PublicKey, Timestamp, Transfer};
 
 /// A quorum's signatures may take half of an entry, which leaves the other half for its changes.
@@ -108,8 +108,7 @@ impl Governance {
     /// Says why the network could not go without these members, whoever signed for it (G10).
     pub fn check_go_without(&self, order: &GoWithout) -> Result<(), GovernanceError> {
         let pending = self.amendment.as_ref().filter(|it| it.hash == order.amendment);
-        let (pending, next) =
-            (pending.ok_or(GovernanceError::NotAwaited)?, self.next_configuration());
+        let pending @ PendingAmendment { next, .. } = pending.ok_or(GovernanceError::NotAwaited)?;
         let faulty = next.max_faulty();
         if let Some(stranger) = order.members.iter().find(|it| next.member(**it).is_none()) {
             Err(GovernanceError::NotAMember(*stranger))
@@ -163,7 +162,7 @@ impl Governance {
                 &change.filter(|it| !it.is_ready).ok_or(GovernanceError::NotAwaited)?.member;
             return has_key(member).then_some(member.governance_key).ok_or(stranger);
         };
-        let next = self.next_configuration();
+        let next = &pending.next;
         let with_new_keys = self.key_changes.values().map(|it| &it.member);
         let mut declarers = next.validators.iter().chain(with_new_keys).filter(|it| has_key(it));
         let member = declarers.find_map(|it| next.member(it.governance_key)).ok_or(stranger)?;

@@ -5,6 +5,7 @@
 //! which that happens is the last of its epoch. [`Governance`] is the state of all this. The
 //! rules are numbered G1 to G12 in `docs/governance.md`.
 
+mod agreement;
 mod amendment;
 mod entry;
 mod error;

@@ -42,6 +42,8 @@ pub struct PendingAmendment {
     pub hash: Digest,
     /// What it changes.
     pub amendment: Amendment,
+    /// The configuration that it leads to, without any pending key change.
+    pub next: Configuration,
     /// The governance keys that signed it.
     pub signers: Vec<PublicKey>,
     /// The next committee's members that are ready, and whether each has the whole history.
@@ -140,9 +142,7 @@ impl Governance {
 
     /// The configuration with the pending amendment, if there is one, but no key changes.
     pub fn next_configuration(&self) -> Configuration {
-        let amend = |it: &PendingAmendment| it.amendment.applied_to(&self.configuration);
-        let next = self.amendment.as_ref().map_or_else(|| Ok(self.configuration.clone()), amend);
-        next.expect("only an amendment changes what the pending one was judged against")
+        self.amendment.as_ref().map_or(&self.configuration, |it| &it.next).clone()
     }
 
     /// Newcomers, and members with new keys or addresses. They may connect and follow, but not vote.
@@ -160,8 +160,7 @@ impl Governance {
         newest_version: u32,
     ) -> Vec<Ready> {
         let own = self.key_changes.values().filter(|it| it.member.link_key == link_key);
-        let supported =
-            self.amendment.iter().filter(|_| self.next_configuration().version <= newest_version);
+        let supported = self.amendment.iter().filter(|it| it.next.version <= newest_version);
         let subjects = own.map(|it| it.hash).chain(supported.map(|it| it.hash));
         let declarations = subjects.map(|subject| Ready { subject, is_history_whole });
         declarations.filter(|it| self.declarer(link_key.into(), it).is_ok()).collect()
@@ -171,14 +170,12 @@ impl Governance {
     pub fn awaited(&self) -> Vec<Member> {
         let Some(pending) = &self.amendment else { return Vec::new() };
         let is_awaited = |key| !pending.ready.contains_key(&key) && !pending.excused.contains(&key);
-        let mut members = self.next_configuration().validators;
-        members.retain(|it| is_awaited(it.governance_key));
-        members
+        pending.next.validators.iter().filter(|it| is_awaited(it.governance_key)).cloned().collect()
     }
 
     /// Why the pending amendment cannot take effect yet, in words (G10).
     pub fn obstacle(&self) -> Option<String> {
-        let (pending, next) = (self.amendment.as_ref()?, self.next_configuration());
+        let pending @ PendingAmendment { next, .. } = self.amendment.as_ref()?;
         let whole = pending.ready.iter().filter(|(_, is_whole)| **is_whole).map(|(key, _)| *key);
         let staying = whole.clone().filter(|&key| !pending.amendment.admits(key)).count();
         let (whole, absent) = (whole.count(), next.validators.len() - pending.ready.len());
@@ -218,10 +215,12 @@ impl Governance {
         match entry {
             GovernanceEntry::Amend(approved) => {
                 let amendment = approved.document.clone();
+                let next = amendment.applied_to(&self.configuration)?;
                 self.amendment_count += 1;
                 self.amendment = (!amendment.changes.is_empty()).then(|| PendingAmendment {
                     hash: amendment.hash(self.network),
                     amendment,
+                    next,
                     signers: approved.approvals.iter().map(|it| it.key).collect(),
                     ready: BTreeMap::new(),
                     excused: BTreeSet::new(),
@@ -268,9 +267,9 @@ impl Governance {
     pub fn hand_over(&mut self, last: BlockResults) -> Vec<Change> {
         let mut changes = Vec::new();
         if self.is_amendment_ready() {
-            self.configuration = self.next_configuration();
             let pending = self.amendment.take().expect("it is ready");
-            (self.previous, changes) = (pending.hash, pending.amendment.changes);
+            (self.configuration, self.previous) = (pending.next, pending.hash);
+            changes = pending.amendment.changes;
         }
         let is_member = |key: &PublicKey| self.configuration.member(*key).is_some();
         self.key_changes.retain(|key, _| is_member(key));
@@ -282,6 +281,10 @@ impl Governance {
                 self.keys_changed_at = Some(last.timestamp);
             }
             self.used_keys.extend(fingerprints(member));
+        }
+        if let Some(pending) = &mut self.amendment {
+            let next = pending.amendment.applied_to(&self.configuration);
+            pending.next = next.expect("key changes leave all that an amendment refers to");
         }
         (self.epoch, self.root) = (self.epoch.next(), Some(last));
         changes
