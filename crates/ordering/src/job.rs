@@ -212,3 +212,6 @@ impl Inquiry<'_> {
         Finding::Certificates { sound, forged }
     }
 }
+
+#[cfg(test)]
+mod tests;

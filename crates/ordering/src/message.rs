@@ -180,3 +180,6 @@ impl Message {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

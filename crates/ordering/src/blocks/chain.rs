@@ -201,3 +201,6 @@ impl Chain {
 fn batches_of(block: &Block) -> impl Iterator<Item = BatchKey> {
     block.certificates().iter().map(|certificate| BatchKey::of(&certificate.statement))
 }
+
+#[cfg(test)]
+mod tests;

@@ -222,3 +222,6 @@ impl Safety {
         self.held.pop_front_if(|held| held.sequence <= synced)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -131,3 +131,6 @@ impl Rules {
         self.given_up = self.given_up.max(round.next());
     }
 }
+
+#[cfg(test)]
+mod tests;

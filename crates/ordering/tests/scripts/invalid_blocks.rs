@@ -80,6 +80,18 @@ fn v1_only_the_leader_may_propose() {
 }
 
 #[test]
+fn v1_a_followers_block_that_comes_first_does_not_keep_the_leaders_out() {
+    let votes = votes_for(|draft, network| {
+        let follower = *network.running().last().unwrap();
+        let header = BlockHeader { proposer: ValidatorIndex(follower), ..draft.header };
+        let block = Arc::new(Block::new(header, Vec::new()));
+        let proposal = network.proposal(block, network.sync_info(follower));
+        network.inject_everywhere(follower, Message::Proposal(proposal));
+    });
+    assert_eq!(votes, 3);
+}
+
+#[test]
 fn v1_a_leader_cannot_change_the_number_of_the_draw() {
     assert!(!gets_a_vote(|draft, _| draft.header.draw += 1));
     assert!(!gets_a_vote(|draft, _| draft.header.draw -= 1));

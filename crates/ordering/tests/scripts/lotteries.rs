@@ -176,11 +176,16 @@ fn l5_the_winning_candidate_carries_the_certificates_that_wait() {
 
 /// Every candidate is replaced by one that holds `contents`, well signed.
 fn replace_candidates(network: &mut Network, contents: Vec<Certificate>) {
+    rewrite_candidates(network, move |it| Block::new(*it.block.header(), contents.clone()));
+}
+
+/// Every candidate's block is replaced and well signed, and no other block arrives.
+fn rewrite_candidates(network: &mut Network, rewrite: impl Fn(&Proposal) -> Block + 'static) {
     let keys = network.keys.clone();
     network.meddle(move |letter| match &mut letter.message {
         Message::Proposal(proposal) if proposal.ticket.is_some() => {
             let header = *proposal.block.header();
-            let block = Arc::new(Block::new(header, contents.clone()));
+            let block = Arc::new(rewrite(proposal));
             let (signer, sync_info) = (keys.signer(header.proposer), proposal.sync_info.clone());
             let signed = Proposal::new(block, sync_info, &*signer, &keys.committee);
             *proposal = Proposal { ticket: proposal.ticket, ..signed };
@@ -219,5 +224,41 @@ fn v3_a_candidate_with_a_forged_or_repeated_certificate_is_never_certified() {
         depose(&mut network);
         network.run(ms(500));
         assert_eq!(network.is_ordered(&batch), flaw == 0);
+    }
+}
+
+/// A ledger stops at a block that is no later than its parent.
+#[test]
+fn v2_a_candidate_is_later_than_its_parent() {
+    for (later_by, is_valid) in [(ms(1), true), (ms(0), false)] {
+        let mut network = Network::local(4);
+        rewrite_candidates(&mut network, move |Proposal { block, sync_info, .. }| {
+            let timestamp = sync_info.certified.as_ref().unwrap().statement.timestamp + later_by;
+            Block::new(BlockHeader { timestamp, ..*block.header() }, Vec::new())
+        });
+        let round = network.machine(0).status().round;
+        depose(&mut network);
+        network.run(ms(300));
+        assert_eq!(network.log.last().unwrap().header().round > round, is_valid);
+    }
+}
+
+#[test]
+fn l5_if_the_best_candidate_repeats_a_batch_the_next_wins_the_same_round() {
+    for liar in (0..4).map(ValidatorIndex) {
+        let mut network = Network::local(4);
+        let repeated = vec![network.certificate(0).into_inner(); 2];
+        rewrite_candidates(&mut network, move |Proposal { block, .. }| {
+            let is_liars = block.header().proposer == liar;
+            if is_liars {
+                Block::new(*block.header(), repeated.clone())
+            } else {
+                Block::clone(block)
+            }
+        });
+        let round = network.machine(0).status().round;
+        depose(&mut network);
+        network.run(ms(300));
+        assert_eq!(network.log.last().unwrap().header().round, round.next());
     }
 }

@@ -66,6 +66,30 @@ fn s6_a_validator_with_an_old_disk_votes_in_no_round_that_it_may_have_voted_in()
     assert!(network.have_all_rejoined());
 }
 
+/// The peers' answers name the same QC as the old disk does, and their TC takes a while to verify.
+#[test]
+fn s6_rounds_that_only_timed_out_are_sat_out_too() {
+    let mut network = Network::local(4);
+    let forgetful = network.followers()[0];
+    network.meddle(|letter| letter.is_lost = matches!(letter.message, Message::Vote(_)));
+    network.run(ms(100));
+    let (backup, first) = (network.node(forgetful).disk.clone(), network.machine(0).status().round);
+    network.within(ms(60_000), |network| network.machine(forgetful).status().round == first + 3);
+    network.crash(forgetful);
+    let node = network.node_mut(forgetful);
+    (node.disk, node.slowness) = (backup, ms(20));
+    network.meddle(move |letter| match &letter.message {
+        Message::Vote(vote) if letter.from == forgetful => {
+            assert!(vote.statement.block.round > first + 4);
+        }
+        _ => {}
+    });
+    network.start(forgetful);
+    network.within(ms(20_000), Network::have_all_rejoined);
+    let rejoined_at = network.machine(forgetful).rejoined_at().unwrap();
+    assert!(network.log[rejoined_at.0 as usize - 1].header().round > first + 4);
+}
+
 #[test]
 fn s6_nothing_is_signed_until_a_quorum_has_answered() {
     let mut network = Network::local(4);

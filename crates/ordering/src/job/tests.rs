@@ -1,0 +1,47 @@
+use tidewater_protocol::Signature;
+use tidewater_testkit::{START, TestNetwork};
+
+use super::*;
+
+fn run(task: Task, keys: &TestNetwork) -> (Finding, Vec<ValidatorIndex>) {
+    let outcome = Job { issued_at: START, task: Box::new(task) }.run(&keys.committee);
+    (*outcome.finding, outcome.liars.into())
+}
+
+/// They are checked together, and one by one only if that fails.
+#[test]
+fn among_certificates_only_the_forged_one_is_dropped_and_only_its_sender_blamed() {
+    let keys = TestNetwork::new(4);
+    let batch = |amount| keys.batch(0, START, &[keys.transfer(0, 1, amount)]);
+    for liar in 0..3 {
+        let mut offered =
+            Vec::from([1, 2, 3].map(|it| keys.certify(*batch(it).header()).into_inner()));
+        offered[liar].signature = Signature([0; 96]);
+        let offers = keys.committee.members().zip(offered.clone()).collect();
+        let (Finding::Certificates { sound, .. }, liars) = run(Task::Certificates(offers), &keys)
+        else {
+            unreachable!()
+        };
+        offered.remove(liar);
+        assert!(sound.into_iter().map(Verified::into_inner).eq(offered));
+        assert_eq!(liars, [ValidatorIndex(liar as u16)]);
+    }
+}
+
+#[test]
+fn a_forged_vote_is_blamed_on_its_sender_unless_that_is_banned_already() {
+    let keys = TestNetwork::new(7);
+    let mut tally = Tally::new(Vote::root(&keys.committee));
+    for signer in keys.committee.members() {
+        let share = keys.signer(signer).share(&keys.committee, tally.statement());
+        tally.add(if signer.0 < 2 {
+            Share { signer, signature: Signature([0; 96]) }
+        } else {
+            share
+        });
+    }
+    let ignoring = SignerSet::from_iter([ValidatorIndex(0)]);
+    let (finding, liars) = run(Task::Votes { tally, ignoring }, &keys);
+    assert!(matches!(finding, Finding::Votes(_, Some(_))));
+    assert_eq!(liars, [ValidatorIndex(1)]);
+}
