@@ -160,3 +160,9 @@ def test_references() -> None:
     for vector in VECTORS["references"]:
         assert reference(vector["text"]).hex() == vector["reference"]
         assert reference_text(reference(vector["text"])) == vector["shown"]
+
+
+@pytest.mark.parametrize("vector", VECTORS["governance"], ids=lambda vector: [*vector["entry"]][0])
+def test_a_governance_entry_in_the_log_has_an_id_and_no_legs(vector: Any) -> None:
+    transfer = Transfer.parse(vector["bytes"])
+    assert (transfer.id.hex(), transfer.order.legs) == (vector["id"], ())

@@ -172,7 +172,8 @@ impl ChangeKeys {
         match &self.new_keys {
             Some(path) if path.exists() => Ok(ValidatorKeys::read(path)?),
             Some(path) => {
-                let keys = ValidatorKeys::generate();
+                let keys =
+                    old.as_ref().map_or_else(ValidatorKeys::generate, ValidatorKeys::successor);
                 keys.write(path)?;
                 Ok(keys)
             }

@@ -112,6 +112,13 @@ class VectorsTest {
   }
 
   @Test
+  void governanceEntriesInTheLogHaveIds() {
+    for (JsonNode vector : vectors.get("governance")) {
+      assertEquals(bytes(vector, "id"), Transfer.of(bytes(vector, "bytes")).id().bytes());
+    }
+  }
+
+  @Test
   void receiptsAndOutcomes() {
     for (JsonNode vector : vectors.get("receipts")) {
       assertEquals(bytes(vector, "leaf"), verify(vector.get("receipt")).leaf());
