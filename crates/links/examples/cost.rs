@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use parking_lot::Mutex;
-use tidewater_links::{Config, Delivery, Frame, LaneLimits, Links, Peer, Rate, Receiver};
-use tidewater_protocol::{Lane, ValidatorIndex};
+use tidewater_links::{Config, Delivery, Frame, LaneLimits, Links, Peer, Rate, Receiver, Roster};
+use tidewater_protocol::{Epoch, Epochs, Lane, ValidatorIndex};
 
 const SIZE: usize = 100;
 const SECONDS: u32 = 5;
@@ -38,7 +38,9 @@ impl Receiver for Forward {
         }
     }
 
-    fn on_opening(&self, _: ValidatorIndex, _: Lane, _: &[u8]) {}
+    fn on_opening(&self, _: Epoch, _: ValidatorIndex, _: Lane, _: &[u8]) {}
+
+    fn on_epochs(&self, _: Epochs) {}
 
     fn on_lull(&self, _: Lane) {
         let gathered = std::mem::take(&mut *self.gathered.lock());
@@ -83,7 +85,7 @@ fn main() {
 }
 
 fn exchange(measured: &Links, peers: &[Links], lane: Lane, rate: u32, size_bytes: usize) {
-    let frame = Frame::encode(size_bytes, |bytes| bytes.extend(vec![7; size_bytes]));
+    let frame = Frame::encode(Epoch(0), size_bytes, |bytes| bytes.extend(vec![7; size_bytes]));
     let (mut due, gap) = (Instant::now(), Duration::from_secs(1) / rate / peers.len() as u32);
     for _ in 0..rate * SECONDS {
         measured.broadcast(lane, &frame);
@@ -99,6 +101,7 @@ fn exchange(measured: &Links, peers: &[Links], lane: Lane, rate: u32, size_bytes
 fn configs() -> Vec<Config> {
     let listeners: Vec<_> = (0..SIZE).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
     let peer = |(index, listener): (u8, &TcpListener)| Peer {
+        seniority: index.into(),
         public_key: ed25519_consensus::SigningKey::from([index; 32]).verification_key().into(),
         address: listener.local_addr().unwrap().to_string(),
     };
@@ -109,13 +112,18 @@ fn configs() -> Vec<Config> {
         intake_bytes: 4 << 20,
         intake_rate: Rate::UNLIMITED,
     };
+    let epochs = Epochs::new(tidewater_testkit::TestNetwork::new(SIZE).committee);
     let config = |(index, listener): (u8, _)| Config {
         network: [0; 32],
-        me: ValidatorIndex(index.into()),
-        secret_key: [index; 32],
-        peers: peers[..if index == 0 { SIZE } else { usize::from(index) + 1 }].to_vec(),
+        roster: Roster {
+            epochs: epochs.clone(),
+            me: ValidatorIndex(index.into()),
+            secret_key: [index; 32],
+            peers: peers[..if index == 0 { SIZE } else { usize::from(index) + 1 }].to_vec(),
+            limits: [limits; 3],
+        },
+        seeds: Vec::new(),
         listener,
-        limits: [limits; 3],
         congestion_control: None,
         poll_gap: Duration::ZERO,
     };

@@ -3,23 +3,19 @@
 use std::net::TcpListener;
 use std::time::Duration;
 
-use tidewater_protocol::ValidatorIndex;
+use tidewater_protocol::{Epochs, ValidatorIndex};
 
 /// Everything that [`Links::start`](crate::Links::start) needs.
 pub struct Config {
     /// Names the network. A peer of another network is refused in the handshake.
     pub network: [u8; 32],
-    /// This validator.
-    pub me: ValidatorIndex,
-    /// The seed of this validator's Ed25519 link key.
-    pub secret_key: [u8; 32],
-    /// The whole committee in order, this validator included.
-    pub peers: Vec<Peer>,
+    /// Who takes part, until [`Links::set_roster`](crate::Links::set_roster) says otherwise.
+    pub roster: Roster,
+    /// More addresses at which to ask for handovers, while no peer is connected.
+    pub seeds: Vec<String>,
     /// Where peers dial in. The caller binds it, so that a port in use is found before anything
     /// else is touched.
     pub listener: TcpListener,
-    /// The bounds of each lane, in the order of `Lane::ALL`.
-    pub limits: [LaneLimits; 3],
     /// The TCP congestion control to ask for, such as `bbr`. A kernel that lacks it keeps its own.
     pub congestion_control: Option<String>,
     /// The least time between two wake-ups of a lane's thread. A frame may wait this long at each
@@ -27,9 +23,28 @@ pub struct Config {
     pub poll_gap: Duration,
 }
 
-/// One member of the committee.
-#[derive(Clone, Debug)]
+/// Who is connected in one epoch, and under which index.
+#[derive(Clone)]
+pub struct Roster {
+    /// The handovers that lead to this epoch, which is the newest of them.
+    pub epochs: Epochs,
+    /// This validator.
+    pub me: ValidatorIndex,
+    /// The seed of this validator's Ed25519 link key.
+    pub secret_key: [u8; 32],
+    /// The whole committee in order, and then any guests. This validator is one or the other.
+    pub peers: Vec<Peer>,
+    /// The bounds of each lane, in the order of `Lane::ALL`. Of a peer that stays, only the rate
+    /// changes.
+    pub limits: [LaneLimits; 3],
+}
+
+/// One member of the committee, or a guest.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Peer {
+    /// Of two peers, the one with the lower number dials. Both must agree on it, even if they are
+    /// in different epochs.
+    pub seniority: u32,
     /// Its Ed25519 link key.
     pub public_key: [u8; 32],
     /// Its `host:port`, looked up anew for each attempt.

@@ -6,10 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use bytes::{BufMut, Bytes};
-use tidewater_protocol::Lane;
+use tidewater_protocol::{Epoch, Lane, ValidatorIndex};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::frame::{HEADER_BYTES, Header};
+use crate::frame::{EPOCH_BYTES, HEADER_BYTES, Header};
 use crate::heartbeat::Heartbeat;
 use crate::link::{Link, PeerLinks};
 use crate::socket::{ReceiveWindow, Stream};
@@ -68,9 +68,9 @@ pub(crate) async fn carry(peer: &PeerLinks, lane: Lane, stream: Stream) {
         () = reset => Ended::Reset,
     };
     if lane == Lane::Control {
-        tracing::info!(peer = %peer.id, %reason, "disconnected");
+        tracing::info!(peer = %peer.id(), %reason, "disconnected");
     } else {
-        tracing::debug!(peer = %peer.id, ?lane, %reason, "lane closed");
+        tracing::debug!(peer = %peer.id(), ?lane, %reason, "lane closed");
     }
 }
 
@@ -132,10 +132,14 @@ impl Connection<'_> {
             return Err(Ended::Oversized(size_bytes));
         }
         let credit = self.take_credit(size_bytes).await;
-        let bytes = self.read_message(reader, size_bytes).await?;
-        self.link.counters.received_bytes.fetch_add(size_bytes as u64, Relaxed);
-        let delivery = Delivery { from: self.peer.id, lane: self.lane, bytes, credit };
-        self.peer.receiver.on_delivery(delivery);
+        let epoch = Epoch(reader.read_u32_le().await?);
+        let sender = self.peer.on_heard_in(epoch).map(|index| (epoch, index));
+        let bytes = self.read_message(reader, sender, size_bytes).await?;
+        self.link.counters.received_bytes.fetch_add((EPOCH_BYTES + size_bytes) as u64, Relaxed);
+        if let Some((epoch, from)) = sender {
+            let delivery = Delivery { epoch, from, lane: self.lane, bytes, credit };
+            self.peer.receiver.on_delivery(delivery);
+        }
         Ok(())
     }
 
@@ -154,18 +158,20 @@ impl Connection<'_> {
     async fn read_message(
         &self,
         reader: &mut (impl AsyncRead + Unpin),
+        sender: Option<(Epoch, ValidatorIndex)>,
         size_bytes: usize,
     ) -> io::Result<Bytes> {
         let mut message = Vec::with_capacity(size_bytes).limit(size_bytes);
-        let mut is_opening_due = size_bytes >= LONG_FRAME_BYTES;
+        let mut opener = sender.filter(|_| size_bytes >= LONG_FRAME_BYTES);
         while message.has_remaining_mut() {
             if reader.read_buf(&mut message).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
             self.heartbeat.on_heard();
-            if is_opening_due && let Some(opening) = message.get_ref().get(..OPENING_BYTES) {
-                is_opening_due = false;
-                self.peer.receiver.on_opening(self.peer.id, self.lane, opening);
+            if let Some(opening) = message.get_ref().get(..OPENING_BYTES)
+                && let Some((epoch, from)) = opener.take()
+            {
+                self.peer.receiver.on_opening(epoch, from, self.lane, opening);
             }
         }
         Ok(message.into_inner().into())

@@ -61,7 +61,7 @@ impl Dialer {
     }
 
     async fn dial(&self) -> io::Result<Stream> {
-        let transport = socket::transport(self.connect().await?)?;
+        let transport = socket::transport(connect(&self.address).await?)?;
         let handshake = self.connector.connect(transport);
         let mut stream = timeout(listener::HANDSHAKE_TIMEOUT, handshake).await??;
         socket::tune(&mut stream, self.congestion_control.as_deref());
@@ -70,24 +70,24 @@ impl Dialer {
         Ok(stream)
     }
 
-    async fn connect(&self) -> io::Result<TcpStream> {
-        let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
-        for address in tokio::net::lookup_host(&self.address).await? {
-            outcome = connect_to(address).await;
-            if outcome.is_ok() {
-                break;
-            }
-        }
-        outcome
-    }
-
     /// Warns once for each outage, when it has outlasted a peer's ordinary start.
     fn report(&self, error: &io::Error, backoff: Duration) {
         let is_last_doubling = backoff < LONGEST_BACKOFF && backoff * 2 >= LONGEST_BACKOFF;
         if self.lane == Lane::Control && is_last_doubling {
-            tracing::warn!(peer = %self.peer.id, address = self.address, %error, "cannot connect");
+            tracing::warn!(peer = %self.peer.id(), address = self.address, %error, "cannot connect");
         }
     }
+}
+
+pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {
+    let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
+    for address in tokio::net::lookup_host(address).await? {
+        outcome = connect_to(address).await;
+        if outcome.is_ok() {
+            break;
+        }
+    }
+    outcome
 }
 
 async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {

@@ -1,10 +1,13 @@
-//! The framing inside a connection: a little-endian `u32` header, then that many bytes.
+//! The framing inside a connection: the message's length and the sender's epoch, each a
+//! little-endian `u32`, and then the message.
 //!
-//! The two largest header values stand alone, for a ping and its answer.
+//! The two largest lengths stand alone, for a ping and its answer.
 
 use bytes::Bytes;
+use tidewater_protocol::Epoch;
 
 pub(crate) const HEADER_BYTES: usize = size_of::<u32>();
+pub(crate) const EPOCH_BYTES: usize = size_of::<Epoch>();
 const PING: u32 = u32::MAX;
 const PONG: u32 = u32::MAX - 1;
 
@@ -21,11 +24,13 @@ impl Frame {
     /// # Panics
     ///
     /// If the message is too long for a header, about 4 GiB.
-    pub fn encode(size_hint_bytes: usize, encode: impl FnOnce(&mut Vec<u8>)) -> Self {
-        let mut bytes = Vec::with_capacity(HEADER_BYTES + size_hint_bytes);
+    pub fn encode(epoch: Epoch, size_hint_bytes: usize, encode: impl FnOnce(&mut Vec<u8>)) -> Self {
+        let mut bytes = Vec::with_capacity(HEADER_BYTES + EPOCH_BYTES + size_hint_bytes);
         bytes.extend_from_slice(&[0; HEADER_BYTES]);
+        bytes.extend_from_slice(&epoch.0.to_le_bytes());
         encode(&mut bytes);
-        let length = u32::try_from(bytes.len() - HEADER_BYTES).ok().filter(|&length| length < PONG);
+        let length = u32::try_from(bytes.len() - HEADER_BYTES - EPOCH_BYTES);
+        let length = length.ok().filter(|&length| length < PONG);
         let header = length.expect("a message is shorter than 4 GiB").to_le_bytes();
         bytes[..HEADER_BYTES].copy_from_slice(&header);
         Self(bytes.into())
@@ -37,7 +42,7 @@ impl Frame {
     }
 
     pub(crate) fn message_bytes(&self) -> usize {
-        self.0.len() - HEADER_BYTES
+        self.0.len().saturating_sub(HEADER_BYTES + EPOCH_BYTES)
     }
 
     pub(crate) fn as_bytes(&self) -> &[u8] {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_protocol::{Lane, ValidatorIndex};
+use tidewater_protocol::{Epoch, Epochs, Lane, ValidatorIndex};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{LaneLimits, Rate};
@@ -24,19 +24,25 @@ pub trait Receiver: Send + Sync + 'static {
 
     /// These are the first bytes of a frame of which much is still to be read. A
     /// [long mute](crate::Links::mute) would spare the network the rest.
-    fn on_opening(&self, from: ValidatorIndex, lane: Lane, opening: &[u8]);
+    fn on_opening(&self, epoch: Epoch, from: ValidatorIndex, lane: Lane, opening: &[u8]);
 
     /// A lane's thread has delivered all that it has for now. To wake another thread here, and
     /// not for each delivery, is much cheaper.
     fn on_lull(&self, lane: Lane);
 
-    /// All lanes to `peer` are up, after at least one was not. Frames may have been lost.
+    /// All lanes to `peer` are up, after at least one was not, or it has just been heard in our
+    /// epoch. Frames may have been lost.
     fn on_connected(&self, peer: ValidatorIndex);
+
+    /// Verified handovers lead beyond the roster's epoch. This is repeated until a new roster is set.
+    fn on_epochs(&self, epochs: Epochs);
 }
 
 /// One frame from an authenticated peer.
 #[derive(Debug)]
 pub struct Delivery {
+    /// The epoch that it was sent in, and whose index `from` is. It may have ended since.
+    pub epoch: Epoch,
     /// Who sent it.
     pub from: ValidatorIndex,
     /// The lane it came on.
@@ -57,7 +63,7 @@ pub struct Credit {
 pub(crate) struct Allowance {
     available: Arc<Semaphore>,
     total_bytes: usize,
-    rate: Rate,
+    rate: Mutex<Rate>,
     /// When the bytes read so far would have been through, had they come at exactly the rate.
     paid_until: Mutex<Instant>,
     /// What we have asked for, and so is read without regard to the rate.
@@ -70,7 +76,7 @@ impl Allowance {
         Self {
             available: Arc::new(Semaphore::new(total_bytes)),
             total_bytes,
-            rate: limits.intake_rate,
+            rate: Mutex::new(limits.intake_rate),
             paid_until: Mutex::new(Instant::now()),
             invited_bytes: Mutex::new(0),
         }
@@ -98,7 +104,7 @@ impl Allowance {
     /// Runs up a debt that takes `time` to pay off.
     pub(crate) fn suspend(&self, time: Duration) {
         let mut paid_until = self.paid_until.lock();
-        let until = Instant::now() + time + self.rate.time_for(self.rate.burst_bytes);
+        let until = Instant::now() + time + self.burst_time();
         *paid_until = until.max(*paid_until);
     }
 
@@ -113,7 +119,16 @@ impl Allowance {
 
     fn delay(&self, now: Instant) -> Duration {
         let debt = self.paid_until.lock().saturating_duration_since(now);
-        debt.saturating_sub(self.rate.time_for(self.rate.burst_bytes))
+        debt.saturating_sub(self.burst_time())
+    }
+
+    fn burst_time(&self) -> Duration {
+        let rate = self.rate.lock();
+        rate.time_for(rate.burst_bytes)
+    }
+
+    pub(crate) fn set_rate(&self, rate: Rate) {
+        *self.rate.lock() = rate;
     }
 
     fn grant(&self, permit: OwnedSemaphorePermit, size_bytes: usize, now: Instant) -> Credit {
@@ -122,7 +137,8 @@ impl Allowance {
         let rated_bytes = size_bytes.max(LEAST_RATED_BYTES);
         let free_bytes = rated_bytes.min(*invited_bytes);
         *invited_bytes -= free_bytes;
-        *paid_until = now.max(*paid_until) + self.rate.time_for((rated_bytes - free_bytes) as u64);
+        *paid_until =
+            now.max(*paid_until) + self.rate.lock().time_for((rated_bytes - free_bytes) as u64);
         Credit { _permit: permit }
     }
 

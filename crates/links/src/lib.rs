@@ -1,20 +1,22 @@
 //! Links between validators: opaque frames over mutually authenticated TLS 1.3.
 //!
-//! Each pair of validators shares one TCP connection per [`Lane`], dialled by the one with the
-//! lower index. Each lane has a thread of its own, so a vote never waits behind a batch and
+//! Each pair of validators shares one TCP connection per [`Lane`], dialled by the one whose key
+//! is senior. Each lane has a thread of its own, so a vote never waits behind a batch and
 //! serving a straggler never delays live traffic.
 //!
 //! # Guarantees
 //!
-//! - **Authentic.** A [`Delivery`] comes from the holder of the link key that genesis names for
-//!   its sender, on this network.
+//! - **Authentic.** A [`Delivery`] comes from the holder of the link key that the [`Roster`]
+//!   names for its sender, on this network, and was sent in the roster's epoch.
 //! - **Ordered but lossy.** Frames of one lane arrive in order and whole, or not at all: they are
 //!   dropped while a link is down or its queue is full. Sending never blocks.
 //! - **Bounded in bytes**, both ways, for each peer and lane. A peer whose frames the receiver has
 //!   not finished with, or that exceeds its rate, is not read: TCP pushes back on that peer alone.
 //! - **Self-healing.** A silent peer is given up after five seconds and redialled every second.
 //! - **One process for each key.** A second one that dials with a peer's key is refused and counted.
-//! - **Closed to strangers.** Handshakes are limited in number and time, and run on a thread that
+//! - **Unbroken by a handover.** A new roster keeps the connections to all peers whose key and
+//!   address stay. Whoever is in an older epoch is told the handovers, even if it knows nobody's key.
+//! - **Closed to strangers,** who can only exchange handovers. Handshakes are limited in number and time, and run on a thread that
 //!   carries no established link.
 //!
 //! [`Lane`]: tidewater_protocol::Lane
@@ -23,6 +25,7 @@ mod config;
 mod connection;
 mod dialer;
 mod frame;
+mod greeting;
 mod heartbeat;
 mod incumbent;
 mod intake;
@@ -32,9 +35,10 @@ mod listener;
 mod outbox;
 mod socket;
 mod statistics;
+mod table;
 mod tls;
 
-pub use config::{Config, LaneLimits, Peer, Rate};
+pub use config::{Config, LaneLimits, Peer, Rate, Roster};
 pub use frame::Frame;
 pub use intake::{Credit, Delivery, Receiver};
 pub use links::{Links, StartError};

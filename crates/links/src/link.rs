@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidewater_protocol::{Lane, ValidatorIndex};
+use tidewater_protocol::{Epoch, Lane, ValidatorIndex};
 use tokio::sync::{Notify, watch};
 
 use crate::incumbent::{Incumbent, Verdict};
@@ -18,7 +18,7 @@ const LEAST_SHUTTING: Duration = Duration::from_secs(20);
 
 /// The three lanes to one peer.
 pub(crate) struct PeerLinks {
-    pub(crate) id: ValidatorIndex,
+    place: Mutex<Place>,
     pub(crate) receiver: Arc<dyn Receiver>,
     pub(crate) round_trip: Mutex<Option<Duration>>,
     /// Ends the connections of all lanes.
@@ -26,6 +26,17 @@ pub(crate) struct PeerLinks {
     incumbent: Mutex<Incumbent>,
     duplicate_connections: AtomicU64,
     lanes: [Link; 3],
+}
+
+struct Place {
+    /// Ours.
+    epoch: Epoch,
+    /// The peer's in that epoch.
+    index: ValidatorIndex,
+    /// The epoch of the peer's last frame.
+    heard: Option<Epoch>,
+    /// Whether a frame of our epoch has come since we entered it, or since the peer last connected.
+    is_in_step: bool,
 }
 
 pub(crate) struct Link {
@@ -50,10 +61,15 @@ pub(crate) struct Counters {
 pub(crate) struct Up<'a>(&'a Link);
 
 impl PeerLinks {
-    pub(crate) fn new(id: ValidatorIndex, limits: [LaneLimits; 3], to: Arc<dyn Receiver>) -> Self {
+    pub(crate) fn new(
+        epoch: Epoch,
+        index: ValidatorIndex,
+        limits: [LaneLimits; 3],
+        to: Arc<dyn Receiver>,
+    ) -> Self {
         let lanes = limits.map(Link::new);
         Self {
-            id,
+            place: Mutex::new(Place { epoch, index, heard: None, is_in_step: epoch == Epoch(0) }),
             receiver: to,
             round_trip: Mutex::new(None),
             reset: Notify::new(),
@@ -63,12 +79,47 @@ impl PeerLinks {
         }
     }
 
+    pub(crate) fn id(&self) -> ValidatorIndex {
+        self.place.lock().index
+    }
+
+    /// Gives the peer its index under a new roster.
+    pub(crate) fn reseat(&self, epoch: Epoch, index: ValidatorIndex, limits: [LaneLimits; 3]) {
+        let mut place = self.place.lock();
+        place.is_in_step &= place.epoch == epoch;
+        (place.epoch, place.index) = (epoch, index);
+        drop(place);
+        for (link, limits) in self.lanes.iter().zip(limits) {
+            link.allowance.set_rate(limits.intake_rate);
+        }
+    }
+
+    /// Notes the epoch of a frame, and gives the peer's index if that is our epoch too.
+    pub(crate) fn on_heard_in(&self, epoch: Epoch) -> Option<ValidatorIndex> {
+        let mut place = self.place.lock();
+        place.heard = Some(epoch);
+        if epoch != place.epoch {
+            return None;
+        }
+        let (index, was_in_step) = (place.index, std::mem::replace(&mut place.is_in_step, true));
+        drop(place);
+        if !was_in_step {
+            self.receiver.on_connected(index);
+        }
+        Some(index)
+    }
+
+    /// Whether the peer says that it is in a later epoch than `epoch`.
+    pub(crate) fn is_ahead_of(&self, epoch: Epoch) -> bool {
+        self.place.lock().heard > Some(epoch)
+    }
+
     /// Whether the process with this id may connect in the peer's name.
     pub(crate) fn admits(&self, process: u64) -> bool {
         let is_up = self.lane(Lane::Control).outbox.is_open();
         let verdict = self.incumbent.lock().judge(Instant::now(), process, is_up);
         if verdict != Verdict::Accept && self.duplicate_connections.fetch_add(1, Relaxed) == 0 {
-            tracing::error!(peer = %self.id, "two processes are using this peer's key");
+            tracing::error!(peer = %self.id(), "two processes are using this peer's key");
         }
         verdict != Verdict::Refuse
     }
@@ -80,10 +131,14 @@ impl PeerLinks {
     pub(crate) fn mark_up(&self, lane: Lane) -> Up<'_> {
         let link = self.lane(lane);
         link.outbox.open();
+        // It may have restarted in an older epoch, and would then drop what we send now.
+        let mut place = self.place.lock();
+        place.is_in_step = place.epoch == Epoch(0);
+        drop(place);
         link.counters.connections.fetch_add(1, Relaxed);
         if self.is_connected() {
-            tracing::debug!(peer = %self.id, "connected");
-            self.receiver.on_connected(self.id);
+            tracing::debug!(peer = %self.id(), "connected");
+            self.receiver.on_connected(self.id());
         }
         Up(link)
     }

@@ -1,20 +1,17 @@
 //! Starts the threads of the links, and is the handle for sending.
 
-use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{Lane, ValidatorIndex};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::mpsc;
 
-use crate::dialer::Dialer;
-use crate::link::PeerLinks;
-use crate::listener::{self, Listener};
-use crate::tls::Identity;
-use crate::{Config, Frame, PeerStatistics, Receiver};
+use crate::greeting::Greeter;
+use crate::listener::Listener;
+use crate::table::{SharedTable, TableMaker};
+use crate::{Config, Frame, PeerStatistics, Receiver, Roster};
 
 /// In the order of `Lane::ALL`.
 const LANE_THREADS: [&str; 3] = ["link-control", "link-batches", "link-repair"];
@@ -23,7 +20,7 @@ const LANE_THREADS: [&str; 3] = ["link-control", "link-batches", "link-repair"];
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
     /// The secret key is not this validator's.
-    #[error("the link key is not the one that genesis names for this validator")]
+    #[error("the link key is not the one that the committee names for this validator")]
     WrongKey,
     /// The TLS library refused its configuration.
     #[error("cannot set up TLS: {0}")]
@@ -36,131 +33,97 @@ pub enum StartError {
 /// The links to all peers. Dropping it closes them and waits for their threads, so it must not be
 /// dropped inside an asynchronous task.
 pub struct Links {
-    me: ValidatorIndex,
-    peers: Vec<Arc<PeerLinks>>,
-    runtimes: Vec<Runtime>,
+    table: SharedTable,
+    maker: TableMaker,
+    greeter: Arc<Greeter>,
+    _runtimes: Vec<Runtime>,
 }
 
 impl Links {
     /// Starts listening and dialling. What arrives goes to `receiver`.
     pub fn start(config: Config, receiver: Arc<dyn Receiver>) -> Result<Self, StartError> {
-        let identity = Identity::new(config.network, &config.secret_key)?;
-        let own_entry = config.peers.get(config.me.as_usize());
-        if !own_entry.is_some_and(|entry| identity.has_public_key(&entry.public_key)) {
-            return Err(StartError::WrongKey);
-        }
-        let peers = (0..config.peers.len())
-            .map(|index| {
-                PeerLinks::new(ValidatorIndex(index as u16), config.limits, receiver.clone())
-            })
-            .map(Arc::new)
-            .collect();
-        let mut links = Self { me: config.me, peers, runtimes: Vec::new() };
+        let Config { network, roster, seeds, listener: port, congestion_control, poll_gap } =
+            config;
+        let mut runtimes = Vec::new();
         for lane in Lane::ALL {
-            let rest = rest_between_polls(lane, config.poll_gap, receiver.clone());
-            links.runtimes.push(thread(LANE_THREADS[lane as usize]).on_thread_park(rest).build()?);
+            let rest = rest_between_polls(lane, poll_gap, receiver.clone());
+            runtimes.push(thread(LANE_THREADS[lane as usize]).on_thread_park(rest).build()?);
         }
-        links.runtimes.push(thread("link-accept").build()?);
-        links.dial_higher_peers(&config, &identity)?;
-        links.listen_for_lower_peers(config, &identity)?;
-        Ok(links)
+        let maker = TableMaker {
+            network,
+            receiver: receiver.clone(),
+            congestion_control: congestion_control.clone(),
+            process: rand::random(),
+            lanes: runtimes.iter().map(|runtime| runtime.handle().clone()).collect(),
+        };
+        let table = Arc::new(RwLock::new(maker.make(&roster, None)?));
+        let greeter = Arc::new(Greeter::new(network, table.clone(), receiver, roster.epochs));
+        let listener =
+            Listener { table: table.clone(), greeter: greeter.clone(), congestion_control };
+
+        let accepting = thread("link-accept").build()?;
+        port.set_nonblocking(true)?;
+        let port = accepting.block_on(async { tokio::net::TcpListener::from_std(port) })?;
+        accepting.spawn(listener.run(port));
+        accepting.spawn(greeter.clone().run(seeds));
+        runtimes.push(accepting);
+        Ok(Self { table, maker, greeter, _runtimes: runtimes })
+    }
+
+    /// Changes the epoch, the guests or our own key. Peers that stay keep their connections.
+    pub fn set_roster(&self, roster: Roster) -> Result<(), StartError> {
+        let mut table = self.table.write();
+        *table = self.maker.make(&roster, Some(&table))?;
+        drop(table);
+        self.greeter.learn(roster.epochs);
+        Ok(())
     }
 
     /// Queues `frame` for `peer` without blocking. Returns false if it was dropped instead.
     pub fn send(&self, peer: ValidatorIndex, lane: Lane, frame: &Frame) -> bool {
-        self.peers.get(peer.as_usize()).is_some_and(|peer| peer.lane(lane).send(frame))
+        self.table.read().get(peer).is_some_and(|peer| peer.links.lane(lane).send(frame))
     }
 
-    /// Queues `frame` for every peer, and returns for how many it was not dropped.
+    /// Queues `frame` for every member, and returns for how many it was not dropped.
     pub fn broadcast(&self, lane: Lane, frame: &Frame) -> usize {
         self.multicast(lane, frame, |_| true)
     }
 
-    /// The same, for only some peers.
+    /// The same, for only some members.
     pub fn multicast(
         &self,
         lane: Lane,
         frame: &Frame,
         is_recipient: impl Fn(ValidatorIndex) -> bool,
     ) -> usize {
-        let mut peers: Vec<_> = self.others().filter(|peer| is_recipient(peer.id)).collect();
+        let table = self.table.read();
+        let mut peers: Vec<_> = table.members().filter(|&(index, _)| is_recipient(index)).collect();
         if lane == Lane::Batches {
-            most_urgent_first(&mut peers, self.peers.len(), |peer| peer.live_round_trip());
+            most_urgent_first(&mut peers, table.member_count, |(_, peer)| peer.live_round_trip());
         }
-        peers.into_iter().filter(|peer| peer.lane(lane).send(frame)).count()
+        peers.into_iter().filter(|(_, peer)| peer.lane(lane).send(frame)).count()
     }
 
     /// Stops reading one lane of `peer` for a time, after the frame that is under way. If the time
     /// is long, that frame is lost too, as is what the kernel has taken, and it takes no more.
     pub fn mute(&self, peer: ValidatorIndex, lane: Lane, time: Duration) {
-        if let Some(peer) = self.peers.get(peer.as_usize()) {
-            peer.lane(lane).mute(time);
+        if let Some(peer) = self.table.read().get(peer) {
+            peer.links.lane(lane).mute(time);
         }
     }
 
     /// Lets `peer` send this much more on `lane` than its rate allows, because we asked for it.
     pub fn invite(&self, peer: ValidatorIndex, lane: Lane, size_bytes: usize) {
-        if let Some(peer) = self.peers.get(peer.as_usize()) {
-            peer.lane(lane).allowance.invite(size_bytes);
+        if let Some(peer) = self.table.read().get(peer) {
+            peer.links.lane(lane).allowance.invite(size_bytes);
         }
     }
 
-    /// A reading for every peer.
-    pub fn statistics(&self) -> impl Iterator<Item = (ValidatorIndex, PeerStatistics)> {
-        self.others().map(|peer| (peer.id, peer.statistics()))
-    }
-
-    /// Every validator starts with the one after itself, so that none is always served last.
-    fn others(&self) -> impl Iterator<Item = &Arc<PeerLinks>> {
-        self.peers[self.me.as_usize() + 1..].iter().chain(&self.peers[..self.me.as_usize()])
-    }
-
-    fn dial_higher_peers(&self, config: &Config, identity: &Identity) -> Result<(), StartError> {
-        let process = rand::random();
-        for (peer, entry) in self.peers.iter().zip(&config.peers).skip(self.me.as_usize() + 1) {
-            for lane in Lane::ALL {
-                let dialer = Dialer {
-                    peer: peer.clone(),
-                    lane,
-                    address: entry.address.clone(),
-                    connector: identity.connector((peer.id, entry.public_key), lane)?,
-                    process,
-                    congestion_control: config.congestion_control.clone(),
-                };
-                self.runtimes[lane as usize].spawn(dialer.run());
-            }
-        }
-        Ok(())
-    }
-
-    fn listen_for_lower_peers(
-        &self,
-        config: Config,
-        identity: &Identity,
-    ) -> Result<(), StartError> {
-        let callers = &self.peers[..self.me.as_usize()];
-        let mut lanes = HashMap::new();
-        for peer in callers {
-            for lane in Lane::ALL {
-                let (handover, streams) = mpsc::channel(1);
-                lanes.insert((peer.id, lane), handover);
-                self.runtimes[lane as usize].spawn(listener::serve(peer.clone(), lane, streams));
-            }
-        }
-        let keys =
-            callers.iter().map(|peer| (peer.id, config.peers[peer.id.as_usize()].public_key));
-        let acceptor = identity.acceptor(keys)?;
-        let listener = Listener {
-            acceptor,
-            lanes,
-            peers: callers.to_vec(),
-            congestion_control: config.congestion_control,
-        };
-
-        let _inside = self.runtimes[Lane::ALL.len()].enter();
-        config.listener.set_nonblocking(true)?;
-        tokio::spawn(listener.run(tokio::net::TcpListener::from_std(config.listener)?));
-        Ok(())
+    /// A reading for every other member.
+    pub fn statistics(&self) -> impl Iterator<Item = (ValidatorIndex, PeerStatistics)> + use<> {
+        let table = self.table.read();
+        let readings = table.members().map(|(index, peer)| (index, peer.statistics()));
+        readings.collect::<Vec<_>>().into_iter()
     }
 }
 

@@ -10,7 +10,7 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::{Lane, ValidatorIndex};
+use tidewater_protocol::Lane;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
@@ -18,9 +18,10 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::connection;
+use crate::greeting::Greeter;
 use crate::link::PeerLinks;
 use crate::socket::{self, Stream};
-use crate::tls::Acceptor;
+use crate::table::SharedTable;
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Places for handshakes beyond one for each lane of each peer.
@@ -31,21 +32,21 @@ const LEAST_CONNECTION_GAP: Duration = Duration::from_millis(250);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
 pub(crate) struct Listener {
-    pub(crate) acceptor: Acceptor,
-    pub(crate) lanes: HashMap<(ValidatorIndex, Lane), mpsc::Sender<Stream>>,
-    /// By index.
-    pub(crate) peers: Vec<Arc<PeerLinks>>,
+    pub(crate) table: SharedTable,
+    pub(crate) greeter: Arc<Greeter>,
     pub(crate) congestion_control: Option<String>,
 }
 
 impl Listener {
     pub(crate) async fn run(self, port: TcpListener) {
-        let mut handshakes = Handshakes::new(self.lanes.len() + SPARE_HANDSHAKES);
+        let mut handshakes = Handshakes::new(SPARE_HANDSHAKES);
         let listener = Arc::new(self);
         loop {
             match port.accept().await {
                 Ok((socket, address)) => {
                     let task = tokio::spawn(listener.clone().admit(socket, address));
+                    let callers = listener.table.read().callers().count();
+                    handshakes.limit = callers * Lane::ALL.len() + SPARE_HANDSHAKES;
                     handshakes.insert(address.ip(), task.abort_handle());
                     // Handshakes under way advance before the next caller can displace them.
                     tokio::task::yield_now().await;
@@ -59,24 +60,35 @@ impl Listener {
     }
 
     async fn admit(self: Arc<Self>, socket: TcpStream, address: SocketAddr) {
-        if let Err(error) = self.authenticate(socket).await {
+        let answer = async {
+            if Greeter::is_greeting(&socket).await? {
+                self.greeter.answer(socket, source(address.ip())).await
+            } else {
+                self.authenticate(socket).await
+            }
+        };
+        if let Err(error) =
+            timeout(HANDSHAKE_TIMEOUT, answer).await.unwrap_or_else(|it| Err(it.into()))
+        {
             // No louder than this, or a stranger could fill the disk with log lines.
             tracing::debug!(%address, %error, "refused a connection");
         }
     }
 
     async fn authenticate(&self, socket: TcpStream) -> io::Result<()> {
-        let handshake = async {
-            let (peer, lane, mut stream) = self.acceptor.accept(socket::transport(socket)?).await?;
-            io::Result::Ok((peer, lane, stream.read_u64().await?, stream))
-        };
-        let (peer, lane, process, mut stream) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-        if !self.peers[peer.as_usize()].admits(process) {
+        let acceptor = self.table.read().acceptor.clone();
+        let (key, lane, mut stream) = acceptor.accept(socket::transport(socket)?).await?;
+        let process = stream.read_u64().await?;
+        // The roster may have changed meanwhile.
+        let table = self.table.read();
+        let caller = table.callers().find(|caller| caller.peer.public_key == key);
+        let caller = caller.ok_or_else(|| io::Error::other("the peer has just left"))?;
+        if !caller.links.admits(process) {
             return Err(io::Error::other("another process is connected with this key"));
         }
         socket::tune(&mut stream, self.congestion_control.as_deref());
-        let handover = self.lanes[&(peer, lane)].try_send(stream);
-        handover.map_err(|_| io::Error::other("the peer connects too often"))
+        let passed = caller.inlets[lane as usize].try_send(stream);
+        passed.map_err(|_| io::Error::other("the peer connects too often"))
     }
 }
 
@@ -88,7 +100,7 @@ pub(crate) async fn serve(peer: Arc<PeerLinks>, lane: Lane, mut streams: mpsc::R
         let carry = async {
             match socket::adopt(&mut stream) {
                 Ok(()) => connection::carry(&peer, lane, stream).await,
-                Err(error) => tracing::warn!(peer = %peer.id, %error, "cannot keep a connection"),
+                Err(error) => tracing::warn!(peer = %peer.id(), %error, "cannot keep a connection"),
             }
             std::future::pending().await
         };

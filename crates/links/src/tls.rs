@@ -1,7 +1,7 @@
-//! TLS 1.3 with raw public keys (RFC 7250): genesis is the only authority, so there are no
+//! TLS 1.3 with raw public keys (RFC 7250): the roster is the only authority, so there are no
 //! certificates to issue, parse or let expire. The application protocol names network and lane.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 use std::io;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error,
     PeerIncompatible, ServerConfig, SignatureScheme,
 };
-use tidewater_protocol::{Lane, ValidatorIndex};
+use tidewater_protocol::Lane;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::socket::{Stream, Transport};
@@ -62,16 +62,12 @@ impl Identity {
         self.key.cert[0].strip_prefix(PUBLIC_KEY_PREFIX) == Some(public_key)
     }
 
-    pub(crate) fn connector(
-        &self,
-        (peer, public_key): (ValidatorIndex, [u8; 32]),
-        lane: Lane,
-    ) -> Result<Connector, Error> {
+    pub(crate) fn connector(&self, public_key: [u8; 32], lane: Lane) -> Result<Connector, Error> {
         let own_key = AlwaysResolvesClientRawPublicKeys::new(self.key.clone());
         let mut config = ClientConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
-            .with_custom_certificate_verifier(self.pin([(peer, public_key)]))
+            .with_custom_certificate_verifier(self.pin([public_key]))
             .with_client_cert_resolver(Arc::new(own_key));
         config.alpn_protocols = vec![self.protocol(lane)];
         config.resumption = Resumption::disabled();
@@ -80,7 +76,7 @@ impl Identity {
 
     pub(crate) fn acceptor(
         &self,
-        peers: impl IntoIterator<Item = (ValidatorIndex, [u8; 32])>,
+        peers: impl IntoIterator<Item = [u8; 32]>,
     ) -> Result<Acceptor, Error> {
         let pinned = self.pin(peers);
         let protocols = Lane::ALL.map(|lane| self.protocol(lane));
@@ -95,13 +91,12 @@ impl Identity {
         Ok(Acceptor { tls: Arc::new(config).into(), pinned, protocols })
     }
 
-    fn pin(&self, peers: impl IntoIterator<Item = (ValidatorIndex, [u8; 32])>) -> Arc<PinnedKeys> {
-        let owners = peers.into_iter().map(|(peer, key)| (key, peer)).collect();
-        Arc::new(PinnedKeys { owners, provider: self.provider.clone() })
+    fn pin(&self, peers: impl IntoIterator<Item = [u8; 32]>) -> Arc<PinnedKeys> {
+        Arc::new(PinnedKeys { keys: peers.into_iter().collect(), provider: self.provider.clone() })
     }
 
     fn protocol(&self, lane: Lane) -> Vec<u8> {
-        format!("tidewater/2/{}/{}", hex::encode(self.network), lane as u8).into_bytes()
+        format!("tidewater/3/{}/{}", hex::encode(self.network), lane as u8).into_bytes()
     }
 }
 
@@ -117,11 +112,11 @@ impl Acceptor {
     pub(crate) async fn accept(
         &self,
         transport: Transport,
-    ) -> io::Result<(ValidatorIndex, Lane, Stream)> {
+    ) -> io::Result<([u8; 32], Lane, Stream)> {
         let stream = self.tls.accept(transport).await?;
         let session = stream.get_ref().1;
         let key = session.peer_certificates().and_then(<[_]>::first);
-        let peer = key.and_then(|key| self.pinned.owner(key).ok());
+        let peer = key.and_then(|key| self.pinned.recognize(key).ok());
         let lane = Lane::ALL
             .into_iter()
             .find(|&lane| session.alpn_protocol() == Some(&self.protocols[lane as usize]));
@@ -133,16 +128,16 @@ impl Acceptor {
 /// Trusts these Ed25519 keys and nothing else, at either end of a handshake.
 #[derive(Debug)]
 struct PinnedKeys {
-    owners: HashMap<[u8; 32], ValidatorIndex>,
+    keys: HashSet<[u8; 32]>,
     provider: Arc<CryptoProvider>,
 }
 
 type Verdict = Result<HandshakeSignatureValid, Error>;
 
 impl PinnedKeys {
-    fn owner(&self, key: &CertificateDer<'_>) -> Result<ValidatorIndex, Error> {
-        let owner = key.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|key| self.owners.get(key));
-        owner.copied().ok_or(Error::InvalidCertificate(CertificateError::UnknownIssuer))
+    fn recognize(&self, key: &CertificateDer<'_>) -> Result<[u8; 32], Error> {
+        let pinned = key.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|key| self.keys.get(key));
+        pinned.copied().ok_or(Error::InvalidCertificate(CertificateError::UnknownIssuer))
     }
 
     fn verify(&self, message: &[u8], key: &[u8], signature: &DigitallySignedStruct) -> Verdict {
@@ -191,7 +186,7 @@ impl ServerCertVerifier for PinnedKeys {
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.owner(key).map(|_| ServerCertVerified::assertion())
+        self.recognize(key).map(|_| ServerCertVerified::assertion())
     }
 
     signature_methods!();
@@ -208,7 +203,7 @@ impl ClientCertVerifier for PinnedKeys {
         _: &[CertificateDer<'_>],
         _: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.owner(key).map(|_| ClientCertVerified::assertion())
+        self.recognize(key).map(|_| ClientCertVerified::assertion())
     }
 
     signature_methods!();

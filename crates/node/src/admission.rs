@@ -18,6 +18,7 @@ use crate::clock::Clock;
 use crate::mailboxes::{Arrival, Mailboxes};
 use crate::metrics::Metrics;
 use crate::queries::Queries;
+use crate::setup::Seat;
 use crate::threads::Stop;
 
 /// Most repeats are recent, and their receipts are in memory. Time spent on the disk is charged too.
@@ -74,6 +75,10 @@ impl AdmissionDriver {
 
     pub(crate) fn on_verdicts(self: &Arc<Self>, ticket: u64, verdicts: &[Result<(), Refusal>]) {
         self.step(|machine, now| machine.on_verdicts(now, ticket, verdicts));
+    }
+
+    pub(crate) fn enter_epoch(&self, seat: &Seat) {
+        self.machine.lock().enter_epoch(seat.me(), seat.committee.parameters());
     }
 
     pub(crate) fn on_committed(self: &Arc<Self>, block: &Block) {

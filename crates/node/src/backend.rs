@@ -12,13 +12,14 @@ use tidewater_api::{
     Unavailable, async_trait,
 };
 use tidewater_protocol::{
-    Batch, BatchDigest, Genesis, Governance, Height, Position, Transfer, TransferId,
+    Batch, BatchDigest, Genesis, Governance, Height, Position, Share, Statement, Transfer,
+    TransferId,
 };
 use tidewater_replica::{self as replica, Entry, ReadError, Reader};
 
 use crate::history;
 use crate::parts::Parts;
-use crate::setup::Identity;
+use crate::setup::Seat;
 
 /// Two seconds in all: several of the validator's requests for signatures.
 const SIGNATURE_POLLS: usize = 100;
@@ -50,13 +51,13 @@ impl Backend for NodeBackend {
         query: BalanceQuery,
     ) -> Result<BalanceAnswer, Unavailable> {
         self.require_caught_up(query.height.is_none())?;
-        self.read(caller, move |reader, Identity { signer, committee, .. }| {
+        self.read(caller, move |reader, seat| {
             let BalanceQuery { wallet, currency, height, next, .. } = query;
             let (balance, cursor) = match height.zip(next) {
                 Some((height, next)) => reader.balance_before(wallet, currency, height, next)?,
                 None => reader.balance(wallet, currency, height)?,
             };
-            let share = query.signed.then(|| signer.share(committee, &balance));
+            let share = query.signed.then(|| sign(seat, &balance)).transpose()?;
             Ok(BalanceAnswer { balance, cursor, share })
         })
         .await
@@ -68,9 +69,9 @@ impl Backend for NodeBackend {
         query: SettingsQuery,
     ) -> Result<SettingsAnswer, Unavailable> {
         self.require_caught_up(query.height.is_none())?;
-        self.read(caller, move |reader, Identity { signer, committee, .. }| {
+        self.read(caller, move |reader, seat| {
             let settings = reader.settings(query.wallet, query.currency, query.height)?;
-            let share = query.signed.then(|| signer.share(committee, &settings));
+            let share = query.signed.then(|| sign(seat, &settings)).transpose()?;
             Ok(SettingsAnswer { settings, share })
         })
         .await
@@ -128,10 +129,11 @@ impl Backend for NodeBackend {
         let connected = self.0.links.statistics().filter(|(_, peer)| peer.is_connected()).count();
         let status = self.0.queries.progress.borrow().status.clone();
         let (head, history) = (self.0.queries.reader.head(), self.0.history());
+        let seat = self.0.seat();
         NodeStatus {
-            network: self.0.identity.committee.network(),
-            validator: self.0.identity.signer.index(),
-            caught_up: status.readiness.is_caught_up(),
+            network: seat.committee.network(),
+            validator: seat.me(),
+            caught_up: status.readiness.is_caught_up() && seat.is_member(),
             round: status.ordering.round,
             committed_height: status.committed.height.max(head.height),
             executed_height: head.height,
@@ -154,12 +156,14 @@ impl NodeBackend {
         id: TransferId,
     ) -> Result<Option<Lookup>, Unavailable> {
         let is_caught_up = self.0.queries.is_caught_up();
-        self.read(caller, move |reader, Identity { signer, committee, .. }| {
+        self.read(caller, move |reader, seat| {
             Ok(Some(match reader.transfer(id) {
                 Ok(replica::Lookup::Settled(entry)) => {
                     Lookup::Settled(entry.transfer, entry.receipt)
                 }
-                Ok(replica::Lookup::Expired(it)) => Lookup::Expired(signer.share(committee, &it)),
+                Ok(replica::Lookup::Expired(it)) if seat.is_member() => {
+                    Lookup::Expired(sign(seat, &it)?)
+                }
                 Ok(replica::Lookup::Pending) if is_caught_up => Lookup::Pending,
                 Err(ReadError::Uncertified) => return Ok(None),
                 _ => Lookup::Behind,
@@ -172,16 +176,21 @@ impl NodeBackend {
     pub(crate) async fn read<T: Send + 'static>(
         &self,
         caller: &Caller,
-        read: impl FnOnce(&Reader, &Identity) -> Result<T, ReadError> + Send + 'static,
+        read: impl FnOnce(&Reader, &Seat) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Unavailable> {
         let parts = self.0.clone();
-        caller.read(move || read(&parts.queries.reader, &parts.identity)).await?.map_err(explain)
+        caller.read(move || read(&parts.queries.reader, &parts.seat())).await?.map_err(explain)
     }
 
     fn require_caught_up(&self, is_about_the_present: bool) -> Result<(), Unavailable> {
         let is_stale = is_about_the_present && !self.0.queries.is_caught_up();
         if is_stale { Err(Unavailable::Behind) } else { Ok(()) }
     }
+}
+
+/// A validator outside the committee has no signature that a client could use.
+fn sign<S: Statement>(seat: &Seat, statement: &S) -> Result<Share, ReadError> {
+    seat.is_member().then(|| seat.signer.share(&seat.committee, statement)).ok_or(ReadError::Behind)
 }
 
 /// Repeats a read for a while, as long as what it wants lacks its signatures. That is so for the

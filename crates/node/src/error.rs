@@ -3,6 +3,8 @@
 use std::io;
 use std::net::SocketAddr;
 
+use tidewater_protocol::Epoch;
+
 use crate::FileError;
 
 /// One clear reason. An error at the start has changed nothing in the data folder.
@@ -58,6 +60,20 @@ pub enum NodeError {
     /// embeds a [`Node`](crate::Node) must start a new one.
     #[error("the validator must start again, from the snapshot that it has fetched")]
     Restart,
+    /// The network has moved on to a protocol version that this build lacks.
+    #[error(
+        "epoch {epoch} uses protocol version {version}, and this build supports versions up to \
+         {supported}. Install a release that supports version {version}, and start it on the same \
+         data folder, which is unharmed"
+    )]
+    TooOld {
+        /// The epoch that cannot be entered.
+        epoch: Epoch,
+        /// Its version.
+        version: u32,
+        /// The newest that this build supports.
+        supported: u32,
+    },
     /// One of our own invariants broke.
     #[error("the {0} thread panicked; this is a bug")]
     Panicked(&'static str),

@@ -1,39 +1,45 @@
 //! Keeps the proofs of lies that this validator has witnessed.
 //!
-//! Each is a JSON file in the data folder, which anyone can check against genesis alone.
+//! Each is a JSON file in the data folder, which anyone can check against the committee of its
+//! epoch. Only the current epoch's are shown, since an index means nothing in another.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_protocol::{Committee, ValidatorIndex};
+use tidewater_protocol::{Committee, Epoch, ValidatorIndex};
 use tidewater_storage::Disk;
 use tidewater_storage::disk::WriteMode;
 use tidewater_validator::Evidence;
-
-const FILE_PREFIX: &str = "evidence-";
 
 /// One proof of each kind convicts a validator. Keeping more would let it fill our disk.
 pub(crate) type Charge = (ValidatorIndex, &'static str);
 
 pub(crate) struct EvidenceLocker {
     disk: Arc<dyn Disk>,
+    epoch: Mutex<Epoch>,
     kept: Mutex<BTreeMap<Charge, Evidence>>,
-    unsaved: Mutex<Vec<Evidence>>,
+    unsaved: Mutex<Vec<(Epoch, Evidence)>>,
 }
 
 impl EvidenceLocker {
     /// Takes up what earlier runs have saved, as far as it is intact.
     pub(crate) fn open(disk: Arc<dyn Disk>, committee: &Committee) -> io::Result<Self> {
-        let mut kept = BTreeMap::new();
-        for name in disk.list()?.iter().filter(|name| name.starts_with(FILE_PREFIX)) {
+        let (mut kept, prefix) = (BTreeMap::new(), file_prefix(committee.epoch()));
+        for name in disk.list()?.iter().filter(|name| name.starts_with(&prefix)) {
             match read(&*disk, name).ok().filter(|evidence| evidence.check(committee).is_ok()) {
                 Some(evidence) => _ = kept.insert(charge(&evidence), evidence),
                 None => tracing::warn!(file = name, "a file of evidence is damaged"),
             }
         }
-        Ok(Self { disk, kept: Mutex::new(kept), unsaved: Mutex::default() })
+        let epoch = Mutex::new(committee.epoch());
+        Ok(Self { disk, epoch, kept: Mutex::new(kept), unsaved: Mutex::default() })
+    }
+
+    pub(crate) fn enter_epoch(&self, epoch: Epoch) {
+        *self.epoch.lock() = epoch;
+        self.kept.lock().clear();
     }
 
     /// Keeps `evidence` if it is the first of its kind against its culprit. Does not wait.
@@ -41,7 +47,7 @@ impl EvidenceLocker {
         let (culprit, kind) = charge(&evidence);
         self.kept.lock().entry((culprit, kind)).or_insert_with(|| {
             tracing::error!(%culprit, kind, "a validator was caught lying");
-            self.unsaved.lock().push(evidence.clone());
+            self.unsaved.lock().push((*self.epoch.lock(), evidence.clone()));
             evidence
         });
     }
@@ -49,7 +55,7 @@ impl EvidenceLocker {
     /// Writes what is new. What a full disk refuses is tried again at the next call.
     pub(crate) fn save(&self) {
         let mut unsaved = std::mem::take(&mut *self.unsaved.lock());
-        unsaved.retain(|evidence| write(&*self.disk, evidence).is_err());
+        unsaved.retain(|(epoch, evidence)| write(&*self.disk, *epoch, evidence).is_err());
         self.unsaved.lock().extend(unsaved);
     }
 
@@ -83,9 +89,14 @@ fn read(disk: &dyn Disk, name: &str) -> io::Result<Evidence> {
     Ok(serde_json::from_slice(&bytes)?)
 }
 
-fn write(disk: &dyn Disk, evidence: &Evidence) -> io::Result<()> {
+fn file_prefix(epoch: Epoch) -> String {
+    format!("evidence-epoch-{epoch}-")
+}
+
+fn write(disk: &dyn Disk, epoch: Epoch, evidence: &Evidence) -> io::Result<()> {
     let (culprit, kind) = charge(evidence);
-    let file = disk.create(&format!("{FILE_PREFIX}{culprit}-{kind}.json"), WriteMode::Buffered)?;
+    let name = format!("{}validator-{culprit}-{kind}.json", file_prefix(epoch));
+    let file = disk.create(&name, WriteMode::Buffered)?;
     file.append(&serde_json::to_vec_pretty(evidence)?)?;
     file.sync()?;
     disk.sync_names()

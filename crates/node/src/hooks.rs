@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use tidewater_api::Backend;
-use tidewater_protocol::{Committee, Signer};
+use tidewater_protocol::{Committee, NEWEST_VERSION, Signer};
 use tidewater_storage::Disk;
 use tidewater_validator::Machine;
 
@@ -14,17 +14,23 @@ use crate::WallClock;
 /// to use instead.
 pub type Wrap<Part> = Box<dyn FnOnce(Part, &Arc<Committee>, &Arc<dyn Signer>) -> Part + Send>;
 
+/// The same for the state machine, of which there is a new one in each epoch.
+pub type WrapMachine =
+    Box<dyn FnMut(Box<dyn Machine>, &Arc<Committee>, &Arc<dyn Signer>) -> Box<dyn Machine> + Send>;
+
 /// The default changes nothing. The lab uses these to run liars and failing disks in real
 /// processes, so that the shipped binary needs no switch for them.
 pub struct Hooks {
     /// Wraps the state machine.
-    pub machine: Wrap<Box<dyn Machine>>,
+    pub machine: WrapMachine,
     /// Wraps the data folder.
     pub disk: Wrap<Arc<dyn Disk>>,
     /// Wraps what the client API talks to.
     pub backend: Wrap<Arc<dyn Backend>>,
     /// Tells the calendar time.
     pub wall_clock: WallClock,
+    /// The newest protocol version to declare support for, and to run.
+    pub newest_version: u32,
 }
 
 impl Default for Hooks {
@@ -34,6 +40,7 @@ impl Default for Hooks {
             disk: Box::new(|disk, _, _| disk),
             backend: Box::new(|backend, _, _| backend),
             wall_clock: Arc::new(SystemTime::now),
+            newest_version: NEWEST_VERSION,
         }
     }
 }

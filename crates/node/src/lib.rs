@@ -29,12 +29,13 @@ mod ports;
 mod process;
 mod queries;
 mod queues;
+mod roster;
 mod setup;
 mod threads;
 
 pub use clock::WallClock;
 pub use error::NodeError;
-pub use hooks::{Hooks, Wrap};
+pub use hooks::{Hooks, Wrap, WrapMachine};
 pub use memory::MemoryPlan;
 pub use node::Node;
 pub use process::{allow_huge_pages, run};

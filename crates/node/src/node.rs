@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::{Mutex, RwLock};
 use tidewater_admission::Admission;
 use tidewater_api::Backend;
-use tidewater_replica::Replica;
+use tidewater_protocol::{Committee, Configuration, Epochs, Genesis};
+use tidewater_replica::{Keeper, LogWriter, Replica, VoteWriter};
 use tidewater_storage::{Disk, Folder, Options, Store};
-use tidewater_validator::{Status, Validator};
+use tidewater_validator::Status;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
@@ -19,11 +21,12 @@ use crate::evidence::EvidenceLocker;
 use crate::mailboxes::Mailboxes;
 use crate::memory::Sizes;
 use crate::metrics::Metrics;
-use crate::parts::Parts;
+use crate::parts::{Parts, require_version};
 use crate::ports::Ports;
 use crate::queries::{Progress, Queries};
+use crate::roster::Rosters;
 use crate::setup::Identity;
-use crate::threads::{self, Core, Crew, Decoder, Priority};
+use crate::threads::{self, Core, Crew, Decoder, Machines, Priority};
 use crate::{Hooks, MemoryPlan, NodeConfig, NodeError, admin};
 
 /// More would check signatures faster than the one executor can use them.
@@ -53,38 +56,48 @@ impl Node {
         before_joining: impl FnOnce() -> std::io::Result<T>,
     ) -> Result<(Self, T), NodeError> {
         let (identity, opening_balances) = Identity::read(config)?;
-        let memory = MemoryPlan::fit(config, &identity.genesis, opening_balances.iter().len())?;
-        let sizes = &memory.sizes;
-        let (committee, signer) = (identity.committee.clone(), identity.signer.clone());
+        let accounts = opening_balances.iter().len();
+        let memory = MemoryPlan::fit(config, &identity.genesis, accounts)?;
+        let founding = identity.seat_in(Epochs::new(identity.founders.clone()));
         // The folder's lock comes before the ports, because it tells a second process more.
-        let disk = (hooks.disk)(Arc::new(Folder::open(&config.data)?), &committee, &signer);
+        let folder = Arc::new(Folder::open(&config.data)?);
+        let disk = (hooks.disk)(folder, &founding.committee, &founding.signer);
         let cores = config.resources.planned_cores().ceil() as usize;
         let runtime = client_runtime(cores).map_err(NodeError::System)?;
-        let ports = runtime.block_on(Ports::bind(config, sizes))?;
+        let ports = runtime.block_on(Ports::bind(config, &memory.sizes))?;
 
-        let store = open_store(disk.clone(), &identity, config, sizes)?;
+        let store = open_store(disk.clone(), &identity, config, &memory.sizes)?;
         let snapshot_interval_bytes = u64::from(config.snapshots.interval_mb.get()) * 1_000_000;
         let settings = tidewater_replica::Config { snapshot_interval_bytes };
         let Replica { restored, votes, writer, executor, reader, keeper } =
-            Replica::open(store.clone(), committee.clone(), &opening_balances, settings)?;
+            Replica::open(store.clone(), founding.committee, &opening_balances, settings)?;
+        let seat = Arc::new(identity.seat_in(reader.epochs()));
+        let (committee, signer) = (seat.committee.clone(), seat.signer.clone());
+        require_version(&committee, hooks.newest_version)?;
+        let memory = MemoryPlan::fit(config, &as_amended(&identity.genesis, &committee), accounts)?;
         let evidence = EvidenceLocker::open(disk, &committee).map_err(NodeError::System)?;
         let clock = Arc::new(Clock::new(hooks.wall_clock));
-        let settings = validator_settings(config, sizes);
-        let validator =
-            Validator::new(committee.clone(), signer.clone(), settings, restored, clock.now());
-        let machine = (hooks.machine)(Box::new(validator), &committee, &signer);
+        let settings = validator_settings(config, &memory.sizes);
+        let mut machines = Machines { settings, wrap: hooks.machine };
+        let machine = machines.make(&seat, restored, clock.now());
 
         let made = runtime.block_on(async { before_joining() }).map_err(NodeError::System)?;
         let (mailboxes, metrics) = <(Arc<Mailboxes>, Arc<Metrics>)>::default();
         let (publisher, progress) = watch::channel(Progress::new(Status::default()));
         let queries = Queries::new(reader, progress, runtime.handle().clone());
-        let (me, limits) = (signer.index(), sizes.admission);
-        let admission = Admission::new(me, identity.committee.parameters(), limits);
+        let admission = Admission::new(seat.me(), committee.parameters(), memory.sizes.admission);
         let admission = AdmissionDriver::new(admission, &clock, &queries, &mailboxes, &metrics);
         let decoder = Decoder { mailboxes: mailboxes.clone(), metrics: metrics.clone() };
-        let links = threads::connect(&identity, &config.peers, sizes, ports.peers, decoder)?;
-        let parts = Parts {
+        let rosters = Rosters::new(&identity.genesis, &config.peers, &memory.sizes);
+        let links =
+            threads::connect(rosters.make(&seat, &[]), &config.peers, ports.peers, decoder)?;
+        let parts = Arc::new(Parts {
             identity,
+            newest_version: hooks.newest_version,
+            seat: RwLock::new(seat),
+            rosters,
+            roster: Mutex::new((committee.epoch(), Vec::new())),
+            executor: Mutex::new(executor),
             memory,
             clock,
             mailboxes,
@@ -94,38 +107,20 @@ impl Node {
             evidence,
             queries,
             store,
-        };
-        let parts = Arc::new(parts);
+        });
 
         let mut crew = Crew::new(parts.clone());
-        crew.spawn("core", |parts| Core::new(machine, parts, publisher).run())?;
-        crew.spawn("votes", |parts| threads::persist_votes(parts, votes))?;
-        crew.spawn("log", |parts| threads::write_log(parts, writer))?;
-        let (prepared, ready) = std::sync::mpsc::sync_channel(1);
-        crew.spawn("prepare", |parts| threads::prepare(parts, prepared))?;
-        crew.spawn("executor", |parts| threads::execute(parts, executor, ready))?;
-        crew.spawn_at(Priority::Background, "keeper", |parts| threads::keep(parts, keeper))?;
-        for _ in 0..tidewater_archive::PARALLEL_SEGMENTS {
-            crew.spawn_at(Priority::Background, "archive", threads::archive_segments)?;
-        }
-        crew.spawn_at(Priority::Background, "archive", threads::archive_index)?;
+        crew.spawn("core", |parts| Core::new((machine, machines), parts, publisher).run())?;
+        spawn_disk_threads(&mut crew, votes, writer, keeper)?;
         crew.spawn("receipts", |parts| parts.admission.hand_out_receipts())?;
-        crew.spawn("serve", threads::serve)?;
+        crew.spawn("membership", threads::tend_membership)?;
         spawn_workers(&mut crew, cores)?;
 
         let backend: Arc<dyn Backend> = Arc::new(NodeBackend(parts.clone()));
         let backend = (hooks.backend)(backend, &committee, &signer);
         runtime.spawn(ports.api.serve(backend, std::future::pending()));
         let _admin_runtime = admin::start(ports.admin, parts.clone()).map_err(NodeError::System)?;
-        tracing::info!(
-            validator = %signer.index(),
-            genesis = %committee.genesis_hash(),
-            peers = %config.peers.listen,
-            api = %config.api.listen,
-            admin = %config.admin.listen,
-            memory_mib = parts.memory.bound_bytes >> 20,
-            "started",
-        );
+        log_start(config, &parts);
         Ok((Self { crew, runtime, _admin_runtime, parts }, made))
     }
 
@@ -146,10 +141,50 @@ impl Node {
     }
 }
 
+fn log_start(config: &NodeConfig, parts: &Parts) {
+    let seat = parts.seat();
+    tracing::info!(
+        epoch = %seat.committee.epoch(),
+        validator = %seat.me(),
+        genesis = %seat.committee.genesis_hash(),
+        peers = %config.peers.listen,
+        api = %config.api.listen,
+        admin = %config.admin.listen,
+        memory_mib = parts.memory.bound_bytes >> 20,
+        "started",
+    );
+}
+
+/// Genesis with today's members and limits, which are what memory is planned for.
+fn as_amended(genesis: &Genesis, committee: &Committee) -> Genesis {
+    let Configuration { parameters, validators, .. } = committee.configuration().clone();
+    Genesis { parameters, validators, ..genesis.clone() }
+}
+
 fn validator_settings(config: &NodeConfig, sizes: &Sizes) -> tidewater_validator::Config {
     let join_lead = Duration::from_secs(config.snapshots.join_lead_s.into());
     let dissemination = sizes.dissemination;
     tidewater_validator::Config { dissemination, join_lead, ..Default::default() }
+}
+
+fn spawn_disk_threads(
+    crew: &mut Crew,
+    votes: VoteWriter,
+    writer: LogWriter,
+    keeper: Keeper,
+) -> Result<(), NodeError> {
+    crew.spawn("votes", |parts| threads::persist_votes(parts, votes))?;
+    crew.spawn("log", |parts| threads::write_log(parts, writer))?;
+    let (prepared, ready) = std::sync::mpsc::sync_channel(1);
+    crew.spawn("prepare", |parts| threads::prepare(parts, prepared))?;
+    crew.spawn("executor", |parts| threads::execute(parts, ready))?;
+    crew.spawn_at(Priority::Background, "keeper", |parts| threads::keep(parts, keeper))?;
+    for _ in 0..tidewater_archive::PARALLEL_SEGMENTS {
+        crew.spawn_at(Priority::Background, "archive", threads::archive_segments)?;
+    }
+    crew.spawn_at(Priority::Background, "archive", threads::archive_index)?;
+    crew.spawn("serve", threads::serve)?;
+    Ok(())
 }
 
 fn spawn_workers(crew: &mut Crew, cores: usize) -> Result<(), NodeError> {
@@ -180,8 +215,9 @@ fn open_store(
     config: &NodeConfig,
     sizes: &Sizes,
 ) -> Result<Store, NodeError> {
-    let (cache_bytes, secret) = (sizes.cache_bytes, identity.keys.storage_secret());
-    let (network, owner) = (identity.committee.network(), identity.keys.owner());
+    let keys = identity.keyring.first();
+    let (cache_bytes, secret) = (sizes.cache_bytes, keys.storage_secret());
+    let (network, owner) = (identity.founders.network(), keys.owner());
     let options = Options { cache_bytes, secret, ..config.archive.store_options()? };
     let store = Store::open(disk, tidewater_storage::Identity { network, owner }, options)?;
     tracing::info!(recovery = ?store.recovery(), "opened the data folder");

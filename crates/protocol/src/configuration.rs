@@ -9,6 +9,8 @@ use crate::{Committee, CurrencyRules, GenesisError, Member, Parameters, PublicKe
 
 /// The protocol version with which new networks are founded.
 pub const FIRST_VERSION: u32 = 1;
+/// The newest protocol version that this build supports. It supports all from the first.
+pub const NEWEST_VERSION: u32 = 1;
 
 /// One epoch's members and rules. Genesis holds the first, and each handover the next.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

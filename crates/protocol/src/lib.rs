@@ -49,7 +49,7 @@ pub use block::{
     QuorumCertificate, Rank, Vote,
 };
 pub use committee::Committee;
-pub use configuration::{Configuration, FIRST_VERSION};
+pub use configuration::{Configuration, FIRST_VERSION, NEWEST_VERSION};
 pub use digest::Digest;
 pub use genesis::{CurrencyRules, Genesis, GenesisError, LinkKey, Member, NetworkId};
 pub use governance::{

@@ -163,7 +163,10 @@ fn evidence_is_shown_and_hostile_names_are_only_text() {
     drop(folder.localnet(2));
     let [first, second] = [1, 2].map(|digest| vote(&folder, &genesis, digest));
     let evidence = json!({ "double_vote": { "first": first, "second": second } });
-    folder.write("localnet/validator-1/data/evidence-0-double-vote.json", evidence.to_string());
+    folder.write(
+        "localnet/validator-1/data/evidence-epoch-0-validator-0-double-vote.json",
+        evidence.to_string(),
+    );
 
     let localnet = folder.localnet(2);
     browser.visit(console(&localnet, 1));

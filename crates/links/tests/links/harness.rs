@@ -9,9 +9,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_links::{
-    Config, Delivery, Frame, LaneLimits, LaneStatistics, Links, Peer, Rate, Receiver,
+    Config, Delivery, Frame, LaneLimits, LaneStatistics, Links, Peer, Rate, Receiver, Roster,
 };
-use tidewater_protocol::{Lane, ValidatorIndex};
+use tidewater_protocol::{Epoch, Epochs, Lane, ValidatorIndex};
+use tidewater_testkit::TestNetwork;
 
 pub const LIMITS: LaneLimits = LaneLimits {
     frame_bytes: 1 << 20,
@@ -27,6 +28,7 @@ pub struct Mailbox {
     /// Each with how many deliveries were waiting when it came.
     pub openings: Mutex<Vec<(usize, Vec<u8>)>>,
     pub connections: Mutex<Vec<ValidatorIndex>>,
+    pub epochs: Mutex<Option<Epochs>>,
 }
 
 impl Receiver for Mailbox {
@@ -34,7 +36,7 @@ impl Receiver for Mailbox {
         self.deliveries.lock().push(delivery);
     }
 
-    fn on_opening(&self, _: ValidatorIndex, _: Lane, opening: &[u8]) {
+    fn on_opening(&self, _: Epoch, _: ValidatorIndex, _: Lane, opening: &[u8]) {
         self.openings.lock().push((self.deliveries.lock().len(), opening.to_vec()));
     }
 
@@ -42,6 +44,10 @@ impl Receiver for Mailbox {
 
     fn on_connected(&self, peer: ValidatorIndex) {
         self.connections.lock().push(peer);
+    }
+
+    fn on_epochs(&self, epochs: Epochs) {
+        *self.epochs.lock() = Some(epochs);
     }
 }
 
@@ -82,7 +88,7 @@ impl Member {
 }
 
 pub fn frame(message: &[u8]) -> Frame {
-    Frame::encode(message.len(), |bytes| bytes.extend_from_slice(message))
+    Frame::encode(Epoch(0), message.len(), |bytes| bytes.extend_from_slice(message))
 }
 
 pub fn public_key(secret_key: [u8; 32]) -> [u8; 32] {
@@ -93,6 +99,7 @@ pub fn configs<const N: usize>() -> [Config; N] {
     let listeners = [(); N].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let peers: Vec<_> = (0..N)
         .map(|index| Peer {
+            seniority: index as u32,
             public_key: public_key([index as u8; 32]),
             address: listeners[index].local_addr().unwrap().to_string(),
         })
@@ -102,11 +109,15 @@ pub fn configs<const N: usize>() -> [Config; N] {
         let index = indices.next().unwrap();
         Config {
             network: [7; 32],
-            me: ValidatorIndex(index),
-            secret_key: [index as u8; 32],
-            peers: peers.clone(),
+            roster: Roster {
+                epochs: Epochs::new(TestNetwork::new(N).committee),
+                me: ValidatorIndex(index),
+                secret_key: [index as u8; 32],
+                peers: peers.clone(),
+                limits: [LIMITS; 3],
+            },
+            seeds: Vec::new(),
             listener,
-            limits: [LIMITS; 3],
             congestion_control: None,
             poll_gap: Duration::from_micros(200),
         }

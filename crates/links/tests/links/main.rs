@@ -59,7 +59,7 @@ fn a_flooder_is_pushed_back_and_delays_no_other_peer_or_lane() {
 fn a_peer_is_read_no_faster_than_its_rate() {
     let mut configs = configs();
     let rate = Rate { bytes_per_second: 1_000_000, burst_bytes: 100_000 };
-    configs[1].limits[Lane::Batches as usize].intake_rate = rate;
+    configs[1].roster.limits[Lane::Batches as usize].intake_rate = rate;
     let [sender, receiver] = connect(configs);
     let started = Instant::now();
     assert!((0..7).all(|_| sender.send(1, Lane::Batches, &[0; 100_000])));
@@ -102,7 +102,7 @@ fn a_long_mute_stops_the_kernel_taking_bytes_and_leaves_the_other_direction_open
 fn in_mid_frame() -> ([Member; 2], Relay) {
     let mut configs = configs();
     let relay = Relay::to(configs[1].listener.local_addr().unwrap());
-    configs[0].peers[1].address = relay.address.to_string();
+    configs[0].roster.peers[1].address = relay.address.to_string();
     let [sender, receiver] = connect(configs);
     relay.allow(300_000);
     assert!(sender.send(1, Lane::Batches, &[1; 600_000]));
@@ -148,7 +148,7 @@ fn a_long_frame_shows_its_opening_once_before_it_is_delivered() {
 #[test]
 fn what_was_invited_is_read_at_once_and_the_rest_is_not() {
     let mut configs = configs();
-    configs[1].limits[Lane::Repair as usize].intake_rate =
+    configs[1].roster.limits[Lane::Repair as usize].intake_rate =
         Rate { bytes_per_second: 1, burst_bytes: 1 };
     let [sender, receiver] = connect(configs);
     receiver.links.invite(tidewater_protocol::ValidatorIndex(0), Lane::Repair, 500_000);
@@ -162,7 +162,7 @@ fn what_was_invited_is_read_at_once_and_the_rest_is_not() {
 #[test]
 fn an_oversized_frame_ends_the_connection_unread() {
     let mut configs = configs();
-    configs[1].limits[Lane::Repair as usize].frame_bytes = 100;
+    configs[1].roster.limits[Lane::Repair as usize].frame_bytes = 100;
     let [liar, target] = connect(configs);
     liar.send(1, Lane::Repair, &[0; 101]);
     wait_until("the lane is redialled", || target.lane(0, Lane::Repair).connections == 2);
@@ -173,7 +173,7 @@ fn an_oversized_frame_ends_the_connection_unread() {
 fn a_silent_link_is_given_up_and_redialled() {
     let mut configs = configs();
     let relay = Relay::to(configs[1].listener.local_addr().unwrap());
-    configs[0].peers[1].address = relay.address.to_string();
+    configs[0].roster.peers[1].address = relay.address.to_string();
     let [dialer, listener] = connect(configs);
     relay.cut();
     wait_until("all lanes are new", || {
@@ -210,8 +210,8 @@ fn assert_shut_out(outsider: usize, change: impl FnOnce(&mut Config)) {
 fn a_key_outside_genesis_can_neither_dial_nor_answer() {
     for outsider in [0, 2] {
         assert_shut_out(outsider, |config| {
-            config.secret_key = [99; 32];
-            config.peers[outsider].public_key = public_key(config.secret_key);
+            config.roster.secret_key = [99; 32];
+            config.roster.peers[outsider].public_key = public_key(config.roster.secret_key);
         });
     }
 }
@@ -224,7 +224,7 @@ fn a_validator_of_another_network_is_refused() {
 #[test]
 fn starting_with_another_validators_key_is_an_error() {
     let [mut config, _] = configs();
-    config.secret_key = [1; 32];
+    config.roster.secret_key = [1; 32];
     let started = Links::start(config, Arc::new(Mailbox::default()));
     assert!(matches!(started, Err(StartError::WrongKey)));
 }
@@ -250,7 +250,7 @@ fn strangers_who_stall_or_babble_do_not_keep_a_peer_out() {
 #[test]
 fn a_second_process_with_a_peers_key_is_refused_and_reported_until_the_first_has_gone() {
     let ([first, other], [second, _]) = (configs(), configs());
-    let second = Config { peers: first.peers.clone(), ..second };
+    let second = Config { roster: first.roster.clone(), ..second };
     let [first, other] = connect([first, other]);
     let second = Member::start(second);
     let refusals = || other.links.statistics().next().unwrap().1.duplicate_connections;

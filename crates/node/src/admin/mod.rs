@@ -70,6 +70,7 @@ async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
         Readiness::Starting => "starting\n",
         Readiness::Behind => "behind\n",
         Readiness::DiskFull => "disk full\n",
+        Readiness::Ready if !admin.parts.seat().is_member() => "following\n",
         Readiness::Ready => return (StatusCode::OK, "ready\n"),
     };
     (StatusCode::SERVICE_UNAVAILABLE, obstacle)
@@ -89,7 +90,7 @@ async fn whole(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
 /// Succeeds while a quorum of other members is whole. Even if f of them lie, f+1 copies remain.
 async fn safe_to_stop(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
     let whole = admin.parts.history().whole_peers.len();
-    let quorum = admin.parts.identity.committee.quorum();
+    let quorum = admin.parts.seat().committee.quorum();
     let (code, verdict) = match whole >= quorum {
         true => (StatusCode::OK, "safe"),
         false => (StatusCode::SERVICE_UNAVAILABLE, "not safe"),

@@ -1,5 +1,7 @@
 //! Finds a transfer, a wallet or a block.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use tidewater_api::{
     Backend, BalanceQuery, Caller, LogQuery, LogRecord, Lookup, SettingsQuery, StatementQuery,
@@ -185,7 +187,7 @@ impl Finder {
         Line { id, position, height, timestamp, rejection, legs, action, reference, memo }
     }
 
-    fn committee(&self) -> &Committee {
-        &self.backend.0.identity.committee
+    fn committee(&self) -> Arc<Committee> {
+        self.backend.0.seat().committee.clone()
     }
 }

@@ -84,7 +84,9 @@ async fn overview(State(console): State<Arc<Console>>) -> impl IntoResponse {
     let mut kept = console.overview.lock();
     kept.take_if(|(made, _)| made.elapsed() > OVERVIEW_LIFETIME);
     let (_, json) = kept.get_or_insert_with(|| {
-        let json = serde_json::to_vec(&Overview::of(&console.parts)).expect("it is plain data");
+        let seat = console.parts.seat();
+        let json =
+            serde_json::to_vec(&Overview::of(&console.parts, &seat)).expect("it is plain data");
         (Instant::now(), json.into())
     });
     ([(header::CONTENT_TYPE, "application/json")], json.clone())

@@ -11,6 +11,7 @@ use super::traffic::Traffic;
 use super::validators::{self, Row};
 use crate::metrics::BlockSummary;
 use crate::parts::Parts;
+use crate::setup::Seat;
 
 #[derive(Serialize)]
 pub(super) struct Overview<'a> {
@@ -34,7 +35,7 @@ pub(super) struct Overview<'a> {
 }
 
 impl<'a> Overview<'a> {
-    pub(super) fn of(parts: &'a Parts) -> Self {
+    pub(super) fn of(parts: &'a Parts, seat: &'a Seat) -> Self {
         let (status, is_stuck) = {
             let progress = parts.queries.progress.borrow();
             (progress.status.clone(), progress.is_stuck())
@@ -43,19 +44,19 @@ impl<'a> Overview<'a> {
         let traffic = Traffic::of(past.seconds.make_contiguous());
         Self {
             network: &parts.identity.genesis.name,
-            me: parts.identity.signer.index(),
+            me: seat.me(),
             now: parts.clock.now(),
             readiness: status.readiness,
             is_stuck,
             refill_blocks: status.history.refill_blocks,
-            quorum: parts.identity.committee.quorum(),
+            quorum: seat.committee.quorum(),
             round: status.ordering.round,
             leader: status.ordering.leader,
             height: status.committed.height,
             committed_at: status.committed.timestamp,
             log_length: parts.queries.reader.head().next_position(),
             waiting_transfers: parts.admission.waiting(),
-            validators: validators::rows(parts, &status, &traffic),
+            validators: validators::rows(parts, seat, &status, &traffic),
             governance: governance::Summary::of(&parts.queries.reader.governance()),
             traffic,
             blocks: past.blocks,

@@ -9,6 +9,7 @@ use tidewater_validator::{Readiness, Status, Tip};
 
 use super::traffic::{Traffic, milliseconds};
 use crate::parts::Parts;
+use crate::setup::Seat;
 
 /// Blocks and pings are at most two seconds apart, so a peer that keeps up is never this late.
 const MOST_LAG: Duration = Duration::from_secs(3);
@@ -44,8 +45,13 @@ enum Health {
     Unreachable,
 }
 
-pub(super) fn rows<'a>(parts: &'a Parts, status: &Status, traffic: &Traffic) -> Vec<Row<'a>> {
-    let (me, genesis) = (parts.identity.signer.index(), &parts.identity.genesis);
+pub(super) fn rows<'a>(
+    parts: &Parts,
+    seat: &'a Seat,
+    status: &Status,
+    traffic: &Traffic,
+) -> Vec<Row<'a>> {
+    let (me, current) = (seat.me(), seat.committee.configuration());
     let links: BTreeMap<_, _> = parts.links.statistics().collect();
     let charges = parts.evidence.charges();
     let history = parts.history();
@@ -58,8 +64,8 @@ pub(super) fn rows<'a>(parts: &'a Parts, status: &Status, traffic: &Traffic) -> 
         };
         let used = status.dissemination.windows.get(usize::from(index.0));
         let quota = used.map_or(0.0, |used| {
-            let bytes = used.bytes as f64 / genesis.parameters.author_window_bytes as f64;
-            bytes.max(used.batches as f64 / f64::from(genesis.parameters.author_window_batches))
+            let bytes = used.bytes as f64 / current.parameters.author_window_bytes as f64;
+            bytes.max(used.batches as f64 / f64::from(current.parameters.author_window_batches))
         });
         Row {
             index,
@@ -79,7 +85,7 @@ pub(super) fn rows<'a>(parts: &'a Parts, status: &Status, traffic: &Traffic) -> 
             lies: charges.iter().filter(|it| it.0 == index).map(|(_, kind)| *kind).collect(),
         }
     };
-    parts.identity.committee.members().zip(&genesis.validators).map(row).collect()
+    seat.committee.members().zip(&current.validators).map(row).collect()
 }
 
 fn judge_self(status: &Status) -> (Health, Option<u64>) {

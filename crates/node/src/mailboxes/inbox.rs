@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidewater_links::Credit;
-use tidewater_protocol::{Lane, Timestamp, Transfer, ValidatorIndex, Verified};
+use tidewater_protocol::{Epoch, Epochs, Lane, Timestamp, Transfer, ValidatorIndex, Verified};
 use tidewater_validator::{ClientId, Input, Message};
 
 use crate::queues::Turns;
@@ -17,10 +17,12 @@ pub(crate) type Hold = Option<Arc<Credit>>;
 
 /// One thing for the core to handle.
 pub(crate) enum Arrival {
-    /// From one of our own threads.
-    Local(Input, Hold),
+    /// From one of our own threads, for the validator of any epoch.
+    Local(Input),
+    /// From one of our own threads, and void if this epoch has ended.
+    Answer(Epoch, Input, Hold),
     /// From a peer.
-    Message { from: ValidatorIndex, lane: Lane, message: Message, credit: Credit },
+    Message { epoch: Epoch, from: ValidatorIndex, lane: Lane, message: Message, credit: Credit },
     /// From our clients, checked by admission.
     Transfers {
         ticket: u64,
@@ -35,6 +37,8 @@ pub(crate) struct Inbox {
     local: VecDeque<Arrival>,
     /// A set, so that a peer that keeps reconnecting takes one place.
     connected: BTreeSet<ValidatorIndex>,
+    /// The newest that the links have verified.
+    epochs: Option<Epochs>,
     lanes: [Turns<ValidatorIndex, Arrival>; 3],
     transfers: VecDeque<Arrival>,
     /// How many have been pushed since the core last looked.
@@ -45,7 +49,7 @@ impl Inbox {
     pub(crate) fn push(&mut self, arrival: Arrival) {
         self.unseen += 1;
         match arrival {
-            Arrival::Local(..) => self.local.push_back(arrival),
+            Arrival::Local(..) | Arrival::Answer(..) => self.local.push_back(arrival),
             Arrival::Message { from, lane, .. } => self.lanes[lane as usize].push(from, arrival),
             Arrival::Transfers { .. } => self.transfers.push_back(arrival),
         }
@@ -63,10 +67,15 @@ impl Inbox {
         self.connected.insert(peer);
     }
 
+    pub(crate) fn push_epochs(&mut self, epochs: Epochs) {
+        self.epochs = Some(epochs);
+    }
+
     /// Moves one turn from every source to `taken`: the urgent first, and none starved.
     pub(crate) fn take_turns(&mut self, taken: &mut Vec<Arrival>) {
         self.unseen = 0;
-        let connected = |peer| Arrival::Local(Input::Connected(peer), None);
+        let connected = |peer| Arrival::Local(Input::Connected(peer));
+        taken.extend(self.epochs.take().map(Input::Epochs).map(Arrival::Local));
         take_turn(taken, || self.local.pop_front());
         take_turn(taken, || self.connected.pop_first().map(connected));
         for lane in &mut self.lanes {

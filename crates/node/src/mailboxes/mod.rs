@@ -6,7 +6,7 @@ mod reads;
 
 use std::time::{Duration, Instant};
 
-use tidewater_protocol::{CertifiedResults, Verified};
+use tidewater_protocol::{CertifiedResults, Epoch, Verified};
 use tidewater_validator::{Assignment, Input, VotingRecord, Write};
 
 use self::inbox::Inbox;
@@ -24,15 +24,20 @@ pub(crate) struct Mailboxes {
     pub(crate) receipts: Fifo<Verified<CertifiedResults>>,
     pub(crate) votes: Fifo<VotingRecord>,
     pub(crate) writes: Fifo<(Write, Hold)>,
-    pub(crate) executions: Fifo<Assignment>,
+    pub(crate) executions: Fifo<(Epoch, Assignment)>,
     pub(crate) reads: Mailbox<Reads>,
     /// Never filled: threads that work by the clock sleep on it, to be woken by a stop.
     rest: Fifo<()>,
 }
 
 impl Mailboxes {
-    pub(crate) fn tell_core(&self, input: Input, hold: Hold) {
-        self.core.put(|inbox| inbox.push(Arrival::Local(input, hold)));
+    pub(crate) fn tell_core(&self, input: Input) {
+        self.core.put(|inbox| inbox.push(Arrival::Local(input)));
+    }
+
+    /// For what only the validator of `epoch` may hear.
+    pub(crate) fn answer_core(&self, epoch: Epoch, input: Input, hold: Hold) {
+        self.core.put(|inbox| inbox.push(Arrival::Answer(epoch, input, hold)));
     }
 
     /// Sleeps, unless the node stops meanwhile.

@@ -2,25 +2,26 @@
 
 use std::time::Instant;
 
-use tidewater_protocol::ValidatorIndex;
+use tidewater_protocol::{Epoch, ValidatorIndex};
 use tidewater_validator::Job;
 
 use super::inbox::Hold;
 use crate::queues::{Mailbox, Turns};
 
+#[expect(clippy::large_enum_variant, reason = "nearly every task is a job")]
 pub(crate) enum Task {
-    Job(Job, Hold),
+    Job(Job, Epoch, Hold),
     /// Check whatever waits in admission's queue.
     Admission,
 }
 
 impl Task {
     pub(crate) fn job_mut(&mut self) -> Option<&mut Job> {
-        if let Self::Job(job, _) = self { Some(job) } else { None }
+        if let Self::Job(job, ..) = self { Some(job) } else { None }
     }
 
     pub(crate) fn unchecked_signatures(&self) -> usize {
-        if let Self::Job(job, _) = self { job.unchecked_signatures() } else { 0 }
+        if let Self::Job(job, ..) = self { job.unchecked_signatures() } else { 0 }
     }
 }
 
@@ -34,11 +35,11 @@ pub(crate) struct Workers {
 }
 
 impl Workers {
-    pub(crate) fn push_job(&self, job: Job, hold: &Hold) {
+    pub(crate) fn push_job(&self, job: Job, epoch: Epoch, hold: &Hold) {
         let origin = job.origin();
         let (pool, hold) =
             if origin.is_some() { (&self.bulk, hold.clone()) } else { (&self.urgent, None) };
-        pool.put(|tasks| tasks.push(origin, (Task::Job(job, hold), Instant::now())));
+        pool.put(|tasks| tasks.push(origin, (Task::Job(job, epoch, hold), Instant::now())));
     }
 
     pub(crate) fn push_admission(&self) {

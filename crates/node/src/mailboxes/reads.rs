@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use tidewater_protocol::ValidatorIndex;
+use tidewater_protocol::{Epoch, ValidatorIndex};
 use tidewater_validator::Read;
 
 /// How far a line may run ahead of its share before it must rest.
@@ -37,7 +37,7 @@ impl Line {
 #[derive(Default)]
 pub(crate) struct Reads {
     /// The lines that are being served or are in `ready`, with their reads and since when they wait.
-    active: BTreeMap<Line, VecDeque<(Read, Instant)>>,
+    active: BTreeMap<Line, VecDeque<(Epoch, Read, Instant)>>,
     /// The lines that wait for a thread.
     ready: VecDeque<Line>,
     /// When each line's share will have paid for the time that it has used.
@@ -46,10 +46,10 @@ pub(crate) struct Reads {
 
 impl Reads {
     /// Says whether a thread is needed for it.
-    pub(crate) fn push(&mut self, read: Read) -> bool {
+    pub(crate) fn push(&mut self, epoch: Epoch, read: Read) -> bool {
         let line = Line::of(&read);
         let is_new = !self.active.contains_key(&line);
-        self.active.entry(line).or_default().push_back((read, Instant::now()));
+        self.active.entry(line).or_default().push_back((epoch, read, Instant::now()));
         self.ready.extend(is_new.then_some(line));
         is_new
     }
@@ -59,7 +59,7 @@ impl Reads {
         self.ready.pop_front()
     }
 
-    pub(crate) fn next_in(&mut self, line: Line) -> Option<(Read, Instant)> {
+    pub(crate) fn next_in(&mut self, line: Line) -> Option<(Epoch, Read, Instant)> {
         let next = self.active.get_mut(&line)?.pop_front();
         if next.is_none() {
             self.active.remove(&line);

@@ -56,7 +56,7 @@ impl Readings {
         page.gauge("commit_age_seconds", "The last final block's age.", age(committed.timestamp))?;
         page.gauge("execution_age_seconds", "The last executed one's.", age(executed.timestamp))?;
         page.gauge("log_length", "Entries in the log.", log_length as f64)?;
-        let quorum = self.0.identity.committee.quorum() as f64;
+        let quorum = self.0.seat().committee.quorum() as f64;
         page.gauge("quorum_size", "How many validators a decision takes.", quorum)?;
         let failed_rounds = (Counter, "failed_rounds", "Rounds that timed out.");
         page.write(failed_rounds, [(None::<NoLabelSet>, ordering.failed_rounds as f64)])
@@ -99,7 +99,7 @@ impl Readings {
         let duplicates = peers.iter().map(|(peer, it)| (*peer, it.duplicate_connections as f64));
         let help = "Connections that showed two processes with its key.";
         page.by_peer((Counter, "peer_duplicate_connections", help), duplicates)?;
-        let window_bytes = self.0.identity.genesis.parameters.author_window_bytes as f64;
+        let window_bytes = self.0.seat().committee.parameters().author_window_bytes as f64;
         let windows = status.dissemination.windows.iter().map(|it| it.bytes as f64 / window_bytes);
         page.by_peer((Gauge, "peer_window_ratio", "Its quota in use."), (0..).zip(windows))?;
         let culprits = self.0.evidence.count_by_culprit().into_iter();

@@ -47,7 +47,9 @@ pub struct PeersConfig {
     pub listen: SocketAddr,
     /// The TCP congestion control to ask for. Empty keeps the system's.
     pub congestion_control: String,
-    /// Where to dial a validator, by index, instead of its address in genesis. Of each pair, the
+    /// The peer addresses of some members, from which to learn of handovers if no known one answers.
+    pub seeds: Vec<String>,
+    /// Where to dial a founder, by index, instead of its address in genesis. Of each pair, the
     /// one with the lower index dials.
     pub addresses: BTreeMap<u16, String>,
 }
@@ -125,6 +127,7 @@ impl Default for PeersConfig {
         Self {
             listen: (Ipv4Addr::UNSPECIFIED, 7401).into(),
             congestion_control: "bbr".into(),
+            seeds: Vec::new(),
             addresses: BTreeMap::new(),
         }
     }

@@ -3,16 +3,26 @@
 use std::fs;
 use std::sync::Arc;
 
-use tidewater_protocol::{Committee, Genesis, OpeningBalances, Signer};
+use tidewater_protocol::{Committee, Epochs, Genesis, OpeningBalances, Signer, ValidatorIndex};
 
 use super::files::{FileError, InFile, parse_file};
+use super::keyring::Keyring;
 use super::{NodeConfig, ValidatorKeys};
 
-/// Genesis and this validator's keys, checked against each other.
+/// Genesis and this validator's keys, which last through every epoch.
 pub(crate) struct Identity {
     pub(crate) genesis: Genesis,
+    pub(crate) founders: Arc<Committee>,
+    pub(crate) keyring: Keyring,
+}
+
+/// This validator's place in one epoch.
+pub(crate) struct Seat {
+    /// That epoch is the newest of them.
+    pub(crate) epochs: Epochs,
     pub(crate) committee: Arc<Committee>,
     pub(crate) keys: ValidatorKeys,
+    /// Its index is the first beyond the committee, if this validator is not a member.
     pub(crate) signer: Arc<dyn Signer>,
 }
 
@@ -20,14 +30,44 @@ impl Identity {
     /// Reads all the files that `config` names, and changes none.
     pub(crate) fn read(config: &NodeConfig) -> Result<(Self, OpeningBalances), FileError> {
         let genesis = parse_file(&config.genesis, Genesis::from_json)?;
-        let committee = genesis.committee().in_file(&config.genesis)?;
-        let keys = ValidatorKeys::read(&config.keys)?;
-        let outsider = format!("no validator in {} has these keys", config.genesis.display());
-        let me = keys.place_in(&genesis).ok_or(outsider).in_file(&config.keys)?;
-        let signer = keys.signing_key().into_signer(me);
+        let founders = genesis.committee().in_file(&config.genesis)?;
+        let keyring = Keyring::read(&config.keys)?;
+        let is_founder = |keys: &ValidatorKeys| {
+            keys.is_successor() || keys.place_in(founders.configuration()).is_some()
+        };
+        let has_run_before = fs::read_dir(&config.data).is_ok_and(|mut it| it.next().is_some());
+        if !is_founder(keyring.first()) && config.peers.seeds.is_empty() && !has_run_before {
+            let problem = format!(
+                "no validator in {} has these keys; a newcomer must set peers.seeds",
+                config.genesis.display()
+            );
+            return Err(FileError::new(&config.keys, problem));
+        }
 
         let path = &config.opening_balances;
         let opening = OpeningBalances::load(fs::read(path).in_file(path)?.into(), &genesis);
-        Ok((Self { genesis, committee, keys, signer }, opening.in_file(path)?))
+        Ok((Self { genesis, founders, keyring }, opening.in_file(path)?))
+    }
+
+    /// Under the keys that the newest committee names, or else as a follower with the latest keys.
+    pub(crate) fn seat_in(&self, epochs: Epochs) -> Seat {
+        let (committee, mut all) = (epochs.newest().clone(), self.keyring.scan());
+        let seated =
+            |it: &ValidatorKeys| Some((it.place_in(committee.configuration())?, it.clone()));
+        let (me, keys) = all.iter().find_map(seated).unwrap_or_else(|| {
+            let latest = all.pop().unwrap_or_else(|| self.keyring.first().clone());
+            (ValidatorIndex(committee.size() as u16), latest)
+        });
+        Seat { signer: keys.signing_key().into_signer(me), epochs, committee, keys }
+    }
+}
+
+impl Seat {
+    pub(crate) fn me(&self) -> ValidatorIndex {
+        self.signer.index()
+    }
+
+    pub(crate) fn is_member(&self) -> bool {
+        self.committee.contains(self.me())
     }
 }

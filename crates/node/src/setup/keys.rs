@@ -6,7 +6,8 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Applicant, Digest, Genesis, LinkKey, Member, NetworkId, ValidatorIndex, ValidatorKey, WalletKey,
+    Applicant, Configuration, Digest, LinkKey, Member, NetworkId, ValidatorIndex, ValidatorKey,
+    WalletKey,
 };
 
 use super::files::{FileError, InFile, parse_file, write_secret};
@@ -48,6 +49,10 @@ impl ValidatorKeys {
         self.succeeded_by(Self::generate())
     }
 
+    pub(crate) fn is_successor(&self) -> bool {
+        self.storage_secret.is_some()
+    }
+
     /// Makes `next` a [successor](Self::successor) of these keys.
     pub fn succeeded_by(&self, next: Self) -> Self {
         Self { storage_secret: Some(Digest(self.storage_secret())), ..next }
@@ -82,7 +87,12 @@ impl ValidatorKeys {
 
     /// `member` with these keys, and with the proofs that a running network asks for.
     pub fn applicant(&self, network: NetworkId, member: Member) -> Applicant {
-        Applicant::new(network, member, &self.signing_key(), &WalletKey::from_seed(&self.link_seed))
+        Applicant::new(network, member, &self.signing_key(), &self.declaring_key())
+    }
+
+    /// The same key, for signing the declaration that this validator is ready.
+    pub(crate) fn declaring_key(&self) -> WalletKey {
+        WalletKey::from_seed(&self.link_seed)
     }
 
     /// What keys the checksums of its data folder and its archive.
@@ -101,10 +111,10 @@ impl ValidatorKeys {
         LinkKey(self.link_secret().verification_key().to_bytes())
     }
 
-    /// Which validator of `genesis` has both of these keys, if any.
-    pub fn place_in(&self, genesis: &Genesis) -> Option<ValidatorIndex> {
+    /// Which member has both of these keys, if any.
+    pub fn place_in(&self, configuration: &Configuration) -> Option<ValidatorIndex> {
         let keys = (self.signing_key().public_key(), self.link_key());
-        let mut members = (0..).map(ValidatorIndex).zip(&genesis.validators);
+        let mut members = (0..).map(ValidatorIndex).zip(&configuration.validators);
         members.find(|(_, it)| (it.public_key, it.link_key) == keys).map(|(index, _)| index)
     }
 }

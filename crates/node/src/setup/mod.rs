@@ -3,6 +3,7 @@
 mod config;
 mod files;
 mod identity;
+mod keyring;
 mod keys;
 mod network;
 
@@ -10,6 +11,6 @@ pub use config::{
     AdminConfig, LogConfig, LogFormat, NodeConfig, PeersConfig, Resources, SnapshotsConfig,
 };
 pub use files::FileError;
-pub(crate) use identity::Identity;
+pub(crate) use identity::{Identity, Seat};
 pub use keys::ValidatorKeys;
 pub use network::{Network, NetworkPlan, Site};

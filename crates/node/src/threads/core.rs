@@ -1,26 +1,56 @@
-//! The one thread that owns the state machine. It never waits for a disk, a socket or a client.
+//! The one thread that owns the state machine. It never waits for a disk, a socket or a client,
+//! except between two epochs, when it has no machine.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_protocol::{Block, Lane, Timestamp};
-use tidewater_validator::{Action, Event, Execution, Input, Machine, Write};
+use tidewater_validator::{
+    Action, Carryover, Config, Event, Execution, Input, Machine, Restored, Validator, Write,
+};
 use tokio::sync::watch;
 
 use super::{Stop, peers};
-use crate::NodeError;
 use crate::mailboxes::{Arrival, Hold};
 use crate::metrics::{Stage, Tracer};
 use crate::parts::Parts;
 use crate::queries::Progress;
+use crate::setup::Seat;
+use crate::{NodeError, WrapMachine};
 
 /// How stale the published status may be.
 const PUBLISH_GAP: Duration = Duration::from_millis(50);
 /// The core wakes at least this often, so that silence from it means that it is stuck.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 
+/// Makes each epoch's state machine.
+pub(crate) struct Machines {
+    pub(crate) settings: Config,
+    pub(crate) wrap: WrapMachine,
+}
+
+impl Machines {
+    pub(crate) fn make(
+        &mut self,
+        seat: &Seat,
+        restored: Restored,
+        now: Timestamp,
+    ) -> Box<dyn Machine> {
+        let Seat { committee, signer, .. } = seat;
+        let settings = self.settings.clone();
+        let validator = Validator::new(committee.clone(), signer.clone(), settings, restored, now);
+        if !seat.is_member() {
+            let epoch = committee.epoch();
+            tracing::warn!(%epoch, "the committee does not name this validator's keys; it follows without a vote, if it is invited");
+        }
+        (self.wrap)(Box::new(validator), committee, signer)
+    }
+}
+
 pub(crate) struct Core<'a> {
     machine: Box<dyn Machine>,
+    machines: Machines,
+    seat: Arc<Seat>,
     parts: &'a Parts,
     progress: watch::Sender<Progress>,
     tracer: Tracer,
@@ -28,17 +58,30 @@ pub(crate) struct Core<'a> {
     published_at: Timestamp,
     publish_at: Timestamp,
     must_restart: bool,
+    /// Set once the machine has ended its epoch.
+    carryover: Option<Box<Carryover>>,
 }
 
 impl<'a> Core<'a> {
     pub(crate) fn new(
-        machine: Box<dyn Machine>,
+        (machine, machines): (Box<dyn Machine>, Machines),
         parts: &'a Parts,
         progress: watch::Sender<Progress>,
     ) -> Self {
-        let tracer = Tracer::new(parts.identity.signer.index());
-        let (actions, published_at, publish_at, must_restart) = Default::default();
-        Self { machine, parts, progress, tracer, actions, published_at, publish_at, must_restart }
+        let seat = parts.seat();
+        Self {
+            machine,
+            machines,
+            tracer: Tracer::new(seat.me()),
+            seat,
+            parts,
+            progress,
+            actions: Vec::new(),
+            published_at: Timestamp(0),
+            publish_at: Timestamp(0),
+            must_restart: false,
+            carryover: None,
+        }
     }
 
     pub(crate) fn run(mut self) -> Result<(), Stop> {
@@ -52,7 +95,12 @@ impl<'a> Core<'a> {
                 (!arrivals.is_empty()).then_some(())
             })?;
             // Arrivals first: after a stall, what we were about to time out on may be among them.
-            arrivals.drain(..).for_each(|arrival| self.receive(arrival));
+            for arrival in arrivals.drain(..) {
+                self.receive(arrival);
+                if let Some(carryover) = self.carryover.take() {
+                    self.enter_epoch(*carryover)?;
+                }
+            }
             let now = self.parts.clock.now();
             if self.machine.next_wake() <= now {
                 self.step(Input::Tick, None);
@@ -64,9 +112,32 @@ impl<'a> Core<'a> {
         Err(Stop::Failed(NodeError::Restart))
     }
 
+    /// Replaces the machine. The ledger, the store, the links and the waiting clients all stay.
+    fn enter_epoch(&mut self, carryover: Carryover) -> Result<(), Stop> {
+        let (parts, began) = (self.parts, Instant::now());
+        let restored = parts.executor.lock().enter_epoch(carryover)?;
+        self.seat = parts.enter_epoch().map_err(Stop::Failed)?;
+        self.machine = self.machines.make(&self.seat, restored, parts.clock.now());
+        (self.tracer, self.publish_at) = (Tracer::new(self.seat.me()), Timestamp(0));
+        let committee = &self.seat.committee;
+        tracing::info!(
+            epoch = %committee.epoch(),
+            last_height = %committee.root().height,
+            members = committee.size(),
+            validator = %self.seat.me(),
+            took = ?began.elapsed(),
+            "entered a new epoch",
+        );
+        self.step(Input::Tick, None);
+        Ok(())
+    }
+
     fn receive(&mut self, arrival: Arrival) {
         match arrival {
-            Arrival::Local(input, hold) => {
+            Arrival::Answer(epoch, ..) | Arrival::Message { epoch, .. }
+                if epoch != self.seat.committee.epoch() => {}
+            Arrival::Local(input) => self.step(input, None),
+            Arrival::Answer(_, input, hold) => {
                 if let Input::Execution(Execution::Done(executed)) = &input {
                     let (height, now) = (executed.results.height, self.parts.clock.now());
                     self.tracer.on_block(Stage::Execute, height, now, &self.parts.metrics);
@@ -74,7 +145,7 @@ impl<'a> Core<'a> {
                 self.step(input, hold);
             }
             // Votes must flow however slow the disk is, so they hold nothing beyond this step.
-            Arrival::Message { from, lane: Lane::Control, message, credit: _credit } => {
+            Arrival::Message { from, lane: Lane::Control, message, credit: _credit, .. } => {
                 self.step(Input::Message { from, message }, None);
             }
             Arrival::Message { from, message, credit, .. } => {
@@ -102,17 +173,18 @@ impl<'a> Core<'a> {
     }
 
     fn carry_out(&mut self, action: Action, hold: &Hold) {
-        let mailboxes = &self.parts.mailboxes;
+        let (mailboxes, epoch) = (&self.parts.mailboxes, self.seat.committee.epoch());
         match action {
-            Action::Send { to, message } => peers::send(self.parts, &to, &message),
-            Action::Run(job) => mailboxes.workers.push_job(job, hold),
+            Action::Send { to, message } => peers::send(self.parts, &self.seat, &to, &message),
+            Action::Run(job) => mailboxes.workers.push_job(job, epoch, hold),
             Action::Persist(record) => mailboxes.votes.push(record),
             Action::Write(write @ Write::Batch(_)) => mailboxes.writes.push((write, hold.clone())),
             Action::Write(write) => mailboxes.writes.push((write, None)),
-            Action::Read(read) => mailboxes.reads.put_quietly(|reads| reads.push(read)),
-            Action::Execute(assignment) => mailboxes.executions.push(assignment),
+            Action::Read(read) => mailboxes.reads.put_quietly(|reads| reads.push(epoch, read)),
+            Action::Execute(assignment) => mailboxes.executions.push((epoch, assignment)),
             Action::Report(event) => self.report(event),
-            Action::Restart | Action::EnterEpoch(_) => self.must_restart = true,
+            Action::Restart => self.must_restart = true,
+            Action::EnterEpoch(carryover) => self.carryover = Some(carryover),
         }
     }
 

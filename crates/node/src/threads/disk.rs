@@ -3,7 +3,8 @@
 use std::sync::mpsc::{Receiver, SyncSender};
 use std::time::{Duration, Instant};
 
-use tidewater_replica::{Error, Executor, Keeper, LogWriter, Prepared, VoteWriter};
+use tidewater_protocol::Epoch;
+use tidewater_replica::{Error, Keeper, LogWriter, Prepared, VoteWriter};
 use tidewater_validator::{Execution, Input};
 
 use super::{Stop, gathering};
@@ -15,6 +16,7 @@ const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) fn persist_votes(parts: &Parts, mut writer: VoteWriter) -> Result<(), Stop> {
     let Parts { mailboxes, metrics, .. } = parts;
+    let mut epoch = Epoch(0);
     loop {
         let (records, queued) = if writer.is_waiting() {
             let record = mailboxes.votes.pop_before(Instant::now() + FULL_DISK_RETRY)?;
@@ -22,10 +24,11 @@ pub(crate) fn persist_votes(parts: &Parts, mut writer: VoteWriter) -> Result<(),
         } else {
             mailboxes.votes.pop_all()?
         };
+        epoch = records.last().map_or(epoch, |newest| newest.epoch);
         if let Some(sequence) =
             metrics.time_work("sync-votes", queued, || writer.persist(records))?
         {
-            mailboxes.tell_core(Input::Persisted(sequence), None);
+            mailboxes.answer_core(epoch, Input::Persisted(sequence), None);
         }
     }
 }
@@ -33,41 +36,42 @@ pub(crate) fn persist_votes(parts: &Parts, mut writer: VoteWriter) -> Result<(),
 /// All that arrives between two syncs shares the second.
 pub(crate) fn write_log(parts: &Parts, mut writer: LogWriter) -> Result<(), Stop> {
     let Parts { mailboxes, metrics, .. } = parts;
-    let gap = gathering::sync_gap(parts.identity.committee.size());
+    let gap = gathering::sync_gap(parts.seat().committee.size());
     loop {
         let (group, queued) = mailboxes.writes.pop_all()?;
         let started = Instant::now();
         let (writes, _holds): (Vec<_>, Vec<_>) = group.into_iter().unzip();
         for written in metrics.time_work("sync-log", queued, || writer.write(writes))? {
-            mailboxes.tell_core(Input::Written(written), None);
+            mailboxes.tell_core(Input::Written(written));
         }
         mailboxes.rest(gap.saturating_sub(started.elapsed()))?;
     }
 }
 
 /// A block on its way from [`prepare`] to [`execute`], and when the core asked for it.
-type Ready = (Prepared, Instant);
+type Ready = (Epoch, Prepared, Instant);
 
 pub(crate) fn prepare(parts: &Parts, ready: SyncSender<Ready>) -> Result<(), Stop> {
     loop {
-        let (assignment, queued) = parts.mailboxes.executions.pop()?;
-        ready.send((parts.queries.reader.prepare(assignment), queued)).map_err(|_| Stop::Asked)?;
+        let ((epoch, assignment), queued) = parts.mailboxes.executions.pop()?;
+        let prepared = parts.queries.reader.prepare(assignment);
+        ready.send((epoch, prepared, queued)).map_err(|_| Stop::Asked)?;
     }
 }
 
-pub(crate) fn execute(
-    parts: &Parts,
-    mut executor: Executor,
-    ready: Receiver<Ready>,
-) -> Result<(), Stop> {
+pub(crate) fn execute(parts: &Parts, ready: Receiver<Ready>) -> Result<(), Stop> {
     let Parts { mailboxes, metrics, .. } = parts;
     loop {
-        let (block, queued) = ready.recv().map_err(|_| Stop::Asked)?;
-        if let Some(execution) = metrics.time_work("execute", queued, || executor.execute(block))? {
+        let (epoch, block, queued) = ready.recv().map_err(|_| Stop::Asked)?;
+        let mut executor = parts.executor.lock();
+        if epoch == executor.epoch()
+            && let Some(execution) =
+                metrics.time_work("execute", queued, || executor.execute(block))?
+        {
             if let Execution::Done(executed) = &execution {
                 metrics.count_executed(&executed.results, parts.clock.now());
             }
-            mailboxes.tell_core(Input::Execution(execution), None);
+            mailboxes.answer_core(epoch, Input::Execution(execution), None);
         }
     }
 }
@@ -78,10 +82,10 @@ pub(crate) fn keep(parts: &Parts, mut keeper: Keeper) -> Result<(), Stop> {
         let has_more = keeper.step()?;
         for missing in keeper.take_missing() {
             metrics.repairs.inc();
-            mailboxes.tell_core(Input::Missing(missing), None);
+            mailboxes.tell_core(Input::Missing(missing));
         }
         if let Some(blocks_left) = keeper.take_refill() {
-            mailboxes.tell_core(Input::Refill(blocks_left), None);
+            mailboxes.tell_core(Input::Refill(blocks_left));
         }
         evidence.save();
         mailboxes.rest(if has_more { Duration::ZERO } else { UPKEEP_INTERVAL })?;

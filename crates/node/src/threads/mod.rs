@@ -16,16 +16,18 @@ mod core;
 mod crew;
 mod disk;
 mod gathering;
+mod membership;
 mod peers;
 mod priority;
 mod serve;
 mod workers;
 
-pub(crate) use self::core::Core;
+pub(crate) use self::core::{Core, Machines};
 pub(crate) use self::crew::{Crew, Stop};
 pub(crate) use self::disk::{
     archive_index, archive_segments, execute, keep, persist_votes, prepare, write_log,
 };
+pub(crate) use self::membership::tend_membership;
 pub(crate) use self::peers::{Decoder, connect};
 pub(crate) use self::priority::Priority;
 pub(crate) use self::serve::serve;

@@ -51,15 +51,17 @@ impl Server<'_> {
     }
 
     fn empty(&self, line: Line) -> Result<(), Closed> {
-        let Parts { identity, mailboxes, metrics, queries, .. } = self.parts;
+        let Parts { mailboxes, metrics, queries, .. } = self.parts;
         // With f+1 shares, all liars together keep less than one thread busy with each kind of line.
-        let shares = identity.committee.one_honest() as u32;
-        while let Some((read, queued)) = mailboxes.reads.take(|reads| Some(reads.next_in(line)))? {
+        let shares = self.parts.seat().committee.one_honest() as u32;
+        while let Some((epoch, read, queued)) =
+            mailboxes.reads.take(|reads| Some(reads.next_in(line)))?
+        {
             let started = Instant::now();
             let work = || queries.reader.read_while(read, &|| started.elapsed() < TIME_SLICE);
             let loaded = metrics.time_work("read-for-peer", queued, work);
             let span = (started, Instant::now());
-            mailboxes.tell_core(Input::Loaded(loaded), None);
+            mailboxes.answer_core(epoch, Input::Loaded(loaded), None);
             mailboxes
                 .rest(mailboxes.reads.take(|reads| Some(reads.charge(line, span, shares)))?)?;
         }

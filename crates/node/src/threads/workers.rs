@@ -28,7 +28,7 @@ pub(crate) fn work_urgently(parts: &Parts) -> Result<(), Stop> {
 
 /// The life of a thread that checks peers' batches.
 pub(crate) fn work_in_bulk(parts: &Parts) -> Result<(), Stop> {
-    let Parts { identity, mailboxes, metrics, .. } = parts;
+    let Parts { mailboxes, metrics, .. } = parts;
     let perform_all = |tasks: Vec<(Task, Instant)>| {
         for (task, queued) in tasks {
             perform(parts, task, queued);
@@ -42,7 +42,7 @@ pub(crate) fn work_in_bulk(parts: &Parts) -> Result<(), Stop> {
         if let [(_, queued), _, ..] = checks[..] {
             let jobs = checks.iter_mut().filter_map(|(task, _)| task.job_mut());
             metrics.time_work("check-jointly", queued, || {
-                Job::check_jointly(jobs, &identity.committee)
+                Job::check_jointly(jobs, &parts.seat().committee)
             });
         }
         perform_all(checks);
@@ -64,14 +64,16 @@ fn take_group(tasks: &mut Tasks) -> Option<Vec<(Task, Instant)>> {
 }
 
 fn perform(parts: &Parts, task: Task, queued: Instant) {
-    let Parts { identity, mailboxes, metrics, admission, .. } = parts;
+    let Parts { mailboxes, metrics, admission, .. } = parts;
+    let committee = &parts.seat().committee;
     match task {
-        Task::Job(job, hold) => {
-            let outcome = metrics.time_work(job.kind(), queued, || job.run(&identity.committee));
-            mailboxes.tell_core(Input::Done(outcome), hold);
+        Task::Job(_, epoch, _) if epoch != committee.epoch() => {}
+        Task::Job(job, epoch, hold) => {
+            let outcome = metrics.time_work(job.kind(), queued, || job.run(committee));
+            mailboxes.answer_core(epoch, Input::Done(outcome), hold);
         }
         Task::Admission => {
-            metrics.time_work("check-submissions", queued, || admission.check(&identity.committee))
+            metrics.time_work("check-submissions", queued, || admission.check(committee))
         }
     }
 }

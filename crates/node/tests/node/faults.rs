@@ -71,7 +71,7 @@ fn proof_of_a_lie_is_kept_shown_and_stands_on_genesis_alone() {
     let mut testnet = Testnet::write(4);
     testnet.start(3, editing(sign_false_results));
     testnet.start_the_rest();
-    let path = testnet.configs[0].data.join("evidence-3-wrong-results.json");
+    let path = testnet.configs[0].data.join("evidence-epoch-0-validator-3-wrong-results.json");
     wait_until("the proof is saved", || {
         testnet.pay(0, &testnet.transfer()).is_ok() && path.exists()
     });

@@ -27,7 +27,8 @@ pub struct Testnet {
     pub configs: Vec<NodeConfig>,
     pub nodes: Vec<Option<Node>>,
     pub runtime: Runtime,
-    _folder: TempDir,
+    pub seed: [u8; 32],
+    pub folder: TempDir,
 }
 
 impl Testnet {
@@ -40,9 +41,10 @@ impl Testnet {
         let funds = OpeningBalance { wallet: payer().id(), currency: Currency::USD, amount: FUNDS };
         let issuer = WalletKey::from_seed(&[0; 32]).id();
         let ports = Vec::from_iter(claim_ports(3 * size).unwrap());
+        let seed = rand::random();
         let network = Network::new(NetworkPlan {
             name: "test".into(),
-            seed: rand::random(),
+            seed,
             parameters,
             currencies: vec![CurrencyRules {
                 currency: Currency::USD,
@@ -63,7 +65,8 @@ impl Testnet {
             configs: paths.map(|path| NodeConfig::read(&path).unwrap()).collect(),
             nodes: (0..size).map(|_| None).collect(),
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap(),
-            _folder: folder,
+            seed,
+            folder,
         }
     }
 

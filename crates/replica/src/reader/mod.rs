@@ -5,6 +5,7 @@
 
 mod balances;
 mod entries;
+mod guests;
 mod history;
 mod ids;
 mod peers;

@@ -111,7 +111,7 @@ impl Validator {
             Input::Arriving { from, header } if self.are_both_members(from) => {
                 self.dissemination.on_arriving(now, from, &header, &mut self.from_dissemination);
             }
-            Input::Connected(peer) if self.committee.contains(peer) => {
+            Input::Connected(peer) if self.committee.contains(peer) && peer != self.me => {
                 self.dissemination.on_connected(now, peer, &mut self.from_dissemination);
                 self.order(|ordering, out| ordering.on_connected(now, peer, out));
                 self.joiner.poll(now, Recipients::One(peer), actions);

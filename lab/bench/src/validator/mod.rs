@@ -76,7 +76,7 @@ impl Switches {
         Hooks {
             machine: Box::new(move |honest, committee, signer| {
                 let kit = Kit::new(committee.clone(), signer.clone(), seed);
-                Box::new(Adversary::new(honest, kit, plot))
+                Box::new(Adversary::new(honest, kit, plot.clone()))
             }),
             backend: Box::new(move |honest, committee, signer| {
                 let kit = Kit::new(committee.clone(), signer.clone(), seed);
@@ -88,6 +88,7 @@ impl Switches {
                 clock.skewed_readings.fetch_add(u64::from(skew_us != 0), Relaxed);
                 UNIX_EPOCH + Duration::from_micros(clock::now_us().saturating_add_signed(skew_us))
             }),
+            ..Hooks::default()
         }
     }
 

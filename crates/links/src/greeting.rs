@@ -1,0 +1,171 @@
+//! How handovers reach a validator that is in an older epoch (H9).
+//!
+//! It may have slept through many, and know none of today's keys, and its own key may be unknown
+//! to its old peers. So this needs no link. A *greeting* is a short connection to the peer port, in
+//! which each side names its newest epoch, and the one that is ahead sends what the other lacks.
+//! Handovers are public and prove themselves, so nothing is encrypted and nobody is believed.
+//!
+//! ```text
+//! caller:   'H'  network [32]  epoch u32
+//! callee:   epoch u32
+//! whoever is ahead, for each handover:   length u32  the certified handover
+//! ```
+
+use std::collections::HashSet;
+use std::io;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+use tidewater_protocol::{Epoch, Epochs, codec};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+use crate::listener::HANDSHAKE_TIMEOUT;
+use crate::table::SharedTable;
+use crate::{Rate, Receiver, dialer};
+
+/// A TLS handshake begins with 22 instead.
+const FIRST_BYTE: u8 = b'H';
+const INTERVAL: Duration = Duration::from_millis(200);
+/// Of the peers that say they are ahead. Some may be lying.
+const AHEAD_AT_ONCE: usize = 2;
+const MAX_HANDOVER_BYTES: u32 = 1 << 20;
+/// What one stranger may have us send. A chain too long for one greeting goes on in the next.
+const SENDING_RATE: Rate = Rate { bytes_per_second: 2 << 20, burst_bytes: 0 };
+
+pub(crate) struct Greeter {
+    network: [u8; 32],
+    table: SharedTable,
+    receiver: Arc<dyn Receiver>,
+    /// At least those of the roster.
+    epochs: Mutex<Epochs>,
+    /// The addresses whose greetings are being answered. Each gets one at a time.
+    callers: Mutex<HashSet<IpAddr>>,
+}
+
+impl Greeter {
+    pub(crate) fn new(
+        network: [u8; 32],
+        table: SharedTable,
+        receiver: Arc<dyn Receiver>,
+        epochs: Epochs,
+    ) -> Self {
+        Self { network, table, receiver, epochs: Mutex::new(epochs), callers: Mutex::default() }
+    }
+
+    pub(crate) fn learn(&self, epochs: Epochs) {
+        let mut known = self.epochs.lock();
+        if epochs.newest().epoch() > known.newest().epoch() {
+            *known = epochs;
+        }
+    }
+
+    fn newest(&self) -> Epoch {
+        self.epochs.lock().newest().epoch()
+    }
+
+    /// Greets, for ever, those whose epoch is or may be another than ours.
+    pub(crate) async fn run(self: Arc<Self>, seeds: Vec<String>) {
+        loop {
+            sleep(INTERVAL).await;
+            self.report();
+            for address in self.choose(&seeds) {
+                let greeter = self.clone();
+                tokio::spawn(async move {
+                    // A peer that is down is reported by its dialler.
+                    _ = timeout(HANDSHAKE_TIMEOUT, greeter.greet(&address)).await;
+                });
+            }
+        }
+    }
+
+    /// A connected peer that is behind hears our frames, and greets us itself.
+    fn choose(&self, seeds: &[String]) -> Vec<String> {
+        let (newest, table, random) = (self.newest(), self.table.read(), &mut rand::rng());
+        let (connected, absent): (Vec<_>, Vec<_>) =
+            table.all().partition(|it| it.links.is_connected());
+        let ahead = connected.iter().filter(|entry| entry.links.is_ahead_of(newest));
+        let mut chosen = ahead.map(|entry| &entry.peer.address).sample(random, AHEAD_AT_ONCE);
+        chosen.extend(absent.iter().map(|entry| &entry.peer.address).choose(random));
+        chosen.extend(seeds.iter().filter(|_| connected.is_empty()).choose(random));
+        chosen.into_iter().cloned().collect()
+    }
+
+    fn report(&self) {
+        let (epochs, running) = (self.epochs.lock().clone(), self.table.read().epoch);
+        if epochs.newest().epoch() > running {
+            self.receiver.on_epochs(epochs);
+        }
+    }
+
+    async fn greet(&self, address: &str) -> io::Result<()> {
+        let (mut socket, ours) = (dialer::connect(address).await?, self.newest());
+        socket.write_all(&codec::encode(&(FIRST_BYTE, self.network, ours))).await?;
+        let theirs = Epoch(socket.read_u32_le().await?);
+        self.exchange(socket, ours, theirs).await
+    }
+
+    pub(crate) async fn is_greeting(socket: &TcpStream) -> io::Result<bool> {
+        let mut first = [0];
+        socket.peek(&mut first).await.map(|_| first == [FIRST_BYTE])
+    }
+
+    pub(crate) async fn answer(&self, mut socket: TcpStream, caller: IpAddr) -> io::Result<()> {
+        let mut opening = [0; 33];
+        socket.read_exact(&mut opening).await?;
+        let (theirs, ours) = (Epoch(socket.read_u32_le().await?), self.newest());
+        if opening[1..] != self.network {
+            return Err(io::Error::other("the greeting is from another network"));
+        }
+        socket.set_nodelay(true)?;
+        socket.write_u32_le(ours.0).await?;
+        if ours == theirs || !self.callers.lock().insert(caller) {
+            return Ok(());
+        }
+        let _turn = Turn { greeter: self, caller };
+        self.exchange(socket, ours, theirs).await
+    }
+
+    async fn exchange(&self, mut socket: TcpStream, ours: Epoch, theirs: Epoch) -> io::Result<()> {
+        let lacking = self.epochs.lock().handovers_after(theirs).to_vec();
+        for handover in lacking.iter().filter(|it| it.statement.epoch <= ours) {
+            let bytes = codec::encode(&codec::encode(handover));
+            socket.write_all(&bytes).await?;
+            sleep(SENDING_RATE.time_for(bytes.len() as u64)).await;
+        }
+        for epoch in (ours.0..theirs.0).map(|before| Epoch(before).next()) {
+            self.receive(&mut socket, epoch).await?;
+        }
+        self.report();
+        Ok(())
+    }
+
+    async fn receive(&self, socket: &mut TcpStream, epoch: Epoch) -> io::Result<()> {
+        let size_bytes = socket.read_u32_le().await?.min(MAX_HANDOVER_BYTES);
+        let mut bytes = Vec::new();
+        socket.take(size_bytes.into()).read_to_end(&mut bytes).await?;
+        let mut epochs = self.epochs.lock();
+        // Another greeting may have brought it meanwhile.
+        if epoch > epochs.newest().epoch() {
+            let handover = codec::decode(&bytes).map_err(io::Error::other)?;
+            epochs.extend(handover).map_err(io::Error::other)?;
+        }
+        Ok(())
+    }
+}
+
+/// Frees the caller's address, however its greeting ends.
+struct Turn<'a> {
+    greeter: &'a Greeter,
+    caller: IpAddr,
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.greeter.callers.lock().remove(&self.caller);
+    }
+}

@@ -1,0 +1,150 @@
+//! The peers of the current roster, each with the tasks that keep it connected.
+
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use tidewater_protocol::{Epoch, Lane, ValidatorIndex};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
+
+use crate::dialer::Dialer;
+use crate::link::PeerLinks;
+use crate::socket::Stream;
+use crate::tls::{Acceptor, Identity};
+use crate::{Peer, Receiver, Roster, StartError, listener};
+
+pub(crate) type SharedTable = Arc<RwLock<Table>>;
+
+pub(crate) struct Table {
+    pub(crate) epoch: Epoch,
+    pub(crate) me: ValidatorIndex,
+    pub(crate) member_count: usize,
+    pub(crate) acceptor: Arc<Acceptor>,
+    own_key: [u8; 32],
+    /// By index. Our own place is empty.
+    entries: Vec<Option<Arc<Entry>>>,
+}
+
+/// Dropping it closes its connections.
+pub(crate) struct Entry {
+    pub(crate) peer: Peer,
+    pub(crate) links: Arc<PeerLinks>,
+    /// Where the listener puts each lane's new connections. There are none if we dial.
+    pub(crate) inlets: Vec<mpsc::Sender<Stream>>,
+    tasks: Vec<AbortHandle>,
+}
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        self.tasks.iter().for_each(AbortHandle::abort);
+    }
+}
+
+impl Table {
+    pub(crate) fn get(&self, index: ValidatorIndex) -> Option<&Entry> {
+        self.entries.get(index.as_usize())?.as_deref()
+    }
+
+    /// Members and guests.
+    pub(crate) fn all(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().flatten().map(|entry| &**entry)
+    }
+
+    /// Every validator starts with the one after itself, so that none is always served last.
+    pub(crate) fn members(&self) -> impl Iterator<Item = (ValidatorIndex, &PeerLinks)> {
+        let count = self.member_count;
+        let indices = (1..=count).map(move |step| (self.me.as_usize() + step) % count);
+        let indices = indices.map(|index| ValidatorIndex(index as u16));
+        indices.filter_map(|index| Some((index, &*self.get(index)?.links)))
+    }
+
+    /// The peers that dial us.
+    pub(crate) fn callers(&self) -> impl Iterator<Item = &Entry> {
+        self.all().filter(|entry| !entry.inlets.is_empty())
+    }
+
+    /// A peer that can stay as it is. One that is not connected starts afresh in a new epoch, since
+    /// its dialler has long been backing off, and the peer may just now have taken up its key.
+    fn staying(&self, peer: &Peer, is_caller: bool, epoch: Epoch) -> Option<Arc<Entry>> {
+        let is_same = |it: &&Arc<Entry>| {
+            (it.peer.public_key, &it.peer.address) == (peer.public_key, &peer.address)
+                && it.inlets.is_empty() != is_caller
+                && (epoch == self.epoch || it.links.is_connected())
+        };
+        self.entries.iter().flatten().find(is_same).cloned()
+    }
+}
+
+/// Makes tables, and starts the tasks of their new peers.
+pub(crate) struct TableMaker {
+    pub(crate) network: [u8; 32],
+    pub(crate) receiver: Arc<dyn Receiver>,
+    pub(crate) congestion_control: Option<String>,
+    /// See [`crate::incumbent`].
+    pub(crate) process: u64,
+    /// In the order of `Lane::ALL`.
+    pub(crate) lanes: Vec<Handle>,
+}
+
+impl TableMaker {
+    pub(crate) fn make(&self, roster: &Roster, old: Option<&Table>) -> Result<Table, StartError> {
+        let identity = Identity::new(self.network, &roster.secret_key)?;
+        let own = roster.peers.get(roster.me.as_usize());
+        let own =
+            own.filter(|it| identity.has_public_key(&it.public_key)).ok_or(StartError::WrongKey)?;
+        let is_caller =
+            |peer: &Peer| (peer.seniority, peer.public_key) < (own.seniority, own.public_key);
+        let callers = roster.peers.iter().filter(|peer| is_caller(peer));
+        let acceptor = Arc::new(identity.acceptor(callers.map(|peer| peer.public_key))?);
+
+        let (committee, old) =
+            (roster.epochs.newest(), old.filter(|it| it.own_key == own.public_key));
+        let (epoch, mut entries) = (committee.epoch(), Vec::new());
+        for (index, peer) in (0..).map(ValidatorIndex).zip(&roster.peers) {
+            entries.push(if index == roster.me {
+                None
+            } else if let Some(entry) =
+                old.and_then(|old| old.staying(peer, is_caller(peer), epoch))
+            {
+                entry.links.reseat(epoch, index, roster.limits);
+                Some(entry)
+            } else {
+                let links =
+                    Arc::new(PeerLinks::new(epoch, index, roster.limits, self.receiver.clone()));
+                let entry =
+                    Entry { peer: peer.clone(), links, inlets: Vec::new(), tasks: Vec::new() };
+                let entry =
+                    if is_caller(peer) { self.listen(entry) } else { self.dial(entry, &identity)? };
+                Some(Arc::new(entry))
+            });
+        }
+        let (me, member_count, own_key) = (roster.me, committee.size(), own.public_key);
+        Ok(Table { epoch, me, member_count, acceptor, own_key, entries })
+    }
+
+    fn listen(&self, mut entry: Entry) -> Entry {
+        for (lane, runtime) in Lane::ALL.into_iter().zip(&self.lanes) {
+            let (inlet, streams) = mpsc::channel(1);
+            entry.inlets.push(inlet);
+            let task = runtime.spawn(listener::serve(entry.links.clone(), lane, streams));
+            entry.tasks.push(task.abort_handle());
+        }
+        entry
+    }
+
+    fn dial(&self, mut entry: Entry, identity: &Identity) -> Result<Entry, StartError> {
+        for (lane, runtime) in Lane::ALL.into_iter().zip(&self.lanes) {
+            let dialer = Dialer {
+                peer: entry.links.clone(),
+                lane,
+                address: entry.peer.address.clone(),
+                connector: identity.connector(entry.peer.public_key, lane)?,
+                process: self.process,
+                congestion_control: self.congestion_control.clone(),
+            };
+            entry.tasks.push(runtime.spawn(dialer.run()).abort_handle());
+        }
+        Ok(entry)
+    }
+}

@@ -1,0 +1,112 @@
+//! Handovers between real nodes, while a client pays.
+
+mod operators;
+
+use tidewater_node::{Hooks, Node, NodeError};
+use tidewater_protocol::{Change, Epoch, Parameters};
+
+use self::operators::{Operators, Payers, pay};
+use crate::harness::{FUNDS, get, payer, wait_until};
+
+/// A change that needs nobody new.
+fn other_skew(operators: &Operators) -> Change {
+    let parameters = operators.governance().configuration().parameters.clone();
+    let max_clock_skew_ms = parameters.max_clock_skew_ms + 1;
+    Change::SetParameters(Parameters { max_clock_skew_ms, ..parameters })
+}
+
+/// Stops a node, so that the network moves only if all three others vote, and pays at `node`.
+fn assert_votes(operators: &mut Operators, node: usize, stopped: usize, epoch: u32) {
+    operators.testnet.wait_for_readiness(node, "ready");
+    operators.testnet.stop(stopped);
+    let transfer = operators.testnet.transfer();
+    let receipt = pay(operators.testnet.configs[node].api.listen, &transfer);
+    assert_eq!(operators.verify(&transfer, receipt), Epoch(epoch));
+}
+
+fn connections(operators: &Operators, node: usize, peer: usize) -> Option<f64> {
+    let series = format!("tidewater_peer_connections_total{{peer=\"{peer}\",lane=\"control\"}}");
+    Some(operators.testnet.metric(node, &series).expect("every peer has this series"))
+}
+
+#[test]
+fn three_of_four_founders_are_replaced_and_every_transfer_takes_effect_once() {
+    let mut operators = Operators::found([1; 4]);
+    let payers = Payers::start(&operators, 0);
+    for leaver in 1..=3 {
+        let admission = operators.prepare_newcomer();
+        operators.start(leaver + 3, 1);
+        operators.amend(vec![Change::Remove(operators.governance_key(leaver).id()), admission]);
+        operators.wait_for_epoch(leaver as u32);
+        operators.testnet.wait_for_readiness(leaver, "following");
+        operators.testnet.stop(leaver);
+    }
+    let paid = payers.finish(&operators);
+    assert_votes(&mut operators, 6, 0, 3);
+    operators.read_back(6, 3, &paid);
+
+    let path = format!("/v1/wallets/{}/USD/balance", payer().id());
+    let balance = get(operators.testnet.configs[6].api.listen, &path).1;
+    assert!(balance.contains(&format!("\"{}\"", FUNDS - paid.len() as u64 - 1)), "{balance}");
+}
+
+#[test]
+fn a_running_validator_changes_its_keys_and_the_other_links_stay_up() {
+    let mut operators = Operators::found([1; 4]);
+    let (payers, before) = (Payers::start(&operators, 1), connections(&operators, 0, 2));
+    operators.change_keys(1);
+    operators.wait_for_epoch(1);
+    let paid = payers.finish(&operators);
+    assert_eq!(connections(&operators, 0, 2), before);
+
+    // The new keys alone open the data folder.
+    operators.testnet.stop(1);
+    std::fs::remove_file(&operators.testnet.configs[1].keys).unwrap();
+    operators.start(1, 1);
+    assert_votes(&mut operators, 1, 3, 1);
+    operators.read_back(1, 1, &paid);
+}
+
+#[test]
+fn a_sleeper_and_a_wiped_validator_come_back_although_they_know_none_of_the_keys() {
+    let mut operators = Operators::found([1; 4]);
+    let payers = Payers::start(&operators, 0);
+    operators.testnet.stop(3);
+    operators.amend(vec![other_skew(&operators)]);
+    operators.go_without(3);
+    operators.wait_for_epoch(1);
+    for node in 0..3 {
+        operators.change_keys(node);
+        operators.wait_for_epoch(2 + node as u32);
+    }
+    let paid = payers.finish(&operators);
+
+    operators.start(3, 1);
+    assert_votes(&mut operators, 3, 1, 4);
+    operators.read_back(3, 4, &paid);
+
+    operators.start(1, 1);
+    operators.testnet.wait_for_readiness(1, "ready");
+    operators.wipe(2);
+    operators.start(2, 1);
+    assert_votes(&mut operators, 2, 0, 4);
+    operators.read_back(2, 4, &paid);
+}
+
+#[test]
+fn a_validator_that_is_too_old_stops_unharmed_and_says_what_to_install() {
+    let mut operators = Operators::found([2, 2, 2, 1]);
+    operators.amend(vec![Change::RaiseVersion(2)]);
+    wait_until("only the old one is awaited", || operators.governance().awaited().len() == 1);
+    assert_eq!(operators.governance().awaited()[0].name, "validator-3");
+    operators.go_without(3);
+
+    let too_old = operators.testnet.nodes[3].take().unwrap();
+    let error = too_old.run_until(std::future::pending()).unwrap_err();
+    assert!(error.to_string().contains("Install a release that supports version 2"), "{error}");
+    let again = Node::start(&operators.testnet.configs[3], Hooks::default());
+    assert!(matches!(again, Err(NodeError::TooOld { version: 2, supported: 1, .. })));
+
+    operators.start(3, 2);
+    assert_votes(&mut operators, 3, 1, 1);
+}
