@@ -35,7 +35,13 @@ fn assert_harmless(expected: &str, mistake: impl FnOnce(&mut NodeConfig, &Testne
 #[test]
 fn a_key_that_genesis_does_not_name() {
     let other = Testnet::write(1);
-    assert_harmless("has these keys", |it, _| it.keys = other.configs[0].keys.clone());
+    let keys = &other.configs[0].keys;
+    assert_harmless("belongs to another validator", |it, _| it.keys.clone_from(keys));
+
+    let unused = Testnet::write(1);
+    let config = NodeConfig { keys: keys.clone(), ..unused.configs[0].clone() };
+    assert!(error_of(&config).contains("has these keys; a newcomer must set peers.seeds"));
+    assert!(!config.data.exists());
 }
 
 #[test]
@@ -45,7 +51,7 @@ fn too_little_memory_for_genesis() {
 
 #[test]
 fn another_validators_key() {
-    let expected = "belongs to validator 0, but the key given is of 1";
+    let expected = "belongs to another validator";
     assert_harmless(expected, |it, testnet| it.keys = testnet.configs[1].keys.clone());
 }
 
@@ -85,12 +91,12 @@ fn other_opening_balances() {
 
 #[test]
 fn a_data_folder_of_a_later_format() {
-    assert_harmless("is in format 4, but this version reads format 3", |it, _| {
+    assert_harmless("is in format 5, but this version reads format 4", |it, _| {
         let path = it.data.join("identity");
         let mut label = fs::read(&path).unwrap();
         for copy in label.chunks_mut(512) {
             let (fields, checksum) = copy.split_last_chunk_mut().unwrap();
-            fields[8] = 4;
+            fields[8] = 5;
             *checksum = xxhash_rust::xxh3::xxh3_64(fields).to_le_bytes();
         }
         fs::write(path, label).unwrap();
