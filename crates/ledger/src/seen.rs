@@ -130,3 +130,16 @@ impl SeenIds {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_buckets_before_the_one_named_are_dropped() {
+        let mut seen = SeenIds::default();
+        (1..5).for_each(|second| _ = seen.bucket_mut(Bucket(second)));
+        seen.drop_before(Bucket(3));
+        assert!(seen.buckets.into_keys().eq([3, 4].map(Bucket)));
+    }
+}

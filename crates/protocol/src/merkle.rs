@@ -42,11 +42,6 @@ impl MerkleTree {
         Self { levels }
     }
 
-    /// The hashes that it was built over.
-    pub fn leaves(&self) -> &[Digest] {
-        &self.levels[0]
-    }
-
     /// The root. All zero if there are no leaves.
     pub fn root(&self) -> Digest {
         self.levels.last().and_then(|level| level.first()).copied().unwrap_or_default()

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewater_protocol::{
     Batch, BatchError, BatchHeader, Block, BlockHeader, Commit, CommitError, CommitVote, Excused,
-    Round, SignatureError, Tally, Transfer, TransferError, TransferOrder, ValidatorIndex,
+    Round, SignatureError, Tally, Transfer, TransferError, TransferOrder, ValidatorIndex, codec,
 };
 use tidewater_testkit::{START, TestNetwork};
 
@@ -57,7 +57,7 @@ fn a_header_describes_its_payload_exactly() {
         assert_eq!(join(header), Err(BatchError::PayloadMismatch), "{header:?}");
     }
     let encoding = [&batch.encoding_before_payload()[..], batch.payload()].concat();
-    assert_eq!(encoding, tidewater_protocol::codec::encode(&batch));
+    assert_eq!(encoding, codec::encode(&batch));
 }
 
 #[test]
@@ -128,7 +128,16 @@ fn c3_a_commit_is_a_chain_that_ends_at_the_block_that_a_quorum_names() {
         let commit = Commit { blocks: blocks.iter().copied().cloned().collect(), proof };
         assert_eq!(commit.verify(&network.committee).err(), expected);
     }
-    assert_eq!(first.certificates()[0].statement, *batch(&network).header());
+}
+
+#[test]
+fn a_block_keeps_its_contents_and_its_name_on_the_wire() {
+    let network = TestNetwork::new(4);
+    let block = network.block(network.committee.root(), START, &[batch(&network)]);
+    let copy: Block = codec::decode(&codec::encode(&block)).unwrap();
+    assert_eq!((copy.digest(), copy.height().0, copy.timestamp()), (block.digest(), 1, START));
+    assert_eq!(copy.certificates()[0].statement, *batch(&network).header());
+    assert_ne!(Block::new(*block.header(), Vec::new()).digest(), block.digest());
 }
 
 #[test]

@@ -36,6 +36,7 @@ fn each_handover_is_judged_by_the_committee_that_it_ends() {
 
     let four = epochs.newest().clone();
     assert_eq!((four.epoch(), four.quorum(), four.root().digest), (Epoch(1), 3, first.last.block));
+    assert_eq!((four.root_timestamp(), four.genesis_hash()), (START, network.genesis.hash()));
     let second = handover(&four, 20, 1);
     let retired = signed(&network, founders, second.clone(), 4);
     assert!(epochs.extend(retired).is_err(), "signed in the name of the epoch before");

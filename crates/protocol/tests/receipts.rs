@@ -13,7 +13,7 @@ fn receipts(network: &TestNetwork, count: u32) -> Vec<Receipt> {
         outcome: Outcome::Applied,
     };
     let entries: Vec<_> = (0..u64::from(count)).map(entry).collect();
-    let tree = MerkleTree::new(entries.iter().map(LogEntry::leaf).collect());
+    let tree = MerkleTree::new(LogEntry::leaves(&entries));
     let results = BlockResults {
         height: Height(7),
         block: BlockDigest([1; 32]),

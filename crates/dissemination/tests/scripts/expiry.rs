@@ -1,7 +1,7 @@
 //! What is kept, and until when.
 
 use tidewater_dissemination::{Message, Usage};
-use tidewater_protocol::TransferOrder;
+use tidewater_protocol::{Block, BlockHeader, TransferOrder};
 
 use crate::cluster::{Cluster, Disk, ms};
 
@@ -62,4 +62,47 @@ fn d11_a_batch_that_expires_on_its_way_to_the_disk_is_released_afterwards() {
     assert_eq!(cluster.nodes[0].stored.len(), 1);
     cluster.run(ms(50));
     assert!(cluster.nodes[0].stored.is_empty());
+}
+
+/// This validator's clock is behind the blocks, so only their time can tell it that the batch is old.
+#[test]
+fn d11_a_committed_batch_is_not_taken_for_a_new_one_once_block_time_has_passed_its_expiry() {
+    for past_expiry in [ms(0), ms(1)] {
+        let mut cluster = Cluster::new(4);
+        cluster.submit_one(0);
+        cluster.run(ms(100));
+        let batch = cluster.batches_by(0).remove(0);
+        let expiry = batch.header().expiry;
+        for timestamp in [expiry + past_expiry, expiry + ms(2)] {
+            let header = BlockHeader { timestamp, ..*cluster.propose().header() };
+            cluster.finalize(Block::new(header, Vec::new()).into());
+            cluster.deliver(0, 1, Message::Push(batch.clone()));
+        }
+        cluster.run(ms(100));
+        assert!(cluster.nodes[1].stored.contains_key(&batch.digest()));
+    }
+}
+
+#[test]
+fn d6_a_batch_that_is_committed_gives_its_room_in_the_quota_back_once() {
+    let mut cluster = Cluster::new(4);
+    cluster.submit_one(0);
+    let block = cluster.propose();
+    cluster.input(1, |machine, now, out| machine.on_seen(now, block.certificates(), out));
+    assert_eq!(cluster.status(1).windows[0].batches, 1);
+    cluster.finalize(block);
+    assert_eq!(cluster.status(1).windows[0], Usage::default());
+}
+
+#[test]
+fn d11_a_late_proposal_of_a_committed_batch_does_not_have_it_released() {
+    let mut cluster = Cluster::new(4);
+    cluster.submit_one(0);
+    let block = cluster.propose();
+    cluster.finalize(block.clone());
+    cluster.run(ms(31_000));
+    cluster.input(1, |machine, now, out| machine.on_seen(now, block.certificates(), out));
+    assert_eq!(cluster.status(1).windows[0], Usage::default());
+    cluster.run(ms(1_000));
+    assert_eq!(cluster.nodes[1].stored.len(), 1);
 }

@@ -1,5 +1,7 @@
 //! One table or script for each rule.
 
+use std::time::Duration;
+
 use tidewater_ledger::{Bucket, Line, Link, Opening, Sighting, fingerprint};
 use tidewater_protocol::Outcome::Applied;
 use tidewater_protocol::Rejection::{BelowReserve, InsufficientFunds, Overflow};
@@ -130,6 +132,20 @@ fn e7_a_wallet_exists_once_it_is_credited() {
 }
 
 #[test]
+fn e7_each_currency_has_its_own_reserve() {
+    let mut network = TestNetwork::with_real_keys(1);
+    network.genesis.currencies[1].reserve = 2_000;
+    network.committee = network.genesis.committee().unwrap();
+    let mut books = Books::on(network);
+    let [usd, mxn] = [Currency::USD, Currency::MXN];
+    let credits = [(usd, 100), (mxn, 1_999), (mxn, 2_000)].map(|(currency, amount)| {
+        books.network.sign(0, &TransferOrder { currency, ..books.network.order(NEW, amount) })
+    });
+    let expected = [Applied, Outcome::rejected(BelowReserve), Applied];
+    assert_eq!(outcomes(&books.execute(0, &[&credits]).1), expected.map(Some));
+}
+
+#[test]
 fn e8_currencies_do_not_mix() {
     const MINT: u64 = TestNetwork::PESO_ISSUER;
     let mut books = Books::new();
@@ -166,6 +182,7 @@ fn e9_every_entry_and_nothing_else_is_proven() {
         assert!(inclusion.check(block.results()).is_err());
     }
     assert_eq!([1, 12].map(|position| block.inclusion(Position(position))), [None, None]);
+    assert_eq!((block.batches().len(), block.into_batches().len()), (3, 3), "one added nothing");
 }
 
 #[test]
@@ -188,6 +205,27 @@ fn e10_an_id_is_known_in_memory_until_its_run_has_been_handed_out() {
         assert_eq!((books.runs.len(), seen), (runs, sightings), "at {at_ms} ms");
     }
     assert_eq!(books.runs[0].entries, [(fingerprint(&paid_id), Position(0))]);
+    assert_eq!(bucket.end(), START + Duration::from_secs(2));
+}
+
+#[test]
+fn e11_the_past_stays_readable_for_five_seconds_or_back_to_a_pinned_block() {
+    let mut books = Books::new();
+    let paid = books.transfer((0, 1, 5), 0, 1_500);
+    books.execute(1_000, &[std::slice::from_ref(&paid)]);
+    let horizon_after = |books: &mut Books, at_ms| {
+        books.execute(at_ms, &[]);
+        books.ledger.horizon().0
+    };
+    // The five seconds end at the parent of the last final block.
+    assert_eq!([6_000, 6_001].map(|at_ms| horizon_after(&mut books, at_ms)), [0, 0]);
+    assert_eq!(horizon_after(&mut books, 6_002), 1);
+    assert_eq!(books.ledger.sight(&paid.id()), Sighting::At(Position(0)));
+    let latest = books.ledger.latest_movement(&books.network.wallet(1), Currency::USD);
+    assert_eq!(latest, Some(Position(0)));
+
+    let _capture = books.ledger.pin().unwrap();
+    assert_eq!([20_000, 40_000, 60_000].map(|at_ms| horizon_after(&mut books, at_ms)), [1, 4, 4]);
 }
 
 #[test]
