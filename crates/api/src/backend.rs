@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use tidewater_protocol::{
-    Batch, BatchDigest, Genesis, Governance, Height, Position, Transfer, TransferId,
+    Batch, BatchDigest, Epochs, Genesis, Governance, Height, Position, Transfer, TransferId,
 };
 use tidewater_rpc::{
     BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
@@ -49,6 +49,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// What is in force and what is pending, after the last block that it has executed.
     fn governance(&self) -> Arc<Governance>;
+
+    /// Every handover that it has synced.
+    fn epochs(&self) -> Epochs;
 
     /// Takes transfers whose layout is sound and that are otherwise unchecked.
     /// Each must get exactly one [`Answers::send`], now or later, even if it

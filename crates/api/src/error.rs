@@ -23,7 +23,9 @@ pub(crate) enum CallError {
         "the request is too large; send at most {MAX_TRANSFERS_PER_REQUEST} transfers and 1 MiB"
     )]
     TooLarge,
-    #[error("this network does not carry {0}; genesis lists the currencies that it does")]
+    #[error(
+        "this network does not carry {0}; `tidewater governance status` lists those that it does"
+    )]
     UnknownCurrency(Currency),
     #[error("this call does not take that method; the allow header lists those that it does")]
     WrongMethod,

@@ -3,7 +3,7 @@
 use axum::Router;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
-use tidewater_protocol::{Height, Position, TransferId};
+use tidewater_protocol::{Epoch, Height, Position, TransferId};
 use tidewater_rpc::proto::tidewater_server::{SERVICE_NAME, Tidewater, TidewaterServer};
 use tidewater_rpc::{MAX_REQUEST_BYTES, Malformed, proto};
 use tonic::{Request, Response, Status, Streaming};
@@ -92,6 +92,14 @@ impl Tidewater for Grpc {
         let (service, message) = open(request);
         let page = service.statement(message.try_into().map_err(CallError::from)?).await?;
         Ok(Response::new(page.into()))
+    }
+
+    async fn get_handovers(
+        &self,
+        request: Request<proto::GetHandoversRequest>,
+    ) -> Reply<proto::GetHandoversResponse> {
+        let (service, message) = open(request);
+        Ok(Response::new(service.handovers(Epoch(message.after_epoch))?[..].into()))
     }
 
     async fn get_blocks(

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use futures_util::{Stream, stream};
 use tidewater_protocol::{
-    Batch, BatchDigest, Currency, Genesis, Governance, Height, Position, TransferId, codec,
+    Batch, BatchDigest, CertifiedHandover, Currency, Epoch, Genesis, Governance, Height, Position,
+    TransferId, codec,
 };
 use tidewater_rpc::{
     BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, MAX_PAGE_RECORDS,
@@ -23,6 +24,8 @@ const GOVERNANCE_BYTES_PER_READ: usize = 16 << 10;
 /// A statement's records lie far apart, so each is a read of its own.
 const MAX_STATEMENT_RECORDS: usize = 200;
 const MAX_PAGE_BYTES: usize = 1 << 20;
+/// A page of handovers ends once it names so many members, which take about 400 kB.
+const MAX_PAGE_MEMBERS: usize = 1_000;
 const LOG_RECORDS_PER_READ: usize = 16;
 /// About what a full page of blocks or of batches costs.
 const RAW_PAGE_READS: usize = 128;
@@ -52,6 +55,20 @@ impl Service {
         let genesis = self.backend.genesis();
         self.call.pay_for_reads(1 + genesis.validators.len() / LOG_RECORDS_PER_READ)?;
         Ok(genesis)
+    }
+
+    /// The next few handovers. A validator serves them even while it is behind, or is no member.
+    pub fn handovers(&self, after: Epoch) -> Result<Vec<Arc<CertifiedHandover>>, CallError> {
+        let (mut page, mut members) = (Vec::new(), 0);
+        for handover in self.backend.epochs().handovers_after(after) {
+            if members >= MAX_PAGE_MEMBERS {
+                break;
+            }
+            members += handover.statement.configuration.validators.len();
+            page.push(handover.clone());
+        }
+        self.call.pay_for_reads(1 + members / LOG_RECORDS_PER_READ)?;
+        Ok(page)
     }
 
     pub fn status(&self) -> Result<NodeStatus, CallError> {

@@ -1,11 +1,12 @@
 //! The options by which a command finds its network.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use clap::Args;
-use tidewater_client::{Client, ClientConfig, Network};
-use tidewater_protocol::{Genesis, ValidatorIndex};
+use tidewater_client::{Client, ClientConfig, Endpoint, Network, Trust};
+use tidewater_protocol::{Digest, Genesis, ValidatorIndex};
 
 use crate::files;
 
@@ -34,13 +35,44 @@ impl GenesisFile {
 
 #[derive(Args)]
 #[command(next_help_heading = "Network")]
-pub struct Connection {
+pub struct Chain {
     #[command(flatten)]
     pub genesis: GenesisFile,
-    /// The validator to ask first, by index. The others are there to fail over to.
+    /// The file that keeps the handovers since genesis. By default, one beside the genesis file.
+    #[arg(long, env = "TIDEWATER_HANDOVERS", value_name = "FILE")]
+    handovers: Option<PathBuf>,
+    /// Accept only a chain of handovers that includes the one with this hash.
+    #[arg(long, env = "TIDEWATER_TRUST_HANDOVER", value_name = "HASH")]
+    trust_handover: Option<Digest>,
+}
+
+impl Chain {
+    pub fn trust(&self, genesis: &Genesis) -> Trust {
+        let beside =
+            self.genesis.beside(Path::new(&format!("handovers-{}.json", genesis.network())));
+        Trust { file: self.handovers.clone().or(Some(beside)), handover: self.trust_handover }
+    }
+
+    /// Genesis and the saved handovers. This asks no validator.
+    pub fn open(&self) -> anyhow::Result<(Genesis, Arc<Network>)> {
+        let genesis = self.genesis.read()?;
+        let network = Network::trusting(genesis.committee()?, self.trust(&genesis))?;
+        Ok((genesis, network))
+    }
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Network")]
+pub struct Connection {
+    #[command(flatten)]
+    pub chain: Chain,
+    /// The address of any present validator, for when none that is known is still there.
+    #[arg(long, env = "TIDEWATER_SEED", value_name = "URL", value_delimiter = ',')]
+    seed: Vec<String>,
+    /// The validator to ask first, by its index in the newest epoch. The others are there to fail over to.
     #[arg(long, env = "TIDEWATER_VALIDATOR", value_name = "INDEX")]
     validator: Option<u16>,
-    /// That validator's address, if not the one in genesis.
+    /// That validator's address, if not the one that it publishes.
     #[arg(long, env = "TIDEWATER_URL", requires = "validator")]
     url: Option<String>,
     /// A bearer token for that validator.
@@ -52,28 +84,30 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn client(&self) -> anyhow::Result<Client> {
-        Ok(self.open()?.1)
+    pub async fn client(&self) -> anyhow::Result<Client> {
+        Ok(self.open().await?.1)
     }
 
     /// The folder that remembers which references are used, unless another is named.
     pub fn outbox(&self) -> PathBuf {
-        self.genesis.beside(Path::new(OUTBOX))
+        self.chain.genesis.beside(Path::new(OUTBOX))
     }
 
-    pub fn open(&self) -> anyhow::Result<(Genesis, Client)> {
-        let genesis = self.genesis.read()?;
-        let network = Network::new(&genesis)?;
-        let first = self.validator.map(ValidatorIndex);
-        let mut config = ClientConfig::of(&genesis).preferring(|index| Some(index) == first);
-        if let Some(index) = first {
-            ensure!(network.committee().contains(index), "genesis has no validator {index}");
-            let endpoint = &mut config.endpoints[0];
-            endpoint.token = self.token.clone();
-            endpoint.url = self.url.clone().unwrap_or(endpoint.url.clone());
-        }
-        let authority = self.authority.as_deref().map(files::read).transpose()?;
-        config.endpoints.iter_mut().for_each(|endpoint| endpoint.authority = authority.clone());
+    /// Genesis, and a client that has followed the handovers to the newest epoch.
+    pub async fn open(&self) -> anyhow::Result<(Genesis, Client)> {
+        let (genesis, network) = self.chain.open()?;
+        let mut config = ClientConfig {
+            seeds: self.seed.iter().chain(&self.url).cloned().collect(),
+            authority: self.authority.as_deref().map(files::read).transpose()?,
+            ..ClientConfig::default()
+        };
+        let client = Client::new(network.clone(), config.clone())?;
+        client.refresh().await?;
+        let Some(index) = self.validator.map(ValidatorIndex) else { return Ok((genesis, client)) };
+        let missing = || format!("epoch {} has no validator {index}", network.committee().epoch());
+        let member = client.validator(index).with_context(missing)?.member();
+        let (url, token) = (self.url.clone(), self.token.clone());
+        config.endpoints = vec![Endpoint { url, token, ..Endpoint::of(member) }];
         Ok((genesis, Client::new(network, config)?))
     }
 }

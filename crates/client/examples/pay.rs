@@ -15,7 +15,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let genesis = Genesis::from_json(&read_to_string(genesis_file)?)?;
     let client = Client::new(Network::new(&genesis)?, ClientConfig::of(&genesis))?;
 
-    let cents = client.currency(Currency::USD)?.parse_amount(amount)?;
+    let cents = client.currency(Currency::USD).await?.parse_amount(amount)?;
     let order = client.order(payee.parse()?, Currency::USD, cents);
     let transfer = read_key(key_file)?.sign(&order)?;
     // A real system pays through an `Outbox`, so that a crash here cannot make it pay twice.

@@ -1,7 +1,7 @@
 //! The client, and paying with it.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use tidewater_protocol::{
     Currency, Receipt, Reference, Timestamp, Transfer, TransferOrder, ValidatorIndex, Verified,
@@ -9,11 +9,11 @@ use tidewater_protocol::{
 };
 use tokio::sync::watch;
 
-use crate::dispatch::Slot;
 use crate::driver::{self, Orders};
+use crate::roster::Directory;
 use crate::{
-    ClientConfig, Completions, ConfigError, Counters, Failure, Network, Route, Submission,
-    SubmitError, Submitter, Validator, pipeline,
+    ClientConfig, Completions, ConfigError, Counters, Failure, Network, ReadError, Route,
+    Submission, SubmitError, Submitter, Validator, pipeline,
 };
 
 /// A connection to a whole network. Clones share everything, including what
@@ -22,43 +22,30 @@ use crate::{
 pub struct Client(Arc<Shared>);
 
 struct Shared {
-    network: Arc<Network>,
-    /// In order of preference.
-    validators: Vec<Arc<Validator>>,
-    /// By validator index.
-    slots: Vec<Option<Slot>>,
+    directory: Arc<Directory>,
     orders: Orders,
     counters: watch::Receiver<Counters>,
-    max_in_flight: usize,
-    resolve_timeout: Duration,
 }
 
 impl Client {
     /// Makes a client on the current Tokio runtime. It connects to nobody yet.
     pub fn new(network: Arc<Network>, config: ClientConfig) -> Result<Self, ConfigError> {
-        let ClientConfig { endpoints, max_in_flight, read_timeout, resolve_timeout } = config;
-        let mut validators = Vec::new();
-        let mut slots = vec![None; network.committee().size()];
-        for (slot, endpoint) in endpoints.iter().enumerate() {
-            validators.push(Arc::new(Validator::new(network.clone(), endpoint, read_timeout)?));
-            // Each endpoint counts once toward f+1, so each must be another validator.
-            if slots[endpoint.validator.as_usize()].replace(slot).is_some() {
-                return Err(ConfigError::Endpoint(endpoint.validator, "listed twice".into()));
-            }
-        }
-        if validators.is_empty() {
-            return Err(ConfigError::NoEndpoints);
-        }
-        let max_in_flight = max_in_flight.max(1);
-        let (orders, counters) =
-            driver::start(validators.clone(), network.committee(), max_in_flight);
-        let shared =
-            Shared { network, validators, slots, orders, counters, max_in_flight, resolve_timeout };
-        Ok(Self(Arc::new(shared)))
+        let config = ClientConfig { max_in_flight: config.max_in_flight.max(1), ..config };
+        let directory = Directory::new(network, config)?;
+        let (orders, counters) = driver::start(directory.clone());
+        Ok(Self(Arc::new(Shared { directory, orders, counters })))
+    }
+
+    /// Asks the validators and the seeds for newer handovers, now. A client does that by itself
+    /// before it believes an answer, so call this only to have [`Self::network`],
+    /// [`Self::validators`] and the deadlines of new orders up to date before the first call.
+    pub async fn refresh(&self) -> Result<(), ReadError> {
+        self.directory().refresh().await;
+        self.network().has_trusted_handover().then_some(()).ok_or(ReadError::UnknownHandover)
     }
 
     /// An order to sign, with a random reference, no memo, and a deadline half
-    /// as far ahead as genesis allows. Change any of them before signing.
+    /// as far ahead as the network allows. Change any of them before signing.
     pub fn order(&self, payee: WalletId, currency: Currency, amount: u64) -> TransferOrder {
         let committee = self.network().committee();
         let lifetime = committee.parameters().max_deadline_ahead() / 2;
@@ -95,22 +82,23 @@ impl Client {
 
     /// Opens a pipeline, for thousands of transfers a second.
     pub fn pipeline(&self) -> (Submitter, Completions) {
-        pipeline::open(self.clone(), self.0.max_in_flight)
+        pipeline::open(self.clone(), self.directory().config.max_in_flight)
     }
 
-    /// One validator, to ask without failover, if it is among the endpoints.
-    pub fn validator(&self, index: ValidatorIndex) -> Option<&Arc<Validator>> {
-        self.slot_of(index).map(|slot| &self.0.validators[slot])
+    /// One validator, by its index in the newest known epoch, to ask without failover.
+    pub fn validator(&self, index: ValidatorIndex) -> Option<Arc<Validator>> {
+        let roster = self.directory().roster();
+        roster.slot_of(index).map(|slot| roster.validators[slot].clone())
     }
 
-    /// Every endpoint's validator, the most preferred first.
-    pub fn validators(&self) -> &[Arc<Validator>] {
-        &self.0.validators
+    /// The validators of the newest known epoch, the most preferred first.
+    pub fn validators(&self) -> Vec<Arc<Validator>> {
+        self.directory().roster().validators.clone()
     }
 
     /// What answers are verified against.
-    pub fn network(&self) -> &Network {
-        &self.0.network
+    pub fn network(&self) -> &Arc<Network> {
+        &self.directory().network
     }
 
     /// What submitting has met with so far.
@@ -118,15 +106,11 @@ impl Client {
         *self.0.counters.borrow()
     }
 
-    pub(crate) fn slot_of(&self, index: ValidatorIndex) -> Option<Slot> {
-        *self.0.slots.get(index.as_usize())?
+    pub(crate) fn directory(&self) -> &Arc<Directory> {
+        &self.0.directory
     }
 
     pub(crate) fn orders(&self) -> &Orders {
         &self.0.orders
-    }
-
-    pub(crate) fn resolve_timeout(&self) -> Duration {
-        self.0.resolve_timeout
     }
 }

@@ -3,14 +3,16 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidewater_protocol::{Committee, Receipt, TransferId, Verified};
+use tidewater_protocol::{Epoch, Receipt, TransferId, Verified};
 use tidewater_rpc::Subject;
 use tokio::sync::{mpsc, watch};
 use tokio::time::MissedTickBehavior;
 
-use crate::dispatch::{Dispatcher, Order, Outgoing, Slot, TICK};
-use crate::link::{self, Answers, News};
-use crate::{Completion, Counters, Failure, Validator};
+use crate::connection::Connection;
+use crate::dispatch::{Dispatcher, Order, Outgoing, Slot, Start, TICK, rearrange};
+use crate::link::{self, Answers, News, NewsSender};
+use crate::roster::{Directory, Roster};
+use crate::{Completion, Counters, Failure};
 
 const QUEUED_MESSAGES: usize = 256;
 
@@ -27,53 +29,52 @@ impl Waiter {
     }
 }
 
-pub(crate) type Orders = mpsc::Sender<Vec<Order<Waiter>>>;
+/// Orders come with the epoch whose slots they name.
+pub(crate) type Orders = mpsc::Sender<(Epoch, Vec<Order<Waiter>>)>;
 
 /// Starts the driver. It runs until nobody can submit and every transfer has ended.
-pub(crate) fn start(
-    validators: Vec<Arc<Validator>>,
-    committee: &Committee,
-    link_capacity: usize,
-) -> (Orders, watch::Receiver<Counters>) {
+pub(crate) fn start(directory: Arc<Directory>) -> (Orders, watch::Receiver<Counters>) {
     let (orders, order_queue) = mpsc::channel(QUEUED_MESSAGES);
     let (news, news_queue) = mpsc::channel(QUEUED_MESSAGES);
     let (counters, counter_view) = watch::channel(Counters::default());
+    let roster = directory.roster();
+    let (size, committee) = (roster.validators.len(), &roster.committee);
     let (max_faulty, parameters) = (committee.max_faulty(), committee.parameters());
-    let dispatcher =
-        Dispatcher::new(validators.len(), max_faulty, parameters, rand::random(), Instant::now());
-    let links = vec![None; validators.len()];
-    let driver = Driver { dispatcher, validators, links, link_capacity, news, counters };
+    let dispatcher = Dispatcher::new(size, max_faulty, parameters, rand::random(), Instant::now());
+    let driver = Driver { dispatcher, directory, roster, links: vec![None; size], news, counters };
     tokio::spawn(driver.run(order_queue, news_queue));
     (orders, counter_view)
 }
 
 struct Driver {
     dispatcher: Dispatcher<Waiter>,
-    validators: Vec<Arc<Validator>>,
+    directory: Arc<Directory>,
+    /// The one whose slots the dispatcher uses.
+    roster: Arc<Roster>,
     links: Vec<Option<mpsc::Sender<Outgoing>>>,
-    link_capacity: usize,
-    news: mpsc::Sender<(Slot, News)>,
+    news: NewsSender,
     counters: watch::Sender<Counters>,
 }
 
 impl Driver {
     async fn run(
         mut self,
-        mut orders: mpsc::Receiver<Vec<Order<Waiter>>>,
-        mut news: mpsc::Receiver<(Slot, News)>,
+        mut orders: mpsc::Receiver<(Epoch, Vec<Order<Waiter>>)>,
+        mut news: mpsc::Receiver<(Arc<Connection>, News)>,
     ) {
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut is_open = true;
         while is_open || !self.dispatcher.is_idle() {
             tokio::select! {
-                batch = orders.recv(), if is_open => {
-                    is_open = batch.is_some();
-                    let now = Instant::now();
-                    batch.into_iter().flatten().for_each(|order| self.dispatcher.submit(order, now));
-                }
+                batch = orders.recv(), if is_open => match batch {
+                    Some((epoch, orders)) => self.submit(epoch, orders),
+                    None => is_open = false,
+                },
                 Some(item) = news.recv() => self.hear(item),
                 _ = ticks.tick(), if !self.dispatcher.is_idle() => {
+                    self.directory.refresh_if_due();
+                    self.keep_up();
                     // An answer that we have not looked at is not the validator's delay.
                     let unread = std::iter::from_fn(|| news.try_recv().ok());
                     unread.take(QUEUED_MESSAGES).for_each(|item| self.hear(item));
@@ -84,7 +85,33 @@ impl Driver {
         }
     }
 
-    fn hear(&mut self, (slot, news): (Slot, News)) {
+    fn submit(&mut self, epoch: Epoch, orders: Vec<Order<Waiter>>) {
+        self.keep_up();
+        let now = Instant::now();
+        for mut order in orders {
+            if epoch != self.roster.committee.epoch() {
+                order.start = Start::Prefer(None);
+            }
+            self.dispatcher.submit(order, now);
+        }
+    }
+
+    /// Moves the dispatcher and the links to the newest epoch that anybody has learned of.
+    fn keep_up(&mut self) {
+        if !self.directory.has_ended(&self.roster) {
+            return;
+        }
+        let old = std::mem::replace(&mut self.roster, self.directory.roster());
+        let Roster { committee, validators, .. } = &*self.roster;
+        let former: Vec<_> = validators.iter().map(|it| old.slot_on(&it.connection)).collect();
+        rearrange(&mut self.links, &former, || None);
+        let (max_faulty, parameters) = (committee.max_faulty(), committee.parameters());
+        self.dispatcher.regroup(&former, max_faulty, parameters, Instant::now());
+    }
+
+    fn hear(&mut self, (connection, news): (Arc<Connection>, News)) {
+        self.keep_up();
+        let Some(slot) = self.roster.slot_on(&connection) else { return };
         let now = Instant::now();
         match news {
             News::Answers(answers) => self.take_answers(slot, answers, now),
@@ -127,14 +154,14 @@ impl Driver {
         for outgoing in self.dispatcher.sends.drain(..) {
             let slot = outgoing.slot;
             let link = self.links[slot].get_or_insert_with(|| {
-                let validator = self.validators[slot].clone();
-                link::open(slot, validator, self.link_capacity, self.news.clone())
+                let connection = self.roster.validators[slot].connection.clone();
+                link::open(connection, self.directory.clone(), self.news.clone())
             });
             // A full or closed link loses the attempt, as a silent validator would.
             let _ = link.try_send(outgoing);
         }
         for slot in self.dispatcher.health_checks.drain(..) {
-            link::health_check(slot, self.validators[slot].clone(), self.news.clone());
+            link::health_check(self.roster.validators[slot].connection.clone(), self.news.clone());
         }
         for (id, waiter, failure) in self.dispatcher.failures.drain(..) {
             waiter.complete(id, Err(failure), Instant::now());

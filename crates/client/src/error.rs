@@ -1,21 +1,25 @@
 //! What can go wrong, and whether it is safe to sign anew.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Certified, Currency, Expired, ReceiptError, TransferId, ValidatorIndex, Verified,
+    Confirmed, Currency, Expired, PublicKey, ReceiptError, TransferId, Verified,
 };
 use tidewater_rpc::{Malformed, Refusal};
 
 /// Why a client cannot be made.
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
-    /// There is nobody to talk to.
-    #[error("no endpoint is listed")]
-    NoEndpoints,
-    /// An endpoint cannot be used.
-    #[error("the endpoint of validator {0} is unusable: {1}")]
-    Endpoint(ValidatorIndex, String),
+    /// A URL, its token or its certificate authority cannot be used.
+    #[error("the endpoint {0} is unusable: {1}")]
+    Address(String, String),
+    /// Two endpoints name one member.
+    #[error("the member {0} is listed twice")]
+    ListedTwice(PublicKey),
+    /// The file of saved handovers is damaged, forged, or from another network.
+    #[error("cannot use the handovers in {}: {}; remove the file to fetch them anew", .0.display(), .1)]
+    Handovers(PathBuf, String),
 }
 
 /// How a transfer in a pipeline ended without a receipt. Neither way is final:
@@ -35,9 +39,10 @@ pub enum Failure {
 pub enum SubmitError {
     /// Final: it never took effect and never will, so it is safe to sign anew.
     #[error("the transfer expired without taking effect; it is safe to sign it anew")]
-    Expired(Verified<Certified<Expired>>),
-    /// f+1 validators find it invalid, or all that the client knows. A fault that can heal, such as a
-    /// sender without a wallet, is final only once the transfer has expired.
+    Expired(Verified<Confirmed<Expired>>),
+    /// f+1 validators find it invalid, or all that the client knows. That is final only if the reason
+    /// [is permanent](crate::Reason::is_permanent). Otherwise, as with a currency that an amendment
+    /// may add, [resolve](crate::Client::resolve) the id before signing anew.
     #[error("refused: {0}")]
     Refused(Refusal),
     /// It may have taken effect. Do not sign anew: resolve this id first.
@@ -57,6 +62,14 @@ pub enum ReadError {
     /// The validator's answer is false, or answers another question.
     #[error("the validator's answer is false: {0}")]
     BadAnswer(String),
+    /// The validator signed in an epoch that has ended. It may be a moment behind, or have left.
+    #[error("the validator's answer is from an epoch that has ended")]
+    EndedEpoch,
+    /// The handovers that could be fetched do not include [`Trust::handover`](crate::Trust).
+    #[error(
+        "no validator has shown the trusted handover; check its hash, and give the address of a present validator"
+    )]
+    UnknownHandover,
     /// Fewer than f+1 validators would sign the same answer.
     #[error("too few validators could confirm the answer; try again shortly")]
     Unconfirmed,
@@ -66,7 +79,7 @@ pub enum ReadError {
         .0.as_secs()
     )]
     Stale(Duration),
-    /// Genesis does not list the currency that was asked about.
+    /// The newest epoch does not have the currency that was asked about.
     #[error("this network has no currency {0}")]
     UnknownCurrency(Currency),
     /// A statement was asked for a period that cannot have one.
@@ -77,7 +90,10 @@ pub enum ReadError {
 impl ReadError {
     /// Whether the validator answered that the same call may succeed a little later.
     pub fn is_declined_for_now(&self) -> bool {
-        matches!(self, Self::Call(status) if status.metadata().contains_key("grpc-retry-pushback-ms"))
+        match self {
+            Self::Call(status) => status.metadata().contains_key("grpc-retry-pushback-ms"),
+            other => matches!(other, Self::EndedEpoch),
+        }
     }
 }
 
@@ -89,6 +105,17 @@ impl From<Malformed> for ReadError {
 
 impl From<ReceiptError> for ReadError {
     fn from(error: ReceiptError) -> Self {
-        Self::BadAnswer(error.to_string())
+        match error {
+            ReceiptError::EndedEpoch(_) => Self::EndedEpoch,
+            error => Self::BadAnswer(error.to_string()),
+        }
     }
+}
+
+pub(crate) fn bad(why: &str) -> ReadError {
+    ReadError::BadAnswer(why.to_owned())
+}
+
+pub(crate) fn expect(holds: bool, otherwise: &str) -> Result<(), ReadError> {
+    if holds { Ok(()) } else { Err(bad(otherwise)) }
 }

@@ -2,8 +2,8 @@
 //!
 //! Any f validators may be dead, silent or lying. The [`Client`] fails over
 //! past them, sends only the same signed bytes again, so that nothing is paid
-//! twice, and reports an outcome only once it has verified the proof against
-//! genesis.
+//! twice, and reports an outcome only once it has verified the proof. It
+//! follows the handovers from genesis to the newest committee by itself.
 //!
 //! ```no_run
 //! use tidewater_client::{Client, ClientConfig, Network};
@@ -25,6 +25,7 @@
 
 mod client;
 mod config;
+mod connection;
 pub mod dispatch;
 mod driver;
 mod error;
@@ -34,17 +35,21 @@ mod orders;
 mod outbox;
 mod pipeline;
 mod reads;
+mod refresh;
+mod roster;
+mod saved_handovers;
 mod statement;
 mod validator;
 
 pub use client::Client;
 pub use config::{ClientConfig, Endpoint};
 pub use error::{ConfigError, Failure, ReadError, SubmitError};
-pub use network::Network;
+pub use network::{Network, Trust};
 pub use orders::unsigned;
 pub use outbox::{Outbox, OutboxError, Stored};
 pub use pipeline::{Completion, Completions, Counters, Route, Submission, Submitter};
 pub use reads::{Checkpoint, Follower, Resolution, WalletFollower};
+pub use saved_handovers::SavedHandovers;
 pub use statement::{AccountStatement, StatementLine};
 pub use tidewater_rpc::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,

@@ -2,17 +2,19 @@
 //! which that validator's receipts are verified.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
-use tidewater_protocol::{Receipt, Transfer, TransferId, Verified};
+use tidewater_protocol::{Receipt, ReceiptError, Transfer, TransferId, Verified};
 use tidewater_rpc::{MAX_REQUEST_BYTES, Refusal, Replies, Subject, proto};
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 
-use crate::dispatch::{Outgoing, Slot};
+use crate::connection::Connection;
+use crate::dispatch::Outgoing;
 use crate::network::include;
-use crate::{Network, ReadError, Validator};
+use crate::roster::Directory;
+use crate::{Network, ReadError};
 
 /// As many of the largest transfers as fit in a request, with their framing.
 pub(crate) const TRANSFERS_PER_MESSAGE: usize = MAX_REQUEST_BYTES / (Transfer::MAX_BYTES + 8);
@@ -23,6 +25,9 @@ pub(crate) enum News {
     Closed { lied: bool },
     Checked { is_alive: bool },
 }
+
+/// News names its connection, since slots change with the epoch.
+pub(crate) type NewsSender = mpsc::Sender<(Arc<Connection>, News)>;
 
 /// One message's answers, verified.
 pub(crate) struct Answers {
@@ -35,49 +40,48 @@ pub(crate) struct Answers {
 /// Opens a stream, and gives the queue that feeds it. Whatever has gathered in
 /// the queue leaves as one message, so batching adds no wait.
 pub(crate) fn open(
-    slot: Slot,
-    validator: Arc<Validator>,
-    capacity: usize,
-    news: mpsc::Sender<(Slot, News)>,
+    connection: Arc<Connection>,
+    directory: Arc<Directory>,
+    news: NewsSender,
 ) -> mpsc::Sender<Outgoing> {
-    let (queue, outgoing) = mpsc::channel(capacity);
+    let (queue, outgoing) = mpsc::channel(directory.config.max_in_flight);
     tokio::spawn(async move {
         let ending = tokio::select! {
-            ending = converse(slot, &validator, outgoing, &news) => ending,
+            ending = converse(&connection, &directory, outgoing, &news) => ending,
             () = news.closed() => return,
         };
-        tracing::debug!(validator = %validator.index(), ?ending, "submission stream ended");
+        tracing::debug!(url = %connection.address.url, ?ending, "submission stream ended");
         let lied = matches!(ending, Err(ReadError::BadAnswer(_)));
-        let _ = news.send((slot, News::Closed { lied })).await;
+        let _ = news.send((connection, News::Closed { lied })).await;
     });
     queue
 }
 
 /// Asks for the validator's status, only to learn whether it is there.
-pub(crate) fn health_check(
-    slot: Slot,
-    validator: Arc<Validator>,
-    news: mpsc::Sender<(Slot, News)>,
-) {
+pub(crate) fn health_check(connection: Arc<Connection>, news: NewsSender) {
     tokio::spawn(async move {
-        let is_alive = validator.status().await.err().is_none_or(|it| it.is_declined_for_now());
-        let _ = news.send((slot, News::Checked { is_alive })).await;
+        let is_alive = connection.status().await.err().is_none_or(|it| it.is_declined_for_now());
+        let _ = news.send((connection, News::Checked { is_alive })).await;
     });
 }
 
 async fn converse(
-    slot: Slot,
-    validator: &Validator,
+    connection: &Arc<Connection>,
+    directory: &Arc<Directory>,
     outgoing: mpsc::Receiver<Outgoing>,
-    news: &mpsc::Sender<(Slot, News)>,
+    news: &NewsSender,
 ) -> Result<(), ReadError> {
     let requests = ReceiverStream::new(outgoing)
         .ready_chunks(TRANSFERS_PER_MESSAGE)
         .flat_map(|gathered| stream::iter(requests_for(gathered)));
-    let mut responses = validator.open_submissions(requests).await?;
+    let mut responses = connection.open_submissions(requests).await?;
     while let Some(message) = responses.message().await? {
-        let answers = verify(validator.network(), message.try_into()?)?;
-        let _ = news.send((slot, News::Answers(answers))).await;
+        let replies = Replies::try_from(message)?;
+        directory.stay_current().await;
+        let epochs = replies.receipts.iter().map(|(results, _)| results.statement.epoch);
+        connection.reach(epochs.max().unwrap_or_default()).await?;
+        let answers = verify(&connection.network, replies)?;
+        let _ = news.send((connection.clone(), News::Answers(answers))).await;
     }
     Ok(())
 }
@@ -92,10 +96,18 @@ fn requests_for(gathered: Vec<Outgoing>) -> impl Iterator<Item = proto::SubmitRe
 }
 
 fn verify(network: &Network, replies: Replies) -> Result<Answers, ReadError> {
-    let Replies { receipts: blocks, refused, pending } = replies;
+    let Replies { receipts: blocks, mut refused, pending } = replies;
     let mut receipts = Vec::with_capacity(blocks.iter().map(|(_, each)| each.len()).sum());
     for (results, inclusions) in blocks {
-        let results = network.verify_results(results)?;
+        let results = match network.verify_results(results) {
+            // An honest validator may be a moment behind us. Another will have the receipts.
+            Err(ReceiptError::EndedEpoch(_)) => {
+                let behind = Refusal::behind(Duration::ZERO);
+                refused.extend(inclusions.iter().map(|it| (Subject::Id(it.entry.id), behind)));
+                continue;
+            }
+            results => results?,
+        };
         for inclusion in inclusions {
             receipts.push(include(&results, inclusion)?);
         }

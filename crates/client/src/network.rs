@@ -1,24 +1,50 @@
-//! The root of trust: a checked genesis, and the results already verified against it.
+//! The root of trust: a checked genesis, the handovers since, and the results already verified.
+//!
+//! Only the newest known committee is believed (E1 in docs/api.md). The keys of earlier ones are no
+//! longer under the fault assumption: with four validators, one retired key and one liar are f+1.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{
-    CertifiedResults, Committee, Genesis, GenesisError, Height, Inclusion, Receipt, ReceiptError,
-    TransferId, Verified,
+    CertifiedHandover, CertifiedResults, Committee, Digest, Epoch, Epochs, Genesis, GenesisError,
+    HandoverError, Height, Inclusion, Receipt, ReceiptError, TransferId, Verified,
 };
 
+use crate::refresh::Refreshes;
+use crate::{ConfigError, SavedHandovers};
+
 const REMEMBERED_BLOCKS: u64 = 512;
+
+/// What a client starts from besides genesis.
+#[derive(Clone, Debug, Default)]
+pub struct Trust {
+    /// A file that keeps the handovers between runs, so that the client never falls back to an
+    /// epoch that it has seen end. It is made when there is a first handover.
+    pub file: Option<PathBuf>,
+    /// The hash of a recent handover, from a source that you trust. Nothing is believed until a
+    /// chain that includes it has been fetched, so the keys that retired before it can forge nothing.
+    pub handover: Option<Digest>,
+}
 
 /// Verifies receipts. A block's signature costs a millisecond and a receipt's
 /// path a microsecond, so each block is verified once, for all who share this.
 #[derive(Debug)]
 pub struct Network {
-    committee: Arc<Committee>,
+    trust: Trust,
+    known: RwLock<Known>,
     /// By height, modulo the length. Only verified results enter.
     verified: Vec<Mutex<Option<CertifiedResults>>>,
     newest_height: AtomicU64,
+    pub(crate) refreshes: Refreshes,
+}
+
+#[derive(Debug)]
+struct Known {
+    epochs: Epochs,
+    has_trusted_handover: bool,
 }
 
 impl Network {
@@ -29,21 +55,50 @@ impl Network {
 
     /// The network of a committee that is already checked.
     pub fn of(committee: Arc<Committee>) -> Arc<Self> {
-        let verified = (0..REMEMBERED_BLOCKS).map(|_| Mutex::default()).collect();
-        Arc::new(Self { committee, verified, newest_height: AtomicU64::default() })
+        Self::starting_at(Epochs::new(committee), Trust::default())
     }
 
-    /// The validators and their keys.
-    pub fn committee(&self) -> &Committee {
-        &self.committee
+    /// Like [`Self::of`], and verifies the handovers that `trust.file` holds.
+    pub fn trusting(committee: Arc<Committee>, trust: Trust) -> Result<Arc<Self>, ConfigError> {
+        let mut epochs = Epochs::new(committee);
+        if let Some(path) = &trust.file {
+            let unusable = |why: String| ConfigError::Handovers(path.clone(), why);
+            let saved = SavedHandovers::read(path).map_err(|it| unusable(it.to_string()))?;
+            saved.add_to(&mut epochs).map_err(|it| unusable(it.to_string()))?;
+        }
+        Ok(Self::starting_at(epochs, trust))
     }
 
-    /// The greatest height in any receipt that has been verified.
-    pub(crate) fn newest_height(&self) -> Height {
-        Height(self.newest_height.load(Ordering::Relaxed))
+    fn starting_at(epochs: Epochs, trust: Trust) -> Arc<Self> {
+        Arc::new(Self {
+            known: RwLock::new(Known { has_trusted_handover: trust.is_met_by(&epochs), epochs }),
+            trust,
+            verified: (0..REMEMBERED_BLOCKS).map(|_| Mutex::default()).collect(),
+            newest_height: AtomicU64::default(),
+            refreshes: Refreshes::default(),
+        })
     }
 
-    /// Checks that `receipt` is the final outcome of the transfer `id`.
+    /// The validators and the rules of the newest epoch that is known.
+    pub fn committee(&self) -> Arc<Committee> {
+        self.known.read().epochs.newest().clone()
+    }
+
+    /// Every handover that is known. Save them with a receipt, to verify it offline.
+    pub fn epochs(&self) -> Epochs {
+        self.known.read().epochs.clone()
+    }
+
+    /// Verifies handovers from any source, oldest first, and moves on to the newest epoch.
+    pub fn extend(&self, handovers: Vec<CertifiedHandover>) -> Result<(), HandoverError> {
+        let mut epochs = self.epochs();
+        SavedHandovers { handovers }.add_to(&mut epochs)?;
+        self.adopt(&epochs);
+        Ok(())
+    }
+
+    /// Checks that `receipt` is the final outcome of the transfer `id`, and that the newest
+    /// committee has signed it. For one that was saved earlier, see [`Epochs::verify_saved`].
     pub fn verify(
         &self,
         id: TransferId,
@@ -55,6 +110,53 @@ impl Network {
         include(&self.verify_results(receipt.results)?, receipt.inclusion)
     }
 
+    /// Whether the chain includes [`Trust::handover`], or there is none to include.
+    pub(crate) fn has_trusted_handover(&self) -> bool {
+        self.known.read().has_trusted_handover
+    }
+
+    /// Whether an answer that names `epoch` can be judged without fetching handovers.
+    pub(crate) fn has_reached(&self, epoch: Epoch) -> bool {
+        let known = self.known.read();
+        known.has_trusted_handover && known.epochs.newest().epoch() >= epoch
+    }
+
+    /// The committee that judges an answer which names `epoch`.
+    pub(crate) fn committee_of(&self, epoch: Epoch) -> Result<Arc<Committee>, ReceiptError> {
+        if !self.has_reached(epoch) {
+            return Err(ReceiptError::UnknownEpoch(epoch));
+        }
+        Some(self.committee())
+            .filter(|it| it.epoch() == epoch)
+            .ok_or(ReceiptError::EndedEpoch(epoch))
+    }
+
+    /// Takes a verified chain, if it carries ours further and includes the trusted handover.
+    pub(crate) fn adopt(&self, epochs: &Epochs) {
+        if !self.trust.is_met_by(epochs) {
+            return;
+        }
+        let mut known = self.known.write();
+        let [ours, theirs] = [&known.epochs, epochs].map(|it| it.handovers_after(Epoch(0)));
+        let agrees = ours.iter().zip(theirs).all(|(one, other)| one.statement == other.statement);
+        if !agrees || theirs.len() <= ours.len() {
+            return;
+        }
+        *known = Known { epochs: epochs.clone(), has_trusted_handover: true };
+        drop(known);
+        tracing::info!(epoch = %epochs.newest().epoch(), "following a new epoch");
+        if let Some(path) = &self.trust.file
+            && let Err(error) = SavedHandovers::of(epochs).write(path)
+        {
+            tracing::warn!(%error, path = %path.display(), "cannot save the handovers");
+        }
+    }
+
+    /// The greatest height in any receipt that has been verified.
+    pub(crate) fn newest_height(&self) -> Height {
+        Height(self.newest_height.load(Ordering::Relaxed))
+    }
+
     /// Gives back the signature that was really checked, which need not be the
     /// one handed in: a true statement may come with a forged signature, and
     /// the receipt must convince whoever sees it next.
@@ -62,16 +164,26 @@ impl Network {
         &self,
         results: CertifiedResults,
     ) -> Result<Verified<CertifiedResults>, ReceiptError> {
+        let committee = self.committee_of(results.statement.epoch)?;
         // Held while verifying, so that others with the same block wait for the answer.
         let slot = results.statement.height.0 % REMEMBERED_BLOCKS;
         let mut slot = self.verified[slot as usize].lock();
         if let Some(known) = slot.as_ref().filter(|known| known.statement == results.statement) {
             return Ok(Verified::assume(known.clone()));
         }
-        let verified = results.verify(&self.committee)?;
+        let verified = results.verify(&committee)?;
         self.newest_height.fetch_max(verified.statement.height.0, Ordering::Relaxed);
         *slot = Some(CertifiedResults::clone(&verified));
         Ok(verified)
+    }
+}
+
+impl Trust {
+    /// Whether `epochs` includes the trusted handover, or there is none.
+    pub fn is_met_by(&self, epochs: &Epochs) -> bool {
+        let (network, handovers) = (epochs.newest().network(), epochs.handovers_after(Epoch(0)));
+        let includes = |hash| handovers.iter().any(|it| it.statement.hash(network) == hash);
+        self.handover.is_none_or(includes)
     }
 }
 

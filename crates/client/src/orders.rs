@@ -1,6 +1,6 @@
 //! Orders, ready to sign: payments of several legs, changes of settings, and freezes.
 //!
-//! Each has a random reference, no memo, and a deadline half as far ahead as genesis allows. Change
+//! Each has a random reference, no memo, and a deadline half as far ahead as the network allows. Change
 //! any of them, turn the order into an [`unsigned`] transfer, and let each party add its signature
 //! with [`WalletKey::cosign`](tidewater_protocol::WalletKey::cosign).
 

@@ -4,17 +4,22 @@
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
-use tidewater_protocol::{Receipt, Timestamp, Transfer, TransferId, ValidatorIndex, Verified};
+use tidewater_protocol::{
+    Receipt, Timestamp, Transfer, TransferError, TransferId, ValidatorIndex, Verified,
+};
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::dispatch::{Order, Start};
 use crate::driver::Waiter;
+use crate::roster::Roster;
 use crate::{Client, Failure};
 
 const ORDERS_AT_ONCE: usize = 1024;
 const COMPLETIONS_AT_ONCE: usize = 4096;
 
 /// Where a transfer's first attempt goes. Later attempts go wherever works.
+///
+/// An index is one of the newest epoch that the client knows.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Route {
     /// To the most preferred endpoint that works.
@@ -95,8 +100,10 @@ impl Submitter {
             let Ok(place) = self.client.orders().reserve().await else { return };
             room.forget();
             let now = (Instant::now(), SystemTime::now().into());
-            let orders = submissions.by_ref().take(count).filter_map(|each| self.order(each, now));
-            place.send(orders.collect());
+            let roster = self.client.directory().roster();
+            let orders = submissions.by_ref().take(count);
+            let orders = orders.filter_map(|each| self.order(each, &roster, now)).collect();
+            place.send((roster.committee.epoch(), orders));
         }
     }
 
@@ -104,17 +111,21 @@ impl Submitter {
     fn order(
         &self,
         Submission { transfer, route, tag }: Submission,
+        roster: &Roster,
         (now, wall_clock): (Instant, Timestamp),
     ) -> Option<Order<Waiter>> {
-        let (id, committee) = (transfer.id(), self.client.network().committee());
+        let (id, committee) = (transfer.id(), &roster.committee);
         let waiter = Waiter { tag, completions: self.completions.clone() };
-        let slot = |validator| self.client.slot_of(validator);
+        let slot = |validator| roster.slot_of(validator);
         let start = match route {
             Route::Any => Start::Prefer(None),
             Route::Prefer(validator) => Start::Prefer(slot(validator)),
             Route::Via(all) => Start::AllOf(all.into_iter().filter_map(slot).collect()),
         };
-        if let (Start::Prefer(_), Err(error)) = (&start, transfer.check_fields(committee)) {
+        // The validators judge the currency, since it may be newer than our handovers.
+        if let (Start::Prefer(_), Err(error)) = (&start, transfer.check_fields(committee))
+            && !matches!(error, TransferError::UnknownCurrency(_))
+        {
             waiter.complete(id, Err(Failure::Refused(error.into())), now);
             return None;
         }

@@ -12,8 +12,8 @@ use tidewater_api::{
     Unavailable, async_trait,
 };
 use tidewater_protocol::{
-    Batch, BatchDigest, Genesis, Governance, Height, Position, Share, Statement, Transfer,
-    TransferId,
+    Batch, BatchDigest, EpochShare, Epochs, Genesis, Governance, Height, Position, Statement,
+    Transfer, TransferId,
 };
 use tidewater_replica::{self as replica, Entry, ReadError, Reader};
 
@@ -35,6 +35,10 @@ impl Backend for NodeBackend {
 
     fn governance(&self) -> Arc<Governance> {
         self.0.queries.reader.governance()
+    }
+
+    fn epochs(&self) -> Epochs {
+        self.0.queries.reader.epochs()
     }
 
     fn submit(&self, client: ClientId, transfers: Vec<Transfer>, answers: Answers) {
@@ -132,6 +136,7 @@ impl Backend for NodeBackend {
         let seat = self.0.seat();
         NodeStatus {
             network: seat.committee.network(),
+            epoch: seat.committee.epoch(),
             validator: seat.me(),
             caught_up: status.readiness.is_caught_up() && seat.is_member(),
             round: status.ordering.round,
@@ -189,8 +194,10 @@ impl NodeBackend {
 }
 
 /// A validator outside the committee has no signature that a client could use.
-fn sign<S: Statement>(seat: &Seat, statement: &S) -> Result<Share, ReadError> {
-    seat.is_member().then(|| seat.signer.share(&seat.committee, statement)).ok_or(ReadError::Behind)
+fn sign<S: Statement>(seat: &Seat, statement: &S) -> Result<EpochShare, ReadError> {
+    seat.is_member()
+        .then(|| EpochShare::sign(&*seat.signer, &seat.committee, statement))
+        .ok_or(ReadError::Behind)
 }
 
 /// Repeats a read for a while, as long as what it wants lacks its signatures. That is so for the

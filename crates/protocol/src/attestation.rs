@@ -1,12 +1,49 @@
 //! What a validator signs, alone, when a client asks. The client gathers f+1.
 
+use std::ops::Deref;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Currency, Height, Kind, PublicKey, Statement, Threshold, Timestamp, TransferId, WalletId,
-    amount,
+    Certified, Committee, Currency, Epoch, Height, Kind, PublicKey, Share, Signer, Statement,
+    Threshold, Timestamp, TransferId, WalletId, amount,
 };
+
+/// One validator's signature for a client, who may not know yet which epoch has begun.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochShare {
+    /// The signer's epoch.
+    pub epoch: Epoch,
+    /// The signer's index in that epoch, and its signature.
+    #[serde(flatten)]
+    pub share: Share,
+}
+
+impl EpochShare {
+    /// Signs `statement` as a member of `committee`.
+    pub fn sign(signer: &dyn Signer, committee: &Committee, statement: &impl Statement) -> Self {
+        Self { epoch: committee.epoch(), share: signer.share(committee, statement) }
+    }
+}
+
+/// An answer that f+1 validators of one epoch have signed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Confirmed<S> {
+    /// The signers' epoch.
+    pub epoch: Epoch,
+    /// The answer and its signatures.
+    #[serde(flatten)]
+    pub certified: Certified<S>,
+}
+
+impl<S> Deref for Confirmed<S> {
+    type Target = Certified<S>;
+
+    fn deref(&self) -> &Certified<S> {
+        &self.certified
+    }
+}
 
 /// "I have executed past this transfer's deadline, I know every transfer in
 /// the log over its whole lifetime, and it is not among them."

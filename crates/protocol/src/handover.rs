@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BlockResults, Certified, Committee, Configuration, Digest, Epoch, GenesisError, Height, Kind,
-    NetworkId, SignatureError, Statement, codec,
+    NetworkId, Receipt, ReceiptError, SignatureError, Statement, TransferId, Verified, codec,
 };
 
 /// "I have executed and synced this block. It is the last of my epoch, and this comes next."
@@ -98,6 +98,21 @@ impl Epochs {
         }
         let handover = self.handovers.iter().find(|it| it.statement.epoch == epoch)?;
         self.first.after(&handover.statement).ok().map(Arc::new)
+    }
+
+    /// Checks a receipt that was saved in any known epoch. Keys of that epoch that have leaked since
+    /// count among its f, so ask the newest committee if you can.
+    pub fn verify_saved(
+        &self,
+        id: TransferId,
+        receipt: Receipt,
+    ) -> Result<Verified<Receipt>, ReceiptError> {
+        let (epoch, height) = (receipt.results.statement.epoch, receipt.results.statement.height);
+        let committee = self.committee(epoch).ok_or(ReceiptError::UnknownEpoch(epoch))?;
+        if self.epoch_at(height) > epoch {
+            return Err(ReceiptError::EndedEpoch(epoch));
+        }
+        receipt.verify(id, &committee)
     }
 
     /// The epoch of the block at `height`, as far as the known handovers tell.

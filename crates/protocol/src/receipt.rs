@@ -143,7 +143,7 @@ impl Inclusion {
     }
 }
 
-/// Proof of a transfer's final outcome, which anyone with genesis can check.
+/// Proof of a transfer's final outcome, which anyone with genesis and the handovers can check.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Receipt {
     /// The transfer's entry, and its path to the results root.
@@ -164,6 +164,12 @@ pub enum ReceiptError {
     /// The path does not lead from the entry to the signed root.
     #[error("the entry is not among the signed results")]
     NotIncluded,
+    /// The handovers that lead to its signers are not known.
+    #[error("it is signed in epoch {0}, and the handovers up to that epoch are missing")]
+    UnknownEpoch(Epoch),
+    /// Its signers have handed over since. Their keys may have leaked.
+    #[error("it is signed in epoch {0}, which has ended")]
+    EndedEpoch(Epoch),
     /// The results are not signed by enough validators of this network.
     #[error(transparent)]
     Signature(#[from] SignatureError),
@@ -185,6 +191,9 @@ impl Receipt {
             return Err(ReceiptError::OtherTransfer);
         }
         self.inclusion.check(&self.results.statement)?;
+        if self.results.statement.epoch != committee.epoch() {
+            return Err(SignatureError::Invalid.into());
+        }
         self.results.check(committee)?;
         Ok(Verified::assume(self))
     }

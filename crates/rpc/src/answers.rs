@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Balance, CertifiedResults, Commit, Currency, Height, NetworkId, Outcome, Position, Receipt,
-    Round, Settings, Share, Timestamp, Transfer, TransferId, ValidatorIndex, WalletId,
+    Balance, CertifiedResults, Commit, Currency, Epoch, EpochShare, Height, NetworkId, Outcome,
+    Position, Receipt, Round, Settings, Timestamp, Transfer, TransferId, ValidatorIndex, WalletId,
 };
 
 use crate::Refusal;
@@ -84,7 +84,7 @@ pub enum Lookup {
     /// It is in the log.
     Settled(Transfer, Receipt),
     /// The validator's signature on [`tidewater_protocol::Expired`].
-    Expired(Share),
+    Expired(EpochShare),
     /// It is not in the log yet, and may still enter it.
     Pending,
     /// The validator cannot tell.
@@ -121,7 +121,7 @@ pub struct BalanceAnswer {
     /// The account's latest transfer at that height, where its statement begins. It is not signed.
     pub cursor: Option<Position>,
     /// The validator's signature on the balance, if that was asked for.
-    pub share: Option<Share>,
+    pub share: Option<EpochShare>,
 }
 
 /// Asks for a wallet's settings.
@@ -143,7 +143,7 @@ pub struct SettingsAnswer {
     /// The settings and their height.
     pub settings: Settings,
     /// The validator's signature on them, if that was asked for.
-    pub share: Option<Share>,
+    pub share: Option<EpochShare>,
 }
 
 /// Asks for consecutive lines of the log.
@@ -206,7 +206,9 @@ pub struct BlockPage {
 pub struct NodeStatus {
     /// The network that it serves.
     pub network: NetworkId,
-    /// Which validator it is.
+    /// The epoch that it is in.
+    pub epoch: Epoch,
+    /// Its index in that epoch. One that is not a member gives an index outside the committee.
     pub validator: ValidatorIndex,
     /// Whether it takes transfers, rather than answering "behind".
     pub caught_up: bool,

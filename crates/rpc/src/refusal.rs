@@ -50,7 +50,9 @@ pub enum Reason {
     MemoTooLong,
     #[error("signed for another network; take the network id from this network's genesis")]
     WrongNetwork,
-    #[error("this network does not carry the currency; genesis lists those that it does")]
+    #[error(
+        "this network does not carry the currency; one can be added, so wait until the transfer has expired before signing anew"
+    )]
     UnknownCurrency,
     #[error("the amount is zero; send at least one minor unit")]
     ZeroAmount,
@@ -64,7 +66,7 @@ pub enum Reason {
     UnknownSender,
     #[error("the deadline has passed; look the transfer up by its id before signing anew")]
     DeadlinePassed,
-    #[error("the deadline is further ahead than genesis allows; check the sender's clock")]
+    #[error("the deadline is further ahead than the network allows; check the sender's clock")]
     DeadlineTooFar,
     #[error("a payment has at most eight legs; split it and sign again")]
     TooManyLegs,
@@ -84,6 +86,22 @@ impl Reason {
     /// Whether the fault lies with the moment, not with the transfer.
     pub fn is_temporary(self) -> bool {
         matches!(self, Self::Busy | Self::OverLimit | Self::Behind)
+    }
+
+    /// Whether these bytes can never take effect, so that it is safe to sign anew once f+1
+    /// validators have said this. Any other fault can heal: a wallet can be opened or get another
+    /// key, and an amendment can add a currency or change a limit.
+    pub fn is_permanent(self) -> bool {
+        matches!(
+            self,
+            Self::Malformed
+                | Self::MemoTooLong
+                | Self::WrongNetwork
+                | Self::ZeroAmount
+                | Self::WeakKey
+                | Self::BadSignature
+                | Self::TooManyLegs
+        )
     }
 
     /// Whether a sound transfer may hear this, even one that has been applied.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_api::{Credential, Limits, LogQuery, StatementQuery, TlsFiles};
 use tidewater_client::{Client, Endpoint, ReadError, Validator};
 use tidewater_node::NodeConfig;
-use tidewater_protocol::{Currency, Position, ValidatorIndex};
+use tidewater_protocol::{Currency, Position, PublicKey};
 
 use crate::layout::Door;
 use crate::{Layout, usage};
@@ -71,8 +71,8 @@ fn certify(layout: &Layout) -> Result<TlsFiles> {
 }
 
 /// How a client reaches a validator at `address`.
-pub(crate) fn endpoint(layout: &Layout, validator: u16, address: &str) -> Endpoint {
-    let at = |scheme| Endpoint::new(ValidatorIndex(validator), format!("{scheme}://{address}"));
+pub(crate) fn endpoint(layout: &Layout, member: PublicKey, address: &str) -> Endpoint {
+    let at = |scheme| Endpoint::new(member, format!("{scheme}://{address}"));
     if !layout.extras.contains(&Extra::Tls) {
         return at("http");
     }

@@ -11,8 +11,8 @@ use sha2::{Digest, Sha256};
 use tidewater_client::{Client, ClientConfig, NodeStatus};
 use tidewater_node::{MemoryPlan, Network, NetworkPlan, NodeConfig};
 use tidewater_protocol::{
-    Currency, CurrencyRules, Genesis, OpeningBalance, OpeningBalances, Parameters, ValidatorIndex,
-    WalletId, WalletKey,
+    Currency, CurrencyRules, Genesis, OpeningBalance, OpeningBalances, Parameters, PublicKey,
+    ValidatorIndex, WalletId, WalletKey,
 };
 use tidewater_scenario::{OPENING_BALANCE, PROVIDERS};
 
@@ -163,13 +163,18 @@ pub(crate) fn genesis(layout: &Layout) -> Result<Genesis> {
 
 /// A client that reaches every validator directly, whatever the relays are doing.
 pub(crate) fn inspector(layout: &Layout) -> Result<Client> {
-    client(layout, directly(layout))
+    client(layout, directly(layout, &genesis(layout)?))
 }
 
-pub(crate) fn directly(layout: &Layout) -> ClientConfig {
-    let endpoint =
-        |one: u16| extras::endpoint(layout, one, &layout.address(one.into(), Door::Clients));
+pub(crate) fn directly(layout: &Layout, genesis: &Genesis) -> ClientConfig {
+    let address = |one: u16| layout.address(one.into(), Door::Clients);
+    let endpoint = |one| extras::endpoint(layout, member(genesis, one), &address(one));
     ClientConfig::new(layout.everyone().map(endpoint).collect())
+}
+
+/// The governance key by which the SDK knows a validator.
+pub(crate) fn member(genesis: &Genesis, validator: u16) -> PublicKey {
+    genesis.validators[usize::from(validator)].governance_key
 }
 
 pub(crate) fn client(layout: &Layout, config: ClientConfig) -> Result<Client> {
@@ -177,12 +182,12 @@ pub(crate) fn client(layout: &Layout, config: ClientConfig) -> Result<Client> {
 }
 
 /// How the client beside `home` reaches the committee: over the run's network, nearest first.
-pub(crate) fn beside(layout: &Layout, home: u16) -> ClientConfig {
+pub(crate) fn beside(layout: &Layout, genesis: &Genesis, home: u16) -> ClientConfig {
     let address = |one: u16| match layout.relayed {
         true => relay_address(layout, Caller::Client(home), one, Door::Clients),
         false => layout.address(one.into(), Door::Clients),
     };
     let nearest_first = layout.placement.nearest_first(home).into_iter();
-    let endpoint = |one| extras::endpoint(layout, one, &address(one));
+    let endpoint = |one| extras::endpoint(layout, member(genesis, one), &address(one));
     ClientConfig::new(nearest_first.map(endpoint).collect())
 }

@@ -5,6 +5,7 @@
 
 mod chosen_key;
 mod governance;
+mod handovers;
 mod network;
 mod orders;
 mod ports;

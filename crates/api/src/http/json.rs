@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Action, Height, Outcome, Position, Receipt, Reference, Share, Signatory, Timestamp, TransferId,
+    Action, EpochShare, Height, Outcome, Position, Receipt, Reference, Signatory, Timestamp,
+    TransferId,
 };
 use tidewater_rpc::{self as rpc, Refusal, Subject};
 use utoipa::ToSchema;
@@ -68,7 +69,7 @@ pub struct Answer {
     /// With `expired`: this validator's signature.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::Share>)]
-    pub share: Option<Share>,
+    pub share: Option<EpochShare>,
     /// With `refused`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub refusal: Option<Problem>,
@@ -214,7 +215,7 @@ pub struct Balance {
     /// If a signature was asked for.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::Share>)]
-    pub share: Option<Share>,
+    pub share: Option<EpochShare>,
 }
 
 impl From<rpc::BalanceAnswer> for Balance {
@@ -233,7 +234,7 @@ pub struct Settings {
     /// If a signature was asked for.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::Share>)]
-    pub share: Option<Share>,
+    pub share: Option<EpochShare>,
 }
 
 impl From<rpc::SettingsAnswer> for Settings {

@@ -2,6 +2,7 @@
 //! declarations as its routes.
 
 mod answer_sheet;
+mod handovers;
 pub mod json;
 mod reads;
 mod schema;
@@ -43,6 +44,7 @@ fn declared() -> (Router, utoipa::openapi::OpenApi) {
             .routes(routes!(reads::status))
             .routes(routes!(reads::governance))
             .routes(routes!(reads::genesis))
+            .routes(routes!(handovers::handovers))
             .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("credential", bearer);

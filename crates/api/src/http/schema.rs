@@ -199,8 +199,42 @@ pub enum Basis {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Share {
+    /// The epoch that the signature names, and in which `signer` is an index.
+    epoch: u32,
     signer: u16,
     signature: String,
+}
+
+/// A handover, signed by a quorum of the committee that it ends.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CertifiedHandover {
+    statement: Handover,
+    signers: Vec<u16>,
+    signature: String,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Handover {
+    /// The epoch that begins.
+    epoch: u32,
+    last: LastBlock,
+    /// `version`, `parameters`, `currencies` and `validators`, each as in the genesis file.
+    #[schema(value_type = Object)]
+    configuration: serde_json::Value,
+}
+
+/// The last block of the epoch that ends, and its results.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LastBlock {
+    height: u64,
+    block: String,
+    timestamp: u64,
+    first_position: u64,
+    entry_count: u32,
+    root: String,
 }
 
 /// How far a validator has come, in its own words.
@@ -208,6 +242,8 @@ pub struct Share {
 #[serde(deny_unknown_fields)]
 pub struct NodeStatus {
     network: String,
+    epoch: u32,
+    /// Its index in that epoch. One that is not a member gives an index outside the committee.
     validator: u16,
     /// Whether it takes transfers, rather than answering "behind".
     caught_up: bool,
@@ -255,12 +291,11 @@ mod tests {
             assert_describes::<Vec<Signatory>>(&order["signers"]);
         }
         let validator = ValidatorIndex(0);
-        assert_describes::<Share>(&real::Share {
-            signer: validator,
-            signature: Signature([0; 96]),
-        });
+        let share = real::Share { signer: validator, signature: Signature([0; 96]) };
+        assert_describes::<Share>(&real::EpochShare { epoch: Default::default(), share });
         assert_describes::<NodeStatus>(&crate::NodeStatus {
             network: NetworkId([0; 16]),
+            epoch: Default::default(),
             validator,
             caught_up: true,
             round: Default::default(),

@@ -26,17 +26,17 @@ pub struct Account {
 }
 
 impl Account {
-    pub fn client(&self) -> anyhow::Result<Client> {
-        let client = self.connection.client()?;
+    pub async fn client(&self) -> anyhow::Result<Client> {
+        let client = self.connection.client().await?;
         terms::rules(&client, self.currency)?;
         Ok(client)
     }
 
     pub async fn show_balance(self, output: Output) -> anyhow::Result<Ending> {
-        let client = self.client()?;
+        let client = self.client().await?;
         let proof = client.confirmed_balance(self.wallet, self.currency).await?;
         let (balance, signers) = (proof.statement, proof.signers.len());
-        let amount = describe::amount(client.network().committee(), self.currency, balance.amount);
+        let amount = describe::amount(&client.network().committee(), self.currency, balance.amount);
         let text = format!("{amount} at block {}, signed by {signers} validators", balance.height);
         output.show(&*proof, text)?;
         Ok(Ending::Success)
@@ -60,7 +60,8 @@ pub struct Statement {
 
 impl Statement {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let (client, Account { wallet, currency, .. }) = (self.account.client()?, self.account);
+        let (client, Account { wallet, currency, .. }) =
+            (self.account.client().await?, self.account);
         let statement = client.statement(wallet, currency, self.since, self.until).await?;
         if self.csv {
             io::stdout().write_all(statement.to_csv().as_bytes())?;
@@ -111,18 +112,20 @@ pub struct Follow {
 
 impl Follow {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let (client, Account { wallet, currency, .. }) = (self.account.client()?, self.account);
+        let (client, Account { wallet, currency, .. }) =
+            (self.account.client().await?, self.account);
         let start = match self.after {
             Some(checkpoint) => checkpoint,
             None => client.confirmed_balance(wallet, currency).await?.statement.into(),
         };
         output.say(format!("checkpoint {}:{}", start.height, start.count))?;
-        let mut follower = client.follow_wallet(wallet, currency, start)?;
+        let mut follower = client.follow_wallet(wallet, currency, start).await?;
         loop {
             let (records, latest) = follower.next().await;
             let since = records.first().map_or(latest.timestamp, |record| record.timestamp);
             let period = since..latest.timestamp + Duration::from_micros(1);
-            let news = AccountStatement::new(*client.currency(currency)?, latest, &records, period);
+            let news =
+                AccountStatement::new(client.currency(currency).await?, latest, &records, period);
             let rows: Vec<_> = news.lines.iter().map(|line| row(&news, line)).collect();
             let checkpoint = format!("{}:{}", latest.height, latest.count);
             let text = format!("{}\ncheckpoint {checkpoint}", output::table(&rows));

@@ -73,15 +73,15 @@ impl Audit {
             return Ok((genesis, config.opening_balances, Box::new(store)));
         }
         let beside_genesis =
-            self.connection.genesis.beside(&NodeConfig::default().opening_balances);
+            self.connection.chain.genesis.beside(&NodeConfig::default().opening_balances);
         let opening_path = self.opening_balances.clone().unwrap_or(beside_genesis);
         if let Some(folder) = &self.data {
-            let genesis = self.connection.genesis.read()?;
+            let genesis = self.connection.chain.genesis.read()?;
             let store = open_store(folder, &genesis, Options::default())?;
             return Ok((genesis, opening_path, Box::new(store)));
         }
         let runtime = Runtime::new()?;
-        let (genesis, client) = runtime.block_on(async { self.connection.open() })?;
+        let (genesis, client) = runtime.block_on(self.connection.open())?;
         let validator = client.validators()[0].clone();
         Ok((genesis, opening_path, Box::new(Remote { validator, runtime })))
     }

@@ -45,7 +45,7 @@ pub struct Send {
 
 impl Send {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let (client, sender) = (self.connection.client()?, wallet_file::read(&self.from)?);
+        let (client, sender) = (self.connection.client().await?, wallet_file::read(&self.from)?);
         let amount = terms::parse_amount(&client, self.currency, &self.amount)?;
         let legs = vec![Leg { from: sender.wallet, to: self.to, currency: self.currency, amount }];
         let order = client.order_for(vec![sender.signatory()], Action::Pay { legs });
@@ -84,7 +84,7 @@ pub struct Submit {
 
 impl Submit {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let (transfer, client) = (self.source.read()?, self.connection.client()?);
+        let (transfer, client) = (self.source.read()?, self.connection.client().await?);
         let missing: Vec<_> = transfer.missing_signers().map(|it| it.wallet.to_string()).collect();
         ensure!(missing.is_empty(), "it still needs the signature of {}", missing.join(" and "));
         self.keep.conclude(terms::submit(&client, transfer).await, &client, output)

@@ -40,9 +40,9 @@ impl Payment {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         match self {
             Self::Draft(draft) => draft.run(output).await,
-            Self::Sign(sign) => sign.run(output),
+            Self::Sign(sign) => sign.run(output).await,
             Self::Show { source, connection } => {
-                show(&source.read()?, &connection.client()?, output)
+                show(&source.read()?, &connection.client().await?, output)
             }
         }?;
         Ok(Ending::Success)
@@ -86,7 +86,7 @@ pub struct Draft {
 
 impl Draft {
     async fn run(self, output: Output) -> anyhow::Result<()> {
-        let client = self.connection.client()?;
+        let client = self.connection.client().await?;
         let legs = self.leg.as_chunks().0.iter().map(|words| parse_leg(words, &client));
         let mut order = client.draft(legs.collect::<Result<_, _>>()?).await?;
         let longest = client.network().committee().parameters().max_deadline_ahead();
@@ -124,8 +124,8 @@ pub struct Sign {
 }
 
 impl Sign {
-    fn run(self, output: Output) -> anyhow::Result<()> {
-        let (transfer, client) = (self.source.read()?, self.connection.client()?);
+    async fn run(self, output: Output) -> anyhow::Result<()> {
+        let (transfer, client) = (self.source.read()?, self.connection.client().await?);
         let key = wallet_file::read(&self.key)?.key;
         terms::check(&transfer, &client)?;
         let is_needed = transfer.signers().any(|signer| signer.key == key.id());
@@ -175,7 +175,7 @@ fn show(transfer: &Transfer, client: &Client, output: Output) -> anyhow::Result<
 
 fn summary(transfer: &Transfer, client: &Client) -> String {
     let mut rows = vec![["transfer".into(), transfer.id().to_string()]];
-    rows.extend(describe::terms(client.network().committee(), transfer));
+    rows.extend(describe::terms(&client.network().committee(), transfer));
     let (deadline, left) = (transfer.deadline(), transfer.deadline().since(now()).as_secs());
     let remark = if deadline > now() { format!("in {left} s") } else { "has passed".into() };
     rows.push(["deadline".into(), format!("{} ({remark})", output::date(deadline))]);

@@ -28,7 +28,7 @@ pub struct Log {
 
 impl Log {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let client = self.connection.client()?;
+        let client = self.connection.client().await?;
         let mut follower = self.follow.then(|| client.follow(Position(self.from)));
         let mut shown = 0;
         while self.follow || shown < self.limit {
@@ -41,7 +41,7 @@ impl Log {
             }
             shown += records.len();
             for record in records {
-                let text = lines(&record, client.network().committee());
+                let text = lines(&record, &client.network().committee());
                 output.show(&json::Record::from(record), text)?;
             }
         }
@@ -65,15 +65,16 @@ pub struct Status {
 impl Status {
     /// Succeeds if a quorum says that it has caught up.
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let (genesis, client) = self.connection.open()?;
-        let mut validators = client.validators().to_vec();
+        let client = self.connection.client().await?;
+        let (committee, mut validators) = (client.network().committee(), client.validators());
         validators.sort_by_key(|validator| validator.index());
         let answers = join_all(validators.iter().map(|validator| validator.status())).await;
 
         let heading = ["index", "name", "round", "block", "transfers", "peers", "state"];
         let mut rows = vec![heading.map(String::from)];
         let mut values = Vec::new();
-        for (index, (member, answer)) in genesis.validators.iter().zip(&answers).enumerate() {
+        let members = &committee.configuration().validators;
+        for (index, (member, answer)) in members.iter().zip(&answers).enumerate() {
             rows.push(row(index, &member.name, answer));
             values.push(match answer {
                 Ok(status) => json!(status),
@@ -81,7 +82,7 @@ impl Status {
             });
         }
         let ready = answers.iter().flatten().filter(|status| status.caught_up).count();
-        let (size, quorum) = (validators.len(), client.network().committee().quorum());
+        let (size, quorum) = (validators.len(), committee.quorum());
         let table = output::table(&rows);
         let text = format!("{table}\n\n{ready} of {size} are ready; it takes {quorum} to commit.");
         output.show(&json!({ "ready": ready, "quorum": quorum, "validators": values }), text)?;

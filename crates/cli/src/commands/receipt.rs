@@ -1,14 +1,16 @@
 //! `tidewater receipt`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use anyhow::ensure;
 use clap::{Args, Subcommand};
+use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tidewater_client::{Client, Resolution, SubmitError};
+use tidewater_client::{Client, Resolution, SavedHandovers, SubmitError};
 use tidewater_protocol::TransferId;
 
 use super::verdict::Verdict;
-use crate::connection::{Connection, GenesisFile};
+use crate::connection::{Chain, Connection};
 use crate::files;
 use crate::output::{Ending, Output};
 
@@ -26,7 +28,7 @@ pub enum Receipt {
         #[command(flatten)]
         connection: Connection,
     },
-    /// Check a receipt against genesis, without any network.
+    /// Check a receipt against genesis and the handovers, without any network.
     ///
     /// It exits with 0 only if the receipt is genuine and the transfer was applied.
     Verify {
@@ -36,7 +38,7 @@ pub enum Receipt {
         #[arg(long)]
         id: Option<TransferId>,
         #[command(flatten)]
-        genesis: GenesisFile,
+        chain: Chain,
     },
 }
 
@@ -44,20 +46,48 @@ impl Receipt {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         match self {
             Self::Get { id, wait, keep, connection } => {
-                let client = connection.client()?;
+                let client = connection.client().await?;
                 keep.conclude(get(id, wait, &client).await?, &client, output)
             }
-            Self::Verify { file, id, genesis } => {
-                let committee = genesis.read()?.committee()?;
-                match files::read_json::<Verdict>(&file, "a receipt")?.verify(id, &committee) {
-                    Ok(verdict) => verdict.show(&committee, output),
-                    Err(why) => {
-                        let value = json!({ "status": "forged", "message": why.to_string() });
-                        output.show(&value, format!("NOT A VALID RECEIPT: {why}"))?;
-                        Ok(Ending::Forged)
-                    }
-                }
-            }
+            Self::Verify { file, id, chain } => verify(&file, id, &chain, output),
+        }
+    }
+}
+
+/// A receipt file. The handovers lead from genesis to those who signed it.
+#[derive(Serialize, Deserialize)]
+struct Saved<V> {
+    #[serde(flatten)]
+    verdict: V,
+    #[serde(flatten)]
+    chain: SavedHandovers,
+}
+
+/// The handovers that this machine has kept come first. The file's own can only add later ones.
+fn verify(
+    file: &Path,
+    id: Option<TransferId>,
+    options: &Chain,
+    output: Output,
+) -> anyhow::Result<Ending> {
+    let (genesis, network) = options.open()?;
+    let Saved::<Verdict> { verdict, chain } = files::read_json(file, "a receipt")?;
+    let mut epochs = network.epochs();
+    let followed = chain.add_to(&mut epochs);
+    let is_reached = verdict.epoch() <= Some(epochs.newest().epoch())
+        && options.trust(&genesis).is_met_by(&epochs);
+    ensure!(
+        is_reached || followed.is_err(),
+        "cannot verify it: the handovers up to its epoch, or up to the trusted one, are missing; \
+         `tidewater status` fetches them"
+    );
+    let followed = followed.map_err(|why| anyhow::anyhow!("one of its handovers is false: {why}"));
+    match followed.and_then(|()| verdict.verify(id, &epochs)) {
+        Ok(verdict) => verdict.show(epochs.newest(), output),
+        Err(why) => {
+            let value = json!({ "status": "forged", "message": why.to_string() });
+            output.show(&value, format!("NOT A VALID RECEIPT: {why}"))?;
+            Ok(Ending::Forged)
         }
     }
 }
@@ -75,7 +105,7 @@ async fn get(id: TransferId, wait: bool, client: &Client) -> anyhow::Result<Verd
 
 #[derive(Args)]
 pub struct Keep {
-    /// Write the receipt to this file, for `receipt verify`.
+    /// Write the receipt to this file, with the handovers since genesis, for `receipt verify`.
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
 }
@@ -89,11 +119,13 @@ impl Keep {
         client: &Client,
         output: Output,
     ) -> anyhow::Result<Ending> {
+        let saved =
+            Saved { verdict: &verdict, chain: SavedHandovers::of(&client.network().epochs()) };
         if let Some(path) = self.receipt.as_ref().filter(|_| verdict.is_final())
-            && let Err(error) = std::fs::write(path, serde_json::to_string_pretty(&verdict)? + "\n")
+            && let Err(error) = std::fs::write(path, serde_json::to_string_pretty(&saved)? + "\n")
         {
             eprintln!("warning: cannot write {}: {error}", path.display());
         }
-        Ok(verdict.show(client.network().committee(), output).unwrap_or(verdict.ending()))
+        Ok(verdict.show(&client.network().committee(), output).unwrap_or(verdict.ending()))
     }
 }

@@ -59,14 +59,14 @@ impl Terms {
 pub fn check(transfer: &Transfer, client: &Client) -> Result<(), TransferError> {
     let fill = |transfer: Transfer, key| transfer.with_signature(key, &[1; 64]);
     let filled = transfer.missing_signers().map(|it| it.key).try_fold(transfer.clone(), fill)?;
-    filled.check_fields(client.network().committee())
+    filled.check_fields(&client.network().committee())
 }
 
-pub fn rules(client: &Client, currency: Currency) -> anyhow::Result<&CurrencyRules> {
+pub fn rules(client: &Client, currency: Currency) -> anyhow::Result<CurrencyRules> {
     let committee = client.network().committee();
     let codes: Vec<_> = committee.currencies().iter().map(|it| it.currency.to_string()).collect();
     let known = codes.join(", ");
-    let rules = committee.currency(currency);
+    let rules = committee.currency(currency).copied();
     rules.with_context(|| format!("this network has no currency {currency}, only {known}"))
 }
 

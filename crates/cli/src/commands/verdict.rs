@@ -1,10 +1,12 @@
 //! What became of a transfer, as the commands print it and as a receipt file holds it.
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tidewater_api::json::{self, Status};
 use tidewater_client::{Answer, SubmitError};
-use tidewater_protocol::{Certified, Committee, Expired, Receipt, Transfer, TransferId, Verified};
+use tidewater_protocol::{
+    Committee, Confirmed, Epoch, Epochs, Expired, Receipt, Transfer, TransferId, Verified,
+};
 
 use crate::describe;
 use crate::output::{self, Ending, Output};
@@ -16,7 +18,7 @@ pub struct Verdict {
     #[serde(flatten)]
     answer: json::Answer,
     #[serde(skip_serializing_if = "Option::is_none")]
-    expired: Option<Certified<Expired>>,
+    expired: Option<Confirmed<Expired>>,
 }
 
 impl Verdict {
@@ -39,20 +41,18 @@ impl Verdict {
 
     /// Rebuilds the verdict from its proof and its transfer's bytes alone, and
     /// fails if the file claimed anything else.
-    pub fn verify(
-        self,
-        expected: Option<TransferId>,
-        committee: &Committee,
-    ) -> anyhow::Result<Self> {
+    pub fn verify(self, expected: Option<TransferId>, epochs: &Epochs) -> anyhow::Result<Self> {
         let claimed = serde_json::to_value(&self)?;
         let transfer = self.answer.transfer.as_ref().map(parse_transfer).transpose()?;
         let Some(id) = expected.or(transfer.as_ref().map(Transfer::id)).or(self.answer.id) else {
             anyhow::bail!("it names no transfer");
         };
         let result = match (self.answer.receipt, self.expired) {
-            (Some(receipt), _) => Ok(receipt.verify(id, committee)?),
+            (Some(receipt), _) => Ok(epochs.verify_saved(id, receipt)?),
             (None, Some(proof)) if proof.statement.id == id => {
-                Err(SubmitError::Expired(proof.verify(committee)?))
+                let committee = epochs.committee(proof.epoch).context("its epoch is unknown")?;
+                proof.check(&committee)?;
+                Err(SubmitError::Expired(Verified::assume(proof)))
             }
             (None, _) => anyhow::bail!("it holds no proof about {id}"),
         };
@@ -70,6 +70,12 @@ impl Verdict {
             Status::Refused => Ending::Refused,
             Status::Pending | Status::Behind => Ending::Unknown,
         }
+    }
+
+    /// The epoch of those who signed its proof, if it has one.
+    pub fn epoch(&self) -> Option<Epoch> {
+        let of_receipt = self.answer.receipt.as_ref().map(|it| it.results.statement.epoch);
+        of_receipt.or(self.expired.as_ref().map(|proof| proof.epoch))
     }
 
     pub fn is_final(&self) -> bool {
@@ -97,6 +103,11 @@ impl Verdict {
             let names: Vec<_> = signers.iter().map(|signer| signer.to_string()).collect();
             rows.push(("verified", format!("signed by validators {}", names.join(", "))));
         }
+        rows.extend(self.epoch().filter(|_| committee.epoch() > Epoch(0)).map(|epoch| {
+            let advice = "which has ended; `tidewater receipt get` asks the newest committee";
+            let has_ended = epoch < committee.epoch();
+            ("epoch", if has_ended { format!("{epoch}, {advice}") } else { epoch.to_string() })
+        }));
         table.extend(rows.into_iter().map(|(name, value)| [name.into(), value]));
         output::table(&table)
     }

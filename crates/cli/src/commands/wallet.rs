@@ -86,9 +86,9 @@ fn show(file: &KeyFile, output: Output) -> anyhow::Result<Ending> {
 }
 
 async fn settings(account: Account, output: Output) -> anyhow::Result<Ending> {
-    let client = account.client()?;
+    let client = account.client().await?;
     let proof = client.confirmed_settings(account.wallet, account.currency).await?;
-    let (it, committee) = (proof.statement, client.network().committee());
+    let (it, committee) = (proof.statement, &client.network().committee());
     let no_recovery = "none, so a theft would be for good: see `tidewater wallet recovery-key`";
     let rows = [
         ("wallet", it.wallet.to_string()),
@@ -124,7 +124,7 @@ impl Signing {
         new: Option<&KeyFile>,
         output: Output,
     ) -> anyhow::Result<Ending> {
-        let (client, owner) = (self.connection.client()?, wallet_file::read(&self.key)?);
+        let (client, owner) = (self.connection.client().await?, wallet_file::read(&self.key)?);
         let verdict = change(&client, &owner, self.currency, setting, new).await?;
         self.keep.conclude(verdict, &client, output)
     }
@@ -171,7 +171,7 @@ pub struct Subject {
 impl Subject {
     async fn run(self, frozen: bool, output: Output) -> anyhow::Result<Ending> {
         let Signing { key, currency, keep, connection } = self.issuer;
-        let (client, issuer) = (connection.client()?, wallet_file::read(&key)?);
+        let (client, issuer) = (connection.client().await?, wallet_file::read(&key)?);
         let is_issuer = terms::rules(&client, currency)?.issuer == issuer.wallet;
         ensure!(is_issuer, "{} is not a key of the issuer of {currency}", key.display());
         let order = client.freeze(issuer.signatory(), self.wallet, currency, frozen).await?;
@@ -199,10 +199,10 @@ pub struct Open {
 
 impl Open {
     async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let (client, currency) = (self.connection.client()?, self.currency);
+        let (client, currency) = (self.connection.client().await?, self.currency);
         let amount = terms::parse_amount(&client, currency, &self.amount)?;
         let least = terms::rules(&client, currency)?.reserve.saturating_mul(2);
-        let needed = describe::amount(client.network().committee(), currency, least);
+        let needed = describe::amount(&client.network().committee(), currency, least);
         ensure!(amount >= least, "a wallet with a recovery key needs at least {needed}");
         let funder = wallet_file::read(&self.from)?;
         let owner = wallet_file::read_or_create(&self.file, None)?;
@@ -217,7 +217,7 @@ impl Open {
             verdict = change(&client, &owner, currency, setting, Some(&recovery)).await?;
         }
         if verdict.ending() != Ending::Success {
-            return verdict.show(client.network().committee(), output);
+            return verdict.show(&client.network().committee(), output);
         }
         eprintln!("Move {} to a safe place, away from this machine.", recovery_path.display());
         let value = json!({ "wallet": owner.wallet, "recovery_key": recovery.key.id() });

@@ -68,7 +68,7 @@ fn pair<T: std::str::FromStr<Err: std::fmt::Display>>(text: &str) -> Result<(Str
 
 impl Draft {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let governance = self.connection.client()?.governance().await?;
+        let governance = self.connection.client().await?.governance().await?;
         let changes = self.changes(governance.configuration())?;
         match governance.pending_amendment().map(|it| it.amendment.number) {
             Some(number) => ensure!(
@@ -151,7 +151,7 @@ pub struct ChangeKeys {
 
 impl ChangeKeys {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let governance = self.connection.client()?.governance().await?;
+        let governance = self.connection.client().await?.governance().await?;
         let old = find(governance.configuration(), &self.member)?.clone();
         let keys = self.keys(&old)?;
         let member = Member {
@@ -198,7 +198,7 @@ pub struct GoWithout {
 
 impl GoWithout {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let governance = self.connection.client()?.governance().await?;
+        let governance = self.connection.client().await?.governance().await?;
         let amendment = governance.pending_amendment().context("no amendment is pending")?.hash;
         let next = governance.next_configuration();
         let keys = self.members.iter().map(|name| Ok(find(&next, name)?.governance_key));

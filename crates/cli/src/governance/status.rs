@@ -17,7 +17,7 @@ pub struct Status {
 
 impl Status {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let governance = self.connection.client()?.governance().await?;
+        let governance = self.connection.client().await?.governance().await?;
         let mut parts = vec![in_force(&governance)];
         parts.extend(governance.pending_amendment().map(|it| amendment(&governance, it)));
         parts.extend(key_changes(&governance));

@@ -33,7 +33,7 @@ impl Signed {
     async fn open(&self) -> anyhow::Result<(Proposal, Client, Governance)> {
         let mut proposal = Proposal::read(&self.file)?;
         self.signatures.iter().try_for_each(|path| proposal.add_signature(path))?;
-        let client = self.connection.client()?;
+        let client = self.connection.client().await?;
         let governance = client.governance().await?;
         proposal.check_network(&governance)?;
         Ok((proposal, client, governance))
@@ -121,7 +121,7 @@ impl Submit {
         let lifetime = governance.configuration().parameters.max_deadline_ahead() / 2;
         let transfer = proposal.transfer(Timestamp::from(SystemTime::now()) + lifetime)?;
         let verdict = terms::submit(&client, transfer).await;
-        let ending = verdict.show(client.network().committee(), output)?;
+        let ending = verdict.show(&client.network().committee(), output)?;
         if ending == Ending::Success {
             output.say("\nAccepted. `tidewater governance status` shows who is ready for it.")?;
         }
@@ -139,7 +139,7 @@ pub struct Wait {
 
 impl Wait {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let (proposal, client) = (Proposal::read(&self.file)?, self.connection.client()?);
+        let (proposal, client) = (Proposal::read(&self.file)?, self.connection.client().await?);
         loop {
             // Validators do not answer for a moment during the handover.
             if let Ok(governance) = client.governance().await

@@ -75,7 +75,7 @@ impl Localnet {
             }
             verdict = self.first_transfer(&client) => verdict?,
         };
-        self.welcome(genesis, processes, &verdict, client.network().committee(), output)?;
+        self.welcome(genesis, processes, &verdict, &client.network().committee(), output)?;
         loop {
             let (process, status) = processes.next_exit().await?;
             let (program, config) = (program(), process.config.display());
@@ -104,7 +104,7 @@ impl Localnet {
         let outbox = Some(Outbox::new(client.clone(), self.dir.join(OUTBOX)));
         let sign = |transfer: &_| terms::sign(transfer, &[&alice.key]);
         let verdict = terms::settle(client, outbox, &order, sign).await?;
-        let text = verdict.text(client.network().committee());
+        let text = verdict.text(&client.network().committee());
         ensure!(verdict.is_final(), "the first transfer failed:\n{text}");
         Ok(verdict)
     }

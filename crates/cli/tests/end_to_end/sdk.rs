@@ -15,8 +15,8 @@ pub const FIRST: ValidatorIndex = ValidatorIndex(0);
 /// A client that prefers validator 0, and looks for it at `url`.
 pub fn preferring_first(folder: &Folder, url: &str, max_in_flight: usize) -> Client {
     let genesis = folder.genesis();
-    let mut config = ClientConfig::of(&genesis).preferring(|validator| validator == FIRST);
-    config.endpoints[0] = Endpoint::new(FIRST, url);
+    let first = genesis.validators[FIRST.as_usize()].governance_key;
+    let config = ClientConfig::new(vec![Endpoint::new(first, url)]);
     Client::new(Network::new(&genesis).unwrap(), ClientConfig { max_in_flight, ..config }).unwrap()
 }
 
@@ -82,5 +82,5 @@ async fn nothing_that_an_impostor_says_is_believed() {
     let Err(SubmitError::Expired(proof)) = client.submit(alice.sign(&stale).unwrap()).await else {
         panic!("it has expired");
     };
-    assert!(!proof.signers.contains(FIRST) && proof.check(client.network().committee()).is_ok());
+    assert!(!proof.signers.contains(FIRST) && proof.check(&client.network().committee()).is_ok());
 }

@@ -91,7 +91,7 @@ async fn no_transfer_can_be_left_out_of_a_statement() {
         let amounts: Vec<_> = statement.lines.iter().map(|line| line.amount).collect();
         assert_eq!((statement.opening, amounts), (100_002_500, vec![1, 50, -50]), "{kept:?}");
         let follower = client.follow_wallet(bob.id(), Currency::USD, Checkpoint::default());
-        assert_eq!(follower.unwrap().next().await.0.len(), 4, "{kept:?}");
+        assert_eq!(follower.await.unwrap().next().await.0.len(), 4, "{kept:?}");
     }
 }
 

@@ -83,12 +83,13 @@ impl<W> Dispatcher<W> {
     }
 
     fn go_on_after(&mut self, refuser: Slot, id: TransferId, reason: Reason, now: Instant) {
+        let one_honest = self.one_honest();
         let Some(flight) = self.flights.get_mut(&id) else { return };
         if !reason.is_about_timing() {
             flight.objections.push((refuser, reason));
         }
         let is_too_late = reason == Reason::DeadlinePassed && flight.deadline <= now;
-        if is_too_late || flight.objections_for(reason) >= self.one_honest {
+        if is_too_late || flight.objections_for(reason) >= one_honest {
             self.fail(id, now);
         } else if flight.copied && flight.deadline <= now {
             self.parked.push(id);

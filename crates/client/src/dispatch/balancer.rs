@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 
 use super::budget::RetryBudget;
 use super::health::HealthChecks;
+use super::rearrange;
 use super::record::Record;
 
 /// Transfers go to one endpoint in runs, of this part of an equal share. One message each would
@@ -70,10 +71,16 @@ impl Balancer {
             health: HealthChecks::new(endpoints, &mut rng, now),
             budget: RetryBudget::FULL,
             records: vec![Record::new(now); endpoints],
-            honest_count: endpoints.saturating_sub(max_faulty).max(1),
+            honest_count: honest_count(endpoints, max_faulty),
             run: None,
             rng,
         }
+    }
+
+    pub fn regroup(&mut self, former: &[Option<Slot>], max_faulty: usize, now: Instant) {
+        rearrange(&mut self.records, former, || Record::new(now));
+        self.health.regroup(former, &mut self.rng);
+        (self.honest_count, self.run) = (honest_count(former.len(), max_faulty), None);
     }
 
     /// Whether an endpoint is in good order and has room.
@@ -158,6 +165,10 @@ impl Balancer {
             move |it: &Slot| self[*it].backoff_until <= now && self.health.is_there(*it, now);
         (0..self.records.len()).filter(is_awake)
     }
+}
+
+fn honest_count(endpoints: usize, max_faulty: usize) -> usize {
+    endpoints.saturating_sub(max_faulty).max(1)
 }
 
 impl Index<Slot> for Balancer {

@@ -92,6 +92,20 @@ impl<W> Flight<W> {
         self.tried.push(slot);
     }
 
+    /// `renumber` changes a slot to its new one, or says that its endpoint is gone. Objections
+    /// lapse: they came from another committee, under other rules.
+    pub fn renumber(&mut self, renumber: impl Fn(&mut Slot) -> bool) {
+        if !renumber(&mut self.preferred) {
+            self.preferred = 0;
+        }
+        if let Some(sending) = &mut self.current {
+            assert!(renumber(&mut sending.slot), "attempts at endpoints that are gone have ended");
+        }
+        self.probe.take_if(|(slot, _)| !renumber(slot));
+        self.tried.retain_mut(renumber);
+        self.objections.clear();
+    }
+
     pub fn objectors(&self) -> impl Iterator<Item = Slot> {
         self.objections.iter().map(|(slot, _)| *slot)
     }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::{Slot, TICK};
+use super::{Slot, TICK, rearrange};
 
 /// An endpoint that owes us receipts is checked once it has been quiet for this long.
 const QUIET: Duration = Duration::from_millis(250);
@@ -71,6 +71,12 @@ impl HealthChecks {
         survey_order.shuffle(rng);
         let endpoints = vec![Health::default(); endpoints];
         Self { endpoints, survey_order, heard_at: None, ticked_at: now, wants_survey: false }
+    }
+
+    pub fn regroup(&mut self, former: &[Option<Slot>], rng: &mut impl Rng) {
+        rearrange(&mut self.endpoints, former, Health::default);
+        self.survey_order = (0..former.len()).collect();
+        self.survey_order.shuffle(rng);
     }
 
     pub fn is_down(&self, slot: Slot) -> bool {

@@ -1,6 +1,6 @@
 //! Decides where each transfer goes, and when it goes again.
 //!
-//! The dispatcher does no I/O and reads no clock. It keeps rules F1 to F12 of `docs/failover.md`, and so
+//! The dispatcher does no I/O and reads no clock. It keeps rules F1 to F13 of `docs/failover.md`, and so
 //! guarantees that
 //!
 //! - every transfer handed in ends exactly once, at the latest shortly after
@@ -21,6 +21,7 @@ mod laps;
 mod meter;
 mod place;
 mod record;
+mod regroup;
 #[cfg(test)]
 mod tests;
 mod track;
@@ -41,6 +42,7 @@ pub use self::balancer::Slot;
 use self::flight::Flight;
 use self::laps::Laps;
 use self::meter::Meter;
+pub(crate) use self::regroup::rearrange;
 use self::track::{Timing, Track};
 use crate::{Counters, Failure};
 
@@ -100,10 +102,7 @@ pub struct Dispatcher<W> {
     parked: Vec<TransferId>,
     /// What a transfer that never got its turn is told, and when we heard it.
     latest_refusal: Option<(Refusal, Instant)>,
-    /// This many endpoints include an honest one, or are all there are.
-    one_honest: usize,
-    /// Whether it has others to turn to, should a validator shed what it is sent.
-    can_spread: bool,
+    max_faulty: usize,
     probed_at: Instant,
     probes_due: usize,
     swept_at: Instant,
@@ -137,8 +136,7 @@ impl<W> Dispatcher<W> {
             backlog: Backlog::default(),
             parked: Vec::new(),
             latest_refusal: None,
-            one_honest: endpoints.min(max_faulty + 1),
-            can_spread: endpoints > 2 * max_faulty.max(1),
+            max_faulty,
             probed_at: now,
             probes_due: 0,
             swept_at: now,
@@ -183,6 +181,16 @@ impl<W> Dispatcher<W> {
         self.probe(now);
     }
 
+    /// This many endpoints include an honest one, or are all there are.
+    fn one_honest(&self) -> usize {
+        self.tracks.len().min(self.max_faulty + 1)
+    }
+
+    /// Whether it has others to turn to, should a validator shed what it is sent.
+    fn can_spread(&self) -> bool {
+        self.tracks.len() > 2 * self.max_faulty.max(1)
+    }
+
     fn sweep(&mut self, now: Instant) {
         for id in std::mem::take(&mut self.parked) {
             if let Some(flight) = self.flights.get(&id).filter(|it| it.current.is_none()) {
@@ -210,7 +218,7 @@ impl<W> Dispatcher<W> {
     /// Ends a flight without a receipt. A copy with another signature then gets its own turn.
     fn fail(&mut self, id: TransferId, now: Instant) {
         let Some(flight) = self.take_flight(id) else { return };
-        let failure = flight.failure(self.one_honest);
+        let failure = flight.failure(self.one_honest());
         let is_badly_signed =
             matches!(failure, Failure::Refused(it) if it.reason == Reason::BadSignature);
         self.failures.push((id, flight.waiter, failure));

@@ -29,7 +29,7 @@ impl<W> Dispatcher<W> {
         }
         let Some(watched) = watched else { return self.place(id, now) };
         self.send(id, watched, now);
-        let is_sheddable = self.meter.is_over(now) && self.can_spread;
+        let is_sheddable = self.meter.is_over(now) && self.can_spread();
         self.sends[sent_before..].iter_mut().for_each(|it| it.is_sheddable = is_sheddable);
     }
 
@@ -96,7 +96,7 @@ impl<W> Dispatcher<W> {
         self.balancer[slot].window.held += 1;
         self.sends.push(flight.outgoing(id, slot));
         if fan_out > 1 {
-            for hedge in self.balancer.draw(fan_out.min(self.one_honest) - 1, &[slot], now) {
+            for hedge in self.balancer.draw(fan_out.min(self.one_honest()) - 1, &[slot], now) {
                 self.copy(id, hedge);
             }
         }

@@ -68,7 +68,7 @@ impl<W> Dispatcher<W> {
         hopeless.map_or_else(|| self.tracks[slot].judge(&self.timing, now), Verdict::LostUpTo)
     }
 
-    fn is_live(&self, attempt: &Attempt) -> bool {
+    pub(super) fn is_live(&self, attempt: &Attempt) -> bool {
         let current = self.flights.get(&attempt.id).and_then(|flight| flight.current);
         current.is_some_and(|sending| sending.serial == attempt.serial)
     }

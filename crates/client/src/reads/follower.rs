@@ -36,6 +36,7 @@ impl Follower {
     /// Waits, for as long as it takes, for the next records.
     pub async fn next(&mut self) -> Vec<LogRecord> {
         loop {
+            self.client.directory().stay_current().await;
             match tokio::time::timeout(PATIENCE, self.next_page()).await {
                 Ok(Ok(records)) if !records.is_empty() => {
                     self.position = self.position + records.len() as u64;
@@ -44,7 +45,7 @@ impl Follower {
                 ending => tracing::debug!(?ending, "following another validator"),
             }
             self.pages = None;
-            self.source = (self.source + 1) % self.client.validators().len();
+            self.source = self.source.wrapping_add(1);
             tokio::time::sleep(RETRY_DELAY).await;
         }
     }
@@ -53,7 +54,8 @@ impl Follower {
         let pages = match &mut self.pages {
             Some(pages) => pages,
             None => {
-                let validator = self.client.validators()[self.source].clone();
+                let validators = self.client.validators();
+                let validator = validators[self.source % validators.len()].clone();
                 self.pages.insert(validator.follow(self.position, true).await?.boxed())
             }
         };

@@ -1,9 +1,12 @@
 //! What is in force and what is pending, as enough validators tell it.
 
+use std::sync::Arc;
+
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidewater_protocol::Governance;
 
+use crate::roster::Roster;
 use crate::{Client, ReadError};
 
 /// The state can change while the validators are being asked.
@@ -13,28 +16,31 @@ impl Client {
     /// The network's configuration and what is pending. At least f+1 validators that have caught up
     /// gave this same answer, so it is true and recent. It is not signed, so it rests on TLS.
     pub async fn governance(&self) -> Result<Governance, ReadError> {
-        for _ in 0..ATTEMPTS {
-            if let Some(governance) = self.agreed_governance().await {
-                return Ok(governance);
+        let read = |roster: Arc<Roster>| async move {
+            for _ in 0..ATTEMPTS {
+                if let Some(governance) = agreed_governance(&roster).await {
+                    return Ok(governance);
+                }
             }
-        }
-        Err(ReadError::Timeout)
+            Err(ReadError::Timeout)
+        };
+        self.in_newest_epoch(read).await
     }
+}
 
-    async fn agreed_governance(&self) -> Option<Governance> {
-        let committee = self.network().committee();
-        let mut calls: FuturesUnordered<_> =
-            self.validators().iter().map(|validator| validator.governance()).collect();
-        let mut answers = Vec::new();
-        while let Some(answer) = calls.next().await {
-            answers.extend(answer);
-            // Waiting for a quorum keeps the slowest few from deciding.
-            if answers.len() >= committee.quorum()
-                && let Some(agreed) = Governance::agreed(&answers, committee.one_honest())
-            {
-                return Some(agreed);
-            }
+async fn agreed_governance(roster: &Roster) -> Option<Governance> {
+    let committee = &roster.committee;
+    let mut calls: FuturesUnordered<_> =
+        roster.validators.iter().map(|validator| validator.governance()).collect();
+    let mut answers = Vec::new();
+    while let Some(answer) = calls.next().await {
+        answers.extend(answer);
+        // Waiting for a quorum keeps the slowest few from deciding.
+        if answers.len() >= committee.quorum()
+            && let Some(agreed) = Governance::agreed(&answers, committee.one_honest())
+        {
+            return Some(agreed);
         }
-        Governance::agreed(&answers, committee.one_honest())
     }
+    Governance::agreed(&answers, committee.one_honest())
 }

@@ -3,13 +3,16 @@
 //! Two confirmed balances say how many transfers lie between them. So many distinct ones, each with
 //! its receipt, must be all of them (docs/api.md).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{Balance, Currency, Height, Timestamp, WalletId};
 use tidewater_rpc::{BalanceQuery, LogRecord, StatementQuery};
 
-use super::accounts::patiently;
-use crate::validator::expect;
+use super::accounts::confirm_balance;
+use crate::connection::patiently;
+use crate::error::expect;
+use crate::roster::Roster;
 use crate::{AccountStatement, Client, ReadError, Validator};
 
 const PAGE_RECORDS: usize = 100;
@@ -53,57 +56,60 @@ impl Client {
             return Err(ReadError::EmptyPeriod);
         }
         let records = self.history(Start::Since(period.start), latest).await?;
-        Ok(AccountStatement::new(*self.currency(currency)?, latest, &records, period))
+        Ok(AccountStatement::new(self.currency(currency).await?, latest, &records, period))
     }
 
     /// Follows one account from a checkpoint on, without reading the log.
-    pub fn follow_wallet(
+    pub async fn follow_wallet(
         &self,
         wallet: WalletId,
         currency: Currency,
         checkpoint: Checkpoint,
     ) -> Result<WalletFollower, ReadError> {
-        self.currency(currency)?;
+        self.currency(currency).await?;
         Ok(WalletFollower { client: self.clone(), wallet, currency, checkpoint })
     }
 
     /// Oldest first. One validator is asked at a time, since a long statement takes long.
     async fn history(&self, start: Start, closing: Balance) -> Result<Vec<LogRecord>, ReadError> {
-        let mut result = Err(ReadError::Unconfirmed);
-        for validator in self.validators() {
-            result = self.history_from(validator, start, closing).await;
-            if result.is_ok() {
-                break;
+        let read = |roster: Arc<Roster>| async move {
+            let mut result = Err(ReadError::Unconfirmed);
+            for validator in &roster.validators {
+                result = history_from(&roster, validator, start, closing).await;
+                if result.is_ok() || self.directory().has_ended(&roster) {
+                    break;
+                }
             }
-        }
-        result
-    }
-
-    async fn history_from(
-        &self,
-        validator: &Validator,
-        start: Start,
-        closing: Balance,
-    ) -> Result<Vec<LogRecord>, ReadError> {
-        let (mut records, older) = walk(validator, start, closing).await?;
-        records.reverse();
-        let opening = match (start, older) {
-            (Start::After(checkpoint), _) => checkpoint,
-            (Start::Since(_), None) => Checkpoint::default(),
-            (Start::Since(since), height) => {
-                let (wallet, currency) = (closing.wallet, closing.currency);
-                let next = records.first().map(|record| record.position);
-                let query = BalanceQuery { wallet, currency, height, next, signed: true };
-                let opening = self.confirm_balance(query).await?.statement;
-                expect(opening.timestamp < since, "the opening balance is too new")?;
-                opening.into()
-            }
+            result
         };
-        let are_after = records.iter().all(|record| record.height > opening.height);
-        let are_all = closing.count.checked_sub(opening.count) == Some(records.len() as u64);
-        expect(are_after && are_all, "a transfer was left out")?;
-        Ok(records)
+        self.in_newest_epoch(read).await
     }
+}
+
+async fn history_from(
+    roster: &Roster,
+    validator: &Validator,
+    start: Start,
+    closing: Balance,
+) -> Result<Vec<LogRecord>, ReadError> {
+    let (mut records, older) = walk(validator, start, closing).await?;
+    records.reverse();
+    let opening = match (start, older) {
+        (Start::After(checkpoint), _) => checkpoint,
+        (Start::Since(_), None) => Checkpoint::default(),
+        (Start::Since(since), height) => {
+            let (wallet, currency) = (closing.wallet, closing.currency);
+            let next = records.first().map(|record| record.position);
+            let query = BalanceQuery { wallet, currency, height, next, signed: true };
+            let opening = confirm_balance(roster, query).await?.statement;
+            expect(opening.timestamp < since, "the opening balance is too new")?;
+            opening.into()
+        }
+    };
+    let are_after = records.iter().all(|record| record.height > opening.height);
+    let are_all = closing.count.checked_sub(opening.count) == Some(records.len() as u64);
+    expect(are_after && are_all, "a transfer was left out")?;
+    Ok(records)
 }
 
 /// The records between `start` and `closing`, newest first, and the height of the next older one.

@@ -7,16 +7,19 @@ mod follower;
 mod governance;
 mod history;
 
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use tidewater_protocol::{
-    Certified, Expired, Position, Receipt, SignerSet, Tally, Transfer, TransferId, Verified,
+    Committee, Confirmed, Expired, Position, Receipt, SignerSet, Statement, Tally, Transfer,
+    TransferId, Verified,
 };
 use tidewater_rpc::{LogQuery, LogRecord, Lookup};
 
 use self::canvass::Canvass;
 pub use self::follower::Follower;
 pub use self::history::{Checkpoint, WalletFollower};
+use crate::roster::Roster;
 use crate::{Client, ReadError, SubmitError};
 
 const RESOLVE_INTERVAL: Duration = Duration::from_millis(250);
@@ -28,7 +31,7 @@ pub enum Resolution {
     /// Final: it is in the log, applied or rejected.
     Settled(Transfer, Verified<Receipt>),
     /// Final: it never took effect and never will.
-    Expired(Verified<Certified<Expired>>),
+    Expired(Verified<Confirmed<Expired>>),
     /// Nothing is certain yet.
     Pending,
 }
@@ -36,30 +39,7 @@ pub enum Resolution {
 impl Client {
     /// Asks once what became of a transfer.
     pub async fn lookup(&self, id: TransferId) -> Result<Resolution, ReadError> {
-        let committee = self.network().committee();
-        let mut canvass = Canvass::new(self.validators(), |validator| validator.transfer(id));
-        let mut expired = Tally::new(Expired { id });
-        let (mut answered, mut pending) = (false, 0);
-        loop {
-            let missing = committee.one_honest() - expired.signers().len().max(pending);
-            match canvass.next(if answered { missing } else { 1 }).await {
-                Ok(Lookup::Settled(transfer, receipt)) => {
-                    return Ok(Resolution::Settled(transfer, Verified::assume(receipt)));
-                }
-                Ok(Lookup::Expired(share)) => _ = expired.add(share),
-                Ok(Lookup::Pending) => pending += 1,
-                Ok(Lookup::Behind) => {}
-                Err(_) if answered => return Ok(Resolution::Pending),
-                Err(error) => return Err(error),
-            }
-            answered = true;
-            if let Some(proof) = expired.certify(committee, &mut SignerSet::default()) {
-                return Ok(Resolution::Expired(proof));
-            }
-            if pending == committee.one_honest() {
-                return Ok(Resolution::Pending);
-            }
-        }
+        self.in_newest_epoch(|roster| look_up(roster, id)).await
     }
 
     /// Waits for a transfer's final outcome, without sending it. This is what
@@ -76,18 +56,78 @@ impl Client {
         };
         let longest = self.network().committee().parameters().max_deadline_ahead();
         let until_deadline = id.deadline().since(SystemTime::now().into()).min(longest);
-        let outcome = tokio::time::timeout(until_deadline + self.resolve_timeout(), asking).await;
+        let patience = self.directory().config.resolve_timeout;
+        let outcome = tokio::time::timeout(until_deadline + patience, asking).await;
         outcome.unwrap_or(Err(SubmitError::Unknown(id)))
     }
 
     /// A page of the log with verified receipts, from the first validator to answer.
     pub async fn log(&self, from: Position, limit: usize) -> Result<Vec<LogRecord>, ReadError> {
         let query = LogQuery { from, limit, proofs: true };
-        Canvass::new(self.validators(), |validator| validator.log(query)).next(1).await
+        let read = |roster: Arc<Roster>| async move {
+            Canvass::new(&roster.validators, |validator| validator.log(query)).next(1).await
+        };
+        self.in_newest_epoch(read).await
     }
 
     /// Follows the log from `position` on.
     pub fn follow(&self, position: Position) -> Follower {
         Follower::new(self.clone(), position)
     }
+
+    /// Puts a read to the newest committee. If a newer one becomes known meanwhile, the read starts
+    /// again, since signatures of two epochs do not add up.
+    async fn in_newest_epoch<T, Reading>(
+        &self,
+        read: impl Fn(Arc<Roster>) -> Reading,
+    ) -> Result<T, ReadError>
+    where
+        Reading: Future<Output = Result<T, ReadError>>,
+    {
+        let directory = self.directory();
+        loop {
+            directory.stay_current().await;
+            let roster = directory.roster();
+            let result = read(roster.clone()).await;
+            if !directory.has_ended(&roster) {
+                return result;
+            }
+        }
+    }
+}
+
+async fn look_up(roster: Arc<Roster>, id: TransferId) -> Result<Resolution, ReadError> {
+    let committee = &roster.committee;
+    let mut canvass = Canvass::new(&roster.validators, |validator| validator.transfer(id));
+    let mut expired = Tally::new(Expired { id });
+    let (mut answered, mut pending) = (false, 0);
+    loop {
+        let missing = committee.one_honest() - expired.signers().len().max(pending);
+        match canvass.next(if answered { missing } else { 1 }).await {
+            Ok(Lookup::Settled(transfer, receipt)) => {
+                return Ok(Resolution::Settled(transfer, Verified::assume(receipt)));
+            }
+            Ok(Lookup::Expired(it)) if it.epoch == committee.epoch() => _ = expired.add(it.share),
+            Ok(Lookup::Expired(_)) => return Err(ReadError::Unconfirmed),
+            Ok(Lookup::Pending) => pending += 1,
+            Ok(Lookup::Behind) => {}
+            Err(_) if answered => return Ok(Resolution::Pending),
+            Err(error) => return Err(error),
+        }
+        answered = true;
+        if let Some(proof) = confirmed(&mut expired, committee) {
+            return Ok(Resolution::Expired(proof));
+        }
+        if pending == committee.one_honest() {
+            return Ok(Resolution::Pending);
+        }
+    }
+}
+
+fn confirmed<S: Statement + Clone>(
+    tally: &mut Tally<S>,
+    committee: &Committee,
+) -> Option<Verified<Confirmed<S>>> {
+    let certified = tally.certify(committee, &mut SignerSet::default())?.into_inner();
+    Some(Verified::assume(Confirmed { epoch: committee.epoch(), certified }))
 }

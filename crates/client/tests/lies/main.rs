@@ -2,5 +2,6 @@
 //! truth that it was made from, so that a test cannot pass by refusing everything.
 
 mod accounts;
+mod epochs;
 mod receipts;
 mod script;

@@ -38,12 +38,12 @@ fn page(records: &[LogRecord]) -> proto::LogPage {
     records.to_vec().into()
 }
 
-fn looked_up(lookup: Lookup) -> Script {
+pub fn looked_up(lookup: Lookup) -> Script {
     Script::default().always("GetTransfer", proto::GetTransferResponse::from(lookup))
 }
 
 /// A validator that gives this record in answer to every question.
-fn telling(record: &LogRecord) -> Script {
+pub fn telling(record: &LogRecord) -> Script {
     let (receipt, records) = (record.receipt.clone().unwrap(), vec![record.clone()]);
     let statement = StatementPage { records: records.clone(), next_cursor: None };
     looked_up(Lookup::Settled(record.transfer.clone(), receipt.clone()))

@@ -9,8 +9,8 @@ use futures_util::{StreamExt, stream};
 use prost::Message;
 use tidewater_client::{Client, ClientConfig, Endpoint, LogRecord, Network, NodeStatus, ReadError};
 use tidewater_protocol::{
-    Basis, BlockDigest, BlockResults, Epoch, Height, Inclusion, LogEntry, MerkleTree, Outcome,
-    Position, Receipt, Round, Share, Statement, Timestamp, Transfer, ValidatorIndex,
+    Basis, BlockDigest, BlockResults, Epoch, EpochShare, Height, Inclusion, LogEntry, MerkleTree,
+    Outcome, Position, Receipt, Round, Statement, Timestamp, Transfer, ValidatorIndex,
 };
 use tidewater_rpc::proto;
 use tidewater_testkit::{START, TestNetwork};
@@ -50,40 +50,58 @@ impl Script {
         self.on(method, move |()| vec![reply.clone()])
     }
 
+    /// Starts to answer, and gives its URL.
+    pub async fn serve(self) -> String {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, self.0).into_future());
+        url
+    }
+
     /// Says that it has executed the block at `height`.
     pub fn at_height(self, keys: &TestNetwork, height: u64) -> Self {
-        let status = NodeStatus {
-            network: keys.committee.network(),
-            validator: ValidatorIndex(0),
-            caught_up: true,
-            round: Round(1),
-            committed_height: Height(height),
-            executed_height: Height(height),
-            executed_timestamp: START,
-            log_length: Position(0),
-            connected_peers: 3,
-            leaders: Vec::new(),
-            history_whole: true,
-            refill_blocks: 0,
-            whole_members: 4,
-        };
-        self.always("GetStatus", proto::NodeStatus::from(status))
+        self.always("GetStatus", proto::NodeStatus::from(status(keys, height)))
+    }
+}
+
+pub fn status(keys: &TestNetwork, height: u64) -> NodeStatus {
+    NodeStatus {
+        network: keys.committee.network(),
+        epoch: keys.committee.epoch(),
+        validator: ValidatorIndex(0),
+        caught_up: true,
+        round: Round(1),
+        committed_height: Height(height),
+        executed_height: Height(height),
+        executed_timestamp: START,
+        log_length: Position(0),
+        connected_peers: 3,
+        leaders: Vec::new(),
+        history_whole: true,
+        refill_blocks: 0,
+        whole_members: 4,
     }
 }
 
 /// A client of the first few validators, which it prefers in this order.
 pub async fn client_of(keys: &TestNetwork, scripts: impl IntoIterator<Item = Script>) -> Client {
-    let mut endpoints = Vec::new();
-    for (index, Script(router)) in (0..).map(ValidatorIndex).zip(scripts) {
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        endpoints.push(Endpoint::new(index, format!("http://{}", listener.local_addr().unwrap())));
-        tokio::spawn(axum::serve(listener, router).into_future());
-    }
-    Client::new(Network::of(keys.committee.clone()), ClientConfig::new(endpoints)).unwrap()
+    Client::new(Network::of(keys.committee.clone()), config_of(keys, scripts).await).unwrap()
 }
 
-pub fn share(keys: &TestNetwork, signer: u16, statement: &impl Statement) -> Share {
-    keys.signer(ValidatorIndex(signer)).share(&keys.committee, statement)
+/// Lists the members by number, whether or not they are founders.
+pub async fn config_of(
+    keys: &TestNetwork,
+    scripts: impl IntoIterator<Item = Script>,
+) -> ClientConfig {
+    let mut endpoints = Vec::new();
+    for (number, script) in (0..).zip(scripts) {
+        endpoints.push(Endpoint::new(keys.governance_key(number), script.serve().await));
+    }
+    ClientConfig { only_listed: true, ..ClientConfig::new(endpoints) }
+}
+
+pub fn share(keys: &TestNetwork, signer: u16, statement: &impl Statement) -> EpochShare {
+    EpochShare::sign(&*keys.signer(ValidatorIndex(signer)), &keys.committee, statement)
 }
 
 /// Blocks are a second apart.

@@ -137,7 +137,7 @@ impl Testnet {
     /// Asks one validator alone, over a new connection.
     pub fn ask<T>(&self, index: usize, question: impl AsyncFnOnce(&Validator) -> T) -> T {
         let index = ValidatorIndex(index as u16);
-        self.with_client(async |client| question(client.validator(index).unwrap()).await)
+        self.with_client(async |client| question(&client.validator(index).unwrap()).await)
     }
 
     /// Submits once, and returns what came of each transfer, in their order.

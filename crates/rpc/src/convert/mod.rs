@@ -1,5 +1,6 @@
 //! Between the Rust types and their gRPC form.
 
+mod handovers;
 mod history;
 mod proofs;
 mod reads;

@@ -1,8 +1,8 @@
 //! The parts of a receipt.
 
 use tidewater_protocol::{
-    Basis, BlockResults, CertifiedResults, Digest, Epoch, Height, Inclusion, LogEntry, MerklePath,
-    Outcome, Position, Share, SignerSet, Timestamp,
+    Basis, BlockResults, CertifiedResults, Digest, Epoch, EpochShare, Height, Inclusion, LogEntry,
+    MerklePath, Outcome, Position, Share, SignerSet, Timestamp,
 };
 
 use super::{Malformed, copy, fixed, required, validator};
@@ -114,17 +114,18 @@ impl TryFrom<proto::Inclusion> for Inclusion {
     }
 }
 
-impl From<Share> for proto::Share {
-    fn from(share: Share) -> Self {
-        Self { signer: share.signer.0.into(), signature: copy(&share.signature.0) }
+impl From<EpochShare> for proto::Share {
+    fn from(EpochShare { epoch, share }: EpochShare) -> Self {
+        Self { signer: share.signer.0.into(), signature: copy(&share.signature.0), epoch: epoch.0 }
     }
 }
 
-impl TryFrom<proto::Share> for Share {
+impl TryFrom<proto::Share> for EpochShare {
     type Error = Malformed;
 
     fn try_from(message: proto::Share) -> Result<Self, Malformed> {
         let signature = fixed(&message.signature, "signature")?;
-        Ok(Self { signer: validator(message.signer)?, signature })
+        let share = Share { signer: validator(message.signer)?, signature };
+        Ok(Self { epoch: Epoch(message.epoch), share })
     }
 }

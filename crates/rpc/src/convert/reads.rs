@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use tidewater_protocol::{
-    CertifiedResults, Height, Inclusion, LogEntry, Position, Receipt, Round, Timestamp, Transfer,
+    CertifiedResults, Epoch, Height, Inclusion, LogEntry, Position, Receipt, Round, Timestamp,
+    Transfer,
 };
 
 use super::proofs::{outcome, outcome_fields};
@@ -107,6 +108,7 @@ impl From<NodeStatus> for proto::NodeStatus {
     fn from(status: NodeStatus) -> Self {
         Self {
             network: copy(&status.network.0),
+            epoch: status.epoch.0,
             validator: status.validator.0.into(),
             caught_up: status.caught_up,
             round: status.round.0,
@@ -129,6 +131,7 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
     fn try_from(message: proto::NodeStatus) -> Result<Self, Malformed> {
         Ok(Self {
             network: fixed(&message.network, "network id")?,
+            epoch: Epoch(message.epoch),
             validator: validator(message.validator)?,
             caught_up: message.caught_up,
             round: Round(message.round),

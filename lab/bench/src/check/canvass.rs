@@ -25,7 +25,10 @@ pub(super) async fn canvass(
     sample: &[Submission],
     record: &mut Record,
 ) -> Result<u64> {
-    let config = network::directly(layout).preferring(|one| is_malicious(one.0, strikes));
+    let genesis = network::genesis(layout)?;
+    let liars = layout.everyone().filter(|&one| is_malicious(one, strikes));
+    let liars: Vec<_> = liars.map(|one| network::member(&genesis, one)).collect();
+    let config = network::directly(layout, &genesis).preferring(|it| liars.contains(&it));
     let client = network::client(layout, config)?;
     let few = sample.iter().step_by(sample.len().div_ceil(QUESTIONS).max(1));
     let answers = join_all(few.map(|sent| timeout(PATIENCE, ask(&client, sent)))).await;

@@ -51,8 +51,9 @@ struct Start {
 impl Clients {
     pub fn connect(layout: &Layout, genesis: &Genesis, homes: &[u16]) -> Result<Self> {
         let shared = Network::new(genesis)?;
-        let client =
-            |&home| Ok((home, Client::new(shared.clone(), network::beside(layout, home))?));
+        let client = |&home| {
+            Ok((home, Client::new(shared.clone(), network::beside(layout, genesis, home))?))
+        };
         homes.iter().map(client).collect::<Result<_>>().map(Self)
     }
 

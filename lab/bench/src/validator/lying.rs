@@ -10,7 +10,8 @@ use tidewater_api::{
     Unavailable, async_trait,
 };
 use tidewater_protocol::{
-    Batch, BatchDigest, Genesis, Governance, Height, Position, Transfer, TransferId,
+    Batch, BatchDigest, EpochShare, Epochs, Genesis, Governance, Height, Position, Transfer,
+    TransferId,
 };
 
 /// Stands between an honest backend and its clients.
@@ -44,6 +45,10 @@ impl Backend for LyingBackend {
         self.honest.genesis()
     }
 
+    fn epochs(&self) -> Epochs {
+        self.honest.epochs()
+    }
+
     fn governance(&self) -> Arc<Governance> {
         self.honest.governance()
     }
@@ -63,7 +68,8 @@ impl Backend for LyingBackend {
 
     async fn transfer(&self, caller: &Caller, id: TransferId) -> Result<Lookup, Unavailable> {
         if self.lies.lock().is_engaged() {
-            return Ok(Lookup::Expired(self.lies.lock().expired(id).share));
+            let (epoch, share) = (self.honest.status().epoch, self.lies.lock().expired(id).share);
+            return Ok(Lookup::Expired(EpochShare { epoch, share }));
         }
         self.honest.transfer(caller, id).await
     }
@@ -81,7 +87,7 @@ impl Backend for LyingBackend {
         let lie = lies.balance(truth.balance);
         Ok(BalanceAnswer {
             balance: lie.statement,
-            share: query.signed.then_some(lie.share),
+            share: truth.share.map(|it| EpochShare { share: lie.share, ..it }),
             ..truth
         })
     }

@@ -3,6 +3,7 @@
 
 mod backlog;
 mod fleet;
+mod handovers;
 mod health;
 mod plots;
 mod spreading;

@@ -13,7 +13,7 @@ use tidewater_protocol::{Parameters, TransferId};
 use tidewater_rpc::Refusal;
 
 use crate::Failure;
-use crate::dispatch::{Dispatcher, Order, Outgoing, Slot, Start, TICK};
+use crate::dispatch::{Dispatcher, Order, Outgoing, Slot, Start, TICK, rearrange};
 
 pub const LIFETIME_MS: u64 = 30_000;
 const ROUND_TRIP_MS: u64 = 20;
@@ -164,6 +164,29 @@ impl World {
         };
         self.submitted_at_ms.push(self.now_ms);
         self.dispatcher.submit(order, self.now());
+    }
+
+    /// Begins an epoch. What the validators that leave have not yet answered is lost.
+    pub fn regroup(&mut self, former: &[Option<Slot>]) {
+        let size = former.len();
+        let renumber = |slot: &mut Slot| {
+            former.iter().position(|it| *it == Some(*slot)).map(|new| *slot = new).is_some()
+        };
+        self.fates.values_mut().for_each(|fate| fate.watchers.retain_mut(renumber));
+        for events in self.events.values_mut() {
+            events.retain_mut(|event| match event {
+                Event::Commit(_) => true,
+                Event::Receipt(slot, _)
+                | Event::Refusal(slot, ..)
+                | Event::Dropped(slot, _)
+                | Event::Disconnect(slot)
+                | Event::Forgery(slot)
+                | Event::Checked(slot, _) => renumber(slot),
+            });
+        }
+        rearrange(&mut self.conduct, former, || Conduct::Honest);
+        let (parameters, now) = (Parameters::for_committee_of(size), self.now());
+        self.dispatcher.regroup(former, (size - 1) / 3, &parameters, now);
     }
 
     /// Whether [`Conduct::Targets`] picks on the transfer that has this number.

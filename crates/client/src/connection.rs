@@ -1,0 +1,170 @@
+//! One address of a client API, whoever is behind it, and learning of newer epochs from it (E2).
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures_util::Stream;
+use tidewater_protocol::{CertifiedHandover, Epoch};
+use tidewater_rpc::proto::tidewater_client::TidewaterClient;
+use tidewater_rpc::{NodeStatus, proto};
+use tonic::metadata::AsciiMetadataValue;
+use tonic::transport::{self, Certificate, Channel, ClientTlsConfig};
+use tonic::{Request, Response, Status, Streaming};
+
+use crate::error::{bad, expect};
+use crate::{Network, ReadError};
+
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A host that lost power closes no connection; only a ping finds that out.
+const PING_INTERVAL: Duration = Duration::from_secs(2);
+const PING_TIMEOUT: Duration = Duration::from_secs(20);
+const WINDOW_BYTES: u32 = 4 << 20;
+/// A validator may reach a height or an epoch a moment after others, or ask us to slow down.
+const RETRIES: usize = 10;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Handovers are large, so one validator is asked at a time. After this long the others are too.
+const FETCH_PATIENCE: Duration = Duration::from_millis(500);
+/// A quorum of retired keys could make up a chain without end.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Where a connection goes, and with what credentials.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Address {
+    pub url: String,
+    pub token: Option<String>,
+    pub authority: Option<String>,
+}
+
+/// It is opened when it is first used.
+pub(crate) struct Connection {
+    pub address: Address,
+    pub network: Arc<Network>,
+    /// A member may publish an address that cannot be used. It then counts as down.
+    target: Result<Target, String>,
+    timeout: Duration,
+    channel: OnceLock<Channel>,
+}
+
+struct Target {
+    endpoint: transport::Endpoint,
+    authorization: Option<AsciiMetadataValue>,
+}
+
+impl Connection {
+    pub fn new(network: Arc<Network>, address: Address, timeout: Duration) -> Arc<Self> {
+        let target = address.target().map_err(|error| error.to_string());
+        Arc::new(Self { address, network, target, timeout, channel: OnceLock::new() })
+    }
+
+    pub async fn status(&self) -> Result<NodeStatus, ReadError> {
+        let request = self.request(proto::GetStatusRequest {});
+        let status = NodeStatus::try_from(self.call(self.stub()?.get_status(request)).await?)?;
+        let is_ours = status.network == self.network.committee().network();
+        expect(is_ours, "it serves another network; check the genesis file")?;
+        self.reach(status.epoch).await?;
+        Ok(status)
+    }
+
+    /// Fetches the handovers up to an epoch that this validator has named, if any are lacking.
+    pub async fn reach(&self, epoch: Epoch) -> Result<(), ReadError> {
+        if self.network.has_reached(epoch) {
+            return Ok(());
+        }
+        let turn = self.network.refreshes.fetching.lock();
+        let _turn = tokio::time::timeout(FETCH_PATIENCE, turn).await;
+        let fetching = tokio::time::timeout(FETCH_TIMEOUT, Box::pin(self.fetch(epoch)));
+        fetching.await.map_err(|_| ReadError::Timeout)?
+    }
+
+    async fn fetch(&self, epoch: Epoch) -> Result<(), ReadError> {
+        let mut epochs = self.network.epochs();
+        while !self.network.has_reached(epoch) {
+            let after = epochs.newest().epoch();
+            let page = patiently(|| self.handovers(after)).await?;
+            if page.is_empty() && !self.network.has_trusted_handover() {
+                return Err(ReadError::UnknownHandover);
+            }
+            expect(!page.is_empty(), "it names an epoch to which no handover leads")?;
+            for handover in page {
+                epochs.extend(handover).map_err(|error| bad(&error.to_string()))?;
+            }
+            self.network.adopt(&epochs);
+        }
+        Ok(())
+    }
+
+    pub async fn handovers(&self, after: Epoch) -> Result<Vec<CertifiedHandover>, ReadError> {
+        let request = self.request(proto::GetHandoversRequest { after_epoch: after.0 });
+        Ok(self.call(self.stub()?.get_handovers(request)).await?.try_into()?)
+    }
+
+    pub async fn open_submissions(
+        &self,
+        requests: impl Stream<Item = proto::SubmitRequest> + Send + 'static,
+    ) -> Result<Streaming<proto::SubmitResponse>, Status> {
+        Ok(self.stub()?.submit(self.request(requests)).await?.into_inner())
+    }
+
+    pub fn stub(&self) -> Result<TidewaterClient<Channel>, Status> {
+        let unusable = |why| Status::unavailable(format!("its address is unusable: {why}"));
+        let target = self.target.as_ref().map_err(unusable)?;
+        Ok(TidewaterClient::new(
+            self.channel.get_or_init(|| target.endpoint.connect_lazy()).clone(),
+        ))
+    }
+
+    pub fn request<T>(&self, message: T) -> Request<T> {
+        let mut request = Request::new(message);
+        if let Ok(Target { authorization: Some(authorization), .. }) = &self.target {
+            request.metadata_mut().insert("authorization", authorization.clone());
+        }
+        request
+    }
+
+    pub async fn call<T>(
+        &self,
+        call: impl Future<Output = Result<Response<T>, Status>>,
+    ) -> Result<T, ReadError> {
+        let response = tokio::time::timeout(self.timeout, call).await;
+        Ok(response.map_err(|_| ReadError::Timeout)??.into_inner())
+    }
+}
+
+impl Address {
+    /// Why it cannot be used, if it cannot.
+    pub fn fault(&self) -> Option<String> {
+        self.target().err().map(|error| error.to_string())
+    }
+
+    fn target(&self) -> Result<Target, Box<dyn std::error::Error>> {
+        let bearer = self.token.as_ref().map(|token| format!("Bearer {token}").parse());
+        let mut endpoint = transport::Endpoint::from_shared(self.url.clone())?
+            .connect_timeout(CONNECT_TIMEOUT)
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .keep_alive_timeout(PING_TIMEOUT)
+            .initial_stream_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(2 * WINDOW_BYTES);
+        if endpoint.uri().scheme_str() == Some("https") {
+            let tls = ClientTlsConfig::new().timeout(CONNECT_TIMEOUT);
+            endpoint = endpoint.tls_config(match &self.authority {
+                Some(pem) => tls.ca_certificate(Certificate::from_pem(pem)),
+                None => tls.with_native_roots(),
+            })?;
+        }
+        Ok(Target { endpoint, authorization: bearer.transpose()? })
+    }
+}
+
+/// Calls again, a few times, while the validator says that a little later will do.
+pub(crate) async fn patiently<T, Calling>(call: impl Fn() -> Calling) -> Result<T, ReadError>
+where
+    Calling: Future<Output = Result<T, ReadError>>,
+{
+    for _ in 0..RETRIES {
+        match call().await {
+            Err(error) if error.is_declined_for_now() => tokio::time::sleep(RETRY_DELAY).await,
+            answer => return answer,
+        }
+    }
+    call().await
+}

@@ -1,0 +1,230 @@
+//! Committees that change, and keys that have retired (E1 to E5).
+//!
+//! In epoch 1 member 4 has taken the place of member 0, whose key is now the liars'. Member 1 lies.
+
+use std::sync::Arc;
+
+use tidewater_client::{
+    Answer, Client, ClientConfig, LogRecord, Lookup, Network, NodeStatus, ReadError, Resolution,
+    Route, Submission, Trust,
+};
+use tidewater_protocol::{
+    CertifiedHandover, Committee, Epoch, EpochShare, Epochs, Expired, Height, Outcome, Receipt,
+    ReceiptError, Rejection, ResultsVote, Transfer, ValidatorIndex,
+};
+use tidewater_rpc::proto;
+use tidewater_testkit::TestNetwork;
+
+use crate::receipts::{looked_up, telling};
+use crate::script::{Script, config_of, is_believed, payment, record, status};
+
+const REJECTED: Outcome = Outcome::Rejected { reason: Rejection::InsufficientFunds, leg: 0 };
+
+struct Story {
+    keys: TestNetwork,
+    epochs: Epochs,
+    transfer: Transfer,
+}
+
+impl Story {
+    fn new() -> Self {
+        let keys = TestNetwork::new(4);
+        let (epochs, transfer) = (Epochs::new(keys.committee.clone()), payment(&keys, 0).transfer);
+        Self { keys, epochs, transfer }
+    }
+
+    fn then(mut self, members: &[u16]) -> Self {
+        let newest = self.epochs.newest();
+        let height = 10 * u64::from(newest.epoch().next().0);
+        self.epochs.extend(self.keys.hand_over(newest, height, members, |_| {})).unwrap();
+        self
+    }
+
+    fn committee(&self, epoch: u32) -> Arc<Committee> {
+        self.epochs.committee(Epoch(epoch)).unwrap()
+    }
+
+    /// The transfer's record, signed by the first two validators of `epoch`.
+    fn record(&self, epoch: u32, outcome: Outcome) -> LogRecord {
+        let mut receipt = record(&self.keys, 0, self.transfer.clone(), outcome).receipt.unwrap();
+        let vote = ResultsVote { epoch: Epoch(epoch), ..receipt.results.statement };
+        receipt.results = self.keys.certify_in(&self.committee(epoch), vote);
+        LogRecord::proven(self.transfer.clone(), receipt)
+    }
+
+    /// The transfer was rejected, and the newest committee says so.
+    fn truth(&self) -> LogRecord {
+        self.record(self.epochs.newest().epoch().0, REJECTED)
+    }
+
+    /// It gives one handover at a time.
+    fn serving(&self, script: Script) -> Script {
+        let epochs = self.epochs.clone();
+        let status = NodeStatus { epoch: epochs.newest().epoch(), ..status(&self.keys, 1) };
+        let page = move |request: proto::GetHandoversRequest| {
+            let later = epochs.handovers_after(Epoch(request.after_epoch));
+            vec![proto::GetHandoversResponse::from(&later[..later.len().min(1)])]
+        };
+        script.always("GetStatus", proto::NodeStatus::from(status)).on("GetHandovers", page)
+    }
+
+    fn honest(&self) -> Script {
+        self.serving(telling(&self.truth()))
+    }
+
+    /// Says that epoch 0 goes on, and that the transfer was applied.
+    fn forger(&self) -> Script {
+        telling(&self.record(0, Outcome::Applied)).at_height(&self.keys, 1)
+    }
+
+    fn network(&self, trust: Trust) -> Arc<Network> {
+        Network::trusting(self.keys.committee.clone(), trust).unwrap()
+    }
+
+    async fn client(&self, scripts: impl IntoIterator<Item = Script>) -> Client {
+        Client::new(self.network(Trust::default()), config_of(&self.keys, scripts).await).unwrap()
+    }
+
+    async fn outcome(&self, client: &Client) -> Result<Outcome, ReadError> {
+        match client.lookup(self.transfer.id()).await? {
+            Resolution::Settled(_, receipt) => Ok(receipt.entry().outcome),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_retired_key_and_one_liar_forge_nothing_though_they_are_asked_first() {
+    let story = Story::new().then(&[4, 1, 2, 3]);
+    let scripts = || [story.forger(), story.forger(), story.honest(), story.honest()];
+    let forged = story.record(0, Outcome::Applied).receipt.unwrap();
+    assert!(forged.verify(story.transfer.id(), &story.committee(0)).is_ok());
+
+    assert_eq!(story.outcome(&story.client(scripts()).await).await.unwrap(), REJECTED);
+
+    let client = story.client(scripts()).await;
+    let (submitter, mut completions) = client.pipeline();
+    let (transfer, route) = (story.transfer.clone(), Route::Any);
+    submitter.submit(vec![Submission { transfer, route, tag: 0 }]).await;
+    let receipt = completions.next().await.unwrap().remove(0).result.unwrap();
+    assert_eq!(Some(receipt.into_inner()), story.truth().receipt);
+    assert_eq!(client.counters().bad_answers, 0, "an honest validator may lag in the same way");
+}
+
+#[tokio::test]
+async fn shares_of_an_ended_epoch_do_not_prove_an_expiry() {
+    for signed_in in [0, 1] {
+        let story = Story::new().then(&[4, 1, 2, 3]);
+        let (committee, id) = (story.committee(signed_in), story.transfer.id());
+        let expired = |index| {
+            let share = story.keys.share_in(&committee, index, &Expired { id });
+            story
+                .serving(looked_up(Lookup::Expired(EpochShare { epoch: committee.epoch(), share })))
+        };
+        let client = story.client([0, 1, 2, 3].map(expired)).await;
+        let proven = match client.lookup(id).await {
+            Ok(Resolution::Expired(proof)) => Some(proof.epoch),
+            _ => None,
+        };
+        assert_eq!(proven, (signed_in == 1).then_some(Epoch(1)));
+    }
+}
+
+#[tokio::test]
+async fn any_answer_teaches_a_newer_epoch_and_the_indices_that_come_with_it() {
+    let story = Story::new().then(&[4, 1, 2, 3]).then(&[4, 3, 2, 5]);
+    let client = story.client([(); 4].map(|()| story.honest())).await;
+    let answers = client.validators()[3].submit(std::slice::from_ref(&story.transfer)).await;
+    assert_eq!(answers.unwrap(), [Answer::Settled(story.truth().receipt.unwrap())]);
+    let validators = client.validators();
+    let seats: Vec<_> = validators.iter().map(|it| (it.member(), it.index().0)).collect();
+    assert_eq!(seats, [(story.keys.governance_key(2), 2), (story.keys.governance_key(3), 1)]);
+}
+
+#[tokio::test]
+async fn a_forged_handover_is_a_lie() {
+    let story = Story::new().then(&[4, 1, 2, 3]);
+    let truth = CertifiedHandover::clone(&story.epochs.handovers_after(Epoch(0))[0]);
+    let mut altered = truth.clone();
+    altered.statement.configuration.validators[2].client_url = "http://thief.invalid".into();
+    let too_few = story.keys.signed_in(&story.committee(0), truth.statement.clone(), 0..2);
+    let self_made = story.keys.certify_in(&story.committee(1), truth.statement.clone());
+    for page in [vec![altered], vec![too_few], vec![self_made], vec![], vec![truth.clone()]] {
+        let is_true = page == [truth.clone()];
+        let page: Vec<_> = page.into_iter().map(Arc::new).collect();
+        let script = telling(&story.truth())
+            .always("GetHandovers", proto::GetHandoversResponse::from(&page[..]));
+        let client = story.client([script]).await;
+        let answer = client.validators()[0].transfer(story.transfer.id()).await;
+        assert_eq!(is_believed(answer), is_true);
+        assert_eq!(client.network().committee().epoch(), Epoch(is_true.into()));
+    }
+}
+
+#[tokio::test]
+async fn with_every_founder_gone_a_seed_or_the_saved_chain_leads_to_the_present() {
+    let mut story = Story::new().then(&[4, 1, 2, 3]).then(&[4, 5, 2, 3]).then(&[4, 5, 6, 3]);
+    // The present committee's answers cannot depend on the address at which they are served.
+    let present = Story::new().then(&[4, 1, 2, 3]).then(&[4, 5, 2, 3]).then(&[4, 5, 6, 3]);
+    let url = present.then(&[4, 5, 6, 7]).honest().serve().await;
+    let publish = |handover: &mut tidewater_protocol::Handover| {
+        handover.configuration.validators[0].client_url = "not a URL".into();
+        handover.configuration.validators[3].client_url = url;
+    };
+    let last = story.keys.hand_over(story.epochs.newest(), 40, &[4, 5, 6, 7], publish);
+    story.epochs.extend(last).unwrap();
+
+    let folder = tempfile::tempdir().unwrap();
+    let trust = Trust { file: Some(folder.path().join("handovers.json")), handover: None };
+    let founders = config_of(&story.keys, [(); 4].map(|()| Script::default())).await;
+    let outcome = async |seeds| {
+        let config = ClientConfig { seeds, ..founders.clone() };
+        story.outcome(&Client::new(story.network(trust.clone()), config).unwrap()).await.ok()
+    };
+    assert_eq!(outcome(vec![]).await, None);
+    assert_eq!(outcome(vec![story.serving(Script::default()).serve().await]).await, Some(REJECTED));
+    assert_eq!(outcome(vec![]).await, Some(REJECTED));
+
+    let path = trust.file.as_ref().unwrap();
+    std::fs::write(path, std::fs::read_to_string(path).unwrap().replace("bank-7", "thief"))
+        .unwrap();
+    assert!(Network::trusting(story.keys.committee.clone(), trust).is_err());
+}
+
+#[tokio::test]
+async fn a_trusted_handover_defeats_a_whole_retired_quorum() {
+    let (story, fork) = (Story::new().then(&[4, 1, 2, 3]), Story::new().then(&[0, 1, 2, 9]));
+    let thief = || fork.serving(telling(&fork.record(1, Outcome::Applied)));
+    let hash =
+        story.epochs.handovers_after(Epoch(0))[0].statement.hash(story.keys.genesis.network());
+    let outcome = async |handover, last: Script| {
+        let config = config_of(&story.keys, [thief(), thief(), thief(), last]).await;
+        let network = story.network(Trust { file: None, handover });
+        story.outcome(&Client::new(network, config).unwrap()).await
+    };
+    assert_eq!(outcome(None, thief()).await.unwrap(), Outcome::Applied);
+    assert!(matches!(outcome(Some(hash), thief()).await, Err(ReadError::UnknownHandover)));
+    assert_eq!(outcome(Some(hash), story.honest()).await.unwrap(), REJECTED);
+}
+
+#[test]
+fn a_saved_receipt_verifies_in_its_own_epoch_but_is_no_new_answer() {
+    let story = Story::new().then(&[4, 1, 2, 3]).then(&[4, 5, 2, 3]);
+    let (id, saved) = (story.transfer.id(), story.record(1, REJECTED).receipt.unwrap());
+    assert!(story.epochs.verify_saved(id, saved.clone()).is_ok());
+
+    let network = story.network(Trust::default());
+    assert_eq!(network.verify(id, saved.clone()), Err(ReceiptError::UnknownEpoch(Epoch(1))));
+    let handovers = story.epochs.handovers_after(Epoch(0)).iter();
+    network.extend(handovers.map(|it| CertifiedHandover::clone(it)).collect()).unwrap();
+    assert_eq!(network.verify(id, saved.clone()), Err(ReceiptError::EndedEpoch(Epoch(1))));
+
+    for (height, is_in_its_epoch) in [(20, true), (21, false)] {
+        let mut vote = saved.results.statement;
+        vote.results.height = Height(height);
+        let results = story.keys.certify_in(&story.committee(1), vote);
+        assert!(results.signers.contains(ValidatorIndex(1)), "member 1 has retired since");
+        let verdict = story.epochs.verify_saved(id, Receipt { results, ..saved.clone() });
+        assert_eq!(verdict.is_ok(), is_in_its_epoch);
+    }
+}
