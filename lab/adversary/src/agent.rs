@@ -12,7 +12,7 @@ use tidewater_protocol::{
     Batch, BatchDigest, BatchHeader, Block, Committee, Digest, Recipients, Share, Signed, Signer,
     SignerSet, Statement, Tally, Timestamp, Transfer, TransferOrder, ValidatorIndex, WalletKey,
 };
-use tidewater_scenario::FaultKind;
+use tidewater_scenario::{FaultKind, member_number};
 use tidewater_validator::{Action, Input, Message};
 
 use crate::Plot;
@@ -87,7 +87,12 @@ impl Agent {
         }
     }
 
-    pub fn join(&mut self, mut colluders: SignerSet) {
+    pub fn join(&mut self, numbers: SignerSet) {
+        let members = self.committee().members().zip(&self.committee().configuration().validators);
+        let colludes =
+            |name| member_number(name).is_some_and(|it| numbers.contains(ValidatorIndex(it)));
+        let mut colluders: SignerSet =
+            members.filter(|(_, member)| colludes(&member.name)).map(|(index, _)| index).collect();
         colluders.insert(self.me());
         self.honest = self.committee().members().filter(|&v| !colluders.contains(v)).collect();
         let seed = self.kit.seed;

@@ -22,6 +22,11 @@ impl ClientLies {
         Self { kit, plot, model: None, told: 0 }
     }
 
+    /// Goes on with the key of a new epoch, and the receipts of the old one to work from.
+    pub fn enter_epoch(&mut self, kit: Kit) {
+        self.kit = kit;
+    }
+
     /// Whether the plot now says to lie.
     pub fn is_engaged(&self) -> bool {
         self.plot.is_engaged(LieToClients)

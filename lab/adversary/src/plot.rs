@@ -1,12 +1,15 @@
 //! The switches of one adversary, and the count of what it has done.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use tidewater_protocol::{SignerSet, ValidatorIndex};
+use tidewater_protocol::{Epoch, SignerSet, ValidatorIndex};
 use tidewater_scenario::FaultKind;
+use tidewater_validator::Message;
+
+const MOST_KEPT_MESSAGES: usize = 256;
 
 /// Steers an adversary from outside, on any thread. Clones are the same plot.
 #[derive(Clone, Debug, Default)]
@@ -29,12 +32,15 @@ struct Shared {
     edition: AtomicU64,
     orders: Mutex<Orders>,
     deeds: Mutex<BTreeMap<(FaultKind, &'static str), u64>>,
+    /// The newest messages of each epoch. Only the plot outlasts an epoch.
+    kept: Mutex<BTreeMap<Epoch, VecDeque<Message>>>,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Orders {
     /// A kind is listed once for each fault that asks for it.
     pub kinds: Vec<FaultKind>,
+    /// By the lab's numbers, which are not the indices of a later epoch.
     pub colluders: SignerSet,
 }
 
@@ -75,6 +81,18 @@ impl Plot {
 
     pub(crate) fn count(&self, kind: FaultKind, name: &'static str) {
         *self.0.deeds.lock().entry((kind, name)).or_default() += 1;
+    }
+
+    pub(crate) fn keep(&self, epoch: Epoch, message: Message) {
+        let mut kept = self.0.kept.lock();
+        let kept = kept.entry(epoch).or_default();
+        kept.truncate(MOST_KEPT_MESSAGES);
+        kept.push_front(message);
+    }
+
+    pub(crate) fn kept_before(&self, epoch: Epoch) -> Vec<Message> {
+        let kept = self.0.kept.lock();
+        kept.range(..epoch).next_back().map_or(Vec::new(), |(_, it)| it.clone().into())
     }
 
     pub(crate) fn edition(&self) -> u64 {

@@ -23,7 +23,7 @@ pub use fingerprint::{Fingerprint, ReadBack, compare_logs};
 pub use judge::Judge;
 pub use progress::{Outage, Progress, RECOVERY_LIMIT, check_recovery};
 pub use record::{Ending, Entry, Lookup, Record, Submission};
-use tidewater_protocol::{Committee, Height, OpeningBalances};
+use tidewater_protocol::{Committee, Handover, Height, OpeningBalances};
 pub use violation::{Promise, Violation};
 
 /// The whole log of one honest validator, in memory.
@@ -38,10 +38,11 @@ pub struct Log {
 }
 
 /// Judges every promise but P6, for which there is [`Progress`]. The logs must have been read
-/// after everything in the record. Returns nothing if all held.
+/// after everything in the record. `committee` is that of genesis. Returns nothing if all held.
 pub fn judge(
     committee: &Committee,
     opening: &OpeningBalances,
+    handovers: &[Handover],
     record: &Record,
     logs: &[Log],
 ) -> Vec<Violation> {
@@ -54,9 +55,11 @@ pub fn judge(
     let read_backs: Vec<ReadBack> = logs.iter().map(read_back).collect();
     let mut violations = compare_logs(&read_backs, record.acked_length());
 
-    let mut judge = Judge::new(committee, opening, record);
     let longest = logs.iter().max_by_key(|log| log.entries.len());
-    judge.read(longest.map_or(&[], |log| &log.entries));
+    let entries = longest.map_or(&[][..], |log| &log.entries);
+    let reached = handovers.partition_point(|it| it.last.next_position().0 <= entries.len() as u64);
+    let mut judge = Judge::new(committee, opening, record).with_handovers(&handovers[..reached]);
+    judge.read(entries);
     violations.extend(judge.finish(Height(u64::MAX)));
     violations
 }

@@ -69,7 +69,7 @@ impl Run {
         };
         let logs: Vec<Log> = (0..).zip(&self.logs).map(log).collect();
         let TestNetwork { committee, opening_balances, .. } = &self.network;
-        let violations = judge(committee, opening_balances, &self.record, &logs);
+        let violations = judge(committee, opening_balances, &[], &self.record, &logs);
         let mut promises: Vec<Promise> = violations.iter().map(|found| found.promise).collect();
         promises.sort();
         promises.dedup();

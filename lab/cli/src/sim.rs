@@ -39,6 +39,9 @@ pub struct Sim {
     /// No faults and the default limits, for measuring.
     #[arg(long, group = "scenario")]
     calm: bool,
+    /// In how many of each hundred drawn seeds the committee or its rules change as well.
+    #[arg(long, default_value_t = 40, value_parser = value_parser!(u64).range(0..=100), conflicts_with = "scenario")]
+    handovers: u64,
     /// Transfers a second.
     #[arg(long)]
     rate: Option<f64>,
@@ -138,12 +141,14 @@ impl Sim {
         let mut scenario = match (self.situation, faults) {
             (Some(situation), _) => situation.weighted_scenario(validators, seed, self.weight),
             _ if self.hosts => {
-                let mut scenario = Scenario::at_target(validators, seed, self.weight);
-                scenario.faults = faults.cloned().unwrap_or_default();
-                scenario
+                let scenario = Scenario::at_target(validators, seed, self.weight);
+                scenario.with_faults_as_they_fall(faults.cloned().unwrap_or_default())
             }
             (_, Some(faults)) => Scenario::calm(validators, seed).with_faults(faults.clone()),
             _ if self.calm => Scenario::calm(validators, seed),
+            _ if seed % 100 * 37 % 100 < self.handovers => {
+                Scenario::drawn(validators, seed).with_handovers()
+            }
             _ => Scenario::drawn(validators, seed),
         };
         if let Some(cores) = self.cores {

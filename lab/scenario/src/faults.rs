@@ -68,6 +68,16 @@ pub enum FaultKind {
     CorruptDisk,
     /// Its clock is wrong.
     ClockSkew,
+    /// No fault: each is replaced by a newcomer, in as many epochs as that takes.
+    ReplaceMembers,
+    /// No fault: each takes new validator keys.
+    RotateKeys,
+    /// No fault: one newcomer joins for each.
+    AddMembers,
+    /// No fault: each leaves the committee.
+    RemoveMembers,
+    /// No fault: an amendment changes the parameters, and may add a currency.
+    AmendRules,
     /// Gets its batches certified by as few honest peers as it can, and answers no fetch.
     Withhold,
     /// As withholding, but answers fetches with other bytes.
@@ -112,6 +122,12 @@ pub enum FaultKind {
     Equivocate,
     /// Gives clients forged or foreign receipts, false balances and false "expired".
     LieToClients,
+    /// Sends false shares of a handover or shows true ones to one validator, and serves false old blocks.
+    SpoilHandover,
+    /// Repeats an ended epoch's batches, certificates and votes in the next.
+    ReplayOldEpoch,
+    /// Declares itself ready for a change, and falls silent at the handover.
+    DeclareAndVanish,
 }
 
 impl FaultKind {
@@ -119,6 +135,11 @@ impl FaultKind {
     /// holds, even after the fault; the victims of every other kind are honest and unlucky.
     pub fn is_malicious(self) -> bool {
         self >= Self::Withhold
+    }
+
+    /// Whether it is an operators' change, which ends an epoch. Such a change has no duration.
+    pub fn is_change(self) -> bool {
+        (Self::ReplaceMembers..=Self::AmendRules).contains(&self)
     }
 
     /// Whether the victim's process ends, to be started again when the fault is over.
@@ -169,6 +190,9 @@ impl Fault {
         let is_time = |seconds: f64| (0.0..1e9).contains(&seconds);
         require(is_time(self.at_s) && self.for_s.is_none_or(is_time), || {
             format!("{kind}: at_s and for_s are seconds, and not negative")
+        })?;
+        require(!kind.is_change() || self.for_s.is_none(), || {
+            format!("{kind} is for good, so it takes no for_s")
         })?;
         require(!self.one_way || kind == FaultKind::Partition, || {
             format!("{kind}: only a partition can be one_way")

@@ -4,6 +4,7 @@
 //! scenario means the same in both. Everything here is a pure function of its input and a seed.
 //! Validators are named by their index in genesis, wallets by their index among the funded ones.
 
+mod changes;
 mod faults;
 mod shapes;
 mod trace;
@@ -13,6 +14,7 @@ mod workload;
 
 use std::path::{Path, PathBuf};
 
+pub use changes::{KEY_CHANGE_INTERVAL_MS, member_number, next_leavers};
 pub use faults::{Fault, FaultKind, FaultPlan};
 pub use shapes::{Banks, Burst, HotSpot, Waves};
 pub use trace::Trace;

@@ -4,13 +4,16 @@ use std::fmt;
 
 use tidewater_admission::Checked;
 use tidewater_client::dispatch::Slot;
-use tidewater_protocol::{CertifiedResults, Receipt, Transfer, ValidatorIndex, Verified};
+use tidewater_protocol::{
+    CertifiedResults, Epoch, Epochs, Receipt, Transfer, ValidatorIndex, Verified,
+};
 use tidewater_rpc::Refusal;
 use tidewater_validator::{ClientId, Input, Job, Read};
 
 use crate::surroundings::Frame;
 
-/// A validator runs on one host, or on two if it equivocates.
+/// A validator runs on one host, or on two if it equivocates. It is named by its
+/// [number](crate::roster).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct HostId {
     pub validator: ValidatorIndex,
@@ -53,15 +56,17 @@ pub enum Event {
 /// Something for a process to do.
 pub enum Task {
     Receive(Frame),
-    /// An input for the core.
-    Tell(Box<Input>),
+    /// An input for the core of this epoch.
+    Tell(Epoch, Box<Input>),
+    /// The link to a peer has come up, and it has said which handovers it has.
+    Link(ValidatorIndex, Box<Epochs>),
     Request(Box<Request>),
     /// Admission wants a worker to check signatures.
     CallWorker,
     Checked(Box<Checked<Caller>>),
     HandOutReceipts(Box<Verified<CertifiedResults>>),
-    Run(Box<Job>),
-    Read(Box<Read>),
+    Run(Epoch, Box<Job>),
+    Read(Epoch, Box<Read>),
     /// A thread has written, and waits for the disk before this.
     AwaitDisk(Box<Task>),
     SyncVotes,
@@ -79,7 +84,7 @@ impl Task {
     /// Whether no thread has spent time on it yet when it comes off the agenda.
     pub fn comes_from_outside(&self) -> bool {
         use Task::*;
-        matches!(self, Receive(_) | Tell(_) | Request(_) | CallWorker | Wake)
+        matches!(self, Receive(_) | Tell(..) | Request(_) | CallWorker | Wake)
     }
 }
 
@@ -108,6 +113,10 @@ pub enum ClientEvent {
 pub enum FaultEvent {
     Begin(usize),
     End(usize),
+    /// From now on the fault with this number waits for a step of a handover.
+    Arm(usize),
+    /// That step has come.
+    Spring(usize),
     /// Copies every disk for the rollback with this number, whose victims are not known yet.
     Backup(usize),
     /// Ends the last split of a Twins scenario, and begins this one if there is one.

@@ -21,6 +21,7 @@ mod network;
 mod profile;
 mod read_back;
 mod report;
+mod roster;
 mod scenario;
 mod surroundings;
 mod watch;

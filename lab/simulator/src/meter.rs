@@ -60,6 +60,9 @@ pub struct Meter {
     pub effects: Effects,
     pub snapshot_joins: u64,
     pub mutes: u64,
+    pub changes_given_up: u64,
+    /// How often a fault struck at each step of a handover.
+    pub ambushes: BTreeMap<&'static str, u64>,
     pub last_ready_at: Timestamp,
     /// Sent to a validator that had missed them, and not stored there since.
     repaired: BTreeSet<(ValidatorIndex, BatchDigest)>,
@@ -74,6 +77,8 @@ impl Meter {
             effects: Effects::new(),
             snapshot_joins: 0,
             mutes: 0,
+            changes_given_up: 0,
+            ambushes: BTreeMap::new(),
             last_ready_at: Timestamp(0),
             repaired: BTreeSet::new(),
             work: Arc::default(),

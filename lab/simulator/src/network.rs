@@ -85,7 +85,7 @@ pub struct Network {
 
 impl Network {
     pub fn new(scenario: &Scenario, placement: &Placement) -> Self {
-        let size = scenario.validators;
+        let size = scenario.hosts();
         let link = |pair: usize| {
             let one_way = placement.one_way((pair / size) as u16, (pair % size) as u16);
             Link { one_way_us: one_way.as_micros() as u64, ..Link::default() }
@@ -208,7 +208,7 @@ impl Network {
 /// Spreads the uplinks evenly from the slowest to the fastest, in an order that the seed draws.
 fn uplinks(scenario: &Scenario) -> Option<Vec<f64>> {
     let (slowest, fastest) = scenario.hardware.uplink_bytes_per_s?;
-    let size = scenario.validators as u64;
+    let size = scenario.hosts() as u64;
     let rate = |place| (slowest + (fastest - slowest) * place / size) as f64 * 1e-6;
     let mut rates: Vec<_> = (0..size).map(rate).collect();
     rates.shuffle(&mut ChaCha8Rng::seed_from_u64(!scenario.seed));

@@ -9,19 +9,23 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_checker::Promise;
-use tidewater_protocol::{Committee, Lane, Recipients, Timestamp, ValidatorIndex, codec};
+use tidewater_protocol::{
+    Committee, Epoch, Epochs, Lane, Recipients, Signer, Timestamp, ValidatorIndex, codec,
+};
 use tidewater_scenario::FaultKind::CancelKeys;
 use tidewater_scenario::{FaultKind, Placement};
 use tidewater_testkit::{START, TestNetwork};
-use tidewater_validator::{Input, Message};
+use tidewater_validator::Message;
 
 use crate::Scenario;
 use crate::agenda::Agenda;
 use crate::clients;
-use crate::event::{Answer, Caller, ClientEvent, Event, HostId, Task};
+use crate::event::{Answer, Caller, ClientEvent, Event, FaultEvent, HostId, Task};
 use crate::meter::{Meter, payload_bytes, repairs};
 use crate::network::{Dropped, Load, Network};
 use crate::profile::Profile;
+use crate::roster::{Roster, Seated};
+use crate::scenario::Step;
 use crate::watch::Watch;
 
 const LONGEST_TRACE_LINE: usize = 600;
@@ -40,6 +44,8 @@ pub struct Frame {
     pub from: HostId,
     pub to: HostId,
     life: u32,
+    /// The sender's. A receiver in another epoch drops the frame.
+    pub epoch: Epoch,
     pub message: Rc<Message>,
     pub lane: Lane,
     size_bytes: u32,
@@ -52,8 +58,8 @@ pub struct Frame {
 pub struct Surroundings<'a> {
     pub scenario: &'a Scenario,
     pub keys: TestNetwork,
-    /// The validators' view of the committee, which counts their checks.
-    pub committee: Arc<Committee>,
+    /// The validators' view of the first committee, which counts their checks.
+    pub founders: Arc<Committee>,
     pub agenda: Agenda<Event>,
     pub random: ChaCha8Rng,
     pub network: Network,
@@ -65,6 +71,10 @@ pub struct Surroundings<'a> {
     pub last_answer_at: Timestamp,
     /// For each host, which process runs there, if any.
     lives: Vec<Option<u32>>,
+    /// For each host, the handovers with which its process last entered an epoch.
+    epochs: Vec<Option<Epochs>>,
+    /// What happens when one of some validators takes a step of a handover.
+    pub ambushes: Vec<(Step, Vec<u16>, FaultEvent)>,
     started_count: u32,
     stalled: Vec<Frame>,
     trace: Option<&'a Trace>,
@@ -81,16 +91,19 @@ impl<'a> Surroundings<'a> {
         // Tickets are signatures on the network's name, so each run needs a name of its own.
         keys.genesis.name = format!("run {}", scenario.seed);
         keys.committee = Meter::new(size).committee(&keys.genesis);
-        let (placement, meter) = (scenario.wan.place(size), Meter::new(size));
+        let hosts = scenario.hosts();
+        let (placement, meter) = (scenario.wan.place(hosts), Meter::new(hosts));
         Self {
             scenario,
-            committee: meter.committee(&keys.genesis),
+            founders: meter.committee(&keys.genesis),
             agenda: Agenda::new(START),
             random: ChaCha8Rng::seed_from_u64(scenario.seed),
             network: Network::new(scenario, &placement),
             watch: Watch::new(keys.committee.clone()),
             last_answer_at: START,
-            lives: vec![None; 2 * size],
+            lives: vec![None; 2 * hosts],
+            epochs: vec![None; 2 * hosts],
+            ambushes: Vec::new(),
             started_count: 0,
             stalled: Vec::new(),
             profile: Profile::default(),
@@ -103,6 +116,35 @@ impl<'a> Surroundings<'a> {
 
     pub fn now(&self) -> Timestamp {
         self.agenda.now()
+    }
+
+    /// The numbers of all validators: the founders, and the newcomers even before they come.
+    pub fn everyone(&self) -> impl Iterator<Item = ValidatorIndex> + Clone + use<> {
+        (0..self.lives.len() as u16 / 2).map(ValidatorIndex)
+    }
+
+    /// The key that a validator has in a committee. A guest signs nothing that counts.
+    pub fn signer(&self, number: ValidatorIndex, roster: &Roster) -> Arc<dyn Signer> {
+        let (index, members) = (roster.index(number), &roster.committee.configuration().validators);
+        let generation = members.get(index.as_usize()).map_or(0, |it| self.keys.identify(it).1);
+        let key = match generation {
+            0 if self.founders.contains(number) => self.keys.signer(number),
+            _ => self.keys.signer_for(number.0, generation, index),
+        };
+        Arc::new(Seated(key, index.min(ValidatorIndex(members.len() as u16))))
+    }
+
+    /// Sets off the faults that have waited for this.
+    pub fn on_step(&mut self, validator: ValidatorIndex, step: Step) {
+        let is_due = |it: &mut (Step, Vec<u16>, _)| it.0 == step && it.1.contains(&validator.0);
+        for (_, _, event) in self.ambushes.extract_if(.., is_due).collect::<Vec<_>>() {
+            let at = self.soon(0..=2 * self.scenario.hardware.sync_us);
+            self.agenda.schedule(at, Event::Fault(event));
+        }
+    }
+
+    pub fn set_epochs(&mut self, host: HostId, epochs: Epochs) {
+        self.epochs[host.index()] = Some(epochs);
     }
 
     /// A moment that many microseconds from now.
@@ -139,15 +181,23 @@ impl<'a> Surroundings<'a> {
         if can_talk && both_run && one.validator != other.validator {
             let handshake_us = 4 * self.network.one_way_us(one.validator, other.validator);
             let at = self.soon(handshake_us..=handshake_us + 200_000);
-            self.assign(at, one, Task::Tell(Input::Connected(other.validator).into()));
-            self.assign(at, other, Task::Tell(Input::Connected(one.validator).into()));
+            for (host, peer) in [(one, other), (other, one)] {
+                let theirs = self.epochs[peer.index()].clone().expect("its process runs");
+                // Liars show their handovers only to those they like.
+                let is_hidden = theirs.newest().epoch() > Epoch(0)
+                    && !self.watch.is_honest(peer.validator)
+                    && self.random.random();
+                if !is_hidden {
+                    self.assign(at, host, Task::Link(peer.validator, theirs.into()));
+                }
+            }
         }
     }
 
     /// Gives `post` a frame for each recipient. It says whether the frame is on its way.
     pub fn send(
         &mut self,
-        from: HostId,
+        (from, roster): (HostId, &Roster),
         to: &Recipients,
         message: Message,
         mut post: impl FnMut(&mut Self, Frame) -> bool,
@@ -162,7 +212,8 @@ impl<'a> Surroundings<'a> {
             (payload_bytes(&message) as u32).saturating_mul(self.scenario.weight - 1);
         let real_bytes = size_bytes.saturating_add(left_out_bytes);
         let (message, mut copies) = (Rc::new(message), 0);
-        let mut peers = to.resolve(from.validator, self.scenario.validators);
+        let mut peers = to.resolve(roster.index(from.validator), roster.numbers.len());
+        peers.iter_mut().for_each(|peer| *peer = roster.number(*peer));
         if lane == Lane::Batches && self.scenario.has_cores() {
             self.network.most_urgent_first(from.validator, &mut peers);
         }
@@ -172,6 +223,7 @@ impl<'a> Surroundings<'a> {
                 from,
                 to: host,
                 life,
+                epoch: roster.epoch(),
                 message: message.clone(),
                 lane,
                 size_bytes,

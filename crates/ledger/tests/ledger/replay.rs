@@ -50,7 +50,7 @@ fn outcomes_balances_and_settings_are_those_of_an_independent_replay() {
         outcomes.extend(entries.iter().map(|entry| entry.outcome));
         let logs = [Log { validator: 0, entries, must_be_complete: true }];
         assert_eq!(
-            judge(&network.committee, &network.opening_balances, &record, &logs),
+            judge(&network.committee, &network.opening_balances, &[], &record, &logs),
             [],
             "{seed}"
         );

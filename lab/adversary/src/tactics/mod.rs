@@ -2,6 +2,7 @@
 
 mod cancel_keys;
 mod censor;
+mod declare_and_vanish;
 mod equivocate;
 mod flood;
 mod flood_within_cap;
@@ -13,10 +14,12 @@ mod lie_to_clients;
 mod read_history;
 mod regent;
 mod replay;
+mod replay_old_epoch;
 mod silent_leader;
 mod slow_leader;
 mod split_votes;
 mod spoil_elections;
+mod spoil_handover;
 mod stall;
 mod stretch_patience;
 mod swap_data;
@@ -96,6 +99,9 @@ pub(crate) fn for_kind(kind: FaultKind) -> Box<dyn Tactic> {
         FaultKind::SplitVotes => Box::<split_votes::SplitVotes>::default(),
         FaultKind::Equivocate => Box::<equivocate::Equivocate>::default(),
         FaultKind::LieToClients => Box::new(lie_to_clients::LieToClients),
+        FaultKind::SpoilHandover => Box::new(spoil_handover::SpoilHandover),
+        FaultKind::ReplayOldEpoch => Box::<replay_old_epoch::ReplayOldEpoch>::default(),
+        FaultKind::DeclareAndVanish => Box::<declare_and_vanish::DeclareAndVanish>::default(),
         accident => unreachable!("a plot refuses {accident}"),
     }
 }

@@ -21,7 +21,9 @@ impl Tactic for Withhold {
             message,
             Message::Dissemination(Fetch(_))
                 | Message::Ordering(ordering::Message::Fetch(_))
-                | Message::CatchUp(CatchUpMessage::Request(_))
+                | Message::CatchUp(
+                    CatchUpMessage::Request(_) | CatchUpMessage::AncestorsRequest(_)
+                )
                 | Message::History(HistoryMessage::Request(_))
                 | Message::Results(ResultsMessage::Request(_))
         );

@@ -62,6 +62,9 @@ pub fn run(input: &[u8]) -> bool {
     };
     let entries = (0..).map(Position).zip(logged).map(entry).collect();
     let logs = [Log { validator: 0, entries, must_be_complete: true }];
-    assert_eq!(judge(&NETWORK.committee, &NETWORK.opening_balances, &Record::default(), &logs), []);
+    assert_eq!(
+        judge(&NETWORK.committee, &NETWORK.opening_balances, &[], &Record::default(), &logs),
+        []
+    );
     true
 }

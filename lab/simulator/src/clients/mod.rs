@@ -93,6 +93,24 @@ impl Clients {
         self.open_count == 0 && self.payments.peek().is_none()
     }
 
+    /// Ends a load that is open-ended. The payment that is due next is the last.
+    pub fn stop(&mut self) {
+        let last: Box<dyn Iterator<Item = Payment>> = Box::new(self.payments.next().into_iter());
+        self.payments = last.peekable();
+    }
+
+    /// Submits an operator's entry. Its receipt is checked like any other, but P6 does not time it.
+    pub fn submit_entry(
+        &mut self,
+        transfer: Transfer,
+        home: ValidatorIndex,
+        hosts: &[Host],
+        world: &mut Surroundings<'_>,
+    ) {
+        let order = Order { transfer, client: ClientId(u64::MAX - 1), home, via: Vec::new() };
+        self.launch(order, true, hosts, world);
+    }
+
     /// The transfers that ended with a receipt.
     pub fn acked(&self) -> Vec<TransferId> {
         let submissions = self.flights.iter().map(|flight| flight.submission);
@@ -342,15 +360,16 @@ impl Clients {
 
     /// Home first, then any that this transfer has not tried, preferring those not shunned.
     fn choose(&mut self, caller: Caller, world: &mut Surroundings<'_>) -> ValidatorIndex {
-        let (now, size) = (world.now(), world.scenario.validators);
-        let tried = &mut self.flights[caller.flight].tried;
-        if tried.len() == size {
+        let (now, roster) = (world.now(), world.watch.newest_roster());
+        let (members, tried) = (&roster.numbers, &mut self.flights[caller.flight].tried);
+        if members.iter().all(|&it| tried.contains(it)) {
             *tried = SignerSet::default();
         }
-        let is_first = caller.attempt == 1;
-        let first =
-            if is_first { caller.home.as_usize() } else { world.random.random_range(0..size) };
-        let everyone = (first..size).chain(0..first).map(|index| ValidatorIndex(index as u16));
+        let first = match caller.attempt {
+            1 => roster.index(caller.home).as_usize() % members.len(),
+            _ => world.random.random_range(0..members.len()),
+        };
+        let everyone = members[first..].iter().chain(&members[..first]).copied();
         let untried = everyone.filter(|&validator| !tried.contains(validator));
         let is_welcome =
             |&it: &_| self.shunned_until.get(&(caller.home, it)).is_none_or(|&until| until <= now);

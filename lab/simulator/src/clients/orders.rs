@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tidewater_protocol::{Action, Currency, Reference, Transfer, TransferOrder, ValidatorIndex};
-use tidewater_scenario::{OPENING_BALANCE, Payment};
+use tidewater_scenario::{OPENING_BALANCE, Payment, Workload};
 use tidewater_testkit::TestNetwork;
 use tidewater_validator::ClientId;
 
@@ -17,7 +17,8 @@ const DEADLINE_MARGIN: Duration = Duration::from_secs(2);
 /// The scenario's payments. If they are sampled, each stands for the last few of its client, and
 /// has their mean size. So a sample varies no more than the whole load does.
 pub fn payments(scenario: &Scenario) -> Box<dyn Iterator<Item = Payment>> {
-    let all = scenario.workload.payments(scenario.validators);
+    let seconds = if scenario.is_open_ended() { 86_400.0 } else { scenario.workload.seconds };
+    let all = Workload { seconds, ..scenario.workload.clone() }.payments(scenario.validators);
     if !scenario.is_sampled {
         return Box::new(all);
     }
@@ -47,7 +48,8 @@ impl Order {
     pub fn new(payment: &Payment, serial: usize, world: &mut Surroundings<'_>) -> Self {
         let (mut from, mut to) = (u64::from(payment.from), u64::from(payment.to));
         let mut amount = payment.amount;
-        let mut lifetime = world.committee.parameters().max_deadline_ahead() - DEADLINE_MARGIN;
+        let roster = world.watch.newest_roster();
+        let mut lifetime = roster.committee.parameters().max_deadline_ahead() - DEADLINE_MARGIN;
         let mut via: Vec<_> = payment.via.iter().copied().map(ValidatorIndex).collect();
         let random = &mut world.random;
         match if world.scenario.has_odd_clients { random.random_range(0..40) } else { u32::MAX } {
@@ -58,7 +60,7 @@ impl Order {
             6 => (to, amount) = (1 << 32 | to, amount % 200 + 1),
             // These race their own deadline.
             7..10 => lifetime = Duration::from_millis(random.random_range(1..2000)),
-            10..13 => via = world.committee.members().take(8).collect(),
+            10..13 => via = roster.numbers.iter().copied().take(8).collect(),
             _ => {}
         }
         let mut order = world.keys.order(to, amount);

@@ -14,14 +14,15 @@ use crate::event::HostId;
 use crate::host::{Host, Process};
 use crate::surroundings::Surroundings;
 
-/// What a client takes from a receipt, if it verifies. An honest validator's must.
+/// What a client takes from a receipt, if it verifies in its epoch. An honest validator's must.
 pub fn believe(
     receipt: Receipt,
     id: TransferId,
     from: ValidatorIndex,
     world: &mut Surroundings<'_>,
 ) -> Option<Ending> {
-    match receipt.verify(id, &world.keys.committee) {
+    let roster = world.watch.roster(receipt.results.statement.epoch.min(world.watch.newest));
+    match receipt.verify(id, &roster.committee) {
         Ok(receipt) => {
             let entry = receipt.entry();
             Some(Ending::Settled { position: entry.position, outcome: entry.outcome })
@@ -61,6 +62,9 @@ pub(super) fn resolve(
         .filter(|host| world.network.side(host.id) == side)
         .filter_map(|host| Some((host.id.validator, host.awake()?)))
         .collect();
+    let roster = world.watch.newest_roster().clone();
+    in_reach
+        .retain(|(validator, it)| it.epoch() == roster.epoch() && roster.has_member(*validator));
     in_reach.sort_by_key(|(_, process)| !process.door.lies.is_engaged());
     let mut expired = Tally::new(Expired { id });
     for (validator, process) in in_reach {
@@ -70,9 +74,11 @@ pub(super) fn resolve(
             if ending != Ending::Expired {
                 return Some(ending);
             }
-            expired.add(world.keys.signer(validator).share(&world.committee, expired.statement()));
+            expired.add(
+                world.signer(validator, &roster).share(&roster.committee, expired.statement()),
+            );
         }
-        if expired.certify(&world.keys.committee, &mut SignerSet::default()).is_some() {
+        if expired.certify(&roster.committee, &mut SignerSet::default()).is_some() {
             return Some(Ending::Expired);
         }
     }
@@ -85,7 +91,7 @@ impl Clients {
     pub fn audit(&mut self, hosts: &[Host], world: &mut Surroundings<'_>) {
         for _ in 0..4 {
             let Some(flight) = self.flights.choose(&mut world.random) else { return };
-            let host = &hosts[2 * world.random.random_range(0..world.scenario.validators)];
+            let host = &hosts[2 * world.random.random_range(0..hosts.len() / 2)];
             let validator = host.id.validator;
             let Some(process) = host.awake().filter(|_| world.watch.is_honest(validator)) else {
                 continue;

@@ -47,7 +47,7 @@ pub struct Sdk {
 
 impl Sdk {
     pub fn new(home: ValidatorIndex, world: &Surroundings<'_>) -> Self {
-        let nearest_first = world.placement.nearest_first(home.0);
+        let (nearest_first, committee) = (world.placement.nearest_first(home.0), &world.founders);
         let (size, epoch) = (nearest_first.len(), Instant::now());
         let seed = world.scenario.seed << 16 ^ u64::from(home.0);
         let now = epoch + world.now().since(START);
@@ -55,7 +55,7 @@ impl Sdk {
             home,
             dispatcher: Dispatcher::new(
                 size,
-                world.committee.max_faulty(),
+                committee.max_faulty(),
                 &world.scenario.parameters,
                 seed,
                 now,

@@ -1,20 +1,24 @@
 //! Making the faults of a scenario happen, and end.
 
+mod operators;
 mod stability;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::RngExt;
 use tidewater_adversary::Half;
 use tidewater_lab_disk::Image;
 use tidewater_protocol::{Timestamp, ValidatorIndex};
-use tidewater_scenario::{Fault, FaultKind};
+use tidewater_scenario::{Fault, FaultKind, Who};
 use tidewater_storage::Options;
 
+use self::operators::Operators;
 pub use self::stability::Stability;
 use crate::event::{Event, FaultEvent, HostId};
 use crate::host::{Condition, Host};
 use crate::network::Cut;
+use crate::scenario::Step;
 use crate::surroundings::Surroundings;
 
 #[derive(Default)]
@@ -28,6 +32,7 @@ pub struct Injector {
     faults: Vec<Progress>,
     /// Faults that begin at one instant mean the same "next leaders".
     leaders: (Timestamp, Vec<u16>),
+    pub operators: Operators,
     pub is_split: bool,
     pub pending_count: usize,
 }
@@ -37,6 +42,10 @@ impl Injector {
     pub fn start(world: &mut Surroundings<'_>) -> Self {
         let (scenario, mut timetable) = (world.scenario, Vec::new());
         for (number, fault) in scenario.faults.faults.iter().enumerate() {
+            if scenario.ambushes.contains_key(&number) {
+                timetable.push((fault.start(), FaultEvent::Arm(number)));
+                continue;
+            }
             if fault.kind == FaultKind::Rollback {
                 let taken_at = fault.start().saturating_sub(Fault::ROLLBACK_AGE);
                 timetable.push((taken_at, FaultEvent::Backup(number)));
@@ -51,35 +60,86 @@ impl Injector {
         }
         timetable.push((begins_at, FaultEvent::Split(scenario.twins.splits.len())));
 
-        let pending_count = timetable.len();
+        let pending_count =
+            timetable.iter().filter(|(_, it)| !matches!(it, FaultEvent::Backup(_))).count();
         for (after, event) in timetable {
             world.agenda.schedule(world.now() + after, Event::Fault(event));
         }
         let faults = scenario.faults.faults.iter().map(|_| Progress::default()).collect();
-        Self { faults, leaders: Default::default(), is_split: false, pending_count }
+        Self {
+            faults,
+            leaders: Default::default(),
+            operators: Operators::default(),
+            is_split: false,
+            pending_count,
+        }
     }
 
     pub fn handle(&mut self, event: FaultEvent, hosts: &mut [Host], world: &mut Surroundings<'_>) {
         match event {
             FaultEvent::Begin(number) => self.begin(number, hosts, world),
             FaultEvent::End(number) => self.end(number, hosts, world),
-            FaultEvent::Backup(number) => {
-                self.faults[number].backups = hosts.iter().map(|host| host.disk.image()).collect();
-            }
+            FaultEvent::Arm(number) => self.arm(number, hosts, world),
+            FaultEvent::Spring(number) => return self.spring(number, hosts, world),
+            FaultEvent::Backup(number) => return self.back_up(number, hosts),
             FaultEvent::Split(number) => self.split(number, world),
             FaultEvent::Restart(host) => return hosts[host.index()].start(world),
         }
         self.pending_count -= 1;
     }
 
-    fn begin(&mut self, number: usize, hosts: &mut [Host], world: &mut Surroundings<'_>) {
-        let scenario = world.scenario;
-        let fault = &scenario.faults.faults[number];
+    fn back_up(&mut self, number: usize, hosts: &[Host]) {
+        self.faults[number].backups = hosts.iter().map(|host| host.disk.image()).collect();
+    }
+
+    /// A rollback at a later step goes back to the moment of entering the epoch, half of the time.
+    fn arm(&mut self, number: usize, hosts: &[Host], world: &mut Surroundings<'_>) {
+        let (step, victims) =
+            (world.scenario.ambushes[&number], self.victims(number, hosts, world));
+        if world.scenario.faults.faults[number].kind == FaultKind::Rollback {
+            self.back_up(number, hosts);
+            if matches!(step, Step::FirstVote | Step::FirstCommit) && world.random.random() {
+                world.ambushes.push((
+                    Step::EnteredEpoch,
+                    victims.clone(),
+                    FaultEvent::Backup(number),
+                ));
+            }
+        }
+        world.ambushes.push((step, victims, FaultEvent::Spring(number)));
+    }
+
+    fn spring(&mut self, number: usize, hosts: &mut [Host], world: &mut Surroundings<'_>) {
+        *world.meter.ambushes.entry(world.scenario.ambushes[&number].name()).or_default() += 1;
+        self.begin(number, hosts, world);
+        let for_s = world.scenario.faults.faults[number].for_s.expect("an ambush ends");
+        let end = Event::Fault(FaultEvent::End(number));
+        world.agenda.schedule(world.now() + Duration::from_secs_f64(for_s), end);
+        self.pending_count += 1;
+    }
+
+    /// A fault that names a member who has been replaced strikes the one who took its place.
+    fn victims(&mut self, number: usize, hosts: &[Host], world: &Surroundings<'_>) -> Vec<u16> {
+        let (scenario, fault) = (world.scenario, &world.scenario.faults.faults[number]);
         if self.leaders.0 != world.now() {
             self.leaders = (world.now(), next_leaders(hosts, world));
         }
-        let victims = fault.who.resolve(scenario.validators, scenario.seed, &self.leaders.1);
+        if fault.who == Who::All && !fault.kind.is_change() {
+            return world.everyone().map(|it| it.0).collect();
+        }
+        let named = fault.who.resolve(scenario.validators, scenario.seed, &self.leaders.1);
+        let holders: BTreeSet<u16> =
+            named.into_iter().map(|it| self.operators.holder(it)).collect();
+        holders.into_iter().collect()
+    }
+
+    fn begin(&mut self, number: usize, hosts: &mut [Host], world: &mut Surroundings<'_>) {
+        let (fault, victims) =
+            (&world.scenario.faults.faults[number], self.victims(number, hosts, world));
         world.note(format_args!("FAULT {} {:?} begins: {victims:?}", fault.kind, fault.amount));
+        if fault.kind.is_change() {
+            return self.operators.ask_for(fault.kind, victims, world);
+        }
         let backups = std::mem::take(&mut self.faults[number].backups);
         for host in copies(&victims) {
             strike(fault, &victims, &mut hosts[host.index()], backups.get(host.index()), world);
@@ -149,9 +209,11 @@ fn copies(victims: &[u16]) -> impl Iterator<Item = HostId> {
 /// As the honest validator that has come furthest sees them.
 fn next_leaders(hosts: &[Host], world: &Surroundings<'_>) -> Vec<u16> {
     let honest = hosts.iter().filter(|host| world.watch.is_honest(host.id.validator));
-    let statuses = honest.filter_map(|host| Some(host.awake()?.status()));
-    let best = statuses.max_by_key(|status| (status.ordering.round, status.committed.height));
-    best.map_or(Vec::new(), |best| best.upcoming_leaders.iter().map(|leader| leader.0).collect())
+    let statuses =
+        honest.filter_map(Host::awake).map(|process| (process.epoch(), process.status()));
+    let best = statuses.max_by_key(|(epoch, it)| (*epoch, it.ordering.round, it.committed.height));
+    let Some((epoch, best)) = best else { return Vec::new() };
+    best.upcoming_leaders.iter().map(|&leader| world.watch.roster(epoch).number(leader).0).collect()
 }
 
 fn worsen(mut condition: Condition, fault: &Fault) -> Condition {
@@ -203,7 +265,7 @@ fn strike(
         FaultKind::ClockSkew => world.meter.effect(kind, "clocks set", runs),
         _ if kind.is_malicious() => {
             world.watch.write_off(host.id.validator);
-            let written_off = world.committee.members().filter(|&it| !world.watch.is_honest(it));
+            let written_off = world.everyone().filter(|&it| !world.watch.is_honest(it));
             let colluders: Vec<u16> =
                 written_off.map(|it| it.0).chain(victims.iter().copied()).collect();
             host.plot.engage(kind, &colluders);
@@ -216,17 +278,19 @@ fn strike(
 /// dealing with everyone until its next start, so that it does not lose the lead by the change.
 fn clone_host(validator: u16, hosts: &mut [Host], world: &mut Surroundings<'_>) {
     let [first, twin] = HostId::copies(ValidatorIndex(validator));
-    let image = hosts[first.index()].disk.image();
+    let (image, is_in_service) =
+        (hosts[first.index()].disk.image(), hosts[first.index()].is_in_service);
     let twin = &mut hosts[twin.index()];
     if twin.process.is_none() {
         twin.disk.restore(&image);
         twin.half = Some(Half::Second);
+        twin.is_in_service = is_in_service;
         world.meter.effect(FaultKind::Equivocate, "second copies", 1);
     }
 }
 
 fn heal(name: usize, world: &mut Surroundings<'_>) {
-    let all = world.committee.members().flat_map(HostId::copies);
+    let all = world.everyone().flat_map(HostId::copies);
     let before: Vec<(HostId, u64)> = all.map(|host| (host, world.network.side(host))).collect();
     world.network.heal(name);
     world.release_stalled();

@@ -1,8 +1,8 @@
 //! Where a process meets its clients: the node's own admission control, and the liar's answers.
 
 use tidewater_admission::{Action, Admission, Checked, SWEEP_INTERVAL};
-use tidewater_adversary::ClientLies;
-use tidewater_protocol::{Block, CertifiedResults, Receipt, Timestamp};
+use tidewater_adversary::{ClientLies, Kit, Plot};
+use tidewater_protocol::{Block, CertifiedResults, Committee, Epoch, Receipt, Timestamp};
 use tidewater_replica::Reader;
 use tidewater_validator::{Input, Refusal};
 
@@ -17,10 +17,15 @@ pub struct Door {
 }
 
 impl Door {
-    pub(super) fn new(host: HostId, lies: ClientLies, world: &Surroundings<'_>) -> Self {
-        let admission =
-            Admission::new(host.validator, &world.scenario.parameters, world.scenario.admission);
-        Self { host, lies, admission, swept_at: Timestamp(0) }
+    pub(super) fn new(host: HostId, kit: &Kit, plot: Plot, world: &Surroundings<'_>) -> Self {
+        let (me, parameters) = (kit.signer.index(), kit.committee.parameters());
+        let admission = Admission::new(me, parameters, world.scenario.admission);
+        Self { host, lies: ClientLies::new(kit.clone(), plot), admission, swept_at: Timestamp(0) }
+    }
+
+    pub(super) fn enter_epoch(&mut self, kit: &Kit) {
+        self.admission.enter_epoch(kit.signer.index(), kit.committee.parameters());
+        self.lies.enter_epoch(kit.clone());
     }
 
     pub(super) fn submit(
@@ -40,8 +45,8 @@ impl Door {
     }
 
     /// Checks the signatures of the next group in the queue.
-    pub(super) fn check(&mut self, now: Timestamp, world: &Surroundings<'_>) -> Checked<Caller> {
-        self.admission.next_check(now).run(&world.committee, now)
+    pub(super) fn check(&mut self, now: Timestamp, committee: &Committee) -> Checked<Caller> {
+        self.admission.next_check(now).run(committee, now)
     }
 
     pub(super) fn on_checked(&mut self, now: Timestamp, checked: Checked<Caller>) {
@@ -78,7 +83,7 @@ impl Door {
     pub(super) fn carry_out(
         &mut self,
         now: Timestamp,
-        is_caught_up: bool,
+        (epoch, is_caught_up): (Epoch, bool),
         reader: &Reader,
         world: &mut Surroundings<'_>,
     ) {
@@ -97,7 +102,7 @@ impl Door {
                     Action::Submit { ticket, client, arrived_at, transfers } => {
                         world.profile.on_admitted(now.since(arrived_at));
                         let submit = Input::Submit { ticket, client, transfers };
-                        world.assign(world.now(), self.host, Task::Tell(submit.into()));
+                        world.assign(world.now(), self.host, Task::Tell(epoch, submit.into()));
                     }
                 }
             }

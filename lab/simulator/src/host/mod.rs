@@ -2,6 +2,7 @@
 
 mod clock;
 mod door;
+mod epochs;
 mod machine;
 mod process;
 mod workers;
@@ -45,6 +46,8 @@ pub struct Host {
     /// Set while it is one of two copies.
     pub half: Option<Half>,
     pub process: Option<Box<Process>>,
+    /// False for a newcomer until its turn comes, and for a leaver once it is switched off.
+    pub is_in_service: bool,
     frozen: Vec<Task>,
 }
 
@@ -57,6 +60,7 @@ impl Host {
             condition: Condition::default(),
             half: None,
             process: None,
+            is_in_service: world.founders.contains(id.validator),
             frozen: Vec::new(),
         }
     }
@@ -71,9 +75,22 @@ impl Host {
         self.awake().is_some_and(|process| process.clock_error(now) > skew)
     }
 
+    pub fn put_in_service(&mut self, world: &mut Surroundings<'_>) {
+        self.is_in_service = true;
+        self.start(world);
+    }
+
+    /// Switches a leaver off for good.
+    pub fn retire(&mut self, world: &mut Surroundings<'_>) {
+        if std::mem::take(&mut self.is_in_service) {
+            world.note(format_args!("{} is switched off", self.id));
+            self.kill(world);
+        }
+    }
+
     /// Starts the process, unless it runs or a fault keeps it down.
     pub fn start(&mut self, world: &mut Surroundings<'_>) {
-        if self.process.is_some() || self.condition.is_down {
+        if self.process.is_some() || self.condition.is_down || !self.is_in_service {
             return;
         }
         match Process::start(self, world) {
@@ -103,10 +120,13 @@ impl Host {
             if self.frozen.len() < MOST_FROZEN_FRAMES || !matches!(task, Task::Receive(_)) {
                 self.frozen.push(task);
             }
-        } else if let Some(process) = &mut self.process
-            && let Err(error) = process.perform(task, world)
-        {
-            self.fail(&error, world);
+        } else if let Some(process) = &mut self.process {
+            let epoch = process.epoch();
+            match process.perform(task, world) {
+                Ok(()) if process.epoch() == epoch => {}
+                Ok(()) => self.reconnect(world),
+                Err(error) => self.fail(&error, world),
+            }
         }
         if self.process.as_ref().is_some_and(|process| process.wants_restart) {
             world.meter.snapshot_joins += 1;
@@ -131,8 +151,8 @@ impl Host {
         }
     }
 
-    fn reconnect(&self, world: &mut Surroundings<'_>) {
-        for peer in world.committee.members().flat_map(HostId::copies) {
+    pub fn reconnect(&self, world: &mut Surroundings<'_>) {
+        for peer in world.everyone().flat_map(HostId::copies) {
             world.connect(self.id, peer);
         }
     }

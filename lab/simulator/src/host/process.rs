@@ -6,23 +6,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use tidewater_adversary::{Adversary, ClientLies, Kit};
+use tidewater_adversary::{Adversary, Plot};
 use tidewater_checker::Promise;
-use tidewater_protocol::{CertifiedResults, Timestamp, TransferOrder, Verified};
+use tidewater_protocol::{CertifiedResults, Epoch, Timestamp, Verified};
 use tidewater_replica::{Error, Reader, Replica};
 use tidewater_scenario::FaultKind;
 use tidewater_storage::{Identity, Store};
-use tidewater_testkit::stand_in;
 use tidewater_validator::{
-    Action, Event, Execution, Input, Machine as _, Readiness, Status, Validator, Write,
+    Action, Carryover, Event, Execution, Input, Machine as _, Readiness, Status, Write,
 };
 
 use super::clock::Clock;
 use super::door::Door;
+use super::epochs::Seat;
 use super::machine::{Machine, costs};
 use super::workers::Workers;
 use super::{Condition, Host};
 use crate::event::{HostId, Task};
+use crate::scenario::Step;
 use crate::surroundings::Surroundings;
 
 /// A machine that wants this many ticks at one instant would keep a real core busy.
@@ -30,7 +31,11 @@ const MOST_TICKS_AT_ONCE: u32 = 1000;
 
 pub struct Process {
     id: HostId,
+    seat: Seat,
     validator: Adversary,
+    plot: Plot,
+    /// Set when the validator has ended its epoch.
+    carryover: Option<Box<Carryover>>,
     /// Absent on an ideal host.
     pub machine: Option<Machine>,
     is_log_resting: bool,
@@ -49,27 +54,31 @@ pub struct Process {
 
 impl Process {
     pub(super) fn start(host: &Host, world: &mut Surroundings<'_>) -> Result<Self, Error> {
-        let (id, scenario, committee) = (host.id, world.scenario, world.committee.clone());
+        let (id, scenario, committee) = (host.id, world.scenario, world.founders.clone());
         let identity = Identity { network: committee.network(), owner: id.validator.0.into() };
         let store = Store::open(Arc::new(host.disk.clone()), identity, scenario.storage.clone())?;
         let opening = &world.keys.opening_balances;
-        let replica = Replica::open(store.clone(), committee.clone(), opening, scenario.replica)?;
-        world.watch.on_start(id.validator, &replica.restored, &store);
+        let replica = Replica::open(store.clone(), committee, opening, scenario.replica)?;
+        let epochs = replica.reader.epochs();
+        world.watch.on_start(id.validator, &epochs, &replica.restored, &store);
 
         let clock = Clock::new(world.now(), host.condition.skew_us);
-        let kit = kit(host, world);
-        let (signer, config) = (kit.signer.clone(), scenario.validator.clone());
-        let now = clock.read(world.now());
-        if let Some(newest) = replica.restored.blocks().last() {
-            world.watch.on_lag(id.validator, now.since(newest.timestamp()));
-        }
-        let validator = Validator::new(committee, signer, config, replica.restored, now);
+        let (seat, plot) = (Seat::new(id, host.half, &epochs, world), host.plot.clone());
+        world.set_epochs(id, epochs);
         let mut process = Self {
             id,
-            machine: Machine::new(id, world),
+            machine: Machine::new(id, seat.roster.committee.clone(), world),
             is_log_resting: false,
-            validator: Adversary::new(Box::new(validator), kit.clone(), host.plot.clone()),
-            door: Door::new(id, ClientLies::new(kit, host.plot.clone()), world),
+            validator: seat.validator(
+                replica.restored,
+                plot.clone(),
+                clock.read(world.now()),
+                world,
+            ),
+            door: Door::new(id, &seat.kit, plot.clone(), world),
+            seat,
+            plot,
+            carryover: None,
             store,
             reader: replica.reader,
             readiness: Readiness::Starting,
@@ -98,6 +107,10 @@ impl Process {
 
     pub(super) fn die(self) {
         self.workers.die(self.wake_at.0 as usize / 100 % 3);
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.seat.roster.epoch()
     }
 
     pub fn status(&self) -> Status {
@@ -140,10 +153,23 @@ impl Process {
     fn finish(&mut self, task: Task, world: &mut Surroundings<'_>) -> Result<(), Error> {
         match task {
             Task::Receive(frame) => {
-                let (from, message) = (frame.from.validator, Rc::unwrap_or_clone(frame.message));
-                self.feed(Input::Message { from, message }, world);
+                let from = frame.from.validator;
+                if frame.epoch == self.epoch() && self.seat.hears(from, &self.reader) {
+                    let (from, message) =
+                        (self.seat.roster.index(from), Rc::unwrap_or_clone(frame.message));
+                    self.feed(Input::Message { from, message }, world);
+                }
             }
-            Task::Tell(input) => self.feed(*input, world),
+            Task::Link(peer, theirs) => {
+                self.seat.on_link(peer, *theirs).into_iter().for_each(|it| self.tell(it, world));
+            }
+            // What was meant for the validator of an ended epoch is void, but for clients' transfers.
+            Task::Tell(epoch, input) => {
+                if epoch == self.epoch() || matches!(*input, Input::Submit { .. }) {
+                    self.feed(*input, world);
+                }
+            }
+            Task::Run(epoch, _) | Task::Read(epoch, _) if epoch != self.epoch() => {}
             Task::Request(request) => {
                 self.at_door(world, |door, now, world| door.submit(now, *request, world));
             }
@@ -152,8 +178,10 @@ impl Process {
                 self.at_door(world, |door, now, _| door.on_checked(now, *checked));
             }
             Task::HandOutReceipts(results) => self.hand_out_receipts(&results, world),
-            Task::Run(job) => self.tell(Input::Done(job.run(&world.committee)), world),
-            Task::Read(read) => self.tell(Input::Loaded(self.reader.read(*read)), world),
+            Task::Run(_, job) => {
+                self.tell(Input::Done(job.run(&self.seat.roster.committee)), world)
+            }
+            Task::Read(_, read) => self.tell(Input::Loaded(self.reader.read(*read)), world),
             Task::AwaitDisk(sync) => self.await_disk(*sync, world),
             Task::SyncVotes => self.sync_votes(world)?,
             Task::SyncLog => self.sync_log(world)?,
@@ -166,13 +194,36 @@ impl Process {
             Task::Wake => self.wake(world),
             Task::Step => unreachable!("only a host with cores has steps"),
         }
+        self.carryover.take().map_or(Ok(()), |carryover| self.enter_epoch(*carryover, world))
+    }
+
+    /// Puts a new validator in the place of the one whose epoch has ended (H3).
+    fn enter_epoch(
+        &mut self,
+        carryover: Carryover,
+        world: &mut Surroundings<'_>,
+    ) -> Result<(), Error> {
+        let (restored, epochs) =
+            (self.workers.executor.enter_epoch(carryover)?, self.reader.epochs());
+        world.watch.on_start(self.id.validator, &epochs, &restored, &self.store);
+        self.seat = Seat::new(self.id, self.seat.kit.half, &epochs, world);
+        world.set_epochs(self.id, epochs);
+        world.note(format_args!("{} enters epoch {}", self.id, self.epoch()));
+        world.on_step(self.id.validator, Step::EnteredEpoch);
+        let now = self.clock.read(world.now());
+        self.validator = self.seat.validator(restored, self.plot.clone(), now, world);
+        self.door.enter_epoch(&self.seat.kit);
+        self.machine.iter_mut().for_each(|it| it.enter_epoch(self.seat.roster.committee.clone()));
+        self.feed(Input::Tick, world);
         Ok(())
     }
 
     /// Gives the core an input.
     fn tell(&mut self, input: Input, world: &mut Surroundings<'_>) {
         match &mut self.machine {
-            Some(machine) => machine.queue(Task::Tell(input.into()), world),
+            Some(machine) => {
+                machine.queue(Task::Tell(self.seat.roster.epoch(), input.into()), world)
+            }
             None => self.feed(input, world),
         }
     }
@@ -187,7 +238,8 @@ impl Process {
 
     fn check_submissions(&mut self, world: &mut Surroundings<'_>) {
         let now = self.clock.read(world.now());
-        let (checked, cost_us) = costs::measure(world, || self.door.check(now, world));
+        let (checked, cost_us) =
+            costs::measure(world, || self.door.check(now, &self.seat.roster.committee));
         match &mut self.machine {
             Some(machine) => machine.go_on(cost_us, Task::Checked(checked.into())),
             None => self.door.on_checked(now, checked),
@@ -206,7 +258,12 @@ impl Process {
 
     fn answer_clients(&mut self, world: &mut Surroundings<'_>) {
         let now = self.clock.read(world.now());
-        self.door.carry_out(now, self.readiness.is_caught_up(), &self.reader, world);
+        self.door.carry_out(
+            now,
+            (self.epoch(), self.readiness.is_caught_up()),
+            &self.reader,
+            world,
+        );
     }
 
     fn hand_out_receipts(
@@ -235,10 +292,10 @@ impl Process {
     fn sync_votes(&mut self, world: &mut Surroundings<'_>) -> Result<(), Error> {
         let records = self.workers.votes.finish();
         if let Some(newest) = records.last() {
-            world.watch.on_voting_record(self.id.validator, &newest.body);
+            world.watch.on_voting_record(self.id.validator, newest);
         }
         if let Some(sequence) = self.workers.vote_writer.persist(records)? {
-            world.watch.on_votes_synced(self.id.validator);
+            world.watch.on_votes_synced(self.id.validator, self.epoch());
             self.tell(Input::Persisted(sequence), world);
         } else if self.workers.vote_writer.is_waiting() && self.workers.votes.begin(true) {
             world.meter.effect(FaultKind::FullDisk, "writes refused", 1);
@@ -262,10 +319,17 @@ impl Process {
     }
 
     fn execute(&mut self, world: &mut Surroundings<'_>) -> Result<(), Error> {
-        let block = self.workers.blocks.pop_front().expect("there is a task for each block");
+        let (epoch, block) =
+            self.workers.blocks.pop_front().expect("there is a task for each block");
+        if epoch != self.epoch() {
+            return Ok(());
+        }
         if let Some(execution) = self.workers.executor.execute(self.reader.prepare(block))? {
             if let Execution::Done(executed) = &execution {
-                world.watch.on_executed(self.id.validator, &executed.results);
+                world.watch.on_executed(self.id.validator, executed);
+                if executed.handover.is_some() {
+                    world.on_step(self.id.validator, Step::ExecutedLastBlock);
+                }
             }
             self.tell(Input::Execution(execution), world);
         }
@@ -279,6 +343,14 @@ impl Process {
         }
         if let Some(blocks_left) = self.workers.keeper.take_refill() {
             self.tell(Input::Refill(blocks_left), world);
+        }
+        if self.readiness.is_caught_up() {
+            let (now, is_whole) =
+                (self.clock.read(world.now()), || self.validator.status().history.is_whole);
+            for declaration in self.seat.declarations(now, &self.reader, is_whole, world) {
+                world.on_step(self.id.validator, Step::Declared);
+                self.tell(declaration, world);
+            }
         }
         self.at_door(world, |door, now, _| door.sweep(now));
         if let Some(machine) = &mut self.machine {
@@ -315,16 +387,23 @@ impl Process {
     }
 
     fn carry_out(&mut self, action: Action, world: &mut Surroundings<'_>) {
+        let epoch = self.epoch();
+        self.seat
+            .step_of(&action)
+            .into_iter()
+            .for_each(|step| world.on_step(self.id.validator, step));
         match action {
             Action::Send { to, message } => {
-                world.watch.on_send(self.id.validator, &message, &self.store);
-                world.send(self.id, &to, message, |world, frame| match &mut self.machine {
-                    Some(machine) => machine.send(frame),
-                    None => world.transmit(frame),
+                world.watch.on_send(self.id.validator, epoch, &message, &self.store);
+                world.send((self.id, &self.seat.roster), &to, message, |world, frame| {
+                    match &mut self.machine {
+                        Some(machine) => machine.send(frame),
+                        None => world.transmit(frame),
+                    }
                 });
             }
-            Action::Run(job) => self.work(Task::Run(job.into()), world),
-            Action::Read(read) => self.work(Task::Read(read.into()), world),
+            Action::Run(job) => self.work(Task::Run(epoch, job.into()), world),
+            Action::Read(read) => self.work(Task::Read(epoch, read.into()), world),
             Action::Persist(record) => self.workers.votes.push(record),
             Action::Write(write) => {
                 if let Write::Batch(batch) = &write {
@@ -337,9 +416,10 @@ impl Process {
                     Some(machine) => machine.execute(&block, world),
                     None => self.work(Task::Execute, world),
                 }
-                self.workers.blocks.push_back(block);
+                self.workers.blocks.push_back((epoch, block));
             }
-            Action::Restart | Action::EnterEpoch(_) => self.wants_restart = true,
+            Action::Restart => self.wants_restart = true,
+            Action::EnterEpoch(carryover) => self.carryover = Some(carryover),
             Action::Report(event) => self.report(event, world),
         }
     }
@@ -362,12 +442,15 @@ impl Process {
             }
             Event::Committed(block) => {
                 let lag = self.clock.read(world.now()).since(block.timestamp());
-                world.watch.on_lag(self.id.validator, lag);
-                world.watch.on_committed(self.id.validator, &block);
+                world.watch.on_lag(self.id.validator, self.epoch(), lag);
+                world.watch.on_committed(self.id.validator, self.epoch(), &block);
                 self.at_door(world, |door, now, _| door.on_committed(now, &block));
             }
-            Event::Evidence(evidence) => world.watch.on_evidence(self.id.validator, &evidence),
+            Event::Evidence(evidence) => {
+                world.watch.on_evidence(self.id.validator, self.epoch(), &evidence)
+            }
             Event::Flood(peer, time) => {
+                let peer = self.seat.roster.number(peer);
                 world.note(format_args!("{} mutes {peer}", self.id));
                 world.meter.mutes += 1;
                 world.network.mute((peer, self.id.validator), world.now() + time);
@@ -402,18 +485,5 @@ impl Process {
     fn schedule(&self, task: Task, in_us: RangeInclusive<u64>, world: &mut Surroundings<'_>) {
         let at = world.soon(in_us);
         world.assign(at, self.id, task);
-    }
-}
-
-fn kit(host: &Host, world: &Surroundings<'_>) -> Kit {
-    let wallet = stand_in::wallet(1 << 40 | u64::from(host.id.validator.0));
-    Kit {
-        committee: world.keys.committee.clone(),
-        signer: world.meter.signer(world.keys.signer(host.id.validator)),
-        sign_transfer: Arc::new(move |order: &TransferOrder| {
-            stand_in::sign_transfer(wallet, order)
-        }),
-        seed: world.scenario.seed,
-        half: host.half,
     }
 }

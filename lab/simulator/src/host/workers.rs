@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use tidewater_protocol::Epoch;
 use tidewater_replica::{Executor, Keeper, LogWriter, VoteWriter};
 use tidewater_validator::{Assignment, VotingRecord, Write};
 
@@ -46,7 +47,7 @@ pub struct Workers {
     pub log_writer: LogWriter,
     pub writes: Stream<Write>,
     pub executor: Executor,
-    pub blocks: VecDeque<Assignment>,
+    pub blocks: VecDeque<(Epoch, Assignment)>,
     pub keeper: Keeper,
 }
 

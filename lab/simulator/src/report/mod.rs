@@ -48,6 +48,8 @@ pub struct Run {
     pub log_length: u64,
     /// How often some rare things happened, to show that runs get to them.
     pub reached: BTreeMap<&'static str, u64>,
+    /// How many epochs it saw.
+    pub epochs: u32,
     /// For each second, the most payload that an honest validator held in memory.
     pub held_bytes: Vec<u64>,
     /// Where time and CPU went, on hosts with cores.

@@ -23,7 +23,9 @@ pub struct Summary {
     pub violations: Vec<Failure>,
     /// The worst of `ack_gap_s`.
     pub longest_ack_gap_s: f64,
-    /// The seed that had it.
+    /// The most epochs that one run saw.
+    pub epochs: u32,
+    /// The seed that had the longest gap.
     pub longest_ack_gap_seed: u64,
     /// Each run's longest wait for a new receipt while the network was stable.
     pub ack_gap_s: Spread,
@@ -115,6 +117,7 @@ impl Summary {
         if (gap_s, run.seed) > (self.longest_ack_gap_s, self.longest_ack_gap_seed) {
             (self.longest_ack_gap_s, self.longest_ack_gap_seed) = (gap_s, run.seed);
         }
+        self.epochs = self.epochs.max(run.epochs);
         self.ack_gap_s.add(gap_s);
         *self.runs_by_gap_s.entry(run.longest_gap.as_secs()).or_default() += 1;
         self.simulated_s += run.duration.as_secs_f64().round();

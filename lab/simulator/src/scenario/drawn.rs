@@ -21,8 +21,8 @@ const ACCIDENTS: [FaultKind; 11] = [
     Crash, Crash, PowerLoss, PowerLoss, Pause, Partition, Partition, Loss, SlowDisk, FullDisk,
     ClockSkew,
 ];
-const LOST_MEMORY: [FaultKind; 3] = [Wipe, Rollback, CorruptDisk];
-const LIES: [FaultKind; 25] = [
+pub(super) const LOST_MEMORY: [FaultKind; 3] = [Wipe, Rollback, CorruptDisk];
+pub(super) const LIES: [FaultKind; 25] = [
     Withhold,
     SwapData,
     SwapData,
@@ -70,8 +70,7 @@ impl Scenario {
             scenario = scenario.shrunk(128);
             scenario.workload.rate_per_s = 8.0;
         }
-        let mut draw =
-            Draw { validators, horizon_s: if validators <= SMALL { 10.0 } else { 5.0 }, random };
+        let mut draw = Draw::new(validators, random);
         if draw.max_faulty() > 0 && draw.random.random_ratio(1, 6) {
             scenario.twins = Twins::draw(validators, draw.horizon_s, &mut draw.random);
             scenario.workload.seconds = scenario.twins.length().as_secs_f64() + AFTERMATH_S;
@@ -122,19 +121,23 @@ impl Scenario {
     }
 }
 
-fn pick<'a, T>(choices: &'a [T], random: &mut ChaCha8Rng) -> &'a T {
+pub(super) fn pick<'a, T>(choices: &'a [T], random: &mut ChaCha8Rng) -> &'a T {
     choices.choose(random).expect("there is a choice")
 }
 
-struct Draw {
-    validators: usize,
+pub(super) struct Draw {
+    pub validators: usize,
     /// Faults begin before this, and last about as long at most.
     horizon_s: f64,
-    random: ChaCha8Rng,
+    pub random: ChaCha8Rng,
 }
 
 impl Draw {
-    fn max_faulty(&self) -> usize {
+    pub fn new(validators: usize, random: ChaCha8Rng) -> Self {
+        Self { validators, horizon_s: if validators <= SMALL { 10.0 } else { 5.0 }, random }
+    }
+
+    pub fn max_faulty(&self) -> usize {
         (self.validators - 1) / 3
     }
 
@@ -221,7 +224,7 @@ impl Draw {
         self.fault(&ACCIDENTS, who)
     }
 
-    fn fault(&mut self, kinds: &[FaultKind], who: Who) -> Fault {
+    pub fn fault(&mut self, kinds: &[FaultKind], who: Who) -> Fault {
         let kind = *pick(kinds, &mut self.random);
         let longest_s = *pick(&[0.05, 0.4, 0.4, 1.2], &mut self.random) * self.horizon_s;
         let for_s = self.random.random_range(longest_s / 8.0..longest_s);
@@ -240,7 +243,7 @@ impl Draw {
         }
     }
 
-    fn moment(&mut self) -> f64 {
+    pub fn moment(&mut self) -> f64 {
         self.random.random_range(0.5..self.horizon_s)
     }
 }

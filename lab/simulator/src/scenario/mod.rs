@@ -1,9 +1,11 @@
 //! Everything that decides a run.
 
 mod drawn;
+mod handovers;
 mod situations;
 mod twins;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -11,9 +13,10 @@ use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use tidewater_protocol::{Parameters, ValidatorIndex};
-use tidewater_scenario::{FaultPlan, Wan, Workload};
+use tidewater_scenario::{FaultPlan, KEY_CHANGE_INTERVAL_MS, Wan, Workload};
 use tidewater_storage::Options;
 
+pub(crate) use self::handovers::Step;
 pub use self::situations::Situation;
 use self::twins::Twins;
 
@@ -21,7 +24,7 @@ const KELPLINE: &str = include_str!("../../../../networks/kelpline-wan.toml");
 
 /// How long the load goes on after the last fault has begun or ended. Transfers that are stuck
 /// then keep waiting, so a stall is seen however long it is.
-const AFTERMATH_S: f64 = 4.0;
+pub(crate) const AFTERMATH_S: f64 = 4.0;
 /// A fault that never ends is given longer to do harm.
 const SIEGE_S: f64 = 12.0;
 
@@ -35,7 +38,7 @@ const SAMPLED_LOGS_READ: usize = 3;
 pub struct Scenario {
     /// Decides all the luck.
     pub seed: u64,
-    /// The size of the committee.
+    /// The size of the first committee.
     pub validators: usize,
     /// Where they are.
     pub wan: Wan,
@@ -63,6 +66,10 @@ pub struct Scenario {
     pub(crate) most_logs_read: usize,
     pub(crate) admission: tidewater_admission::Limits,
     pub(crate) twins: Twins,
+    /// The faults, by their place in the plan, that wait until a victim takes a step of a handover.
+    pub(crate) ambushes: BTreeMap<usize, Step>,
+    /// Whether leavers keep running after the new committee has committed a block.
+    pub(crate) leavers_linger: bool,
     pub(crate) hardware: Hardware,
     pub(crate) storage: Options,
     pub(crate) replica: tidewater_replica::Config,
@@ -106,6 +113,8 @@ impl Scenario {
             parameters: Parameters::for_committee_of(validators),
             validator: tidewater_validator::Config::default(),
             twins: Twins::default(),
+            ambushes: BTreeMap::new(),
+            leavers_linger: false,
             uses_sdk: false,
             weight: 1,
             is_sampled: false,
@@ -143,7 +152,25 @@ impl Scenario {
         let ends =
             faults.faults.iter().map(|it| it.at_s + it.for_s.map_or(SIEGE_S, |s| s + AFTERMATH_S));
         self.workload.seconds = ends.reduce(f64::max).unwrap_or(self.workload.seconds);
+        self.with_faults_as_they_fall(faults)
+    }
+
+    /// Takes these faults, and leaves the length of the load as it is.
+    pub fn with_faults_as_they_fall(mut self, faults: FaultPlan) -> Self {
+        if faults.has_changes() {
+            self.parameters.key_change_interval_ms = KEY_CHANGE_INTERVAL_MS;
+        }
         Self { faults, ..self }
+    }
+
+    /// How many validators there are in all: the founders and the newcomers.
+    pub(crate) fn hosts(&self) -> usize {
+        self.validators + self.faults.newcomer_count(self.validators)
+    }
+
+    /// Whether the load goes on until the operators' changes are made, however long that takes.
+    pub(crate) fn is_open_ended(&self) -> bool {
+        self.faults.has_changes() && !self.is_sampled
     }
 
     /// Gives each host this many cores and a speed of its own, and makes work take its real time.
@@ -177,9 +204,9 @@ impl Scenario {
     /// How much longer than on a usual host work takes on this validator's. The hosts are spread
     /// evenly from the quickest to the slowest, in an order that the seed draws.
     pub(crate) fn slowness(&self, validator: ValidatorIndex) -> f64 {
-        let mut places: Vec<usize> = (0..self.validators).collect();
+        let mut places: Vec<usize> = (0..self.hosts()).collect();
         places.shuffle(&mut ChaCha8Rng::seed_from_u64(self.seed.rotate_left(32) ^ 1));
-        let place = (places[validator.as_usize()] as f64 + 0.5) / self.validators as f64;
+        let place = (places[validator.as_usize()] as f64 + 0.5) / places.len() as f64;
         SLOWNESS.start + place * (SLOWNESS.end - SLOWNESS.start)
     }
 
@@ -217,6 +244,7 @@ impl std::fmt::Display for Scenario {
         let Self { workload, parameters, validator, hardware, replica, twins, faults, .. } = self;
         let regions = self.wan.place(self.validators).regions().len();
         writeln!(out, "{workload:?}\n{parameters:?}\n{validator:?}\n{replica:?}")?;
-        writeln!(out, "{hardware:?}, {regions} regions, twins {:?}\n{faults}", twins.validators)
+        writeln!(out, "{hardware:?}, {regions} regions, twins {:?}", twins.validators)?;
+        writeln!(out, "ambushes {:?}\n{faults}", self.ambushes)
     }
 }

@@ -4,37 +4,41 @@
 //! coincidences. These checks fire at the first.
 
 mod ballots;
+mod epoch;
 mod pledges;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_checker::{Promise, Violation};
 use tidewater_ordering as ordering;
 use tidewater_protocol::{
-    Basis, Block, BlockDigest, BlockResults, Committee, Height, ResultsVote, SignerSet,
+    Basis, Block, BlockResults, Committee, Epoch, Epochs, Handover, Height, ResultsVote, SignerSet,
     ValidatorIndex,
 };
 use tidewater_storage::Store;
-use tidewater_validator::{Evidence, Message, Restored, ResultsMessage, Status};
+use tidewater_validator::{
+    Evidence, Executed, HandoverMessage, Message, Restored, ResultsMessage, Status, VotingRecord,
+};
 
-use self::ballots::Ballots;
-use self::pledges::Pledges;
+use self::epoch::EpochWatch;
+use crate::roster::Roster;
 
 const MOST_VIOLATIONS: usize = 5;
 
+/// It names validators by their numbers.
 pub struct Watch {
-    committee: Arc<Committee>,
+    /// An epoch is added when an honest validator executes the last block of the one before.
+    epochs: Vec<EpochWatch>,
+    /// The newest epoch that each validator has entered.
+    entered: BTreeMap<ValidatorIndex, Epoch>,
+    /// The newest of those.
+    pub newest: Epoch,
     liars: SignerSet,
     /// Honest validators whose disks have lost what they promised to remember.
     forgetful: SignerSet,
-    ballots: Vec<Ballots>,
-    /// Blocks proposed on a QC lower than their TC demands, and blocks proposed on one that is not.
-    below_lock: BTreeSet<BlockDigest>,
-    well_grounded: BTreeSet<BlockDigest>,
-    pledges: Pledges,
-    /// The first block that any honest validator committed at each height, from 1.
+    /// The log's blocks, from height 1. The newest may yet turn out to lie beyond an epoch's last.
     pub chain: Vec<Arc<Block>>,
     results: BTreeMap<Height, BlockResults>,
     /// The most that any honest validator has said it holds for batches that are not executed.
@@ -46,19 +50,45 @@ pub struct Watch {
 impl Watch {
     pub fn new(committee: Arc<Committee>) -> Self {
         Self {
-            ballots: committee.members().map(|_| Ballots::default()).collect(),
-            committee,
+            epochs: vec![EpochWatch::new(Roster::new(committee))],
+            entered: BTreeMap::new(),
+            newest: Epoch(0),
             liars: SignerSet::default(),
             forgetful: SignerSet::default(),
-            below_lock: BTreeSet::new(),
-            well_grounded: BTreeSet::new(),
-            pledges: Pledges::default(),
             chain: Vec::new(),
             results: BTreeMap::new(),
             peak_held_bytes: 0,
             evidence_count: 0,
             violations: Vec::new(),
         }
+    }
+
+    /// The epoch must be one that the log has led to.
+    pub fn roster(&self, epoch: Epoch) -> &Roster {
+        &self.epochs[epoch.0 as usize].roster
+    }
+
+    /// The committees from this epoch on, up to one whose handover may not be certified yet.
+    pub fn rosters_from(&self, epoch: Epoch) -> impl Iterator<Item = &Roster> + Clone {
+        self.epochs.iter().skip(epoch.0 as usize).map(|it| &it.roster)
+    }
+
+    /// The committee of the newest epoch that anyone has entered.
+    pub fn newest_roster(&self) -> &Roster {
+        self.roster(self.newest)
+    }
+
+    /// The newest epoch that has committed a block.
+    pub fn settled(&self) -> Epoch {
+        Epoch(self.epochs.iter().rposition(|it| !it.blocks.is_empty()).unwrap_or(0) as u32)
+    }
+
+    pub fn handovers(&self) -> Vec<Handover> {
+        self.epochs.iter().filter_map(|it| it.handover.clone()).collect()
+    }
+
+    fn epoch(&mut self, epoch: Epoch) -> &mut EpochWatch {
+        &mut self.epochs[epoch.0 as usize]
     }
 
     pub fn is_honest(&self, validator: ValidatorIndex) -> bool {
@@ -98,113 +128,164 @@ impl Watch {
         }
     }
 
-    pub fn on_start(&mut self, validator: ValidatorIndex, restored: &Restored, store: &Store) {
+    /// A process has started, or has entered an epoch.
+    pub fn on_start(
+        &mut self,
+        validator: ValidatorIndex,
+        epochs: &Epochs,
+        restored: &Restored,
+        store: &Store,
+    ) {
+        let epoch = epochs.newest().epoch();
+        let certified = epochs.handovers_after(Epoch(0)).iter().map(|it| &it.statement);
+        let executed = self.epochs.iter().map(|it| it.handover.as_ref());
+        assert!(
+            certified.zip(executed).all(|(it, executed)| Some(it) == executed),
+            "a handover is certified that no honest validator arrived at"
+        );
+        self.newest = self.newest.max(epoch);
+
+        let before = self.entered.insert(validator, epoch).unwrap_or_default();
         let newest = restored.voting_records.last().map(Vec::as_slice);
-        let remembers = self.ballots[validator.as_usize()].on_start(newest);
-        if !self.is_forgetful(validator) {
-            self.require(validator, Promise::OneLog, remembers);
-            self.require(validator, Promise::AckedIsSaved, self.pledges.are_kept(validator, store));
+        let remembers = self.epoch(epoch).ballots(validator).on_start(newest);
+        if self.is_forgetful(validator) {
+            return;
         }
+        if epoch < before {
+            self.accuse(validator, Promise::OneLog, &format!("fell back from epoch {before}"));
+        }
+        self.require(validator, Promise::OneLog, remembers);
+        let watch = self.epoch(epoch);
+        let keeps =
+            watch.pledges.are_kept(validator, store).and(watch.keeps_last_block(validator, store));
+        self.require(validator, Promise::AckedIsSaved, keeps);
     }
 
-    pub fn on_voting_record(&mut self, validator: ValidatorIndex, body: &[u8]) {
-        self.ballots[validator.as_usize()].on_record(body);
+    pub fn on_voting_record(&mut self, validator: ValidatorIndex, record: &VotingRecord) {
+        self.epoch(record.epoch).ballots(validator).on_record(&record.body);
     }
 
-    pub fn on_votes_synced(&mut self, validator: ValidatorIndex) {
-        self.ballots[validator.as_usize()].on_synced();
+    pub fn on_votes_synced(&mut self, validator: ValidatorIndex, epoch: Epoch) {
+        self.epoch(epoch).ballots(validator).on_synced();
     }
 
-    pub fn on_send(&mut self, sender: ValidatorIndex, message: &Message, store: &Store) {
+    pub fn on_send(
+        &mut self,
+        sender: ValidatorIndex,
+        epoch: Epoch,
+        message: &Message,
+        store: &Store,
+    ) {
         let (is_honest, remembers) = (self.is_honest(sender), !self.is_forgetful(sender));
+        let watch = self.epoch(epoch);
         match message {
-            Message::Ordering(ordering::Message::Proposal(proposal)) => {
-                self.pledges.on_proposed(&proposal.block, &self.committee);
-                let sync_info = &proposal.sync_info;
-                // Worked out here, since the validators' own way of finding it is under test.
-                let groups = sync_info.timed_out.iter().flat_map(|tc| &tc.groups);
-                let lock = groups.map(|group| group.statement.highest).max();
-                if lock.is_some_and(|lock| lock > sync_info.certified_rank()) {
-                    self.below_lock.insert(proposal.block.digest());
-                } else if let Some(qc) = &sync_info.certified
-                    && proposal.block.is_child_of(&qc.statement.block)
-                {
-                    self.well_grounded.insert(proposal.block.digest());
-                }
-            }
+            Message::Ordering(ordering::Message::Proposal(proposal)) => watch.on_proposal(proposal),
             Message::Ordering(ordering::Message::Vote(vote))
-                if self.below_lock.contains(&vote.statement.block.digest)
-                    && !self.well_grounded.contains(&vote.statement.block.digest) =>
+                if watch.ignores_its_lock(vote.statement.block.digest) =>
             {
                 self.accuse(sender, Promise::OneLog, "voted for a block that ignores its TC");
             }
             Message::Ordering(message) if is_honest => {
-                let check = self.ballots[sender.as_usize()].on_send(message, remembers);
+                let check = watch.ballots(sender).on_send(message, remembers);
                 self.require(sender, Promise::OneLog, check);
             }
             Message::Results(ResultsMessage::Shares(shares)) if is_honest => {
                 for vote in shares.iter().map(|share| &share.statement) {
-                    self.require(sender, Promise::OneLog, self.may_sign(sender, vote));
+                    let check = self.on_results_signed(sender, epoch, vote);
+                    self.require(sender, Promise::OneLog, check);
                 }
             }
             Message::Dissemination(message) => {
-                let check = self.pledges.on_send(sender, message, store);
+                let check = watch.pledges.on_send(sender, message, store);
                 self.require(sender, Promise::AckedIsSaved, if remembers { check } else { Ok(()) });
+            }
+            Message::Handover(HandoverMessage::Share(_)) if is_honest => {
+                let check = watch.on_handover_share(sender);
+                self.require(sender, Promise::OneLog, check);
             }
             _ => {}
         }
     }
 
     /// R1: results are signed only for a block that is final, or with a commit vote for it.
-    fn may_sign(&self, signer: ValidatorIndex, vote: &ResultsVote) -> Result<(), String> {
+    fn on_results_signed(
+        &mut self,
+        signer: ValidatorIndex,
+        epoch: Epoch,
+        vote: &ResultsVote,
+    ) -> Result<(), String> {
         let committed = self.chain.get(vote.height.0 as usize - 1);
         let is_final = committed.is_some_and(|block| block.digest() == vote.block);
-        let has_voted = || self.ballots[signer.as_usize()].has_commit_voted(vote.block);
-        if is_final || (vote.basis == Basis::CommitVoted && has_voted()) {
-            Ok(())
+        let watch = self.epoch(epoch);
+        watch.signed.insert(vote.block);
+        if is_final
+            || (vote.basis == Basis::CommitVoted
+                && watch.ballots(signer).has_commit_voted(vote.block))
+        {
+            watch.check_surplus()
         } else {
             Err(format!("signed the results at height {} too early", vote.height))
         }
     }
 
-    pub fn on_committed(&mut self, validator: ValidatorIndex, block: &Arc<Block>) {
-        let (height, digest) = (block.height(), block.digest());
-        match self.chain.get(height.0 as usize - 1) {
-            _ if !self.is_honest(validator) => {}
-            Some(first) if first.digest() == digest => {}
-            Some(first) => {
-                let detail =
-                    format!("committed {digest:?} at {height}, another {:?}", first.digest());
-                self.accuse(validator, Promise::OneLog, &detail);
+    pub fn on_committed(&mut self, validator: ValidatorIndex, epoch: Epoch, block: &Arc<Block>) {
+        if !self.is_honest(validator) {
+            return;
+        }
+        let watch = &mut self.epochs[epoch.0 as usize];
+        let Some(place) = watch.place_of(block) else {
+            let check = epoch::agree(&self.chain[block.height().0 as usize - 1], block);
+            return self.require(validator, Promise::OneLog, check);
+        };
+        match watch.on_committed(place, block) {
+            Ok(false) => {}
+            Ok(true) => {
+                self.chain.extend(watch.handover.is_none().then(|| block.clone()));
+                let certified = watch.pledges.on_committed(block, &watch.roster.committee);
+                let unsigned = watch.check_surplus();
+                self.require(validator, Promise::AckedIsSaved, certified);
+                self.require(validator, Promise::OneLog, unsigned);
             }
-            None => {
-                let tip = self.chain.last().map(|tip| tip.reference());
-                if !block.is_child_of(&tip.unwrap_or(self.committee.root())) {
-                    self.accuse(
-                        validator,
-                        Promise::OneLog,
-                        &format!("broke the chain at {height}"),
-                    );
-                }
-                let check = self.pledges.on_committed(block, &self.committee);
-                self.require(validator, Promise::AckedIsSaved, check);
-                self.chain.push(block.clone());
-            }
+            Err(detail) => self.accuse(validator, Promise::OneLog, &detail),
         }
     }
 
     /// Notes how old a block was, by the validator's own clock, when it learnt of its commit.
-    pub fn on_lag(&mut self, validator: ValidatorIndex, lag: Duration) {
-        self.pledges.on_lag(validator, lag);
+    pub fn on_lag(&mut self, validator: ValidatorIndex, epoch: Epoch, lag: Duration) {
+        self.epoch(epoch).pledges.on_lag(validator, lag);
     }
 
-    pub fn on_executed(&mut self, validator: ValidatorIndex, results: &BlockResults) {
-        if self.is_honest(validator)
-            && self.results.entry(results.height).or_insert(*results) != results
-        {
+    pub fn on_executed(&mut self, validator: ValidatorIndex, executed: &Executed) {
+        if !self.is_honest(validator) {
+            return;
+        }
+        let Executed { results, handover, .. } = executed;
+        let logged = self.chain.get(results.height.0 as usize - 1).map(|block| block.digest());
+        if logged != Some(results.block) {
+            let detail =
+                format!("executed a block at height {} that is not in the log", results.height);
+            self.accuse(validator, Promise::OneLog, &detail);
+        } else if self.results.entry(results.height).or_insert(*results) != results {
             let detail = format!("got other results than its peers at height {}", results.height);
             self.accuse(validator, Promise::OneLog, &detail);
+        } else if let Some(handover) = handover {
+            let check = self.on_last_block(handover);
+            self.require(validator, Promise::OneLog, check);
         }
+    }
+
+    fn on_last_block(&mut self, handover: &Handover) -> Result<(), String> {
+        let ending = self.epoch(handover.epoch - 1);
+        if let Some(first) = &ending.handover {
+            let complaint = || format!("arrived at another handover into epoch {}", handover.epoch);
+            return (first == handover).then_some(()).ok_or_else(complaint);
+        }
+        ending.handover = Some(handover.clone());
+        let next = ending.roster.committee.after(handover).expect("the ledger has checked it");
+        let check = ending.check_surplus();
+        self.epochs.push(EpochWatch::new(Roster::new(next.into())));
+        self.chain.truncate(handover.last.height.0 as usize);
+        check
     }
 
     /// The length of the longest log that an honest validator has executed.
@@ -217,12 +298,16 @@ impl Watch {
         self.results.get(&Height(height as u64)).map_or(0, |results| results.next_position().0)
     }
 
-    pub fn on_evidence(&mut self, accuser: ValidatorIndex, evidence: &Evidence) {
+    pub fn on_evidence(&mut self, accuser: ValidatorIndex, epoch: Epoch, evidence: &Evidence) {
         self.evidence_count += 1;
-        match evidence.check(&self.committee) {
+        match evidence.check(&self.roster(epoch).committee) {
             Ok(()) => {
                 let detail = format!("is proven to have lied: {evidence:?}");
-                self.accuse(evidence.culprit(), Promise::OneLog, &detail);
+                self.accuse(
+                    self.roster(epoch).number(evidence.culprit()),
+                    Promise::OneLog,
+                    &detail,
+                );
             }
             Err(error) => {
                 self.accuse(accuser, Promise::OneLog, &format!("kept false evidence: {error}"))
@@ -234,6 +319,7 @@ impl Watch {
     pub fn on_status(
         &mut self,
         validator: ValidatorIndex,
+        epoch: Epoch,
         status: &Status,
         intake_limit_bytes: u64,
     ) {
@@ -244,17 +330,19 @@ impl Watch {
             self.peak_held_bytes = self.peak_held_bytes.max(held_bytes);
         }
         // Each author may always have one batch waiting, and the batches in their check count too.
+        let committee = &self.roster(epoch).committee;
         let slack_bytes =
-            u64::from(self.committee.parameters().max_batch_bytes) * self.committee.size() as u64;
+            u64::from(committee.parameters().max_batch_bytes) * committee.size() as u64;
         if own.intake_bytes > 2 * (intake_limit_bytes + slack_bytes) {
             let detail = format!("holds {} bytes of unchecked batches", own.intake_bytes);
             self.accuse(validator, Promise::NoSilentLoss, &detail);
         }
     }
 
-    /// Checks that nobody has signed more for one author than genesis allows.
+    /// Checks that nobody has signed more for one author than the epoch's parameters allow.
     pub fn check_quotas(&mut self) {
-        for (signer, detail) in self.pledges.over_quota(self.committee.parameters()) {
+        let excess = |it: &mut EpochWatch| it.pledges.over_quota(it.roster.committee.parameters());
+        for (signer, detail) in self.epochs.iter_mut().flat_map(excess).collect::<Vec<_>>() {
             if !self.is_forgetful(signer) {
                 self.accuse(signer, Promise::NoSilentLoss, &detail);
             }

@@ -99,6 +99,7 @@ impl Pledges {
             let digest = certificate.statement.digest();
             self.open.remove(&digest);
             let is_sound = self.committed.insert(digest)
+                && certificate.statement.epoch == committee.epoch()
                 && certificate.statement.is_in_force_at(block.timestamp())
                 && certificate.signers.len() > 2 * committee.max_faulty()
                 && certificate.check(committee).is_ok();

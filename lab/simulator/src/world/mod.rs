@@ -1,9 +1,11 @@
 //! One run: start the network, load it while the faults happen, read it back, and judge it.
 
+mod epochs;
 mod reading;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_checker::{Progress, Promise, RECOVERY_LIMIT, Violation, check_recovery};
@@ -50,11 +52,21 @@ struct Load {
     injector: Injector,
     stability: Stability,
     held_bytes: Vec<u64>,
+    /// When a change or a fault was last under way.
+    busy_at: Timestamp,
+    /// Since when each host has called itself up to date in an epoch that is over.
+    stale_since: BTreeMap<HostId, Timestamp>,
+}
+
+impl Load {
+    fn is_busy(&self) -> bool {
+        self.injector.pending_count > 0 || !self.injector.operators.are_done()
+    }
 }
 
 impl<'a> World<'a> {
     fn new(mut around: Surroundings<'a>) -> Self {
-        let ids = around.committee.members().flat_map(HostId::copies);
+        let ids = around.everyone().flat_map(HostId::copies);
         let mut hosts: Vec<Host> = ids.map(|id| Host::new(id, &mut around)).collect();
         for host in &mut hosts {
             let is_twinned = around.scenario.twins.validators.contains(&host.id.validator);
@@ -88,13 +100,16 @@ impl<'a> World<'a> {
             injector: Injector::start(around),
             stability: Stability::default(),
             held_bytes: Vec::new(),
+            busy_at: origin,
+            stale_since: BTreeMap::new(),
         }
     }
 
     fn bear(&mut self, load: &mut Load) {
-        while self.is_sound() && (load.injector.pending_count > 0 || !load.clients.are_done()) {
+        while self.is_sound() && (load.is_busy() || !load.clients.are_done()) {
             self.advance(STEP, Some(load));
         }
+        self.around.ambushes.clear();
         // A clock that was set back takes a while to be right, and until then it may cost the quorum.
         while self.is_sound()
             && self.hosts.iter().any(|host| host.is_clock_settling(self.around.now()))
@@ -122,7 +137,7 @@ impl<'a> World<'a> {
         }
         self.collect_effects();
         let Surroundings { meter, watch, scenario, .. } = &self.around;
-        let honest = self.around.committee.members().filter(|&it| watch.is_honest(it));
+        let honest = self.around.everyone().filter(|&it| watch.is_honest(it));
         Run {
             seed: scenario.seed,
             violations,
@@ -145,7 +160,9 @@ impl<'a> World<'a> {
             ]
             .into_iter()
             .chain(order_counts)
+            .chain(self.handover_counts())
             .collect(),
+            epochs: watch.newest.0 + 1,
             held_bytes,
             profile,
             figures: Default::default(),
@@ -187,8 +204,11 @@ impl<'a> World<'a> {
     }
 
     fn patrol(&mut self, load: &mut Load) {
+        load.stability.review(&self.hosts, load.injector.is_split, &self.around);
+        if self.around.scenario.faults.has_changes() {
+            self.tend_epochs(load);
+        }
         let (around, hosts) = (&mut self.around, &self.hosts);
-        load.stability.review(hosts, load.injector.is_split, around);
         if !load.clients.are_done() {
             load.clients.audit(hosts, around);
         }
@@ -199,9 +219,11 @@ impl<'a> World<'a> {
             around.watch.check_quotas();
             let limit_bytes = around.scenario.validator.dissemination.intake_bytes;
             for host in hosts {
-                let Some(status) = host.awake().map(|process| process.status()) else { continue };
+                let Some((epoch, status)) = host.awake().map(|it| (it.epoch(), it.status())) else {
+                    continue;
+                };
                 around.detail(host.id, format_args!("{:?}", status.ordering));
-                around.watch.on_status(host.id.validator, &status, limit_bytes);
+                around.watch.on_status(host.id.validator, epoch, &status, limit_bytes);
             }
             load.held_bytes.push(std::mem::take(&mut around.watch.peak_held_bytes));
         }

@@ -33,11 +33,16 @@ impl World<'_> {
             let logs = self.read_back(&mut lookups, load);
             record.lookups.extend(&lookups);
             if self.is_sound() {
-                let keys = &self.around.keys;
+                let (keys, handovers) = (&self.around.keys, self.around.watch.handovers());
                 self.around.watch.violations =
-                    judge(&keys.committee, &keys.opening_balances, &record, &logs);
+                    judge(&keys.committee, &keys.opening_balances, &handovers, &record, &logs);
             }
         }
+    }
+
+    /// Only members sign results, so only they can prove their logs.
+    fn is_member(&self, host: HostId) -> bool {
+        self.around.watch.newest_roster().has_member(host.validator)
     }
 
     fn hear_answers_on_their_way(&mut self, load: &mut Load) {
@@ -73,7 +78,8 @@ impl World<'_> {
     fn read_back(&mut self, lookups: &mut Vec<Lookup>, load: &mut Load) -> Vec<Log> {
         let acked = [load.clients.acked(), load.clients.acked_late()];
         let height = self.around.watch.chain.len();
-        let running = self.honest_hosts().filter(|host| host.process.is_some());
+        let running =
+            self.honest_hosts().filter(|host| host.process.is_some() && self.is_member(host.id));
         let stride = running.clone().count().div_ceil(self.around.scenario.most_logs_read);
         let mut unfinished: Vec<_> = running
             .step_by(stride.max(1))
@@ -93,7 +99,10 @@ impl World<'_> {
                 if reading.progress() > before {
                     advanced_at = self.around.now();
                 }
-                match lack.as_ref().filter(|_| load.stability.majority.contains(&host)) {
+                match lack
+                    .as_ref()
+                    .filter(|_| load.stability.majority.contains(&host) && self.is_member(host))
+                {
                     None => {
                         lookups.append(&mut reading.lookups);
                         logs.push(reading.into_log(lack.is_none()));

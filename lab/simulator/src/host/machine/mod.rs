@@ -12,9 +12,10 @@ mod stages;
 mod thread;
 mod traffic;
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::Timestamp;
+use tidewater_protocol::{Committee, Timestamp};
 use tidewater_validator::{Action, Assignment, Input, Job, Write};
 
 pub use self::cpu::ThreadTime;
@@ -43,6 +44,7 @@ enum Next {
 
 pub struct Machine {
     id: HostId,
+    committee: Arc<Committee>,
     cpu: Cpu<Next>,
     traffic: Traffic,
     pools: Pools,
@@ -57,13 +59,14 @@ pub struct Machine {
 
 impl Machine {
     /// `None` if the scenario's hosts are ideal.
-    pub fn new(id: HostId, world: &Surroundings<'_>) -> Option<Self> {
+    pub fn new(id: HostId, committee: Arc<Committee>, world: &Surroundings<'_>) -> Option<Self> {
         let cores = world.scenario.hardware.cores?;
         let weights = Thread::all(cores).map(|(thread, _)| thread.weight());
         Some(Self {
             id,
+            committee,
             cpu: Cpu::new(cores, world.scenario.slowness(id.validator), weights),
-            traffic: Traffic::new(world.scenario.validators),
+            traffic: Traffic::new(world.everyone().count()),
             pools: Pools::default(),
             neighbours: Neighbours::default(),
             stages: Stages::new(id.validator),
@@ -74,12 +77,18 @@ impl Machine {
         })
     }
 
+    /// Jobs that have not begun are dropped.
+    pub fn enter_epoch(&mut self, committee: Arc<Committee>) {
+        self.committee = committee;
+        self.pools.drop_jobs();
+    }
+
     /// Gives a task to the thread that does it in the node.
     pub fn queue(&mut self, task: Task, world: &Surroundings<'_>) {
         let weight = world.scenario.weight();
         let (thread, cost_us) = match task {
             Task::Receive(frame) => return self.traffic.enter_tunnel(frame, &mut self.cpu),
-            Task::Run(job) => return self.pools.push(Work::Job(job)),
+            Task::Run(_, job) => return self.pools.push(Work::Job(job)),
             Task::CallWorker => return self.pools.push(Work::Admission),
             Task::Request(ref request) => {
                 if request.caller.home != self.id.validator {
@@ -93,7 +102,7 @@ impl Machine {
             Task::HandOutReceipts(ref results) => {
                 (Thread::Api, costs::RECEIPTS.of(f64::from(results.statement.entry_count) * weight))
             }
-            Task::Read(_) => (Thread::Serve, costs::READ_US),
+            Task::Read(..) => (Thread::Serve, costs::READ_US),
             _ => (Thread::Core, costs::CORE_US),
         };
         self.spend(thread, cost_us, task);
@@ -230,7 +239,7 @@ impl Machine {
             && let Some(thread) = self.idle_thread(Thread::Checker)
         {
             let mut jobs = self.pools.take_bulk(world.scenario.weight());
-            let check = || Job::check_jointly(jobs.iter_mut(), &world.committee);
+            let check = || Job::check_jointly(jobs.iter_mut(), &self.committee);
             self.cpu.charge(thread.index(), costs::measure(world, check).1);
             jobs.into_iter().for_each(|job| self.run(thread, job, world));
         }
@@ -241,8 +250,8 @@ impl Machine {
     }
 
     fn run(&mut self, thread: Thread, job: Job, world: &Surroundings<'_>) {
-        let (outcome, cost_us) = costs::measure(world, || job.run(&world.committee));
-        let next = Next::Queue(Task::Tell(Input::Done(outcome).into()));
+        let (outcome, cost_us) = costs::measure(world, || job.run(&self.committee));
+        let next = Next::Queue(Task::Tell(self.committee.epoch(), Input::Done(outcome).into()));
         self.cpu.push(thread.index(), costs::JOB_US + cost_us, next);
     }
 }

@@ -35,6 +35,11 @@ impl Pools {
         }
     }
 
+    pub fn drop_jobs(&mut self) {
+        self.urgent.retain(|work| matches!(work, Work::Admission));
+        (self.bulk, self.bulk_count) = Default::default();
+    }
+
     pub fn has_urgent(&self) -> bool {
         !self.urgent.is_empty()
     }

@@ -1,0 +1,76 @@
+//! Says again, in a new epoch, what was said in the one before.
+//!
+//! Links drop the frames of an ended epoch, so the liar wraps them anew. It also pushes its old
+//! batches, which were committed: a validator that took one would erase it when it expired. And
+//! as leader it proposes certificates of the old committee.
+
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use tidewater_dissemination::Message::Push;
+use tidewater_ordering::Message::{Certificates, Proposal};
+use tidewater_protocol::{Block, ValidatorIndex};
+use tidewater_scenario::FaultKind::ReplayOldEpoch as KIND;
+use tidewater_validator::{Machine, Message};
+
+use super::{Heed, Outgoing, Tactic};
+use crate::agent::Agent;
+
+const INTERVAL: Duration = Duration::from_millis(100);
+const MESSAGES_AT_ONCE: usize = 4;
+
+#[derive(Default)]
+pub struct ReplayOldEpoch {
+    /// The last that was heard and said before this epoch.
+    old: Option<Vec<Message>>,
+}
+
+impl Tactic for ReplayOldEpoch {
+    fn hear(&mut self, agent: &mut Agent, _: ValidatorIndex, message: &mut Message) -> Heed {
+        keep(agent, message);
+        Heed::Pass
+    }
+
+    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
+        keep(agent, &outgoing.message);
+        let stale = self.old.iter().flatten().find_map(|old| match old {
+            Message::Ordering(Certificates(certificates)) => certificates.first(),
+            _ => None,
+        });
+        if let (Message::Ordering(Proposal(proposal)), Some(stale)) = (&mut outgoing.message, stale)
+        {
+            let block = Block::new(*proposal.block.header(), vec![stale.clone()]);
+            *proposal = agent.swap_block(proposal, block);
+            agent.count(KIND, "old certificates proposed");
+        }
+    }
+
+    fn strike(&mut self, agent: &mut Agent, _: &dyn Machine) -> Option<Duration> {
+        let epoch = agent.committee().epoch();
+        let old = self.old.get_or_insert_with(|| agent.plot.kept_before(epoch));
+        for message in old.sample(&mut agent.random, MESSAGES_AT_ONCE) {
+            agent.send(agent.everyone(), message.clone());
+            agent.count(KIND, "messages of an ended epoch");
+        }
+        (!old.is_empty()).then_some(INTERVAL)
+    }
+}
+
+fn keep(agent: &Agent, message: &Message) {
+    let keep = |message| agent.plot.keep(agent.committee().epoch(), message);
+    match message {
+        Message::Dissemination(Push(batch)) if batch.header().author != agent.me() => {}
+        Message::Ordering(Proposal(proposal)) => {
+            let block = &proposal.block;
+            keep(message.clone());
+            if !block.certificates().is_empty() {
+                keep(Message::Ordering(Certificates(block.certificates().to_vec())));
+            }
+        }
+        Message::Dissemination(Push(_))
+        | Message::Ordering(_)
+        | Message::Results(_)
+        | Message::Handover(_) => keep(message.clone()),
+        _ => {}
+    }
+}

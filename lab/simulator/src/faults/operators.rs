@@ -1,0 +1,303 @@
+//! The members' operators, who change the network while it runs.
+//!
+//! They look at the log a few times a second, and submit what is still to be done. Amendments go one
+//! at a time, and key changes beside them. A change that the faults leave no way to make is given
+//! up. One that could be made and is not breaks P6.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use tidewater_checker::Promise;
+use tidewater_protocol::{
+    Change, Currency, CurrencyRules, Governance, GovernanceEntry, Height, Member, Parameters,
+    Timestamp, Transfer, ValidatorIndex,
+};
+use tidewater_scenario::{FaultKind, next_leavers};
+use tidewater_testkit::TestNetwork;
+
+use crate::event::HostId;
+use crate::host::Host;
+use crate::roster::number_of;
+use crate::surroundings::Surroundings;
+
+/// An entry is submitted again, signed anew, after this long.
+const ENTRY_LIFETIME: Duration = Duration::from_secs(3);
+/// How long an amendment waits for members that are down, before a quorum goes without them.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// How long a change may take while nothing stands in its way.
+const CHANGE_LIMIT: Duration = Duration::from_secs(40);
+/// How long a change stays impossible, after the last fault has begun or ended, until it is given up.
+const HOPE: Duration = Duration::from_secs(6);
+
+/// What one line of a fault file asks for, as far as it is still to be drafted.
+struct Wish {
+    kind: FaultKind,
+    leavers: Vec<u16>,
+    newcomers: Vec<u16>,
+}
+
+/// An amendment that has not taken effect yet.
+struct Draft {
+    kind: FaultKind,
+    entry: GovernanceEntry,
+    /// The number of amendments that the network has accepted once it accepts this one.
+    number: u64,
+    newcomers: Vec<u16>,
+    /// Leavers, and who takes the place of each.
+    heirs: Vec<(u16, u16)>,
+    leavers: Vec<u16>,
+    pending_since: Option<Timestamp>,
+}
+
+#[derive(Default)]
+pub struct Operators {
+    wishes: VecDeque<Wish>,
+    draft: Option<Draft>,
+    /// Members whose new keys are not in force yet.
+    rotating: Vec<u16>,
+    /// The newest keys that each member has made.
+    generations: BTreeMap<u16, u16>,
+    newcomer_count: u16,
+    /// Who has taken whose place.
+    heirs: BTreeMap<u16, u16>,
+    /// The newest that any honest validator has shown.
+    view: Option<(Height, Arc<Governance>)>,
+    submit_at: Timestamp,
+    /// Whether the changes under way could be made, and since when that has been so.
+    outlook: (bool, Timestamp),
+}
+
+impl Operators {
+    pub fn are_done(&self) -> bool {
+        self.wishes.is_empty() && self.draft.is_none() && self.rotating.is_empty()
+    }
+
+    /// The member itself, or whoever has taken its place.
+    pub fn holder(&self, member: u16) -> u16 {
+        self.heirs.get(&member).map_or(member, |&heir| self.holder(heir))
+    }
+
+    pub fn ask_for(&mut self, kind: FaultKind, members: Vec<u16>, world: &Surroundings<'_>) {
+        (self.outlook.1, self.submit_at) = (world.now(), world.now());
+        if kind == FaultKind::RotateKeys {
+            members.iter().for_each(|&it| *self.generations.entry(it).or_default() += 1);
+            self.rotating.retain(|it| !members.contains(it));
+            return self.rotating.extend(members);
+        }
+        let admits = matches!(kind, FaultKind::ReplaceMembers | FaultKind::AddMembers);
+        let removes = matches!(kind, FaultKind::ReplaceMembers | FaultKind::RemoveMembers);
+        let first = world.scenario.validators as u16 + self.newcomer_count;
+        let count = if admits { members.len() as u16 } else { 0 };
+        self.newcomer_count += count;
+        let leavers = if removes { members } else { Vec::new() };
+        self.wishes.push_back(Wish { kind, leavers, newcomers: (first..first + count).collect() });
+    }
+
+    /// Returns the entries to submit now. `well` are the sound validators that can reach a quorum.
+    pub fn patrol(
+        &mut self,
+        well: &[HostId],
+        are_faults_over: bool,
+        hosts: &mut [Host],
+        world: &mut Surroundings<'_>,
+    ) -> Vec<Transfer> {
+        if self.are_done() {
+            return Vec::new();
+        }
+        let Some(governance) = self.look(hosts, world) else { return Vec::new() };
+        let is_well = |it: u16| well.contains(&HostId::first(ValidatorIndex(it)));
+        self.note_progress(&governance, hosts, world);
+        if self.draft.is_none() {
+            self.draft = self.next_draft(&governance, &is_well, world);
+            for &newcomer in self.draft.iter().flat_map(|draft| &draft.newcomers) {
+                hosts[HostId::first(ValidatorIndex(newcomer)).index()].put_in_service(world);
+                self.submit_at = world.now();
+            }
+        }
+        self.judge_delay(self.can_go_on(&governance, &is_well), are_faults_over, world);
+        if world.now() < self.submit_at {
+            return Vec::new();
+        }
+        self.submit_at = world.now() + ENTRY_LIFETIME;
+        let entries = self.entries(&governance, &is_well, world).into_iter();
+        entries.map(|entry| world.keys.submission(entry, self.submit_at)).collect()
+    }
+
+    fn look(&mut self, hosts: &[Host], world: &Surroundings<'_>) -> Option<Arc<Governance>> {
+        let honest = hosts.iter().filter(|host| world.watch.is_honest(host.id.validator));
+        let views = honest
+            .filter_map(Host::awake)
+            .map(|it| (it.reader.head().height, it.reader.governance()));
+        self.view = views.chain(self.view.take()).max_by_key(|(height, _)| *height);
+        self.view.as_ref().map(|(_, governance)| governance.clone())
+    }
+
+    fn note_progress(
+        &mut self,
+        governance: &Governance,
+        hosts: &[Host],
+        world: &mut Surroundings<'_>,
+    ) {
+        let now = world.now();
+        let is_in_force = |&mut member: &mut u16| {
+            entry_of(member, governance)
+                .is_none_or(|it| world.keys.identify(it).1 == self.generations[&member])
+        };
+        let rotated = self.rotating.extract_if(.., is_in_force).count() as u64;
+        world.meter.effect(FaultKind::RotateKeys, "new keys in force", rotated);
+        if rotated > 0 {
+            self.outlook.1 = now;
+        }
+        let is_accepted = |it: &&mut Draft| governance.draft(Vec::new(), now).number > it.number;
+        let Some(draft) = self.draft.as_mut().filter(is_accepted) else { return };
+        if governance.pending_amendment().is_none() {
+            world.meter.effect(draft.kind, "amendments in force", 1);
+            self.heirs.extend(draft.heirs.iter().copied());
+            (self.draft, self.outlook.1, self.submit_at) = (None, now, now);
+        } else if draft.pending_since.is_none() {
+            draft.pending_since = Some(now);
+            // Only now do members let the newcomers connect.
+            for &newcomer in &draft.newcomers {
+                hosts[HostId::first(ValidatorIndex(newcomer)).index()].reconnect(world);
+            }
+        }
+    }
+
+    fn next_draft(
+        &mut self,
+        governance: &Governance,
+        is_well: &impl Fn(u16) -> bool,
+        world: &mut Surroundings<'_>,
+    ) -> Option<Draft> {
+        let wanted: Vec<u16> =
+            self.wishes.front()?.leavers.iter().map(|&it| self.holder(it)).collect();
+        let (wish, members) = (self.wishes.front_mut()?, numbers(governance));
+        wish.leavers = wanted.into_iter().filter(|it| members.contains(it)).collect();
+        let leavers =
+            next_leavers(&wish.leavers, &members, governance.configuration().quorum(), is_well);
+        if leavers.is_empty() && !wish.leavers.is_empty() {
+            return None;
+        }
+        wish.leavers.retain(|it| !leavers.contains(it));
+        let kind = wish.kind;
+        let count =
+            if kind == FaultKind::ReplaceMembers { leavers.len() } else { wish.newcomers.len() };
+        let newcomers: Vec<u16> = wish.newcomers.drain(..count).collect();
+        self.wishes.pop_front_if(|wish| wish.leavers.is_empty());
+
+        let keys = &world.keys;
+        let mut changes: Vec<_> =
+            leavers.iter().map(|&it| Change::Remove(keys.governance_key(it))).collect();
+        changes.extend(newcomers.iter().map(|&it| keys.admit(it)));
+        if kind == FaultKind::AmendRules {
+            changes = new_rules(governance, world);
+        }
+        world.note(format_args!("OPERATORS {kind}: {leavers:?} to leave, {newcomers:?} to join"));
+        (!changes.is_empty()).then(|| Draft {
+            kind,
+            number: governance.draft(Vec::new(), world.now()).number,
+            entry: world.keys.amend(governance, changes),
+            heirs: leavers.iter().copied().zip(newcomers.iter().copied()).collect(),
+            newcomers,
+            leavers,
+            pending_since: None,
+        })
+    }
+
+    /// Whether the validators that are well are enough for any change that is under way.
+    fn can_go_on(&self, governance: &Governance, is_well: &impl Fn(u16) -> bool) -> bool {
+        let can_amend = self.draft.as_ref().is_some_and(|draft| {
+            let mut staying = numbers(governance);
+            staying.retain(|it| !draft.leavers.contains(it));
+            let next = [&staying[..], &draft.newcomers].concat();
+            let well_among = |some: &[u16]| some.iter().filter(|&&it| is_well(it)).count();
+            well_among(&staying) >= governance.configuration().quorum()
+                && next.len() - well_among(&next) <= (next.len() - 1) / 3
+        });
+        can_amend || self.rotating.iter().any(|&it| is_well(it))
+    }
+
+    fn judge_delay(
+        &mut self,
+        is_possible: bool,
+        are_faults_over: bool,
+        world: &mut Surroundings<'_>,
+    ) {
+        if self.outlook.0 != is_possible || !(is_possible || are_faults_over) {
+            self.outlook = (is_possible, world.now());
+        }
+        let waited = world.now().since(self.outlook.1);
+        if is_possible && waited > CHANGE_LIMIT {
+            let obstacle = self.view.as_ref().and_then(|(_, governance)| governance.obstacle());
+            let detail =
+                format!("a change is stuck: {obstacle:?}, new keys of {:?}", self.rotating);
+            world.watch.report(Promise::Recovery, detail);
+        } else if !is_possible && waited > HOPE {
+            world.note(format_args!("OPERATORS give up"));
+            world.meter.changes_given_up += 1;
+            (self.wishes, self.draft, self.rotating) = Default::default();
+        }
+    }
+
+    fn entries(
+        &self,
+        governance: &Governance,
+        is_well: &impl Fn(u16) -> bool,
+        world: &Surroundings<'_>,
+    ) -> Vec<GovernanceEntry> {
+        let keys = &world.keys;
+        let applicants = self.rotating.iter().map(|it| keys.applicant(*it, self.generations[it]));
+        let mut entries: Vec<_> = applicants
+            .filter(|new| governance.pending_key_changes().all(|it| it.member != new.member))
+            .map(|new| keys.change_keys(governance, new))
+            .collect();
+        match self.draft.as_ref().map(|draft| (draft, draft.pending_since)) {
+            Some((draft, None)) => entries.push(draft.entry.clone()),
+            Some((_, Some(since))) if world.now().since(since) >= PATIENCE => {
+                let awaited = governance.awaited();
+                let absent: Vec<_> =
+                    awaited.iter().map(|it| number_of(it).0).filter(|&it| !is_well(it)).collect();
+                if (1..=governance.next_configuration().max_faulty()).contains(&absent.len()) {
+                    entries.push(keys.go_without(governance, &absent));
+                }
+            }
+            _ => {}
+        }
+        entries
+    }
+}
+
+fn numbers(governance: &Governance) -> Vec<u16> {
+    governance.configuration().validators.iter().map(|it| number_of(it).0).collect()
+}
+
+fn entry_of(member: u16, governance: &Governance) -> Option<&Member> {
+    governance.configuration().validators.iter().find(|it| number_of(it).0 == member)
+}
+
+/// Other limits, some lower and some higher, as far as an amendment may set them. And a currency.
+fn new_rules(governance: &Governance, world: &mut Surroundings<'_>) -> Vec<Change> {
+    let (old, random) = (governance.configuration(), &mut world.random);
+    let mut pick = |choices: &[u32]| *choices.choose(random).expect("there is a choice");
+    let parameters = Parameters {
+        max_deadline_ahead_ms: pick(&[16_000, 30_000, 60_000]),
+        max_batch_lifetime_ms: pick(&[10_000, 30_000, 60_000]),
+        max_block_certificates: pick(&[64, 1_024]),
+        author_window_batches: pick(&[16, 128]),
+        batch_interval_ms: (old.parameters.batch_interval_ms * pick(&[1, 4]) / 2).max(1),
+        max_batch_bytes: old.parameters.max_batch_bytes.max(1 << 16),
+        author_rate_bytes_per_s: old.parameters.author_rate_bytes_per_s.max(100_000),
+        author_window_bytes: old.parameters.author_window_bytes.max(1 << 20),
+        ..old.parameters.clone()
+    };
+    let mut changes = vec![Change::SetParameters(parameters)];
+    let currency: Currency = "EUR".parse().expect("it is a currency code");
+    if old.currencies.iter().all(|it| it.currency != currency) && world.random.random() {
+        let rules = CurrencyRules { currency, ..old.currencies[0] };
+        changes.push(world.keys.add_currency(rules, TestNetwork::ISSUER));
+    }
+    changes
+}

@@ -1,0 +1,132 @@
+//! How a process goes from one epoch to the next, as the node and its links do it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_adversary::{Adversary, Half, Kit, Plot};
+use tidewater_protocol::{Epochs, FIRST_VERSION, Timestamp, TransferOrder, ValidatorIndex};
+use tidewater_replica::Reader;
+use tidewater_testkit::stand_in;
+use tidewater_validator::{
+    Action, Event, HandoverMessage, Input, Message, Restored, Validator, Write,
+};
+
+use crate::event::HostId;
+use crate::roster::{Roster, number_of};
+use crate::scenario::Step;
+use crate::surroundings::Surroundings;
+
+const DECLARATION_INTERVAL: Duration = Duration::from_secs(1);
+const DECLARATION_LIFETIME: Duration = Duration::from_secs(8);
+
+/// A process's place in its epoch.
+pub struct Seat {
+    id: HostId,
+    pub roster: Roster,
+    pub kit: Kit,
+    /// The members of the epoch before.
+    predecessors: Vec<ValidatorIndex>,
+    declared_at: Timestamp,
+}
+
+impl Seat {
+    pub fn new(id: HostId, half: Option<Half>, epochs: &Epochs, world: &Surroundings<'_>) -> Self {
+        let roster = Roster::new(epochs.newest().clone());
+        let before = epochs.committee(roster.epoch() - 1).expect("all epochs are known");
+        let wallet = stand_in::wallet(1 << 40 | u64::from(id.validator.0));
+        let kit = Kit {
+            // The checks that an adversary makes are not counted.
+            committee: world.watch.roster(roster.epoch()).committee.clone(),
+            signer: world.meter.signer(world.signer(id.validator, &roster)),
+            sign_transfer: Arc::new(move |order: &TransferOrder| {
+                stand_in::sign_transfer(wallet, order)
+            }),
+            seed: world.scenario.seed,
+            half,
+        };
+        let predecessors = Roster::new(before).numbers.to_vec();
+        Self { id, roster, kit, predecessors, declared_at: Timestamp(0) }
+    }
+
+    pub fn validator(
+        &self,
+        restored: Restored,
+        plot: Plot,
+        now: Timestamp,
+        world: &mut Surroundings<'_>,
+    ) -> Adversary {
+        let newest = restored.blocks().last().map(|block| block.timestamp());
+        if let Some(timestamp) =
+            newest.or((self.roster.epoch().0 > 0).then(|| self.roster.committee.root_timestamp()))
+        {
+            world.watch.on_lag(self.id.validator, self.roster.epoch(), now.since(timestamp));
+        }
+        let (committee, config) = (self.roster.committee.clone(), world.scenario.validator.clone());
+        let honest = Validator::new(committee, self.kit.signer.clone(), config, restored, now);
+        Adversary::new(Box::new(honest), self.kit.clone(), plot)
+    }
+
+    /// Links carry messages between members, and between a member and a guest that it knows:
+    /// one that is invited, or that has just left (H6).
+    pub fn hears(&self, peer: ValidatorIndex, reader: &Reader) -> bool {
+        self.roster.has_member(peer)
+            || self.predecessors.contains(&peer)
+            || reader.governance().invited().any(|it| number_of(it) == peer)
+    }
+
+    /// What the validator is told when its link to a peer in `theirs` has come up.
+    pub fn on_link(&self, peer: ValidatorIndex, theirs: Epochs) -> Option<Input> {
+        match theirs.newest().epoch().cmp(&self.roster.epoch()) {
+            std::cmp::Ordering::Less => None,
+            std::cmp::Ordering::Equal => Some(Input::Connected(self.roster.index(peer))),
+            std::cmp::Ordering::Greater => Some(Input::Epochs(theirs)),
+        }
+    }
+
+    /// The step of a handover that an action shows, if any.
+    pub fn step_of(&self, action: &Action) -> Option<Step> {
+        let is_later_epoch = self.roster.epoch().0 > 0;
+        let first_height = self.roster.committee.root().height.next();
+        match action {
+            Action::Send { message: Message::Handover(HandoverMessage::Share(_)), .. } => {
+                Some(Step::SignedHandover)
+            }
+            Action::Write(Write::Handovers(_)) => Some(Step::WritingHandover),
+            Action::Send {
+                message: Message::Ordering(tidewater_ordering::Message::Vote(_)),
+                ..
+            } if is_later_epoch => Some(Step::FirstVote),
+            Action::Report(Event::Committed(block))
+                if is_later_epoch && block.height() == first_height =>
+            {
+                Some(Step::FirstCommit)
+            }
+            _ => None,
+        }
+    }
+
+    /// What a validator that has caught up declares by itself (H7).
+    pub fn declarations(
+        &mut self,
+        now: Timestamp,
+        reader: &Reader,
+        is_history_whole: impl Fn() -> bool,
+        world: &Surroundings<'_>,
+    ) -> Vec<Input> {
+        let governance = reader.governance();
+        let is_pending =
+            governance.pending_amendment().is_some() || governance.invited().next().is_some();
+        if !is_pending || now < self.declared_at + DECLARATION_INTERVAL {
+            return Vec::new();
+        }
+        self.declared_at = now;
+        let entries = governance.configuration().validators.iter().chain(governance.invited());
+        let mut inputs = Vec::new();
+        for own in entries.filter(|it| number_of(it) == self.id.validator) {
+            let due = governance.declarations_due(own.link_key, is_history_whole(), FIRST_VERSION);
+            let sign = |ready| world.keys.declaration(own, ready, now + DECLARATION_LIFETIME);
+            inputs.extend(due.into_iter().map(sign).map(Input::Declare));
+        }
+        inputs
+    }
+}
