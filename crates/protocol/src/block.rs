@@ -39,9 +39,12 @@ pub struct Rank {
 }
 
 impl BlockRef {
-    /// Its rank.
+    /// Its rank. An epoch's root has the lowest at any height, the same as holding no certificate.
     pub fn rank(&self) -> Rank {
-        Rank { round: self.round, height: self.height }
+        match self.round {
+            Round(0) => Rank::default(),
+            round => Rank { round, height: self.height },
+        }
     }
 }
 
