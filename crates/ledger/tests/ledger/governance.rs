@@ -278,6 +278,7 @@ fn an_amendment_that_could_not_work_is_rejected() {
         (admit(|it| it.peer_address = "no port".into()), Unworkable),
         (parameters(|it| it.block_interval_ms = 0), Unworkable),
         (parameters(|it| it.max_deadline_ahead_ms = 1), Unworkable),
+        (parameters(|it| it.max_deadline_ahead_ms -= 1), Unworkable),
         (parameters(|it| it.max_clock_skew_ms = 0), Unworkable),
         (parameters(|it| it.max_batch_bytes = 8_000), Unworkable),
         (parameters(|it| it.author_rate_bytes_per_s = 1), Unworkable),

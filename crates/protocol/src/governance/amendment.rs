@@ -136,6 +136,12 @@ impl Change {
             }
             Self::SetParameters(ref parameters) => {
                 parameters.check_room_to_amend().map_err(unworkable)?;
+                if parameters.max_deadline_ahead_ms < next.parameters.max_deadline_ahead_ms {
+                    return Err(unworkable(
+                        "max_deadline_ahead_ms cannot be lowered: transfers in flight would be \
+                         refused until their deadlines came near enough",
+                    ));
+                }
                 next.parameters = parameters.clone();
             }
             Self::RaiseVersion(version) => {

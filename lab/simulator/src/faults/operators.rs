@@ -283,7 +283,7 @@ fn new_rules(governance: &Governance, world: &mut Surroundings<'_>) -> Vec<Chang
     let (old, random) = (governance.configuration(), &mut world.random);
     let mut pick = |choices: &[u32]| *choices.choose(random).expect("there is a choice");
     let parameters = Parameters {
-        max_deadline_ahead_ms: pick(&[16_000, 30_000, 60_000]),
+        max_deadline_ahead_ms: old.parameters.max_deadline_ahead_ms + pick(&[0, 14_000]),
         max_batch_lifetime_ms: pick(&[10_000, 30_000, 60_000]),
         max_block_certificates: pick(&[64, 1_024]),
         author_window_batches: pick(&[16, 128]),

@@ -69,3 +69,11 @@ fn s3_a_timeout_reports_the_highest_certified_block_and_ends_both_kinds_of_vote(
     assert_eq!(rules.highest_certified(), block(2, 7).block.rank());
     assert!(rules.commit_vote(block(3, 8).block).is_ok());
 }
+
+#[test]
+fn s3_a_vote_on_an_epochs_root_reports_no_certified_block() {
+    let (mut rules, root) = (Rules::default(), block(0, 5));
+    let timeout = Timeout { round: Round(1), highest: Rank::default() };
+    rules.vote(block(2, 6), root.block.digest, Recovery { parent: root, timeout }).unwrap();
+    assert_eq!(rules.time_out(Round(2)).highest, crate::SyncInfo::default().certified_rank());
+}

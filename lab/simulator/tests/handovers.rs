@@ -1,0 +1,67 @@
+//! Networks whose members, keys and rules change while they run.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tidewater_scenario::{FaultKind, FaultPlan};
+use tidewater_simulator::{Run, Scenario, Summary, run_seeds, simulate};
+
+fn drawn(validators: usize, seeds: Range<u64>) -> Summary {
+    let run = |seed| simulate(&Scenario::drawn(validators, seed).with_handovers(), None);
+    let summary = run_seeds(seeds, run, |_| {});
+    assert_eq!(summary.failed_runs, 0, "{:#?}", summary.violations);
+    summary
+}
+
+fn run_file(validators: usize, faults: &str) -> Run {
+    let faults = FaultPlan::parse_for(faults, validators).unwrap();
+    let run = simulate(&Scenario::calm(validators, 0).with_faults(faults), None);
+    assert_eq!(run.violations, []);
+    assert!(run.submissions.iter().all(|sent| sent.position().is_some()));
+    assert!(run.faults.iter().all(|kind| run.effects.contains_key(kind)), "{:?}", run.effects);
+    run
+}
+
+#[test]
+fn four_validators_keep_every_promise_through_every_kind_of_change() {
+    use FaultKind::*;
+    let summary = drawn(4, 0..120);
+    let changes = [ReplaceMembers, RotateKeys, AddMembers, RemoveMembers, AmendRules];
+    for kind in changes.into_iter().chain([SpoilHandover, ReplayOldEpoch, DeclareAndVanish]) {
+        assert!(summary.faults[&kind]["runs with effect"] > 0, "{kind}");
+    }
+    let steps_struck = summary.reached.keys().filter(|name| name.starts_with("struck"));
+    assert_eq!(steps_struck.count(), 7, "{:?}", summary.reached);
+    assert!(summary.reached["runs with handovers"] > 100);
+}
+
+#[test]
+fn so_do_committees_of_other_sizes() {
+    for (validators, seeds) in [(1, 6), (2, 6), (3, 6), (5, 10), (6, 10), (7, 10)] {
+        drawn(validators, 0..seeds);
+    }
+}
+
+#[test]
+fn a_seed_with_handovers_always_takes_the_same_course() {
+    for seed in 0..8 {
+        let run = || simulate(&Scenario::drawn(4, seed).with_handovers(), None);
+        assert!(run() == run(), "seed {seed}");
+    }
+}
+
+#[test]
+fn clients_wait_under_three_seconds_while_every_founder_is_replaced() {
+    let run = run_file(7, include_str!("../../../faults/replace-all.toml"));
+    assert!(run.epochs >= 5 && run.longest_gap < Duration::from_secs(3), "{:?}", run.longest_gap);
+}
+
+#[test]
+fn a_sleeper_and_a_wiped_validator_come_back_after_several_epochs() {
+    assert!(run_file(7, include_str!("../../../faults/handovers-sleeper.toml")).epochs >= 4);
+}
+
+#[test]
+fn liars_cannot_stop_a_handover() {
+    assert!(run_file(7, include_str!("../../../faults/handovers-liars.toml")).epochs >= 3);
+}
