@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::{Block, BlockResults, Height};
+use tidewater_protocol::{Block, BlockResults, Epoch, Governance, Height};
 use tidewater_replica::Lookup;
+use tidewater_testkit::START;
 use tidewater_validator::{Assignment, Execution, Write};
 
 use crate::history::{BLOCKS, History};
@@ -84,4 +85,54 @@ fn the_committed_block_replaces_a_rival_that_was_executed_in_its_place() {
     assert!(speculate(&mut rig, rival).is_some());
     assign(&mut rig, Assignment::Confirm(history.block(Height(2))));
     assert_eq!(rig.reader().head(), peer.reader().head());
+}
+
+/// A history whose first block changes a member's keys, and so ends the epoch.
+fn history_with_a_handover() -> History {
+    let mut history = History::new();
+    let (network, deadline) = (&history.network, START + Duration::from_secs(30));
+    let mut governance = Governance::new(&network.committee);
+    let entry = network.change_keys(&governance, network.applicant(1, 1));
+    governance.apply(network.wallet(0), &entry, START).unwrap();
+    let mut transfers = vec![network.submission(entry, deadline)];
+    transfers.extend(network.declarations(&governance, deadline));
+
+    let batch = network.batch(0, START, &transfers);
+    let last = network.block(network.committee.root(), START, std::slice::from_ref(&batch));
+    history.blocks = vec![last.clone(), network.block(last.reference(), deadline, &[])];
+    history.batches.insert(batch.digest(), batch);
+    history
+}
+
+#[test]
+fn h1_nothing_is_executed_on_top_of_an_epochs_last_block_until_the_next_epoch_is_entered() {
+    let history = history_with_a_handover();
+    let (mut rig, [last, next]) = (Rig::at(&history, 0), [1, 2].map(Height));
+    rig.store_block(last);
+    assert!(speculate(&mut rig, history.block(last)).is_some());
+    assert_eq!(speculate(&mut rig, history.block(next)), None);
+    let handover = rig.execute_and_certify(last).handover.unwrap();
+    assert!(rig.execute(next).is_none());
+
+    let certified = history.network.certify(*handover).into_inner();
+    assert!(rig.write([Write::Handovers(vec![certified.into()])]));
+    let restored = rig.replica.executor.enter_epoch(Default::default()).unwrap();
+    assert_eq!((restored.executed_height, restored.just_executed.len()), (last, 1));
+    assert_eq!(rig.replica.executor.epoch(), Epoch(1));
+    assert!(matches!(rig.execute(next), Some(Execution::Done(_))));
+}
+
+#[test]
+#[should_panic(expected = "diverged")]
+fn h1_a_replica_that_gets_another_handover_than_a_quorum_did_stops() {
+    let history = history_with_a_handover();
+    let mut peer = Rig::at(&history, 0);
+    peer.store_block(Height(1));
+    let mut handover = *peer.execute_and_certify(Height(1)).handover.unwrap();
+    handover.configuration.validators[0].region = "elsewhere".into();
+
+    let mut rig = Rig::at(&history, 0);
+    rig.store_block(Height(1));
+    rig.write([Write::Handovers(vec![history.network.certify(handover).into_inner().into()])]);
+    rig.execute(Height(1));
 }

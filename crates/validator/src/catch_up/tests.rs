@@ -1,4 +1,4 @@
-use tidewater_protocol::{CommitVote, Recipients, Timestamp};
+use tidewater_protocol::{BlockHeader, CommitVote, Recipients, Timestamp};
 use tidewater_testkit::{START, TestNetwork};
 
 use super::*;
@@ -83,6 +83,7 @@ fn a_peer_is_believed_only_with_a_quorums_proof() {
     assert_eq!(script.hears(peers[0], forged), 0);
     assert_eq!(script.hears(peers[1], script.commits[1..].to_vec()), 0, "it leaves a gap");
     assert_eq!(script.hears(peers[1], script.commits.clone()), 0, "it has had its turn");
+    assert_eq!(script.hears(ValidatorIndex(0), script.commits.clone()), 0, "it was not asked");
     assert_eq!(script.hears(peers[2], script.commits.clone()), 5);
 }
 
@@ -97,4 +98,71 @@ fn a_damaged_commit_is_written_again() {
     assert!(matches!(&script.actions[..], [Action::Write(Write::Commit(it))] if rewritten(it)));
     script.actions.clear();
     assert_eq!(script.asks(), None);
+    assert_eq!(script.now, START, "a useful answer is followed by the next question at once");
+}
+
+/// A validator at `committed` that knows only the name of block 5, the last of an ended epoch.
+struct Ancestors {
+    fetcher: AncestorFetcher,
+    blocks: Vec<Arc<Block>>,
+    committed: Height,
+}
+
+impl Ancestors {
+    fn new(committed: u64) -> Self {
+        let Script { network, commits, committed, .. } = Script::new(committed);
+        let blocks: Vec<_> = commits.into_iter().flat_map(|commit| commit.blocks).collect();
+        let last = [(Height(5), blocks[4].digest())];
+        let fetcher = AncestorFetcher::new(&network.committee, ValidatorIndex(0), &last, committed);
+        Self { fetcher, blocks, committed }
+    }
+
+    fn at(&self, heights: &[usize]) -> Vec<Arc<Block>> {
+        heights.iter().map(|height| self.blocks[height - 1].clone()).collect()
+    }
+
+    /// Answers the next request. Gives the heights asked for, and those executed or written again.
+    fn answer(&mut self, reply: Vec<Arc<Block>>) -> (RangeInclusive<u64>, Vec<u64>) {
+        let mut actions = Vec::new();
+        self.fetcher.tick(self.fetcher.next_wake().max(START), self.committed, &mut actions);
+        let Some(Action::Send {
+            to: Recipients::Some(peers),
+            message: Message::CatchUp(CatchUpMessage::AncestorsRequest(asked)),
+        }) = actions.pop()
+        else {
+            panic!("it asks for nothing");
+        };
+        let mut taken = self.fetcher.on_reply(START, peers[0], reply, self.committed, &mut actions);
+        self.committed = taken.last().map_or(self.committed, |block| block.height());
+        if let Some(Action::Write(Write::Blocks(repaired))) = actions.pop() {
+            taken = repaired;
+        }
+        (asked.start().0..=asked.end().0, taken.iter().map(|block| block.height().0).collect())
+    }
+}
+
+#[test]
+fn h5_blocks_of_an_ended_epoch_are_taken_only_if_they_lead_to_the_last_and_follow_ours() {
+    let mut script = Ancestors::new(1);
+    let forged =
+        Arc::new(Block::new(BlockHeader { draw: 7, ..*script.blocks[1].header() }, vec![]));
+    for (reply, asked, taken) in [
+        (script.at(&[3, 2]), 2..=5, vec![]),
+        (script.at(&[5, 4, 2]), 2..=5, vec![]),
+        ([script.at(&[3]), vec![forged]].concat(), 2..=3, vec![]),
+        (script.at(&[2, 1]), 2..=2, vec![2]),
+        (script.at(&[5, 4, 3, 2]), 3..=3, vec![3, 4, 5]),
+    ] {
+        assert_eq!(script.answer(reply), (asked, taken));
+    }
+}
+
+#[test]
+fn h5_damaged_blocks_of_an_ended_epoch_are_written_again() {
+    let mut script = Ancestors::new(5);
+    for block in script.at(&[1, 3, 4]) {
+        script.fetcher.on_damaged(START, block.height(), block.digest());
+    }
+    assert_eq!(script.answer(script.at(&[4, 3, 2])), (3..=4, vec![3, 4]));
+    assert_eq!(script.answer(script.at(&[1])), (1..=1, vec![1]));
 }

@@ -52,6 +52,7 @@ fn a_block_whose_batch_was_lost_waits_for_it_again() {
     let (mut chain, batches) = three_commits();
     advance(&mut chain, START, &batches);
     chain.on_blocked(START);
+    assert!(advance(&mut chain, START, &batches).is_empty());
     let later = chain.next_wake();
     assert!(advance(&mut chain, later, &batches[1..]).is_empty());
     assert_eq!(advance(&mut chain, later, &batches), ["execute 1", "execute 2", "execute 3"]);
@@ -67,6 +68,46 @@ fn commits_are_written_again_from_the_first_that_failed() {
     assert!(advance(&mut chain, START, &[]).is_empty());
     let later = chain.next_wake();
     assert_eq!(advance(&mut chain, later, &[]), ["write 2", "write 3"]);
+}
+
+#[test]
+fn a_height_counts_as_synced_only_when_its_own_write_and_all_before_it_have_succeeded() {
+    let (mut chain, _) = three_commits();
+    let on_written = |chain: &mut Chain, synced, heights: &[u64]| {
+        chain.on_written(START, &written(synced, heights));
+        (chain.synced().0, chain.is_synced())
+    };
+    assert_eq!(on_written(&mut chain, true, &[1]), (0, false), "it has not been sent yet");
+    advance(&mut chain, START, &[]);
+    assert_eq!(on_written(&mut chain, true, &[2]), (0, false));
+    assert_eq!(on_written(&mut chain, true, &[1, 2]), (2, false));
+    assert_eq!(on_written(&mut chain, true, &[3]), (3, true));
+
+    let (network, newest) = (TestNetwork::new(4), chain.unexecuted().last().unwrap().reference());
+    chain.extend(network.commit(&[network.block(newest, START, &[])]));
+    assert_eq!(advance(&mut chain, START, &[]), ["write 4"]);
+}
+
+#[test]
+fn c2_a_block_takes_up_room_until_it_is_both_executed_and_written() {
+    let (mut chain, batches) = three_commits();
+    advance(&mut chain, START, &batches);
+    assert_eq!(chain.backlog, 12);
+    chain.backlog = MAX_BACKLOG + 2;
+    chain.on_executed(Height(1));
+    assert!(!chain.has_room());
+    chain.on_written(START, &written(true, &[1]));
+    assert_eq!((chain.backlog, chain.has_room()), (MAX_BACKLOG - 2, true));
+}
+
+#[test]
+fn p3_after_a_restart_only_the_blocks_above_the_snapshot_execute() {
+    let network = TestNetwork::new(4);
+    let (blocks, batches) = branch(&network, 3, 0);
+    let (executed_height, commits) = (Height(1), vec![network.commit(&blocks)]);
+    let mut chain = Chain::new(&Restored { executed_height, commits, ..Restored::default() });
+    assert_eq!([chain.executed().height, chain.committed().height], [1, 3].map(Height));
+    assert_eq!(advance(&mut chain, START, &batches), ["execute 2", "execute 3"]);
 }
 
 /// `count` blocks in a row from genesis, each with a batch of its own that `salt` tells apart.
@@ -118,4 +159,14 @@ fn c6_after_a_block_that_we_did_not_vote_for_speculation_waits_for_its_commit() 
     assert!(advance(&mut chain, START, &batches).is_empty());
     chain.extend(network.commit(&blocks[..1]));
     assert_eq!(advance(&mut chain, START, &batches), ["write 1", "execute 1", "try 2"]);
+}
+
+#[test]
+fn c6_a_vote_for_a_rival_starts_speculation_again() {
+    let (network, mut chain) = (TestNetwork::new(4), Chain::new(&Restored::default()));
+    for salt in 0..2 {
+        let (blocks, batches) = branch(&network, 2, salt);
+        blocks.into_iter().for_each(|block| chain.on_voted(block));
+        assert_eq!(advance(&mut chain, START, &batches), ["try 1", "try 2"]);
+    }
 }

@@ -38,3 +38,6 @@ pub struct Carryover {
     pub(crate) vitals: Vitals,
     pub(crate) refill_blocks: Option<u64>,
 }
+
+#[cfg(test)]
+mod tests;

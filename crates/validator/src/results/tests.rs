@@ -148,6 +148,47 @@ fn signing_wrong_results_early_or_late_leaves_evidence() {
 }
 
 #[test]
+fn evidence_of_wrong_results_needs_a_contradiction_and_two_true_signatures() {
+    let script = Script::new();
+    let (network, truth) = (&script.network, TRUE.vote(Basis::Committed, Epoch(0)));
+    let (lie, certified) = (script.signed(5, FALSE), network.certify(truth).into_inner());
+    for (signed, certified, is_proof) in [
+        (lie, certified.clone(), true),
+        (script.signed(5, TRUE), certified.clone(), false),
+        (script.signed(5, BlockResults { height: Height(2), ..FALSE }), certified.clone(), false),
+        (Signed { share: script.signed(5, TRUE).share, ..lie }, certified, false),
+        (lie, network.signed_by(truth, [ValidatorIndex(1)]), false),
+    ] {
+        let evidence = Evidence::WrongResults { signed, certified };
+        assert_eq!(evidence.check(&network.committee).is_ok(), is_proof, "{evidence:?}");
+    }
+}
+
+#[test]
+fn a_block_without_entries_or_with_a_stored_certificate_is_not_signed() {
+    let (mut script, empty) = (Script::new(), BlockResults { entry_count: 0, ..TRUE });
+    script.speculates(empty);
+    script.commit_votes(empty);
+    for (results, is_certified) in
+        [(empty, false), (BlockResults { height: Height(2), ..TRUE }, true)]
+    {
+        let executed = Executed { results, is_certified, handover: None };
+        script.step(|collector, actions| collector.on_executed(START, &executed, actions));
+    }
+    assert_eq!(script.take_signed(), []);
+}
+
+#[test]
+fn signing_on_request_keeps_the_shares_that_have_come() {
+    let mut script = Script::new();
+    for peer in 1..3 {
+        script.step(|collector, actions| assert!(collector.sign(START, TRUE, actions).is_some()));
+        script.hears(peer, script.signed(peer, TRUE));
+    }
+    assert_eq!(script.certified.len(), 1);
+}
+
+#[test]
 fn one_that_missed_the_shares_asks_for_the_certificate() {
     let mut script = Script::new();
     script.executes();

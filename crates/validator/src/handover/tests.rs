@@ -1,0 +1,115 @@
+use std::sync::Arc;
+
+use tidewater_protocol::{
+    BlockDigest, BlockResults, CertifiedHandover, Digest, Epoch, Handover, Height, Position,
+    Timestamp, ValidatorIndex,
+};
+use tidewater_testkit::{START, TestNetwork};
+
+use super::*;
+use crate::{Action, Job, Message, Write, Written};
+
+const LAST: Height = Height(9);
+
+fn handover(network: &TestNetwork, epoch: u32) -> Handover {
+    let last = BlockResults {
+        height: LAST,
+        block: BlockDigest([1; 32]),
+        timestamp: START,
+        first_position: Position(0),
+        entry_count: 1,
+        root: Digest::default(),
+    };
+    Handover { epoch: Epoch(epoch), last, configuration: network.committee.configuration().clone() }
+}
+
+/// One of 7 validators, of which five must sign.
+struct Script {
+    network: TestNetwork,
+    collector: Collector,
+    shares_sent: usize,
+    checks: usize,
+    certified: Option<CertifiedHandover>,
+}
+
+impl Script {
+    /// The validator with this index has executed the block that leads to `epoch`.
+    fn new(index: u16, epoch: u32) -> Self {
+        let network = TestNetwork::new(7);
+        let signer = network.signer_for(index, 0, ValidatorIndex(index));
+        let mut collector = Collector::new(network.committee.clone(), signer);
+        collector.on_last_block(handover(&network, epoch).into());
+        Self { network, collector, shares_sent: 0, checks: 0, certified: None }
+    }
+
+    fn advance(&mut self, now: Timestamp, synced: Height) {
+        let mut actions = Vec::new();
+        self.collector.advance(now, synced, &mut actions);
+        for action in actions {
+            match action {
+                Action::Send { message: Message::Handover(_), .. } => self.shares_sent += 1,
+                Action::Run(Job::Handover(check)) => {
+                    let checked = self.collector.on_checked(check.run(&self.network.committee));
+                    (self.certified, self.checks) =
+                        (checked.map(Verified::into_inner), self.checks + 1);
+                }
+                other => panic!("unexpected {other:?}"),
+            }
+        }
+    }
+
+    fn hears(&mut self, peer: u16, epoch: u32) {
+        let (peer, handover) = (ValidatorIndex(peer), handover(&self.network, epoch));
+        let share = self.network.signer(peer).share(&self.network.committee, &handover);
+        self.collector.on_share(peer, share.signature);
+        self.advance(START, LAST);
+    }
+}
+
+#[test]
+fn h1_only_a_member_signs_only_its_own_epochs_end_and_only_once_that_is_synced() {
+    for (index, epoch, synced, shares) in
+        [(0, 1, LAST, 1), (0, 1, LAST - 1, 0), (7, 1, LAST, 0), (0, 0, LAST, 0), (0, 2, LAST, 0)]
+    {
+        let mut script = Script::new(index, epoch);
+        script.advance(START, synced);
+        assert_eq!(script.shares_sent, shares, "{index} {epoch} {synced}");
+    }
+}
+
+#[test]
+fn h1_the_share_is_repeated_until_a_quorum_has_signed_the_same_handover() {
+    let mut script = Script::new(0, 1);
+    for (peer, epoch) in [(1, 1), (2, 2), (3, 1), (4, 1), (2, 2)] {
+        script.hears(peer, epoch);
+    }
+    assert_eq!((script.shares_sent, script.checks, &script.certified), (1, 1, &None));
+    script.advance(script.collector.next_wake(), LAST);
+    assert_eq!(script.shares_sent, 2);
+
+    (5..7).for_each(|peer| script.hears(peer, 1));
+    let certified = script.certified.unwrap().verify(&script.network.committee).unwrap();
+    assert_eq!((&certified.statement, script.checks), (&handover(&script.network, 1), 2));
+}
+
+#[test]
+fn h2_an_epoch_is_left_only_once_its_handover_is_synced() {
+    let network = TestNetwork::new(4);
+    let certified = Arc::new(network.certify(handover(&network, 1)).into_inner());
+    let mut departure = Departure::new(START, vec![certified]);
+    let writes = |departure: &mut Departure, now| {
+        let mut actions = Vec::new();
+        departure.advance(now, &mut actions);
+        matches!(actions[..], [Action::Write(Write::Handovers(_))])
+    };
+    let written = |has_handovers, synced| Written { has_handovers, synced, ..Written::default() };
+    assert!(writes(&mut departure, START));
+    assert!(!departure.on_written(START, &written(false, true)));
+    assert!(!departure.on_written(START, &written(false, false)));
+    assert_eq!(departure.next_wake(), Timestamp::NEVER);
+
+    assert!(!departure.on_written(START, &written(true, false)));
+    let later = departure.next_wake();
+    assert!(!writes(&mut departure, START) && writes(&mut departure, later));
+    assert!(departure.on_written(later, &written(true, true)));
+}
