@@ -187,3 +187,25 @@ impl Holdings {
         expired
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tidewater_testkit::{START, TestNetwork};
+
+    use super::*;
+
+    #[test]
+    fn d11_an_executed_batch_is_remembered_until_it_has_expired_and_is_never_released() {
+        let network = TestNetwork::new(4);
+        let header = *network.batch(0, START, &[network.transfer(0, 1, 1)]).header();
+        let (digest, mut holdings) = (header.digest(), Holdings::new(header.epoch, START));
+        holdings.raise(digest, &header, Stage::Executed).payload = Payload::Stored;
+        for (late_by, is_known) in [(0, true), (1, false)] {
+            assert!(holdings.expire(header.expiry + Duration::from_micros(late_by)).is_empty());
+            holdings.retire(&digest);
+            assert_eq!(holdings.get(&digest).is_some(), is_known);
+        }
+    }
+}

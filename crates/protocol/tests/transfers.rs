@@ -3,8 +3,8 @@
 use ed25519_consensus::{SigningKey, VerificationKey};
 use proptest::prelude::*;
 use tidewater_protocol::{
-    Action, Batch, Currency, Leg, Order, Setting, Transfer, TransferError, TransferOrder, WalletId,
-    WalletKey, codec,
+    Action, Batch, Currency, Leg, Order, Parameters, Setting, Transfer, TransferError,
+    TransferOrder, WalletId, WalletKey, codec,
 };
 use tidewater_testkit::{START, TestNetwork};
 
@@ -146,6 +146,21 @@ fn the_largest_transfers_parse_and_none_that_is_larger_or_cut_short() {
         assert_eq!(Transfer::parse(longer.into()), Err(TransferError::MemoTooLong));
     }
     assert_eq!(network.draft(&signers, action).unsigned(), Err(TransferError::SurplusSignature));
+}
+
+#[test]
+fn an_order_that_no_batch_could_hold_is_refused() {
+    let parameters = Parameters { max_batch_bytes: 1_000, ..Parameters::for_committee_of(1) };
+    let network = TestNetwork::with(1, 2, parameters);
+    let action = Action::Pay { legs: vec![network.leg(0, 1, Currency::USD, 1)] };
+    let room = 1_000 - network.signed(&[(0, 0)], action.clone()).bytes().len();
+    for (memo, fits) in [(vec![0; room], true), (vec![0; room + 1], false)] {
+        let order = Order { memo, ..network.draft(&[(0, 0)], action.clone()) };
+        assert_eq!(
+            network.cosign(&[(0, 0)], &order).check_fields(&network.committee).is_ok(),
+            fits
+        );
+    }
 }
 
 #[test]

@@ -82,12 +82,12 @@ async fn an_answer_is_for_the_height_asked_and_signed_by_the_validator_asked() {
 }
 
 #[tokio::test]
-async fn a_liar_moves_neither_the_height_nor_the_amount_of_a_confirmed_balance() {
-    let (keys, now) = (TestNetwork::new(4), SystemTime::now().into());
+async fn f_liars_move_neither_the_height_nor_the_amount_of_a_confirmed_balance() {
+    let (keys, now) = (TestNetwork::new(7), SystemTime::now().into());
     for claimed_height in [1, 1_000] {
-        let liar = validator(&keys, (0, claimed_height), now, |it| it.amount += 1);
-        let honest = [1, 2].map(|index| validator(&keys, (index, 10), now, |_| {}));
-        let client = client_of(&keys, [liar].into_iter().chain(honest)).await;
+        let liar = |index| validator(&keys, (index, claimed_height), now, |it| it.amount += 1);
+        let honest = [2, 3, 4].map(|index| validator(&keys, (index, 10), now, |_| {}));
+        let client = client_of(&keys, (0..2).map(liar).chain(honest)).await;
         let confirm = async || client.confirmed_balance(keys.wallet(1), Currency::USD).await;
         assert_eq!(confirm().await.unwrap().statement, balance_at(&keys, 10, now));
 

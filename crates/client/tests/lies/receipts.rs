@@ -103,6 +103,9 @@ fn a_verified_block_vouches_for_its_own_results_only() {
     let mut unsigned = receipt.clone();
     unsigned.results.signature = Signature([0; 96]);
     assert_eq!(*network.verify(id, unsigned).unwrap(), receipt, "it gets the true signature");
+
+    let much_later = payment(&keys, 1 << 40);
+    assert!(network.verify(much_later.transfer.id(), much_later.receipt.unwrap()).is_ok());
 }
 
 #[tokio::test]
@@ -151,6 +154,7 @@ async fn a_transfer_has_expired_only_when_f_plus_one_validators_sign_that() {
         };
         assert_eq!(found, expected);
     }
+    assert!(client_of(&keys, [Script::default()]).await.lookup(id).await.is_err());
 }
 
 #[tokio::test]

@@ -90,6 +90,7 @@ fn d6_a_batch_that_is_committed_gives_its_room_in_the_quota_back_once() {
     let block = cluster.propose();
     cluster.input(1, |machine, now, out| machine.on_seen(now, block.certificates(), out));
     assert_eq!(cluster.status(1).windows[0].batches, 1);
+    cluster.is_executing = false;
     cluster.finalize(block);
     assert_eq!(cluster.status(1).windows[0], Usage::default());
 }

@@ -262,7 +262,7 @@ fn an_amendment_that_could_not_work_is_rejected() {
     let (key, wallet) = (|it| network.governance_key(it), |it| network.wallet(it));
     let dollar = CurrencyRules { currency: Currency::USD, ..it.euro(EURO_ISSUER) };
     let reset =
-        |issuer| Change::ResetIssuer { issuer, signing_key: wallet(8), recovery_key: wallet(9) };
+        |issuer, signing_key| Change::ResetIssuer { issuer, signing_key, recovery_key: wallet(9) };
     for (changes, reason) in [
         (vec![it.remove(0), it.remove(1)], Unworkable),
         ((0..4).map(|member| it.remove(member)).collect(), Unworkable),
@@ -285,10 +285,46 @@ fn an_amendment_that_could_not_work_is_rejected() {
         (vec![Change::RaiseVersion(1)], Unworkable),
         (vec![network.add_currency(dollar, EURO_ISSUER)], Unworkable),
         (vec![Change::AddCurrency { rules: it.euro(0), consent: None }], Unworkable),
-        (vec![reset(wallet(0))], Unworkable),
+        (vec![reset(wallet(0), wallet(8))], Unworkable),
+        (vec![reset(wallet(ISSUER), wallet(9))], Unworkable),
+        (vec![reset(wallet(ISSUER), tidewater_protocol::WalletId([0; 32]))], Unworkable),
+        (vec![it.remove(0), it.remove(1), network.admit(4), network.admit(5)], Unworkable),
     ] {
         assert_eq!(it.amend(&changes), Err(reason), "{changes:?}");
     }
+}
+
+#[test]
+fn an_amendment_can_take_effect_up_to_the_moment_of_its_expiry() {
+    let mut it = Council::of(4);
+    let expiring = |it: &Council, at_ms| {
+        it.signed(it.state().draft(RAISE.into(), START + Duration::from_millis(at_ms)))
+    };
+    assert_eq!(it.submit(expiring(&it, 1)), Ok(()));
+    it.submit(expiring(&it, 3)).unwrap();
+    it.all_ready();
+    assert_eq!(it.epoch(), 1);
+}
+
+#[test]
+fn the_committee_and_the_list_of_currencies_stay_within_their_limits() {
+    let it = Council::of(4);
+    let fits = |changes| it.state().check_changes(&it.state().draft(changes, START)).is_ok();
+    let members = |size| (4..size).map(|member| it.network.admit(member)).collect();
+    assert_eq!([499, 500].map(|size| fits(members(size))), [true, false]);
+
+    let currency = |number: u8| {
+        let currency = Currency::new([b'A', b'A' + number / 26, b'A' + number % 26]).unwrap();
+        it.network.add_currency(CurrencyRules { currency, ..it.euro(EURO_ISSUER) }, EURO_ISSUER)
+    };
+    assert_eq!([254, 255].map(|count| fits((0..count).map(currency).collect())), [true, false]);
+}
+
+#[test]
+fn a_member_may_repeat_its_own_pending_change() {
+    let mut it = Council::of(4);
+    it.change_keys(0, 1).unwrap();
+    assert_eq!(it.change_keys(0, 1), Ok(()));
 }
 
 #[test]
@@ -340,6 +376,18 @@ fn a_larger_committee_needs_more_copies_of_the_history_than_it_may_have_liars() 
     it.ready(&[0, 1, 2], true);
     it.ready(&[3, 4, 5, 6, 7, 8, 9], false);
     assert_eq!(it.epoch(), 0, "with ten members, those three may all lie");
+    it.ready(&[9], true);
+    assert_eq!(it.epoch(), 1);
+}
+
+#[test]
+fn a_larger_committee_begins_only_with_a_quorum_of_its_own() {
+    let mut it = Council::of(4);
+    it.amend(&(4..10).map(|member| it.network.admit(member)).collect::<Vec<_>>()).unwrap();
+    it.ready(&[0, 1, 2, 3, 4, 5], true);
+    it.go_without(&[6, 7, 8]).unwrap();
+    it.go_without(&[9]).unwrap();
+    assert_eq!(it.epoch(), 0);
     it.ready(&[9], true);
     assert_eq!(it.epoch(), 1);
 }
@@ -450,6 +498,8 @@ fn a_new_currency_and_an_issuers_new_keys_begin_with_the_epoch() {
     let key = |number| Some(it.network.wallet(number));
     assert_eq!([before, before.next()].map(|it| recovery_key(EURO_ISSUER, it)), [None, key(501)]);
     let old_key = key(TestNetwork::ISSUERS_RECOVERY_KEY);
+    let currencies = it.state().configuration().currencies.iter();
+    assert!(currencies.map(|rules| Some(rules.recovery_key)).eq([key(601), old_key, key(501)]));
     assert_eq!([before, before.next()].map(|it| recovery_key(ISSUER, it)), [old_key, key(601)]);
 }
 
