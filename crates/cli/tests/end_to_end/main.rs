@@ -5,6 +5,7 @@ mod browser;
 mod ceremony;
 mod commands;
 mod console;
+mod governance;
 mod harness;
 mod http;
 mod localnet;
