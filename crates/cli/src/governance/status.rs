@@ -59,7 +59,8 @@ fn amendment(governance: &Governance, pending: &PendingAmendment) -> String {
     let (number, expiry) = (pending.amendment.number, output::date(pending.amendment.expiry));
     let mut lines = vec![format!("Amendment {number} is pending, and lapses at {expiry}:")];
     lines.extend(pending.amendment.changes.iter().flat_map(|it| it.describe(Some(current))));
-    let signers = pending.signers.iter().filter_map(|key| current.member(*key));
+    let signers =
+        current.validators.iter().filter(|it| pending.signers.contains(&it.governance_key));
     lines.push(format!("Signed by: {}", list(signers)));
     let readiness = |member: &Member| pending.ready.get(&member.governance_key).copied();
     let labels =
