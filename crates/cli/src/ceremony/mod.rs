@@ -54,8 +54,9 @@ pub struct Join {
 
 impl Join {
     fn run(self, output: Output) -> anyhow::Result<()> {
-        self.firm
-            .set_up("entry.json", output, |member, keys| Entry::sign(self.network, member, keys))
+        self.firm.set_up("entry.json", Vec::new(), output, |member, keys| {
+            Entry::sign(self.network, member, keys)
+        })
     }
 }
 
@@ -88,6 +89,7 @@ impl Firm {
     pub fn set_up<T: Serialize>(
         self,
         file_name: &str,
+        seeds: Vec<String>,
         output: Output,
         sign: impl FnOnce(Member, &ValidatorKeys) -> T,
     ) -> anyhow::Result<()> {
@@ -97,6 +99,7 @@ impl Firm {
         ensure!(is_url, "--client-url must begin with https:// or http://");
         let mut config = NodeConfig::default();
         config.peers.listen = SocketAddr::from((Ipv4Addr::UNSPECIFIED, port));
+        config.peers.seeds = seeds;
         let paths = [&config.keys, &"node.toml".into(), &file_name.into()];
         let paths = paths.map(|name| self.dir.join(name));
         for path in &paths {

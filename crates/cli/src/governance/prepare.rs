@@ -12,19 +12,32 @@ use crate::connection::GenesisFile;
 use crate::output::{Ending, Output};
 use crate::{files, wallet_file};
 
+const DEFAULT_SEEDS: usize = 4;
+
 #[derive(Args)]
 pub struct Apply {
     #[command(flatten)]
     firm: Firm,
+    /// The peer address of a present member, from which the validator learns the others. Give
+    /// several [default: those of the first founders].
+    #[arg(long, value_name = "HOST:PORT")]
+    peer_seed: Vec<String>,
     #[command(flatten)]
     genesis: GenesisFile,
 }
 
 impl Apply {
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let network = self.genesis.read()?.network();
-        self.firm
-            .set_up("application.json", output, |member, keys| keys.applicant(network, member))?;
+        let (genesis, mut seeds) = (self.genesis.read()?, self.peer_seed);
+        if seeds.is_empty() {
+            seeds.extend(
+                genesis.validators.iter().take(DEFAULT_SEEDS).map(|it| it.peer_address.clone()),
+            );
+        }
+        let network = genesis.network();
+        self.firm.set_up("application.json", seeds, output, |member, keys| {
+            keys.applicant(network, member)
+        })?;
         Ok(Ending::Success)
     }
 }
