@@ -30,7 +30,7 @@ pub enum Command {
     Sign(proposal::Sign),
     /// Put a proposal and its signatures into the log.
     Submit(submit::Submit),
-    /// Wait until a submitted proposal has taken effect.
+    /// Wait until a submitted proposal has taken effect, and the new epoch is under way.
     Wait(submit::Wait),
     /// For a firm that wants to join: make keys, settings and an application.
     Apply(prepare::Apply),

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail};
 use clap::Args;
+use futures_util::future::join_all;
 use serde_json::json;
 use tidewater_client::Client;
 use tidewater_protocol::{
@@ -144,6 +145,7 @@ impl Wait {
             // Validators do not answer for a moment during the handover.
             if let Ok(governance) = client.governance().await
                 && has_taken_effect(&proposal, &governance)?
+                && has_first_block(&client, &governance).await
             {
                 let epoch = governance.epoch();
                 output
@@ -153,6 +155,15 @@ impl Wait {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
+}
+
+/// Until the new committee has committed a block, it may still need those who leave.
+async fn has_first_block(client: &Client, governance: &Governance) -> bool {
+    let Some(root) = governance.root() else { return true };
+    let (validators, committee) = (client.validators(), client.network().committee());
+    let statuses = join_all(validators.iter().map(|validator| validator.status())).await;
+    let ahead = statuses.into_iter().flatten().filter(|it| it.executed_height > root.height);
+    committee.epoch() >= governance.epoch() && ahead.count() >= committee.one_honest()
 }
 
 /// Fails if it never will.

@@ -110,6 +110,8 @@ fn every_procedure_in_the_guide_works() {
     let localnet = folder.localnet(4);
     let (operator, founders) = (Operator::new(&folder), folder.genesis().validators);
 
+    folder.write("first.json", localnet.welcome["first"].to_string());
+
     let printed = operator.follow("Change a parameter");
     assert!(printed.contains("Change key_change_interval_ms from 600000 to 1000."), "{printed}");
     assert!(printed.contains("Not signed by: validator-3\nIt can be submitted."), "{printed}");
@@ -150,6 +152,8 @@ fn every_procedure_in_the_guide_works() {
     operator.follow("Withdraw an amendment");
     assert_eq!(operator.state()["amendment"], Value::Null);
     operator.assert_pays_in_epoch(10);
+
+    folder.run("--json receipt verify first.json").json(0);
 
     let all: Vec<_> = procedures().map(|it| it.0).filter(|it| *it != SHARED_FUNCTION).collect();
     assert_eq!(operator.followed.take(), all);

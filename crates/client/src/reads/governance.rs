@@ -1,6 +1,7 @@
 //! What is in force and what is pending, as enough validators tell it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -11,6 +12,7 @@ use crate::{Client, ReadError};
 
 /// The state can change while the validators are being asked.
 const ATTEMPTS: usize = 3;
+const WAIT_FOR_REST: Duration = Duration::from_millis(500);
 
 impl Client {
     /// The network's configuration and what is pending. At least f+1 validators that have caught up
@@ -33,14 +35,17 @@ async fn agreed_governance(roster: &Roster) -> Option<Governance> {
     let mut calls: FuturesUnordered<_> =
         roster.validators.iter().map(|validator| validator.governance()).collect();
     let mut answers = Vec::new();
-    while let Some(answer) = calls.next().await {
+    while answers.len() < committee.quorum()
+        && let Some(answer) = calls.next().await
+    {
         answers.extend(answer);
-        // Waiting for a quorum keeps the slowest few from deciding.
-        if answers.len() >= committee.quorum()
-            && let Some(agreed) = Governance::agreed(&answers, committee.one_honest())
-        {
-            return Some(agreed);
-        }
     }
+    // The rest may be further ahead, or be needed to outvote liars.
+    let rest = async {
+        while let Some(answer) = calls.next().await {
+            answers.extend(answer);
+        }
+    };
+    let _ = tokio::time::timeout(WAIT_FOR_REST, rest).await;
     Governance::agreed(&answers, committee.one_honest())
 }
