@@ -266,7 +266,7 @@ fn the_console_and_the_api_show_what_is_pending_and_who_is_not_ready() {
         "tidewater governance draft --set max_clock_skew_ms=900 --out skew.json
          sign_and_submit skew {signers}"
     ));
-    browser.expect("#governance", "Amendment 1: Change max_clock_skew_ms from 1000 to 900.");
+    browser.expect("#governance", "Change max_clock_skew_ms from 1000 to 900.");
     browser.expect("#governance .warning", "Not ready: validator-3");
     let (status, state) = curl(&format!("{}/v1/governance", localnet.api()), &[], None);
     assert_eq!((status, state["amendment"]["ready"].as_object().unwrap().len()), (200, 3));
@@ -277,4 +277,28 @@ fn the_console_and_the_api_show_what_is_pending_and_who_is_not_ready() {
     ));
     browser.expect("#governance h2", "Epoch 1");
     browser.expect("#governance", "No change is pending.");
+}
+
+#[test]
+fn a_running_member_is_removed_against_its_will_and_its_console_says_so() {
+    let (folder, browser) = (Folder::new(), Browser::start());
+    let localnet = folder.localnet(4);
+    browser.visit(localnet.welcome["validators"][0]["console"].as_str().unwrap());
+    browser.expect("#state", "Ready");
+    let operator = Operator::new(&folder);
+    operator.run(
+        "tidewater governance draft --remove validator-0 --out remove.json
+         sign_and_submit remove validator-1 validator-2 validator-3
+         tidewater governance wait remove.json",
+    );
+    assert_eq!(operator.member("validator-0"), Value::Null);
+    operator.assert_pays_in_epoch(1);
+    browser.expect("#governance h2", "Epoch 1");
+    browser.expect("#state", "Not a member");
+
+    folder.run("governance draft --raise-version 2 --out next.json");
+    let key = "localnet/validator-0/governance.key";
+    folder.run(&format!("governance sign next.json --key {key} --out next.sig"));
+    let shown = folder.run("governance show next.json next.sig").output;
+    assert!(shown.contains("Signed by: nobody") && shown.contains("is not a member"), "{shown}");
 }

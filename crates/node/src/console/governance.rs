@@ -1,11 +1,13 @@
 //! The epoch, what is pending, and who is not ready for it.
 
 use serde::Serialize;
-use tidewater_protocol::{Epoch, Governance, PendingAmendment, PendingKeyChange};
+use tidewater_protocol::{Epoch, Governance, Height, PendingAmendment, PendingKeyChange};
 
 #[derive(Serialize)]
 pub(super) struct Summary {
     epoch: Epoch,
+    /// The last block of the epoch before.
+    began_after: Height,
     version: u32,
     pending: Vec<Pending>,
 }
@@ -27,6 +29,7 @@ impl Summary {
         let key_changes = governance.pending_key_changes().map(Pending::key_change);
         Self {
             epoch: governance.epoch(),
+            began_after: governance.root().map_or(Height(0), |it| it.height),
             version: governance.configuration().version,
             pending: amendment.into_iter().chain(key_changes).collect(),
         }

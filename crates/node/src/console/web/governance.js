@@ -9,8 +9,8 @@ function item({ title, changes, not_ready, obstacle }) {
   return element(
     "li",
     {},
-    element("p", {}, element("b", {}, `${title}: `), foreign(changes.join(" "))),
-    element("p", { class: "warning" }, ...waiting),
+    element("p", {}, element("b", {}, `${title}. `), element("span", { class: "warning" }, ...waiting)),
+    element("p", {}, foreign(changes.join(" "))),
   );
 }
 

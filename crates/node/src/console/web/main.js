@@ -15,6 +15,7 @@ const STATES = {
   ready: ["good", "Ready"],
   starting: ["warning", "Starting"],
   behind: ["warning", "Behind"],
+  guest: ["warning", "Not a member"],
   disk_full: ["bad", "Disk full"],
   stuck: ["bad", "Stuck"],
 };
@@ -25,11 +26,12 @@ function showState(tone, text) {
 }
 
 function showHeader({ network, validators, me, readiness, is_stuck, now }) {
-  const { name, region } = validators[me];
+  // A newcomer that is not yet seated, and a member that has left, have no entry.
+  const { name, region } = validators[me] ?? { name: "Guest", region: "no vote" };
   document.title = `${name} · Tidewater`;
   fill("#identity", element("b", {}, foreign(name)), " · ", foreign(region), " · ", foreign(network));
   fill("#clock", `${format.time(now)} UTC`);
-  showState(...STATES[is_stuck ? "stuck" : readiness]);
+  showState(...STATES[is_stuck ? "stuck" : validators[me] ? readiness : "guest"]);
 }
 
 function figure(id, label, value, note, tone = "") {
@@ -48,7 +50,8 @@ function committeeFigure({ validators, quorum }) {
 function historyFigure({ validators, me, quorum, refill_blocks }) {
   const whole = validators.filter((it) => it.is_whole).length;
   const note =
-    validators[me].is_whole ? "whole here"
+    !validators[me] ? "of the members"
+    : validators[me].is_whole ? "whole here"
     : refill_blocks ? `${format.plural(refill_blocks, "block")} to refill here`
     : "catching up here";
   const tone = whole < quorum ? "bad" : whole === quorum && whole < validators.length ? "warning" : "";
@@ -72,11 +75,14 @@ function showFigures(overview) {
   );
 }
 
-function showBlocks({ blocks, validators }) {
+function showBlocks({ blocks, validators, governance }) {
+  // An index means something only within its epoch.
+  const leader = ({ height, proposer }) =>
+    (height > governance.began_after && validators[proposer]?.name) || format.NONE;
   const columns = [
     ["Height", "height", (block) => link(`block ${block.height}`, format.count(block.height))],
     ["Time", "time", (block) => format.preciseTime(block.timestamp)],
-    ["Leader", "name", (block) => foreign(validators[block.proposer].name)],
+    ["Leader", "name", (block) => foreign(leader(block))],
     ["Transfers", "number", (block) => format.count(block.transfers)],
     ["Size", "number", (block) => format.bytes(block.size_bytes)],
   ];
