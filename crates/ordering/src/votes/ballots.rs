@@ -190,7 +190,7 @@ impl<S: Ballot> Count<S> {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_protocol::Height;
+    use tidewater_protocol::{Height, Round};
     use tidewater_testkit::TestNetwork;
 
     use super::*;
@@ -200,7 +200,8 @@ mod tests {
         let keys = TestNetwork::new(4);
         let (liar, honest) = (ValidatorIndex(0), ValidatorIndex(1));
         let vote = |voter, height| {
-            let block = BlockRef { height: Height(height), ..keys.committee.root() };
+            let block =
+                BlockRef { round: Round(1), height: Height(height), ..keys.committee.root() };
             keys.signer(voter).sign(&keys.committee, CommitVote(block))
         };
         let mut ballots = Ballots::new(&keys.committee);
