@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Batch, BatchError, BatchHeader, Block, BlockHeader, Commit, CommitError, CommitVote, Excused,
-    Round, SignatureError, Tally, Transfer, TransferError, TransferOrder, ValidatorIndex, codec,
+    Batch, BatchError, BatchHeader, Block, BlockHeader, Commit, CommitError, CommitVote, Epoch,
+    Excused, Round, SignatureError, Tally, Transfer, TransferError, TransferOrder, ValidatorIndex,
+    codec,
 };
 use tidewater_testkit::{START, TestNetwork};
 
@@ -32,6 +33,12 @@ fn d5_a_header_keeps_within_the_limits() {
     ] {
         assert_eq!(header.check_limits(&network.committee), expected, "{header:?}");
     }
+}
+
+#[test]
+fn a_batch_of_another_epoch_is_refused() {
+    let network = TestNetwork::new(4);
+    assert!(batch(&network).in_epoch(Epoch(1)).check_fields(&network.committee).is_err());
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! G1: the signatures inside a governance entry are checked before it is ordered. Real keys sign.
 
 use tidewater_protocol::{
-    Amendment, Applicant, Approved, Change, CurrencyRules, Document, Governance, GovernanceEntry,
-    NetworkId, Timestamp, Transfer, TransferError, WalletKey,
+    Action, Amendment, Applicant, Approved, Change, CurrencyRules, Document, Governance,
+    GovernanceEntry, NetworkId, Timestamp, Transfer, TransferError, WalletKey,
 };
 use tidewater_testkit::{START, TestNetwork};
 
@@ -133,4 +133,13 @@ fn a_member_that_keeps_changing_its_keys_cannot_keep_validators_from_agreeing_on
     assert_eq!(Governance::agreed(&answers, 2), Some(settled));
     assert_eq!(Governance::agreed(&answers[2..], 2), None);
     assert_eq!(Governance::agreed(&[state.clone(), state.clone()], 2), Some(state));
+}
+
+/// The ledger takes the first signer for the one who declares, so there must be no other.
+#[test]
+fn an_entry_has_one_signer() {
+    let network = TestNetwork::new(4);
+    let entry = Box::new(GovernanceEntry::Amend(approved(&network, Vec::new())));
+    let transfer = network.signed(&[(0, 0), (1, 1)], Action::Govern { entry });
+    assert_eq!(transfer.check_fields(&network.committee), Err(TransferError::SurplusSignature));
 }

@@ -50,3 +50,21 @@ fn each_handover_is_judged_by_the_committee_that_it_ends() {
     assert_eq!(sizes, [Some(7), Some(4), Some(1), None]);
     assert_eq!([0, 1, 2].map(|epoch| epochs.handovers_after(Epoch(epoch)).len()), [2, 1, 0]);
 }
+
+#[test]
+fn a_retired_committee_proves_receipts_only_up_to_its_last_block() {
+    let network = TestNetwork::new(4);
+    let (founders, mut epochs) = (&network.committee, Epochs::new(network.committee.clone()));
+    let first = handover(founders, 10, 4);
+    epochs.extend(signed(&network, founders, first.clone(), 3)).unwrap();
+
+    let id = network.transfer(0, 1, 1).id();
+    let entry = LogEntry { id, position: Position(0), outcome: Outcome::Applied };
+    for (height, is_proof) in [(10, true), (11, false)] {
+        let results = BlockResults { height: Height(height), root: entry.leaf(), ..first.last };
+        let results = network.certify(results.vote(Basis::Committed, Epoch(0))).into_inner();
+        let receipt = Receipt { inclusion: Inclusion { entry, path: Default::default() }, results };
+        assert_eq!(epochs.verify_saved(id, receipt).is_ok(), is_proof);
+    }
+    assert_ne!(first.hash(founders.network()), handover(founders, 10, 3).hash(founders.network()));
+}

@@ -136,3 +136,17 @@ async fn a_statement_with_a_transfer_left_out_is_refused() {
         assert_eq!(statement.ok().map(|it| it.lines.len()), lines, "{shown:?}");
     }
 }
+
+#[tokio::test]
+async fn following_a_wallet_resumes_right_after_its_checkpoint() {
+    let (keys, now) = (TestNetwork::new(4), SystemTime::now().into());
+    let records = (0..PAID_UNTIL).rev().map(|position| payment(&keys, position)).collect();
+    let page = proto::GetStatementResponse::from(StatementPage { records, next_cursor: None });
+    let script =
+        |index| validator(&keys, (index, 10), now, |_| {}).always("GetStatement", page.clone());
+    let client = client_of(&keys, [0, 1].map(script)).await;
+    let checkpoint = balance_at(&keys, 2, now).into();
+    let (records, _) =
+        client.follow_wallet(keys.wallet(1), Currency::USD, checkpoint).await.unwrap().next().await;
+    assert_eq!(records, [2, 3].map(|position| payment(&keys, position)));
+}

@@ -170,3 +170,16 @@ fn c6_a_vote_for_a_rival_starts_speculation_again() {
         assert_eq!(advance(&mut chain, START, &batches), ["try 1", "try 2"]);
     }
 }
+
+#[test]
+fn commits_that_come_before_the_ended_epochs_blocks_wait_in_order_and_take_up_room() {
+    let (network, mut early) = (TestNetwork::new(4), EarlyCommits::default());
+    let (blocks, _) = branch(&network, 2, 0);
+    let small = network.commit(&blocks[..1]);
+    let large = network.commit(&vec![blocks[1].clone(); MAX_BACKLOG / 2 - 1]);
+    early.push(small.clone());
+    assert_eq!((early.newest(), early.has_room()), (Some(Height(1)), true));
+    early.push(large.clone());
+    assert_eq!((early.newest(), early.has_room()), (Some(Height(2)), false));
+    assert!(early.take() == [small, large] && early.has_room());
+}

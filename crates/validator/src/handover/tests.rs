@@ -110,6 +110,7 @@ fn h2_an_epoch_is_left_only_once_its_handover_is_synced() {
 
     assert!(!departure.on_written(START, &written(true, false)));
     let later = departure.next_wake();
+    assert!(later < Timestamp::NEVER);
     assert!(!writes(&mut departure, START) && writes(&mut departure, later));
     assert!(departure.on_written(later, &written(true, true)));
 }

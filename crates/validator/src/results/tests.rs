@@ -179,6 +179,33 @@ fn a_block_without_entries_or_with_a_stored_certificate_is_not_signed() {
 }
 
 #[test]
+fn h6_a_guest_signs_no_results() {
+    let mut script = Script::new();
+    let guest = script.network.signer_for(7, 0, ValidatorIndex(7));
+    script.collector = Collector::new(script.network.committee.clone(), guest, Height(0));
+    script.executes();
+    script.step(|collector, actions| assert_eq!(collector.sign(START, TRUE, actions), None));
+    assert_eq!(script.take_signed(), []);
+}
+
+#[test]
+fn r3_one_forged_certificate_among_several_is_found_wherever_it_stands() {
+    let both = [TRUE, BlockResults { height: Height(2), ..TRUE }];
+    for place in 0..2 {
+        let mut script = Script::new();
+        script.step(|it, actions| {
+            both.iter().for_each(|&results| _ = it.sign(START, results, actions))
+        });
+        let certify =
+            |it: BlockResults| script.network.certify(it.vote(Basis::Committed, Epoch(0)));
+        let mut sent = both.map(|results| certify(results).into_inner());
+        sent[place].signature = sent[1 - place].signature;
+        script.step(|it, actions| it.on_certificates(ValidatorIndex(1), sent.into(), actions));
+        assert!(script.certified.is_empty());
+    }
+}
+
+#[test]
 fn signing_on_request_keeps_the_shares_that_have_come() {
     let mut script = Script::new();
     for peer in 1..3 {
