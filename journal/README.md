@@ -57,6 +57,7 @@ and [performance](../docs/performance.md) say how they stand now.
 ## Epochs
 
 - [Deciding: amendments, key changes and readiness](governance.md)
+- [Handing over: a restart that keeps the ledger and the links](handover.md)
 
 ## Links and clients
 

@@ -24,6 +24,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
+use crate::link::PeerLinks;
 use crate::listener::HANDSHAKE_TIMEOUT;
 use crate::table::SharedTable;
 use crate::{Rate, Receiver, dialer};
@@ -83,15 +84,20 @@ impl Greeter {
         }
     }
 
-    /// A connected peer that is behind hears our frames, and greets us itself.
+    /// Both sides try, since a firewall may let only one of them dial.
     fn choose(&self, seeds: &[String]) -> Vec<String> {
-        let (newest, table, random) = (self.newest(), self.table.read(), &mut rand::rng());
-        let (connected, absent): (Vec<_>, Vec<_>) =
-            table.all().partition(|it| it.links.is_connected());
-        let ahead = connected.iter().filter(|entry| entry.links.is_ahead_of(newest));
-        let mut chosen = ahead.map(|entry| &entry.peer.address).sample(random, AHEAD_AT_ONCE);
-        chosen.extend(absent.iter().map(|entry| &entry.peer.address).choose(random));
-        chosen.extend(seeds.iter().filter(|_| connected.is_empty()).choose(random));
+        let (ours, table, random) = (self.newest(), self.table.read(), &mut rand::rng());
+        let addresses = |is_wanted: fn(&PeerLinks, Epoch) -> bool| {
+            table.all().filter(move |it| is_wanted(&it.links, ours)).map(|it| &it.peer.address)
+        };
+        let ahead = addresses(|peer, ours| peer.epoch() > Some(ours));
+        let mut chosen = ahead.sample(random, AHEAD_AT_ONCE);
+        let behind_or_absent = addresses(|peer, ours| {
+            !peer.is_connected() || peer.epoch().is_some_and(|it| it < ours)
+        });
+        chosen.extend(behind_or_absent.choose(random));
+        let is_alone = addresses(|peer, _| peer.is_connected()).next().is_none();
+        chosen.extend(seeds.iter().filter(|_| is_alone).choose(random));
         chosen.into_iter().cloned().collect()
     }
 

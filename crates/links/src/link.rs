@@ -109,9 +109,10 @@ impl PeerLinks {
         Some(index)
     }
 
-    /// Whether the peer says that it is in a later epoch than `epoch`.
-    pub(crate) fn is_ahead_of(&self, epoch: Epoch) -> bool {
-        self.place.lock().heard > Some(epoch)
+    /// The epoch that the peer says it is in, if it is connected and has sent anything.
+    pub(crate) fn epoch(&self) -> Option<Epoch> {
+        let heard = self.place.lock().heard;
+        heard.filter(|_| self.is_connected())
     }
 
     /// Whether the process with this id may connect in the peer's name.

@@ -25,7 +25,7 @@ use crate::parts::{Parts, require_version};
 use crate::ports::Ports;
 use crate::queries::{Progress, Queries};
 use crate::roster::Rosters;
-use crate::setup::Identity;
+use crate::setup::{Identity, store_trusted_handovers};
 use crate::threads::{self, Core, Crew, Decoder, Machines, Priority};
 use crate::{Hooks, MemoryPlan, NodeConfig, NodeError, admin};
 
@@ -221,5 +221,8 @@ fn open_store(
     let options = Options { cache_bytes, secret, ..config.archive.store_options()? };
     let store = Store::open(disk, tidewater_storage::Identity { network, owner }, options)?;
     tracing::info!(recovery = ?store.recovery(), "opened the data folder");
+    if let Some(path) = &config.trusted_handovers {
+        store_trusted_handovers(path, identity, &store)?;
+    }
     Ok(store)
 }

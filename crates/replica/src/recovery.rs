@@ -63,15 +63,22 @@ impl Replica {
         config: Config,
     ) -> Result<Self, Error> {
         let (voting_log, voting_history) = store.open_voting_log()?;
-        let State { ledger, record, commit, unfilled } = newest_state(&store, &founders, opening)?;
-        let head = *ledger.head();
-        // The blocks in a peer's snapshot are nowhere else on the disk yet.
-        if let Some(commit) = commit.as_ref().filter(|_| unfilled.contains(&head.height)) {
-            unless_fatal(put_snapshots_blocks(&store, commit, head.height))?;
-        }
-        let mut epochs = Epochs::new(founders);
+        let mut epochs = Epochs::new(founders.clone());
         for handover in store.handovers() {
             epochs.extend(handover).expect("it was verified before it was stored");
+        }
+        let at_genesis = || Ledger::new(&founders, opening);
+        let State { ledger, record, blocks, proof, unfilled } =
+            newest_state(&store, epochs.newest(), at_genesis)?;
+        let head = *ledger.head();
+        let commit = proof.map(|proof| Verified::assume(Commit { blocks: blocks.clone(), proof }));
+        // The blocks in a peer's snapshot are nowhere else on the disk yet.
+        if unfilled.contains(&head.height) {
+            unless_fatal(
+                commit
+                    .as_ref()
+                    .map_or_else(|| store.put_blocks(&blocks), |it| store.put_commit(it)),
+            )?;
         }
 
         let schedule = Schedule::new(config.snapshot_interval_bytes, head.timestamp);
@@ -103,13 +110,6 @@ impl Replica {
     }
 }
 
-fn put_snapshots_blocks(store: &Store, commit: &Commit, head: Height) -> Result<(), Error> {
-    if head > store.root_height() {
-        return store.put_commit(commit);
-    }
-    store.put_blocks(&commit.blocks[..commit.blocks.partition_point(|it| it.height() <= head)])
-}
-
 /// What a validator of the newest epoch starts from, but for its voting records. `snapshots_commit`
 /// is needed if the ledger's block is of that epoch.
 pub(crate) fn restore(
@@ -129,7 +129,7 @@ pub(crate) fn restore(
         executed_timestamp: head.timestamp,
         handover: handover.map(Box::new),
         last_blocks: lasts.map(|last| (last.height, last.block)).collect(),
-        commits: Vec::from_iter(snapshots_commit.filter(|_| head.height > store.root_height())),
+        commits: Vec::from_iter(snapshots_commit),
         unexecuted_batches: unexecuted.unwrap_or_default(),
         ..Restored::default()
     };
@@ -143,16 +143,16 @@ pub(crate) fn restore(
 /// One that does not load stays, because the error may pass. Newer ones replace it in time.
 fn newest_state(
     store: &Store,
-    committee: &Committee,
-    opening: &OpeningBalances,
+    newest: &Committee,
+    at_genesis: impl Fn() -> Ledger,
 ) -> Result<State, Error> {
     for height in store.snapshots()?.into_iter().rev() {
-        match snapshot::load(store, height, Ledger::new(committee, opening)) {
+        match snapshot::load(store, height, at_genesis(), newest) {
             Ok(state) => return Ok(state),
             Err(error) => tracing::warn!(height = height.0, %error, "passing over a snapshot"),
         }
     }
-    Ok(State::at_genesis(Ledger::new(committee, opening)))
+    Ok(State::at_genesis(at_genesis()))
 }
 
 /// Adds the stored blocks that follow those in `restored`, up to the first gap, and returns the

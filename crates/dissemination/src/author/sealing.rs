@@ -101,10 +101,8 @@ impl Author {
         if taken.is_empty() {
             taken.extend(self.handed_in.pop().or_else(|| self.local.pop()));
         }
-        // A deadline is too far only if a handover has just lowered the limit.
-        let allowed = step.now..=step.now + committee.parameters().max_deadline_ahead();
-        for unfit in taken.extract_if(.., |pending| !allowed.contains(&pending.id.deadline())) {
-            self.in_flight.remove(&unfit.id);
+        for late in taken.extract_if(.., |pending| pending.id.deadline() < step.now) {
+            self.in_flight.remove(&late.id);
         }
         if taken.is_empty() {
             return None;

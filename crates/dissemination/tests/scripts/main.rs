@@ -3,6 +3,7 @@
 mod admission;
 mod certifying;
 mod cluster;
+mod epochs;
 mod expiry;
 mod fetching;
 mod hand_off;

@@ -1,5 +1,6 @@
 //! The guarantees of the crate's documentation, over real sockets.
 
+mod epochs;
 mod harness;
 
 use std::io::{Read, Write};

@@ -23,6 +23,9 @@ pub struct NodeConfig {
     pub keys: PathBuf,
     /// The folder for all that this validator stores.
     pub data: PathBuf,
+    /// A file of handovers that the operator has checked, to start from instead of from genesis.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub trusted_handovers: Option<PathBuf>,
     /// The links to other validators.
     pub peers: PeersConfig,
     /// The client API.
@@ -111,6 +114,7 @@ impl Default for NodeConfig {
             opening_balances: "opening-balances.bin".into(),
             keys: "validator.key".into(),
             data: "data".into(),
+            trusted_handovers: None,
             peers: PeersConfig::default(),
             api: ApiConfig::default(),
             admin: AdminConfig::default(),
@@ -173,9 +177,12 @@ impl NodeConfig {
     pub fn read(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = parse_file(path, |text| toml::from_str(text))?;
         let folder = path.parent().unwrap_or(Path::new(""));
-        let Self { genesis, opening_balances, keys, data, api, .. } = &mut config;
+        let Self { genesis, opening_balances, keys, data, trusted_handovers, api, .. } =
+            &mut config;
         let tls = api.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
-        for path in [genesis, opening_balances, keys, data].into_iter().chain(tls) {
+        for path in
+            [genesis, opening_balances, keys, data].into_iter().chain(trusted_handovers).chain(tls)
+        {
             *path = folder.join(&path);
         }
         config.archive.resolve_paths(folder);

@@ -55,7 +55,7 @@ impl Identity {
         let seated =
             |it: &ValidatorKeys| Some((it.place_in(committee.configuration())?, it.clone()));
         let (me, keys) = all.iter().find_map(seated).unwrap_or_else(|| {
-            let latest = all.pop().unwrap_or_else(|| self.keyring.first().clone());
+            let latest = all.pop().expect("there is always one key file");
             (ValidatorIndex(committee.size() as u16), latest)
         });
         Seat { signer: keys.signing_key().into_signer(me), epochs, committee, keys }

@@ -3,7 +3,7 @@
 //! Beside `validator.key`, every file named `validator.key.SOMETHING` is read too. The validator
 //! uses whichever keys the committee names, so it changes keys at a handover without a restart.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -14,40 +14,46 @@ use super::files::FileError;
 
 pub(crate) struct Keyring {
     path: PathBuf,
-    /// The keys in the file that sorts first, which all others must be successors of.
+    /// The keys in the file that sorts first. All others must belong to the same data folder.
     first: ValidatorKeys,
-    /// Every file that has been seen, and its keys or what was last wrong with it.
-    files: Mutex<BTreeMap<PathBuf, Result<ValidatorKeys, String>>>,
+    seen: Mutex<Seen>,
+}
+
+#[derive(Default)]
+struct Seen {
+    /// In the order in which they were found. They stay when their files are renamed or removed.
+    keys: Vec<ValidatorKeys>,
+    /// What has been logged already.
+    problems: BTreeSet<(PathBuf, String)>,
 }
 
 impl Keyring {
     /// The file at `path` may be gone, if its keys were stolen or retired and there are newer ones.
     pub(crate) fn read(path: &Path) -> Result<Self, FileError> {
         let first = ValidatorKeys::read(list(path).first().map_or(path, |first| first))?;
-        let keyring = Self { path: path.into(), first, files: Mutex::default() };
-        keyring.scan();
-        Ok(keyring)
+        let seen = Mutex::new(Seen { keys: vec![first.clone()], ..Seen::default() });
+        Ok(Self { path: path.into(), first, seen })
     }
 
     pub(crate) fn first(&self) -> &ValidatorKeys {
         &self.first
     }
 
-    /// Looks for new files, and returns all keys in the order of their files' names.
+    /// Reads the files again, and returns all keys that were ever in them, oldest first.
     pub(crate) fn scan(&self) -> Vec<ValidatorKeys> {
-        let mut files = self.files.lock();
+        let mut seen = self.seen.lock();
         for path in list(&self.path) {
-            if !files.get(&path).is_some_and(Result::is_ok) {
-                let keys = self.read_successor(&path);
-                if let Err(problem) = &keys
-                    && files.get(&path).and_then(|it| it.as_ref().err()) != Some(problem)
-                {
-                    tracing::warn!(file = %path.display(), problem, "not using a key file");
+            match self.read_successor(&path) {
+                Ok(keys) if seen.keys.contains(&keys) => {}
+                Ok(keys) => seen.keys.push(keys),
+                Err(problem) => {
+                    if seen.problems.insert((path.clone(), problem.clone())) {
+                        tracing::warn!(file = %path.display(), problem, "not using a key file");
+                    }
                 }
-                files.insert(path, keys);
             }
         }
-        files.values().flatten().cloned().collect()
+        seen.keys.clone()
     }
 
     fn read_successor(&self, path: &Path) -> Result<ValidatorKeys, String> {
@@ -71,4 +77,25 @@ fn list(path: &Path) -> Vec<PathBuf> {
     let mut newer: Vec<_> = newer.map(|entry| entry.path()).collect();
     newer.sort();
     path.exists().then(|| path.into()).into_iter().chain(newer).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_name_can_be_used_for_one_change_after_another_but_not_for_a_strangers_keys() {
+        let folder = tempfile::tempdir().unwrap();
+        let [path, next] = ["validator.key", "validator.key.2"].map(|it| folder.path().join(it));
+        let mut expected = vec![ValidatorKeys::generate()];
+        expected[0].write(&path).unwrap();
+        ValidatorKeys::generate().write(&folder.path().join("validator.key.other")).unwrap();
+        let keyring = Keyring::read(&path).unwrap();
+        for change in 1..=2 {
+            expected.push(expected[change - 1].successor());
+            expected[change].write(&next).unwrap();
+            assert!(keyring.scan() == expected);
+            fs::rename(&next, &path).unwrap();
+        }
+    }
 }

@@ -15,7 +15,7 @@ use super::files::{FileError, InFile, parse_file, write_secret};
 const FORMAT: &str = "tidewater-validator-keys-1";
 
 /// The BLS key with which a validator signs, and the Ed25519 key of its peer links.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ValidatorKeys {
     format: String,

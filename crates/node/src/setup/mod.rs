@@ -6,6 +6,7 @@ mod identity;
 mod keyring;
 mod keys;
 mod network;
+mod trust;
 
 pub use config::{
     AdminConfig, LogConfig, LogFormat, NodeConfig, PeersConfig, Resources, SnapshotsConfig,
@@ -14,3 +15,4 @@ pub use files::FileError;
 pub(crate) use identity::{Identity, Seat};
 pub use keys::ValidatorKeys;
 pub use network::{Network, NetworkPlan, Site};
+pub(crate) use trust::store_trusted_handovers;

@@ -1,10 +1,11 @@
 //! Reading a snapshot back.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use tidewater_ledger::{Chunk, ChunkError, Ledger};
-use tidewater_protocol::{Commit, Digest, Height, Verified, codec};
+use tidewater_protocol::{Block, CommitCertificate, Committee, Digest, Height, codec};
 use tidewater_storage::{Error, SnapshotReader, Store};
 use tidewater_validator::Description;
 
@@ -15,15 +16,17 @@ pub(crate) struct State {
     pub ledger: Ledger,
     /// The hash of the record of the ledger's block.
     pub record: Digest,
-    /// From a batch lifetime before the ledger's block, to that block or a little beyond. If the
-    /// block's epoch has ended, the proof and the blocks beyond are worthless.
-    pub commit: Option<Verified<Commit>>,
+    /// From a batch lifetime before the ledger's block, to that block or a little beyond.
+    pub blocks: Vec<Arc<Block>>,
+    /// For the last of them, unless their epoch has ended.
+    pub proof: Option<CommitCertificate>,
     pub unfilled: Range<Height>,
 }
 
 impl State {
     pub fn at_genesis(ledger: Ledger) -> Self {
-        Self { ledger, record: Digest::default(), commit: None, unfilled: Range::default() }
+        let (record, blocks, proof, unfilled) = Default::default();
+        Self { ledger, record, blocks, proof, unfilled }
     }
 }
 
@@ -34,14 +37,19 @@ pub(crate) enum LoadError {
     Storage(#[from] Error),
     #[error("a part of it is absent or malformed")]
     Malformed,
-    #[error("the handover that begins its epoch is lost")]
-    UnknownEpoch,
+    #[error("its commit is not this committee's, so a handover must have been lost")]
+    OtherEpoch,
     #[error(transparent)]
     Ledger(#[from] ChunkError),
 }
 
 /// Brings `ledger` forward to the snapshot at `height`.
-pub(crate) fn load(store: &Store, height: Height, ledger: Ledger) -> Result<State, LoadError> {
+pub(crate) fn load(
+    store: &Store,
+    height: Height,
+    ledger: Ledger,
+    newest: &Committee,
+) -> Result<State, LoadError> {
     let file = store.snapshot(height)?.ok_or(LoadError::Malformed)?;
     let Trailer { description: Description { manifest, anchor }, unfilled } = read_trailer(&file)?;
 
@@ -58,15 +66,18 @@ pub(crate) fn load(store: &Store, height: Height, ledger: Ledger) -> Result<Stat
         chunks
     });
     let ledger = ledger.restore(manifest.head, chunks)?;
-    let epoch = ledger.governance().epoch() - u32::from(ledger.head_handover().is_some());
-    if epoch > store.epoch() {
-        return Err(LoadError::UnknownEpoch);
-    }
 
     blocks.reverse();
-    blocks.extend(anchor.blocks);
-    let commit = Some(Verified::assume(Commit { blocks, proof: anchor.proof }));
-    Ok(State { ledger, record: manifest.record, commit, unfilled })
+    let proof = if manifest.head.height <= newest.root().height {
+        // A peer may have sent this anchor, and of an ended epoch's only the first block is checked.
+        blocks.extend(anchor.blocks.into_iter().take(1));
+        None
+    } else {
+        let anchor = anchor.verify(newest).map_err(|_| LoadError::OtherEpoch)?.into_inner();
+        blocks.extend(anchor.blocks);
+        Some(anchor.proof)
+    };
+    Ok(State { ledger, record: manifest.record, blocks, proof, unfilled })
 }
 
 pub(crate) fn read_trailer(file: &SnapshotReader) -> Result<Trailer, LoadError> {

@@ -12,7 +12,7 @@ use crate::history::{BLOCKS, History};
 use crate::rig::Rig;
 
 /// The steps that write the peer's oldest snapshot.
-fn snapshot_of(peer: &Rig) -> (Height, Vec<Write>) {
+pub fn snapshot_of(peer: &Rig) -> (Height, Vec<Write>) {
     let height = peer.store.snapshots().unwrap()[0];
     let Some(HistoryReply::Description(end)) = peer.ask(HistoryRequest::Description(height)) else {
         panic!("the peer has it")

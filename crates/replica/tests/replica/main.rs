@@ -2,6 +2,7 @@
 
 mod damage;
 mod full_disk;
+mod handovers;
 mod history;
 mod joining;
 mod reading;

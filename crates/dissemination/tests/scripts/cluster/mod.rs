@@ -203,6 +203,32 @@ impl Cluster {
         self.settle();
     }
 
+    /// Ends the epoch with the last block. Whatever is certified and not committed is cut off.
+    pub fn hand_over(&mut self) {
+        let (committee, members) =
+            (&self.network.committee, Vec::from_iter(0..self.nodes.len() as u16));
+        let handover = self.network.hand_over(committee, 1, &members, |_| ());
+        self.network.committee = Arc::new(committee.after(&handover.statement).unwrap());
+        self.certified.clear();
+        let executed: Vec<_> = self
+            .blocks
+            .iter()
+            .flat_map(|block| block.certificates())
+            .map(|it| it.statement)
+            .collect();
+        let mut carried = Vec::new();
+        for (at, node) in (0..).zip(&mut self.nodes) {
+            let stored = node.stored.values().map(|batch| *batch.header());
+            let unexecuted = stored.filter(|header| !executed.contains(header)).collect();
+            let restored = Restored { unexecuted, executed: Vec::new(), executed_at: self.now };
+            carried.push((at, node.machine.unfinished()));
+            node.machine = start(&self.network, at, restored, self.now, &mut Vec::new());
+        }
+        for (at, transfers) in carried {
+            self.input(at, |machine, now, out| machine.enqueue(now, transfers, out));
+        }
+    }
+
     /// Lets time pass without any commit.
     pub fn wait(&mut self, time: Duration) {
         let end = self.now + time;

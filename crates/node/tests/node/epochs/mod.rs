@@ -2,11 +2,12 @@
 
 mod operators;
 
-use tidewater_node::{Hooks, Node, NodeError};
-use tidewater_protocol::{Change, Epoch, Parameters};
+use tidewater_node::{Hooks, Node, NodeError, ValidatorKeys};
+use tidewater_protocol::{Change, Epoch, Parameters, Tally, ValidatorIndex};
+use tidewater_testkit::TestNetwork;
 
 use self::operators::{Operators, Payers, pay};
-use crate::harness::{FUNDS, get, payer, wait_until};
+use crate::harness::{FUNDS, Testnet, get, payer, wait_until};
 
 /// A change that needs nobody new.
 fn other_skew(operators: &Operators) -> Change {
@@ -109,4 +110,33 @@ fn a_validator_that_is_too_old_stops_unharmed_and_says_what_to_install() {
 
     operators.start(3, 2);
     assert_votes(&mut operators, 3, 1, 1);
+}
+
+/// With one founder, its retired key is all that a forger needs.
+#[test]
+fn a_validator_that_starts_from_trusted_handovers_refuses_a_folder_that_holds_a_forged_one() {
+    let mut testnet = Testnet::write(1);
+    let founders = testnet.genesis.committee().unwrap();
+    let key = ValidatorKeys::read(&testnet.configs[0].keys).unwrap().signing_key();
+    let (signer, path) =
+        (key.into_signer(ValidatorIndex(0)), testnet.folder.path().join("trusted.json"));
+    let trust = |last_height| {
+        let made_up = TestNetwork::new(1);
+        let mut handover =
+            made_up.hand_over(&made_up.committee, last_height, &[0], |_| ()).statement;
+        handover.configuration = founders.configuration().clone();
+        let mut tally = Tally::new(handover);
+        tally.add(signer.share(&founders, tally.statement()));
+        let file = serde_json::json!({ "handovers": [tally.sum(&founders)] });
+        std::fs::write(&path, file.to_string()).unwrap();
+    };
+    testnet.configs[0].trusted_handovers = Some(path.clone());
+
+    trust(7);
+    testnet.start(0, Hooks::default());
+    assert!(testnet.configs[0].data.join("handover-0000000001").exists());
+    testnet.stop(0);
+    trust(8);
+    let error = Node::start(&testnet.configs[0], Hooks::default()).err().unwrap().to_string();
+    assert!(error.contains("another handover to epoch 1"), "{error}");
 }

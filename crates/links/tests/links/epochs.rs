@@ -1,0 +1,116 @@
+//! Links across a handover, and how handovers reach those who missed them.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use tidewater_links::{Config, Frame, Peer, Roster};
+use tidewater_protocol::{Epoch, Epochs, Lane, ValidatorIndex, codec};
+use tidewater_testkit::TestNetwork;
+
+use crate::harness::{Member, configs, connect, public_key, wait_until};
+
+/// So many handovers, each to the same members.
+fn epochs(size: usize, count: usize) -> Epochs {
+    let (network, members) = (TestNetwork::new(size), Vec::from_iter(0..size as u16));
+    let mut epochs = Epochs::new(network.committee.clone());
+    for height in 1..=count as u64 {
+        epochs.extend(network.hand_over(epochs.newest(), height, &members, |_| ())).unwrap();
+    }
+    epochs
+}
+
+fn send_in(epoch: u32, from: &Member, to: u16, message: &[u8]) {
+    let frame = Frame::encode(Epoch(epoch), 0, |bytes| bytes.extend_from_slice(message));
+    assert!(from.links.send(ValidatorIndex(to), Lane::Control, &frame));
+}
+
+fn wait_for_epoch(member: &Member, epoch: u32) {
+    let newest = || member.mailbox.epochs.lock().as_ref().map(|it| it.newest().epoch());
+    wait_until("it has the handovers", || newest() == Some(Epoch(epoch)));
+}
+
+#[test]
+fn a_handover_keeps_the_connection_renumbers_the_peers_and_lets_no_old_frame_through() {
+    let configs = configs::<2>();
+    let swapped = |index: usize| {
+        let mut roster = Roster { epochs: epochs(2, 1), ..configs[index].roster.clone() };
+        roster.peers.reverse();
+        Roster { me: ValidatorIndex(1 - index as u16), ..roster }
+    };
+    let [early_roster, late_roster] = [0, 1].map(swapped);
+    let [early, late] = connect(configs);
+
+    early.links.set_roster(early_roster).unwrap();
+    send_in(1, &early, 0, b"too early");
+    wait_for_epoch(&late, 1);
+    send_in(0, &late, 0, b"too late");
+    late.links.set_roster(late_roster).unwrap();
+    early.mailbox.connections.lock().clear();
+    send_in(1, &late, 1, b"in step");
+
+    assert_eq!(early.receive(1), [(0, Lane::Control, b"in step".to_vec())]);
+    assert_eq!(*early.mailbox.connections.lock(), [ValidatorIndex(0)], "it must send again");
+    assert!(late.mailbox.deliveries.lock().is_empty());
+    assert!(Lane::ALL.iter().all(|&lane| early.lane(0, lane).connections == 1));
+}
+
+#[test]
+fn a_guest_is_heard_but_is_no_member_and_can_be_sent_away() {
+    let [mut host, mut guest] = configs::<2>();
+    (host.roster.epochs, guest.roster.epochs) = (epochs(1, 0), epochs(1, 0));
+    let alone = Roster { peers: host.roster.peers[..1].to_vec(), ..host.roster.clone() };
+    let [host, guest] = [host, guest].map(Member::start);
+    wait_until("it is connected", || guest.connected_peers() == 1);
+
+    send_in(0, &guest, 0, b"a question");
+    assert_eq!(host.receive(1), [(1, Lane::Control, b"a question".to_vec())]);
+    assert_eq!(host.links.broadcast(Lane::Control, &crate::harness::frame(b"a vote")), 0);
+
+    host.links.set_roster(alone).unwrap();
+    wait_until("it is cut off", || guest.connected_peers() == 0);
+}
+
+/// A validator in epoch 0 whose only known peer is gone, and a member of epoch 3 with a new key.
+fn sleeper_and_stranger() -> [Config; 2] {
+    let [mut sleeper, mut stranger] = configs::<2>();
+    sleeper.roster.peers[1].address = "127.0.0.1:1".into();
+    (stranger.roster.epochs, stranger.roster.secret_key) = (epochs(2, 3), [99; 32]);
+    stranger.roster.peers[1].public_key = public_key([99; 32]);
+    [sleeper, stranger]
+}
+
+#[test]
+fn a_sleeper_is_told_every_handover_by_a_member_that_it_does_not_know() {
+    let [sleeper, _stranger] = sleeper_and_stranger().map(Member::start);
+    wait_for_epoch(&sleeper, 3);
+}
+
+#[test]
+fn a_newcomer_that_nobody_knows_learns_them_from_a_seed() {
+    let [mut newcomer, mut seed] = sleeper_and_stranger();
+    newcomer.seeds.push(seed.listener.local_addr().unwrap().to_string());
+    seed.roster.peers[0] = Peer { address: "127.0.0.1:1".into(), ..seed.roster.peers[0].clone() };
+    let [newcomer, _seed] = [newcomer, seed].map(Member::start);
+    wait_for_epoch(&newcomer, 3);
+}
+
+#[test]
+fn a_forged_handover_is_not_believed() {
+    let [config] = configs::<1>();
+    let (address, network) = (config.listener.local_addr().unwrap(), config.network);
+    let member = Member::start(config);
+    let greet = |handover| {
+        let mut socket = TcpStream::connect(address).unwrap();
+        let greeting = (b'H', network, Epoch(1), codec::encode(&handover));
+        socket.write_all(&codec::encode(&greeting)).unwrap();
+        let mut answer = Vec::new();
+        socket.read_to_end(&mut answer).unwrap();
+        codec::decode::<Epoch>(&answer).unwrap()
+    };
+    let genuine = (*epochs(1, 1).handovers_after(Epoch(0))[0]).clone();
+    let mut forged = genuine.clone();
+    forged.statement.configuration.version += 1;
+
+    assert_eq!([greet(forged), greet(genuine)], [Epoch(0); 2]);
+    wait_for_epoch(&member, 1);
+}

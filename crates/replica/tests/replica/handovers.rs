@@ -1,0 +1,189 @@
+//! What is on the disk, and what is read from it, around the end of an epoch.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_lab_disk::MemoryDisk;
+use tidewater_protocol::{
+    Basis, Block, BlockHeader, CertifiedHandover, Commit, CommitVote, Document, Epoch, Governance,
+    GovernanceEntry, Height, Position, Ready, Verified,
+};
+use tidewater_replica::ReadError;
+use tidewater_storage::Disk;
+use tidewater_validator::{Carryover, Missing, SnapshotWrite, VotingRecord, Write};
+
+use crate::history::History;
+use crate::joining::snapshot_of;
+use crate::rig::Rig;
+
+const LAST: Height = Height(45);
+
+/// The usual history, but that block 45 ends the epoch, and two more are ordered beyond it.
+fn history() -> History {
+    let mut history = History::new();
+    history.blocks.truncate(LAST.0 as usize - 1);
+    let network = &history.network;
+    let (governance, mut parent) = (Governance::new(&network.committee), history.block(LAST - 1));
+    let change = tidewater_protocol::Change::RaiseVersion(2);
+    let entry = network.amend(&governance, vec![change]);
+    let GovernanceEntry::Amend(amendment) = &entry else { unreachable!() };
+    let ready =
+        Ready { subject: amendment.document.hash(governance.network()), is_history_whole: true };
+    let deadline = parent.timestamp() + Duration::from_secs(5);
+    let mut transfers = vec![network.submission(entry, deadline)];
+    transfers.extend(
+        network.genesis.validators.iter().map(|it| network.declaration(it, ready, deadline)),
+    );
+
+    let batch = network.batch(0, parent.timestamp(), &transfers);
+    for batches in [std::slice::from_ref(&batch), &[], &[]] {
+        parent = network.block(
+            parent.reference(),
+            parent.timestamp() + Duration::from_millis(1),
+            batches,
+        );
+        history.blocks.push(parent.clone());
+    }
+    history.batches.insert(batch.digest(), batch);
+    history
+}
+
+/// A replica that has executed the last block, which is final only through the two beyond it.
+fn at_the_end(history: &History) -> (Rig<'_>, Arc<CertifiedHandover>) {
+    let mut rig = Rig::at(history, LAST.0 - 1);
+    let batches = history.batches_of(&history.block(LAST)).into_iter().map(Write::Batch);
+    let commit = history.network.commit(&history.blocks[LAST.0 as usize - 1..]);
+    assert!(rig.write(batches.chain([Write::Commit(commit)])));
+    let handover = *rig.execute_and_certify(LAST).handover.expect("it is the last");
+    (rig, Arc::new(history.network.certify(handover).into_inner()))
+}
+
+fn enter(rig: &mut Rig, handover: &Arc<CertifiedHandover>) {
+    assert!(rig.write([Write::Handovers(vec![handover.clone()])]));
+    rig.replica.executor.enter_epoch(Carryover::default()).unwrap();
+}
+
+/// The new epoch's first three blocks, under one proof.
+fn next_commit(rig: &Rig) -> Verified<Commit> {
+    let (network, last) = (&rig.history.network, rig.history.block(LAST));
+    let first = network.block(last.reference(), last.timestamp() + Duration::from_secs(1), &[]);
+    let second = network.block(first.reference(), first.timestamp() + Duration::from_secs(1), &[]);
+    let third = network.block(second.reference(), second.timestamp() + Duration::from_secs(1), &[]);
+    let proof = network.certify_in(rig.reader().epochs().newest(), CommitVote(third.reference()));
+    Verified::assume(Commit { blocks: vec![first, second, third], proof })
+}
+
+fn restored_tip(rig: &Rig) -> Height {
+    rig.replica.restored.blocks().last().unwrap().height()
+}
+
+#[test]
+fn h1_a_restart_before_the_handover_keeps_the_blocks_that_prove_the_last_one_final() {
+    let history = history();
+    let mut rig = at_the_end(&history).0.after_power_loss(0);
+    assert_eq!(restored_tip(&rig), LAST + 2);
+    rig.run_to(LAST.0 - 1);
+    assert!(rig.execute_and_certify(LAST).handover.is_some());
+    assert!(rig.execute(LAST.next()).is_none());
+}
+
+#[test]
+fn h2_a_synced_handover_takes_the_later_blocks_and_the_votes_of_its_epoch_away_for_good() {
+    let history = history();
+    let (mut rig, handover) = at_the_end(&history);
+    let vote = VotingRecord { epoch: Epoch(0), sequence: 7, keep_until: LAST + 2, body: vec![7] };
+    assert_eq!(rig.replica.votes.persist(vec![vote.clone()]).unwrap(), Some(7));
+    enter(&mut rig, &handover);
+    assert_eq!(rig.replica.votes.persist(vec![vote]).unwrap(), None, "a late one confirms nothing");
+
+    let mut rig = rig.after_power_loss(0);
+    assert_eq!((restored_tip(&rig), rig.store.block(LAST.next()).unwrap()), (LAST, None));
+    assert!(rig.replica.restored.voting_records.is_empty());
+
+    // The old proof at height 47 must not be taken for that of the new block there.
+    let commit = next_commit(&rig);
+    assert!(rig.write([Write::Commit(commit.clone())]));
+    assert_eq!(rig.after_power_loss(1).replica.restored.commits, [commit]);
+}
+
+#[test]
+fn h2_a_power_loss_at_any_step_leaves_one_epoch_or_the_other() {
+    let history = history();
+    let mut epochs = Vec::new();
+    for steps in 0..12 {
+        let (mut rig, handover) = at_the_end(&history);
+        rig.disk.fail_after(Some(steps));
+        _ = rig.replica.writer.write(vec![Write::Handovers(vec![handover])]);
+        rig.disk.fail_after(None);
+        let rig = rig.after_power_loss(steps);
+        let epoch = rig.reader().epochs().newest().epoch();
+        assert_eq!(restored_tip(&rig), if epoch == Epoch(0) { LAST + 2 } else { LAST });
+        epochs.push(epoch);
+    }
+    assert_eq!((epochs[0], epochs[11]), (Epoch(0), Epoch(1)));
+}
+
+#[test]
+fn h2_a_validator_that_loses_the_handover_is_back_in_the_epoch_before_with_that_epochs_blocks() {
+    let history = history();
+    let (mut rig, handover) = at_the_end(&history);
+    enter(&mut rig, &handover);
+    let commit = next_commit(&rig);
+    assert!(rig.write([Write::Commit(commit.clone())]));
+    rig.disk.remove("handover-0000000001").unwrap();
+    rig.disk.sync_names().unwrap();
+
+    let mut rig = rig.after_power_loss(0);
+    assert_eq!(rig.replica.restored.blocks().last(), history.blocks.last());
+    assert!(rig.write([Write::Handovers(vec![handover])]));
+    assert_eq!(rig.replica.executor.enter_epoch(Carryover::default()).unwrap().commits, [commit]);
+}
+
+#[test]
+fn h8_an_old_receipt_is_given_only_once_the_newest_committee_has_signed_it() {
+    let history = history();
+    let (mut rig, handover) = at_the_end(&history);
+    let positions = [Position(0), handover.statement.last.first_position];
+    let before = positions.map(|position| rig.reader().receipt(position).unwrap());
+    enter(&mut rig, &handover);
+    for (position, old) in positions.into_iter().zip(before) {
+        let results = old.results.statement.results;
+        assert_eq!(rig.reader().receipt(position), Err(ReadError::Uncertified));
+        assert_eq!(rig.replica.keeper.take_missing(), [Missing::Signatures(results)]);
+
+        let (epochs, vote) = (rig.reader().epochs(), results.vote(Basis::Committed, Epoch(1)));
+        let signed = history.network.certify_in(epochs.newest(), vote);
+        assert!(rig.write([Write::Results(Verified::assume(signed))]));
+        let new = rig.reader().receipt(position).unwrap();
+        assert_eq!(new.inclusion, old.inclusion);
+        new.verify(old.entry().id, epochs.newest()).unwrap();
+    }
+}
+
+/// The vouchers speak for the snapshot's own block. The rest of the anchor is one peer's word.
+#[test]
+fn h5_a_joiner_takes_an_ended_epochs_snapshot_but_no_block_that_a_liar_has_added_to_it() {
+    let history = history();
+    let (peer, handover) = at_the_end(&history);
+    let (height, mut steps) = snapshot_of(&peer);
+    let Some(Write::Snapshot(SnapshotWrite::End(description))) = steps.last_mut() else {
+        unreachable!()
+    };
+    for forged in [height - 1, height, height.next()].map(|it| history.block(it)) {
+        let header = BlockHeader { draw: 666, ..*forged.header() };
+        description.anchor.blocks.push(Arc::new(Block::new(header, Vec::new())));
+    }
+    let mut rig = Rig::open(&history, MemoryDisk::new(0));
+    enter(&mut rig, &handover);
+    assert!(rig.write(steps));
+
+    let mut rig = rig.after_power_loss(0);
+    assert_eq!(rig.replica.restored.executed_height, height);
+    assert_eq!(rig.replica.restored.blocks().count(), 0);
+    for true_block in [height - 1, height].map(|it| history.block(it)) {
+        assert_eq!(rig.store.block(true_block.height()).unwrap(), Some(true_block));
+    }
+    while rig.supply(&peer) {}
+    assert_eq!(rig.replica.keeper.take_refill(), Some(0));
+    assert!(!rig.asked.iter().any(|it| matches!(it, Missing::Commit(_) | Missing::Signatures(_))));
+}

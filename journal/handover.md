@@ -1,0 +1,59 @@
+# Handing over: a restart that keeps the ledger and the links
+
+## The problem
+
+A network had one committee for ever. Every part assumed it: a validator's index was in the data folder's label, in
+the links, in batch headers and in the size of many tables. We wanted members, keys and rules to change on a running
+network, with a pause of at most 3 s. The rules that came of it are in [epochs](../docs/epochs.md).
+
+Nearly all choices here were made on paper, from counter-examples. We built no losing design, so none has numbers.
+
+## How to enter an epoch
+
+| option | why it lost or won |
+|---|---|
+| Teach ordering and dissemination about epochs | Every rule would need a second reading, and old messages would still be handled after the switch, which is how diem#6094 came about. |
+| Restart the process, as after joining from a snapshot | Simplest, and still correct: any driver may do it. But a restart replays up to 15 s of traffic, on all validators at once, and drops every client and link. |
+| **Replace the state machine, and keep the rest** | Won. It takes the path of every start, so it has no rules of its own. The cost is that work in flight must be told apart: jobs, reads, votes and executions carry their epoch. |
+
+What the old machine leaves to the new one is optional: its unfinished transfers, and whether it was up to date. Without the second,
+every validator would refuse transfers until the first commit, and the first blocks would be empty.
+
+## Blocks beyond the last
+
+They are committed and on the disk before anyone knows that they are too many, and the next epoch reuses their heights.
+
+- *Delete them.* The log only appends. A crash between the handover and the deletion needs its own recovery, and an old proof
+  at a height where the new epoch has none would be taken for the new block's.
+- *Put the epoch in the block header.* Ordering would have to set and check it.
+- **Store blocks under height and epoch.** The handovers say which epoch to look under. Syncing one small file discards the blocks
+  and the old votes at once. If that file is lost, the validator is simply back in the old epoch, with the old blocks.
+
+## Proving an old block
+
+The design said that the handover is the last block's proof. It did not say how a sleeper gets the thousand blocks before it.
+Old commit certificates would be easy, but they are made with retired keys. So blocks are taken by hash alone, from the top down.
+That fetches each block twice over a long gap, and needs no old committee at all. We also thought of having everyone sign a commit vote for the last block, so
+that no format would change. It solved only the last block.
+
+## What the paper design got wrong or left out
+
+- **"Only executed blocks release batches"** turned out not to be needed. Once a batch's name covers its epoch, a block beyond the last can
+  release only batches that no epoch can commit any more.
+- We first wanted to save the change of format, and to accept only batches dated after the last block. That stops the replay of a committed batch.
+  But a stored batch is signed again without a check, and who is excused from checking goes by index. After a crash, a batch that we had
+  stored unchecked in the old epoch could have been signed as checked in the new.
+- **A sleeper may know nobody.** After a few epochs all keys have changed, so it refuses every caller and every caller's
+  handshake. Serving old epochs over the links would not reach it. Hence greetings, which need no key.
+- **Who dials.** It was the lower index. Two validators in different epochs would disagree about that, and neither might dial. The order in which
+  keys first appear is the same in every epoch.
+- **Those who leave need not serve blocks.** A quorum signed the handover and a quorum stays, so an honest member has everything. They are needed only
+  to pass the handover on.
+- **Signing history again** must wait for a reader. Our first thought, to treat old signatures as missing everywhere, would have had every
+  validator that refills its history ask the whole committee to sign every block since genesis.
+
+## What we got wrong
+
+- The commit that comes with a snapshot cannot be verified once its epoch has ended, and we stored its blocks anyway. See [the bugs](../docs/bugs.md).
+- We reasoned that ordering needed no change but for three windows that counted from height 0. The simulator's first runs found a fourth: the root ranked above
+  "no QC", so an epoch whose first election failed never started.
