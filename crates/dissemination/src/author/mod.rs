@@ -50,8 +50,6 @@ pub(crate) struct Author {
     pub stall: Stall,
     /// What we hold uncommitted of our own. That includes batches which we have given up.
     pub held: Usage,
-    /// How much longer than a round trip to a quorum our last batch took to be certified.
-    pub queueing_delay: Duration,
     /// Our own clients' transfers. Those from an expired batch are no client's any more.
     local: FairQueue<Option<ClientId>, Pending>,
     appetites: Appetites,
@@ -77,7 +75,6 @@ impl Author {
             checkers: Checkers::default(),
             stall: Stall::default(),
             held: Usage::default(),
-            queueing_delay: Duration::ZERO,
             local: FairQueue::new(queue_bytes),
             appetites: Appetites::default(),
             handed_in: FairQueue::new(queue_bytes),

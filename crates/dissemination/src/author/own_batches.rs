@@ -12,9 +12,14 @@ use crate::limits::Limits;
 
 /// Longer than the slowest round trip and a sync, so that offers are rare.
 const OFFER_INTERVAL: Duration = Duration::from_millis(750);
+/// A batch is not overdue until it has queued this many times as long as the one before.
+const SLOWER_THAN_THE_LAST: u32 = 4;
+const LONGEST_OFFER_INTERVAL: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct OwnBatches {
+    /// How much longer than a round trip to a quorum the last one took to be certified.
+    pub queueing_delay: Duration,
     batches: BTreeMap<BatchDigest, OwnBatch>,
     /// Those without a certificate, oldest first.
     uncertified: BTreeMap<Timestamp, BatchDigest>,
@@ -71,8 +76,15 @@ impl OwnBatches {
         Some(own)
     }
 
+    /// Checkers that are only slow must not be taken to be gone: their batches would be sent and
+    /// checked again, which slows them further. One outage may not lengthen the wait by much.
+    fn offer_interval(&self, limits: &Limits) -> Duration {
+        let least = limits.scaled(OFFER_INTERVAL);
+        (SLOWER_THAN_THE_LAST * self.queueing_delay).min(LONGEST_OFFER_INTERVAL).max(least)
+    }
+
     pub fn next_wake(&self, limits: &Limits) -> Timestamp {
-        let interval = limits.scaled(OFFER_INTERVAL);
+        let interval = self.offer_interval(limits);
         let oldest = self.uncertified.first_key_value();
         oldest.map_or(Timestamp::NEVER, |(&sealed_at, _)| sealed_at.max(self.offered_at) + interval)
     }
@@ -83,7 +95,7 @@ impl OwnBatches {
             return None;
         }
         self.offered_at = step.now;
-        self.overdue_until = step.now - step.limits.scaled(OFFER_INTERVAL);
+        self.overdue_until = step.now - self.offer_interval(&step.limits);
         Some(self.uncertified.range(..=self.overdue_until).map(|(_, &digest)| digest).collect())
     }
 

@@ -12,6 +12,9 @@ use crate::presence::Presence;
 /// What is handed off (D16) goes in parcels of this part of a batch.
 pub(super) const PARCELS_PER_BATCH: u64 = 16;
 
+/// A small committee's interval is so short that a slow quorum may stretch it to this (D3).
+const LONGEST_SMALL_INTERVAL: Duration = Duration::from_millis(100);
+
 impl Author {
     pub fn next_wake(&self, limits: &Limits) -> Timestamp {
         self.seal_at(limits).min(self.hand_off.next_wake())
@@ -23,7 +26,7 @@ impl Author {
         if is_empty || self.room_bytes(limits) == 0 || self.is_congested(limits) {
             return Timestamp::NEVER;
         }
-        let size_bytes = self.queued_bytes().min(limits.batch_bytes(self.interval(limits)));
+        let size_bytes = self.queued_bytes().min(self.batch_bytes(limits));
         // We may have sealed a batch just before a restart, and know nothing of it.
         let spaced_at = self.sealed_at.max(self.started_at) + limits.spacing_for(size_bytes);
         // Two batches of ours never have the same date, and so never the same digest.
@@ -32,9 +35,7 @@ impl Author {
         if size_bytes == limits.max_batch_bytes {
             return earliest;
         }
-        // A quorum that is short of CPU needs fewer batches, and its delay shows that (D3).
-        let for_quorum = self.queueing_delay.min(2 * limits.batch_interval);
-        earliest.max(self.sealed_at + self.interval(limits).max(for_quorum))
+        earliest.max(self.sealed_at + self.interval(limits).max(self.interval_for_quorum(limits)))
     }
 
     /// Hands off what is more than our share, and seals a batch if one is due.
@@ -89,9 +90,19 @@ impl Author {
         limits.batch_interval * (1 << eighths_used.saturating_sub(3).min(4))
     }
 
+    /// A quorum that is short of CPU needs fewer batches, and its delay shows that (D3).
+    fn interval_for_quorum(&self, limits: &Limits) -> Duration {
+        self.batches.queueing_delay.min(LONGEST_SMALL_INTERVAL.max(2 * limits.batch_interval))
+    }
+
+    /// However long we wait for the quorum, a batch has room for the rate cap.
+    fn batch_bytes(&self, limits: &Limits) -> u64 {
+        limits.batch_bytes(self.interval(limits).max(self.interval_for_quorum(limits) / 2))
+    }
+
     fn seal(&mut self, step: &Step, committee: &Committee, presence: &Presence) -> Option<Batch> {
         let limits = &step.limits;
-        let batch_bytes = limits.batch_bytes(self.interval(limits)).min(self.room_bytes(limits));
+        let batch_bytes = self.batch_bytes(limits).min(self.room_bytes(limits));
         // Each queue is sure of half of the batch, and may have what the other leaves.
         let (mut room_bytes, mut taken) = (batch_bytes / 2, Vec::new());
         self.local.take(&mut room_bytes, &mut taken);

@@ -74,7 +74,7 @@ impl Dissemination {
         self.collector.forget(&digest);
         if self.author.batches.is_uncertified(&digest) {
             let delay = step.now.since(header.not_before + step.limits.quorum_round_trip);
-            self.author.queueing_delay = delay;
+            self.author.batches.queueing_delay = delay;
             self.server.own_batch_certified(step, delay);
         }
         self.author.batches.certified(&digest);

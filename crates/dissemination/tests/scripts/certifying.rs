@@ -285,6 +285,27 @@ fn d8_a_batch_whose_checkers_have_gone_is_replaced_once() {
 }
 
 #[test]
+fn d8_checkers_that_grow_slower_are_not_taken_to_be_gone() {
+    let mut cluster = Cluster::new(4);
+    cluster.submit_one(0);
+    for delay_ms in [400, 1_000, 1_000] {
+        cluster.run(ms(200));
+        // Only the author and the two that it excuses sign at once.
+        cluster.waiting_jobs = Some(Default::default());
+        cluster.submit_one(0);
+        let checker = checkers_of(&cluster, cluster.batches_by(0).last().unwrap())[1];
+        let jobs = cluster.waiting_jobs.as_mut().unwrap();
+        jobs.make_contiguous().sort_by_key(|(at, _)| *at == checker);
+        (0..3).for_each(|_| _ = cluster.run_one_job());
+        cluster.wait(ms(delay_ms));
+        while cluster.waiting_jobs.as_ref().is_some_and(|jobs| !jobs.is_empty()) {
+            cluster.run_one_job();
+        }
+    }
+    assert_eq!(cluster.batches_by(0).len(), 4, "none was replaced");
+}
+
+#[test]
 fn d4_batches_that_were_given_up_still_count_against_their_authors_window() {
     for gone in 1..4 {
         let mut cluster = Cluster::with(4, |parameters| {
