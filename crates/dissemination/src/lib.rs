@@ -28,6 +28,7 @@ mod bucket;
 mod collector;
 mod config;
 mod fetch;
+mod hogs;
 mod holdings;
 mod intake;
 mod job;

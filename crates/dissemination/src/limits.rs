@@ -19,7 +19,7 @@ pub(crate) struct Limits {
     /// The time between one author's batches (D3).
     pub batch_interval: Duration,
     /// See [`Parameters::slowdown`].
-    slowdown: f64,
+    pub slowdown: f64,
     pub quorum_round_trip: Duration,
     pub epoch: Epoch,
     /// Beyond the committee, if this validator only follows it.

@@ -17,6 +17,7 @@ use crate::action::Step;
 use crate::author::Author;
 use crate::collector::Collector;
 use crate::fetch::{Fetcher, Server};
+use crate::hogs::Hogs;
 use crate::holdings::{Holding, Holdings, Payload, Stage, Usage};
 use crate::intake::Intake;
 use crate::job::{Finding, Work};
@@ -66,6 +67,7 @@ pub struct Dissemination {
     author: Author,
     holdings: Holdings,
     intake: Intake,
+    hogs: Hogs,
     writes: Writes,
     collector: Collector,
     short_cut: ShortCut,
@@ -108,6 +110,7 @@ impl Dissemination {
             author,
             holdings,
             intake: Intake::new(&limits),
+            hogs: Hogs::new(limits.size, committee.max_faulty()),
             writes: Writes::new(limits.config.unsynced_bytes),
             collector: Collector::new(),
             short_cut: ShortCut::default(),

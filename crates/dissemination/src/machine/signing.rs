@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_protocol::{
     Batch, BatchDigest, BatchError, BatchHeader, Signature, Timestamp, ValidatorIndex,
@@ -100,12 +101,15 @@ impl Dissemination {
         }
     }
 
-    /// Has the links stop reading a flooder (D19).
+    /// Has the links stop reading a flooder (D19), and slow a hog down (D20).
     fn restrain(&mut self, step: &mut Step, header: &BatchHeader) {
         self.stop_flood(step, header);
         // One date far ahead would make all the author's next batches look out of order.
         if self.is_dated_in_time(step.now, header) {
             self.intake.note_date(header);
+        }
+        if let Some(time) = self.hogs.pause_after(step, header) {
+            self.mute(step, header.author, time);
         }
     }
 
@@ -113,10 +117,14 @@ impl Dissemination {
         let peer = header.author;
         if self.intake.is_flood(&step.limits, header) && !self.intake.is_shunned(step.now, peer) {
             self.shun(step.now, peer);
-            step.out.push(Action::Mute { peer, time: SHUNNED_FOR });
-            // Its backlog will not be arriving, so what is certified of it is fetched at once.
-            self.fetcher.pushed(Timestamp(0), peer, Timestamp(0));
+            self.mute(step, peer, SHUNNED_FOR);
         }
+    }
+
+    fn mute(&mut self, step: &mut Step, peer: ValidatorIndex, time: Duration) {
+        step.out.push(Action::Mute { peer, time });
+        // Its backlog will not be arriving, so what is certified of it is fetched at once.
+        self.fetcher.pushed(Timestamp(0), peer, Timestamp(0));
     }
 
     /// Signs again what we hold, and gives credit for what we lack and have room for.

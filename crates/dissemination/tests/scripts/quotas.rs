@@ -295,3 +295,20 @@ fn d6_the_rate_cap_counts_a_payment_by_its_legs() {
     }
     assert_eq!(cluster.nodes[0].stored.len(), 6, "the first six weigh 1,080");
 }
+
+#[test]
+fn d20_a_hog_within_its_cap_is_slowed_only_when_cpu_is_short() {
+    for (interval_ms, slowed) in [(6, vec![]), (13, vec![1])] {
+        let mut cluster = Cluster::with(4, |limits| {
+            (limits.author_rate_bytes_per_s, limits.batch_interval_ms) = (100_000, interval_ms);
+        });
+        for _ in 0..30 {
+            for (author, transfers) in [(1, 190), (2, 40), (3, 15)] {
+                flood(&mut cluster, author, 1, transfers);
+            }
+            cluster.wait(ms(1_000));
+        }
+        cluster.nodes[0].muted.dedup();
+        assert_eq!(cluster.nodes[0].muted, slowed);
+    }
+}
