@@ -18,6 +18,8 @@ and [performance](../docs/performance.md) say how they stand now.
 - [A catch-up that yields to live traffic](yielding-catch-up.md)
 - [Overload: how much to admit, from whom, and when to pass it on](overload.md)
 - [Floods that a rate cap does not stop](floods.md)
+- [Fewer rules in dissemination](fewer-dissemination-rules.md)
+- [A bare quorum: forgers, slow hosts and the window](bare-quorum.md)
 
 ## Ordering
 
@@ -37,6 +39,7 @@ and [performance](../docs/performance.md) say how they stand now.
 - [A verifier of our own for batches of client signatures](batch-verifier.md)
 - [Not every voter need verify every certificate](sharing-certificate-checks.md)
 - [How often to seal a batch and propose a block](pace.md)
+- [Intervals in genesis, and letting the quorum set the clock](intervals-in-genesis.md)
 - [A hundred validators on one machine, and what a batch and a block cost](fixed-costs.md)
 - [A hundred processes under faults](pooling-under-faults.md)
 - [Liars within the caps, on validators with a third of a core](rations.md), a design that we removed

@@ -11,7 +11,7 @@ use crate::queue::FairQueue;
 use crate::rate_cap::RateCap;
 
 /// A validator that has sent a forgery or a flood is not listened to for this long.
-pub(crate) const SHUNNED_FOR: Duration = Duration::from_secs(60);
+pub(crate) const BAN_TIME: Duration = Duration::from_secs(60);
 
 /// An author's window has room for about this much of its time.
 const WINDOW_TIME: Duration = Duration::from_secs(3);
@@ -33,14 +33,14 @@ struct Account {
     /// The same cap, kept by the dates on the batches instead of by their arrival.
     rate_by_date: RateCap,
     last_date: Timestamp,
-    shunned_until: Timestamp,
+    banned_until: Timestamp,
 }
 
 impl Intake {
     pub fn new(limits: &Limits) -> Self {
         let (rate, rate_by_date) = (RateCap::by_arrival(limits), RateCap::by_date(limits));
         let never = Timestamp(0);
-        let account = Account { rate, rate_by_date, last_date: never, shunned_until: never };
+        let account = Account { rate, rate_by_date, last_date: never, banned_until: never };
         Self {
             authors: vec![account; limits.size],
             waiting: FairQueue::new(limits.config.intake_bytes),
@@ -58,15 +58,15 @@ impl Intake {
         self.windows = (1 + lag.as_secs() / WINDOW_TIME.as_secs()).min(MOST_WINDOWS);
     }
 
-    pub fn shun(&mut self, now: Timestamp, liar: ValidatorIndex) {
-        self.authors[liar.as_usize()].shunned_until = now + SHUNNED_FOR;
+    pub fn ban(&mut self, now: Timestamp, liar: ValidatorIndex) {
+        self.authors[liar.as_usize()].banned_until = now + BAN_TIME;
     }
 
-    pub fn is_shunned(&self, now: Timestamp, peer: ValidatorIndex) -> bool {
-        now < self.authors[peer.as_usize()].shunned_until
+    pub fn is_banned(&self, now: Timestamp, peer: ValidatorIndex) -> bool {
+        now < self.authors[peer.as_usize()].banned_until
     }
 
-    /// Whether a batch was sealed against the rate cap (D19). The network can bunch an honest
+    /// Whether a batch was sealed against the rate cap (D6). The network can bunch an honest
     /// author's batches up, but it cannot change their dates, and losing one makes us more lenient.
     pub fn is_flood(&self, limits: &Limits, header: &BatchHeader) -> bool {
         let (account, date) = (&self.authors[header.author.as_usize()], header.not_before);
@@ -91,7 +91,7 @@ impl Intake {
             && used.bytes <= step.limits.window_bytes * self.windows
             && self.authors[header.author.as_usize()].rate.opens_at() <= step.now
             && self.waiting.has_room_for(header.author)
-            && !self.is_shunned(step.now, header.author)
+            && !self.is_banned(step.now, header.author)
     }
 
     /// Queues a batch for which there is room.

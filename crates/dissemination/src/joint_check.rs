@@ -2,7 +2,7 @@
 //!
 //! A signature costs less in a larger group, so a validator whose checks queue up gets through them
 //! faster. Only success is shared: if a group fails, each of its batches is checked alone, and the
-//! forger is then shunned.
+//! forger is then banned.
 
 use std::sync::Arc;
 

@@ -1,5 +1,5 @@
 //! Turns transfers into certified batches, and gets every committed batch onto
-//! the local disk. The rules, D1 to D21, are in `docs/dissemination.md`.
+//! the local disk. The rules, D1 to D20, are in `docs/dissemination.md`.
 //!
 //! ```text
 //! submit ─► fair queue ─► seal ─► push ─► peers check, store, sync, sign ─► certificate
@@ -33,13 +33,13 @@ mod holdings;
 mod intake;
 mod job;
 mod joint_check;
+mod leader_shares;
 mod limits;
 mod machine;
 mod message;
 mod presence;
 mod queue;
 mod rate_cap;
-mod short_cut;
 mod writes;
 
 pub use action::{Action, Admission};

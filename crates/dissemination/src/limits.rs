@@ -10,8 +10,6 @@ use crate::Config;
 
 /// Of the rate cap: enough for half the cap over a wide-area network, so a sudden load is not refused.
 const INITIAL_WINDOW: Duration = Duration::from_millis(750);
-/// Of the rate cap: the longest round trip between continents. More would only queue in the network.
-const UNCERTIFIED_WINDOW: Duration = Duration::from_millis(350);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
@@ -92,7 +90,7 @@ impl Limits {
     }
 
     /// How long after an author's previous batch one of several transfers and this size may be
-    /// dated (D19). What [`Self::batch_bytes`] allows at the shortest interval needs no wait at all.
+    /// dated (D6). What [`Self::batch_bytes`] allows at the shortest interval needs no wait at all.
     pub fn spacing_for(&self, size_bytes: u64) -> Duration {
         let earning = Duration::from_micros(size_bytes * 1_000_000 / 2 / self.rate_bytes_per_s);
         earning.saturating_sub(Parameters::shortest_batch_interval(self.size))
@@ -124,13 +122,9 @@ impl Limits {
         self.config.target_delay + 2 * self.batch_interval
     }
 
-    /// What an author may have in flight before anything of its own has executed (D4).
+    /// What an author may have in flight before anything of its own has executed, and the most that
+    /// it ever has uncertified (D4).
     pub fn initial_window_bytes(&self) -> u64 {
         self.bytes_in(INITIAL_WINDOW.div_f64(self.slowdown)).max(1)
-    }
-
-    /// With this much on its way to a quorum, an author seals no more (D4).
-    pub fn uncertified_window_bytes(&self) -> u64 {
-        self.bytes_in(UNCERTIFIED_WINDOW).clamp(1, self.initial_window_bytes())
     }
 }

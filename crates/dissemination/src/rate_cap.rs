@@ -33,7 +33,7 @@ impl RateCap {
         cap
     }
 
-    /// A peer's cap, kept by the dates on its batches (D19).
+    /// A peer's cap, kept by the dates on its batches (D6).
     pub fn by_date(limits: &Limits) -> Self {
         Self::new(limits, 2 * SAVINGS)
     }

@@ -2,12 +2,12 @@
 //! or another's, until it is executed or past its deadline.
 
 mod allowance;
-mod appetites;
 mod backoff;
 mod checkers;
 mod hand_off;
 mod own_batches;
 mod parcel_checks;
+mod recent_use;
 mod sealing;
 mod spare;
 mod stall;
@@ -21,11 +21,11 @@ use tidewater_protocol::{
 };
 
 use self::allowance::Allowance;
-use self::appetites::Appetites;
 use self::checkers::Checkers;
 use self::hand_off::HandOff;
 pub(crate) use self::own_batches::OwnBatches;
 use self::parcel_checks::ParcelChecks;
+use self::recent_use::RecentUse;
 use self::spare::Spare;
 use self::stall::Stall;
 use self::window::Window;
@@ -52,7 +52,7 @@ pub(crate) struct Author {
     pub held: Usage,
     /// Our own clients' transfers. Those from an expired batch are no client's any more.
     local: FairQueue<Option<ClientId>, Pending>,
-    appetites: Appetites,
+    recent_use: RecentUse,
     /// Transfers that peers handed to us. They are never handed on.
     handed_in: FairQueue<ValidatorIndex, Pending>,
     parcel_checks: ParcelChecks,
@@ -76,7 +76,7 @@ impl Author {
             stall: Stall::default(),
             held: Usage::default(),
             local: FairQueue::new(queue_bytes),
-            appetites: Appetites::default(),
+            recent_use: RecentUse::default(),
             handed_in: FairQueue::new(queue_bytes),
             parcel_checks: ParcelChecks::new(limits.size),
             in_flight: HashSet::new(),
@@ -117,7 +117,7 @@ impl Author {
         let retry_after = (wait / 3).max(step.limits.batch_interval / 2);
         let retry_after = retry_after.clamp(LONGEST_WAIT / 10, LONGEST_WAIT / 2);
         let most_bytes =
-            self.usual_queue_bytes(&step.limits) as f64 * self.appetites.tolerance(client);
+            self.usual_queue_bytes(&step.limits) as f64 * self.recent_use.tolerance(client);
         let mut accepted_bytes = 0;
         let admit = |transfer| {
             let pending = Pending { accepted: Some((client, step.now)), ..Pending::new(transfer) };
@@ -137,7 +137,7 @@ impl Author {
         };
         let admissions: Vec<_> = transfers.into_iter().map(admit).collect();
         let was_refused = admissions.iter().any(|&answer| answer != Admission::Accepted);
-        self.appetites.note(step.now, client, accepted_bytes, was_refused);
+        self.recent_use.note(step.now, client, accepted_bytes, was_refused);
         admissions
     }
 
@@ -191,7 +191,7 @@ impl Author {
         self.batches.insert(batch, ids);
     }
 
-    /// Notes a batch under our name. One from before a restart still counts with our peers (D19).
+    /// Notes a batch under our name. One from before a restart still counts with our peers (D6).
     pub fn recall(&mut self, header: &BatchHeader) {
         if self.sealed_at < header.not_before {
             self.sealed_at = header.not_before;

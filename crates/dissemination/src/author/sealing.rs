@@ -12,8 +12,9 @@ use crate::presence::Presence;
 /// What is handed off (D16) goes in parcels of this part of a batch.
 pub(super) const PARCELS_PER_BATCH: u64 = 16;
 
-/// A small committee's interval is so short that a slow quorum may stretch it to this (D3).
-const LONGEST_SMALL_INTERVAL: Duration = Duration::from_millis(100);
+/// A slow quorum may stretch a small committee's interval to this, less the round trip (D3). Over
+/// long distances a delay may come from a full uplink, which larger batches only make worse.
+const LONGEST_NEAR_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Author {
     pub fn next_wake(&self, limits: &Limits) -> Timestamp {
@@ -80,7 +81,7 @@ impl Author {
 
     /// Whether another batch would only queue, in the network or for peers' checks.
     fn is_congested(&self, limits: &Limits) -> bool {
-        self.batches.uncertified_bytes() >= limits.uncertified_window_bytes()
+        self.batches.uncertified_bytes() >= limits.initial_window_bytes()
     }
 
     /// The batch interval, doubling as the last half of our count is used up, so
@@ -92,7 +93,8 @@ impl Author {
 
     /// A quorum that is short of CPU needs fewer batches, and its delay shows that (D3).
     fn interval_for_quorum(&self, limits: &Limits) -> Duration {
-        self.batches.queueing_delay.min(LONGEST_SMALL_INTERVAL.max(2 * limits.batch_interval))
+        let when_near = LONGEST_NEAR_INTERVAL.saturating_sub(limits.quorum_round_trip);
+        self.batches.queueing_delay.min(when_near.max(2 * limits.batch_interval))
     }
 
     /// However long we wait for the quorum, a batch has room for the rate cap.

@@ -24,7 +24,7 @@ impl Dissemination {
     }
 
     pub(super) fn on_shares(&mut self, step: &Step, signer: ValidatorIndex, shares: &[BatchShare]) {
-        let is_leading = self.short_cut.leader == Some(self.limits.me);
+        let is_leading = self.leader_shares.leader == Some(self.limits.me);
         for &BatchShare { digest, signature } in shares {
             let share = Share { signer, signature };
             let Some(held) = self.holdings.get(&digest) else {

@@ -21,10 +21,10 @@ use crate::hogs::Hogs;
 use crate::holdings::{Holding, Holdings, Payload, Stage, Usage};
 use crate::intake::Intake;
 use crate::job::{Finding, Work};
+use crate::leader_shares::{EarlyShares, LeaderShares};
 use crate::limits::Limits;
 use crate::presence::Presence;
 use crate::queue::Pending;
-use crate::short_cut::{EarlyShares, ShortCut};
 use crate::writes::Writes;
 use crate::{Action, Admission, ClientId, Config, Message, Outcome, Parcel};
 
@@ -70,7 +70,7 @@ pub struct Dissemination {
     hogs: Hogs,
     writes: Writes,
     collector: Collector,
-    short_cut: ShortCut,
+    leader_shares: LeaderShares,
     early_shares: EarlyShares,
     fetcher: Fetcher,
     server: Server,
@@ -99,7 +99,7 @@ impl Dissemination {
         let mut author = Author::new(now, &limits);
         let is_ours = |header: &&BatchHeader| limits.is_ours(header);
         restored.executed.iter().filter(is_ours).for_each(|own| author.recall(own));
-        // No peer has taken what we sealed by a clock that was far ahead, or noted its date (D19).
+        // No peer has taken what we sealed by a clock that was far ahead, or noted its date (D6).
         // What is less far ahead may be real, and our clock behind.
         let latest = now + limits.batch_lifetime;
         for own in restored.unexecuted.iter().filter(is_ours).filter(|it| it.not_before <= latest) {
@@ -113,7 +113,7 @@ impl Dissemination {
             hogs: Hogs::new(limits.size, committee.max_faulty()),
             writes: Writes::new(limits.config.unsynced_bytes),
             collector: Collector::new(),
-            short_cut: ShortCut::default(),
+            leader_shares: LeaderShares::default(),
             early_shares: EarlyShares::new(limits.size),
             fetcher: Fetcher::new(&limits),
             server: Server::new(&limits),
@@ -199,7 +199,7 @@ impl Dissemination {
     /// Notes a sign of life from a peer, which may have no batch to send or sign for a while.
     pub fn on_heard(&mut self, now: Timestamp, peer: ValidatorIndex) {
         // A known liar is no use as a helper, and little as a source.
-        if !self.intake.is_shunned(now, peer) && !self.collector.liars().contains(peer) {
+        if !self.intake.is_banned(now, peer) && !self.collector.liars().contains(peer) {
             self.presence.heard(now, peer);
         }
     }
@@ -213,7 +213,7 @@ impl Dissemination {
             Finding::Listed { digest, ids } => this.on_listed(now, digest, ids),
             Finding::ParcelChecked { from, size_bytes, transfers } => {
                 if transfers.is_none() {
-                    this.shun(now, from);
+                    this.ban(now, from);
                 }
                 // The forwarder's clock may be ahead of ours. It will try elsewhere.
                 let latest = now + this.committee.parameters().max_deadline_ahead();
@@ -258,7 +258,7 @@ impl Dissemination {
     /// Names who will propose the next block. It gets every share, and makes
     /// certificates itself instead of waiting for the authors' (D9).
     pub fn set_leader(&mut self, leader: Option<ValidatorIndex>) {
-        self.short_cut.leader = leader;
+        self.leader_shares.leader = leader;
         self.author.checkers.leader = leader;
     }
 
@@ -281,8 +281,8 @@ impl Dissemination {
     }
 
     /// Stops listening to a proven liar, and so counting on it.
-    fn shun(&mut self, now: Timestamp, peer: ValidatorIndex) {
-        self.intake.shun(now, peer);
+    fn ban(&mut self, now: Timestamp, peer: ValidatorIndex) {
+        self.intake.ban(now, peer);
         self.presence.forget(peer);
     }
 
@@ -290,7 +290,7 @@ impl Dissemination {
         let size_bytes = parcel.size_bytes();
         let is_welcome = (1..=self.limits.max_batch_bytes).contains(&size_bytes)
             && self.writes.has_room()
-            && !self.intake.is_shunned(step.now, from)
+            && !self.intake.is_banned(step.now, from)
             && self.author.reserve_for_parcel(step, from, size_bytes);
         if is_welcome {
             step.run(Work::CheckParcel { from, parcel });
@@ -332,7 +332,7 @@ impl Dissemination {
             self.publish(step, batch);
         }
         self.start_checks(step);
-        self.short_cut.advance(step);
+        self.leader_shares.advance(step);
         self.collector.start_jobs(step);
         self.fetcher.advance(step, &self.presence, self.writes.has_room());
         self.server.advance(step);
@@ -342,7 +342,7 @@ impl Dissemination {
 
     fn earliest_timer(&self) -> Timestamp {
         let always = (self.author.batches.next_wake(&self.limits))
-            .min(self.short_cut.next_wake())
+            .min(self.leader_shares.next_wake())
             .min(self.writes.next_wake())
             .min(self.fetcher.next_wake())
             .min(self.server.next_wake());

@@ -11,7 +11,7 @@ use tidewater_protocol::{
 use super::Dissemination;
 use crate::action::Step;
 use crate::holdings::{OwnShare, Payload, Stage};
-use crate::intake::SHUNNED_FOR;
+use crate::intake::BAN_TIME;
 use crate::job::Work;
 use crate::{Action, BatchShare, Message};
 
@@ -64,7 +64,7 @@ impl Dissemination {
     }
 
     /// Looks at the header of a push whose payload is still on its way, so that a flood is stopped
-    /// before it has crossed the network (D19). Nothing else depends on this being called.
+    /// before it has crossed the network (D6). Nothing else depends on this being called.
     pub fn on_arriving(
         &mut self,
         now: Timestamp,
@@ -101,7 +101,7 @@ impl Dissemination {
         }
     }
 
-    /// Has the links stop reading a flooder (D19), and slow a hog down (D20).
+    /// Has the links stop reading a flooder (D6), and slow a hog down (D20).
     fn restrain(&mut self, step: &mut Step, header: &BatchHeader) {
         self.stop_flood(step, header);
         // One date far ahead would make all the author's next batches look out of order.
@@ -115,9 +115,9 @@ impl Dissemination {
 
     fn stop_flood(&mut self, step: &mut Step, header: &BatchHeader) {
         let peer = header.author;
-        if self.intake.is_flood(&step.limits, header) && !self.intake.is_shunned(step.now, peer) {
-            self.shun(step.now, peer);
-            self.mute(step, peer, SHUNNED_FOR);
+        if self.intake.is_flood(&step.limits, header) && !self.intake.is_banned(step.now, peer) {
+            self.ban(step.now, peer);
+            self.mute(step, peer, BAN_TIME);
         }
     }
 
@@ -179,7 +179,7 @@ impl Dissemination {
         {
             let Some(holding) = self.holdings.get(&digest) else { continue };
             let Payload::Unchecked(batch) = &holding.payload else { continue };
-            if self.intake.is_shunned(step.now, holding.header.author) {
+            if self.intake.is_banned(step.now, holding.header.author) {
                 self.reject(&digest);
             } else {
                 let (header, batch) = (holding.header, Arc::downgrade(batch));
@@ -207,7 +207,7 @@ impl Dissemination {
             self.store(step, batch);
         } else {
             self.reject(&digest);
-            self.shun(step.now, header.author);
+            self.ban(step.now, header.author);
         }
     }
 
@@ -271,7 +271,7 @@ impl Dissemination {
             by_author.entry(author).or_default().push(share);
         }
         for (author, shares) in by_author {
-            self.short_cut.share(&shares);
+            self.leader_shares.share(&shares);
             self.on_shares(step, self.limits.me, &shares);
             if author != self.limits.me {
                 step.send(author, Message::Shares(shares));

@@ -56,7 +56,7 @@ fn d6_the_rate_cap_holds_for_large_batches_and_for_tiny_ones() {
             limits.author_rate_bytes_per_s = 100_000;
             limits.author_window_batches = 10_000;
         });
-        // One date for all of them, so that no flood can be proven by dates (D19).
+        // One date for all of them, so that no flood can be proven by dates (D6).
         let batches: Vec<_> = (0..21 * each_100_ms).map(|_| cluster.batch(1, transfers)).collect();
         for batches in batches.chunks(each_100_ms) {
             batches.iter().for_each(|batch| cluster.deliver(1, 0, Message::Push(batch.clone())));
@@ -142,7 +142,7 @@ fn d9_offers_cannot_turn_a_signer_against_the_leader() {
 }
 
 #[test]
-fn d19_a_flooder_is_muted_and_an_honest_backlog_is_not() {
+fn d6_a_flooder_is_muted_and_an_honest_backlog_is_not() {
     // Each batch is half a second of the cap, and all twenty of an author's arrive at once.
     let mut cluster = Cluster::with(4, |limits| limits.author_rate_bytes_per_s = 100_000);
     let transfers = cluster.transfers(100, 500);
@@ -163,7 +163,7 @@ fn d19_a_flooder_is_muted_and_an_honest_backlog_is_not() {
 }
 
 #[test]
-fn d19_a_sudden_large_batch_is_neither_stored_nor_signed() {
+fn d6_a_sudden_large_batch_is_neither_stored_nor_signed() {
     // The cap lets a batch of 1 MB follow another after 202 ms.
     let mut cluster = Cluster::new(100);
     (1..=2).for_each(|author| flood(&mut cluster, author, 1, 150));
@@ -178,7 +178,7 @@ fn d19_a_sudden_large_batch_is_neither_stored_nor_signed() {
 }
 
 #[test]
-fn d19_a_header_convicts_its_own_author_before_the_payload_has_come() {
+fn d6_a_header_convicts_its_own_author_before_the_payload_has_come() {
     let mut cluster = Cluster::new(100);
     (1..=3).for_each(|author| flood(&mut cluster, author, 1, 150));
     cluster.wait(ms(150));
@@ -192,7 +192,7 @@ fn d19_a_header_convicts_its_own_author_before_the_payload_has_come() {
 }
 
 #[test]
-fn d19_an_honest_burst_right_after_a_batch_or_a_restart_fills_the_largest_batch_unmuted() {
+fn d6_an_honest_burst_right_after_a_batch_or_a_restart_fills_the_largest_batch_unmuted() {
     for is_restarted in [false, true] {
         let mut cluster = Cluster::with(4, |limits| {
             (limits.author_rate_bytes_per_s, limits.batch_interval_ms) = (20_000_000, 28);
@@ -214,7 +214,7 @@ fn d19_an_honest_burst_right_after_a_batch_or_a_restart_fills_the_largest_batch_
 }
 
 #[test]
-fn d19_a_restarted_author_keeps_to_what_its_last_batch_owes_even_if_its_clock_went_back() {
+fn d6_a_restarted_author_keeps_to_what_its_last_batch_owes_even_if_its_clock_went_back() {
     for (before, back_ms, after) in [(1, 100, 3_900), (3_900, 0, 1)] {
         let mut cluster = Cluster::with(100, |limits| limits.batch_interval_ms = 400);
         let author = |cluster: &mut Cluster, count| {
@@ -237,7 +237,7 @@ fn d19_a_restarted_author_keeps_to_what_its_last_batch_owes_even_if_its_clock_we
 }
 
 #[test]
-fn d19_an_author_whose_clock_was_far_ahead_seals_again_once_it_is_mended() {
+fn d6_an_author_whose_clock_was_far_ahead_seals_again_once_it_is_mended() {
     let mut cluster = Cluster::new(4);
     let right_time = cluster.now;
     cluster.now = right_time + ms(3_600_000);
@@ -271,7 +271,7 @@ fn d10_a_clock_that_is_seconds_behind_at_a_restart_loses_no_batch() {
 }
 
 #[test]
-fn d19_a_date_far_ahead_does_not_hide_a_flood() {
+fn d6_a_date_far_ahead_does_not_hide_a_flood() {
     let mut cluster = Cluster::new(100);
     let transfers = cluster.transfers(1, 500);
     let far_ahead = cluster.network.batch(1, cluster.now + ms(1_000_000), &transfers);

@@ -1,4 +1,4 @@
-//! Uses up the whole of its rate cap and never breaks it, so that no flood can be proven (D19).
+//! Uses up the whole of its rate cap and never breaks it, so that no flood can be proven (D6).
 //!
 //! It presses on all three caps at once: bytes, transfers and batches. Its batches excuse nobody
 //! from checking signatures. What its honest machine sends for real clients is counted too.
@@ -21,7 +21,7 @@ const TRANSFER_BYTES: usize = 400;
 const INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(1);
 /// Together with the honest machine's own burst, this stays within what peers allow.
 const MOST_SAVED: Duration = Duration::from_millis(100);
-/// What one batch may hold of the cap for the time since the last, and an interval more (D19).
+/// What one batch may hold of the cap for the time since the last, and an interval more (D6).
 const TIMES_THE_CAP: f64 = 2.0;
 /// What one thread can sign beside its other work. At 100 validators that is the whole flood.
 const FRESH_PER_S: f64 = 5_000.0;

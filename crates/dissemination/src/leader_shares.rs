@@ -19,13 +19,13 @@ const MOST_EARLY_FROM_EACH: u16 = 512;
 
 /// Our shares on their way to the leader.
 #[derive(Default)]
-pub(crate) struct ShortCut {
+pub(crate) struct LeaderShares {
     pub leader: Option<ValidatorIndex>,
     unsent: Vec<BatchShare>,
     send_at: Timestamp,
 }
 
-impl ShortCut {
+impl LeaderShares {
     pub fn share(&mut self, shares: &[BatchShare]) {
         self.unsent.extend(shares);
     }

@@ -19,13 +19,13 @@ const LEAST_BYTES: u64 = 100;
 const MOST_REFUSED_CLIENTS: usize = 16_384;
 
 #[derive(Default)]
-pub(super) struct Appetites {
+pub(super) struct RecentUse {
     bytes: BTreeMap<ClientId, u64>,
     total_bytes: u64,
     halved_at: Timestamp,
 }
 
-impl Appetites {
+impl RecentUse {
     /// How long a queue the client may join, as a multiple of the usual length:
     /// 2 for one that has had nothing, down to 1/2 for one that has had far more
     /// than the mean. Under overload the queue stays at the length where the
