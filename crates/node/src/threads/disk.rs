@@ -114,6 +114,8 @@ fn archive(parts: &Parts, step: impl Fn() -> Result<bool, Error>) -> Result<(), 
             Ok(false) => mailboxes.rest(ARCHIVE_INTERVAL)?,
             Err(error) if error.is_fatal() => return Err(error.into()),
             Err(error) => {
+                // Stopping cuts a request short, and that is no failure of the archive.
+                mailboxes.rest(Duration::ZERO)?;
                 metrics.archive_failures.inc();
                 tracing::warn!(%error, "old history stays in the data folder for now");
                 mailboxes.rest(ARCHIVE_INTERVAL)?;
