@@ -1,6 +1,6 @@
 //! Whom the links connect to: the committee, and its guests (H6).
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use tidewater_links::{LaneLimits, Peer, Rate, Roster};
 use tidewater_protocol::{Committee, Epoch, Genesis, Lane, LinkKey, Member, Parameters};
@@ -17,22 +17,16 @@ const UNINVITED_RATE: Rate = Rate { bytes_per_second: 1 << 20, burst_bytes: 32 <
 /// Makes the roster of any epoch.
 pub(crate) struct Rosters {
     founders: Vec<LinkKey>,
-    /// From an address in genesis to the one that the operator wants dialled instead.
-    detours: HashMap<String, String>,
+    /// By member's name, the address that the operator wants dialled instead of the published one.
+    detours: BTreeMap<String, String>,
     lanes: [LaneSizes; 3],
 }
 
 impl Rosters {
     pub(crate) fn new(genesis: &Genesis, settings: &PeersConfig, sizes: &Sizes) -> Self {
-        let detour = |(&index, address): (&u16, &String)| {
-            Some((
-                genesis.validators.get(usize::from(index))?.peer_address.clone(),
-                address.clone(),
-            ))
-        };
         Self {
             founders: genesis.validators.iter().map(|member| member.link_key).collect(),
-            detours: settings.addresses.iter().filter_map(detour).collect(),
+            detours: settings.addresses.clone(),
             lanes: sizes.lanes,
         }
     }
@@ -43,10 +37,12 @@ impl Rosters {
         let peer = |key: LinkKey, address: &str| Peer {
             seniority: seniorities.get(&key).copied().unwrap_or(u32::MAX),
             public_key: key.0,
-            address: self.detours.get(address).map_or(address, |detour| detour).into(),
+            address: address.into(),
         };
         let listed = committee.configuration().validators.iter().chain(guests);
-        let mut peers: Vec<_> = listed.map(|it| peer(it.link_key, &it.peer_address)).collect();
+        let mut peers: Vec<_> = listed
+            .map(|it| peer(it.link_key, self.detours.get(&it.name).unwrap_or(&it.peer_address)))
+            .collect();
         peers.extend((!seat.is_member()).then(|| peer(seat.keys.link_key(), "")));
         Roster {
             epochs: seat.epochs.clone(),

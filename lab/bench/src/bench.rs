@@ -45,13 +45,16 @@ pub async fn bench(bench: &Bench) -> Result<Report> {
     let mut builder = tempfile::Builder::new();
     let folder = builder.prefix("tidewater-lab-").disable_cleanup(bench.keep);
     let folder = folder.tempdir_in(&bench.parent_folder).context("cannot make the run's folder")?;
+    let newcomers = faults.newcomer_count(bench.validators);
     let layout = Layout {
         folder: folder.path().canonicalize()?,
         seed: workload.seed,
         wallets: workload.wallets,
         has_least_memory: bench.has_least_memory,
-        sites: Site::on_loopback(bench.validators)?,
-        placement: bench.wan.clone().unwrap_or_else(Wan::local).place(bench.validators),
+        sites: Site::on_loopback(bench.validators + newcomers)?,
+        newcomers,
+        has_changes: faults.has_changes(),
+        placement: bench.wan.clone().unwrap_or_else(Wan::local).place(bench.validators + newcomers),
         relayed: bench.wan.is_some() || needs_relays(faults),
         hooked: needs_hooks(faults, bench.validators, workload.seed),
         may_lose_power: faults.faults.iter().any(|fault| fault.kind == FaultKind::PowerLoss),

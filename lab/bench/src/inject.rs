@@ -7,6 +7,7 @@
 //! | partition, loss | the [relays](crate::relay) | bytes are held; packets are dropped |
 //! | slow-disk, full-disk, clock-skew, the lies | a [lab validator](crate::validator) | the node's hooks |
 //! | power-loss | all three | unsynced writes stay in the process, which is killed behind a silent relay |
+//! | replace-members, rotate-keys and other changes | the [operators](crate::operators) | governance entries, key files, newcomers' processes |
 //! | equivocate | this module and the relays | a second process with a copy of the disk |
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,7 +24,7 @@ use crate::leaders::{AGREEMENT_TIME, LeaderAgreement};
 use crate::process::{self, Launcher};
 use crate::strike::Effects;
 use crate::turns::{self, Move, Turns};
-use crate::{Instance, Layout, Strike, clock, files, network};
+use crate::{Instance, Layout, Strike, clock, files, members, network};
 
 /// How long before it begins a strike is published, so that every process knows of it in time.
 const NOTICE: Duration = Duration::from_millis(200);
@@ -54,11 +55,16 @@ pub fn needs_hooks(plan: &FaultPlan, validators: usize, seed: u64) -> BTreeSet<u
                 | Equivocate
         )
     };
-    let possible_victims = |fault: &Fault| match &fault.who {
-        Who::NextLeaders(_) => Who::All.resolve(validators, seed, &[]),
-        known => known.resolve(validators, seed, &[]),
+    let possible_victims = |fault: &Fault| {
+        let founders = match &fault.who {
+            Who::NextLeaders(_) => Who::All.resolve(validators, seed, &[]),
+            known => known.resolve(validators, seed, &[]),
+        };
+        // Any newcomer may have taken a victim's place by then.
+        founders.into_iter().chain((validators as u16..).take(plan.newcomer_count(validators)))
     };
-    plan.faults.iter().filter(|fault| !is_outside(fault.kind)).flat_map(possible_victims).collect()
+    let inside = plan.faults.iter().filter(|it| !is_outside(it.kind) && !it.kind.is_change());
+    inside.flat_map(possible_victims).collect()
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -106,9 +112,20 @@ impl<'a> Injector<'a> {
             "cancel-keys needs keys that the liars chose at genesis, which only `sim` makes"
         );
         ensure!(
-            self.local.len() == self.layout.validators()
+            self.local.len() >= self.layout.validators()
                 || plan.faults.iter().all(|fault| fault.kind != FaultKind::WipeInTurn),
             "wipe-in-turn needs all validators on one host, so that one process can keep the order"
+        );
+        let is_amendment = |it: &Fault| it.kind.is_change() && it.kind != FaultKind::RotateKeys;
+        ensure!(
+            plan.newcomer_count(self.layout.validators()) <= self.layout.newcomers
+                && (self.local.len() >= self.layout.validators()
+                    || !plan.faults.iter().any(is_amendment)),
+            "only `bench` can make amendments; on many hosts, the only change is rotate-keys"
+        );
+        ensure!(
+            self.layout.has_changes || !plan.has_changes(),
+            "give these changes to `prepare` too"
         );
         let hooked = needs_hooks(plan, self.layout.validators(), self.layout.seed);
         let lacking = hooked.iter().find(|validator| !self.layout.hooked.contains(validator));
@@ -181,7 +198,11 @@ impl<'a> Injector<'a> {
         leaders: &[u16],
         from_outside: bool,
     ) -> Result<()> {
-        let victims = fault.who.resolve(self.layout.validators(), self.layout.seed, leaders);
+        let named = fault.who.resolve(self.layout.validators(), self.layout.seed, leaders);
+        let victims = match fault.who {
+            Who::All if !fault.kind.is_change() => self.layout.everyone().collect(),
+            _ => members::holders(self.layout, &named)?,
+        };
         let strike = Strike { from_outside, ..Strike::new(index, fault, victims, self.start_us) };
         self.strikes.push(strike.clone());
         Strike::publish(self.layout, &self.strikes)?;

@@ -8,6 +8,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use tidewater_scenario::Placement;
 use tidewater_testkit::claim_ports;
 
@@ -26,8 +27,14 @@ pub struct Layout {
     /// Whether validators get the lowest memory setting that they accept, and not the default.
     #[serde(default)]
     pub has_least_memory: bool,
-    /// Where each validator listens.
+    /// Where each validator listens: the founders, and then the newcomers.
     pub sites: Vec<Site>,
+    /// How many of them are newcomers, which start only when an amendment admits them.
+    #[serde(default)]
+    pub newcomers: usize,
+    /// Whether the run changes the committee, its keys or its rules.
+    #[serde(default)]
+    pub has_changes: bool,
     /// Which region each validator is in.
     pub placement: Placement,
     /// Whether traffic passes through relays, which delay and disturb it.
@@ -63,7 +70,7 @@ pub enum Door {
 /// One process that holds a validator's key. An equivocator has two.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Instance {
-    /// Its index in genesis.
+    /// Its number, which for a founder is its index in genesis.
     pub validator: u16,
     /// Whether this is the second process with that key.
     pub twin: bool,
@@ -147,14 +154,23 @@ impl Layout {
         Ok(std::fs::File::open(path)?.sync_all()?)
     }
 
-    /// The size of the committee.
+    /// The size of the first committee.
     pub fn validators(&self) -> usize {
-        self.sites.len()
+        self.sites.len() - self.newcomers
     }
 
-    /// Every validator's index.
+    /// Every validator's number, newcomers included.
     pub fn everyone(&self) -> Range<u16> {
-        0..self.validators() as u16
+        0..self.sites.len() as u16
+    }
+
+    /// The validators on a shard's host. A run with newcomers has only one shard.
+    pub(crate) fn local(&self, shard: Shard) -> Vec<u16> {
+        shard.validators(self.sites.len())
+    }
+
+    pub(crate) fn secret(&self, purpose: &str) -> [u8; 32] {
+        Sha256::digest(format!("lab {purpose} {}", self.seed)).into()
     }
 
     /// The port on which a process really listens.

@@ -2,23 +2,24 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use rayon::prelude::*;
-use sha2::{Digest, Sha256};
-use tidewater_client::{Client, ClientConfig, NodeStatus};
+use tidewater_client::{Client, ClientConfig, NodeStatus, Validator};
 use tidewater_node::{MemoryPlan, Network, NetworkPlan, NodeConfig};
 use tidewater_protocol::{
-    Currency, CurrencyRules, Genesis, OpeningBalance, OpeningBalances, Parameters, PublicKey,
-    ValidatorIndex, WalletId, WalletKey,
+    Currency, CurrencyRules, Genesis, OpeningBalance, OpeningBalances, Parameters, ValidatorIndex,
+    WalletId, WalletKey,
 };
-use tidewater_scenario::{OPENING_BALANCE, PROVIDERS};
+use tidewater_scenario::{KEY_CHANGE_INTERVAL_MS, OPENING_BALANCE, PROVIDERS};
 
 use crate::consequences::is_malicious;
 use crate::keys::Keyring;
 use crate::layout::Door;
+use crate::members::{self, governance_key};
 use crate::meter::Meter;
 use crate::process::{self, Launcher};
 use crate::relay::Caller;
@@ -30,10 +31,12 @@ const PROVIDERS_PESOS: u64 = 100_000 * OPENING_BALANCE;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Writes the common files of a network, and the folders of a shard's validators.
-pub fn prepare(layout: &Layout, parameters: Parameters, shard: Shard) -> Result<()> {
-    let seed = |purpose: &str| Sha256::digest(format!("lab {purpose} {}", layout.seed)).into();
+pub fn prepare(layout: &Layout, mut parameters: Parameters, shard: Shard) -> Result<()> {
+    if layout.has_changes {
+        parameters.key_change_interval_ms = KEY_CHANGE_INTERVAL_MS;
+    }
     let [issuer, recovery_key] =
-        ["issuer", "recovery"].map(|it| WalletKey::from_seed(&seed(it)).id());
+        ["issuer", "recovery"].map(|it| WalletKey::from_seed(&layout.secret(it)).id());
     let rules =
         |currency| CurrencyRules { currency, exponent: 2, issuer, recovery_key, reserve: 1 };
     let site = |validator: u16| tidewater_node::Site {
@@ -45,7 +48,7 @@ pub fn prepare(layout: &Layout, parameters: Parameters, shard: Shard) -> Result<
     };
     let mut network = Network::new(NetworkPlan {
         name: format!("lab-{}", layout.seed),
-        seed: seed("validators"),
+        seed: layout.secret("validators"),
         parameters,
         currencies: [Currency::USD, Currency::MXN].map(rules).into(),
         opening_balances: opening_balances(layout)?,
@@ -55,8 +58,19 @@ pub fn prepare(layout: &Layout, parameters: Parameters, shard: Shard) -> Result<
         let least_mib = MemoryPlan::least_mib(config, &network.genesis, layout.wallets as usize);
         config.resources.memory_mib = least_mib;
     }
-    let local = shard.validators(layout.validators());
+    for config in network.configs.iter_mut().filter(|_| layout.newcomers > 0) {
+        // A validator that has slept may find none of the members that it knows.
+        config.peers.seeds =
+            layout.everyone().map(|one| layout.address(one.into(), Door::Peers)).collect();
+    }
+    let (local, newcomers) =
+        (layout.local(shard), network.genesis.validators.split_off(layout.validators()));
     network.write_some(&layout.folder, local.iter().copied().map(ValidatorIndex))?;
+    members::save_newcomers(layout, &newcomers)?;
+    for newcomer in newcomers.iter().map(members::number_of) {
+        process::take_out_of_service(layout, newcomer)?;
+        fs::create_dir_all(layout.data_folder(newcomer.into()))?;
+    }
     extras::configure(layout, &local)?;
     if layout.relayed {
         local.iter().try_for_each(|&validator| configure(layout, validator.into()))?;
@@ -87,9 +101,12 @@ fn opening_balances(layout: &Layout) -> Result<OpeningBalances> {
 /// validator's own, but for a twin's ports and disk.
 pub(crate) fn configure(layout: &Layout, instance: Instance) -> Result<()> {
     let mut config = NodeConfig::read(&layout.config_file(instance.validator.into()))?;
-    let through_relay =
-        |peer| (peer, relay_address(layout, Caller::Peer(instance), peer, Door::Peers));
-    config.peers.addresses = layout.everyone().map(through_relay).collect();
+    let through_relay = |peer| relay_address(layout, Caller::Peer(instance), peer, Door::Peers);
+    config.peers.addresses =
+        layout.everyone().map(|peer| (format!("validator-{peer}"), through_relay(peer))).collect();
+    if !config.peers.seeds.is_empty() {
+        config.peers.seeds = layout.everyone().map(through_relay).collect();
+    }
     config.peers.listen.set_port(layout.port(instance, Door::Peers));
     config.api.listen.set_port(layout.port(instance, Door::Clients));
     config.admin.listen.set_port(layout.port(instance, Door::Admin));
@@ -117,7 +134,7 @@ pub async fn await_ready(layout: &Layout, shard: Shard) -> Result<()> {
         waiting.iter().try_for_each(|&validator| ensure_running(layout, validator))?;
         ensure!(began_at.elapsed() < START_TIMEOUT, "validators {waiting:?} did not get ready");
         let mut statuses =
-            join_all(waiting.iter().map(|&one| status(&client, one))).await.into_iter();
+            join_all(waiting.iter().map(|&one| status(layout, &client, one))).await.into_iter();
         waiting.retain(|_| !statuses.next().flatten().is_some_and(|status| status.caught_up));
         let ready = count - waiting.len();
         progress.show(ready as u64, format!("{ready} of {count} validators are ready"));
@@ -133,10 +150,16 @@ pub(crate) fn ensure_running(layout: &Layout, validator: u16) -> Result<()> {
 
 /// The order in which validators would lead from now on, from one that no fault disturbs.
 pub async fn next_leaders(layout: &Layout, strikes: &[Strike]) -> Result<Vec<u16>> {
-    let client = inspector(layout)?;
+    let client = current_inspector(layout).await?;
+    let members = members::numbers(client.network().committee().configuration());
     for witness in least_disturbed_first(layout, strikes, clock::now_us()) {
-        if let Some(status) = status(&client, witness).await.filter(|status| status.caught_up) {
-            return Ok(status.leaders.iter().map(|leader| leader.0).collect());
+        if let Some(status) = status(layout, &client, witness).await.filter(|it| it.caught_up) {
+            return Ok(status
+                .leaders
+                .iter()
+                .filter_map(|it| members.get(it.as_usize()))
+                .copied()
+                .collect());
         }
     }
     bail!("no validator could say who leads next")
@@ -144,15 +167,22 @@ pub async fn next_leaders(layout: &Layout, strikes: &[Strike]) -> Result<Vec<u16
 
 /// All validators, with those last that a fault has hit at `at_us`.
 pub(crate) fn least_disturbed_first(layout: &Layout, strikes: &[Strike], at_us: u64) -> Vec<u16> {
-    let is_struck = |one| strikes.iter().any(|s| s.hits(one) && s.is_on(at_us));
+    let is_struck =
+        |one| strikes.iter().any(|s| s.hits(one) && s.is_on(at_us) && !s.kind().is_change());
     let mut validators: Vec<u16> = layout.everyone().collect();
     validators.sort_by_key(|&one| (is_struck(one), is_malicious(one, strikes)));
     validators
 }
 
-/// What a validator says of itself, if it answers.
-pub(crate) async fn status(client: &Client, validator: u16) -> Option<NodeStatus> {
-    let validator = client.validator(ValidatorIndex(validator))?;
+/// The validator with this number, if it is a member in the newest epoch that the client knows.
+pub(crate) fn validator(layout: &Layout, client: &Client, number: u16) -> Option<Arc<Validator>> {
+    let member = governance_key(layout, number).id();
+    client.validators().into_iter().find(|it| it.member() == member)
+}
+
+/// What a member says of itself, if it answers.
+pub(crate) async fn status(layout: &Layout, client: &Client, number: u16) -> Option<NodeStatus> {
+    let validator = validator(layout, client, number)?;
     tokio::time::timeout(STATUS_TIMEOUT, validator.status()).await.ok()?.ok()
 }
 
@@ -163,18 +193,31 @@ pub(crate) fn genesis(layout: &Layout) -> Result<Genesis> {
 
 /// A client that reaches every validator directly, whatever the relays are doing.
 pub(crate) fn inspector(layout: &Layout) -> Result<Client> {
-    client(layout, directly(layout, &genesis(layout)?))
+    client(layout, directly(layout))
 }
 
-pub(crate) fn directly(layout: &Layout, genesis: &Genesis) -> ClientConfig {
-    let address = |one: u16| layout.address(one.into(), Door::Clients);
-    let endpoint = |one| extras::endpoint(layout, member(genesis, one), &address(one));
-    ClientConfig::new(layout.everyone().map(endpoint).collect())
+/// The same, once it has learnt the newest epoch.
+pub(crate) async fn current_inspector(layout: &Layout) -> Result<Client> {
+    let client = inspector(layout)?;
+    if layout.has_changes {
+        client.refresh().await?;
+    }
+    Ok(client)
 }
 
-/// The governance key by which the SDK knows a validator.
-pub(crate) fn member(genesis: &Genesis, validator: u16) -> PublicKey {
-    genesis.validators[usize::from(validator)].governance_key
+pub(crate) fn directly(layout: &Layout) -> ClientConfig {
+    config(layout, layout.everyone(), |one| layout.address(one.into(), Door::Clients))
+}
+
+fn config(
+    layout: &Layout,
+    preferred: impl Iterator<Item = u16>,
+    address: impl Fn(u16) -> String,
+) -> ClientConfig {
+    let endpoint = |one| extras::endpoint(layout, governance_key(layout, one).id(), &address(one));
+    let newcomers = layout.everyone().skip(layout.validators());
+    let seeds = newcomers.filter_map(|one| endpoint(one).url).collect();
+    ClientConfig { seeds, ..ClientConfig::new(preferred.map(endpoint).collect()) }
 }
 
 pub(crate) fn client(layout: &Layout, config: ClientConfig) -> Result<Client> {
@@ -182,12 +225,10 @@ pub(crate) fn client(layout: &Layout, config: ClientConfig) -> Result<Client> {
 }
 
 /// How the client beside `home` reaches the committee: over the run's network, nearest first.
-pub(crate) fn beside(layout: &Layout, genesis: &Genesis, home: u16) -> ClientConfig {
+pub(crate) fn beside(layout: &Layout, home: u16) -> ClientConfig {
     let address = |one: u16| match layout.relayed {
         true => relay_address(layout, Caller::Client(home), one, Door::Clients),
         false => layout.address(one.into(), Door::Clients),
     };
-    let nearest_first = layout.placement.nearest_first(home).into_iter();
-    let endpoint = |one| extras::endpoint(layout, member(genesis, one), &address(one));
-    ClientConfig::new(nearest_first.map(endpoint).collect())
+    config(layout, layout.placement.nearest_first(home).into_iter(), address)
 }

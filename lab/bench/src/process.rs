@@ -13,10 +13,12 @@ use anyhow::{Context, Result, ensure};
 use procfs::process::Process;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::{Instance, Layout};
+use crate::{Instance, Layout, Strike, clock};
 
 const ID_FILE: &str = "pid";
 const LOG_FILE: &str = "log";
+/// Is there for a newcomer until its turn comes, and for a leaver once it is switched off.
+const OUT_OF_SERVICE_FILE: &str = "out-of-service";
 
 /// How processes are started.
 #[derive(Clone, Debug)]
@@ -30,12 +32,26 @@ pub struct Launcher {
 }
 
 impl Launcher {
-    /// Starts a validator, unless it runs already.
+    /// Starts a validator, unless it runs already or is out of service.
     pub fn validator(&self, layout: &Layout, instance: Instance) -> Result<()> {
+        if layout.home(instance.validator.into()).join(OUT_OF_SERVICE_FILE).exists() {
+            return Ok(());
+        }
         let index = instance.validator.to_string();
         let mut arguments = vec!["validator", "--index", &index];
         arguments.extend(instance.twin.then_some("--twin"));
         self.start(layout, &layout.home(instance), self.validator_cpus.as_deref(), &arguments)
+    }
+
+    /// Starts a newcomer. If a fault keeps it down, the end of that fault starts it.
+    pub(crate) fn put_in_service(&self, layout: &Layout, newcomer: u16) -> Result<()> {
+        fs::remove_file(layout.home(newcomer.into()).join(OUT_OF_SERVICE_FILE))?;
+        let keeps_down =
+            |it: &Strike| it.kind().kills() && it.hits(newcomer) && it.is_on(clock::now_us());
+        if Strike::published(layout)?.iter().any(keeps_down) {
+            return Ok(());
+        }
+        self.validator(layout, newcomer.into())
     }
 
     /// Starts the relay process that serves validators from `first` on.
@@ -70,6 +86,19 @@ impl Launcher {
         let child = command.spawn().with_context(|| format!("cannot start {arguments:?}"))?;
         Ok(fs::write(home.join(ID_FILE), child.id().unwrap_or(0).to_string())?)
     }
+}
+
+/// Keeps a validator from being started.
+pub(crate) fn take_out_of_service(layout: &Layout, validator: u16) -> Result<()> {
+    Ok(fs::write(layout.home(validator.into()).join(OUT_OF_SERVICE_FILE), "")?)
+}
+
+/// Switches leavers off for good.
+pub(crate) async fn retire(layout: &Layout, leavers: &[u16]) -> Result<()> {
+    leavers.iter().try_for_each(|&leaver| take_out_of_service(layout, leaver))?;
+    let homes =
+        |&validator: &u16| [false, true].map(|twin| layout.home(Instance { validator, twin }));
+    kill(&leavers.iter().flat_map(homes).collect::<Vec<_>>()).await.map(drop)
 }
 
 /// Makes this process die with its parent, also after it has become another program.

@@ -93,8 +93,16 @@ impl Effects {
 
     /// Publishes this process's counts so far.
     pub(crate) fn publish(&self, layout: &Layout) -> Result<()> {
+        self.publish_as(layout, "faults")
+    }
+
+    /// The same, for one of several parts of a process that count.
+    pub(crate) fn publish_as(&self, layout: &Layout, part: &str) -> Result<()> {
         fs::create_dir_all(Self::folder(layout))?;
-        files::write_json(&Self::folder(layout).join(format!("{}.json", std::process::id())), self)
+        files::write_json(
+            &Self::folder(layout).join(format!("{}-{part}.json", std::process::id())),
+            self,
+        )
     }
 
     /// The sum of what all processes on this host have published.

@@ -24,6 +24,8 @@ pub struct Summary {
     pub(crate) progress: Progress,
     pub(crate) longest_client_gap_s: f64,
     pub(crate) strikes: Vec<Strike>,
+    /// The numbers of each epoch's members, by index.
+    pub(crate) committees: Vec<Vec<u16>>,
     pub(crate) effects: Effects,
     pub(crate) logs: Vec<ReadBack>,
     pub(crate) violations: Vec<Violation>,
@@ -154,6 +156,9 @@ impl Summary {
                 ),
                 None => self.strikes.push(strike),
             }
+        }
+        if other.committees.len() > self.committees.len() {
+            self.committees = other.committees;
         }
         self.shards.extend(other.shards);
         self.traffic.merge(other.traffic);

@@ -47,6 +47,8 @@ impl Prepare {
             wallets,
             has_least_memory: self.network.least_memory,
             sites: Site::spread(&self.hosts, validators, self.first_port)?,
+            newcomers: 0,
+            has_changes: faults.has_changes(),
             placement: self.network.wan()?.unwrap_or_else(Wan::local).place(validators),
             relayed: false,
             hooked: tidewater_bench::needs_hooks(&faults, validators, seed),

@@ -3,7 +3,6 @@
 use std::fmt;
 
 use tidewater_admission::Checked;
-use tidewater_client::dispatch::Slot;
 use tidewater_protocol::{
     CertifiedResults, Epoch, Epochs, Receipt, Transfer, ValidatorIndex, Verified,
 };
@@ -103,7 +102,7 @@ pub enum ClientEvent {
     /// An SDK's call for a validator's status has ended.
     Status {
         home: ValidatorIndex,
-        slot: Slot,
+        of: ValidatorIndex,
         is_alive: bool,
     },
     /// A transfer that has ended is sent once more, by a client that lost its notes.

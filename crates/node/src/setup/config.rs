@@ -52,9 +52,8 @@ pub struct PeersConfig {
     pub congestion_control: String,
     /// The peer addresses of some members, from which to learn of handovers if no known one answers.
     pub seeds: Vec<String>,
-    /// Where to dial a founder, by index, instead of its address in genesis. Of each pair, the
-    /// one with the lower index dials.
-    pub addresses: BTreeMap<u16, String>,
+    /// Where to dial a member, by its name, instead of the address that it has published.
+    pub addresses: BTreeMap<String, String>,
 }
 
 /// The `[admin]` table.
@@ -247,7 +246,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("node.toml");
         let mut config = NodeConfig { data: "/srv/data".into(), ..NodeConfig::default() };
-        config.peers.addresses.insert(7, "relay:9000".into());
+        config.peers.addresses.insert("bank-7".into(), "relay:9000".into());
         config.write(&path).unwrap();
         let read = NodeConfig::read(&path).unwrap();
         assert_eq!(read.keys, folder.path().join("validator.key"));

@@ -10,6 +10,7 @@ use tidewater_client::{Client, Resolution};
 use tokio::time::timeout;
 
 use crate::consequences::is_malicious;
+use crate::members::governance_key;
 use crate::{Layout, Strike, network};
 
 /// Each question may cost f+1 signatures, so there are few.
@@ -25,11 +26,10 @@ pub(super) async fn canvass(
     sample: &[Submission],
     record: &mut Record,
 ) -> Result<u64> {
-    let genesis = network::genesis(layout)?;
     let liars = layout.everyone().filter(|&one| is_malicious(one, strikes));
-    let liars: Vec<_> = liars.map(|one| network::member(&genesis, one)).collect();
-    let config = network::directly(layout, &genesis).preferring(|it| liars.contains(&it));
-    let client = network::client(layout, config)?;
+    let liars: Vec<_> = liars.map(|one| governance_key(layout, one).id()).collect();
+    let client =
+        network::client(layout, network::directly(layout).preferring(|it| liars.contains(&it)))?;
     let few = sample.iter().step_by(sample.len().div_ceil(QUESTIONS).max(1));
     let answers = join_all(few.map(|sent| timeout(PATIENCE, ask(&client, sent)))).await;
     let mut accepted = 0;

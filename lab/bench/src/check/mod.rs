@@ -19,8 +19,9 @@ use indicatif::HumanCount;
 use procfs::Current;
 use rayon::prelude::*;
 use tidewater_checker::{Judge, Outage, Progress, Promise, Record, Submission, Violation};
+use tidewater_client::Client;
 use tidewater_node::NodeConfig;
-use tidewater_protocol::{Committee, Genesis, Height, OpeningBalances, Timestamp};
+use tidewater_protocol::{Committee, Epoch, Genesis, Height, OpeningBalances, Timestamp};
 use tokio::sync::mpsc;
 use tokio::task::block_in_place;
 
@@ -29,7 +30,7 @@ use crate::consequences::{is_excused, is_malicious, outages};
 use crate::meter::Meter;
 use crate::strike::Effects;
 use crate::summary::Traffic;
-use crate::{Layout, Shard, Strike, Summary, load, network};
+use crate::{Layout, Shard, Strike, Summary, load, members, network};
 
 /// How many acked transfers each validator is asked for by id, and how many of the others.
 const ACKED_LOOKUPS: usize = 200;
@@ -40,10 +41,11 @@ pub async fn check(layout: &Layout, shard: Shard) -> Result<Summary> {
     let (run, submissions) = load::saved(layout)?;
     let strikes = Strike::published(layout)?;
     let genesis = network::genesis(layout)?;
-    let committee = genesis.committee()?;
+    let (committee, client) = (genesis.committee()?, network::current_inspector(layout).await?);
+    let epochs = client.network().epochs();
     let traffic = run.as_ref().map(|run| Traffic::count(run, &layout.placement, &submissions));
     let start = Timestamp(run.as_ref().map_or(0, |run| run.start_us));
-    let (progress, longest_client_gap) = gaps(start, &submissions, &outages(&committee, &strikes));
+    let (progress, longest_client_gap) = gaps(start, &submissions, &outages(&epochs, &strikes));
     let mut summary = Summary {
         layout: layout.clone(),
         shards: [shard].into(),
@@ -52,6 +54,7 @@ pub async fn check(layout: &Layout, shard: Shard) -> Result<Summary> {
         progress,
         longest_client_gap_s: longest_client_gap.as_secs_f64(),
         strikes,
+        committees: members::terms(&epochs).into_iter().map(|term| term.members).collect(),
         effects: Effects::default(),
         logs: Vec::new(),
         violations: Vec::new(),
@@ -62,8 +65,10 @@ pub async fn check(layout: &Layout, shard: Shard) -> Result<Summary> {
     let expected =
         summary.traffic.acked_length * shard.validators(layout.validators()).len() as u64;
     let work = async {
-        let witnesses = question(&mut summary, shard, &mut record).await?;
+        let witnesses = question(&mut summary, &client, shard, &mut record).await?;
         let judge = block_in_place(|| judge(layout, &genesis, &committee, &record, shard))?;
+        let handovers = epochs.handovers_after(Epoch(0)).iter().map(|it| it.statement.clone());
+        let judge = judge.with_handovers(&handovers.collect::<Vec<_>>());
         read_logs(&mut summary, witnesses, judge, &entries_read).await
     };
     tokio::select! {
@@ -83,24 +88,29 @@ fn gaps(start: Timestamp, submissions: &[Submission], outages: &[Outage]) -> (Pr
     (all, each.iter().map(|one| one.longest_gap().0).max().unwrap_or_default())
 }
 
-/// Waits for the shard's honest validators to catch up and asks them their questions. Returns
+/// Waits for the shard's honest members to catch up and asks them their questions. Returns
 /// those that answer; the first of them has a log that should hold every acked transfer.
 async fn question(
     summary: &mut Summary,
+    client: &Client,
     shard: Shard,
     record: &mut Record,
 ) -> Result<Vec<Witness>> {
     let Summary { layout, strikes, .. } = &*summary;
-    let client = network::inspector(layout)?;
-    let local = shard.validators(layout.validators());
+    let (local, members) =
+        (layout.local(shard), members::numbers(client.network().committee().configuration()));
     let nearest = layout.placement.nearest_first(local.first().copied().unwrap_or(0));
-    let honest: Vec<u16> = nearest.into_iter().filter(|&one| !is_malicious(one, strikes)).collect();
+    let honest: Vec<u16> = nearest
+        .into_iter()
+        .filter(|one| members.contains(one) && !is_malicious(*one, strikes))
+        .collect();
     // Only the longest honest log anywhere is sure to reach past the receipts of every shard.
-    let statuses = join_all(honest.iter().map(|&one| network::status(&client, one))).await;
+    let statuses = join_all(honest.iter().map(|&one| network::status(layout, client, one))).await;
     let lengths = statuses.iter().flatten().map(|status| status.log_length.0);
     let length = lengths.fold(summary.traffic.acked_length, u64::max);
 
-    let witness = |one| Witness::new(&client, one, local.contains(&one), is_excused(one, strikes));
+    let witness =
+        |one| Witness::new(layout, client, one, local.contains(&one), is_excused(one, strikes));
     let mut witnesses = Vec::new();
     for (&one, status) in honest.iter().zip(&statuses) {
         let has_reference = witnesses.iter().any(|witness: &Witness| !witness.is_excused);

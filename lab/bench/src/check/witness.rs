@@ -9,9 +9,9 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_checker::{Ending, Entry, Fingerprint, Lookup, ReadBack, Submission};
 use tidewater_client::{
-    BalanceQuery, Client, LogQuery, LogRecord, NodeStatus, ReadError, Validator,
+    BalanceQuery, Client, LogQuery, LogRecord, Network, NodeStatus, ReadError, Validator,
 };
-use tidewater_protocol::{Balance, Height, Position, ValidatorIndex};
+use tidewater_protocol::{Balance, Height, Position};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -35,6 +35,7 @@ const BALANCE_ENTRIES: u64 = 32;
 #[derive(Clone)]
 pub(super) struct Witness {
     validator: Arc<Validator>,
+    network: Arc<Network>,
     pub index: u16,
     pub is_local: bool,
     /// Whether a lasting fault allows it to lag, or not to answer at all.
@@ -44,10 +45,22 @@ pub(super) struct Witness {
 }
 
 impl Witness {
-    pub fn new(client: &Client, index: u16, is_local: bool, is_excused: bool) -> Result<Self> {
-        let validator =
-            client.validator(ValidatorIndex(index)).context("no such validator")?.clone();
-        Ok(Self { validator, index, is_local, is_excused, least_height: Height(0) })
+    pub fn new(
+        layout: &Layout,
+        client: &Client,
+        index: u16,
+        is_local: bool,
+        is_excused: bool,
+    ) -> Result<Self> {
+        let validator = network::validator(layout, client, index).context("no such member")?;
+        Ok(Self {
+            validator,
+            network: client.network().clone(),
+            index,
+            is_local,
+            is_excused,
+            least_height: Height(0),
+        })
     }
 
     /// Waits until the log has `length` entries, and asks for some transfers and balances.
@@ -117,8 +130,10 @@ impl Witness {
         if self.is_local {
             return Ok((vec![self.clone()], LOCAL_PAGES_AT_ONCE));
         }
-        let connect =
-            |_| Self::new(&network::inspector(layout)?, self.index, false, self.is_excused);
+        let connect = |_| {
+            let client = Client::new(self.network.clone(), network::directly(layout))?;
+            Self::new(layout, &client, self.index, false, self.is_excused)
+        };
         let connections = (0..REMOTE_CONNECTIONS).map(connect).collect::<Result<_>>()?;
         Ok((connections, REMOTE_CONNECTIONS * REMOTE_PAGES_AT_ONCE))
     }

@@ -32,6 +32,7 @@ use crate::inject::Injector;
 use crate::keys::Keyring;
 use crate::leaders::LeaderAgreement;
 use crate::meter::Meter;
+use crate::operators::Operators;
 use crate::process::Launcher;
 use crate::summary::Run;
 use crate::usage::Watch;
@@ -86,10 +87,10 @@ struct Tally {
     failed: AtomicU64,
 }
 
-/// Returns when every transfer has ended, and every fault that ends has too.
+/// Returns when every transfer has ended, every fault that ends has too, and every change is in force.
 pub async fn load(layout: &Layout, shard: Shard, load: &Load, launcher: &Launcher) -> Result<()> {
-    let local = shard.validators(layout.validators());
-    let homes = load.clients.clone().unwrap_or_else(|| local.clone());
+    let local = layout.local(shard);
+    let homes = load.clients.clone().unwrap_or_else(|| shard.validators(layout.validators()));
     let agreement = LeaderAgreement::start(layout, &local).await?;
     let mut workload = source::workload(load)?;
     let payments = source::payments(load, layout.validators(), homes.clone())?;
@@ -114,10 +115,10 @@ pub async fn load(layout: &Layout, shard: Shard, load: &Load, launcher: &Launche
     });
 
     let readers = extras::read_along(layout, network::inspector(layout)?, &local);
-    let work = async {
-        tokio::try_join!(endings, injector.run(&load.faults, &load.outside_faults, &agreement))
-    };
-    let (endings, ()) = tokio::select! {
+    let operators = Operators::new(layout, launcher, &local)?;
+    let faults = injector.run(&load.faults, &load.outside_faults, &agreement);
+    let work = async { tokio::try_join!(endings, faults, operators.run(&load.faults, start_us)) };
+    let (endings, (), ()) = tokio::select! {
         outcome = work => outcome?,
         Err(failure) = readers => return Err(failure),
         never = show_progress(&tally, start_us, workload.seconds) => match never {},

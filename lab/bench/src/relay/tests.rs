@@ -29,6 +29,8 @@ impl Call {
             has_least_memory: false,
             sites: Site::on_loopback(2).unwrap(),
             placement: Wan::local().place(2),
+            newcomers: 0,
+            has_changes: false,
             relayed: true,
             hooked: [].into(),
             may_lose_power: true,

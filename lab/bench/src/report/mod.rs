@@ -20,8 +20,11 @@ use crate::{Strike, Summary};
 /// What a run measured, and whether the promises held.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
-    /// The size of the committee.
+    /// The size of the first committee.
     pub validators: usize,
+    /// How many epochs the run saw. Early reports lack it.
+    #[serde(default)]
+    pub epochs: usize,
     /// The traffic that was asked for.
     pub workload: Workload,
     /// How many shards ran on each kind of machine.
@@ -149,6 +152,7 @@ impl Report {
         let payload_bytes = longest.map_or(0, |log| log.payload_bytes());
         Ok(Self {
             validators: layout.validators(),
+            epochs: summary.committees.len(),
             workload: run.workload.clone(),
             machines: summary.machines.clone(),
             offered: traffic.endings.values().sum(),
@@ -236,19 +240,28 @@ fn timeline(summary: &Summary, run: &Run, honest: &[&Usage]) -> Vec<Second> {
 }
 
 fn violations(summary: &Summary, honest: &[&Usage]) -> Vec<Violation> {
-    let Summary { layout, strikes, logs, .. } = summary;
+    let Summary { strikes, logs, committees, .. } = summary;
     let mut violations = summary.violations.clone();
     violations.extend(compare_logs(logs, summary.traffic.acked_length));
     let must_be_read = |&one: &u16| !is_malicious(one, strikes) && !is_excused(one, strikes);
     let was_read = |one: &u16| logs.iter().any(|log| log.validator == *one);
-    let unread: Vec<u16> =
-        layout.everyone().filter(must_be_read).filter(|v| !was_read(v)).collect();
+    let unread: Vec<u16> = committees
+        .last()
+        .into_iter()
+        .flatten()
+        .copied()
+        .filter(must_be_read)
+        .filter(|v| !was_read(v))
+        .collect();
     if !unread.is_empty() {
         let detail = format!("no shard read the logs of the honest validators {unread:?}");
         violations.push(Violation::new(Promise::AckedIsSaved, detail));
     }
     // No client can see a vote. But a restart that forgot one would be a fork waiting to happen.
-    for accused in layout.everyone().filter(|&one| !is_malicious(one, strikes)) {
+    // The counter names an index, which several validators may have had.
+    let holders = |index: usize| committees.iter().filter_map(move |members| members.get(index));
+    let indices = 0..committees.iter().map(Vec::len).max().unwrap_or(0);
+    for accused in indices.filter(|&it| holders(it).all(|&one| !is_malicious(one, strikes))) {
         if honest.iter().any(|usage| usage.counters.contains_key(&format!("{EVIDENCE}/{accused}")))
         {
             let detail = format!("a peer holds proof that honest validator {accused} lied");

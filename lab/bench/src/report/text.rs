@@ -24,6 +24,7 @@ impl Display for Report {
         row("stages, ms", &list(&costs.stage_mean_ms))?;
         row("threads, µs", &list(&costs.thread_cpu_us_per_transfer))?;
         row("clients", &list(&self.clients))?;
+        (self.epochs > 1).then(|| row("epochs", &self.epochs.to_string())).transpose()?;
         self.faults.iter().try_for_each(|fault| row("fault", &fault.to_string()))?;
         self.violations.iter().try_for_each(|found| row("VIOLATION", &found.to_string()))?;
         let verdict = if self.violations.is_empty() { "P1 to P7 held" } else { "BROKEN" };

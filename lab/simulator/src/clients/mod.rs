@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tidewater_checker::{Ending, Record, Submission};
-use tidewater_client::{Failure, Reason};
+use tidewater_client::{Failure, Reason, Refusal};
 use tidewater_protocol::{
     Action, Outcome, SignerSet, Timestamp, Transfer, TransferId, ValidatorIndex,
 };
@@ -218,8 +218,8 @@ impl Clients {
                 self.sdk(home, world).tick(hosts, world);
                 self.flush(home, hosts, world);
             }
-            ClientEvent::Status { home, slot, is_alive } => {
-                self.sdk(home, world).on_status(slot, is_alive, world.now());
+            ClientEvent::Status { home, of, is_alive } => {
+                self.sdk(home, world).on_status(of, is_alive, world.now());
                 self.flush(home, hosts, world);
             }
             ClientEvent::Repeat(_) if self.payments.peek().is_none() => {}
@@ -316,7 +316,18 @@ impl Clients {
     ) {
         let (id, now) = (self.flights[caller.flight].submission.id, world.now());
         let sdk = self.sdk(caller.home, world);
+        let epoch = match &answer {
+            Answer::Receipt(receipt) => receipt.results.statement.epoch.min(world.watch.newest),
+            _ => sdk.epoch,
+        };
+        sdk.learn(epoch, world);
         let is_listening = sdk.is_listening(caller, from);
+        // An SDK believes only the newest epoch that it knows, and asks again.
+        let is_outdated = epoch < sdk.epoch;
+        if is_listening && is_outdated {
+            sdk.on_refusal(from, id, Refusal::behind(Duration::ZERO), now);
+        }
+        let is_listening = is_listening && !is_outdated;
         match answer {
             Answer::Receipt(receipt) => match believe(*receipt, id, from, world) {
                 Some(ending) if is_listening => {

@@ -4,18 +4,21 @@ use std::time::{Duration, Instant};
 
 use tidewater_client::dispatch::{Dispatcher, Order, Outgoing, Slot, Start, TICK};
 use tidewater_client::{Failure, Reason, Refusal};
-use tidewater_protocol::{Timestamp, Transfer, TransferId, ValidatorIndex};
+use tidewater_protocol::{Epoch, Timestamp, Transfer, TransferId, ValidatorIndex};
 use tidewater_testkit::START;
 use tidewater_validator::ClientId;
 
 use crate::event::{Caller, ClientEvent, Event, HostId, Request, Task};
 use crate::host::Host;
+use crate::roster::Roster;
 use crate::surroundings::Surroundings;
 
 /// How long the SDK waits for a connection, for a status, and for a sign of life on a stream.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const PING_TIMEOUT: Duration = Duration::from_secs(20);
+/// An SDK that gets no receipt of a new epoch learns of it from statuses or seeds within this time.
+const LEARNING_TIME: Duration = Duration::from_secs(1);
 
 /// The submission stream to one validator.
 #[derive(Clone, Copy)]
@@ -35,7 +38,10 @@ pub struct Sdk {
     home: ValidatorIndex,
     dispatcher: Dispatcher<usize>,
     /// What the dispatcher's clock shows at [`START`]. It only takes differences.
-    epoch: Instant,
+    origin: Instant,
+    /// The newest that it knows, and since when it has been ticking in ignorance of a newer one.
+    pub epoch: Epoch,
+    outdated_since: Option<Timestamp>,
     /// By slot: the home, and then the nearest first.
     endpoints: Vec<ValidatorIndex>,
     streams: Vec<Option<Stream>>,
@@ -47,26 +53,43 @@ pub struct Sdk {
 
 impl Sdk {
     pub fn new(home: ValidatorIndex, world: &Surroundings<'_>) -> Self {
-        let (nearest_first, committee) = (world.placement.nearest_first(home.0), &world.founders);
-        let (size, epoch) = (nearest_first.len(), Instant::now());
+        let roster = world.watch.newest_roster();
+        let (endpoints, committee) = (endpoints(home, roster, world), &roster.committee);
+        let (size, origin) = (endpoints.len(), Instant::now());
         let seed = world.scenario.seed << 16 ^ u64::from(home.0);
-        let now = epoch + world.now().since(START);
+        let now = origin + world.now().since(START);
         Self {
             home,
             dispatcher: Dispatcher::new(
                 size,
                 committee.max_faulty(),
-                &world.scenario.parameters,
+                committee.parameters(),
                 seed,
                 now,
             ),
-            epoch,
-            endpoints: nearest_first.into_iter().map(ValidatorIndex).collect(),
+            origin,
+            epoch: roster.epoch(),
+            outdated_since: None,
+            endpoints,
             streams: vec![None; size],
             stream_count: 0,
             is_tick_scheduled: false,
             told_busy_at: Timestamp(0),
         }
+    }
+
+    /// Moves on to this epoch's committee, unless it knows a newer one (F13).
+    pub fn learn(&mut self, epoch: Epoch, world: &Surroundings<'_>) {
+        if epoch <= self.epoch {
+            return;
+        }
+        let (roster, now) = (world.watch.roster(epoch), self.instant(world.now()));
+        let endpoints = endpoints(self.home, roster, world);
+        let former: Vec<_> = endpoints.iter().map(|&it| self.find(it)).collect();
+        let committee = &roster.committee;
+        self.dispatcher.regroup(&former, committee.max_faulty(), committee.parameters(), now);
+        self.streams = former.iter().map(|&slot| self.streams[slot?]).collect();
+        (self.endpoints, self.epoch, self.outdated_since) = (endpoints, epoch, None);
     }
 
     pub fn failovers(&self) -> u64 {
@@ -75,9 +98,11 @@ impl Sdk {
 
     /// The first attempt goes to all of `via`, or if that is empty, where the SDK likes.
     pub fn submit(&mut self, flight: usize, it: &Transfer, via: &[ValidatorIndex], now: Timestamp) {
-        let start = match via {
-            [] => Start::Prefer(None),
-            _ => Start::AllOf(via.iter().map(|&validator| self.slot(validator)).collect()),
+        let slots: Vec<Slot> = via.iter().filter_map(|&validator| self.find(validator)).collect();
+        let start = if slots.is_empty() {
+            Start::Prefer(None)
+        } else {
+            Start::AllOf(slots.into_iter().collect())
         };
         let (id, bytes, deadline) = (it.id(), it.bytes().clone(), self.instant(it.deadline()));
         self.dispatcher
@@ -86,7 +111,9 @@ impl Sdk {
 
     /// Whether the stream on which `caller` asked is still open, so that the SDK hears the answer.
     pub fn is_listening(&self, caller: Caller, from: ValidatorIndex) -> bool {
-        self.streams[self.slot(from)].is_some_and(|stream| stream.number == caller.attempt)
+        self.find(from)
+            .and_then(|slot| self.streams[slot])
+            .is_some_and(|stream| stream.number == caller.attempt)
     }
 
     pub fn on_receipt(&mut self, from: ValidatorIndex, id: TransferId, now: Timestamp) {
@@ -116,13 +143,20 @@ impl Sdk {
         self.dispatcher.lied(slot, self.instant(now));
     }
 
-    pub fn on_status(&mut self, slot: Slot, is_alive: bool, now: Timestamp) {
-        self.dispatcher.checked(slot, is_alive, self.instant(now));
+    pub fn on_status(&mut self, of: ValidatorIndex, is_alive: bool, now: Timestamp) {
+        if let Some(slot) = self.find(of) {
+            self.dispatcher.checked(slot, is_alive, self.instant(now));
+        }
     }
 
     pub fn tick(&mut self, hosts: &[Host], world: &Surroundings<'_>) {
         self.is_tick_scheduled = false;
         let (now, instant) = (world.now(), self.instant(world.now()));
+        if self.epoch < world.watch.newest
+            && now.since(*self.outdated_since.get_or_insert(now)) >= LEARNING_TIME
+        {
+            self.learn(world.watch.newest, world);
+        }
         for slot in 0..self.streams.len() {
             let Some(mut stream) = self.streams[slot] else { continue };
             let is_in_reach = self.is_in_reach(stream.host, hosts, world);
@@ -200,7 +234,7 @@ impl Sdk {
             None => CONNECT_TIMEOUT,
         };
         let is_alive = is_answered && host.process.is_some();
-        let status = ClientEvent::Status { home: self.home, slot, is_alive };
+        let status = ClientEvent::Status { home: self.home, of: self.endpoints[slot], is_alive };
         world.agenda.schedule(world.now() + time, Event::Client(status));
     }
 
@@ -217,10 +251,23 @@ impl Sdk {
     }
 
     fn slot(&self, validator: ValidatorIndex) -> Slot {
-        self.endpoints.iter().position(|&it| it == validator).expect("all validators are listed")
+        self.find(validator).expect("only members are listened to")
+    }
+
+    fn find(&self, validator: ValidatorIndex) -> Option<Slot> {
+        self.endpoints.iter().position(|&it| it == validator)
     }
 
     fn instant(&self, time: Timestamp) -> Instant {
-        self.epoch + time.since(START)
+        self.origin + time.since(START)
     }
+}
+
+fn endpoints(
+    home: ValidatorIndex,
+    roster: &Roster,
+    world: &Surroundings<'_>,
+) -> Vec<ValidatorIndex> {
+    let nearest_first = world.placement.nearest_first(home.0).into_iter().map(ValidatorIndex);
+    nearest_first.filter(|&it| roster.has_member(it)).collect()
 }
