@@ -61,6 +61,11 @@ impl Vitals {
         self.readiness
     }
 
+    /// Whether it has seen a commit that is newer than the start of its process.
+    pub fn has_rejoined(&self) -> bool {
+        self.rejoined_at.is_some()
+    }
+
     pub fn on_committed(&mut self, now: Timestamp) {
         self.silent_from = now + MAX_SILENCE;
     }

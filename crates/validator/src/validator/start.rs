@@ -74,7 +74,9 @@ impl Validator {
         self.vitals.enter_epoch(self.committee.root().height);
         self.results.take_over(now, &restored.just_executed, &mut self.from_start);
         let transfers = restored.carryover.transfers;
-        if self.ordering.is_some() && !transfers.is_empty() {
+        // After a restart no client waits for them here. And an old disk may hide what we have just
+        // sealed, so that sealing at once would look like a flood (D19).
+        if self.ordering.is_some() && self.vitals.has_rejoined() && !transfers.is_empty() {
             self.dissemination.enqueue(now, transfers, &mut self.from_dissemination);
         }
     }

@@ -30,7 +30,8 @@ pub struct JunkParcels {
 impl Tactic for JunkParcels {
     fn strike(&mut self, agent: &mut Agent, _: &dyn Machine) -> Option<Duration> {
         let (committee, parameters) = (agent.committee(), agent.committee().parameters());
-        let liar_count = committee.size() - agent.honest_count();
+        // A liar that is a guest may have no colluder in the committee.
+        let liar_count = (committee.size() - agent.honest_count()).max(1);
         let bytes_per_s =
             parameters.author_rate_bytes_per_s as f64 * TIMES_THE_CAP / liar_count as f64;
         let transfer_bytes = TRANSFER_BYTES[agent.agreed_choice(2, TRANSFER_BYTES.len())];
