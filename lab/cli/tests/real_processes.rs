@@ -282,6 +282,44 @@ fn the_steps_run_as_shards_and_validators_that_are_gone_fail_the_check() {
     assert!(lab.expect(1, "merge 0.json 1.json").contains("P2: validator 2 cannot be read"));
 }
 
+#[test]
+fn every_founder_is_replaced_and_the_last_committee_has_every_transfer() {
+    let report = assert_survives(8, &["replace-members all 1"]);
+    assert_eq!((report.epochs, report.logs_compared), (5, 4));
+    assert_eq!(report.faults[0].effects["members_left"], 4);
+}
+
+#[test]
+fn a_validator_that_is_wiped_comes_back_after_the_keys_and_the_rules_have_changed() {
+    let faults = ["wipe [0] 1 9", "rotate-keys [1,2] 2", "amend-rules [0] 2"];
+    let report = assert_survives(12, &faults);
+    assert!(report.epochs >= 3 && report.logs_compared == 4, "{report}");
+}
+
+#[test]
+fn each_host_rotates_the_keys_of_its_own_validators() {
+    let hosts = Hosts(Lab::new());
+    let (lab, fine) = (&hosts.0, [Some(0); 2]);
+    lab.write("faults.toml", "[[fault]]\nkind = 'rotate-keys'\nwho = 'all'\nat_s = 1");
+    let port = Site::on_loopback(4).unwrap()[0].first_port;
+    let network = format!("--hosts 127.0.0.1,127.0.0.1 --first-port {port} --validators 4");
+    assert_eq!(
+        hosts.step("prepare", &format!("{network} --wallets 1000 --faults faults.toml")),
+        fine
+    );
+    assert_eq!(hosts.step("start", "--wait"), fine);
+    let start = (SystemTime::now() + Duration::from_secs(4)).duration_since(UNIX_EPOCH).unwrap();
+    let load =
+        format!("--start-at {} --rate 400 --seconds 4 --faults faults.toml", start.as_secs());
+    assert_eq!(hosts.step("load", &load), fine);
+    assert_eq!(hosts.step("check", "--summary #.json"), fine);
+
+    lab.expect(0, "merge 0.json 1.json --json report.json");
+    let report: Report = files::read_json(&lab.path("report.json")).unwrap();
+    assert!(report.acked == report.offered && report.epochs > 1, "{report}");
+    assert_eq!((report.faults[0].effects["new_keys_in_force"], report.logs_compared), (4, 4));
+}
+
 /// The second host cannot ask any validator itself, so it can only have been told.
 #[test]
 fn hosts_that_send_a_trace_agree_on_the_next_leaders() {

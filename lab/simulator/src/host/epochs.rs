@@ -24,15 +24,13 @@ pub struct Seat {
     id: HostId,
     pub roster: Roster,
     pub kit: Kit,
-    /// The members of the epoch before.
-    predecessors: Vec<ValidatorIndex>,
+    epochs: Epochs,
     declared_at: Timestamp,
 }
 
 impl Seat {
     pub fn new(id: HostId, half: Option<Half>, epochs: &Epochs, world: &Surroundings<'_>) -> Self {
         let roster = Roster::new(epochs.newest().clone());
-        let before = epochs.committee(roster.epoch() - 1).expect("all epochs are known");
         let wallet = stand_in::wallet(1 << 40 | u64::from(id.validator.0));
         let kit = Kit {
             // The checks that an adversary makes are not counted.
@@ -44,8 +42,7 @@ impl Seat {
             seed: world.scenario.seed,
             half,
         };
-        let predecessors = Roster::new(before).numbers.to_vec();
-        Self { id, roster, kit, predecessors, declared_at: Timestamp(0) }
+        Self { id, roster, kit, epochs: epochs.clone(), declared_at: Timestamp(0) }
     }
 
     pub fn validator(
@@ -66,12 +63,10 @@ impl Seat {
         Adversary::new(Box::new(honest), self.kit.clone(), plot)
     }
 
-    /// Links carry messages between members, and between a member and a guest that it knows:
-    /// one that is invited, or that has just left (H6).
+    /// Links carry the messages of members, and of the guests that this validator knows (H6).
     pub fn hears(&self, peer: ValidatorIndex, reader: &Reader) -> bool {
         self.roster.has_member(peer)
-            || self.predecessors.contains(&peer)
-            || reader.governance().invited().any(|it| number_of(it) == peer)
+            || reader.guests(&self.epochs).iter().any(|it| number_of(it) == peer)
     }
 
     /// What the validator is told when its link to a peer in `theirs` has come up.
