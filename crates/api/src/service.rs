@@ -139,7 +139,7 @@ impl Service {
 
     pub async fn blocks(&self, from: Height) -> Result<BlockPage, CallError> {
         let page = self.backend.blocks(&self.caller, from);
-        self.paid_in_advance(RAW_PAGE_READS, page, |page| page.commit.blocks.len()).await
+        self.paid_in_advance(RAW_PAGE_READS, page, |page| page.blocks.len()).await
     }
 
     pub async fn batches(&self, mut digests: Vec<BatchDigest>) -> Result<Vec<Batch>, CallError> {

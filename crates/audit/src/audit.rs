@@ -1,18 +1,18 @@
 //! The walk along the chain.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use rayon::prelude::*;
 use serde::Serialize;
 use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Ledger};
 use tidewater_protocol::{
-    BatchDigest, Block, BlockDigest, CertifiedResults, Committee, Height, OpeningBalances, Outcome,
-    SignatureError, Timestamp,
+    BatchDigest, Block, BlockDigest, Committee, Digest, Epoch, Height, OpeningBalances, Outcome,
+    Timestamp,
 };
 
 use crate::batches::CheckedBatches;
-use crate::{AuditError, Finding, Source, Stretch};
+use crate::chain::Chain;
+use crate::{AuditError, Finding, Source};
 
 /// What has been checked and found sound.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -21,6 +21,8 @@ pub struct Summary {
     pub height: Height,
     /// Its name, which stands for the whole history up to it.
     pub block: BlockDigest,
+    /// The epoch that has begun by then. Each handover was the one that replay gave.
+    pub epoch: Epoch,
     /// Batches, each with its certificate.
     pub batches: u64,
     /// Transfers in those batches, repeats and late ones included.
@@ -36,12 +38,9 @@ pub struct Summary {
     pub results_unsigned: u64,
 }
 
-/// Signed results by height, each with the verdict on its signature.
-type SignedResults<'a> = BTreeMap<Height, Result<&'a CertifiedResults, SignatureError>>;
-
 /// An audit under way.
 pub struct Audit {
-    committee: Arc<Committee>,
+    chain: Chain,
     ledger: Ledger,
     /// The batches ordered so far that are still in force, by expiry.
     ordered: BTreeSet<(Timestamp, BatchDigest)>,
@@ -54,6 +53,7 @@ impl Audit {
         let summary = Summary {
             height: Height(0),
             block: committee.root().digest,
+            epoch: committee.epoch(),
             batches: 0,
             transfers: 0,
             applied: 0,
@@ -63,10 +63,16 @@ impl Audit {
         };
         Self {
             ledger: Ledger::new(&committee, opening),
-            committee,
+            chain: Chain::new(committee),
             ordered: BTreeSet::new(),
             summary,
         }
+    }
+
+    /// Demands that the source's handovers include the one with this hash, if there is a hash.
+    pub fn trusting(mut self, handover: Option<Digest>) -> Self {
+        self.chain.trusted = handover;
+        self
     }
 
     /// Checks every block up to `last`, and calls `on_block` after each.
@@ -80,6 +86,8 @@ impl Audit {
             self.check_stretch(source, last, &mut on_block)
                 .map_err(|finding| AuditError { height: self.summary.height.next(), finding })?;
         }
+        let proven = self.chain.prove(source, self.ledger.head());
+        proven.map_err(|finding| AuditError { height: last, finding })?;
         Ok(self.summary)
     }
 
@@ -89,17 +97,9 @@ impl Audit {
         last: Height,
         on_block: &mut dyn FnMut(&Summary),
     ) -> Result<(), Finding> {
-        let stretch = source.stretch(self.summary.height.next()).map_err(Finding::Unreadable)?;
-        let Stretch { commit, results } = stretch.ok_or(Finding::MissingBlock)?;
-        let committee = self.committee.clone();
-        let commit = commit.verify(&committee)?;
-        let results: SignedResults = results
-            .par_iter()
-            .map(|signed| (signed.statement.height, signed.check(&committee).map(|()| signed)))
-            .collect();
-
-        let count = commit.blocks.len().min((last.0 - self.summary.height.0) as usize);
-        let blocks = &commit.blocks[..count];
+        let (blocks, results) = self.chain.fetch(source, self.summary.height.next())?;
+        let committee = self.chain.committee.clone();
+        let blocks = &blocks[..blocks.len().min((last.0 - self.summary.height.0) as usize)];
         let certificates: Vec<_> = blocks.iter().flat_map(|block| block.certificates()).collect();
         let mut batches = CheckedBatches::new(&committee, &certificates);
         for block in blocks {
@@ -107,11 +107,21 @@ impl Audit {
             let executed = self.execute(block, &mut batches, source)?;
             let signed = results.get(&block.height()).copied().transpose();
             let signed = signed.map_err(Finding::ResultsSignature)?;
-            if signed.is_some_and(|signed| signed.statement.results != *executed.results()) {
+            if signed.is_some_and(|signed| signed != *executed.results()) {
                 return Err(Finding::Results);
             }
+            let has_ended = match self.chain.pass(block.height(), self.ledger.head_handover()) {
+                // A validator executes an epoch's last block a moment before it has the handover.
+                Err(Finding::MissingHandover(_)) if block.height() == last => false,
+                passed => passed?,
+            };
             self.summary.add(block, &executed, signed.is_some());
+            self.summary.epoch = self.chain.committee.epoch();
             on_block(&self.summary);
+            // Ordering runs ahead. What it committed beyond the last block is not in the log.
+            if has_ended {
+                break;
+            }
         }
         Ok(())
     }
@@ -125,7 +135,8 @@ impl Audit {
         if block.timestamp() <= parent.timestamp {
             return Err(Finding::Timestamp);
         }
-        if block.certificates().len() > self.committee.parameters().max_block_certificates as usize
+        if block.certificates().len()
+            > self.chain.committee.parameters().max_block_certificates as usize
         {
             return Err(Finding::Oversized);
         }

@@ -1,10 +1,12 @@
 //! What an audit can find wrong.
 
-use tidewater_protocol::{BatchDigest, BatchError, CommitError, Height, SignatureError};
+use tidewater_protocol::{
+    BatchDigest, BatchError, CommitError, Epoch, HandoverError, Height, SignatureError,
+};
 
 use crate::SourceError;
 
-/// Why an audit stopped. Everything below `height` is sound.
+/// Why an audit stopped. Everything below `height` has replayed soundly.
 #[derive(Debug, thiserror::Error)]
 #[error("at block {height}: {finding}")]
 pub struct AuditError {
@@ -26,6 +28,18 @@ pub enum Finding {
     /// The source lacks a batch that the block names.
     #[error("batch {0} is missing")]
     MissingBatch(BatchDigest),
+    /// Replay has ended an epoch, and the source lacks the handover to the next.
+    #[error("the block ends its epoch, and the handover to epoch {0} is missing")]
+    MissingHandover(Epoch),
+    /// The source is behind, or its chain is a fork.
+    #[error("its handovers do not include the trusted one")]
+    MissingTrustedHandover,
+    /// A handover is not signed by a quorum of the committee that it ends.
+    #[error("a handover is false: {0}")]
+    HandoverSignature(#[from] HandoverError),
+    /// A quorum signed a handover that replay does not give.
+    #[error("the blocks do not lead to the handover that begins epoch {0}")]
+    Handover(Epoch),
     /// Nothing proves that the block is final.
     #[error("the block is not proven final: {0}")]
     Unproven(#[from] CommitError),
@@ -35,8 +49,8 @@ pub enum Finding {
     /// Time stands still or goes back.
     #[error("the block is not later than the block before it")]
     Timestamp,
-    /// The block is over the limit in genesis.
-    #[error("the block names more batches than genesis allows")]
+    /// The block is over its epoch's limit.
+    #[error("the block names more batches than its epoch allows")]
     Oversized,
     /// A certificate is not a quorum's.
     #[error("the certificate of batch {0} is bad: {1}")]

@@ -5,7 +5,9 @@
 //! - the blocks form one chain, with rising timestamps, that a quorum committed;
 //! - every certificate is a quorum's, in force at its block, and ordered only once;
 //! - every batch is the certified one, and every transfer in it is signed by its sender;
-//! - executing it all gives exactly the results that f+1 validators signed.
+//! - executing it all gives exactly the results that f+1 validators signed;
+//! - each epoch ends where execution says, with the handover that execution gives, signed by a
+//!   quorum. Its blocks are proven by their hashes, which lead to that handover.
 //!
 //! It cannot show that the source has not left out the newest blocks; compare its last digest
 //! with another validator's for that. It uses the validators' own ledger, so it finds a wrong
@@ -13,6 +15,7 @@
 
 mod audit;
 mod batches;
+mod chain;
 mod finding;
 mod source;
 

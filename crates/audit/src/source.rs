@@ -1,6 +1,11 @@
 //! Where a history comes from.
 
-use tidewater_protocol::{Batch, BatchDigest, CertifiedResults, Commit, Height};
+use std::sync::Arc;
+
+use tidewater_protocol::{
+    Batch, BatchDigest, Block, CertifiedHandover, CertifiedResults, CommitCertificate, Epoch,
+    Height,
+};
 use tidewater_storage::Store;
 
 /// How much a store is asked for at a time.
@@ -13,7 +18,9 @@ pub type SourceError = Box<dyn std::error::Error + Send + Sync>;
 #[derive(Clone, Debug)]
 pub struct Stretch {
     /// The blocks.
-    pub commit: Commit,
+    pub blocks: Vec<Arc<Block>>,
+    /// For the last of them, unless their epoch has ended.
+    pub proof: Option<CommitCertificate>,
     /// In any order.
     pub results: Vec<CertifiedResults>,
 }
@@ -26,6 +33,9 @@ pub trait Source {
     /// Some blocks, starting with the one at `first`.
     fn stretch(&mut self, first: Height) -> Result<Option<Stretch>, SourceError>;
 
+    /// The next few handovers after this epoch, oldest first.
+    fn handovers(&mut self, after: Epoch) -> Result<Vec<CertifiedHandover>, SourceError>;
+
     /// The first few of these batches, in order. None if it lacks the very first.
     fn batches(&mut self, digests: &[BatchDigest]) -> Result<Vec<Batch>, SourceError>;
 }
@@ -34,12 +44,18 @@ impl Source for Store {
     /// Batches are fetched after their commit, so only an executed block is sure to have them.
     fn height(&mut self) -> Result<Height, SourceError> {
         let committed = self.last_commit()?.map_or(Height(0), |commit| commit.tip().height);
-        Ok(self.last_execution_height(committed)?.unwrap_or_default())
+        Ok(self.last_execution_height(committed.max(self.root_height()))?.unwrap_or_default())
     }
 
     fn stretch(&mut self, first: Height) -> Result<Option<Stretch>, SourceError> {
-        let Some(commit) = self.commit_from(first, STRETCH_BYTES)? else { return Ok(None) };
-        Ok(Some(Stretch { results: self.results_of(&commit)?, commit }))
+        let (blocks, proof) = self.final_blocks_from(first, STRETCH_BYTES)?;
+        let results = self.results_of(&blocks)?;
+        Ok((!blocks.is_empty()).then_some(Stretch { blocks, proof, results }))
+    }
+
+    fn handovers(&mut self, after: Epoch) -> Result<Vec<CertifiedHandover>, SourceError> {
+        let all = if after < self.epoch() { Store::handovers(self) } else { Vec::new() };
+        Ok(all.into_iter().filter(|it| it.statement.epoch > after).collect())
     }
 
     fn batches(&mut self, digests: &[BatchDigest]) -> Result<Vec<Batch>, SourceError> {

@@ -8,9 +8,9 @@ use std::time::Duration;
 use tidewater_audit::{Audit, AuditError, Finding, Source, SourceError, Stretch, Summary};
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{
-    Action, Basis, Batch, BatchDigest, BatchError, Block, BlockResults, Commit, CommitVote,
-    Currency, Epoch, Height, LogEntry, MerkleTree, Outcome, Position, Timestamp, Transfer,
-    TransferError, ValidatorIndex,
+    Action, Basis, Batch, BatchDigest, BatchError, Block, BlockResults, CertifiedHandover, Commit,
+    CommitVote, Currency, Epoch, Height, LogEntry, MerkleTree, Outcome, Position, Timestamp,
+    Transfer, TransferError, ValidatorIndex,
 };
 use tidewater_storage::{Identity, Options, Store};
 use tidewater_testkit::{OPENING_BALANCE, START, TestNetwork};
@@ -102,6 +102,7 @@ fn a_sound_history_passes() {
     let expected = Summary {
         height: Height(2),
         block: block.digest(),
+        epoch: Epoch(0),
         batches: 3,
         transfers: 5,
         applied: 3,
@@ -168,7 +169,12 @@ impl Source for BlockByBlock<'_> {
     }
 
     fn stretch(&mut self, first: Height) -> Result<Option<Stretch>, SourceError> {
-        Ok(self.0.commit_from(first, 0)?.map(|commit| Stretch { commit, results: vec![] }))
+        let (blocks, proof) = self.0.final_blocks_from(first, 0)?;
+        Ok(Some(Stretch { blocks, proof, results: vec![] }))
+    }
+
+    fn handovers(&mut self, _: Epoch) -> Result<Vec<CertifiedHandover>, SourceError> {
+        Ok(Vec::new())
     }
 
     fn batches(&mut self, digests: &[BatchDigest]) -> Result<Vec<Batch>, SourceError> {

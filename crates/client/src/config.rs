@@ -8,7 +8,7 @@ use tidewater_protocol::{Genesis, PublicKey};
 /// How to reach one member's client API.
 #[derive(Clone)]
 pub struct Endpoint {
-    /// The member's governance key. Unlike its index, that stays the same from epoch to epoch.
+    /// The member's governance key. Unlike its index, that outlasts an epoch.
     pub member: PublicKey,
     /// `http://` or `https://`. Without one, the address that the member publishes in each epoch.
     pub url: Option<String>,

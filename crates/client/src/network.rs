@@ -181,9 +181,7 @@ impl Network {
 impl Trust {
     /// Whether `epochs` includes the trusted handover, or there is none.
     pub fn is_met_by(&self, epochs: &Epochs) -> bool {
-        let (network, handovers) = (epochs.newest().network(), epochs.handovers_after(Epoch(0)));
-        let includes = |hash| handovers.iter().any(|it| it.statement.hash(network) == hash);
-        self.handover.is_none_or(includes)
+        self.handover.is_none_or(|hash| epochs.includes(hash))
     }
 }
 

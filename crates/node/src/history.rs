@@ -9,9 +9,11 @@ const BLOCK_PAGE_BYTES: usize = 64 << 10;
 const BATCH_PAGE_BYTES: usize = 1 << 20;
 
 pub(crate) fn blocks(store: &Store, from: Height) -> Result<BlockPage, Unavailable> {
-    let commit = store.commit_from(from, BLOCK_PAGE_BYTES).map_err(unreadable)?;
-    let commit = commit.ok_or(Unavailable::Behind)?;
-    Ok(BlockPage { results: store.results_of(&commit).map_err(unreadable)?, commit })
+    let (blocks, proof) = store.final_blocks_from(from, BLOCK_PAGE_BYTES).map_err(unreadable)?;
+    if blocks.is_empty() {
+        return Err(Unavailable::Behind);
+    }
+    Ok(BlockPage { results: store.results_of(&blocks).map_err(unreadable)?, blocks, proof })
 }
 
 pub(crate) fn batches(store: &Store, digests: &[BatchDigest]) -> Result<Vec<Batch>, Unavailable> {

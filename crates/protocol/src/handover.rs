@@ -91,6 +91,11 @@ impl Epochs {
         &self.handovers[self.handovers.partition_point(|it| it.statement.epoch <= epoch)..]
     }
 
+    /// Whether one of the handovers has this [hash](Handover::hash).
+    pub fn includes(&self, hash: Digest) -> bool {
+        self.handovers.iter().rev().any(|it| it.statement.hash(self.first.network()) == hash)
+    }
+
     /// The committee of any known epoch. For a past one this takes milliseconds, so keep it.
     pub fn committee(&self, epoch: Epoch) -> Option<Arc<Committee>> {
         if let Some(kept) = [&self.newest, &self.first].into_iter().find(|it| it.epoch() == epoch) {

@@ -1,9 +1,12 @@
 //! The questions that a client can ask, and their answers.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Balance, CertifiedResults, Commit, Currency, Epoch, EpochShare, Height, NetworkId, Outcome,
-    Position, Receipt, Round, Settings, Timestamp, Transfer, TransferId, ValidatorIndex, WalletId,
+    Balance, Block, CertifiedResults, CommitCertificate, Currency, Epoch, EpochShare, Height,
+    NetworkId, Outcome, Position, Receipt, Round, Settings, Timestamp, Transfer, TransferId,
+    ValidatorIndex, WalletId,
 };
 
 use crate::Refusal;
@@ -195,8 +198,11 @@ pub struct StatementPage {
 /// Committed blocks, as an auditor needs them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BlockPage {
-    /// The blocks, and the proof that they are final.
-    pub commit: Commit,
+    /// Consecutive blocks.
+    pub blocks: Vec<Arc<Block>>,
+    /// Proof that the last is final. In an epoch that has ended there is none, and the blocks'
+    /// hashes lead to its handover instead.
+    pub proof: Option<CommitCertificate>,
     /// For those of the blocks whose results the validator has signatures on.
     pub results: Vec<CertifiedResults>,
 }

@@ -11,7 +11,9 @@ use serde_json::json;
 use tidewater_audit::{self as audit, AuditError, Finding, Source, SourceError, Stretch, Summary};
 use tidewater_client::{BlockPage, ReadError, Validator};
 use tidewater_node::NodeConfig;
-use tidewater_protocol::{Batch, BatchDigest, Genesis, Height, OpeningBalances};
+use tidewater_protocol::{
+    Batch, BatchDigest, CertifiedHandover, Epoch, Genesis, Height, OpeningBalances,
+};
 use tidewater_storage::{Folder, Identity, Options, Store};
 use tokio::runtime::Runtime;
 
@@ -55,7 +57,8 @@ impl Audit {
 
         let bar = if output.json { ProgressBar::hidden() } else { ProgressBar::new(last.0) };
         bar.set_style(ProgressStyle::with_template(BAR)?);
-        let audit = audit::Audit::new(genesis.committee()?, &opening);
+        let trusted = self.connection.chain.trust(&genesis).handover;
+        let audit = audit::Audit::new(genesis.committee()?, &opening).trusting(trusted);
         let outcome = audit.run(source.as_mut(), last, |summary| {
             bar.set_message(summary.transfers.to_string());
             bar.set_position(summary.height.0);
@@ -107,7 +110,11 @@ fn report(outcome: Result<Summary, AuditError>, output: Output) -> anyhow::Resul
     };
     if matches!(
         error.finding,
-        Finding::Unreadable(_) | Finding::MissingBlock | Finding::MissingBatch(_)
+        Finding::Unreadable(_)
+            | Finding::MissingBlock
+            | Finding::MissingBatch(_)
+            | Finding::MissingHandover(_)
+            | Finding::MissingTrustedHandover
     ) {
         return Err(anyhow::Error::new(error).context("the audit is incomplete"));
     }
@@ -119,9 +126,10 @@ fn report(outcome: Result<Summary, AuditError>, output: Output) -> anyhow::Resul
 
 fn describe(summary: &Summary) -> String {
     let Summary { height, block, batches, transfers, applied, rejected, .. } = summary;
-    let Summary { results_confirmed, results_unsigned, .. } = summary;
+    let Summary { epoch, results_confirmed, results_unsigned, .. } = summary;
     format!(
         "The history is sound up to block {height}, {block}\n\
+         handovers  {epoch}, each signed by a quorum and confirmed by replay\n\
          batches    {batches}, each certified by a quorum\n\
          transfers  {transfers}, each signed by its sender: {applied} applied, {rejected} rejected, \
          {} repeated or late\n\
@@ -154,9 +162,13 @@ impl Source for Remote {
     }
 
     fn stretch(&mut self, first: Height) -> Result<Option<Stretch>, SourceError> {
-        let BlockPage { commit, results } =
+        let BlockPage { blocks, proof, results } =
             self.patiently(async || self.validator.blocks(first).await)?;
-        Ok(Some(Stretch { commit, results }))
+        Ok(Some(Stretch { blocks, proof, results }))
+    }
+
+    fn handovers(&mut self, after: Epoch) -> Result<Vec<CertifiedHandover>, SourceError> {
+        self.patiently(async || self.validator.handovers(after).await)
     }
 
     fn batches(&mut self, digests: &[BatchDigest]) -> Result<Vec<Batch>, SourceError> {

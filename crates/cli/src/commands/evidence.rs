@@ -5,23 +5,23 @@ use std::path::PathBuf;
 use clap::Subcommand;
 use serde::Deserialize;
 use serde_json::json;
-use tidewater_protocol::{Committee, Genesis};
+use tidewater_protocol::{Epoch, Epochs};
 use tidewater_validator as validator;
 
-use crate::connection::GenesisFile;
+use crate::connection::Chain;
 use crate::files;
 use crate::output::{Ending, Output};
 
 #[derive(Subcommand)]
 pub enum Evidence {
-    /// Check proofs that a validator lied against genesis, without any network.
+    /// Check proofs that a validator lied against genesis and the saved handovers, offline.
     ///
     /// It exits with 0 only if the file holds at least one proof, and all are genuine.
     Verify {
         /// An evidence-*.json from a data folder, or what the admin port's /evidence returned.
         file: PathBuf,
         #[command(flatten)]
-        genesis: GenesisFile,
+        chain: Chain,
     },
 }
 
@@ -34,31 +34,34 @@ enum Proofs {
 
 impl Evidence {
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let Self::Verify { file, genesis } = self;
+        let Self::Verify { file, chain } = self;
         let proofs = match files::read_json(&file, "evidence")? {
             Proofs::One(proof) => vec![*proof],
             Proofs::Many(proofs) => proofs,
         };
         anyhow::ensure!(!proofs.is_empty(), "{} holds no evidence", file.display());
-        let genesis = genesis.read()?;
-        let committee = genesis.committee()?;
+        let epochs = chain.open()?.1.epochs();
         let mut all_genuine = true;
         for proof in &proofs {
-            all_genuine &= judge(proof, &genesis, &committee, output)?;
+            all_genuine &= judge(proof, &epochs, output)?;
         }
         Ok(if all_genuine { Ending::Success } else { Ending::Forged })
     }
 }
 
-fn judge(
-    proof: &validator::Evidence,
-    genesis: &Genesis,
-    committee: &Committee,
-    output: Output,
-) -> anyhow::Result<bool> {
-    if let Err(why) = proof.check(committee) {
+/// A proof does not name its epoch, but its signatures are good in only one.
+fn judge(proof: &validator::Evidence, epochs: &Epochs, output: Output) -> anyhow::Result<bool> {
+    let newest = epochs.newest();
+    let mut known = (0..=newest.epoch().0).rev().filter_map(|it| epochs.committee(Epoch(it)));
+    let committee = known.find(|it| proof.check(it).is_ok()).unwrap_or(newest.clone());
+    let epoch = committee.epoch();
+    if let Err(why) = proof.check(&committee) {
         let value = json!({ "status": "forged", "message": why.to_string() });
-        return output.show(&value, format!("NOT VALID EVIDENCE: {why}")).map(|()| false);
+        let text = format!(
+            "NOT VALID EVIDENCE: {why}\nThe handovers are known up to epoch {epoch}. \
+             If it is from a later one, `tidewater status` fetches the rest."
+        );
+        return output.show(&value, text).map(|()| false);
     }
     let deed = match proof {
         validator::Evidence::DoubleVote(votes) => {
@@ -70,7 +73,9 @@ fn judge(
         }
     };
     let culprit = proof.culprit();
-    let name = &genesis.validators[culprit.as_usize()].name;
-    let value = json!({ "status": "proven", "validator": culprit, "name": name, "message": deed });
-    output.show(&value, format!("proven: validator {culprit} ({name}) {deed}")).map(|()| true)
+    let name = &committee.configuration().validators[culprit.as_usize()].name;
+    let value = json!({ "status": "proven", "epoch": epoch, "validator": culprit, "name": name, "message": deed });
+    output
+        .show(&value, format!("proven: validator {culprit} ({name}) {deed} in epoch {epoch}"))
+        .map(|()| true)
 }

@@ -20,10 +20,11 @@ use crate::{Client, ReadError, Validator};
 const MAX_AGE: Duration = Duration::from_secs(20);
 
 impl Client {
-    /// A currency's rules, for reading and writing its amounts. This asks the validators only about
-    /// one that is not known yet, since an amendment may have added it.
+    /// A currency's rules, for reading and writing its amounts. If it is not known yet, the
+    /// validators are asked whether an amendment has added it.
     pub async fn currency(&self, currency: Currency) -> Result<CurrencyRules, ReadError> {
         let known = || self.network().committee().currency(currency).copied();
+        self.directory().stay_current().await;
         if known().is_none() {
             self.refresh().await?;
         }

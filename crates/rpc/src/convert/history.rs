@@ -8,7 +8,7 @@ use crate::{BlockPage, proto};
 impl From<BlockPage> for proto::GetBlocksResponse {
     fn from(page: BlockPage) -> Self {
         let results = page.results.iter().map(Into::into).collect();
-        Self { commit: codec::encode(&page.commit).into(), results }
+        Self { commit: codec::encode(&(page.blocks, page.proof)).into(), results }
     }
 }
 
@@ -16,8 +16,10 @@ impl TryFrom<proto::GetBlocksResponse> for BlockPage {
     type Error = Malformed;
 
     fn try_from(message: proto::GetBlocksResponse) -> Result<Self, Malformed> {
+        let (blocks, proof) = codec::decode(&message.commit).map_err(|_| Malformed("commit"))?;
         Ok(Self {
-            commit: codec::decode(&message.commit).map_err(|_| Malformed("commit"))?,
+            blocks,
+            proof,
             results: message
                 .results
                 .into_iter()

@@ -94,6 +94,18 @@ impl Store {
         }))
     }
 
+    /// [`Self::commit_from`] in the open epoch, and [`Self::blocks_from`] in one that has ended.
+    pub fn final_blocks_from(
+        &self,
+        first: Height,
+        budget_bytes: usize,
+    ) -> Result<(Vec<Arc<Block>>, Option<CommitCertificate>), Error> {
+        Ok(match self.commit_from(first, budget_bytes)? {
+            Some(Commit { blocks, proof }) => (blocks, Some(proof)),
+            None => (self.blocks_from(first, budget_bytes)?, None),
+        })
+    }
+
     /// The highest block that is intact and has an intact proof, as a commit of its own.
     pub fn last_commit(&self) -> Result<Option<Verified<Commit>>, Error> {
         let mut at_most = Height(u64::MAX);
@@ -120,12 +132,9 @@ impl Store {
         Ok(self.at(Key::numbered(Kind::Results, height.0))?.map(Verified::assume))
     }
 
-    /// The signed results of those of `commit`'s blocks that have any.
-    pub fn results_of(&self, commit: &Commit) -> Result<Vec<CertifiedResults>, Error> {
-        let results = commit
-            .blocks
-            .iter()
-            .map(|block| self.at(Key::numbered(Kind::Results, block.height().0)));
+    /// The signed results of those of `blocks` that have any.
+    pub fn results_of(&self, blocks: &[Arc<Block>]) -> Result<Vec<CertifiedResults>, Error> {
+        let results = blocks.iter().map(|it| self.at(Key::numbered(Kind::Results, it.height().0)));
         results.filter_map(Result::transpose).collect()
     }
 

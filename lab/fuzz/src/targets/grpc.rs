@@ -32,7 +32,8 @@ pub fn examples() -> Vec<Vec<u8>> {
     let batches = vec![NETWORK.batch(0, START, std::slice::from_ref(&transfer))];
     let block = NETWORK.block(NETWORK.committee.root(), START, &batches);
     let blocks = BlockPage {
-        commit: NETWORK.commit(&[block]).into_inner(),
+        proof: Some(NETWORK.commit(std::slice::from_ref(&block)).into_inner().proof),
+        blocks: vec![block],
         results: vec![receipt.results.clone()],
     };
     vec![
