@@ -11,8 +11,8 @@ public class Pay {
   public static void main(String[] arguments) throws Exception {
     var genesis = Genesis.load(Path.of(arguments[0]));
     var wallet = Wallet.load(Path.of(arguments[1]));
-    var amount = genesis.currency("USD").amount(arguments[3]);
     try (var client = new Client(genesis)) {
+      var amount = client.currency("USD").amount(arguments[3]);
       var order = client.order(wallet, Address.parse(arguments[2]), amount);
       order = order.withReference(Reference.of(arguments[4]));
       var outbox = new Outbox(client, Path.of(arguments[0]).resolveSibling("outbox"));

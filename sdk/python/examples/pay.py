@@ -6,7 +6,7 @@ from tidewater import Client, Genesis, Wallet
 
 genesis_file, key_file, payee, amount = sys.argv[1:]
 client = Client(Genesis.load(genesis_file))
-wallet, dollars = Wallet.load(key_file), client.genesis.currency("USD")
+wallet, dollars = Wallet.load(key_file), client.currency("USD")
 before = client.balance(payee, "USD")
 
 transfer = client.order(wallet, payee, "USD", dollars.parse(amount)).signed_by(wallet)

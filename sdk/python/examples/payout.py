@@ -21,7 +21,7 @@ PAYOUTS_AT_ONCE = 16
 
 def pay(client: Client, outbox: Outbox, wallet: Wallet, row: list[str]) -> str:
     name, payee, amount = row
-    order = client.order(wallet, payee, CURRENCY, client.genesis.currency(CURRENCY).parse(amount))
+    order = client.order(wallet, payee, CURRENCY, client.currency(CURRENCY).parse(amount))
     try:
         order = replace(order, reference=reference(name))
         outcome = outbox.submit(order, lambda transfer: transfer.signed_by(wallet)).outcome.name

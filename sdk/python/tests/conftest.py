@@ -29,7 +29,7 @@ class Localnet:
     def client(self, first_url: str | None = None) -> Client:
         """A client that prefers validator 0, or whatever stands in its place at `first_url`."""
         urls = [first_url or self.genesis.urls[0], *self.genesis.urls[1:]]
-        return Client(self.genesis, [Endpoint(index, url) for index, url in enumerate(urls)])
+        return Client(self.genesis, list(map(Endpoint, self.genesis.members, urls)))
 
     def wallet(self, name: str) -> Wallet:
         return Wallet.load(self.folder / f"localnet/wallets/{name}.key")
@@ -37,6 +37,16 @@ class Localnet:
     def run(self, *arguments: str) -> str:
         """What the command prints."""
         return subprocess.check_output([BINARY, *arguments], cwd=self.folder).decode()
+
+    def amend(self, *changes: str) -> None:
+        """Has three validators sign this amendment, and waits until it is in force."""
+        name = f"amendment-{time.time_ns()}"
+        self.run("governance", "draft", *changes, "--out", name)
+        for index in (1, 2, 3):
+            key = f"localnet/validator-{index}/governance.key"
+            self.run("governance", "sign", name, "--key", key, "--out", f"{name}.{index}")
+        self.run("governance", "submit", name, f"{name}.1", f"{name}.2", f"{name}.3")
+        self.run("governance", "wait", name)
 
 
 def signed(

@@ -46,7 +46,7 @@ def guarded(localnet: Localnet) -> Iterator[Endpoint]:
         time.sleep(0.05)
     url = localnet.genesis.urls[0].replace("http:", "https:")
     with subprocess.Popen([BINARY, "node"], cwd=home) as node:
-        yield Endpoint(0, url, credential["token"], str(home / "api.pem"))
+        yield Endpoint(localnet.genesis.members[0], url, credential["token"], str(home / "api.pem"))
         node.terminate()
 
 
@@ -54,11 +54,11 @@ def test_it_needs_the_right_token_and_certificate_and_otherwise_fails_over(
     localnet: Localnet, guarded: Endpoint
 ) -> None:
     def pay(*endpoints: Endpoint) -> bytes:
-        client = Client(localnet.genesis, endpoints)
+        client = Client(localnet.genesis, endpoints, only_listed=True)
         return client.submit(signed(client, localnet.alice, localnet.bob, 1)).id
 
     paid = pay(guarded)
     for mistaken in [replace(guarded, token="guess"), replace(guarded, authority=None)]:
         with pytest.raises(Unavailable):
-            Client(localnet.genesis, [mistaken]).lookup(paid)
-        pay(mistaken, Endpoint(1, localnet.genesis.urls[1]))
+            Client(localnet.genesis, [mistaken], only_listed=True).lookup(paid)
+        pay(mistaken, Endpoint(localnet.genesis.members[1]))

@@ -28,6 +28,7 @@ from tidewater import (
     UnknownOutcome,
     Wallet,
 )
+from tidewater.endpoint import Connection
 
 BOBS_BALANCE = 100_002_500
 
@@ -120,7 +121,7 @@ def test_no_lie_gets_through(localnet: Localnet) -> None:
     ]
     for count, lie in enumerate(lies, 1):
         said = {"answers": [lie], **lie, "amount": "1", "records": [lie], "next": 9}
-        said |= {"height": 1, "executed_height": 1, "count": 1, "timestamp": 1}
+        said |= {"height": 1, "executed_height": 1, "count": 1, "timestamp": 1, "epoch": 0}
         with liar(lambda _, said=said: said) as (url, asked):  # type: ignore[misc]
             transfer = signed(localnet.client(), alice, bob, 1)
             receipt = localnet.client(url).submit(transfer)
@@ -128,7 +129,8 @@ def test_no_lie_gets_through(localnet: Localnet) -> None:
             assert localnet.client(url).resolve(transfer.id) == receipt
             assert next(localnet.client(url).follow(count)).receipt == receipt
             assert balance_at(localnet.client(url), bob, receipt) == BOBS_BALANCE + count
-            assert len(asked) >= 4
+            # Each of the four clients also asks it for newer epochs.
+            assert len(asked) >= 8
 
 
 @contextmanager
@@ -161,8 +163,10 @@ def test_a_transfer_gets_past_33_preferred_validators_that_never_finish_an_answe
 ) -> None:
     with trickler() as url:
         urls = [url] * 33 + localnet.genesis.urls * 17
-        client = Client(localnet.genesis, [Endpoint(*each) for each in enumerate(urls[:100])])
+        client = localnet.client()
         transfer = signed(client, localnet.alice, localnet.bob, 1, valid_for_s=50)
+        # A client talks only to members, and this network has four.
+        client._roster._line = [Connection(Endpoint("", it)) for it in urls[:100]]
         assert client.submit(transfer).applied
 
 

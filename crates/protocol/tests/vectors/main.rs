@@ -3,6 +3,7 @@
 //! meant, run this test with `UPDATE_VECTORS=1` and revise `docs/formats.md`.
 
 mod governance;
+mod handovers;
 mod payments;
 
 use serde_json::{Value, json};
@@ -19,8 +20,8 @@ fn wallet(seed: u8) -> WalletKey {
     WalletKey::from_seed(&[seed; 32])
 }
 
-fn genesis() -> Genesis {
-    let member = |index: u8| Member {
+fn member(index: u8) -> Member {
+    Member {
         name: format!("bank-{index}"),
         region: "são-paulo".into(),
         public_key: validator_key(index).public_key(),
@@ -29,7 +30,10 @@ fn genesis() -> Genesis {
         peer_address: format!("bank-{index}.example:7401"),
         client_url: format!("https://bank-{index}.example:7400"),
         governance_key: wallet(0xd0 + index).id(),
-    };
+    }
+}
+
+fn genesis() -> Genesis {
     let parameters = Parameters {
         max_deadline_ahead_ms: 60_000,
         max_clock_skew_ms: 1_000,
@@ -206,6 +210,7 @@ fn vectors() -> Value {
         "orders": payments::orders(&committee),
         "refused_orders": payments::refused_orders(&committee),
         "governance": governance::entries(&committee),
+        "epochs": handovers::vectors(&committee, &receipts[0]),
         "outcomes": payments::outcomes(),
         "addresses": payments::addresses(),
         "bad_addresses": payments::bad_addresses(),

@@ -1,4 +1,4 @@
-"""Pay through Tidewater, and verify every answer against genesis.
+"""Pay through Tidewater, and verify every answer against genesis and the handovers since.
 
 Any f of the 3f+1 validators may be dead, silent or lying. `Client` fails over past them, sends
 only the same signed bytes again, and returns nothing that it has not verified.
@@ -7,7 +7,9 @@ only the same signed bytes again, and returns nothing that it has not verified.
 from ._address import address, address_bytes
 from .actions import Change, Consent, Freeze, Leg, Pay, RecoveryKey, SigningKey
 from .client import Client
+from .configuration import Currency
 from .endpoint import Endpoint
+from .epochs import Epochs
 from .errors import (
     Expired,
     InvalidProof,
@@ -18,7 +20,7 @@ from .errors import (
     Unavailable,
     UnknownOutcome,
 )
-from .genesis import Currency, Genesis
+from .genesis import Genesis
 from .outbox import Outbox
 from .proofs import Balance, Outcome, Receipt, Record, Settings
 from .statement import Line, Statement
@@ -32,6 +34,7 @@ __all__ = [
     "Consent",
     "Currency",
     "Endpoint",
+    "Epochs",
     "Expired",
     "Freeze",
     "Genesis",

@@ -8,9 +8,9 @@ from typing import TypeVar
 from ._address import canonical
 from ._codec import uint
 from ._roster import Roster
+from .committee import Committee
 from .endpoint import Connection
 from .errors import Unavailable
-from .genesis import Genesis
 from .proofs import Balance, Settings
 
 T = TypeVar("T", Balance, Settings)
@@ -19,15 +19,16 @@ _MAX_AGE_S = 20
 
 
 class Accounts:
-    def __init__(self, genesis: Genesis, roster: Roster) -> None:
-        self.genesis, self.roster = genesis, roster
+    def __init__(self, roster: Roster) -> None:
+        self.roster = roster
 
     def path(self, wallet: str, currency: str) -> str:
-        return f"wallets/{wallet}/{self.genesis.currency(currency).code}/"
+        return f"wallets/{wallet}/{self.roster.currency(currency).code}/"
 
     def recent(self, kind: type[T], wallet: str, currency: str) -> T:
-        wallet, currency = canonical(wallet), self.genesis.currency(currency).code
-        answer = self.confirm(kind, wallet, currency, f"height={self._recent_height()}")
+        wallet, currency = canonical(wallet), self.roster.currency(currency).code
+        height = self.roster.in_newest_epoch(self._recent_height)
+        answer = self.confirm(kind, wallet, currency, f"height={height}")
         # Validators that are cut off can still sign what was true long ago.
         if (age_s := time.time() - answer.timestamp_us / 1e6) > _MAX_AGE_S:
             why = "the network has stalled, or this machine's clock is wrong"
@@ -35,39 +36,40 @@ class Accounts:
         return answer
 
     def confirm(self, kind: type[T], wallet: str, currency: str, query: str) -> T:
-        committee = self.genesis.committee
         path = f"{self.path(wallet, currency)}{kind.__name__.lower()}?{query}&signed=true"
 
         def signed(connection: Connection) -> T:
             answer = connection.call_patiently(path)
             value = kind.read(wallet, currency, answer)
-            committee.check_share(value.statement(), connection.validator, answer["share"])
+            self.roster.share(connection, value.statement(), answer["share"])
             return value
 
-        votes: Counter[T] = Counter()
-        answers = self.roster.canvass(signed, committee.one_honest)
-        while True:
-            votes[value := next(answers)] += 1
-            if votes[value] == committee.one_honest:
-                return value
+        def agreed(committee: Committee) -> T:
+            votes: Counter[T] = Counter()
+            answers = self.roster.canvass(signed, committee.one_honest)
+            while True:
+                votes[value := next(answers)] += 1
+                if votes[value] == committee.one_honest:
+                    return value
 
-    def _recent_height(self) -> int:
+        return self.roster.in_newest_epoch(agreed)
+
+    def _recent_height(self, committee: Committee) -> int:
         """The middle one of the heights that a quorum has reached.
 
         f liars can move it neither into the past nor into the future. It is never before a
         receipt that this client has seen.
         """
-        committee, heights = self.genesis.committee, []
+        answers, heights = self.roster.canvass(self._height, committee.quorum), []
         try:
-            for height in islice(self.roster.canvass(_height, committee.quorum), committee.quorum):
+            for height in islice(answers, committee.quorum):
                 heights.append(height)
         except Unavailable:
             if len(heights) < committee.one_honest:
                 raise
-        return max(sorted(heights)[-committee.one_honest], committee.newest_height)
+        return max(sorted(heights)[-committee.one_honest], self.roster.epochs.newest_height)
 
-
-def _height(connection: Connection) -> int:
-    height: int = connection.call("status")["executed_height"]
-    uint(height, 8)
-    return height
+    def _height(self, connection: Connection) -> int:
+        height: int = self.roster.status(connection)["executed_height"]
+        uint(height, 8)
+        return height

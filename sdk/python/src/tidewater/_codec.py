@@ -23,7 +23,16 @@ def sized(value: bytes, size: int) -> bytes:
 
 
 def unhex(value: str, size: int) -> bytes:
+    if len(value) != 2 * size:
+        raise ValueError(f"expected {2 * size} hexadecimal digits")
     return sized(bytes.fromhex(value), size)
+
+
+def exactly(count: int, fields: Json) -> Json:
+    """For an object that is kept, and whose every field is read: a liar may add nothing to it."""
+    if len(fields) != count:
+        raise ValueError(f"expected {count} fields, not {len(fields)}")
+    return fields
 
 
 def text(value: str) -> bytes:

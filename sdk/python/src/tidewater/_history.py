@@ -32,7 +32,7 @@ class History:
                 raise InvalidProof("the opening balance is too new")
             return self._complete(records, opening.height, opening.count)
 
-        return self._from_anyone(ask)
+        return self._accounts.roster.in_newest_epoch(lambda _: self._from_anyone(ask))
 
     def after(self, height: int, count: int) -> list[Record]:
         """Those after an earlier confirmed balance, oldest first."""
@@ -41,7 +41,7 @@ class History:
             records, _ = self._walk(connection, lambda it: it.height <= height)
             return self._complete(records, height, count)
 
-        return self._from_anyone(ask)
+        return self._accounts.roster.in_newest_epoch(lambda _: self._from_anyone(ask))
 
     def _from_anyone(self, ask: Callable[[Connection], list[Record]]) -> list[Record]:
         """One at a time, since an honest validator may need long for a long statement."""
@@ -70,7 +70,7 @@ class History:
         while True:
             page = connection.call_patiently(path + cursor)
             for line in page["records"]:
-                record = Record.verify(line, self._accounts.genesis)
+                record = self._accounts.roster.record(connection, line)
                 receipt, legs = record.receipt, record.transfer.order.legs
                 is_ours = any(leg.touches(*self._account) for leg in legs)
                 if not (is_ours and receipt.applied and receipt.position < newer):

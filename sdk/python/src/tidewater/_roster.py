@@ -1,36 +1,72 @@
-"""The order in which validators are asked. Whoever fails goes to the back."""
+"""Which validators are asked in each epoch, and in what order. Whoever fails goes to the back."""
 
+import random
 import threading
+import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from dataclasses import replace
 from typing import TypeVar
 
-from ._codec import untrusted
+from ._address import canonical
+from ._codec import Json, uint, untrusted
+from .committee import Committee
+from .configuration import Currency
 from .endpoint import Connection, Endpoint
-from .errors import TidewaterError, Unavailable
+from .epochs import Epochs
+from .errors import InvalidProof, TidewaterError, Unavailable
+from .proofs import Receipt, Record
 
 T = TypeVar("T")
 
 # After this much silence, twice as many validators are asked.
 _PATIENCE_S = 0.5
+# A liar with retired keys would go on naming its old epoch, so everybody is asked this often.
+_REFRESH_INTERVAL_S, _REFRESH_RETRY_S = 30, 2
+# A client that has not refreshed for this long believes nothing until it has.
+_MAX_AGE_S = 60
+_REFRESH_TIMEOUT_S = 3
+# A quorum of retired keys could make up a chain without end.
+_FETCH_TIMEOUT_S = 60
 
 
 class Roster:
-    def __init__(self, endpoints: Sequence[Endpoint]) -> None:
-        # Each endpoint counts once toward f+1, so each must be another validator.
-        if not endpoints or len({it.validator for it in endpoints}) < len(endpoints):
-            raise ValueError("list at least one validator, and none twice")
-        self._line = [Connection(endpoint) for endpoint in endpoints]
-        self._lock = threading.Lock()
+    def __init__(
+        self,
+        epochs: Epochs,
+        endpoints: Sequence[Endpoint],
+        only_listed: bool,
+        seeds: Sequence[str],
+        authority: str | None,
+    ) -> None:
+        self.epochs, self._only_listed, self._authority = epochs, only_listed, authority
+        self._listed = {canonical(it.member): it for it in endpoints}
+        if len(self._listed) < len(endpoints):
+            raise ValueError("list no member twice")
+        self._seeds = [Connection(Endpoint("", url, authority=authority)) for url in seeds]
+        self._lock, self._refreshing = threading.Lock(), threading.Lock()
+        self._line: list[Connection] = []
+        self._line_epoch = -1
+        self._refreshed_at, self._refresh_after_s = 0.0, 0
 
     def line(self) -> list[Connection]:
+        """The members of the newest known epoch. There is at least one."""
         with self._lock:
+            if (committee := self.epochs.newest).epoch != self._line_epoch:
+                self._line, self._line_epoch = self._seat(committee), committee.epoch
             return list(self._line)
 
     def demote(self, connection: Connection) -> None:
         with self._lock:
-            self._line.remove(connection)
-            self._line.append(connection)
+            if connection in self._line:
+                self._line.remove(connection)
+                self._line.append(connection)
+
+    def currency(self, code: str) -> Currency:
+        self.stay_current()
+        if code not in self.epochs.newest.currencies:
+            self.refresh()
+        return self.epochs.newest.currency(code)
 
     def canvass(self, ask: Callable[[Connection], T], at_once: int = 1) -> Iterator[T]:
         """Yields answers for as long as the caller wants more, asking as few as will do.
@@ -54,6 +90,107 @@ class Roster:
         finally:
             threads.shutdown(wait=False)
         raise Unavailable(failure)
+
+    def in_newest_epoch(self, read: Callable[[Committee], T]) -> T:
+        """Starts again if a newer epoch becomes known, since two epochs' shares do not add up."""
+        while True:
+            self.stay_current()
+            committee = self.epochs.newest
+            try:
+                result = read(committee)
+            except Unavailable:
+                if self.epochs.newest is committee:
+                    raise
+            else:
+                if self.epochs.newest is committee:
+                    return result
+
+    def reach(self, connection: Connection, epoch: int) -> None:
+        """Fetches the handovers up to an epoch that this validator has named, if any lack."""
+        uint(epoch, 4)
+        if self.epochs.has_reached(epoch):
+            return
+        has_turn = self.epochs.fetching.acquire(timeout=_PATIENCE_S)
+        try:
+            chain, due = self.epochs.chain, time.monotonic() + _FETCH_TIMEOUT_S
+            while not self.epochs.has_reached(epoch):
+                page = connection.call_patiently(f"handovers?after={chain.newest.epoch}")
+                before, chain = chain, chain.extended(page["handovers"])
+                if chain.newest is before.newest or time.monotonic() > due:
+                    raise InvalidProof(f"no trusted chain of handovers leads to epoch {epoch}")
+                self.epochs.adopt(chain)
+        finally:
+            if has_turn:
+                self.epochs.fetching.release()
+
+    def status(self, connection: Connection) -> Json:
+        status = connection.call("status")
+        self.reach(connection, status["epoch"])
+        return status
+
+    def record(self, connection: Connection, line: Json) -> Record:
+        """A line of the log, if the newest committee has signed it."""
+        self.reach(connection, Receipt.epoch_of(line["receipt"]))
+        return Record.answered(line, self.epochs)
+
+    def share(self, connection: Connection, statement: bytes, share: Json) -> bytes:
+        """The signature in `share`, if it is this validator's in the newest epoch."""
+        self.reach(connection, share["epoch"])
+        return self.epochs.judge_of(share["epoch"]).check_share(statement, connection.member, share)
+
+    def stay_current(self) -> None:
+        """Refreshes if it is time. Other threads wait for that only if it is long overdue."""
+        if self._is_due() and self._refreshing.acquire(blocking=self._age_s() > _MAX_AGE_S):
+            try:
+                if self._is_due():
+                    self.refresh()
+            finally:
+                self._refreshing.release()
+
+    def refresh(self) -> None:
+        """Asks each committee in turn whether there is a later one."""
+        committee = None
+        while committee is not self.epochs.newest:
+            has_quorum = self._ask_everybody(committee := self.epochs.newest)
+        self._refresh_after_s = _REFRESH_INTERVAL_S if has_quorum else _REFRESH_RETRY_S
+        self._refreshed_at = time.time()
+
+    def _age_s(self) -> float:
+        """By the wall clock, which runs on while the machine sleeps."""
+        return abs(time.time() - self._refreshed_at)
+
+    def _is_due(self) -> bool:
+        return self._age_s() >= self._refresh_after_s
+
+    def _ask_everybody(self, committee: Committee) -> bool:
+        """Waits for every seed and a quorum of the members, and says if that quorum answered."""
+        line, due = self.line(), time.monotonic() + _REFRESH_TIMEOUT_S
+        threads = ThreadPoolExecutor(len(line) + len(self._seeds))
+        seeds = {threads.submit(self.status, it) for it in self._seeds}
+        asking = seeds | {threads.submit(self.status, it) for it in line}
+        threads.shutdown(wait=False)
+        wanted = min(committee.quorum, len(line))
+        while asking and (wanted > 0 or seeds & asking) and self.epochs.newest is committee:
+            done, asking = wait(asking, max(due - time.monotonic(), 0), FIRST_COMPLETED)
+            if not done:
+                break
+            wanted -= sum(not it.exception() for it in done - seeds)
+        return wanted <= 0
+
+    def _seat(self, committee: Committee) -> list[Connection]:
+        members = [it for it in self._listed if it in committee.urls]
+        if not (members and self._only_listed):
+            others = [it for it in committee.urls if it not in self._listed]
+            members += random.sample(others, len(others))
+        kept = {it.endpoint: it for it in self._line}
+
+        def connect(member: str) -> Connection:
+            given = self._listed.get(member, Endpoint(member))
+            url, authority = given.url or committee.urls[member], given.authority or self._authority
+            endpoint = replace(given, member=member, url=url, authority=authority)
+            return kept.get(endpoint) or Connection(endpoint)
+
+        return [connect(member) for member in members]
 
     def _ask(self, ask: Callable[[Connection], T], connection: Connection) -> T:
         try:

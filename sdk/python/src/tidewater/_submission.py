@@ -17,7 +17,6 @@ from ._codec import Json, untrusted
 from ._roster import Roster
 from .endpoint import CallFailed, Connection
 from .errors import Refused, TidewaterError
-from .genesis import Genesis
 from .proofs import Receipt
 from .transfer import Transfer, deadline_s
 
@@ -44,12 +43,13 @@ class _Call:
 
 
 class Submission:
-    def __init__(self, transfers: Sequence[Transfer], genesis: Genesis, roster: Roster) -> None:
-        self._genesis, self._roster = genesis, roster
+    def __init__(self, transfers: Sequence[Transfer], roster: Roster) -> None:
+        self._roster = roster
         self._open = {transfer.id: transfer for transfer in transfers}
+        self._committee = roster.epochs.newest
         # By reason, or liars could add theirs to an honest validator's milder one.
-        self._objectors: dict[tuple[bytes, str], set[int]] = defaultdict(set)
-        self._enough_objectors = min(genesis.committee.one_honest, len(roster.line()))
+        self._objectors: dict[tuple[bytes, str], set[str]] = defaultdict(set)
+        self._enough_objectors = 0
         self._wait_s, self._pause_s = _FIRST_WAIT_S, _FIRST_PAUSE_S
         self._results: dict[bytes, Receipt | Refused] = {}
         self._waited_s = 0.0
@@ -59,17 +59,27 @@ class Submission:
     def run(self) -> dict[bytes, Receipt | Refused]:
         """The result of each transfer that got one before its deadline."""
         while True:
+            self._roster.stay_current()
+            if self._is_outdated():
+                self._committee = self._roster.epochs.newest
+                self._objectors.clear()
             preferred, *others = self._roster.line()
+            self._enough_objectors = min(self._committee.one_honest, 1 + len(others))
             self._call_each([*random.sample(others, len(others)), preferred])
             if not self._open:
                 return self._results
+            if self._is_outdated():
+                continue
             # Everybody has been tried, and is left alone for as long as any of them asked.
             time.sleep(min(self._pause_s, _LONGEST_PAUSE_S))
             self._pause_s = min(2 * self._pause_s, _LONGEST_PAUSE_S)
 
+    def _is_outdated(self) -> bool:
+        return self._roster.epochs.newest is not self._committee
+
     def _call_each(self, last_first: list[Connection]) -> None:
         calls: list[_Call] = []
-        while self._open and (last_first or calls):
+        while self._open and (last_first or calls) and not self._is_outdated():
             at_once = min(2 ** int(self._waited_s / _WIDEN_AFTER_S), _MOST_AT_ONCE)
             while last_first and len(calls) < min(at_once, self._enough_objectors):
                 calls.append(self._start(last_first.pop()))
@@ -92,7 +102,10 @@ class Submission:
         body = {"transfers": transfers, "wait_ms": int(call.wait_s * 1e3)}
         try:
             with untrusted("answer"):
-                self._ended.put((call, call.connection.call("transfers", body, call.wait_s)))
+                answer = call.connection.call("transfers", body, call.wait_s)
+                proofs = [each["receipt"] for each in answer["answers"] if "receipt" in each]
+                self._roster.reach(call.connection, max(map(Receipt.epoch_of, proofs), default=0))
+            self._ended.put((call, answer))
         except TidewaterError as error:
             self._ended.put((call, error))
 
@@ -115,17 +128,18 @@ class Submission:
         with suppress(TidewaterError), untrusted("answer"):
             for transfer, each in zip(call.transfers, answer["answers"], strict=True):
                 if transfer.id not in self._results:
-                    self._take(transfer.id, each, call.connection.validator)
+                    self._take(transfer.id, each, call.connection.member)
             if any(each["status"] == "pending" for each in answer["answers"]):
                 self._wait_s = max(self._wait_s, min(1.5 * call.wait_s, _LONGEST_WAIT_S))
 
-    def _take(self, id: bytes, answer: Json, validator: int) -> None:
+    def _take(self, id: bytes, answer: Json, member: str) -> None:
         if "receipt" in answer:
-            self._results[id] = Receipt.verify(answer["receipt"], id, self._genesis)
+            self._results[id] = Receipt.answered(answer["receipt"], id, self._roster.epochs)
         elif refusal := answer.get("refusal"):
             self._pause_s = max(self._pause_s, refusal.get("retry_after_ms", 0) / 1000)
-            if (reason := refusal["reason"]) not in _ABOUT_TIMING:
-                self._objectors[id, reason].add(validator)
+            is_member = member in self._committee.urls and not self._is_outdated()
+            if is_member and (reason := refusal["reason"]) not in _ABOUT_TIMING:
+                self._objectors[id, reason].add(member)
                 if len(self._objectors[id, reason]) >= self._enough_objectors:
                     self._results[id] = Refused(id, reason)
         if id in self._results:

@@ -1,6 +1,5 @@
 """The client: paying, and reading the ledger."""
 
-import random
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +13,10 @@ from ._history import History
 from ._roster import Roster
 from ._submission import GROUP_SIZE, Submission
 from .actions import Action, Change, Freeze, Leg, Pay, RecoveryKey, Setting, SigningKey
+from .committee import Committee
+from .configuration import Currency
 from .endpoint import Connection, Endpoint
+from .epochs import Epochs
 from .errors import (
     Expired,
     InvalidProof,
@@ -38,33 +40,40 @@ class Client:
     """A connection to a whole network. Threads may share one.
 
     The orders that it makes have a random reference, no memo, and a deadline half as far ahead as
-    genesis allows. Use `dataclasses.replace` to change them before signing. Wallets are given as
+    is allowed. Use `dataclasses.replace` to change them before signing. Wallets are given as
     addresses, and amounts in minor units: `Currency.parse` reads decimals.
     """
 
     def __init__(
         self,
-        genesis: Genesis,
-        endpoints: Sequence[Endpoint] | None = None,
+        network: Genesis | Epochs,
+        endpoints: Sequence[Endpoint] = (),
         *,
+        only_listed: bool = False,
+        seeds: Sequence[str] = (),
+        authority: str | None = None,
         resolve_timeout_s: float = 30,
     ) -> None:
-        """`endpoints` are in order of preference: by default all of genesis, shuffled.
+        """The client follows the handovers by itself. Give it `Epochs` to keep them in a file.
 
-        Proving "expired" or a balance takes f+1 of them. `resolve_timeout_s` is how long past a
-        deadline to keep asking what became of a transfer.
+        `endpoints` are the preferred members. The others follow in a random order, unless
+        `only_listed`: proving "expired" or a balance takes f+1. `seeds` are the URLs of any present
+        validators, for when none that is known is still there. `authority` is as in `Endpoint`, for
+        all. `resolve_timeout_s` is how long past a deadline to keep asking about a transfer.
         """
-        if endpoints is None:
-            listed = [Endpoint(index, url) for index, url in enumerate(genesis.urls)]
-            endpoints = random.sample(listed, len(listed))
-        self.genesis = genesis
-        self._roster = Roster(endpoints)
-        self._accounts = Accounts(genesis, self._roster)
+        self.epochs = network if isinstance(network, Epochs) else Epochs(network)
+        self.genesis = self.epochs.genesis
+        self._roster = Roster(self.epochs, endpoints, only_listed, seeds, authority)
+        self._accounts = Accounts(self._roster)
         self._resolve_timeout_s = resolve_timeout_s
 
+    def currency(self, code: str) -> Currency:
+        """A currency of the newest epoch, for reading and writing its amounts."""
+        return self._roster.currency(code)
+
     def order(self, wallet: Wallet, payee: str, currency: str, amount: int) -> Order:
-        """A payment of one leg, which only the sender signs. This asks no validator."""
-        leg = Leg(wallet.address, payee, self.genesis.currency(currency).code, amount)
+        """A payment of one leg, which only the sender signs."""
+        leg = Leg(wallet.address, payee, self.currency(currency).code, amount)
         return self._order([wallet.party], Pay((leg,)))
 
     def draft(self, legs: Sequence[Leg]) -> Order:
@@ -123,20 +132,10 @@ class Client:
 
         Raises `Expired` once f+1 validators have signed that, and `Unavailable`.
         """
-        signatures: dict[int, bytes] = {}
-        pending = 0
-        for validator, answer in self._roster.canvass(partial(self._ask_about, sized(id, 32))):
-            if isinstance(answer, Record):
-                return answer
-            if answer is None:
-                pending += 1
-            else:
-                signatures[validator] = answer
-            if len(signatures) == self.genesis.committee.one_honest:
-                raise Expired(id, signatures)
-            if pending == self.genesis.committee.one_honest:
-                break
-        return None
+        answer = self._roster.in_newest_epoch(partial(self._look_up, sized(id, 32)))
+        if isinstance(answer, Expired):
+            raise answer
+        return answer
 
     def balance(self, wallet: str, currency: str) -> Balance:
         """Signed by f+1 validators, and no older than any receipt that this client has seen."""
@@ -161,7 +160,7 @@ class Client:
         if since_us > until_us:
             raise ValueError("the period begins after its end, or in the future")
         records = History(self._accounts, latest).since(since_us)
-        return Statement.of(self.genesis.currency(currency), latest, records, since_us, until_us)
+        return Statement.of(self.currency(currency), latest, records, since_us, until_us)
 
     def follow_wallet(
         self, wallet: str, currency: str, after: Balance | None = None
@@ -185,10 +184,12 @@ class Client:
         """
         while True:
             # A validator that withholds looks like an idle network, so silence ends its turn too.
+            self._roster.stay_current()
             for connection in self._roster.line():
                 with suppress(TidewaterError), untrusted("stream"):
                     for line in connection.lines(f"log/stream?from={position}&proofs=true"):
-                        record = Record.verify(line, self.genesis)
+                        self._roster.stay_current()
+                        record = self._roster.record(connection, line)
                         if record.receipt.position != position:
                             break
                         position += 1
@@ -198,7 +199,7 @@ class Client:
     def _order(self, signers: list[Party], action: Action) -> Order:
         return Order(
             network=self.genesis.network,
-            deadline_us=int((time.time() + self.genesis.max_deadline_ahead_s / 2) * 1e6),
+            deadline_us=int((time.time() + self.epochs.newest.max_deadline_ahead_s / 2) * 1e6),
             signers=tuple(signers),
             action=action,
         )
@@ -206,7 +207,7 @@ class Client:
     def _submit(self, group: list[Transfer]) -> list[Receipt | NoReceipt]:
         sent = {it.id: it for it in reversed(group)}
         firsts = [it for it in group if sent[it.id] is it]
-        results = Submission(firsts, self.genesis, self._roster).run()
+        results = Submission(firsts, self._roster).run()
         now = time.time()
 
         def result(transfer: Transfer) -> Receipt | NoReceipt:
@@ -219,7 +220,7 @@ class Client:
         return [result(it) for it in group]
 
     def _resolve(self, id: bytes, since: float) -> Receipt | NoReceipt:
-        deadline = min(deadline_s(id), since + self.genesis.max_deadline_ahead_s)
+        deadline = min(deadline_s(id), since + self.epochs.newest.max_deadline_ahead_s)
         while time.time() < max(deadline, since) + self._resolve_timeout_s:
             try:
                 if record := self.lookup(id):
@@ -231,20 +232,35 @@ class Client:
             time.sleep(_POLL_S)
         return UnknownOutcome(id)
 
-    def _ask_about(self, id: bytes, connection: Connection) -> tuple[int, Record | bytes | None]:
-        """One validator's verified record, its signature on "expired", or `None` for pending."""
-        answer, validator = connection.call(f"transfers/{id.hex()}"), connection.validator
+    def _look_up(self, id: bytes, committee: Committee) -> Record | Expired | None:
+        signatures: dict[int, bytes] = {}
+        pending = 0
+        for member, answer in self._roster.canvass(partial(self._ask_about, id)):
+            if isinstance(answer, Record):
+                return answer
+            if answer is None:
+                pending += 1
+            elif member in committee.urls:
+                signatures[committee.index_of(member)] = answer
+            if len(signatures) == committee.one_honest:
+                return Expired(id, committee.epoch, signatures)
+            if pending == committee.one_honest:
+                break
+        return None
+
+    def _ask_about(self, id: bytes, connection: Connection) -> tuple[str, Record | bytes | None]:
+        """One member's verified record, its signature on "expired", or `None` for pending."""
+        answer, member = connection.call(f"transfers/{id.hex()}"), connection.member
         if answer["status"] == "pending":
-            return validator, None
+            return member, None
         if answer["status"] == "behind":
-            raise Unavailable(f"validator {validator} is behind")
+            raise Unavailable(f"{connection.endpoint.url} is behind")
         if answer["status"] == "expired":
-            statement, share = expired_statement(id), answer["share"]
-            return validator, self.genesis.committee.check_share(statement, validator, share)
-        record = Record.verify(answer, self.genesis)
+            return member, self._roster.share(connection, expired_statement(id), answer["share"])
+        record = self._roster.record(connection, answer)
         if record.transfer.id != id:
             raise InvalidProof("the answer is about another transfer")
-        return validator, record
+        return member, record
 
 
 def _unwrap(result: Receipt | NoReceipt) -> Receipt:

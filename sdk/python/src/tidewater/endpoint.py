@@ -25,8 +25,10 @@ _KEPT_CONNECTIONS = 4
 class Endpoint:
     """One validator's client API."""
 
-    validator: int
-    url: str
+    member: str
+    """The member's governance key. Unlike its index, that outlasts an epoch."""
+    url: str | None = None
+    """Without one, the address that the member publishes in each epoch."""
     token: str | None = field(default=None, repr=False)
     """The bearer token that this validator's operator issued. It goes nowhere else."""
     authority: str | None = None
@@ -43,8 +45,8 @@ class CallFailed(Unavailable):
 
 class Connection:
     def __init__(self, endpoint: Endpoint) -> None:
-        self.validator = endpoint.validator
-        self._url = endpoint.url.rstrip("/") + "/v1/"
+        self.endpoint, self.member = endpoint, endpoint.member
+        self._url = (endpoint.url or "").rstrip("/") + "/v1/"
         self._pool = urllib3.PoolManager(
             headers={"authorization": f"Bearer {endpoint.token}"} if endpoint.token else {},
             ca_certs=endpoint.authority,
@@ -98,7 +100,7 @@ class Connection:
                     raise CallFailed(problem["message"], wait_ms and wait_ms / 1000)
                 yield response
         except (urllib3.exceptions.HTTPError, OSError, RecursionError) as error:
-            raise CallFailed(f"validator {self.validator}: {error}") from error
+            raise CallFailed(f"{self.endpoint.url}: {error}") from error
 
 
 def _read_json(response: urllib3.BaseHTTPResponse) -> Json:

@@ -2,6 +2,16 @@
 
 from collections.abc import Mapping
 
+_PERMANENT = {
+    "malformed",
+    "memo_too_long",
+    "too_many_legs",
+    "wrong_network",
+    "zero_amount",
+    "weak_key",
+    "bad_signature",
+}
+
 
 class TidewaterError(Exception):
     """The base of this package's errors."""
@@ -26,22 +36,24 @@ class NoReceipt(TidewaterError):
 class Expired(NoReceipt):
     """Final: it never took effect and never will, so it is safe to sign anew."""
 
-    def __init__(self, id: bytes, signatures: Mapping[int, bytes]) -> None:
+    def __init__(self, id: bytes, epoch: int, signatures: Mapping[int, bytes]) -> None:
         super().__init__(id, "expired without taking effect; it is safe to sign it anew")
+        self.epoch = epoch
         self.signatures = signatures
-        """The proof: f+1 validators' verified signatures, by index."""
+        """The proof: f+1 validators' verified signatures, by their index in that epoch."""
 
 
 class Refused(NoReceipt):
     """An honest validator finds it invalid.
 
-    A fault that can heal, such as a sender without a wallet, is final only once the transfer has
-    expired.
+    Sign anew only if `is_permanent`. Any other fault can heal, as when an amendment adds the
+    currency, and is final only once the transfer has expired.
     """
 
     def __init__(self, id: bytes, reason: str) -> None:
         super().__init__(id, f"refused as {reason}")
         self.reason = reason
+        self.is_permanent = reason in _PERMANENT
 
 
 class ReferenceInUse(NoReceipt):

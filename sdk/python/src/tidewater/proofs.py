@@ -7,6 +7,9 @@ from typing import Self
 
 from ._address import address_bytes, canonical
 from ._codec import Json, amount, currency, flag, uint, unhex, untrusted
+from .committee import Committee
+from .configuration import encode_results
+from .epochs import Chain, Epochs
 from .errors import InvalidProof
 from .genesis import Genesis
 from .transfer import Transfer
@@ -49,29 +52,58 @@ class Receipt:
     """For a rejection, the first leg that failed, counted from 0."""
     height: int
     timestamp_us: int
+    epoch: int = field(compare=False)
+    """The epoch of its signers. A later committee signs the same outcome again on request."""
     proof: Json = field(repr=False, compare=False)
-    """The receipt as JSON, to store or to show to anyone who has genesis."""
+    """The receipt as JSON, with its handovers, to store or to show to anyone who has genesis."""
 
     @property
     def applied(self) -> bool:
         return self.outcome is Outcome.APPLIED
 
     @classmethod
-    def verify(cls, proof: Json, id: bytes, genesis: Genesis) -> Self:
-        """Checks that `proof` is the outcome of the transfer `id`, or raises `InvalidProof`."""
+    def verify(cls, proof: Json, id: bytes, known: Genesis | Epochs) -> Self:
+        """Checks that a saved `proof` is the outcome of transfer `id`, or raises `InvalidProof`.
+
+        It may be of any epoch. Keys of that epoch that have leaked since count among its f, so in
+        a dispute ask the newest committee with `Client.resolve`.
+        """
+        epochs = known if isinstance(known, Epochs) else Epochs(known)
         with untrusted("receipt"):
-            entry, certified = proof["inclusion"]["entry"], proof["results"]
-            results, position = certified["statement"], entry["position"]
-            if unhex(entry["id"], 32) != id:
-                raise InvalidProof("the receipt is for another transfer")
-            outcome, leg = _outcome(entry["outcome"])
-            root = _root(leaf(id, position, outcome, leg), proof["inclusion"]["path"])
-            in_block = 0 <= position - results["first_position"] < results["entry_count"]
-            if not in_block or root != unhex(results["root"], 32):
-                raise InvalidProof("the entry is not among the signed results")
-            genesis.committee.check_results(results_statement(results), certified)
-            height, timestamp_us = results["height"], results["timestamp"]
-            return cls(id, position, outcome, leg, height, timestamp_us, proof)
+            chain = epochs.chain.extended(proof.get("handovers", []))
+            if not epochs.is_trusted(chain):
+                raise InvalidProof("the handovers do not include the trusted one")
+            return cls._check(proof, id, chain.signers_of(proof["results"]["statement"]), chain)
+
+    @classmethod
+    def answered(cls, proof: Json, id: bytes, epochs: Epochs) -> Self:
+        """The same for a validator's new answer, which the newest committee must have signed."""
+        with untrusted("receipt"):
+            receipt = cls._check(proof, id, epochs.judge_of(cls.epoch_of(proof)), epochs.chain)
+        epochs.newest_height = max(epochs.newest_height, receipt.height)
+        return receipt
+
+    @staticmethod
+    def epoch_of(proof: Json) -> int:
+        """The epoch that an unverified receipt names."""
+        epoch: int = proof["results"]["statement"]["epoch"]
+        return epoch
+
+    @classmethod
+    def _check(cls, proof: Json, id: bytes, committee: Committee, chain: Chain) -> Self:
+        inclusion, certified = proof["inclusion"], proof["results"]
+        entry, results = inclusion["entry"], certified["statement"]
+        if unhex(entry["id"], 32) != id:
+            raise InvalidProof("the receipt is for another transfer")
+        position, (outcome, leg) = entry["position"], _outcome(entry["outcome"])
+        root = _root(leaf(id, position, outcome, leg), inclusion["path"])
+        in_block = 0 <= position - results["first_position"] < results["entry_count"]
+        if not in_block or root != unhex(results["root"], 32):
+            raise InvalidProof("the entry is not among the signed results")
+        committee.check_results(results_statement(results), certified)
+        proof = {"inclusion": inclusion, "results": certified, "handovers": chain.handovers}
+        height, timestamp_us = results["height"], results["timestamp"]
+        return cls(id, position, outcome, leg, height, timestamp_us, committee.epoch, proof)
 
 
 @dataclass(frozen=True)
@@ -82,11 +114,11 @@ class Record:
     receipt: Receipt
 
     @classmethod
-    def verify(cls, line: Json, genesis: Genesis) -> Self:
+    def answered(cls, line: Json, epochs: Epochs) -> Self:
         """Reads only the transfer's bytes and its receipt: the other fields prove nothing."""
         with untrusted("record"):
             transfer = Transfer(bytes.fromhex(line["transfer"]["bytes"]))
-            return cls(transfer, Receipt.verify(line["receipt"], transfer.id, genesis))
+            return cls(transfer, Receipt.answered(line["receipt"], transfer.id, epochs))
 
 
 @dataclass(frozen=True)
@@ -168,17 +200,7 @@ def expired_statement(id: bytes) -> bytes:
 
 
 def results_statement(results: Json) -> bytes:
-    return (
-        _RESULTS
-        + uint(results["height"], 8)
-        + unhex(results["block"], 32)
-        + uint(results["timestamp"], 8)
-        + uint(results["first_position"], 8)
-        + uint(results["entry_count"], 4)
-        + unhex(results["root"], 32)
-        + _BASES[results["basis"]]
-        + uint(results["epoch"], 4)
-    )
+    return _RESULTS + encode_results(results) + _BASES[results["basis"]] + uint(results["epoch"], 4)
 
 
 def leaf(id: bytes, position: int, outcome: Outcome, leg: int) -> bytes:

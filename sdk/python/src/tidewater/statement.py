@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from typing import Self
 
-from .genesis import Currency
+from .configuration import Currency
 from .proofs import Balance, Record
 from .transfer import reference_text
 

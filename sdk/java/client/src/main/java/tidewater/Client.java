@@ -3,7 +3,6 @@ package tidewater;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -14,39 +13,48 @@ import java.util.concurrent.Executors;
 import tidewater.Order.Party;
 
 /**
- * A connection to a whole network. Threads may share one.
+ * A connection to a whole network. Threads may share one. It follows the handovers by itself.
  *
  * <p>The orders that it makes have a random reference, no memo, and a deadline half as far ahead as
- * genesis allows. Change any of them before signing. A read that too few validators answer throws
+ * is allowed. Change any of them before signing. A read that too few validators answer throws
  * {@link UnavailableException}.
  */
 public final class Client implements AutoCloseable {
-  private static final Duration RESOLVE_TIMEOUT = Duration.ofSeconds(30);
-
   private final ExecutorService threads = Executors.newCachedThreadPool(Client::daemon);
-  private final Genesis genesis;
+  private final Epochs epochs;
   private final Roster roster;
   private final Reads reads;
   private final Pipeline pipeline;
 
-  /** With every validator of genesis, in a random order that spreads clients out. */
+  /** With every member, in a random order that spreads clients out. */
   public Client(Genesis genesis) {
-    this(genesis, shuffled(genesis.endpoints()), RESOLVE_TIMEOUT);
+    this(new Epochs(genesis), Options.DEFAULT);
   }
 
-  /**
-   * @param endpoints the most preferred first. Proving a balance takes f+1, so list them all.
-   * @param resolveTimeout how long past a deadline to keep asking what became of the transfer
-   */
-  public Client(Genesis genesis, List<Endpoint> endpoints, Duration resolveTimeout) {
-    this.genesis = genesis;
-    this.roster = new Roster(endpoints, threads);
-    this.reads = new Reads(genesis, roster, resolveTimeout);
-    this.pipeline = new Pipeline(genesis, roster, reads);
+  /** Use {@link Epochs#open} to keep the handovers in a file, or to start from a recent one. */
+  public Client(Epochs epochs, Options options) {
+    this.epochs = epochs;
+    this.roster = new Roster(epochs, options, threads);
+    this.reads = new Reads(roster, options.resolveTimeout());
+    this.pipeline = new Pipeline(roster, reads);
   }
 
   public Genesis genesis() {
-    return genesis;
+    return epochs.genesis();
+  }
+
+  public Epochs epochs() {
+    return epochs;
+  }
+
+  /** A currency of the newest epoch. Throws IllegalArgumentException if it has no such currency. */
+  public Currency currency(String code) throws InterruptedException {
+    return reads.currency(code);
+  }
+
+  /** How far ahead a deadline may lie. All parties of a payment must sign within this time. */
+  public Duration maxDeadlineAhead() {
+    return epochs.newest().maxDeadlineAhead();
   }
 
   /** A payment of one leg, which only the sender signs. This asks no validator. */
@@ -155,7 +163,7 @@ public final class Client implements AutoCloseable {
       throw new IllegalArgumentException("the period begins after its end, or in the future");
     }
     List<LogRecord> records = history(latest).since(since);
-    return Statement.of(genesis.currency(currency), latest, records, since, until);
+    return Statement.of(currency(currency), latest, records, since, until);
   }
 
   /** Follows one account from a checkpoint on. */
@@ -170,18 +178,13 @@ public final class Client implements AutoCloseable {
   }
 
   History history(Balance closing) {
-    return new History(genesis, roster, reads, closing);
+    return new History(roster, reads, closing);
   }
 
   private Order order(List<Party> signers, Action action) {
-    Instant deadline = Instant.now().plus(genesis.maxDeadlineAhead().dividedBy(2));
-    return new Order(genesis.network(), Reference.random(), deadline, Bytes.EMPTY, signers, action);
-  }
-
-  private static List<Endpoint> shuffled(List<Endpoint> endpoints) {
-    var copy = new ArrayList<>(endpoints);
-    Collections.shuffle(copy);
-    return copy;
+    Instant deadline = Instant.now().plus(maxDeadlineAhead().dividedBy(2));
+    Bytes network = genesis().network();
+    return new Order(network, Reference.random(), deadline, Bytes.EMPTY, signers, action);
   }
 
   private static Thread daemon(Runnable task) {

@@ -1,43 +1,87 @@
 package tidewater;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.bouncycastle.crypto.bls.BLS12_381G2Point;
 
-/** The one place that knows which keys verify an answer, and how many must sign it. */
+/**
+ * One epoch's validators and rules: the one place that knows which keys verify an answer, and how
+ * many must sign it.
+ */
 final class Committee {
   static final int SIGNATURE_SIZE = 96;
   static final int KEY_SIZE = 96;
 
-  private static final int EPOCH = 0;
   private static final int REMEMBERED_RESULTS = 1024;
+  private static final int REMEMBERED_KEYS = 4096;
+  /** Decoding a key takes milliseconds, and most keys last for many epochs. */
+  private static final Map<Bytes, BLS12_381G2Point> DECODED = new ConcurrentHashMap<>();
 
   private final Bytes network;
-  private final List<BLS12_381G2Point> keys;
+  private final int epoch;
+  private final List<Bytes> keys = new ArrayList<>();
+  private final Map<Address, String> urls = new LinkedHashMap<>();
+  private final Map<String, Currency> currencies = new LinkedHashMap<>();
+  private final Duration maxDeadlineAhead;
   private final List<Slot> verified = Stream.generate(Slot::new).limit(REMEMBERED_RESULTS).toList();
-  private final AtomicLong newestHeight = new AtomicLong();
 
   private static final class Slot {
     Bytes statement;
     JsonNode certified;
   }
 
-  /** Checks that each member of genesis has a key of its own, and holds it. */
-  Committee(Bytes network, JsonNode members) {
-    var all = new ArrayList<JsonNode>();
-    members.forEach(all::add);
+  /** From genesis, or from a handover that has been verified. */
+  Committee(Bytes network, int epoch, JsonNode configuration) {
     this.network = network;
-    this.keys = all.parallelStream().map(Committee::provenKey).toList();
-    long distinct = all.stream().map(it -> Json.bytes(it.path("public_key"))).distinct().count();
+    this.epoch = epoch;
+    for (JsonNode member : configuration.path("validators")) {
+      keys.add(Json.bytes(member.path("public_key"), KEY_SIZE));
+      urls.put(Json.address(member.path("governance_key")), Json.text(member.path("client_url")));
+    }
     InvalidProofException.unless(
-        !keys.isEmpty() && distinct == keys.size(),
-        "genesis must list validators, each with a key of its own");
+        !keys.isEmpty() && Math.min(Set.copyOf(keys).size(), urls.size()) == keys.size(),
+        "there must be validators, each with keys of its own");
+    for (JsonNode node : configuration.path("currencies")) {
+      Currency currency = Configuration.currency(node);
+      currencies.put(currency.code(), currency);
+    }
+    maxDeadlineAhead =
+        Duration.ofMillis(Json.number(configuration.at("/parameters/max_deadline_ahead_ms")));
+  }
+
+  Bytes network() {
+    return network;
+  }
+
+  int epoch() {
+    return epoch;
+  }
+
+  /** Their governance keys, in the order of their indices. */
+  List<Address> members() {
+    return List.copyOf(urls.keySet());
+  }
+
+  /** Null for one who is no member. */
+  String urlOf(Address member) {
+    return urls.get(member);
+  }
+
+  Map<String, Currency> currencies() {
+    return currencies;
+  }
+
+  Duration maxDeadlineAhead() {
+    return maxDeadlineAhead;
   }
 
   /** f+1: the fewest validators among which one is sure to be honest. */
@@ -50,20 +94,15 @@ final class Committee {
     return (keys.size() + oneHonest() - 1) / 2 + 1;
   }
 
-  /** The greatest height in any receipt that has been verified. */
-  long newestHeight() {
-    return newestHeight.get();
-  }
-
   /** The bytes that a validator signs to make a statement, which begins with its kind. */
   Bytes message(Bytes statement) {
-    return new Encoder().bytes(network).uint(EPOCH, 4).bytes(statement).finish();
+    return new Encoder().bytes(network).uint(epoch, 4).bytes(statement).finish();
   }
 
-  /** The signature in {@code share}, if it is that validator's on the statement. */
-  Bytes checkShare(Bytes statement, int validator, JsonNode share) {
+  /** The signature in {@code share}, if it is that member's on the statement. */
+  Bytes checkShare(Bytes statement, Address member, JsonNode share) {
     Bytes signature = Json.bytes(share.path("signature"), SIGNATURE_SIZE);
-    check(statement, List.of((long) validator), signature);
+    check(statement, List.of((long) members().indexOf(member)), signature);
     return signature;
   }
 
@@ -89,7 +128,6 @@ final class Committee {
         checkCertificate(statement, certified, isCommitted ? oneHonest() : quorum());
         slot.statement = statement;
         slot.certified = certified.deepCopy();
-        newestHeight.accumulateAndGet(height, Math::max);
       }
       return slot.certified;
     }
@@ -99,24 +137,29 @@ final class Committee {
     InvalidProofException.unless(
         signers.stream().allMatch(signer -> 0 <= signer && signer < keys.size()),
         "a signer is not a validator");
-    var theirKeys = signers.stream().map(signer -> keys.get(signer.intValue())).toList();
+    var theirKeys = signers.stream().map(signer -> decode(keys.get(signer.intValue()))).toList();
     InvalidProofException.unless(
         Bls.verify(theirKeys, message(statement), signature, Bls.SIGNATURE_SUITE),
-        "the signature is not that of this network's validators");
+        "the signature is not that of the validators of epoch " + epoch);
   }
 
-  private static BLS12_381G2Point provenKey(JsonNode member) {
-    Bytes bytes = Json.bytes(member.path("public_key"), KEY_SIZE);
+  /** For a founder. The committee that admits a later member has checked its proof. */
+  static void checkPossession(JsonNode member) {
+    Bytes key = Json.bytes(member.path("public_key"), KEY_SIZE);
     Bytes proof = Json.bytes(member.path("proof_of_possession"), SIGNATURE_SIZE);
-    String name = Json.text(member.path("name"));
+    InvalidProofException.unless(
+        Bls.verify(List.of(decode(key)), key, proof, Bls.POSSESSION_SUITE),
+        Json.text(member.path("name")) + " has not proven that it holds its key");
+  }
+
+  private static BLS12_381G2Point decode(Bytes key) {
+    if (DECODED.size() >= REMEMBERED_KEYS) {
+      DECODED.clear();
+    }
     try {
-      BLS12_381G2Point key = Bls.publicKey(bytes);
-      InvalidProofException.unless(
-          Bls.verify(List.of(key), bytes, proof, Bls.POSSESSION_SUITE),
-          name + " has not proven that it holds its key");
-      return key;
+      return DECODED.computeIfAbsent(key, Bls::publicKey);
     } catch (IllegalArgumentException error) {
-      throw new InvalidProofException("the public key of " + name + " is not valid");
+      throw new InvalidProofException("the public key " + key + " is not valid");
     }
   }
 }

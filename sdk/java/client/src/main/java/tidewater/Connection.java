@@ -23,16 +23,17 @@ final class Connection {
   /** Each HttpClient has a thread, and a network has a hundred validators. */
   private static final HttpClient SHARED = http(null);
 
-  private final Endpoint endpoint;
+  final Endpoint endpoint;
   private final HttpClient http;
 
+  /** The URL is null if the member has published one that cannot be used. */
   Connection(Endpoint endpoint) {
     this.endpoint = endpoint;
     this.http = endpoint.tls() == null ? SHARED : http(endpoint.tls());
   }
 
-  int validator() {
-    return endpoint.validator();
+  Address member() {
+    return endpoint.member();
   }
 
   JsonNode get(String path) throws InterruptedException {
@@ -59,10 +60,14 @@ final class Connection {
   }
 
   private HttpRequest.Builder request(String path) {
-    String base = endpoint.url().toString().replaceAll("/$", "");
-    var request = HttpRequest.newBuilder(URI.create(base + "/v1/" + path));
-    String token = endpoint.token();
-    return token == null ? request : request.header("authorization", "Bearer " + token);
+    try {
+      String base = String.valueOf(endpoint.url()).replaceAll("/$", "");
+      var request = HttpRequest.newBuilder(URI.create(base + "/v1/" + path));
+      String token = endpoint.token();
+      return token == null ? request : request.header("authorization", "Bearer " + token);
+    } catch (IllegalArgumentException error) {
+      throw new UnavailableException(endpoint + ": its address or its token is unusable");
+    }
   }
 
   private JsonNode call(HttpRequest.Builder request, Duration wait) throws InterruptedException {

@@ -4,7 +4,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 
 /**
- * A currency, as genesis lists it.
+ * A currency, as the network carries it.
  *
  * @param exponent the number of digits after the point
  * @param reserve the minor units that an account must keep for as long as it exists

@@ -4,19 +4,20 @@ import java.net.URI;
 import javax.net.ssl.SSLContext;
 
 /**
- * One validator's client API.
+ * How to reach one member's client API.
  *
- * @param validator its index in genesis
+ * @param member its governance key. Unlike its index, that outlasts an epoch.
+ * @param url or null for the address that it publishes in each epoch
  * @param token the bearer token that its operator issued, or null. It goes nowhere else.
- * @param tls whom to trust for it, or null for the system's certificate authorities
+ * @param tls whom to trust for it, or null for what {@link Options#tls} says
  */
-public record Endpoint(int validator, URI url, String token, SSLContext tls) {
-  public Endpoint(int validator, URI url) {
-    this(validator, url, null, null);
+public record Endpoint(Address member, URI url, String token, SSLContext tls) {
+  public Endpoint(Address member, URI url) {
+    this(member, url, null, null);
   }
 
   @Override
   public String toString() {
-    return "validator " + validator + " at " + url;
+    return member + " at " + url;
   }
 }

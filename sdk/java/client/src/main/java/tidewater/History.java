@@ -16,7 +16,6 @@ import java.util.function.Predicate;
  * with its receipt, must be all of them (docs/api.md).
  */
 final class History {
-  private final Genesis genesis;
   private final Roster roster;
   private final Reads reads;
   private final Balance closing;
@@ -24,8 +23,7 @@ final class History {
   /** Newest first, and the receipt of the next older one, if there is any. */
   private record Walk(List<LogRecord> records, Receipt older) {}
 
-  History(Genesis genesis, Roster roster, Reads reads, Balance closing) {
-    this.genesis = genesis;
+  History(Roster roster, Reads reads, Balance closing) {
     this.roster = roster;
     this.reads = reads;
     this.closing = closing;
@@ -55,8 +53,13 @@ final class History {
         connection -> complete(walk(connection, it -> it.height() <= height).records, height, count));
   }
 
-  /** One at a time, since an honest validator may need long for a long statement. */
   private List<LogRecord> fromAnyone(Roster.Question<List<LogRecord>> question)
+      throws InterruptedException {
+    return roster.inNewestEpoch(committee -> askInTurn(question));
+  }
+
+  /** One at a time, since an honest validator may need long for a long statement. */
+  private List<LogRecord> askInTurn(Roster.Question<List<LogRecord>> question)
       throws InterruptedException {
     String failure = "";
     for (Connection connection : roster.line()) {
@@ -87,7 +90,7 @@ final class History {
     for (String cursor = ""; ; ) {
       JsonNode page = connection.getPatiently(path + cursor);
       for (JsonNode line : Json.list(page.path("records"))) {
-        LogRecord record = LogRecord.verify(line, genesis);
+        LogRecord record = roster.record(connection, line);
         Receipt receipt = record.receipt();
         unless(belongs(record) && receipt.position() < newer, "a record does not belong here");
         newer = receipt.position();

@@ -32,6 +32,17 @@ final class Json {
     return node.textValue();
   }
 
+  /** The {@code epoch} field of an object. */
+  static int epoch(JsonNode object) {
+    return unsigned(object.path("epoch"), 31).intValue();
+  }
+
+  /** For an object that is kept, and whose every field is read: a liar may add nothing to it. */
+  static JsonNode exactly(int fields, JsonNode object) {
+    expect(object.size() == fields, fields + " fields");
+    return object;
+  }
+
   static JsonNode list(JsonNode node) {
     expect(node.isArray(), "a list");
     return node;

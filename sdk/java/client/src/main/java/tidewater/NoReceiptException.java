@@ -17,22 +17,28 @@ public abstract sealed class NoReceiptException extends Exception {
 
   /** Final: it never took effect and never will. */
   public static final class Expired extends NoReceiptException {
+    private final int epoch;
     private final Map<Integer, Bytes> signatures;
 
-    Expired(TransferId id, Map<Integer, Bytes> signatures) {
+    Expired(TransferId id, int epoch, Map<Integer, Bytes> signatures) {
       super(id, "expired without taking effect; it is safe to sign it anew");
+      this.epoch = epoch;
       this.signatures = Map.copyOf(signatures);
     }
 
-    /** The proof: f+1 validators' verified signatures, by index. */
+    public int epoch() {
+      return epoch;
+    }
+
+    /** The proof: f+1 validators' verified signatures, by their index in that epoch. */
     public Map<Integer, Bytes> signatures() {
       return signatures;
     }
   }
 
   /**
-   * An honest validator finds it invalid. A fault that can heal, such as a sender without a wallet,
-   * is final only once the transfer has expired.
+   * An honest validator finds it invalid. A fault that can heal, as when an amendment adds the
+   * currency, is final only once the transfer has expired.
    */
   public static final class Refused extends NoReceiptException {
     private final String reason;

@@ -23,7 +23,6 @@ final class Pipeline {
   /** Lets the rest of a burst join its first transfer. */
   private static final long GATHER_MS = 2;
 
-  private final Genesis genesis;
   private final Roster roster;
   private final Reads reads;
   private final BlockingQueue<Item> queue = new LinkedBlockingQueue<>(MAX_IN_FLIGHT);
@@ -31,8 +30,7 @@ final class Pipeline {
   private final Semaphore groups = new Semaphore(GROUPS_AT_ONCE);
   private volatile boolean isClosed;
 
-  Pipeline(Genesis genesis, Roster roster, Reads reads) {
-    this.genesis = genesis;
+  Pipeline(Roster roster, Reads reads) {
     this.roster = roster;
     this.reads = reads;
     roster.threads.execute(this::gather);
@@ -80,7 +78,7 @@ final class Pipeline {
     try {
       List<Item> unanswered;
       try {
-        unanswered = new Submission(group, genesis, roster).run();
+        unanswered = new Submission(group, roster).run();
       } finally {
         groups.release();
       }

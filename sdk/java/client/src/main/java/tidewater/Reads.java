@@ -17,17 +17,16 @@ final class Reads {
   private static final long POLL_MS = 200;
   private static final Duration MAX_AGE = Duration.ofSeconds(20);
 
-  private final Genesis genesis;
-  private final Committee committee;
   private final Roster roster;
   private final Duration resolveTimeout;
 
-  /** One validator's verified record, or its signature on "expired", or neither for "pending". */
-  private record Word(int validator, LogRecord record, Bytes expired) {}
+  /** One member's verified record, or its signature on "expired", or neither for "pending". */
+  private record Word(Address member, LogRecord record, Bytes expired) {}
 
-  Reads(Genesis genesis, Roster roster, Duration resolveTimeout) {
-    this.genesis = genesis;
-    this.committee = genesis.committee();
+  /** With neither if nothing is certain yet. */
+  private record Found(LogRecord record, NoReceiptException.Expired expired) {}
+
+  Reads(Roster roster, Duration resolveTimeout) {
     this.roster = roster;
     this.resolveTimeout = resolveTimeout;
   }
@@ -36,29 +35,50 @@ final class Reads {
     return new Encoder().uint(EXPIRED, 1).bytes(id.bytes()).finish();
   }
 
+  Currency currency(String code) throws InterruptedException {
+    roster.refresher.stayCurrent();
+    if (!roster.epochs.newest().currencies().containsKey(code)) {
+      roster.refresher.refresh();
+    }
+    Map<String, Currency> currencies = roster.epochs.newest().currencies();
+    if (!currencies.containsKey(code)) {
+      throw new IllegalArgumentException(
+          "this network has no currency " + code + ", only " + currencies.keySet());
+    }
+    return currencies.get(code);
+  }
+
   Optional<LogRecord> lookup(TransferId id)
       throws NoReceiptException.Expired, InterruptedException {
+    Found found = roster.inNewestEpoch(committee -> find(id, committee));
+    if (found.expired != null) {
+      throw found.expired;
+    }
+    return Optional.ofNullable(found.record);
+  }
+
+  private Found find(TransferId id, Committee committee) throws InterruptedException {
     var words = roster.canvass(1, connection -> askAbout(id, connection));
     Map<Integer, Bytes> signatures = new HashMap<>();
     for (int pending = 0; pending < committee.oneHonest(); ) {
       Word word = words.next();
       if (word.record != null) {
-        return Optional.of(word.record);
+        return new Found(word.record, null);
       } else if (word.expired == null) {
         pending++;
       } else {
-        signatures.put(word.validator, word.expired);
+        signatures.put(committee.members().indexOf(word.member), word.expired);
       }
       if (signatures.size() == committee.oneHonest()) {
-        throw new NoReceiptException.Expired(id, signatures);
+        return new Found(null, new NoReceiptException.Expired(id, committee.epoch(), signatures));
       }
     }
-    return Optional.empty();
+    return new Found(null, null);
   }
 
   /** Asks until the answer is final, or the timeout has passed after the deadline and since. */
   Receipt resolve(TransferId id, Instant since) throws NoReceiptException, InterruptedException {
-    Instant latest = since.plus(genesis.maxDeadlineAhead());
+    Instant latest = since.plus(roster.epochs.newest().maxDeadlineAhead());
     Instant due = Collections.max(List.of(since, Collections.min(List.of(id.deadline(), latest))));
     while (Instant.now().isBefore(due.plus(resolveTimeout))) {
       try {
@@ -75,7 +95,8 @@ final class Reads {
   }
 
   Balance balance(Address wallet, String currency) throws InterruptedException {
-    return recent(balanceAt(wallet, currency, "height=" + recentHeight()), Balance::time);
+    long height = roster.inNewestEpoch(this::recentHeight);
+    return recent(balanceAt(wallet, currency, "height=" + height), Balance::time);
   }
 
   Balance balanceAt(Address wallet, String currency, String query) throws InterruptedException {
@@ -84,7 +105,8 @@ final class Reads {
   }
 
   Settings settings(Address wallet, String currency) throws InterruptedException {
-    String path = account(wallet, currency) + "settings?height=" + recentHeight();
+    long height = roster.inNewestEpoch(this::recentHeight);
+    String path = account(wallet, currency) + "settings?height=" + height;
     Settings settings =
         confirm(path, answer -> Settings.read(wallet, currency, answer), Settings::statement);
     return recent(settings, Settings::time);
@@ -101,18 +123,18 @@ final class Reads {
     return answer;
   }
 
-  String account(Address wallet, String currency) {
-    return "wallets/" + wallet + "/" + genesis.currency(currency).code() + "/";
+  String account(Address wallet, String currency) throws InterruptedException {
+    return "wallets/" + wallet + "/" + currency(currency).code() + "/";
   }
 
   /**
    * The middle one of the heights that a quorum has reached, which f liars can move neither into
    * the past nor into the future. It is never before a receipt that this client has seen.
    */
-  private long recentHeight() throws InterruptedException {
+  private long recentHeight(Committee committee) throws InterruptedException {
     var answers =
         roster.canvass(
-            committee.quorum(), it -> Json.number(it.get("status").path("executed_height")));
+            committee.quorum(), it -> Json.number(roster.status(it).path("executed_height")));
     var heights = new ArrayList<Long>();
     try {
       while (heights.size() < committee.quorum()) {
@@ -124,7 +146,7 @@ final class Reads {
       }
     }
     heights.sort(Collections.reverseOrder());
-    return Math.max(heights.get(committee.oneHonest() - 1), committee.newestHeight());
+    return Math.max(heights.get(committee.oneHonest() - 1), roster.epochs.newestHeight.get());
   }
 
   /** What f+1 validators sign in answer to {@code path}. */
@@ -134,9 +156,14 @@ final class Reads {
         connection -> {
           JsonNode answer = connection.getPatiently(path + "&signed=true");
           T value = read.apply(answer);
-          committee.checkShare(statement.apply(value), connection.validator(), answer.path("share"));
+          roster.share(connection, statement.apply(value), answer.path("share"));
           return value;
         };
+    return roster.inNewestEpoch(committee -> agreed(question, committee));
+  }
+
+  private <T> T agreed(Roster.Question<T> question, Committee committee)
+      throws InterruptedException {
     var answers = roster.canvass(committee.oneHonest(), question);
     Map<T, Integer> votes = new HashMap<>();
     while (true) {
@@ -149,20 +176,20 @@ final class Reads {
 
   private Word askAbout(TransferId id, Connection connection) throws InterruptedException {
     JsonNode answer = connection.get("transfers/" + id);
-    int validator = connection.validator();
+    Address member = connection.member();
     switch (Json.text(answer.path("status"))) {
       case "pending":
-        return new Word(validator, null, null);
+        return new Word(member, null, null);
       case "behind":
-        throw new UnavailableException("validator " + validator + " is behind");
+        throw new UnavailableException(connection.endpoint + " is behind");
       case "expired":
-        Bytes share = committee.checkShare(expiredStatement(id), validator, answer.path("share"));
-        return new Word(validator, null, share);
+        Bytes share = roster.share(connection, expiredStatement(id), answer.path("share"));
+        return new Word(member, null, share);
       default:
-        LogRecord record = LogRecord.verify(answer, genesis);
+        LogRecord record = roster.record(connection, answer);
         InvalidProofException.unless(
             record.transfer().id().equals(id), "the answer is about another transfer");
-        return new Word(validator, record, null);
+        return new Word(member, record, null);
     }
   }
 }

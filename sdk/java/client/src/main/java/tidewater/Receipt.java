@@ -22,8 +22,10 @@ public final class Receipt {
   private final int leg;
   private final JsonNode inclusion;
   private final JsonNode results;
+  private final Chain chain;
 
-  private Receipt(JsonNode proof, TransferId id, Committee committee) {
+  private Receipt(JsonNode proof, TransferId id, Committee committee, Chain chain) {
+    this.chain = chain;
     this.id = id;
     inclusion = proof.path("inclusion");
     JsonNode entry = inclusion.path("entry");
@@ -45,13 +47,35 @@ public final class Receipt {
         committee.checkResults(statement(block), height, isCommitted(block), proof.path("results"));
   }
 
-  /** Checks that {@code json} proves the outcome of the transfer {@code id}. It needs no network. */
+  /**
+   * Checks that {@code json} proves the outcome of the transfer {@code id}. It needs no network.
+   *
+   * <p>It may be of any epoch. Keys of that epoch that have leaked since count among its f, so in a
+   * dispute ask the newest committee with {@link Client#resolve}.
+   */
   public static Receipt verify(String json, TransferId id, Genesis genesis) {
-    return verify(Json.parse(json.getBytes(UTF_8)), id, genesis);
+    return verify(json, id, new Epochs(genesis));
   }
 
-  static Receipt verify(JsonNode proof, TransferId id, Genesis genesis) {
-    return new Receipt(proof, id, genesis.committee());
+  /** The same, but the handovers that are known come before the receipt's own. */
+  public static Receipt verify(String json, TransferId id, Epochs known) {
+    JsonNode proof = Json.parse(json.getBytes(UTF_8));
+    Chain chain = known.chain();
+    chain = proof.has("handovers") ? chain.extended(proof.get("handovers")) : chain;
+    unless(known.isTrusted(chain), "the handovers do not include the trusted one");
+    return new Receipt(proof, id, chain.signersOf(proof.at("/results/statement")), chain);
+  }
+
+  /** A validator's new answer, which the newest committee must have signed. */
+  static Receipt answered(JsonNode proof, TransferId id, Epochs epochs) {
+    var receipt = new Receipt(proof, id, epochs.judgeOf(epochOf(proof)), epochs.chain());
+    epochs.newestHeight.accumulateAndGet(receipt.height(), Math::max);
+    return receipt;
+  }
+
+  /** The epoch that an unverified receipt names. */
+  static int epochOf(JsonNode proof) {
+    return Json.epoch(proof.path("results").path("statement"));
   }
 
   public TransferId id() {
@@ -84,11 +108,18 @@ public final class Receipt {
     return Json.time(results.path("statement").path("timestamp"));
   }
 
-  /** The proof, to store or to show to anyone who has genesis. */
+  /** The epoch of its signers. A later committee signs the same outcome again on request. */
+  public int epoch() {
+    return Json.epoch(results.path("statement"));
+  }
+
+  /** The proof with its handovers, to store or to show to anyone who has genesis. */
   public String toJson() {
     var proof = Json.MAPPER.createObjectNode();
     proof.set("inclusion", inclusion);
-    return proof.set("results", results).toString();
+    proof.set("results", results);
+    proof.putArray("handovers").addAll(chain.handovers());
+    return proof.toString();
   }
 
   @Override
@@ -102,16 +133,18 @@ public final class Receipt {
   }
 
   static Bytes statement(JsonNode block) {
+    var out = new Encoder().uint(RESULTS, 1).bytes(encodeResults(block));
+    return out.bool(!isCommitted(block)).uint(Json.epoch(block), 4).finish();
+  }
+
+  static Bytes encodeResults(JsonNode block) {
     return new Encoder()
-        .uint(RESULTS, 1)
         .uint(Json.number(block.path("height")), 8)
         .bytes(Json.bytes(block.path("block"), HASH_SIZE))
         .uint(Json.number(block.path("timestamp")), 8)
         .uint(Json.number(block.path("first_position")), 8)
         .uint(Json.unsigned(block.path("entry_count"), 32).longValue(), 4)
         .bytes(Json.bytes(block.path("root"), HASH_SIZE))
-        .bool(!isCommitted(block))
-        .uint(Json.unsigned(block.path("epoch"), 32).longValue(), 4)
         .finish();
   }
 

@@ -1,8 +1,15 @@
 package tidewater;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -11,35 +18,138 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
-/** The order in which validators are asked. Whoever fails goes to the back. */
+/** Which validators are asked in each epoch, and in what order. Whoever fails goes to the back. */
 final class Roster {
   /** After this much silence, twice as many validators are asked. */
   private static final long PATIENCE_MS = 500;
+  /** A quorum of retired keys could make up a chain without end. */
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(60);
 
+  final Epochs epochs;
   final Executor threads;
-  private final List<Connection> line = new ArrayList<>();
+  final Refresher refresher;
+  private final Options options;
+  private final Map<Address, Endpoint> listed = new LinkedHashMap<>();
+  private List<Connection> line = new ArrayList<>();
+  private Committee seated;
 
   interface Question<T> {
     T ask(Connection connection) throws InterruptedException;
   }
 
-  Roster(List<Endpoint> endpoints, Executor threads) {
-    // Each endpoint counts once toward f+1, so each must be another validator.
-    long distinct = endpoints.stream().map(Endpoint::validator).distinct().count();
-    if (endpoints.isEmpty() || distinct < endpoints.size()) {
-      throw new IllegalArgumentException("list at least one validator, and none twice");
-    }
-    endpoints.forEach(endpoint -> line.add(new Connection(endpoint)));
-    this.threads = threads;
+  interface Read<T> {
+    T from(Committee committee) throws InterruptedException;
   }
 
+  Roster(Epochs epochs, Options options, Executor threads) {
+    options.endpoints().forEach(endpoint -> listed.put(endpoint.member(), endpoint));
+    if (listed.size() < options.endpoints().size()) {
+      throw new IllegalArgumentException("list no member twice");
+    }
+    this.epochs = epochs;
+    this.options = options;
+    this.threads = threads;
+    var seeds = options.seeds().stream().map(url -> new Endpoint(null, url, null, options.tls()));
+    this.refresher = new Refresher(this, seeds.map(Connection::new).toList());
+  }
+
+  /** The members of the newest known epoch. There is at least one. */
   synchronized List<Connection> line() {
+    if (seated != epochs.newest()) {
+      seated = epochs.newest();
+      var members = new ArrayList<>(listed.keySet());
+      members.retainAll(seated.members());
+      if (members.isEmpty() || !options.onlyListed()) {
+        var others = new ArrayList<>(seated.members());
+        others.removeAll(members);
+        Collections.shuffle(others);
+        members.addAll(others);
+      }
+      line = new ArrayList<>(members.stream().map(this::connect).toList());
+    }
     return new ArrayList<>(line);
   }
 
   synchronized void demote(Connection connection) {
-    line.remove(connection);
-    line.add(connection);
+    if (line.remove(connection)) {
+      line.add(connection);
+    }
+  }
+
+  /** Starts again if a newer epoch becomes known, since two epochs' shares do not add up. */
+  <T> T inNewestEpoch(Read<T> read) throws InterruptedException {
+    while (true) {
+      refresher.stayCurrent();
+      Committee committee = epochs.newest();
+      try {
+        T result = read.from(committee);
+        if (committee == epochs.newest()) {
+          return result;
+        }
+      } catch (UnavailableException error) {
+        if (committee == epochs.newest()) {
+          throw error;
+        }
+      }
+    }
+  }
+
+  /** Fetches the handovers up to an epoch that this validator has named, if any are lacking. */
+  void reach(Connection connection, int epoch) throws InterruptedException {
+    if (epochs.hasReached(epoch)) {
+      return;
+    }
+    boolean hasTurn = epochs.fetching.tryLock(PATIENCE_MS, TimeUnit.MILLISECONDS);
+    try {
+      Instant due = Instant.now().plus(FETCH_TIMEOUT);
+      for (Chain chain = epochs.chain(); !epochs.hasReached(epoch); epochs.adopt(chain)) {
+        int after = chain.newest().epoch();
+        JsonNode page = connection.getPatiently("handovers?after=" + after);
+        chain = chain.extended(page.path("handovers"));
+        InvalidProofException.unless(
+            chain.newest().epoch() > after && Instant.now().isBefore(due),
+            "no trusted chain of handovers leads to epoch " + epoch);
+      }
+    } finally {
+      if (hasTurn) {
+        epochs.fetching.unlock();
+      }
+    }
+  }
+
+  JsonNode status(Connection connection) throws InterruptedException {
+    JsonNode status = connection.get("status");
+    reach(connection, Json.epoch(status));
+    return status;
+  }
+
+  /** A line of the log, if the newest committee has signed it. */
+  LogRecord record(Connection connection, JsonNode logLine) throws InterruptedException {
+    reach(connection, Receipt.epochOf(logLine.path("receipt")));
+    return LogRecord.answered(logLine, epochs);
+  }
+
+  /** The signature in {@code share}, if it is this validator's in the newest epoch. */
+  Bytes share(Connection connection, Bytes statement, JsonNode share) throws InterruptedException {
+    reach(connection, Json.epoch(share));
+    return epochs.judgeOf(Json.epoch(share)).checkShare(statement, connection.member(), share);
+  }
+
+  private Connection connect(Address member) {
+    Endpoint given = listed.getOrDefault(member, new Endpoint(member, null));
+    URI url = given.url() == null ? parse(seated.urlOf(member)) : given.url();
+    var tls = given.tls() == null ? options.tls() : given.tls();
+    var endpoint = new Endpoint(member, url, given.token(), tls);
+    var kept = line.stream().filter(it -> it.endpoint.equals(endpoint)).findAny();
+    return kept.orElseGet(() -> new Connection(endpoint));
+  }
+
+  private static URI parse(String published) {
+    try {
+      return URI.create(published);
+    } catch (IllegalArgumentException countsAsDown) {
+      return null;
+    }
   }
 
   <T> Canvass<T> canvass(int atOnce, Question<T> question) {

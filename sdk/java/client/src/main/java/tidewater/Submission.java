@@ -48,11 +48,9 @@ final class Submission {
   /** By reason, or liars could add theirs to an honest validator's milder one. */
   private record Objection(Item item, String reason) {}
 
-  private final Genesis genesis;
   private final Roster roster;
   private final List<Item> items;
-  private final int enoughObjectors;
-  private final Map<Objection, Set<Integer>> objectors = new HashMap<>();
+  private final Map<Objection, Set<Address>> objectors = new HashMap<>();
   /** Each call puts one item here, however late. */
   private final BlockingQueue<Ended> ended = new LinkedBlockingQueue<>();
 
@@ -60,23 +58,31 @@ final class Submission {
   private long pauseMs = FIRST_PAUSE_MS;
   private long waitedMs;
   private List<Item> open;
+  private Committee committee;
+  private int enoughObjectors;
 
-  Submission(List<Item> items, Genesis genesis, Roster roster) {
-    this.genesis = genesis;
+  Submission(List<Item> items, Roster roster) {
     this.roster = roster;
     this.items = items;
     this.open = items;
-    this.enoughObjectors = Math.min(genesis.committee().oneHonest(), roster.line().size());
   }
 
   /** Ends what it can, and returns those that had no answer by their deadline. */
   List<Item> run() throws InterruptedException {
     while (true) {
+      roster.refresher.stayCurrent();
+      if (isOutdated()) {
+        committee = roster.epochs.newest();
+        objectors.clear();
+      }
       List<Connection> line = roster.line();
+      enoughObjectors = Math.min(committee.oneHonest(), line.size());
       Collections.shuffle(line.subList(1, line.size()));
       callEach(new ArrayDeque<>(line));
       if (open.isEmpty()) {
         return items.stream().filter(item -> !item.ending.isDone()).toList();
+      } else if (isOutdated()) {
+        continue;
       }
       // Everybody has been tried, and is left alone for as long as any of them asked.
       Thread.sleep(Math.min(pauseMs, LONGEST_PAUSE_MS));
@@ -84,9 +90,13 @@ final class Submission {
     }
   }
 
+  private boolean isOutdated() {
+    return committee != roster.epochs.newest();
+  }
+
   private void callEach(ArrayDeque<Connection> unasked) throws InterruptedException {
     List<Call> calls = new ArrayList<>();
-    while (!open.isEmpty() && !(unasked.isEmpty() && calls.isEmpty())) {
+    while (!open.isEmpty() && !(unasked.isEmpty() && calls.isEmpty()) && !isOutdated()) {
       int atOnce = 1 << Math.min(waitedMs / WIDEN_AFTER_MS, MOST_WIDENINGS);
       while (!unasked.isEmpty() && calls.size() < Math.min(atOnce, enoughObjectors)) {
         calls.add(start(unasked.remove()));
@@ -114,9 +124,14 @@ final class Submission {
     return call;
   }
 
-  private static Ended make(Call call, JsonNode body) {
+  private Ended make(Call call, JsonNode body) {
     try {
       JsonNode answer = call.connection.post("transfers", body, Duration.ofMillis(call.waitMs));
+      for (JsonNode each : answer.path("answers")) {
+        if (each.has("receipt")) {
+          roster.reach(call.connection, Receipt.epochOf(each.get("receipt")));
+        }
+      }
       return new Ended(call, answer, null);
     } catch (UnavailableException error) {
       return new Ended(call, null, error.retryAfter);
@@ -150,15 +165,15 @@ final class Submission {
     TransferId id = item.transfer.id();
     JsonNode refusal = answer.path("refusal");
     if (answer.has("receipt")) {
-      item.ending.complete(Receipt.verify(answer.get("receipt"), id, genesis));
+      item.ending.complete(Receipt.answered(answer.get("receipt"), id, roster.epochs));
     } else if (refusal.isMissingNode()) {
       waitMs = Math.max(waitMs, Math.min(call.waitMs * 3 / 2, LONGEST_WAIT_MS));
     } else if (ABOUT_TIMING.contains(Json.text(refusal.path("reason")))) {
       pauseMs = Math.max(pauseMs, refusal.path("retry_after_ms").asLong());
-    } else {
+    } else if (!isOutdated() && committee.urlOf(call.connection.member()) != null) {
       var objection = new Objection(item, Json.text(refusal.path("reason")));
-      Set<Integer> validators = objectors.computeIfAbsent(objection, it -> new HashSet<>());
-      validators.add(call.connection.validator());
+      Set<Address> validators = objectors.computeIfAbsent(objection, it -> new HashSet<>());
+      validators.add(call.connection.member());
       if (validators.size() >= enoughObjectors) {
         item.ending.completeExceptionally(new NoReceiptException.Refused(id, objection.reason));
       }

@@ -61,8 +61,8 @@ class ClientTest extends NetworkTest {
       network.signal("KILL", validator);
     }
     Order order = aliceToBob(1).order().withDeadline(Instant.now().plusMillis(200));
-    try (var hasty =
-        new Client(network.genesis, network.genesis.endpoints(), Duration.ofMillis(500))) {
+    Options options = Options.DEFAULT.withResolveTimeout(Duration.ofMillis(500));
+    try (var hasty = new Client(new Epochs(network.genesis), options)) {
       assertThrows(
           NoReceiptException.Unknown.class, () -> hasty.submit(order.signedBy(alice.signer())));
       assertThrows(UnavailableException.class, () -> hasty.balance(bob.address(), "USD"));
@@ -89,7 +89,11 @@ class ClientTest extends NetworkTest {
             it -> it.withObject("/receipt/inclusion/entry").put("position", 0),
             it -> it.withObject("/receipt/results").set("signature", signature),
             it -> it.removeAll().putObject("refusal").put("reason", "bad_signature"),
-            it -> it.put("status", "expired").putObject("share").set("signature", signature),
+            it ->
+                it.put("status", "expired")
+                    .putObject("share")
+                    .put("epoch", 0)
+                    .set("signature", signature),
             it -> it.removeAll().put("status", "pending"),
             it -> it.put("amount", "1").put("executed_height", 1),
             it -> it.put("executed_height", Long.MAX_VALUE),

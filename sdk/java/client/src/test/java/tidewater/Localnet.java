@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -20,6 +19,7 @@ public final class Localnet implements AutoCloseable {
   private final Process process;
   private final List<ProcessHandle> validators = new ArrayList<>();
   private final List<Client> clients = new ArrayList<>();
+  private int amendments;
 
   public Localnet(Path folder) throws IOException {
     this.folder = folder;
@@ -45,9 +45,23 @@ public final class Localnet implements AutoCloseable {
   /** A client that prefers whatever stands in the place of validator 0. */
   Client client(URI first) {
     var endpoints = new ArrayList<>(genesis.endpoints());
-    endpoints.set(0, new Endpoint(0, first));
-    clients.add(new Client(genesis, endpoints, Duration.ofSeconds(30)));
+    endpoints.set(0, new Endpoint(endpoints.get(0).member(), first));
+    clients.add(new Client(new Epochs(genesis), Options.DEFAULT.withEndpoints(endpoints)));
     return clients.get(clients.size() - 1);
+  }
+
+  /** Has three validators sign this amendment, and waits until it is in force. */
+  void amend(String... changes) throws IOException, InterruptedException {
+    String name = "amendment-" + ++amendments;
+    var draft = new ArrayList<>(List.of("governance", "draft", "--out", name));
+    draft.addAll(List.of(changes));
+    run(draft.toArray(String[]::new));
+    for (int index = 1; index < 4; index++) {
+      String key = "localnet/validator-" + index + "/governance.key";
+      run("governance", "sign", name, "--key", key, "--out", name + "." + index);
+    }
+    run("governance", "submit", name, name + ".1", name + ".2", name + ".3");
+    run("governance", "wait", name);
   }
 
   public void signal(String name, int validator) throws IOException, InterruptedException {

@@ -65,7 +65,7 @@ class VectorsTest {
 
   private Receipt verify(JsonNode receipt) {
     var id = new TransferId(Json.bytes(receipt.at("/inclusion/entry/id")));
-    return Receipt.verify(receipt, id, genesis);
+    return Receipt.verify(receipt.toString(), id, genesis);
   }
 
   @Test
@@ -138,7 +138,7 @@ class VectorsTest {
       var id = new TransferId(bytes(vector, "id"));
       assertThrows(
           InvalidProofException.class,
-          () -> Receipt.verify(vector.get("receipt"), id, genesis),
+          () -> Receipt.verify(vector.get("receipt").toString(), id, genesis),
           text(vector, "flaw"));
     }
   }

@@ -63,12 +63,12 @@ record Bank(
     }
   }
 
-  private List<Leg> legs(Instruction it) {
+  private List<Leg> legs(Instruction it) throws InterruptedException {
     Address creditor = banks.get(it.creditorBic());
     if (creditor == null) {
       throw new IllegalArgumentException("no wallet is known for " + it.creditorBic());
     }
-    Amount paid = client.genesis().currency(it.currency()).amount(it.amount());
+    Amount paid = client.currency(it.currency()).amount(it.amount());
     Amount bought = provider.quote(paid, it.creditorCurrency());
     if (bought.minorUnits().signum() == 0) {
       throw new IllegalArgumentException("the amount is too small");

@@ -81,7 +81,7 @@ public final class Gateway {
         .addOrgnlGrpInfAndSts(original.setOrgnlMsgNmId("pacs.008.001.08"));
   }
 
-  private static Bank open(Path settingsFile) throws IOException {
+  private static Bank open(Path settingsFile) throws IOException, InterruptedException {
     var settings = new Properties();
     try (var reader = Files.newBufferedReader(settingsFile)) {
       settings.load(reader);
@@ -90,8 +90,8 @@ public final class Gateway {
     var provider =
         new Provider(
             Wallet.load(Path.of(get(settings, "provider.key"))),
-            client.genesis().currency(get(settings, "provider.buys")),
-            client.genesis().currency(get(settings, "provider.sells")),
+            client.currency(get(settings, "provider.buys")),
+            client.currency(get(settings, "provider.sells")),
             new BigDecimal(get(settings, "provider.rate")),
             Duration.ofSeconds(Long.parseLong(get(settings, "provider.quote_seconds"))));
     var outbox = new Outbox(client, Path.of(get(settings, "outbox")));

@@ -1,0 +1,122 @@
+//! A chain of two handovers, receipts that were saved along it, and forgeries of both.
+
+use serde_json::{Value, json};
+use tidewater_protocol::*;
+
+use crate::{NOON, member, validator_key, wallet};
+
+/// The members of epochs 0 to 2. The first handover replaces one, and the second admits one.
+const MEMBERS: [&[u8]; 3] = [&[0, 1, 2, 3], &[4, 1, 2, 3], &[4, 1, 2, 3, 5]];
+const LAST_HEIGHTS: [u64; 2] = [50, 90];
+
+/// Signed in the name of `committee`, by the keys of these members at these indices.
+fn signed<S: Statement + Clone>(committee: &Committee, it: S, keys: &[(u8, u16)]) -> Certified<S> {
+    let mut tally = Tally::new(it);
+    for &(member, index) in keys {
+        let signer = validator_key(member).into_signer(ValidatorIndex(index));
+        tally.add(signer.share(committee, tally.statement()));
+    }
+    tally.sum(committee).unwrap()
+}
+
+/// The first few of an epoch's members.
+fn first(count: usize, epoch: usize) -> Vec<(u8, u16)> {
+    MEMBERS[epoch].iter().copied().zip(0..).take(count).collect()
+}
+
+fn handover(committee: &Committee) -> Handover {
+    let ending = committee.epoch().0 as usize;
+    let mut configuration = committee.configuration().clone();
+    configuration.validators = MEMBERS[ending + 1].iter().copied().map(member).collect();
+    if ending == 0 {
+        configuration.parameters.max_deadline_ahead_ms = 20_000;
+        let (issuer, recovery_key) = (wallet(7).id(), wallet(0x17).id());
+        let currency = "EUR".parse().unwrap();
+        let euro = CurrencyRules { currency, issuer, recovery_key, ..configuration.currencies[0] };
+        configuration.currencies.push(euro);
+    }
+    let last = BlockResults {
+        height: Height(LAST_HEIGHTS[ending]),
+        block: BlockDigest([0xe0 + ending as u8; 32]),
+        timestamp: NOON,
+        first_position: Position(900),
+        entry_count: 1,
+        root: Digest([0xee; 32]),
+    };
+    Handover { epoch: committee.epoch().next(), last, configuration }
+}
+
+fn chain(founders: &std::sync::Arc<Committee>, length: usize) -> Epochs {
+    let mut epochs = Epochs::new(founders.clone());
+    for epoch in 0..length {
+        let committee = epochs.newest().clone();
+        epochs.extend(signed(&committee, handover(&committee), &first(3, epoch))).unwrap();
+    }
+    epochs
+}
+
+/// None of these may follow the first handover.
+fn forged_handovers(founders: &std::sync::Arc<Committee>) -> Vec<Value> {
+    let epochs = chain(founders, 1);
+    let (committee, whole) = (epochs.newest(), chain(founders, 2));
+    let good = CertifiedHandover::clone(&whole.handovers_after(Epoch(1))[0]);
+    let statement = || good.statement.clone();
+    let altered = |change: &dyn Fn(&mut Handover)| {
+        let mut forged = good.clone();
+        change(&mut forged.statement);
+        forged
+    };
+    let skipping = Handover { epoch: Epoch(3), ..statement() };
+    let newcomers = [(4, 0), (1, 1), (2, 2), (5, 4)];
+    let forgeries = [
+        ("only f+1 signers", signed(committee, statement(), &first(2, 1))),
+        ("a retired key in the quorum", signed(committee, statement(), &first(3, 0))),
+        ("signed in the epoch before", signed(founders, statement(), &first(4, 0))),
+        ("signed by the committee that it names", signed(whole.newest(), statement(), &newcomers)),
+        ("an epoch is skipped", signed(committee, skipping, &first(3, 1))),
+        ("a key changed", altered(&|it| it.configuration.validators[4] = member(6))),
+        ("an address changed", altered(&|it| it.configuration.validators[0].client_url.push('0'))),
+        ("a currency changed", altered(&|it| it.configuration.currencies[2].exponent = 0)),
+        ("a parameter changed", altered(&|it| it.configuration.parameters.max_clock_skew_ms = 9)),
+        ("the last block changed", altered(&|it| it.last.height.0 += 1)),
+    ];
+    let describe = |(flaw, handover): (&str, CertifiedHandover)| {
+        assert!(epochs.clone().extend(handover.clone()).is_err(), "{flaw}");
+        json!({ "flaw": flaw, "handover": handover })
+    };
+    forgeries.into_iter().map(describe).collect()
+}
+
+/// `model` is a receipt of block 77, which is in epoch 1.
+pub fn vectors(founders: &std::sync::Arc<Committee>, model: &Receipt) -> Value {
+    let (epochs, id) = (chain(founders, 2), model.entry().id);
+    let committee = |epoch| epochs.committee(Epoch(epoch)).unwrap();
+    let receipt = |named, signed_in, keys: &[(u8, u16)]| {
+        let vote = ResultsVote { epoch: Epoch(named), ..model.results.statement };
+        Receipt { results: signed(&committee(signed_in), vote, keys), ..model.clone() }
+    };
+    let saved = [receipt(1, 1, &first(2, 1)), receipt(2, 2, &[(3, 3), (5, 4)])];
+    assert!(saved.iter().all(|it| epochs.verify_saved(id, it.clone()).is_ok()));
+    let forged = [
+        ("a retired key and one liar, for a later block", receipt(0, 0, &first(2, 0))),
+        ("the same, in the name of the newest epoch", receipt(2, 2, &first(2, 0))),
+        ("it names another epoch than was signed", receipt(2, 1, &first(2, 1))),
+        ("no handover leads to its epoch", receipt(3, 2, &first(2, 2))),
+    ];
+    let forged = forged.map(|(flaw, receipt)| {
+        assert!(epochs.verify_saved(id, receipt.clone()).is_err(), "{flaw}");
+        json!({ "flaw": flaw, "receipt": receipt })
+    });
+    let explain = |certified: &CertifiedHandover| {
+        let handover = &certified.statement;
+        let message = hex::encode(committee(handover.epoch.0 - 1).message(handover));
+        json!({ "message": message, "hash": handover.hash(founders.network()), "handover": certified })
+    };
+    json!({
+        "handovers": epochs.handovers_after(Epoch(0)).iter().map(|it| explain(it)).collect::<Vec<_>>(),
+        "forged_second_handovers": forged_handovers(founders),
+        "id": id,
+        "saved_receipts": saved,
+        "forged_receipts": forged,
+    })
+}

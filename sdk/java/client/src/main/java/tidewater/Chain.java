@@ -1,0 +1,75 @@
+package tidewater;
+
+import static tidewater.InvalidProofException.unless;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+
+/** Verified handovers from genesis on. It never changes: {@link #extended} gives a longer one. */
+record Chain(List<Committee> committees, List<JsonNode> handovers, List<Bytes> hashes) {
+  private static final int HANDOVER = 11;
+
+  Chain(Committee founders) {
+    this(List.of(founders), List.of(), List.of());
+  }
+
+  Committee newest() {
+    return committees.get(committees.size() - 1);
+  }
+
+  /** Verifies those that begin later epochs than the newest, and ignores the others. */
+  Chain extended(JsonNode page) {
+    var longer =
+        new Chain(new ArrayList<>(committees), new ArrayList<>(handovers), new ArrayList<>(hashes));
+    for (JsonNode certified : Json.list(page)) {
+      if (Json.epoch(certified.path("statement")) > newest().epoch()) {
+        longer.append(certified.deepCopy());
+      }
+    }
+    return longer;
+  }
+
+  /** The committee of any known epoch, if it was still in office for this block. */
+  Committee signersOf(JsonNode block) {
+    int epoch = Json.epoch(block);
+    unless(epoch < committees.size(), "the handovers up to epoch " + epoch + " are missing");
+    unless(
+        epoch == handovers.size()
+            || Json.number(block.path("height"))
+                <= Json.number(handovers.get(epoch).at("/statement/last/height")),
+        "epoch " + epoch + " had ended before this block");
+    return committees.get(epoch);
+  }
+
+  /** A handover's bytes, without the kind. */
+  static Bytes encode(JsonNode handover) {
+    JsonNode configuration = Json.exactly(4, Json.exactly(3, handover).path("configuration"));
+    return new Encoder()
+        .uint(Json.epoch(handover), 4)
+        .bytes(Receipt.encodeResults(Json.exactly(6, handover.path("last"))))
+        .bytes(Configuration.encodeRules(configuration))
+        .bytes(Configuration.encodeMembers(configuration))
+        .finish();
+  }
+
+  static Bytes statement(Bytes encoded) {
+    return new Encoder().uint(HANDOVER, 1).bytes(encoded).finish();
+  }
+
+  private void append(JsonNode certified) {
+    Committee ending = newest();
+    JsonNode handover = Json.exactly(3, certified).path("statement");
+    int epoch = ending.epoch() + 1;
+    unless(Json.epoch(handover) == epoch, "the handover to epoch " + epoch + " is missing");
+    var signers = new HashSet<JsonNode>();
+    certified.path("signers").forEach(it -> unless(signers.add(it), "a signer is listed twice"));
+    Bytes encoded = encode(handover);
+    ending.checkCertificate(statement(encoded), certified, ending.quorum());
+    committees.add(new Committee(ending.network(), epoch, handover.path("configuration")));
+    handovers.add(certified);
+    var named = new Encoder().text("tidewater handover").bytes(ending.network());
+    hashes.add(named.bytes(encoded).finish().sha256());
+  }
+}

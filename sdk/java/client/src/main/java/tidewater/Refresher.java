@@ -1,0 +1,108 @@
+package tidewater;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Asks the validators whether a newer epoch has begun.
+ *
+ * <p>An answer names its epoch, but a liar with retired keys would go on naming the old one. So a
+ * client asks the whole committee before it believes its first answer, and regularly after that.
+ */
+final class Refresher {
+  private static final Duration INTERVAL = Duration.ofSeconds(30);
+  /** After a refresh that fewer than a quorum answered. */
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
+  /** A client that has not refreshed for this long believes nothing until it has. */
+  private static final Duration MAX_AGE = Duration.ofSeconds(60);
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private final Roster roster;
+  private final List<Connection> seeds;
+  private final Lock turn = new ReentrantLock();
+  /** By the wall clock, which runs on while the machine sleeps. */
+  private volatile Instant refreshedAt = Instant.EPOCH;
+
+  private volatile Duration nextAfter = Duration.ZERO;
+
+  private enum Ending {
+    SEED,
+    ANSWERED,
+    FAILED
+  }
+
+  Refresher(Roster roster, List<Connection> seeds) {
+    this.roster = roster;
+    this.seeds = seeds;
+  }
+
+  /** Refreshes if it is time. Other threads wait for that only if it is long overdue. */
+  void stayCurrent() throws InterruptedException {
+    if (isOlderThan(MAX_AGE)) {
+      turn.lockInterruptibly();
+    } else if (!isOlderThan(nextAfter) || !turn.tryLock()) {
+      return;
+    }
+    try {
+      if (isOlderThan(nextAfter)) {
+        refresh();
+      }
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  /** Asks each committee in turn whether there is a later one. */
+  void refresh() throws InterruptedException {
+    Committee asked;
+    do {
+      asked = roster.epochs.newest();
+      nextAfter = askEverybody(asked) ? INTERVAL : RETRY_INTERVAL;
+    } while (asked != roster.epochs.newest());
+    refreshedAt = Instant.now();
+  }
+
+  private boolean isOlderThan(Duration limit) {
+    return Duration.between(refreshedAt, Instant.now()).abs().compareTo(limit) >= 0;
+  }
+
+  /** Waits for every seed and a quorum of the members, and says whether that quorum answered. */
+  private boolean askEverybody(Committee committee) throws InterruptedException {
+    List<Connection> line = roster.line();
+    BlockingQueue<Ending> endings = new LinkedBlockingQueue<>();
+    seeds.forEach(seed -> ask(seed, endings, Ending.SEED, Ending.SEED));
+    line.forEach(member -> ask(member, endings, Ending.ANSWERED, Ending.FAILED));
+    int membersWanted = Math.min(committee.quorum(), line.size());
+    int seedsWanted = seeds.size();
+    long due = System.nanoTime() + TIMEOUT.toNanos();
+    for (int open = seeds.size() + line.size(); open > 0; open--) {
+      Ending ending = endings.poll(due - System.nanoTime(), TimeUnit.NANOSECONDS);
+      membersWanted -= ending == Ending.ANSWERED ? 1 : 0;
+      seedsWanted -= ending == Ending.SEED ? 1 : 0;
+      boolean isEnough = membersWanted <= 0 && seedsWanted == 0;
+      if (ending == null || isEnough || committee != roster.epochs.newest()) {
+        break;
+      }
+    }
+    return membersWanted <= 0;
+  }
+
+  private void ask(Connection connection, BlockingQueue<Ending> endings, Ending good, Ending bad) {
+    roster.threads.execute(
+        () -> {
+          try {
+            roster.status(connection);
+            endings.add(good);
+          } catch (TidewaterException | InterruptedException noAnswer) {
+            endings.add(bad);
+          }
+        });
+  }
+}

@@ -1,0 +1,78 @@
+package tidewater;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+/** The chain of handovers that the Rust and the Python code are pinned by. */
+class HandoverVectorsTest {
+  private final JsonNode all =
+      Json.MAPPER.readTree(Localnet.ROOT.resolve("docs/vectors.json").toFile());
+  private final JsonNode vectors = all.get("epochs");
+  private final Genesis genesis = new Genesis(all.get("genesis"));
+  private final TransferId id = new TransferId(Json.bytes(vectors.get("id")));
+  private final ArrayNode handovers =
+      Json.MAPPER.createArrayNode().addAll(vectors.get("handovers").findValues("handover"));
+
+  HandoverVectorsTest() throws IOException {}
+
+  private String withChain(JsonNode receipt) {
+    return receipt.<ObjectNode>deepCopy().set("handovers", handovers).toString();
+  }
+
+  @Test
+  void eachHandoverHasItsBytesAndItsHash() {
+    Chain chain = new Chain(genesis.committee()).extended(handovers);
+    for (int epoch = 0; epoch < 2; epoch++) {
+      JsonNode vector = vectors.get("handovers").get(epoch);
+      Bytes statement = Chain.statement(Chain.encode(vector.at("/handover/statement")));
+      Committee ending = chain.committees().get(epoch);
+      assertEquals(Json.bytes(vector.get("message")), ending.message(statement));
+      assertEquals(Json.bytes(vector.get("hash")), chain.hashes().get(epoch));
+    }
+    assertEquals(4, chain.newest().quorum());
+  }
+
+  @Test
+  void noForgedHandoverFollowsTheFirst() {
+    ObjectNode padded = handovers.get(1).deepCopy();
+    padded.withObject("/statement/last").put("padding", 0);
+    var forgeries = vectors.get("forged_second_handovers").findValues("handover");
+    forgeries.add(padded);
+    for (JsonNode forged : forgeries) {
+      handovers.set(1, forged);
+      var chain = new Chain(genesis.committee());
+      assertThrows(InvalidProofException.class, () -> chain.extended(handovers));
+    }
+  }
+
+  @Test
+  void aSavedReceiptNeedsItsHandoversAndAForgedOneFailsWithThem() throws IOException {
+    Epochs trusting = Epochs.open(genesis, null, Json.bytes(vectors.at("/handovers/1/hash")));
+    Epochs misled = Epochs.open(genesis, null, genesis.hash());
+    for (JsonNode receipt : vectors.get("saved_receipts")) {
+      String saved = withChain(receipt);
+      assertEquals(Receipt.epochOf(receipt), Receipt.verify(saved, id, trusting).epoch());
+      assertThrows(InvalidProofException.class, () -> Receipt.verify(saved, id, misled));
+      assertThrows(InvalidProofException.class, () -> Receipt.verify("" + receipt, id, genesis));
+    }
+    for (JsonNode vector : vectors.get("forged_receipts")) {
+      String forged = withChain(vector.get("receipt"));
+      assertThrows(InvalidProofException.class, () -> Receipt.verify(forged, id, genesis));
+    }
+  }
+
+  @Test
+  void onlyTheNewestCommitteeIsBelieved() {
+    var epochs = new Epochs(genesis);
+    epochs.adopt(epochs.chain().extended(handovers));
+    assertEquals(2, Receipt.answered(vectors.at("/saved_receipts/1"), id, epochs).epoch());
+    JsonNode older = vectors.at("/saved_receipts/0");
+    assertThrows(InvalidProofException.class, () -> Receipt.answered(older, id, epochs));
+  }
+}

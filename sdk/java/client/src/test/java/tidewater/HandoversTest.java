@@ -1,0 +1,92 @@
+package tidewater;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+
+/** The client against a real network that changes its committee. */
+class HandoversTest extends NetworkTest {
+  @Test
+  void transfersInFlightArePaidOnceWhenThePreferredValidatorLeaves() throws Exception {
+    Receipt first = client.submit(aliceToBob(1));
+    var amending =
+        new FutureTask<Void>(
+            () -> {
+              network.amend("--remove", "validator-0");
+              return null;
+            });
+    new Thread(amending).start();
+    var receipts = new ArrayList<CompletableFuture<Receipt>>();
+    for (int after = 0; after < 50; after += amending.isDone() ? 1 : 0) {
+      receipts.add(client.submitAsync(aliceToBob(1)));
+      Thread.sleep(5);
+    }
+    amending.get();
+    assertTrue(receipts.stream().map(CompletableFuture::join).allMatch(Receipt::isApplied));
+    assertEquals(BOBS_BALANCE + 1 + receipts.size(), balance(bob, "USD"));
+    var statement = client.statement(bob.address(), "USD", Instant.EPOCH, Instant.MAX);
+    assertEquals(2 + receipts.size(), statement.lines().size());
+
+    Receipt again = client.resolve(first.id());
+    assertEquals(List.of(0, 1), List.of(first.epoch(), again.epoch()));
+    for (Receipt saved : List.of(first, again)) {
+      Receipt verified = Receipt.verify(saved.toJson(), first.id(), network.genesis);
+      assertEquals(first.position(), verified.position());
+    }
+  }
+
+  @Test
+  void aValidatorThatHidesTheHandoverIsNotBelieved() throws Exception {
+    Transfer transfer = aliceToBob(1);
+    JsonNode old = Json.MAPPER.readTree(client.submit(transfer).toJson());
+    network.amend("--set", "max_clock_skew_ms=900");
+    try (var liar =
+        new Liar(
+            network.genesis.endpoints().get(0),
+            (path, it) -> it.put("epoch", 0).set("receipt", old))) {
+      assertEquals(1, network.client(liar.url()).resolve(transfer.id()).epoch());
+      assertNotEquals(0, liar.lies.get());
+    }
+  }
+
+  @Test
+  void aSeedATrustedHashAndALaterCurrency() throws Exception {
+    String recovery = network.run("wallet", "new", "recovery.key").trim();
+    network.run("wallet", "new", "issuer.key");
+    String options = " --exponent 2 --reserve 1.00 --issuer issuer.key --out eur --recovery-key ";
+    network.run(("governance currency EUR" + options + recovery).split(" "));
+    assertThrows(IllegalArgumentException.class, () -> client.currency("EUR"));
+    network.amend("--add-currency", "eur");
+    Wallet issuer = Wallet.load(folder.resolve("issuer.key"));
+    Amount amount = client.currency("EUR").amount("5.00");
+    Order mint = client.order(issuer, bob.address(), amount);
+    assertTrue(client.submit(mint.signedBy(issuer.signer())).isApplied());
+
+    Path file = folder.resolve("handovers.json");
+    Bytes hash = client.epochs().chain().hashes().get(0);
+    URI nowhere = URI.create("http://127.0.0.1:9");
+    var gone = network.genesis.endpoints().stream().map(it -> new Endpoint(it.member(), nowhere));
+    URI seed = network.genesis.endpoints().get(1).url();
+    Options seeded = Options.DEFAULT.withEndpoints(gone.toList()).withSeeds(List.of(seed));
+    Epochs mistyped = Epochs.open(network.genesis, file, network.genesis.hash());
+    try (var misled = new Client(mistyped, Options.DEFAULT);
+        var late = new Client(Epochs.open(network.genesis, file, hash), seeded)) {
+      assertThrows(UnavailableException.class, () -> misled.balance(bob.address(), "USD"));
+      assertEquals(2, late.currency("EUR").exponent());
+    }
+    assertEquals(1, Epochs.open(network.genesis, file, null).newestEpoch());
+    String balance = "balance localnet/wallets/bob.key --currency EUR --handovers " + file;
+    assertTrue(network.run(balance.split(" ")).startsWith("5.00 EUR"));
+  }
+}

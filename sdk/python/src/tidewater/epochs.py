@@ -1,0 +1,154 @@
+"""The chain of handovers, which carries the trust in genesis over to the newest committee."""
+
+import json
+import logging
+import os
+import tempfile
+import threading
+from collections.abc import Iterable
+from hashlib import sha256
+from os import PathLike
+from pathlib import Path
+
+from ._codec import Json, exactly, text, uint, untrusted
+from .committee import Committee
+from .configuration import encode_members, encode_results, encode_rules
+from .errors import InvalidProof
+from .genesis import Genesis
+
+_HANDOVER = b"\x0b"
+
+
+class Chain:
+    """Verified handovers from genesis on. It never changes: `extended` gives a longer one."""
+
+    def __init__(self, founders: Committee) -> None:
+        self.committees = [founders]
+        self.handovers: list[Json] = []
+        self.hashes: list[bytes] = []
+
+    @property
+    def newest(self) -> Committee:
+        return self.committees[-1]
+
+    def extended(self, handovers: Iterable[Json]) -> "Chain":
+        """Verifies those that begin later epochs than the newest, and ignores the others."""
+        chain = Chain(self.committees[0])
+        chain.committees, chain.handovers = list(self.committees), list(self.handovers)
+        chain.hashes = list(self.hashes)
+        with untrusted("handover"):
+            for certified in handovers:
+                if certified["statement"]["epoch"] > self.newest.epoch:
+                    chain._append(certified)
+        return chain
+
+    def signers_of(self, results: Json) -> Committee:
+        """The committee of any known epoch, if it was still in office for this block."""
+        epoch: int = results["epoch"]
+        if not 0 <= epoch <= self.newest.epoch:
+            raise InvalidProof(f"the handovers up to epoch {epoch} are missing")
+        for ending in self.handovers[epoch : epoch + 1]:
+            if results["height"] > ending["statement"]["last"]["height"]:
+                raise InvalidProof(f"epoch {epoch} had ended before this block")
+        return self.committees[epoch]
+
+    def _append(self, certified: Json) -> None:
+        handover, ending = exactly(3, certified)["statement"], self.newest
+        if handover["epoch"] != ending.epoch + 1:
+            raise InvalidProof(f"the handover after epoch {ending.epoch} is missing")
+        signed = handover_statement(handover)
+        if len(set(certified["signers"])) < len(certified["signers"]):
+            raise InvalidProof("the handover lists a signer twice")
+        ending.check_certificate(signed, certified, ending.quorum)
+        self.committees.append(
+            Committee(ending.network, ending.epoch + 1, handover["configuration"])
+        )
+        self.handovers.append(certified)
+        self.hashes.append(
+            sha256(text("tidewater handover") + ending.network + signed[1:]).digest()
+        )
+
+
+class Epochs:
+    """The handovers that a client knows. Threads and clients may share one.
+
+    Only the newest committee is believed. The keys of earlier ones may have leaked: with four
+    validators, one retired key and one liar are f+1.
+    """
+
+    def __init__(
+        self,
+        genesis: Genesis,
+        file: str | PathLike[str] | None = None,
+        trusted_handover: bytes | None = None,
+    ) -> None:
+        """`file` keeps the handovers between runs, and may be shared with the other SDKs.
+
+        `trusted_handover` is the hash of a recent handover. Nothing is believed until a chain that
+        includes it has been fetched, so the keys that retired before it can forge nothing.
+        """
+        self.genesis = genesis
+        self._file, self._trusted = Path(file) if file else None, trusted_handover
+        self._lock = threading.Lock()
+        self.fetching = threading.Lock()
+        """Held while handovers are fetched, since they are large."""
+        self.newest_height = 0
+        """The greatest height in any answer that has been verified."""
+        self.chain = Chain(genesis.committee).extended(self._saved())
+
+    @property
+    def newest(self) -> Committee:
+        return self.chain.newest
+
+    def is_trusted(self, chain: Chain) -> bool:
+        return self._trusted is None or self._trusted in chain.hashes
+
+    def has_reached(self, epoch: int) -> bool:
+        return self.is_trusted(self.chain) and self.newest.epoch >= epoch
+
+    def judge_of(self, epoch: int) -> Committee:
+        """The committee that judges a new answer which names `epoch`."""
+        if not self.has_reached(epoch):
+            raise InvalidProof(f"no trusted chain of handovers leads to epoch {epoch}")
+        if (newest := self.newest).epoch != epoch:
+            raise InvalidProof(f"the answer is from epoch {epoch}, which has ended")
+        return newest
+
+    def adopt(self, chain: Chain) -> None:
+        """Takes `chain` if it carries ours further, and includes the trusted handover."""
+        with self._lock:
+            ours = self.chain.hashes
+            carries_on = len(chain.hashes) > len(ours) and chain.hashes[: len(ours)] == ours
+            if carries_on and self.is_trusted(chain):
+                self.chain = chain
+                try:
+                    self._save()
+                except (OSError, InvalidProof) as error:
+                    logging.getLogger(__package__).warning("cannot save the handovers: %s", error)
+
+    def _saved(self) -> list[Json]:
+        if not self._file or not self._file.exists():
+            return []
+        with untrusted(f"handovers in {self._file}"):
+            return list(json.loads(self._file.read_bytes())["handovers"])
+
+    def _save(self) -> None:
+        """Replaces the file at once, unless another process has saved a longer chain."""
+        if not self._file or len(self._saved()) >= len(self.chain.handovers):
+            return
+        with tempfile.NamedTemporaryFile("w", dir=self._file.parent, delete=False) as scratch:
+            json.dump({"handovers": self.chain.handovers}, scratch)
+            scratch.flush()
+            os.fsync(scratch.fileno())
+        os.replace(scratch.name, self._file)
+
+
+def handover_statement(handover: Json) -> bytes:
+    configuration = exactly(4, exactly(3, handover)["configuration"])
+    return (
+        _HANDOVER
+        + uint(handover["epoch"], 4)
+        + encode_results(exactly(6, handover["last"]))
+        + encode_rules(configuration)
+        + encode_members(configuration)
+    )

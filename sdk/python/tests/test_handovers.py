@@ -1,0 +1,144 @@
+"""The chain of handovers: its vectors, and a real network that changes its committee."""
+
+import copy
+import json
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import pytest
+import urllib3
+from conftest import Localnet, signed
+from test_client import BOBS_BALANCE, liar
+from test_vectors import GENESIS, VECTORS
+
+from tidewater import (
+    Client,
+    Endpoint,
+    Epochs,
+    InvalidProof,
+    Leg,
+    Order,
+    Pay,
+    Receipt,
+    Refused,
+    Unavailable,
+    Wallet,
+)
+from tidewater.epochs import Chain, handover_statement
+
+CHAIN = VECTORS["epochs"]
+HANDOVERS, ID = [it["handover"] for it in CHAIN["handovers"]], bytes.fromhex(CHAIN["id"])
+
+
+def test_each_handover_has_its_bytes_and_its_hash() -> None:
+    chain = Chain(GENESIS.committee).extended(HANDOVERS)
+    for vector, ending, hash in zip(
+        CHAIN["handovers"], chain.committees, chain.hashes, strict=False
+    ):
+        message = ending.message(handover_statement(vector["handover"]["statement"]))
+        assert (message.hex(), hash.hex()) == (vector["message"], vector["hash"])
+    assert (chain.newest.quorum, chain.newest.max_deadline_ahead_s) == (4, 20)
+
+
+@pytest.mark.parametrize("vector", CHAIN["forged_second_handovers"], ids=lambda it: it["flaw"])
+def test_forged_handover(vector: Any) -> None:
+    with pytest.raises(InvalidProof):
+        Chain(GENESIS.committee).extended([HANDOVERS[0], vector["handover"]])
+
+
+def test_a_liar_can_add_nothing_to_a_handover_that_will_be_saved() -> None:
+    handover = copy.deepcopy(HANDOVERS[0])
+    holders = [handover]
+    while holders:
+        holder = holders.pop()
+        values = holder.values() if isinstance(holder, dict) else holder
+        holders += [it for it in values if isinstance(it, dict | list)]
+        if isinstance(holder, dict):
+            holder["padding"] = 0
+            with pytest.raises(InvalidProof):
+                Chain(GENESIS.committee).extended([handover])
+            del holder["padding"]
+
+
+def test_a_saved_receipt_needs_its_handovers() -> None:
+    trusting = Epochs(GENESIS, trusted_handover=bytes.fromhex(CHAIN["handovers"][1]["hash"]))
+    for epoch, receipt in enumerate(CHAIN["saved_receipts"], 1):
+        saved = receipt | {"handovers": HANDOVERS}
+        assert Receipt.verify(saved, ID, trusting).epoch == epoch
+        with pytest.raises(InvalidProof, match="missing"):
+            Receipt.verify(receipt, ID, GENESIS)
+        with pytest.raises(InvalidProof, match="trusted"):
+            Receipt.verify(saved, ID, Epochs(GENESIS, trusted_handover=bytes(32)))
+
+
+@pytest.mark.parametrize("vector", CHAIN["forged_receipts"], ids=lambda it: it["flaw"])
+def test_forged_receipt_with_true_handovers(vector: Any) -> None:
+    with pytest.raises(InvalidProof):
+        Receipt.verify(vector["receipt"] | {"handovers": HANDOVERS}, ID, GENESIS)
+
+
+def test_transfers_in_flight_are_paid_once_when_the_preferred_validator_leaves(
+    localnet: Localnet,
+) -> None:
+    client, alice, bob = localnet.client(), localnet.alice, localnet.bob
+    log, receipts = localnet.client().follow(1), [client.submit(signed(client, alice, bob, 1))]
+    assert next(log).receipt == receipts[0]
+    with ThreadPoolExecutor() as threads:
+        amending = threads.submit(localnet.amend, "--remove", "validator-0")
+        while receipts[-1].epoch == 0:
+            assert not (amending.done() and amending.exception())
+            receipts.append(client.submit(signed(client, alice, bob, 1)))
+    assert client.balance(bob.address, "USD").amount == BOBS_BALANCE + len(receipts)
+    assert len(client.statement(bob.address, "USD").lines) == 1 + len(receipts)
+    followed = (it.receipt for it in log if it.transfer.order.legs)
+    assert [next(followed) for _ in receipts[1:]] == receipts[1:]
+
+    first, again = receipts[0], client.resolve(receipts[0].id)
+    assert (first.epoch, again.epoch) == (0, 1)
+    for saved in (first, again):
+        assert (
+            Receipt.verify(json.loads(json.dumps(saved.proof)), first.id, localnet.genesis) == first
+        )
+
+
+def test_a_validator_that_hides_the_handover_is_not_believed(localnet: Localnet) -> None:
+    first = next(localnet.client().follow(0))
+    localnet.amend("--set", "max_clock_skew_ms=900")
+
+    def answer(path: str) -> Any:
+        said = urllib3.request("GET", localnet.genesis.urls[0] + path).json()
+        return said | {"epoch": 0, "receipt": first.receipt.proof}
+
+    with liar(answer) as (url, asked):
+        assert localnet.client(url).resolve(first.transfer.id).epoch == 1
+        assert any("/transfers/" in path for path in asked)
+
+
+def test_a_seed_a_trusted_hash_and_a_later_currency(localnet: Localnet) -> None:
+    client, genesis, bob = localnet.client(), localnet.genesis, localnet.bob
+    recovery = localnet.run("wallet", "new", "recovery.key").strip()
+    localnet.run("wallet", "new", "issuer.key")
+    options = f"--exponent 2 --reserve 1.00 --issuer issuer.key --recovery-key {recovery} --out eur"
+    localnet.run("governance", "currency", "EUR", *options.split())
+    issuer = Wallet.load(localnet.folder / "issuer.key")
+    deadline_us = client.order(issuer, bob.address, "USD", 1).deadline_us
+    pay = Pay((Leg(issuer.address, bob.address, "EUR", 500),))
+    order = Order(
+        network=genesis.network, signers=(issuer.party,), action=pay, deadline_us=deadline_us
+    )
+    with pytest.raises(Refused, match="unknown_currency") as refused:
+        client.submit(order.signed_by(issuer))
+    assert not refused.value.is_permanent
+    localnet.amend("--add-currency", "eur")
+    assert client.currency("EUR").exponent == 2
+    assert client.submit(order.signed_by(issuer)).applied, "the very bytes that were refused"
+
+    file = localnet.folder / "handovers.json"
+    with pytest.raises(Unavailable, match="trusted"):
+        Client(Epochs(genesis, file, bytes(32))).balance(bob.address, "USD")
+    gone = [Endpoint(member, "http://127.0.0.1:9") for member in genesis.members]
+    epochs = Epochs(genesis, file, client.epochs.chain.hashes[0])
+    assert Client(epochs, gone, seeds=genesis.urls[1:2]).currency("EUR").exponent == 2
+    assert Epochs(genesis, file).newest.epoch == 1
+    arguments = ["balance", bob.address, "--currency", "EUR", "--handovers", str(file)]
+    assert localnet.run(*arguments).startswith("5.00 EUR")
