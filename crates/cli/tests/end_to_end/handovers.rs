@@ -1,0 +1,213 @@
+//! Clients of a running network whose committee changes (E1 to E5 in docs/api.md).
+
+use std::collections::BTreeSet;
+use std::future::ready;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
+use tidewater_client::{
+    Client, ClientConfig, Endpoint, Lookup, Network, NodeStatus, Resolution, Route, Submission,
+};
+use tidewater_node::ValidatorKeys;
+use tidewater_protocol::{
+    Basis, BlockResults, Currency, Epoch, Inclusion, LogEntry, MerkleTree, Outcome, Receipt, Tally,
+    Transfer, ValidatorIndex,
+};
+use tidewater_rpc::proto;
+use tokio::runtime::Runtime;
+
+use crate::harness::{ALICE, BOB, Folder, Process, eventually, free_ports, signal};
+use crate::sdk::preferring_first;
+
+const BOBS_BALANCE: u64 = 100_002_500;
+
+/// Has these members sign an amendment, and waits until it is in force.
+fn amend(folder: &Folder, name: &str, changes: &str, signers: &[String]) {
+    let run = |command: &str| folder.run(&format!("--json governance {command}")).json(0);
+    run(&format!("draft {changes} --out {name}"));
+    let sign = |member: &String| {
+        let key = format!("localnet/{member}/governance.key");
+        run(&format!("sign {name} --key {key} --out {name}.{member}"));
+        format!("{name}.{member}")
+    };
+    run(&format!("submit {name} {}", signers.iter().map(sign).collect::<Vec<_>>().join(" ")));
+    run(&format!("wait {name}"));
+}
+
+fn founders() -> Vec<String> {
+    (0..4).map(|index| format!("validator-{index}")).collect()
+}
+
+/// Starts a newcomer's validator, and gives its client URL.
+fn apply(folder: &Folder, name: &str, port: u16) -> (Process, String) {
+    let (home, url) = (format!("localnet/{name}"), format!("http://127.0.0.1:{port}"));
+    let present = folder.run("--json governance status").json(0);
+    let seed = present["configuration"]["validators"][3]["peer_address"].as_str().unwrap();
+    let addresses = format!("--peer-address 127.0.0.1:{} --client-url {url}", port + 1);
+    let firm = format!("--name {name} --region local --dir {home} --peer-seed {seed}");
+    folder.run(&format!("--json governance apply {firm} {addresses}")).json(0);
+    for file in ["genesis.json", "opening-balances.bin"] {
+        let to = folder.path(format!("{home}/{file}"));
+        std::fs::copy(folder.path(format!("localnet/{file}")), to).unwrap();
+    }
+    let path = format!("{home}/node.toml");
+    let settings = folder.read(&path).replace(":7400", &format!(":{port}"));
+    folder.write(&path, settings.replace(":7402", &format!(":{}", port + 2)));
+    (folder.node(&path), url)
+}
+
+/// Alice pays Bob 500 cents a second, one by one, until `is_over`. Gives how many she paid.
+fn keep_paying(folder: &Folder, client: Client, is_over: Arc<AtomicBool>) -> impl Future<Output = u64> + use<> {
+    let (alice, bob) = (folder.wallet(ALICE), folder.wallet(BOB).id());
+    let (submitter, mut completions) = client.pipeline();
+    let paying = async move {
+        while !is_over.load(Ordering::Relaxed) {
+            let transfer = alice.sign(&client.order(bob, Currency::USD, 1)).unwrap();
+            submitter.submit(vec![Submission { transfer, route: Route::Any, tag: 0 }]).await;
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let collecting = async move {
+        let (mut positions, mut latest, mut pause) = (BTreeSet::new(), Instant::now(), Duration::ZERO);
+        while let Some(ended) = completions.next().await {
+            pause = pause.max(std::mem::replace(&mut latest, Instant::now()).elapsed());
+            for entry in ended.into_iter().map(|it| *it.result.unwrap().entry()) {
+                assert!(entry.outcome == Outcome::Applied && positions.insert(entry.position));
+            }
+        }
+        println!("{} receipts, with a pause of at most {pause:?}", positions.len());
+        positions.len() as u64
+    };
+    async { tokio::join!(paying, collecting).1 }
+}
+
+#[test]
+fn clients_receipts_and_audits_outlive_every_founder() {
+    let (folder, runtime, first_port) = (Folder::new(), Runtime::new().unwrap(), free_ports());
+    let localnet = folder.localnet(4);
+    let send = |file: &str| {
+        let command = format!("--json send --from {ALICE} --to {BOB} --amount 0.01 --receipt {file}");
+        folder.run(&command).json(0)["id"].as_str().unwrap().to_owned()
+    };
+    let oldest = send("oldest.json");
+    let (client, is_over) = (runtime.block_on(async { folder.client() }), Arc::default());
+    let paying = runtime.spawn(keep_paying(&folder, client.clone(), Arc::clone(&is_over)));
+
+    let (mut members, mut newcomers) = (founders(), Vec::new());
+    for (index, founder) in localnet.validator_processes().into_iter().enumerate() {
+        let name = format!("new-{index}");
+        newcomers.push(apply(&folder, &name, first_port + 3 * index as u16));
+        let changes = format!("--remove validator-{index} --admit localnet/{name}/application.json");
+        amend(&folder, &name, &changes, &members[..3]);
+        send(&format!("epoch-{}.json", index + 1));
+        signal("KILL", founder);
+        members[index] = name;
+    }
+    is_over.store(true, Ordering::Relaxed);
+    let paid = runtime.block_on(paying).unwrap();
+    assert_eq!((client.network().committee().epoch(), client.counters().bad_answers), (Epoch(4), 0));
+    folder.assert_balance(BOB, BOBS_BALANCE + 5 + paid);
+
+    // A stranger has genesis alone, and none of its addresses answers.
+    let (seed, get) = (&newcomers[0].1, format!("--json receipt get {oldest} --handovers"));
+    assert_ne!(folder.run(&format!("{get} fresh.json")).code, 0);
+    let mistaken = format!("{get} fresh.json --seed {seed} --trust-handover {}", "0".repeat(64));
+    assert!(folder.run(&mistaken).output.contains("no validator has shown the trusted handover"));
+    let third = &client.network().epochs().handovers_after(Epoch(2))[0].statement.hash(folder.genesis().network());
+    for options in [format!("--seed {seed} --trust-handover {third}"), String::new()] {
+        let answer = folder.run(&format!("{get} fresh.json {options}")).json(0);
+        assert_eq!(answer["receipt"]["results"]["statement"]["epoch"], 4);
+    }
+    assert_eq!(folder.run("--json audit --validator 3").json(0)["epoch"], 4);
+    assert_eq!(folder.run("--json audit --validator 3 --until 1").json(0)["epoch"], 0);
+
+    drop((newcomers, localnet));
+    let audit = "audit --data localnet/new-3/data --trust-handover";
+    assert_eq!(folder.run(&format!("--json {audit} {third}")).json(0)["epoch"], 4);
+    folder.run(&format!("{audit} {}", "0".repeat(64))).assert_fails_with("the trusted one");
+    saved_receipts_verify_offline(&folder);
+}
+
+fn saved_receipts_verify_offline(folder: &Folder) {
+    let alone = |file: &str| folder.run(&format!("receipt verify {file} --handovers none.json"));
+    for file in ["oldest.json", "epoch-1.json", "epoch-4.json"] {
+        assert_eq!(alone(file).code, 0, "{file}");
+        let shown = folder.run(&format!("receipt verify {file}"));
+        assert_eq!((shown.code, shown.output.contains("has ended")), (0, file != "epoch-4.json"));
+    }
+    let mut receipt: Value = serde_json::from_str(&folder.read("epoch-2.json")).unwrap();
+    receipt["handovers"][0]["statement"]["configuration"]["validators"][1]["name"] = json!("thief");
+    folder.write("forged.json", receipt.to_string());
+    assert!(alone("forged.json").output.contains("NOT A VALID RECEIPT: one of its handovers"));
+    receipt["handovers"] = json!([]);
+    folder.write("bare.json", receipt.to_string());
+    alone("bare.json").assert_fails_with("are missing");
+    assert_eq!(folder.run("receipt verify bare.json").code, 0);
+}
+
+/// "Applied", for a transfer that was never sent, signed with the real keys of validators 0 and 1.
+fn forge(folder: &Folder, transfer: &Transfer, block: BlockResults) -> Receipt {
+    let founders = folder.genesis().committee().unwrap();
+    let entry = LogEntry { id: transfer.id(), position: block.first_position, outcome: Outcome::Applied };
+    let tree = MerkleTree::new(vec![entry.leaf()]);
+    let vote = BlockResults { root: tree.root(), ..block }.vote(Basis::Committed, Epoch(0));
+    let mut tally = Tally::new(vote);
+    for index in [0, 1] {
+        let keys = ValidatorKeys::read(&folder.path(format!("localnet/validator-{index}/validator.key")));
+        let signer = keys.unwrap().signing_key().into_signer(ValidatorIndex(index));
+        tally.add(signer.share(&founders, &vote));
+    }
+    let inclusion = Inclusion { entry, path: tree.path(0) };
+    let receipt = Receipt { inclusion, results: tally.sum(&founders).unwrap() };
+    receipt.verify(transfer.id(), &founders).expect("it convinces genesis").into_inner()
+}
+
+fn always(reply: impl prost::Message + Clone + 'static) -> axum::routing::MethodRouter {
+    let service = tower::service_fn(move |_: tonic::Request<()>| ready(Ok(reply.clone().into())));
+    axum::routing::post(async move |request: axum::extract::Request| {
+        tonic::server::Grpc::new(tonic_prost::ProstCodec::default()).unary(service, request).await
+    })
+}
+
+/// Serves a forged look-up, and says that nothing has happened since `status`.
+async fn forger(status: NodeStatus, lookup: Lookup) -> String {
+    let router = axum::Router::new()
+        .route("/tidewater.v1.Tidewater/GetStatus", always(proto::NodeStatus::from(status)))
+        .route("/tidewater.v1.Tidewater/GetTransfer", always(proto::GetTransferResponse::from(lookup)));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    url
+}
+
+#[test]
+fn a_retired_key_and_one_liar_cannot_forge_a_receipt() {
+    let (folder, runtime) = (Folder::new(), Runtime::new().unwrap());
+    let (localnet, _entered) = (folder.localnet(4), runtime.enter());
+    let (genesis, honest) = (folder.genesis(), preferring_first(&folder, localnet.api(), 1));
+    let pay = || folder.wallet(ALICE).sign(&honest.order(folder.wallet(BOB).id(), Currency::USD, 1));
+    let block = runtime.block_on(honest.submit(pay().unwrap())).unwrap().results.statement.results;
+    let (status, unsent) = (runtime.block_on(honest.validators()[0].status()), pay().unwrap());
+    let forged = Lookup::Settled(unsent.clone(), forge(&folder, &unsent, block));
+    let url = runtime.block_on(forger(status.unwrap(), forged));
+
+    let is_deceived = |saved_in: &str| {
+        let liars = genesis.validators[..2].iter().map(|it| Endpoint::new(it.governance_key, &url));
+        let client = Client::new(Network::new(&genesis).unwrap(), ClientConfig::new(liars.collect()));
+        let by_sdk = runtime.block_on(client.unwrap().lookup(unsent.id()));
+        let options = format!("--validator 1 --url {url} --handovers {saved_in}");
+        let by_command = folder.run(&format!("receipt get {} {options}", unsent.id()));
+        [matches!(by_sdk, Ok(Resolution::Settled(..))), by_command.code == 0]
+    };
+    assert_eq!(is_deceived("before.json"), [true; 2], "two of four present keys are over the limit");
+    let _newcomer = apply(&folder, "new", free_ports());
+    let changes = "--remove validator-0 --admit localnet/new/application.json";
+    amend(&folder, "replace", changes, &founders()[1..]);
+    eventually("every member has the handover", || {
+        let validators = honest.validators();
+        validators.iter().all(|it| runtime.block_on(it.status()).is_ok_and(|it| it.epoch == Epoch(1)))
+    });
+    assert_eq!(is_deceived("after.json"), [false; 2]);
+}
