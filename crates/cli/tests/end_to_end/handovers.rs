@@ -59,7 +59,11 @@ fn apply(folder: &Folder, name: &str, port: u16) -> (Process, String) {
 }
 
 /// Alice pays Bob 500 cents a second, one by one, until `is_over`. Gives how many she paid.
-fn keep_paying(folder: &Folder, client: Client, is_over: Arc<AtomicBool>) -> impl Future<Output = u64> + use<> {
+fn keep_paying(
+    folder: &Folder,
+    client: Client,
+    is_over: Arc<AtomicBool>,
+) -> impl Future<Output = u64> + use<> {
     let (alice, bob) = (folder.wallet(ALICE), folder.wallet(BOB).id());
     let (submitter, mut completions) = client.pipeline();
     let paying = async move {
@@ -70,7 +74,8 @@ fn keep_paying(folder: &Folder, client: Client, is_over: Arc<AtomicBool>) -> imp
         }
     };
     let collecting = async move {
-        let (mut positions, mut latest, mut pause) = (BTreeSet::new(), Instant::now(), Duration::ZERO);
+        let (mut positions, mut latest, mut pause) =
+            (BTreeSet::new(), Instant::now(), Duration::ZERO);
         while let Some(ended) = completions.next().await {
             pause = pause.max(std::mem::replace(&mut latest, Instant::now()).elapsed());
             for entry in ended.into_iter().map(|it| *it.result.unwrap().entry()) {
@@ -88,7 +93,8 @@ fn clients_receipts_and_audits_outlive_every_founder() {
     let (folder, runtime, first_port) = (Folder::new(), Runtime::new().unwrap(), free_ports());
     let localnet = folder.localnet(4);
     let send = |file: &str| {
-        let command = format!("--json send --from {ALICE} --to {BOB} --amount 0.01 --receipt {file}");
+        let command =
+            format!("--json send --from {ALICE} --to {BOB} --amount 0.01 --receipt {file}");
         folder.run(&command).json(0)["id"].as_str().unwrap().to_owned()
     };
     let oldest = send("oldest.json");
@@ -99,7 +105,8 @@ fn clients_receipts_and_audits_outlive_every_founder() {
     for (index, founder) in localnet.validator_processes().into_iter().enumerate() {
         let name = format!("new-{index}");
         newcomers.push(apply(&folder, &name, first_port + 3 * index as u16));
-        let changes = format!("--remove validator-{index} --admit localnet/{name}/application.json");
+        let changes =
+            format!("--remove validator-{index} --admit localnet/{name}/application.json");
         amend(&folder, &name, &changes, &members[..3]);
         send(&format!("epoch-{}.json", index + 1));
         signal("KILL", founder);
@@ -107,7 +114,10 @@ fn clients_receipts_and_audits_outlive_every_founder() {
     }
     is_over.store(true, Ordering::Relaxed);
     let paid = runtime.block_on(paying).unwrap();
-    assert_eq!((client.network().committee().epoch(), client.counters().bad_answers), (Epoch(4), 0));
+    assert_eq!(
+        (client.network().committee().epoch(), client.counters().bad_answers),
+        (Epoch(4), 0)
+    );
     folder.assert_balance(BOB, BOBS_BALANCE + 5 + paid);
 
     // A stranger has genesis alone, and none of its addresses answers.
@@ -115,7 +125,9 @@ fn clients_receipts_and_audits_outlive_every_founder() {
     assert_ne!(folder.run(&format!("{get} fresh.json")).code, 0);
     let mistaken = format!("{get} fresh.json --seed {seed} --trust-handover {}", "0".repeat(64));
     assert!(folder.run(&mistaken).output.contains("no validator has shown the trusted handover"));
-    let third = &client.network().epochs().handovers_after(Epoch(2))[0].statement.hash(folder.genesis().network());
+    let third = &client.network().epochs().handovers_after(Epoch(2))[0]
+        .statement
+        .hash(folder.genesis().network());
     for options in [format!("--seed {seed} --trust-handover {third}"), String::new()] {
         let answer = folder.run(&format!("{get} fresh.json {options}")).json(0);
         assert_eq!(answer["receipt"]["results"]["statement"]["epoch"], 4);
@@ -150,12 +162,14 @@ fn saved_receipts_verify_offline(folder: &Folder) {
 /// "Applied", for a transfer that was never sent, signed with the real keys of validators 0 and 1.
 fn forge(folder: &Folder, transfer: &Transfer, block: BlockResults) -> Receipt {
     let founders = folder.genesis().committee().unwrap();
-    let entry = LogEntry { id: transfer.id(), position: block.first_position, outcome: Outcome::Applied };
+    let entry =
+        LogEntry { id: transfer.id(), position: block.first_position, outcome: Outcome::Applied };
     let tree = MerkleTree::new(vec![entry.leaf()]);
     let vote = BlockResults { root: tree.root(), ..block }.vote(Basis::Committed, Epoch(0));
     let mut tally = Tally::new(vote);
     for index in [0, 1] {
-        let keys = ValidatorKeys::read(&folder.path(format!("localnet/validator-{index}/validator.key")));
+        let keys =
+            ValidatorKeys::read(&folder.path(format!("localnet/validator-{index}/validator.key")));
         let signer = keys.unwrap().signing_key().into_signer(ValidatorIndex(index));
         tally.add(signer.share(&founders, &vote));
     }
@@ -175,7 +189,10 @@ fn always(reply: impl prost::Message + Clone + 'static) -> axum::routing::Method
 async fn forger(status: NodeStatus, lookup: Lookup) -> String {
     let router = axum::Router::new()
         .route("/tidewater.v1.Tidewater/GetStatus", always(proto::NodeStatus::from(status)))
-        .route("/tidewater.v1.Tidewater/GetTransfer", always(proto::GetTransferResponse::from(lookup)));
+        .route(
+            "/tidewater.v1.Tidewater/GetTransfer",
+            always(proto::GetTransferResponse::from(lookup)),
+        );
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, router).into_future());
@@ -187,7 +204,8 @@ fn a_retired_key_and_one_liar_cannot_forge_a_receipt() {
     let (folder, runtime) = (Folder::new(), Runtime::new().unwrap());
     let (localnet, _entered) = (folder.localnet(4), runtime.enter());
     let (genesis, honest) = (folder.genesis(), preferring_first(&folder, localnet.api(), 1));
-    let pay = || folder.wallet(ALICE).sign(&honest.order(folder.wallet(BOB).id(), Currency::USD, 1));
+    let pay =
+        || folder.wallet(ALICE).sign(&honest.order(folder.wallet(BOB).id(), Currency::USD, 1));
     let block = runtime.block_on(honest.submit(pay().unwrap())).unwrap().results.statement.results;
     let (status, unsent) = (runtime.block_on(honest.validators()[0].status()), pay().unwrap());
     let forged = Lookup::Settled(unsent.clone(), forge(&folder, &unsent, block));
@@ -195,19 +213,26 @@ fn a_retired_key_and_one_liar_cannot_forge_a_receipt() {
 
     let is_deceived = |saved_in: &str| {
         let liars = genesis.validators[..2].iter().map(|it| Endpoint::new(it.governance_key, &url));
-        let client = Client::new(Network::new(&genesis).unwrap(), ClientConfig::new(liars.collect()));
+        let client =
+            Client::new(Network::new(&genesis).unwrap(), ClientConfig::new(liars.collect()));
         let by_sdk = runtime.block_on(client.unwrap().lookup(unsent.id()));
         let options = format!("--validator 1 --url {url} --handovers {saved_in}");
         let by_command = folder.run(&format!("receipt get {} {options}", unsent.id()));
         [matches!(by_sdk, Ok(Resolution::Settled(..))), by_command.code == 0]
     };
-    assert_eq!(is_deceived("before.json"), [true; 2], "two of four present keys are over the limit");
+    assert_eq!(
+        is_deceived("before.json"),
+        [true; 2],
+        "two of four present keys are over the limit"
+    );
     let _newcomer = apply(&folder, "new", free_ports());
     let changes = "--remove validator-0 --admit localnet/new/application.json";
     amend(&folder, "replace", changes, &founders()[1..]);
     eventually("every member has the handover", || {
         let validators = honest.validators();
-        validators.iter().all(|it| runtime.block_on(it.status()).is_ok_and(|it| it.epoch == Epoch(1)))
+        validators
+            .iter()
+            .all(|it| runtime.block_on(it.status()).is_ok_and(|it| it.epoch == Epoch(1)))
     });
     assert_eq!(is_deceived("after.json"), [false; 2]);
 }

@@ -6,6 +6,7 @@ mod ceremony;
 mod commands;
 mod console;
 mod governance;
+mod handovers;
 mod harness;
 mod http;
 mod localnet;
