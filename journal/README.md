@@ -54,6 +54,7 @@ and [performance](../docs/performance.md) say how they stand now.
 - [Telling an operator when it is safe to touch the next validator](whole-history.md)
 - [Moving old segments to an object store](archive.md)
 - [An index that does not grow old, and an archive that survives a wipe](ageing.md)
+- [Execution records that do not fit in a message](large-records.md)
 - [One bound on memory](memory.md)
 - [Huge pages only for the ledger that is loaded at the start](huge-pages.md)
 
@@ -61,6 +62,7 @@ and [performance](../docs/performance.md) say how they stand now.
 
 - [Deciding: amendments, key changes and readiness](governance.md)
 - [Handing over: a restart that keeps the ledger and the links](handover.md)
+- [Clients that follow the committee](following-epochs.md)
 
 ## Links and clients
 

@@ -44,7 +44,7 @@ pub use evidence::{Evidence, EvidenceError};
 pub use handover::{Carryover, CheckedHandover, HandoverCheck, HandoverMessage};
 pub use history::{
     Description, HistoryMessage, HistoryReply, HistoryRequest, HistoryStatus, Manifest, Offer,
-    RecordsWanted, SnapshotWrite,
+    RecordPiece, RecordsWanted, SnapshotWrite,
 };
 pub use input::Input;
 pub use job::{Job, JobOutcome};

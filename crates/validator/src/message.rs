@@ -76,7 +76,9 @@ impl Message {
             Self::Results(ResultsMessage::Certificates(_)) => "results",
             Self::History(HistoryMessage::Request(_)) => "history-request",
             Self::History(HistoryMessage::Whole(_)) => "history-whole",
-            Self::History(HistoryMessage::Reply(HistoryReply::Records(_))) => "records",
+            Self::History(HistoryMessage::Reply(
+                HistoryReply::Records(_) | HistoryReply::RecordPiece(_),
+            )) => "records",
             Self::History(HistoryMessage::Reply(_)) => "snapshot",
         }
     }

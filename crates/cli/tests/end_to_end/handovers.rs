@@ -58,7 +58,7 @@ fn apply(folder: &Folder, name: &str, port: u16) -> (Process, String) {
     (folder.node(&path), url)
 }
 
-/// Alice pays Bob 500 cents a second, one by one, until `is_over`. Gives how many she paid.
+/// Alice pays Bob one cent after another until `is_over`. Gives how many she paid.
 fn keep_paying(
     folder: &Folder,
     client: Client,
@@ -124,7 +124,7 @@ fn clients_receipts_and_audits_outlive_every_founder() {
     let (seed, get) = (&newcomers[0].1, format!("--json receipt get {oldest} --handovers"));
     assert_ne!(folder.run(&format!("{get} fresh.json")).code, 0);
     let mistaken = format!("{get} fresh.json --seed {seed} --trust-handover {}", "0".repeat(64));
-    assert!(folder.run(&mistaken).output.contains("no validator has shown the trusted handover"));
+    folder.run(&mistaken).assert_fails_with("no validator has shown the trusted handover");
     let third = &client.network().epochs().handovers_after(Epoch(2))[0]
         .statement
         .hash(folder.genesis().network());

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use tidewater_protocol::{Batch, BatchDigest, Block, Commit, Height, ValidatorIndex, codec};
 use tidewater_storage::{Error, SnapshotReader};
-use tidewater_validator::{Assignment, Description, HistoryReply, HistoryRequest, Loaded, Read};
+use tidewater_validator::{
+    Assignment, Description, HistoryReply, HistoryRequest, Loaded, Read, RecordPiece,
+};
 
 use super::Reader;
 use crate::{Prepared, snapshot};
@@ -148,7 +150,13 @@ impl Reader {
                 HistoryReply::Piece(height, index, self.shared.found(file.chunk(index as usize))?)
             }
             HistoryRequest::Records(heights) => {
-                HistoryReply::Records(self.records(heights, has_time))
+                let records = self.records(heights, has_time);
+                let piece = records.first().and_then(|newest| RecordPiece::of(newest, 0));
+                piece.map_or(HistoryReply::Records(records), HistoryReply::RecordPiece)
+            }
+            HistoryRequest::RecordPiece(height, index) => {
+                let record = self.shared.found(self.shared.store.execution(height))?;
+                HistoryReply::RecordPiece(RecordPiece::of(&record, index)?)
             }
         })
     }

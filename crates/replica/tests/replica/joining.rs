@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_lab_disk::{MemoryArchive, MemoryDisk};
-use tidewater_protocol::{Digest, Height, Position};
+use tidewater_protocol::{Digest, Height, Lane, Position, codec};
 use tidewater_replica::ReadError;
 use tidewater_storage::{Checkpoint, Options};
 use tidewater_validator::{HistoryReply, HistoryRequest, Missing, SnapshotWrite, Write};
@@ -188,4 +188,20 @@ fn e16_an_archive_that_ends_in_another_history_is_not_used() {
     assert_eq!(rig.store.earlier_archive().unwrap().height, Height(70));
     assert!((0..20).any(|_| !rig.supply(&peer)));
     assert!(rig.store.inherited().is_none() && rig.answers_like(&peer));
+}
+
+#[test]
+fn the_record_of_a_block_with_a_million_transfers_fits_the_messages_that_carry_it() {
+    let history = History::new();
+    let (peer, height) = (Rig::at(&history, BLOCKS), Height(BLOCKS + 1));
+    let record: Vec<u8> = (0..5_000_000_u32).flat_map(u32::to_le_bytes).collect();
+    peer.store.put_execution(height, record.clone()).unwrap();
+    let (mut request, mut received) = (HistoryRequest::Records(Height(1)..=height), Vec::new());
+    while let Some(reply) = peer.ask(request) {
+        assert!(codec::encoded_size(&reply) < Lane::Repair.max_message_bytes());
+        let HistoryReply::RecordPiece(piece) = reply else { panic!("it comes in pieces") };
+        received.extend(piece.bytes);
+        request = HistoryRequest::RecordPiece(height, piece.index + 1);
+    }
+    assert!(received == record);
 }

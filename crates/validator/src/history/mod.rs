@@ -11,6 +11,7 @@
 
 mod download;
 mod joiner;
+mod record_piece;
 mod records;
 mod server;
 #[cfg(test)]
@@ -23,6 +24,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{BlockResults, Commit, Digest, Height, Timestamp};
 
 pub(crate) use joiner::Joiner;
+pub use record_piece::RecordPiece;
 pub(crate) use records::RecordFetcher;
 pub(crate) use server::Server;
 pub use wholeness::HistoryStatus;
@@ -52,6 +54,8 @@ pub enum HistoryRequest {
     Records(RangeInclusive<Height>),
     /// Keep this snapshot for me a while longer, as asking for a piece does. There is no reply.
     Hold(Height),
+    /// Send me this piece of the execution record of this block.
+    RecordPiece(Height, u32),
 }
 
 /// Answers the [`HistoryRequest`] of the same name.
@@ -65,6 +69,8 @@ pub enum HistoryReply {
     Piece(Height, u32, Vec<u8>),
     /// From the newest asked for downwards, as many as I care to send.
     Records(Vec<Vec<u8>>),
+    /// Its first piece also answers a request for records, if the newest of them is too large.
+    RecordPiece(RecordPiece),
 }
 
 /// "I hold this snapshot, and it is the state that the log leads to."

@@ -10,7 +10,7 @@ use tidewater_protocol::{
     Committee, Digest, Height, PeerPicker, Recipients, SignerSet, Timestamp, ValidatorIndex,
 };
 
-use super::{HistoryMessage, HistoryRequest, RecordsWanted};
+use super::{HistoryMessage, HistoryRequest, RecordPiece, RecordsWanted};
 use crate::{Action, Write};
 
 /// Time for a round trip between continents and a full reply.
@@ -23,6 +23,8 @@ const MAX_ATTEMPTS: usize = 16;
 struct Attempt {
     wanted: RecordsWanted,
     asked_at: Timestamp,
+    /// The verified beginning of the newest record, if that comes in pieces.
+    begun: Vec<u8>,
 }
 
 #[derive(Debug)]
@@ -48,11 +50,30 @@ impl RecordFetcher {
             None if self.attempts.len() >= MAX_ATTEMPTS => return,
             None => self.picker.narrow(),
         }
-        let peers = self.picker.next_attempt(now, |_| true);
-        self.asked.extend(peers.iter().copied());
-        let request = HistoryMessage::Request(HistoryRequest::Records(wanted.heights.clone()));
-        actions.push(Action::send(Recipients::Some(peers), request));
-        self.attempts.insert(wanted.newest, Attempt { wanted, asked_at: now });
+        let begun = self.attempts.remove(&wanted.newest).map_or(Vec::new(), |it| it.begun);
+        self.ask(now, wanted, begun, actions);
+    }
+
+    pub fn on_piece(
+        &mut self,
+        now: Timestamp,
+        peer: ValidatorIndex,
+        piece: RecordPiece,
+        actions: &mut Vec<Action>,
+    ) {
+        let hash = self.asked.remove(peer).then(|| piece.record_hash()).flatten();
+        let is_next = |it: &Attempt| next_piece(&it.begun) == piece.index;
+        let hash = hash.filter(|hash| self.attempts.get(hash).is_some_and(is_next));
+        let attempt = hash.and_then(|hash| self.attempts.remove(&hash));
+        let Some(Attempt { wanted, mut begun, .. }) = attempt else { return };
+        self.picker.answered(now, peer);
+        begun.extend_from_slice(&piece.bytes);
+        if piece.is_last() {
+            actions.push(Action::Write(Write::Records(vec![(*wanted.heights.end(), begun)])));
+        } else {
+            self.picker.narrow();
+            self.ask(now, wanted, begun, actions);
+        }
     }
 
     pub fn on_reply(
@@ -75,4 +96,25 @@ impl RecordFetcher {
         });
         actions.push(Action::Write(Write::Records(chained.collect())));
     }
+
+    fn ask(
+        &mut self,
+        now: Timestamp,
+        wanted: RecordsWanted,
+        begun: Vec<u8>,
+        actions: &mut Vec<Action>,
+    ) {
+        let peers = self.picker.next_attempt(now, |_| true);
+        self.asked.extend(peers.iter().copied());
+        let request = match next_piece(&begun) {
+            0 => HistoryRequest::Records(wanted.heights.clone()),
+            index => HistoryRequest::RecordPiece(*wanted.heights.end(), index),
+        };
+        actions.push(Action::send(Recipients::Some(peers), HistoryMessage::Request(request)));
+        self.attempts.insert(wanted.newest, Attempt { wanted, asked_at: now, begun });
+    }
+}
+
+fn next_piece(begun: &[u8]) -> u32 {
+    (begun.len() / RecordPiece::BYTES) as u32
 }

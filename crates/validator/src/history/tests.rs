@@ -46,7 +46,9 @@ fn holding(description: Description, piece: fn(u32) -> Option<Vec<u8>>) -> Peer 
         HistoryRequest::Piece(height, index) => {
             piece(index).map(|bytes| HistoryReply::Piece(height, index, bytes))
         }
-        HistoryRequest::Records(_) | HistoryRequest::Hold(_) => None,
+        HistoryRequest::Records(_) | HistoryRequest::RecordPiece(..) | HistoryRequest::Hold(_) => {
+            None
+        }
     })
 }
 
@@ -274,4 +276,50 @@ fn records_are_taken_only_as_far_as_they_were_asked_for_and_their_chain_holds() 
         records[forged].push(1);
         assert_eq!(heights_taken(records), expected);
     }
+}
+
+/// Fetches `record` from peers who each try `lie` on a piece before the next one tells the truth.
+fn fetched_in_pieces(record: &[u8], lie: fn(&mut RecordPiece)) -> Vec<u8> {
+    let mut fetcher = RecordFetcher::new(&TestNetwork::new(4).committee, ValidatorIndex(0));
+    let wanted = RecordsWanted { heights: Height(3)..=Height(9), newest: Digest::blake3(record) };
+    let (mut actions, mut now) = (Vec::new(), START);
+    for is_lie in [true, false].into_iter().cycle().take(20) {
+        fetcher.on_missing(now, wanted.clone(), &mut actions);
+        let Some(Action::Send { to, message }) = actions.pop() else { panic!("it asks again") };
+        let index = match message {
+            Message::History(HistoryMessage::Request(HistoryRequest::RecordPiece(_, it))) => it,
+            _ => 0,
+        };
+        let mut piece = RecordPiece::of(record, index).unwrap();
+        if is_lie {
+            lie(&mut piece);
+        }
+        fetcher.on_piece(now, to.resolve(ValidatorIndex(0), 4)[0], piece, &mut actions);
+        if let Some(Action::Write(Write::Records(records))) = actions.last() {
+            assert_eq!((is_lie, records[0].0), (false, Height(9)));
+            return records[0].1.clone();
+        }
+        now = now + Duration::from_secs(is_lie.into());
+    }
+    panic!("it never ends")
+}
+
+#[test]
+fn a_large_record_comes_in_pieces_from_any_peers_and_no_false_piece_is_kept() {
+    let bytes: Vec<u8> = (0..RecordPiece::BYTES as u32 + 1).flat_map(u32::to_le_bytes).collect();
+    for size_bytes in [RecordPiece::BYTES + 1, 3 * RecordPiece::BYTES, bytes.len()] {
+        let record = &bytes[..size_bytes];
+        assert!(fetched_in_pieces(record, |it| it.bytes[0] ^= 1) == record);
+    }
+    let lies: [fn(&mut RecordPiece); 6] = [
+        |it| it.index += 1,
+        |it| it.bytes.clear(),
+        |it| it.bytes.resize(RecordPiece::BYTES + 1, 0),
+        |it| it.hashes.truncate(it.index as usize + usize::from(it.index == 0)),
+        |it| it.hashes.push([0; 32]),
+        |it| *it = RecordPiece::of(&vec![7; 2 * RecordPiece::BYTES], 0).unwrap(),
+    ];
+    let record = &bytes[..2 * RecordPiece::BYTES + 5];
+    assert!(lies.into_iter().all(|lie| fetched_in_pieces(record, lie) == record));
+    assert_eq!(RecordPiece::of(&bytes[..RecordPiece::BYTES], 0), None);
 }

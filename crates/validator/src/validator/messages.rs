@@ -91,6 +91,9 @@ impl Validator {
             Message::History(HistoryMessage::Reply(HistoryReply::Records(records))) => {
                 self.records.on_reply(now, peer, records, actions);
             }
+            Message::History(HistoryMessage::Reply(HistoryReply::RecordPiece(piece))) => {
+                self.records.on_piece(now, peer, piece, actions);
+            }
             Message::History(HistoryMessage::Reply(reply)) => {
                 self.joiner.on_reply(now, peer, reply, actions);
             }

@@ -88,6 +88,7 @@ fn rewrite_history(agent: &mut Agent, reply: &mut HistoryReply) {
         }
         HistoryReply::Piece(_, _, bytes) => Some(bytes),
         HistoryReply::Records(records) => records.choose_mut(&mut agent.random),
+        HistoryReply::RecordPiece(piece) => Some(&mut piece.bytes),
         HistoryReply::Description(_) => None,
     };
     if let Some(byte) = bytes.and_then(|bytes| bytes.choose_mut(&mut agent.random)) {
