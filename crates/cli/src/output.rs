@@ -14,7 +14,8 @@ use tidewater_protocol::{Outcome, Timestamp};
 /// The last moment that RFC 3339 can name.
 const LAST_DATE: Duration = Duration::from_secs(253_402_300_799);
 
-const UNREACHABLE: &str = "too few validators answer; `tidewater status` shows which are up";
+const UNREACHABLE: &str = "too few validators answer; `tidewater status` shows which are up. \
+    If all that are known have left, give a present one with --seed";
 
 /// The exit codes. Scripts may rely on them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
