@@ -17,6 +17,8 @@ use tidewater_protocol::{
 use tidewater_storage::{Identity, Options, Store};
 use tidewater_testkit::{START, TestNetwork};
 
+type Alteration<'a> = &'a dyn Fn(&mut Handover);
+
 struct History {
     keys: TestNetwork,
     store: Store,
@@ -37,9 +39,9 @@ impl History {
             Self { keys: keys.clone(), store: store.unwrap(), ledger, committee, tip };
         let deadline = START + Duration::from_secs(20);
         let changes = vec![Change::Remove(keys.governance_key(0)), keys.admit(4)];
-        let amendment = keys.amend(&history.ledger.governance(), changes);
+        let amendment = keys.amend(history.ledger.governance(), changes);
         history.add(&[keys.submission(amendment, deadline)]);
-        history.add(&keys.declarations(&history.ledger.governance(), deadline));
+        history.add(&keys.declarations(history.ledger.governance(), deadline));
         history
     }
 
@@ -104,7 +106,7 @@ fn a_sound_history_passes_with_old_results_signed_by_the_new_committee() {
 #[test]
 fn a_handover_must_be_the_one_that_execution_gives() {
     let thief = TestNetwork::new(4).applicant(9, 0).member;
-    let changes: [(u64, &dyn Fn(&mut Handover)); 4] = [
+    let changes: [(u64, Alteration); 4] = [
         (2, &|it| it.configuration.validators[0] = thief.clone()),
         (2, &|it| it.configuration.parameters.max_clock_skew_ms += 1),
         (2, &|it| it.last = BlockResults { root: Default::default(), ..it.last }),
