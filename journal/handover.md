@@ -52,6 +52,21 @@ that no format would change. It solved only the last block.
 - **Signing history again** must wait for a reader. Our first thought, to treat old signatures as missing everywhere, would have had every
   validator that refills its history ask the whole committee to sign every block since genesis.
 
+## The pause
+
+Simulated hosts at 799fe6f: 100 validators on the reference network, 150,000 transfers a second, one run each with seed 0
+(`sim --hosts --weight 128 --seconds 16`). Every transfer was acked.
+
+| change | handovers | longest gap between receipts | target | slowest transfer |
+|---|---|---|---|---|
+| parameters | 1 | 1.14 s | 3 s | 2.5 s |
+| 33 members change their keys | 2 | 1.21 s | 3 s | 3.1 s |
+| 6 are to change their keys, with 33 validators crashed | 2 | 2.27 s | 10 s | 11.4 s |
+
+Most of the gap is S6 and the election: a ping, two rounds of timeouts, the election's window, a vote and a commit. We kept S6 for a
+validator that never stopped, because a start without it would be a second kind of start. In the last run the network was already
+short of capacity before the first handover, and carried 121,000 a second. The simulator charges nothing for replacing the machine itself.
+
 ## What we got wrong
 
 - The commit that comes with a snapshot cannot be verified once its epoch has ended, and we stored its blocks anyway. See [the bugs](../docs/bugs.md).
