@@ -154,6 +154,10 @@ fn every_procedure_in_the_guide_works() {
     operator.assert_pays_in_epoch(10);
 
     folder.run("--json receipt verify first.json").json(0);
+    // Both the clean machine and the newcomer hold every epoch, though neither saw the first.
+    for validator in [2, 3] {
+        folder.run(&format!("--json audit --validator {validator}")).json(0);
+    }
 
     let all: Vec<_> = procedures().map(|it| it.0).filter(|it| *it != SHARED_FUNCTION).collect();
     assert_eq!(operator.followed.take(), all);
