@@ -3,6 +3,8 @@
 //! In epoch 1 member 4 has taken the place of member 0, whose key is now the liars'. Member 1 lies.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use tidewater_client::{
     Answer, Client, ClientConfig, LogRecord, Lookup, Network, NodeStatus, ReadError, Resolution,
@@ -227,4 +229,29 @@ fn a_saved_receipt_verifies_in_its_own_epoch_but_is_no_new_answer() {
         let verdict = story.epochs.verify_saved(id, Receipt { results, ..saved.clone() });
         assert_eq!(verdict.is_ok(), is_in_its_epoch);
     }
+}
+
+#[tokio::test]
+async fn a_client_that_a_liar_serves_well_still_learns_of_the_handover() {
+    let story = Story::new().then(&[4, 1, 2, 3]);
+    let is_back = Arc::new(AtomicBool::new(false));
+    let (status, is_up) =
+        (NodeStatus { epoch: Epoch(1), ..status(&story.keys, 1) }, is_back.clone());
+    let handovers = proto::GetHandoversResponse::from(story.epochs.handovers_after(Epoch(0)));
+    let returning =
+        telling(&story.truth()).always("GetHandovers", handovers).on("GetStatus", move |()| {
+            Vec::from_iter(
+                is_up.load(Ordering::Relaxed).then(|| proto::NodeStatus::from(status.clone())),
+            )
+        });
+    let client = story.client([story.forger(), story.forger(), returning]).await;
+    assert_eq!(story.outcome(&client).await.unwrap(), Outcome::Applied, "it has heard only liars");
+
+    is_back.store(true, Ordering::Relaxed);
+    let learning = async {
+        while story.outcome(&client).await.ok() != Some(REJECTED) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), learning).await.unwrap();
 }

@@ -63,6 +63,10 @@ impl Clients {
         tally: &Arc<Tally>,
     ) -> (BTreeMap<u16, mpsc::Sender<Volley>>, impl Future<Output = Result<Endings>> + use<>) {
         let start = Start { wall: start, steady: Instant::now() + clock::until(start.0) };
+        // A client asks for handovers before it believes its first receipt. These share the answer.
+        if let Some(client) = self.0.values().next().cloned() {
+            tokio::spawn(async move { client.refresh().await });
+        }
         let (mut queues, mut tasks) = (BTreeMap::new(), Vec::new());
         for (home, client) in self.0 {
             let (queue, volleys) = mpsc::channel(QUEUED_VOLLEYS);
