@@ -178,9 +178,11 @@ def test_a_validator_that_never_finishes_an_answer_keeps_no_thread_and_no_follow
         before = set(threading.enumerate())
         assert localnet.client(url).balance(localnet.bob.address, "USD").amount == BOBS_BALANCE
         threading.Thread(target=next, args=[localnet.client(url).follow(0)], daemon=True).start()
-        for thread in set(threading.enumerate()) - before:
-            thread.join(20)
-            assert not thread.is_alive(), thread
+        # The follower starts threads of its own, so one look would not find them all.
+        due = time.monotonic() + 20
+        while left := set(threading.enumerate()) - before:
+            assert time.monotonic() < due, left
+            time.sleep(0.1)
 
 
 def test_a_sound_transfer_is_not_refused_for_the_signature_of_its_copy(localnet: Localnet) -> None:
