@@ -105,14 +105,14 @@ impl Backend for NodeBackend {
         query: StatementQuery,
     ) -> Result<StatementPage, Unavailable> {
         self.require_caught_up(query.cursor.is_none())?;
-        self.read(caller, move |reader, _| {
-            let page = reader.statement(query.wallet, query.currency, query.cursor, query.limit)?;
-            Ok(StatementPage {
-                records: records(page.entries, query.proofs),
-                next_cursor: page.next,
-            })
-        })
-        .await
+        let StatementQuery { wallet, currency, cursor, limit, proofs, .. } = query;
+        let read =
+            move |reader: &Reader, _: &_| match reader.statement(wallet, currency, cursor, limit) {
+                Err(ReadError::Uncertified) => Ok(None),
+                page => page.map(Some),
+            };
+        let page = once_signed(|| self.read(caller, read)).await?.ok_or(Unavailable::Behind)?;
+        Ok(StatementPage { records: records(page.entries, proofs), next_cursor: page.next })
     }
 
     async fn blocks(&self, caller: &Caller, from: Height) -> Result<BlockPage, Unavailable> {

@@ -111,11 +111,26 @@ impl Reader {
                     page.entries.push(entry);
                     (page.next, may_skip) = (previous, false);
                 }
-                Err(error) | Ok((_, Err(error))) if page.entries.is_empty() => return Err(error),
-                _ => break,
+                Err(error) | Ok((_, Err(error))) => {
+                    if error == ReadError::Uncertified {
+                        self.seek_signatures(position, wallet, currency, limit);
+                    }
+                    return if page.entries.is_empty() { Err(error) } else { Ok(page) };
+                }
             }
         }
         Ok(page)
+    }
+
+    /// Asks for the signatures that an account's next `count` movements lack. After a handover all
+    /// older blocks lack them, and a client would otherwise wait a round trip for each.
+    fn seek_signatures(&self, from: Position, wallet: WalletId, currency: Currency, count: usize) {
+        let previous = |&at: &Position| self.link(at, wallet, currency).ok()?.previous(at);
+        for position in std::iter::successors(Some(from), previous).take(count) {
+            if let Ok(batch) = self.history.batch_holding(position) {
+                _ = self.history.certified(&batch.block.record.results, false);
+            }
+        }
     }
 
     /// The link in the account's chain of movements that the entry at `position` holds.

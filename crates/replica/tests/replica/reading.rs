@@ -60,6 +60,22 @@ fn fresh_receipts_need_no_disk_and_equal_those_made_again_from_it() {
 }
 
 #[test]
+fn e12_a_statement_seeks_the_missing_signatures_of_its_whole_page_at_once() {
+    let history = History::new();
+    let mut rig = Rig::at(&history, 0);
+    for height in (1..=20).map(Height) {
+        rig.store_block(height);
+        rig.execute(height);
+    }
+    rig.run_to(BLOCKS);
+    let (peer, wallet) = (Rig::at(&history, BLOCKS), history.network.wallet(4));
+    let read = |rig: &Rig| rig.reader().statement(wallet, Currency::USD, None, 200).unwrap();
+    assert!(read(&rig).next.is_some());
+    rig.supply(&peer);
+    assert_eq!(read(&rig), read(&peer));
+}
+
+#[test]
 fn a_block_without_signatures_is_uncertified_and_ends_the_log() {
     let history = History::new();
     let mut rig = Rig::at(&history, 1);
