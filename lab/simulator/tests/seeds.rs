@@ -81,9 +81,10 @@ fn more_than_f_equivocators_fork_the_log_and_are_found_out() {
     // They manage a fork in about three seeds of four.
     let faults = FaultPlan::parse_for(faults, 4).unwrap();
     let run = |seed| simulate(&Scenario::calm(4, seed).with_faults(faults.clone()), None);
-    let failures = run_seeds(0..20, run, |_| {}).violations;
-    let forks = failures.iter().filter(|failure| failure.promise == Promise::OneLog);
-    assert!(forks.count() >= 10, "{failures:#?}");
+    let firsts: Vec<_> =
+        (0..20).filter_map(|seed| run(seed).violations.into_iter().next()).collect();
+    let forks = firsts.iter().filter(|first| first.promise == Promise::OneLog);
+    assert!(forks.count() >= 10, "{firsts:#?}");
 }
 
 #[test]

@@ -287,7 +287,6 @@ impl Clients {
         let sdk = self.sdks.get_mut(&home).expect("it has just been told something");
         let find = |id| (self.by_id[&id], self.flights[self.by_id[&id]].transfer.clone());
         for (flight, failure) in sdk.flush(find, hosts, world) {
-            self.note_busy(flight);
             let Flight { is_open, submission, .. } = self.flights[flight];
             if is_open && matches!(failure, Failure::Refused(it) if !it.reason.is_about_timing()) {
                 self.end(flight, Ending::Refused, world);
@@ -297,13 +296,6 @@ impl Clients {
                 world.agenda.schedule(overdue_at, Event::Client(retry));
             }
         }
-    }
-
-    /// After a "busy", the SDK holds its other transfers back too.
-    fn note_busy(&mut self, flight: usize) {
-        let flight = &mut self.flights[flight];
-        let sdk = &self.sdks[&ValidatorIndex(flight.submission.home)];
-        flight.was_told_busy |= flight.is_open && sdk.told_busy_at >= flight.submission.sent_at;
     }
 
     /// A receipt counts for the checker even if it comes on a stream that the SDK has closed.
@@ -332,7 +324,6 @@ impl Clients {
             Answer::Receipt(receipt) => match believe(*receipt, id, from, world) {
                 Some(ending) if is_listening => {
                     sdk.on_receipt(from, id, now);
-                    self.note_busy(caller.flight);
                     self.end(caller.flight, ending, world);
                 }
                 Some(ending) => {
@@ -342,7 +333,10 @@ impl Clients {
                 None if is_listening => sdk.on_lie(from, now),
                 None => {}
             },
-            Answer::Refused(refusal) if is_listening => sdk.on_refusal(from, id, refusal, now),
+            Answer::Refused(refusal) if is_listening => {
+                sdk.on_refusal(from, id, refusal, now);
+                self.flights[caller.flight].was_told_busy |= refusal.reason == Reason::Busy;
+            }
             Answer::Pending if is_listening => sdk.on_pending(from, id, now),
             Answer::Refused(_) | Answer::Pending => {}
         }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tidewater_client::dispatch::{Dispatcher, Order, Outgoing, Slot, Start, TICK};
-use tidewater_client::{Failure, Reason, Refusal};
+use tidewater_client::{Failure, Refusal};
 use tidewater_protocol::{Epoch, Timestamp, Transfer, TransferId, ValidatorIndex};
 use tidewater_testkit::START;
 use tidewater_validator::ClientId;
@@ -47,8 +47,6 @@ pub struct Sdk {
     streams: Vec<Option<Stream>>,
     stream_count: u32,
     is_tick_scheduled: bool,
-    /// When any validator last said that it was busy.
-    pub told_busy_at: Timestamp,
 }
 
 impl Sdk {
@@ -74,7 +72,6 @@ impl Sdk {
             streams: vec![None; size],
             stream_count: 0,
             is_tick_scheduled: false,
-            told_busy_at: Timestamp(0),
         }
     }
 
@@ -127,9 +124,6 @@ impl Sdk {
         it: Refusal,
         now: Timestamp,
     ) {
-        if it.reason == Reason::Busy {
-            self.told_busy_at = now;
-        }
         self.dispatcher.refused(self.slot(from), id, it, self.instant(now));
     }
 
