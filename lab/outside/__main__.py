@@ -1,0 +1,108 @@
+"""Records what clients send and get back while validators fail, and judges that record."""
+
+import argparse
+import asyncio
+import gc
+import multiprocessing
+import random
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+import formats
+from clients import Clients
+from faults import Faults
+from judge import CHECKS, Judge
+from network import Network
+from orders import Orders
+from record import Recorder, read_record
+from tamper import TAMPERINGS
+
+# A run that never met one of these has not tested what it claims to.
+MUST_BE_SEEN = [
+    "receipts of basis committed",
+    "receipts of basis commit_voted",
+    "receipts signed in epoch 3",
+    "false receipts from liars",
+    "payments undone at a later leg",
+    "applied changes",
+    "applied freezes",
+    *(f"rejected: {it}" for it in formats.REJECTIONS[:7]),
+    "old balances signed",
+    "statements proved by the SDK",
+    "payers killed",
+    "effects of partition",
+    "effects of power-loss",
+]
+
+
+async def run(network, options):
+    orders = Orders(random.Random(options.seed))
+    try:
+        genesis = await network.found(orders.charter())
+        orders.network = formats.network_id(genesis)
+        orders.write_key(network.folder / "treasury.key", orders.treasury)
+        opening = [(formats.address(wallet), *rest) for wallet, *rest in orders.opening]
+        network.record("genesis", genesis=genesis, opening=opening)
+        await Faults(network, Clients(network, orders, options.rate)).run()
+    finally:
+        await network.close()
+        network.record.file.close()
+
+
+def is_caught(index):
+    """Runs in a forked process of its own, which may spoil its copy of the record."""
+    tamper, check = TAMPERINGS[index]
+    tamper(JUDGE)
+    return any(it not in FINDINGS[check] for it in check(Judge(JUDGE.events)))
+
+
+def judge(folder):
+    global JUDGE, FINDINGS
+    gc.disable()
+    JUDGE = Judge(read_record(folder / "record.jsonl"))
+    FINDINGS = {check: dict.fromkeys(check(JUDGE)) for check in CHECKS}
+    seen = JUDGE.seen
+    seen.update({"transfers signed": len(JUDGE.events["signed"]), "log entries": len(JUDGE.log)})
+    for event in JUDGE.events["effects"]:
+        seen.update({f"effects of {kind}": count for kind, count in event["counts"].items()})
+    print("", *(f"{count:9,}  {name}" for name, count in sorted(seen.items())), "", sep="\n")
+    for check, findings in FINDINGS.items():
+        print(f"{f'BROKEN {len(findings)}' if findings else 'held':>9}  {check.__doc__}")
+        for finding in list(findings)[:5]:
+            print(f"{'':13}{finding:.700}")
+    with multiprocessing.Pool(4, maxtasksperchild=1) as pool:
+        caught = pool.map(is_caught, range(len(TAMPERINGS)), chunksize=1)
+    print(f"\nThe judge caught {sum(caught)} of {len(caught)} errors planted in the record.")
+    gaps = [f"never seen: {it}" for it in MUST_BE_SEEN if not seen[it]]
+    gaps += [
+        f"not caught: {it[0].__name__}" for it, ok in zip(TAMPERINGS, caught, strict=True) if not ok
+    ]
+    print(*gaps, sep="\n")
+    return not gaps and not any(FINDINGS.values())
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="independent-check", description=__doc__)
+    parser.add_argument("--programs", type=Path, default="target/debug", help="the built programs")
+    parser.add_argument("--validators", type=int, default=7, help="7 or more")
+    parser.add_argument("--rate", type=int, default=500, help="new transfers a second")
+    parser.add_argument("--seed", type=int, default=1, help="of the wallets and the orders")
+    parser.add_argument("--keep", action="store_true", help="keep the folder of a run that passes")
+    parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge a kept run again")
+    options = parser.parse_args()
+    folder = options.judge or Path(tempfile.mkdtemp(prefix="tidewater-outside-"))
+    print(f"The record and the validators' logs are in {folder}", flush=True)
+    if not options.judge:
+        record = Recorder(folder / "record.jsonl")
+        network = Network(options.programs.resolve(), folder, options.validators, record)
+        asyncio.run(run(network, options))
+    has_passed = judge(folder)
+    print("PASSED" if has_passed else "FAILED")
+    if has_passed and not options.keep and not options.judge:
+        shutil.rmtree(folder)
+    return 0 if has_passed else 1
+
+
+sys.exit(main())

@@ -1,0 +1,264 @@
+"""What happens to the validators while the clients work, and the reading back at the end."""
+
+import asyncio
+import hashlib
+import shutil
+import signal
+
+from formats import address
+from judge import compact
+from network import ADMIN
+from record import now
+
+RECOVERY_LIMIT_S = 10
+
+
+class Faults:
+    def __init__(self, network, clients):
+        self.network, self.clients, self.record = network, clients, network.record
+        self.everyone, self.f = network.members, network.max_faulty
+        self.step = None
+
+    async def run(self):
+        steps = [
+            self.first_start,
+            self.kill_leaders,
+            self.pause_leaders,
+            self.pause_all,
+            self.cut_off_leaders,
+            self.split_without_quorum,
+            self.wipe_in_turn,
+            self.one_more_restarts,
+            self.kill_all_and_restore_old_disks,
+            self.all_lose_power,
+            self.leaders_lie,
+            self.amend_under_lies_and_power_loss,
+            self.change_keys_while_leaders_are_cut_off,
+            self.replace_a_member_while_one_is_killed,
+            self.disks_from_before_the_handovers,
+        ]
+        began = now()
+        for step in steps:
+            self.step = step.__name__.replace("_", " ")
+            print(f"{(now() - began) / 1e6:5.0f} s  {self.step}", flush=True)
+            await step()
+            await self.network.wait_for("/ready", self.everyone)
+        await self.clients.finish()
+        print(f"{(now() - began) / 1e6:5.0f} s  kill all, and read back", flush=True)
+        await self.read_back()
+
+    async def expect_receipts(self, at_least_s=2):
+        """A quorum can talk from now on. Leaves things as they are until P6 is kept or broken."""
+        began = now()
+        self.record("stable", step=self.step)
+        await asyncio.sleep(at_least_s)
+        while self.clients.newest_settled < began and now() - began < (RECOVERY_LIMIT_S + 1) * 1e6:
+            await asyncio.sleep(0.1)
+
+    async def leaders(self, count):
+        status = await self.network.call(self.everyone[0], "/v1/status", timeout_s=20)
+        indices = dict.fromkeys([*status["body"]["leaders"], *range(len(self.everyone))])
+        return [self.everyone[it] for it in indices][:count]
+
+    async def first_start(self):
+        self.network.start(self.everyone)
+        await self.network.wait_for("/ready", self.everyone)
+        self.clients.begin()
+        await self.expect_receipts(3)
+
+    async def kill_leaders(self):
+        victims = await self.leaders(self.f)
+        self.network.kill(victims)
+        await self.expect_receipts(4)
+        self.network.start(victims)
+
+    async def pause_leaders(self):
+        victims = await self.leaders(self.f)
+        self.network.signal(victims, signal.SIGSTOP)
+        await self.expect_receipts(6)
+        self.network.signal(victims, signal.SIGCONT)
+
+    async def pause_all(self):
+        self.network.signal(self.everyone, signal.SIGSTOP)
+        for node in self.everyone:
+            shutil.copytree(self.network.home(node) / "data", self.network.home(node) / "backup")
+        await asyncio.sleep(2)
+        self.network.signal(self.everyone, signal.SIGCONT)
+        await self.expect_receipts()
+
+    async def cut_off_leaders(self):
+        self.network.relays.cut_off(await self.leaders(self.f))
+        await self.expect_receipts(6)
+        self.network.relays.cut_off([])
+
+    async def split_without_quorum(self):
+        self.network.relays.cut_off(await self.leaders(len(self.everyone) // 2))
+        await asyncio.sleep(6)
+        self.network.relays.cut_off([])
+        await self.expect_receipts()
+
+    async def expect_whole(self, node):
+        """Once a validator says that it is whole, any part of the log must be readable there."""
+        await self.network.wait_for("/whole", [node])
+        for tenth in range(8):
+            await self.clients.read_log(node, self.clients.log_length * tenth // 10, is_due=True)
+
+    def replace_disk(self, node, with_backup):
+        home = self.network.home(node)
+        shutil.rmtree(home / "data")
+        if with_backup:
+            shutil.copytree(home / "backup", home / "data")
+
+    async def wipe_in_turn(self):
+        """The steps of docs/operations.md. The second loses its archive too."""
+        for turn, node in enumerate(await self.leaders(2)):
+            await self.network.wait_for("/safe-to-stop", [node])
+            self.network.kill([node])
+            self.replace_disk(node, with_backup=False)
+            if turn == 1:
+                shutil.rmtree(self.network.home(node) / "archive", ignore_errors=True)
+            self.network.start([node])
+            await asyncio.gather(self.expect_receipts(), self.expect_whole(node))
+
+    async def one_more_restarts(self):
+        last, *victims = await self.leaders(self.f + 1)
+        self.network.kill(victims)
+        await self.expect_receipts()
+        self.network.kill([last])
+        self.network.start([last])
+        await self.expect_receipts()
+        self.network.start(victims)
+
+    async def kill_all_and_restore_old_disks(self):
+        victims = await self.leaders(self.f)
+        self.network.kill(self.everyone)
+        for node in victims:
+            self.replace_disk(node, with_backup=True)
+        self.network.start(self.everyone)
+        await asyncio.gather(self.expect_receipts(), *map(self.expect_whole, victims))
+
+    async def restart_all(self, in_lab):
+        """Killing a validator that runs in the lab loses all that it has not synced."""
+        self.network.kill(self.everyone)
+        self.network.start(self.everyone, in_lab)
+        await self.expect_receipts()
+
+    async def all_lose_power(self):
+        self.network.strike(["power-loss"], self.everyone)
+        for _ in range(3):
+            await self.restart_all(in_lab=True)
+
+    def lie(self, kinds, liars):
+        self.record("liars", nodes=liars)
+        self.clients.liars = liars
+        self.network.strike(kinds, liars)
+
+    async def leaders_lie(self):
+        liars = await self.leaders(self.f)
+        for kinds in ["split-votes forge", "withhold swap-data replay", "lie-to-clients"]:
+            self.lie(kinds.split(), liars)
+            await self.expect_receipts(4)
+
+    async def propose(self, name, command, signers):
+        await self.network.must(f"governance {command} --out {name}.json")
+        for node in signers:
+            key = f"validator-{node}/governance.key"
+            await self.network.must(f"governance sign {name}.json --key {key} --out {name}.{node}")
+        signatures = " ".join(f"{name}.{node}" for node in signers)
+        await self.network.must(f"governance submit {name}.json {signatures}")
+
+    async def amend_under_lies_and_power_loss(self):
+        orders = self.clients.orders
+        orders.write_key(self.network.folder / "euro.key", orders.issuers["EUR"])
+        signing, recovery, euro_recovery = (address(orders.new_key()) for _ in range(3))
+        await self.network.must(
+            "governance currency EUR --exponent 2 --reserve 1.00 --issuer euro.key "
+            f"--recovery-key {euro_recovery} --out euro.json"
+        )
+        changes = (
+            "--add-currency euro.json --set key_change_interval_ms=1000 "
+            f"--reset-issuer MXN --signing-key {signing} --recovery-key {recovery}"
+        )
+        await self.propose("amendment", f"draft {changes}", self.everyone[self.f :])
+        self.record("reset", epoch=1, currency="MXN", signing=signing, recovery=recovery)
+        await asyncio.sleep(self.clients.random.uniform(0.3, 1.2))
+        await self.restart_all(in_lab=True)
+        await self.network.must("governance wait amendment.json")
+        await self.expect_receipts()
+        self.network.kill(self.everyone)
+        self.record("effects", counts=self.network.effects())
+        self.lie([], [])
+        self.network.start(self.everyone)
+        await self.expect_receipts()
+
+    async def change_keys_while_leaders_are_cut_off(self):
+        *sleepers, node = await self.leaders(self.f + 1)
+        self.network.relays.cut_off(sleepers)
+        await self.expect_receipts()
+        keys = self.network.home(node) / "validator.key"
+        options = f"--member v{node:02} --keys {keys} --new-keys {keys}.2"
+        await self.propose("keys", f"change-keys {options}", [node])
+        await self.network.must("governance wait keys.json")
+        keys.with_suffix(".key.2").replace(keys)
+        await self.expect_receipts()
+        self.network.relays.cut_off([])
+
+    async def replace_a_member_while_one_is_killed(self):
+        leaver, victim = await self.leaders(2)
+        newcomer = self.network.founders
+        await self.network.must(f"governance apply {self.network.identity(newcomer)}")
+        self.network.configure(newcomer)
+        self.network.start([newcomer])
+        changes = f"--remove v{leaver:02} --admit validator-{newcomer}/application.json"
+        await self.propose("members", f"draft {changes}", self.everyone[self.f :])
+        await asyncio.sleep(self.clients.random.uniform(0, 2))
+        self.network.kill([victim])
+        self.network.start([victim])
+        await self.network.must("governance wait members.json")
+        self.everyone[self.everyone.index(leaver)] = newcomer
+        await self.expect_receipts()
+        self.network.kill([leaver])
+        await self.expect_whole(newcomer)
+
+    async def disks_from_before_the_handovers(self):
+        founders = [it for it in await self.leaders(3) if it < self.network.founders][:2]
+        await self.network.wait_for("/whole", self.everyone)
+        self.network.kill(founders)
+        for node, with_backup in zip(founders, [True, False], strict=True):
+            self.replace_disk(node, with_backup)
+        self.network.start(founders)
+        await asyncio.gather(self.expect_receipts(), *map(self.expect_whole, founders))
+
+    async def read_back(self):
+        self.record("effects", counts={"partition": self.network.relays.held.value})
+        self.network.kill(self.everyone)
+        self.network.start(self.everyone)
+        await self.network.wait_for("/whole", self.everyone)
+        # Batches from before the restart may still be ordered, until their deadlines have passed.
+        last_deadline = max(it["deadline"] for it in self.clients.sent)
+        await asyncio.sleep((last_deadline - now()) / 1e6 + 1)
+        audit = asyncio.create_task(self.network.command("audit --validator 0", kill_after_s=90))
+        await asyncio.gather(*map(self.read_all_from, self.everyone))
+        code, output, errors = await audit
+        self.record("audit", code=code, output=output + errors)
+
+    async def read_all_from(self, node):
+        """One log goes into the record whole, and the others as a hash."""
+        call, log, digest = self.network.call, [], hashlib.sha256()
+        while True:
+            page = await call(node, f"/v1/log?from={len(log)}&limit=1024", timeout_s=30)
+            if page["status"] != 200:
+                raise RuntimeError(f"validator {node} is whole, but {page['path']} gave {page}")
+            if not page["body"]["records"]:
+                break
+            log += map(compact, page["body"]["records"])
+        for entry in log:
+            digest.update(repr(entry).encode())
+        self.record("digest", node=node, length=len(log), digest=digest.hexdigest())
+        if node == self.everyone[0]:
+            self.record("log", entries=log)
+        self.record("handovers", **await call(node, "/v1/handovers", timeout_s=30))
+        self.record("evidence", **await call(node, "/evidence", door=ADMIN, timeout_s=30))
+        random, sent = self.clients.random, self.clients.sent
+        for number in random.sample(range(len(sent)), 60):
+            await self.clients.look_up(node, number, is_due=True)

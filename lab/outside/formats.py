@@ -1,0 +1,206 @@
+"""The bytes of docs/formats.md, written from that page alone."""
+
+import hashlib
+import struct
+from dataclasses import dataclass
+from functools import cache
+
+from nacl.exceptions import BadSignatureError
+from nacl.signing import VerifyKey
+from py_arkworks_bls12381 import GT, G1Point, G2Point
+
+ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
+SUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+RESULTS, EXPIRED, BALANCE, HANDOVER, SETTINGS = 6, 7, 8, 11, 16
+PAY, CHANGE, FREEZE, GOVERN = range(4)
+SIGNING_KEY, RECOVERY_KEY, CONSENT = range(3)
+REJECTIONS = (
+    "insufficient_funds overflow below_reserve wrong_key frozen consent_required wrong_sequence "
+    "no_account short_of_signatures lapsed key_reused unworkable not_awaited not_a_member"
+).split()
+PARAMETERS = (
+    "max_deadline_ahead_ms max_clock_skew_ms max_batch_lifetime_ms max_batch_bytes "
+    "max_block_certificates author_rate_bytes_per_s author_window_bytes author_window_batches "
+    "batch_interval_ms block_interval_ms key_change_interval_ms"
+).split()
+
+unhex = bytes.fromhex
+u32, u64 = struct.Struct("<I").pack, struct.Struct("<Q").pack
+
+
+def sha256(data):
+    return hashlib.sha256(data).digest()
+
+
+def text(value):
+    return u32(len(value.encode())) + value.encode()
+
+
+@cache
+def address(key):
+    number = int.from_bytes(key) << 4
+    digits = [number >> shift & 31 for shift in range(255, -1, -5)]
+    check = 1
+    for digit in [3, 3, 0, ord("t") & 31, ord("w") & 31, *digits, *[0] * 6]:
+        top, check = check >> 25, (check & 0x1FFFFFF) << 5 ^ digit
+        for bit, term in enumerate([0x3B6A57B2, 0x26508E6D, 0x1EA119FA, 0x3D4233DD, 0x2A1462B3]):
+            check ^= term * (top >> bit & 1)
+    digits += [(check ^ 0x2BC830A3) >> shift & 31 for shift in range(25, -1, -5)]
+    return "tw1" + "".join(ALPHABET[digit] for digit in digits)
+
+
+@cache
+def key_of(written):
+    number = 0
+    for letter in written[3:-6]:
+        number = number << 5 | ALPHABET.index(letter)
+    key = (number >> 4).to_bytes(32)
+    assert address(key) == written, f"{written} is not an address"
+    return key
+
+
+@dataclass(slots=True)
+class Transfer:
+    """A parsed transfer. `action` is a list of legs, or the fields of a change or a freeze."""
+
+    id: str
+    reference: bytes
+    deadline: int
+    signers: list
+    kind: int
+    action: object
+    data: bytes
+
+    def is_signed(self):
+        cut = len(self.data) - 64 * len(self.signers)
+        try:
+            for index, (_, key) in enumerate(self.signers):
+                VerifyKey(key).verify(self.data[:cut], self.data[cut + 64 * index :][:64])
+        except BadSignatureError:
+            return False
+        return True
+
+
+def parse_leg(data, at):
+    source, target, currency, amount = struct.unpack_from("<32s32s3sQ", data, at)
+    return source, target, currency.decode(), amount
+
+
+def parse(data):
+    if data[:2] == b"\x11\x54":
+        leg = parse_leg(data, 18)
+        reference, deadline = struct.unpack_from("<16sQ", data, 93)
+        signers, kind, action = [(leg[0], leg[0])], PAY, [leg]
+    else:
+        reference, deadline, _, size, count = struct.unpack_from("<16sQHHB", data, 18)
+        signers = [struct.unpack_from("32s32s", data, 47 + 64 * it) for it in range(count)]
+        at = 47 + 64 * count
+        kind, action = data[at], None
+        if kind == PAY:
+            action = [parse_leg(data, at + 5 + 75 * it) for it in range(data[at + 1])]
+        elif kind != GOVERN:
+            wallet, currency, sequence = struct.unpack_from("<32s3sQ", data, at + 1)
+            action = wallet, currency.decode(), sequence, data[at + 44 : at + size]
+    digest = sha256(data[: -64 * len(signers)])
+    name = (deadline.to_bytes(8) + digest[:24]).hex()
+    return Transfer(name, reference, deadline, signers, kind, action, data)
+
+
+def leg_bytes(source, target, currency, amount):
+    return source + target + currency.encode() + u64(amount)
+
+
+def unsigned_plain(network, leg, reference, deadline, memo):
+    fields = struct.pack("<16sQH", reference, deadline, len(memo))
+    return b"\x11\x54" + network + leg_bytes(*leg) + fields + memo
+
+
+def unsigned_order(network, signers, action, reference, deadline, memo):
+    fields = struct.pack("<16sQHHB", reference, deadline, len(memo), len(action), len(signers))
+    return b"\x11\x4f" + network + fields + b"".join(map(b"".join, signers)) + action + memo
+
+
+def outcome_code(outcome):
+    if outcome == "applied":
+        return 0
+    return REJECTIONS.index(outcome["rejected"]) + 1 + 32 * outcome["leg"]
+
+
+def rules_bytes(rules):
+    data = u32(rules["version"])
+    data += struct.pack("<5I2Q4I", *(rules["parameters"][name] for name in PARAMETERS))
+    data += u32(len(rules["currencies"]))
+    for it in rules["currencies"]:
+        data += it["currency"].encode() + bytes([it["exponent"]])
+        data += key_of(it["issuer"]) + key_of(it["recovery_key"]) + u64(int(it["reserve"]))
+    return data
+
+
+def members_bytes(members):
+    data = u32(len(members))
+    for it in members:
+        data += text(it["name"]) + text(it["region"])
+        data += unhex(it["public_key"] + it["proof_of_possession"] + it["link_key"])
+        data += text(it["peer_address"]) + text(it["client_url"]) + key_of(it["governance_key"])
+    return data
+
+
+def network_id(genesis):
+    data = text("tidewater genesis") + text(genesis["name"]) + rules_bytes(genesis)
+    data += unhex(genesis["opening_balances"]) + members_bytes(genesis["validators"])
+    return sha256(data)[:16]
+
+
+def block_bytes(it):
+    data = u64(it["height"]) + unhex(it["block"]) + u64(it["timestamp"])
+    return data + u64(it["first_position"]) + u32(it["entry_count"]) + unhex(it["root"])
+
+
+def results_bytes(it):
+    return block_bytes(it) + bytes([it["basis"] == "commit_voted"]) + u32(it["epoch"])
+
+
+def handover_bytes(it):
+    rules = it["configuration"]
+    data = u32(it["epoch"]) + block_bytes(it["last"])
+    return data + rules_bytes(rules) + members_bytes(rules["validators"])
+
+
+def balance_bytes(it):
+    numbers = int(it["amount"]), it["count"], it["height"], it["timestamp"]
+    return key_of(it["wallet"]) + it["currency"].encode() + struct.pack("<4Q", *numbers)
+
+
+def settings_bytes(it):
+    data = key_of(it["wallet"]) + it["currency"].encode() + key_of(it["signing_key"])
+    data += b"\1" + key_of(it["recovery_key"]) if it["recovery_key"] else b"\0"
+    data += struct.pack("<?2Q", it["consent"], it["sequence"], it["recovery_sequence"])
+    data += struct.pack("<Q?Q", int(it["locked"]), it["frozen"], it["freeze_sequence"])
+    return data + u64(it["height"]) + u64(it["timestamp"])
+
+
+def root_of(inclusion):
+    entry, path = inclusion["entry"], inclusion["path"]
+    code = outcome_code(entry["outcome"])
+    node = sha256(b"\0" + unhex(entry["id"]) + u64(entry["position"]) + bytes([code]))
+    for level, sibling in enumerate(map(unhex, path["siblings"])):
+        node = sha256(
+            b"\1" + (sibling + node if path["left_sides"] >> level & 1 else node + sibling)
+        )
+    return node.hex()
+
+
+@cache
+def validator_key(written):
+    return G2Point.from_compressed_bytes(unhex(written))
+
+
+def is_signed_by(keys, message, signature):
+    """Whether the signature is the sum of these validators' signatures."""
+    try:
+        point = G1Point.from_xy_bytes_be(unhex(signature))
+    except ValueError:
+        return False
+    joint_key = sum(map(validator_key, keys), G2Point.identity())
+    hashed = G1Point.hash_to_curve(message, SUITE)
+    return GT.pairing_check([point, -hashed], [G2Point(), joint_key])

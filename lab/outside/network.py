@@ -1,0 +1,207 @@
+"""Founds a network by docs/ceremony.md, and starts, stops and reaches its validators."""
+
+import asyncio
+import json
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+
+import aiohttp
+
+from record import now
+from relay import Relays
+
+API, PEERS, ADMIN = range(3)
+
+# Small segments and frequent snapshots, so that a short run archives, and joins from a snapshot.
+SETTINGS = """
+genesis = "../genesis.json"
+opening_balances = "../opening-balances.bin"
+api.listen = "127.0.0.1:{api}"
+admin.listen = "127.0.0.1:{admin}"
+archive = {{ segment_kib = 2048, local_segments = 4 }}
+snapshots = {{ interval_mb = 16, join_lead_s = 8 }}
+resources.cores = 2
+peers.listen = "127.0.0.1:{peers}"
+"""
+
+
+def free_ports(count):
+    """The first of so many ports in a row, below those of outgoing connections."""
+    while True:
+        first = random.SystemRandom().randrange(2000, 7000 - count)
+        try:
+            for port in range(first, first + count):
+                socket.create_server(("127.0.0.1", port)).close()
+        except OSError:
+            continue
+        return first
+
+
+class Network:
+    """Validators are known by their folder's number. The one after the founders is a newcomer."""
+
+    def __init__(self, programs, folder, founders, record):
+        self.programs, self.folder, self.record = programs, folder, record
+        self.founders, self.max_faulty = founders, (founders - 1) // 3
+        self.members = list(range(founders))
+        self.first_port = free_ports((founders + 1) * (founders + 3))
+        self.processes, self.strikes, self.http = {}, [], None
+        routes = [
+            (self.port(callee, 3 + caller), caller, callee, self.port(callee, PEERS))
+            for caller in self.members
+            for callee in self.members
+        ]
+        self.relays = Relays(routes, founders)
+
+    def port(self, node, door):
+        return self.first_port + node * (self.founders + 3) + door
+
+    def home(self, node):
+        return self.folder / f"validator-{node}"
+
+    def identity(self, node):
+        """The options by which a firm describes itself."""
+        return (
+            f"--name v{node:02} --region local --dir validator-{node} "
+            f"--peer-address 127.0.0.1:{self.port(node, PEERS)} "
+            f"--client-url http://127.0.0.1:{self.port(node, API)}"
+        )
+
+    def configure(self, node):
+        ports = {"api": API, "peers": PEERS, "admin": ADMIN}
+        settings = SETTINGS.format(**{name: self.port(node, it) for name, it in ports.items()})
+        if node < self.founders:
+            for peer in range(self.founders):
+                settings += (
+                    f'peers.addresses.v{peer:02} = "127.0.0.1:{self.port(peer, 3 + node)}"\n'
+                )
+        else:
+            seeds = [f"127.0.0.1:{self.port(peer, PEERS)}" for peer in self.members]
+            settings += f"peers.seeds = {json.dumps(seeds)}\n"
+        (self.home(node) / "node.toml").write_text(settings)
+
+    async def found(self, charter):
+        self.http = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
+        (self.folder / "charter.toml").write_text(charter)
+        for node in self.members:
+            await self.must(f"genesis join --network outside {self.identity(node)}")
+            self.configure(node)
+        entries = " ".join(f"validator-{node}/entry.json" for node in self.members)
+        await self.must(f"genesis assemble --charter charter.toml {entries}")
+        self.describe_to_lab()
+        return json.loads((self.folder / "genesis.json").read_text())
+
+    def describe_to_lab(self):
+        """Lets `tidewater-lab validator` run our validators, for the lies and the power cuts."""
+        scratch, size = self.folder / "scratch", self.founders + 1
+        options = f"--dir {scratch} --hosts 127.0.0.1 --validators {size} --wallets 100 --shard 0/1"
+        command = [self.programs / "tidewater-lab", "prepare", *options.split()]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        layout = json.loads((scratch / "lab.json").read_text())
+        layout |= {"hooked": list(range(size)), "may_lose_power": True}
+        (self.folder / "lab.json").write_text(json.dumps(layout))
+        shutil.rmtree(scratch)
+
+    async def command(self, arguments, kill_after_s=60):
+        """Runs `tidewater`. Gives its exit code, its output and its errors."""
+        process = await asyncio.create_subprocess_exec(
+            self.programs / "tidewater",
+            *arguments.split(),
+            cwd=self.folder,
+            env=os.environ | {"TIDEWATER_GENESIS": "genesis.json"},
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+        )
+        try:
+            output, errors = await asyncio.wait_for(process.communicate(), kill_after_s)
+        except TimeoutError:
+            output, errors = b"", b"killed"
+        finally:
+            if process.returncode is None:
+                process.kill()
+        return await process.wait(), output.decode(), errors.decode()
+
+    async def must(self, arguments):
+        code, output, errors = await self.command(arguments)
+        if code != 0:
+            raise RuntimeError(f"`tidewater {arguments}` ended with {code}: {errors}")
+        return output
+
+    async def call(self, node, path, body=None, door=API, timeout_s=4):
+        """One HTTP call, as an event for the record. Its `status` is 0 if no answer came."""
+        event = {"node": node, "path": path, "sent": now(), "status": 0, "body": None}
+        url = f"http://127.0.0.1:{self.port(node, door)}{path}"
+        method, timeout = "POST" if body else "GET", aiohttp.ClientTimeout(timeout_s)
+        try:
+            async with self.http.request(method, url, json=body, timeout=timeout) as response:
+                is_json = response.content_type == "application/json"
+                answer = await (response.json() if is_json else response.text())
+                return event | {"status": response.status, "body": answer}
+        except (aiohttp.ClientError, TimeoutError):
+            return event
+
+    async def wait_for(self, path, nodes, limit_s=60):
+        """Waits until these validators answer 200 on the operator's port."""
+        began = now()
+        for node in nodes:
+            while (event := await self.call(node, path, door=ADMIN))["status"] != 200:
+                code = self.processes[node].poll()
+                if code is not None:
+                    raise RuntimeError(f"validator {node} ended by itself, with {code}")
+                if now() - began > limit_s * 1e6:
+                    raise RuntimeError(f"validator {node}: {path} still says {event['body']}")
+                await asyncio.sleep(0.2)
+
+    def start(self, nodes, in_lab=False):
+        for node in nodes:
+            command = ["tidewater", "node", "--config", self.home(node) / "node.toml"]
+            if in_lab:
+                command = ["tidewater-lab", "validator", "--dir", self.folder, "--index", str(node)]
+            self.record("start", node=node)
+            with (self.home(node) / "log").open("a") as log:
+                command[0] = self.programs / command[0]
+                self.processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def signal(self, nodes, number):
+        for node in nodes:
+            if (code := self.processes[node].poll()) is not None:
+                raise RuntimeError(f"validator {node} ended by itself, with {code}")
+            self.processes[node].send_signal(number)
+
+    def kill(self, nodes):
+        self.signal(nodes, signal.SIGKILL)
+        for node in nodes:
+            self.processes.pop(node).wait()
+
+    def strike(self, kinds, victims):
+        """Turns on faults inside validators that run in the lab, and ends the earlier ones."""
+        for strike in self.strikes:
+            strike["until_us"] = strike["until_us"] or now()
+        for kind in kinds:
+            fault = {"at_s": 0, "kind": kind, "who": victims}
+            times = {"from_us": now(), "until_us": None, "from_outside": False}
+            self.strikes += [
+                {"index": len(self.strikes), "fault": fault, "victims": victims} | times
+            ]
+        (self.folder / "strikes.new").write_text(json.dumps(self.strikes))
+        (self.folder / "strikes.new").replace(self.folder / "strikes.json")
+
+    def effects(self):
+        """What the faults inside the validators did, by their own counts."""
+        counts = {}
+        for path in self.folder.glob("effects/*.json"):
+            for index, deeds in json.loads(path.read_text()).items():
+                kind = self.strikes[int(index)]["fault"]["kind"]
+                counts[kind] = counts.get(kind, 0) + sum(deeds.values())
+        return counts
+
+    async def close(self):
+        for process in self.processes.values():
+            process.kill()
+            process.wait()
+        self.relays.process.kill()
+        await self.http.close()

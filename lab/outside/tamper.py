@@ -1,0 +1,122 @@
+"""Spoils a record in one way at a time, to show that each check can fail."""
+
+import formats
+from judge import Judge
+
+
+def last(judge, kind, condition=lambda _: True):
+    return [it for it in judge.honest(kind) if condition(it)][-1]
+
+
+def last_receipt(judge):
+    answers = (it for event in judge.honest("submit") for it in event["body"]["answers"])
+    return [it["receipt"] for it in answers if it.get("receipt")][-1]
+
+
+def fork_a_log(judge):
+    judge.events["digest"][-1]["digest"] = "00"
+
+
+def lose_an_acked_transfer(judge):
+    del judge.log[last_receipt(judge)["inclusion"]["entry"]["position"] :]
+
+
+def drop_a_signer(judge):
+    last_receipt(judge)["results"]["signers"].pop()
+
+
+def execute_twice(judge):
+    judge.log.append([len(judge.log), *judge.log[-1][1:]])
+
+
+def pay_a_reference_twice(judge):
+    entry = next(
+        it for it in judge.log if formats.parse(bytes.fromhex(it[4])).reference[:4] == b"PAY-"
+    )
+    judge.log.append([*entry[:4], entry[4][:218] + "ff" + entry[4][220:]])
+
+
+def skip_an_entry(judge):
+    del judge.log[1000]
+
+
+def refuse_what_was_applied(judge):
+    answers = last(judge, "submit", lambda it: it["body"]["answers"][0].get("receipt"))["body"][
+        "answers"
+    ]
+    answers[0] = {"status": "refused", "refusal": {"reason": "bad_signature"}}
+
+
+def stall_for_eleven_seconds(judge):
+    began = judge.events["stable"][3]["time"]
+    judge.events["submit"][:] = [
+        it for it in judge.events["submit"] if not 0 < it["time"] - began < 11e6
+    ]
+    for kind in ["lookup", "page", "statement"]:
+        judge.events[kind].clear()
+
+
+def apply_half_a_payment(judge):
+    next(it for it in judge.log if it[3] >= 32)[3] = 0
+
+
+def pay_with_a_replaced_key(judge):
+    next(it for it in judge.log if it[3] == 4)[3] = 0
+
+
+def forge_a_signature(judge):
+    judge.log[1000][4] = judge.log[1000][4][:-16] + "00" * 8
+
+
+def add_a_cent(judge):
+    body = last(judge, "balance", lambda it: "signed" not in it["path"])["body"]
+    body["amount"] = str(int(body["amount"]) + 1)
+
+
+def hide_a_freeze(judge):
+    last(judge, "settings", lambda it: it["body"]["frozen"])["body"]["frozen"] = False
+
+
+def expire_what_was_applied(judge):
+    last(judge, "lookup", lambda it: it["body"]["status"] == "expired")["id"] = judge.transfers[
+        0
+    ].id
+
+
+def leave_out_of_a_statement(judge):
+    del last(judge, "statement", lambda it: len(it["body"]["records"]) > 2)["body"]["records"][1]
+
+
+def answer_from_an_old_disk(judge):
+    last(judge, "balance", lambda it: "height" not in it["path"])["body"]["height"] = 1
+
+
+def alter_a_handover(judge):
+    for event in judge.events["handovers"]:
+        event["body"]["handovers"][-1]["statement"]["configuration"]["version"] += 1
+
+
+def accuse_the_honest(judge):
+    judge.events["evidence"][0]["body"] += [{"signer": it} for it in range(7)]
+
+
+TAMPERINGS = [
+    (fork_a_log, Judge.one_log),
+    (lose_an_acked_transfer, Judge.acked_is_saved),
+    (drop_a_signer, Judge.acked_is_saved),
+    (execute_twice, Judge.at_most_once),
+    (pay_a_reference_twice, Judge.at_most_once),
+    (skip_an_entry, Judge.no_skipping),
+    (refuse_what_was_applied, Judge.every_answer_is_documented),
+    (stall_for_eleven_seconds, Judge.recovery),
+    (apply_half_a_payment, Judge.honest_money),
+    (pay_with_a_replaced_key, Judge.honest_money),
+    (forge_a_signature, Judge.honest_money),
+    (add_a_cent, Judge.true_reads),
+    (hide_a_freeze, Judge.true_reads),
+    (expire_what_was_applied, Judge.expired_is_safe),
+    (leave_out_of_a_statement, Judge.statements_are_complete),
+    (answer_from_an_old_disk, Judge.catches_up_first),
+    (alter_a_handover, Judge.handovers),
+    (accuse_the_honest, Judge.nobody_honest_is_accused),
+]
