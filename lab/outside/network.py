@@ -1,6 +1,7 @@
 """Founds a network by docs/ceremony.md, and starts, stops and reaches its validators."""
 
 import asyncio
+import contextlib
 import json
 import os
 import random
@@ -121,8 +122,10 @@ class Network:
         except TimeoutError:
             output, errors = b"", b"killed"
         finally:
+            # `process.kill()` would lose the exit code of a process that has only just ended.
             if process.returncode is None:
-                process.kill()
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(process.pid, signal.SIGKILL)
         return await process.wait(), output.decode(), errors.decode()
 
     async def must(self, arguments):
