@@ -140,3 +140,31 @@ fn assemble(tallies: Vec<Tally<BatchHeader>>, committee: &Committee) -> Assemble
     }
     assembled
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_testkit::{START, TestNetwork};
+
+    use super::*;
+
+    #[test]
+    fn d9_a_forged_share_is_found_in_whichever_tally_it_stands() {
+        let network = TestNetwork::new(4);
+        let header = |amount| *network.batch(0, START, &[network.transfer(0, 1, amount)]).header();
+        for spoiled in 1..=3 {
+            let tally = |amount| {
+                let mut tally = Tally::new(header(amount));
+                for signer in network.committee.members().take(3) {
+                    let signed =
+                        header(if (amount, signer.0) == (spoiled, 1) { 9 } else { amount });
+                    tally.add(network.signer(signer).share(&network.committee, &signed));
+                }
+                tally
+            };
+            let found = assemble((1..=3).map(tally).collect(), &network.committee);
+            assert!(found.spoiled.contains(&header(spoiled).digest()));
+            assert!(found.certificates.iter().all(|it| it.check(&network.committee).is_ok()));
+            assert_eq!(Vec::from(found.liars), [ValidatorIndex(1)]);
+        }
+    }
+}

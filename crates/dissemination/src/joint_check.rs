@@ -92,4 +92,17 @@ mod tests {
         let found = judge(&network, [good(0), forged.excusing(Excused::only([ME])), good(2)]);
         assert_eq!(found, [(0, None); 3], "a batch that we are excused from spoils no others");
     }
+
+    #[test]
+    fn d8_a_joint_check_finds_a_forgery_at_every_place() {
+        let network = TestNetwork::new(4);
+        for place in 0..6 {
+            let mut transfers = [1, 2, 3, 4, 5, 6].map(|amount| network.transfer(0, 1, amount));
+            let bytes = transfers[place].signed_bytes().to_vec();
+            transfers[place] = Transfer::assemble(bytes, &[1; 64]).unwrap();
+            let batches = [0, 2, 4].map(|first| network.batch(0, START, &transfers[first..][..2]));
+            let refused = judge(&network, batches).map(|(_, error)| error.is_some());
+            assert_eq!(refused, [0, 1, 2].map(|batch| batch == place / 2));
+        }
+    }
 }

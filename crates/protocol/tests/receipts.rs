@@ -60,3 +60,10 @@ fn no_part_of_a_receipt_can_be_changed() {
     let anothers = honest[3].clone().verify(id, &network.committee);
     assert_eq!(anothers, Err(ReceiptError::OtherTransfer));
 }
+
+#[test]
+fn an_entry_counts_only_at_a_position_that_its_block_covers() {
+    let Receipt { inclusion, results } = receipts(&TestNetwork::new(4), 5).remove(4);
+    let shorter = BlockResults { entry_count: 4, ..results.statement.results };
+    assert_eq!(inclusion.check(&shorter), Err(ReceiptError::NotIncluded));
+}

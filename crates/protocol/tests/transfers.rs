@@ -80,6 +80,21 @@ fn a_signature_cannot_be_respelled_by_adding_the_group_order() {
     assert!(!agreed_verdict(&network, respelled));
 }
 
+/// Each size goes to another verifier.
+#[test]
+fn a_forged_signature_is_found_at_every_place_among_any_number() {
+    let network = TestNetwork::with_real_keys(1);
+    let sound: Vec<_> = (1..=20).map(|amount| network.transfer(0, 1, amount)).collect();
+    for (size, place) in
+        [1, 3, 8, 20].into_iter().flat_map(|size| (0..size).map(move |it| (size, it)))
+    {
+        let mut transfers = sound[..size].to_vec();
+        let bytes = network.transfer(0, 1, 99).signed_bytes().to_vec();
+        transfers[place] = Transfer::assemble(bytes, &sound[place].signature()).unwrap();
+        assert!(!network.committee.verifier().verify_transfers(&transfers), "{place} of {size}");
+    }
+}
+
 #[test]
 fn one_bad_transfer_harms_no_other() {
     let network = TestNetwork::with_real_keys(1);

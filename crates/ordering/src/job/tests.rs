@@ -1,3 +1,5 @@
+use std::sync::Arc;
+
 use tidewater_protocol::Signature;
 use tidewater_testkit::{START, TestNetwork};
 
@@ -44,4 +46,29 @@ fn a_forged_vote_is_blamed_on_its_sender_unless_that_is_banned_already() {
     let (finding, liars) = run(Task::Votes { tally, ignoring }, &keys);
     assert!(matches!(finding, Finding::Votes(_, Some(_))));
     assert_eq!(liars, [ValidatorIndex(1)]);
+}
+
+#[test]
+fn l5_a_candidate_wins_only_if_every_one_of_its_signatures_is_true() {
+    const FORGED: Signature = Signature([0; 96]);
+    let keys = TestNetwork::new(4);
+    let parent = keys.block(keys.committee.root(), START, &[]);
+    let block = keys.block(parent.reference(), START, &[]);
+    let certified = Some(keys.certify(parent.vote()).into_inner());
+    let sync_info = Arc::new(SyncInfo { certified, ..SyncInfo::default() });
+    let signer = keys.signer(block.header().proposer);
+    let ticket = Some(signer.share(&keys.committee, &Ticket(block.header().draw)).signature);
+    let sound = Proposal { ticket, ..Proposal::new(block, sync_info, &*signer, &keys.committee) };
+    let mut forged_qc = SyncInfo::clone(&sound.sync_info);
+    forged_qc.certified.as_mut().unwrap().signature = FORGED;
+    for candidate in [
+        sound.clone(),
+        Proposal { ticket: Some(FORGED), ..sound.clone() },
+        Proposal { signature: FORGED, ..sound.clone() },
+        Proposal { sync_info: forged_qc.into(), ..sound.clone() },
+    ] {
+        let best_first = vec![(candidate.clone(), Vec::new())];
+        let (finding, _) = run(Task::Candidates { round: Round(2), best_first }, &keys);
+        assert_eq!(matches!(finding, Finding::Candidate(_, Some(_))), candidate == sound);
+    }
 }

@@ -1,4 +1,4 @@
-use tidewater_protocol::{BlockRef, Rank, ValidatorIndex};
+use tidewater_protocol::{BlockHeader, BlockRef, Rank, ValidatorIndex};
 use tidewater_testkit::{START, TestNetwork};
 
 use super::*;
@@ -32,12 +32,15 @@ impl Script {
         self.safety.observe_certified(self.certified(round));
     }
 
-    /// Shows a TC for `round` that reports the block of round `highest`.
-    fn sees_timed_out(&mut self, round: u64, highest: u64) {
+    /// A TC for `round` that reports the block of round `highest`.
+    fn timed_out(&self, round: u64, highest: u64) -> TimeoutCertificate {
         let highest = Rank { round: Round(highest), height: Height(highest) };
         let groups = vec![self.keys.certify(Timeout { round: Round(round), highest }).into_inner()];
-        let tc = TimeoutCertificate { round: Round(round), groups };
-        self.safety.observe_timed_out(tc.verify(&self.keys.committee).unwrap());
+        TimeoutCertificate { round: Round(round), groups }
+    }
+
+    fn sees_timed_out(&mut self, round: u64, highest: u64) {
+        self.safety.observe_timed_out(Verified::assume(self.timed_out(round, highest)));
     }
 
     fn vote(&mut self, round: u64) -> Option<VotingRecord> {
@@ -100,4 +103,34 @@ fn l1_no_proof_takes_the_round_back_and_a_tc_counts_only_with_the_qc_that_it_rep
     script.sees_certified(6);
     script.sees_certified(3);
     assert_eq!(script.round(), (7, false));
+}
+
+#[test]
+fn s0_a_certificate_that_got_no_commit_vote_is_reported_too_and_a_restart_forgets_nothing() {
+    let mut script = Script::new();
+    script.sees_certified(2);
+    script.safety.wake();
+    let record = script.safety.time_out(START).unwrap();
+    assert_eq!(record.rules.highest_certified(), script.block(2).reference().rank());
+
+    let (committee, signer) = (script.keys.committee, script.safety.signer);
+    let restarted = Safety::new(committee, signer, Some(&record));
+    assert_eq!((restarted.rules, restarted.sync_info), (record.rules, record.sync_info));
+}
+
+#[test]
+fn s1_a_candidate_extends_a_block_as_high_as_any_that_its_tc_reports() {
+    for (parent, gets_a_vote) in [(2, true), (1, false)] {
+        let mut script = Script::new();
+        script.safety.wake();
+        script.sees_certified(2);
+        script.sees_timed_out(3, 2);
+        let header = BlockHeader { round: Round(4), ..*script.block(parent + 1).header() };
+        let certified = Some(script.certified(parent).into_inner());
+        let sync_info =
+            SyncInfo { certified, timed_out: Some(script.timed_out(3, 2)), committed: None };
+        let proposal = script.safety.propose(Block::new(header, Vec::new()).into());
+        let candidate = Verified::assume(Proposal { sync_info: sync_info.into(), ..proposal });
+        assert_eq!(script.safety.vote_for_candidate(&candidate, START).is_some(), gets_a_vote);
+    }
 }

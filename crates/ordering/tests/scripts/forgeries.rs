@@ -64,6 +64,17 @@ fn a_height_that_no_quorum_proves_is_not_believed() {
 }
 
 #[test]
+fn s3_a_timeout_certificate_that_no_quorum_signed_ends_no_round() {
+    assert_ignored(|network, liar| {
+        let timeout = Timeout { round: Round(1_000), highest: Rank::default() };
+        let mut group = network.keys.signed_by(timeout, [liar]);
+        group.signers = network.keys.committee.members().collect();
+        let timed_out = Some(TimeoutCertificate { round: timeout.round, groups: vec![group] });
+        SyncInfo { timed_out, ..SyncInfo::default() }
+    });
+}
+
+#[test]
 fn s4_votes_do_not_pass_for_commit_votes() {
     assert_ignored(|network, _| {
         let Certified { statement, signers, signature } =
@@ -210,6 +221,10 @@ fn two_votes_for_one_rank_become_evidence_that_anyone_can_check() {
     (framed.first.share.signer, framed.second.share.signer) =
         (ValidatorIndex(1), ValidatorIndex(1));
     assert!(matches!(framed.verify(&committee), Err(DoubleVoteError::Signature(_))));
+    let invented = Signed { share: evidence.first.share, ..evidence.second };
+    for (first, second) in [(evidence.first, invented), (invented, evidence.first)] {
+        assert!(DoubleVote { first, second }.verify(&committee).is_err());
+    }
 }
 
 fn timeout_of(keys: &TestNetwork, signer: u16, round: Round, highest: Rank) -> Signed<Timeout> {

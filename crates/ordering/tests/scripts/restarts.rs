@@ -107,6 +107,22 @@ fn s6_nothing_is_signed_until_a_quorum_has_answered() {
     network.within(ms(2_000), Network::have_all_rejoined);
 }
 
+/// What peers told an earlier process may predate what that process went on to sign.
+#[test]
+fn s6_an_answer_to_a_ping_from_before_the_start_does_not_count() {
+    let mut network = Network::local(4);
+    let (restarted, earlier) = (network.followers()[0], network.now - ms(1));
+    network.crash(restarted);
+    let records = network.node(restarted).disk.records.len();
+    network.meddle(move |letter| match &mut letter.message {
+        Message::Pong(pong) if letter.to == restarted => pong.pinged_at = earlier,
+        _ => {}
+    });
+    network.start(restarted);
+    network.run(ms(2_000));
+    assert_eq!(network.node(restarted).disk.records.len(), records);
+}
+
 #[test]
 fn l3_the_leader_closes_rounds_so_that_a_restart_costs_no_timeout() {
     let mut network = Network::worldwide(10);
