@@ -193,3 +193,29 @@ pub(crate) fn include(
     inclusion.check(&results.statement)?;
     Ok(Verified::assume(Receipt { inclusion, results: CertifiedResults::clone(results) }))
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_testkit::TestNetwork;
+
+    use super::*;
+
+    /// Chains are fetched from several validators at once, and may arrive in any order.
+    #[test]
+    fn neither_a_shorter_chain_nor_another_one_replaces_ours() {
+        let keys = TestNetwork::new(4);
+        let chain = |newcomers: &[u16]| {
+            let mut epochs = Epochs::new(keys.committee.clone());
+            for (height, &newcomer) in (1..).zip(newcomers) {
+                let members = [0, 1, 2, newcomer];
+                epochs.extend(keys.hand_over(epochs.newest(), height, &members, |_| {})).unwrap();
+            }
+            epochs
+        };
+        let network = Network::of(keys.committee.clone());
+        for (offered, epoch) in [(&[4, 5][..], 2), (&[4], 2), (&[4, 6, 7], 2), (&[4, 5, 6], 3)] {
+            network.adopt(&chain(offered));
+            assert_eq!(network.committee().epoch(), Epoch(epoch), "after {offered:?}");
+        }
+    }
+}

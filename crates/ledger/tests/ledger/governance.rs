@@ -321,6 +321,15 @@ fn the_committee_and_the_list_of_currencies_stay_within_their_limits() {
 }
 
 #[test]
+fn a_parameter_can_change_while_the_others_stay() {
+    let mut it = Council::of(4);
+    let parameters = Parameters { block_interval_ms: 77, ..it.network.genesis.parameters.clone() };
+    it.amend(&[Change::SetParameters(parameters.clone())]).unwrap();
+    it.all_ready();
+    assert_eq!(it.state().configuration().parameters, parameters);
+}
+
+#[test]
 fn a_member_may_repeat_its_own_pending_change() {
     let mut it = Council::of(4);
     it.change_keys(0, 1).unwrap();
