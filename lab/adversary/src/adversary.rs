@@ -35,7 +35,7 @@ impl Adversary {
         self.engaged.retain(|engaged| orders.kinds.contains(&engaged.kind));
         for kind in orders.kinds {
             if self.engaged.iter().all(|engaged| engaged.kind != kind) {
-                let tactic = tactics::for_kind(kind);
+                let tactic = tactics::for_kind(kind, self.agent.kit.seed);
                 self.engaged.push(Engaged { kind, tactic, next_strike: self.agent.now });
             }
         }

@@ -110,6 +110,8 @@ pub enum FaultKind {
     MisleadOne,
     /// Begins like a stall, and keeps each election that it wins from committing for as long as it can.
     SpoilElections,
+    /// Makes one honest validator time out alone, so that sound blocks lack its vote.
+    StrandOne,
     /// Has keys that add up to zero, and sends true timeouts whose sum therefore never verifies.
     CancelKeys,
     /// Never proposes, and sends badly signed timeouts, one liar after another.

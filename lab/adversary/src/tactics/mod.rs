@@ -21,6 +21,7 @@ mod split_votes;
 mod spoil_elections;
 mod spoil_handover;
 mod stall;
+mod strand_one;
 mod stretch_patience;
 mod swap_data;
 mod withhold;
@@ -75,7 +76,7 @@ impl Outgoing {
     }
 }
 
-pub(crate) fn for_kind(kind: FaultKind) -> Box<dyn Tactic> {
+pub(crate) fn for_kind(kind: FaultKind, seed: u64) -> Box<dyn Tactic> {
     match kind {
         FaultKind::Withhold => Box::new(withhold::Withhold),
         FaultKind::SwapData => Box::new(swap_data::SwapData),
@@ -92,7 +93,8 @@ pub(crate) fn for_kind(kind: FaultKind) -> Box<dyn Tactic> {
         FaultKind::Stall => Box::new(stall::Stall::new(stall::BOLD)),
         FaultKind::StallClosely => Box::new(stall::Stall::new(stall::CLOSE)),
         FaultKind::MisleadOne => Box::new(stall::Stall::new(stall::MISLEADING)),
-        FaultKind::SpoilElections => Box::<spoil_elections::SpoilElections>::default(),
+        FaultKind::SpoilElections => Box::new(spoil_elections::SpoilElections::counted_as(kind)),
+        FaultKind::StrandOne => Box::new(strand_one::StrandOne::new(seed)),
         FaultKind::CancelKeys => Box::new(cancel_keys::CancelKeys),
         FaultKind::ForgeTimeouts => Box::<forge_timeouts::ForgeTimeouts>::default(),
         FaultKind::FreezeTime => Box::<freeze_time::FreezeTime>::default(),

@@ -125,6 +125,11 @@ impl Regent {
         self.waiting.extend(new.map(|certificate| (now, certificate.clone())));
     }
 
+    /// Whether it has taken this round over.
+    pub fn reigns(&self) -> bool {
+        self.next.is_some()
+    }
+
     /// For how long the oldest certificate has been kept out.
     pub fn longest_wait(&self, agent: &Agent) -> Duration {
         self.waiting.front().map_or(Duration::ZERO, |(since, _)| agent.now.since(*since))

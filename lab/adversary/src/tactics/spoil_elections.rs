@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidewater_ordering::Message::{CommitVote, Complaint, Proposal, Timeout, Vote};
 use tidewater_protocol::{Rank, Round, ValidatorIndex};
-use tidewater_scenario::FaultKind::SpoilElections as KIND;
+use tidewater_scenario::FaultKind;
 use tidewater_validator::{Machine, Message};
 
 use super::stall::{self, Stall};
@@ -20,17 +20,12 @@ use crate::agent::Agent;
 const VOTE_DELAYS_MS: [u64; 3] = [230, 300, 370];
 
 pub struct SpoilElections {
+    kind: FaultKind,
     stall: Stall,
     /// The last round that began with an election.
     election: Round,
     /// The last round in which it has voted for a candidate.
     voted: Round,
-}
-
-impl Default for SpoilElections {
-    fn default() -> Self {
-        Self { stall: Stall::new(stall::CLOSE.named(KIND)), election: Round(0), voted: Round(0) }
-    }
 }
 
 impl Tactic for SpoilElections {
@@ -83,12 +78,17 @@ impl Tactic for SpoilElections {
 }
 
 impl SpoilElections {
+    pub fn counted_as(kind: FaultKind) -> Self {
+        let stall = Stall::new(stall::CLOSE.named(kind));
+        Self { kind, stall, election: Round(0), voted: Round(0) }
+    }
+
     fn vote_late(&self, agent: &mut Agent, outgoing: &mut Outgoing) {
         let delay_ms = VOTE_DELAYS_MS[agent.agreed_choice(0, VOTE_DELAYS_MS.len())];
         outgoing.confine(&agent.circle(self.election.0, agent.honest_count().saturating_sub(1)));
         let to = std::mem::take(&mut outgoing.to);
         agent.send_after(Duration::from_millis(delay_ms), to, outgoing.message.clone());
-        agent.count(KIND, "votes cast late");
+        agent.count(self.kind, "votes cast late");
     }
 
     fn dissent(&self, agent: &mut Agent) {
@@ -98,6 +98,6 @@ impl SpoilElections {
         for message in [timeout, Complaint { round, overdue: None }] {
             agent.send(agent.everyone(), Message::Ordering(message));
         }
-        agent.count(KIND, "honest winners opposed");
+        agent.count(self.kind, "honest winners opposed");
     }
 }

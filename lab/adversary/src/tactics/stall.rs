@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use tidewater_ordering::Message::{CommitVote, Proposal, Timeout, Vote};
-use tidewater_protocol::{Block, BlockHeader, Round, ValidatorIndex};
+use tidewater_protocol::{Block, BlockHeader, Rank, Round, ValidatorIndex};
 use tidewater_scenario::FaultKind;
 use tidewater_validator::{Machine, Message};
 
@@ -17,6 +17,7 @@ use super::{Heed, Outgoing, Tactic};
 use crate::agent::Agent;
 
 /// How much of each limit the liars dare to use.
+#[derive(Clone, Copy)]
 pub struct Daring {
     kind: FaultKind,
     /// How long a winner keeps certificates out, and how long the leader that begins the stall.
@@ -49,6 +50,13 @@ pub const CLOSE: Daring = Daring {
 };
 /// The same, but the one voter's block is invalid, so that it casts no vote which others could see.
 pub const MISLEADING: Daring = CLOSE.named(FaultKind::MisleadOne);
+/// Draws no complaint, so that nothing is announced and the next winner owes nothing.
+pub const UNNOTICED: Daring = Daring {
+    kind: FaultKind::StrandOne,
+    winners_hold: CLOSE.winners_hold,
+    first_hold: CLOSE.winners_hold,
+    ticket_delay: Duration::ZERO,
+};
 /// Whether that block breaks a rule, and whether its signature is false.
 const FLAWS: [(bool, bool); 3] = [(true, false), (false, true), (true, true)];
 /// In a smaller committee, the first leader holds certificates back no longer than a winner.
@@ -57,7 +65,7 @@ const LEAST_SIZE_FOR_LONGER_HOLD: usize = 29;
 pub struct Stall {
     daring: Daring,
     regent: Regent,
-    /// The last round in which it has split the vote, and has nothing more to do.
+    /// The last round in which it has done its worst.
     spoiled: Round,
     /// The last round that began with a lottery.
     recovery: Round,
@@ -89,13 +97,13 @@ impl Tactic for Stall {
         let is_indulged =
             round != self.recovery && agent.committee().size() >= LEAST_SIZE_FOR_LONGER_HOLD;
         let hold = if is_indulged { self.daring.first_hold } else { self.daring.winners_hold };
-        if round <= self.spoiled {
-            return Some(BLOCK_INTERVAL);
-        }
-        if self.regent.longest_wait(agent) >= hold {
-            self.split_vote(agent);
-        } else if let Some(empty) = self.regent.propose(agent, Duration::MAX) {
-            agent.send(agent.everyone(), Message::Ordering(Proposal(empty)));
+        let is_due = self.regent.longest_wait(agent) >= hold;
+        match (round <= self.spoiled, self.daring.kind == FaultKind::StrandOne) {
+            (true, true) => self.propose(agent, Duration::ZERO),
+            (true, false) => {}
+            (false, true) if is_due => self.resign_to_one(agent, round),
+            (false, false) if is_due => self.split_vote(agent),
+            (false, _) => self.propose(agent, Duration::MAX),
         }
         Some(BLOCK_INTERVAL)
     }
@@ -104,6 +112,26 @@ impl Tactic for Stall {
 impl Stall {
     pub fn new(daring: Daring) -> Self {
         Self { daring, regent: Regent::default(), spoiled: Round(0), recovery: Round(0) }
+    }
+
+    fn propose(&mut self, agent: &mut Agent, least_wait: Duration) {
+        if let Some(proposal) = self.regent.propose(agent, least_wait) {
+            agent.send(agent.everyone(), Message::Ordering(Proposal(proposal)));
+        }
+    }
+
+    /// Shows the leader's timeout to one honest validator, and to the colluders as their cue.
+    fn resign_to_one(&mut self, agent: &mut Agent, round: Round) {
+        if !self.regent.reigns() {
+            return;
+        }
+        let timeout = agent.sign(tidewater_ordering::Timeout { round, highest: Rank::default() });
+        let message = Message::Ordering(Timeout { timeout, sync_info: Default::default() });
+        let mut outgoing = Outgoing { to: agent.everyone(), message };
+        outgoing.confine(&agent.circle(round.0, 1));
+        agent.send(outgoing.to, outgoing.message);
+        agent.count(self.daring.kind, "rounds wasted");
+        self.spoiled = round;
     }
 
     fn split_vote(&mut self, agent: &mut Agent) {

@@ -22,7 +22,7 @@ const ACCIDENTS: [FaultKind; 11] = [
     ClockSkew,
 ];
 pub(super) const LOST_MEMORY: [FaultKind; 3] = [Wipe, Rollback, CorruptDisk];
-pub(super) const LIES: [FaultKind; 25] = [
+pub(super) const LIES: [FaultKind; 26] = [
     Withhold,
     SwapData,
     SwapData,
@@ -40,6 +40,7 @@ pub(super) const LIES: [FaultKind; 25] = [
     StallClosely,
     MisleadOne,
     SpoilElections,
+    StrandOne,
     CancelKeys,
     ForgeTimeouts,
     FreezeTime,

@@ -41,7 +41,7 @@ const fn on_hosts(
 
 impl Situation {
     /// Every situation. `docs/simulator.md` describes them.
-    pub const ALL: [Self; 42] = [
+    pub const ALL: [Self; 43] = [
         situation("leaders-crash", |it| next_leaders(it, Crash), all_acked),
         situation("leaders-silent", |it| next_leaders(it, SilentLeader), all_acked),
         situation("leaders-drag", |it| next_leaders(it, SlowLeader), all_acked),
@@ -53,6 +53,7 @@ impl Situation {
         situation("leaders-stall-closely", |it| next_leaders(it, StallClosely), all_acked),
         situation("leaders-mislead-one", |it| next_leaders(it, MisleadOne), all_acked),
         situation("leaders-spoil-elections", |it| next_leaders(it, SpoilElections), all_acked),
+        situation("leaders-strand-one", |it| next_leaders(it, StrandOne), all_acked),
         situation("leaders-forge-timeouts", |it| next_leaders(it, ForgeTimeouts), all_acked),
         situation("leaders-freeze-time", |it| next_leaders(it, FreezeTime), all_acked),
         situation("cancel-keys", |it| authors(it, CancelKeys), all_acked),
