@@ -21,8 +21,8 @@ use crate::pool::Pool;
 use crate::votes::VoteCollector;
 use crate::{Message, Proposal};
 
-/// What a validator signs to draw its lot: the number of the draw. Like every
-/// statement it names the network, which is fixed only after all keys are.
+/// What a validator signs to draw its lot: the number of the draw. Keys cannot be chosen to suit
+/// it: the network's name, and the first draw of each later epoch, are fixed only after the keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct Ticket(pub u64);
 

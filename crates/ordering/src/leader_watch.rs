@@ -149,6 +149,8 @@ impl LeaderWatch {
     /// The one timeout rule. A late commit gets the long timeout, because it is the voters' doing:
     /// every honest validator gets a block that f+1 have voted for (L7), and a leader that splits
     /// the vote convicts itself. Deposing the leader would not make a slow voter quicker.
+    ///
+    /// But a voter that has timed out will never vote, and a leader can make one do that alone.
     fn timeout(&self, findings: Findings<'_>, view: &View, out: &mut Outbox) -> Duration {
         let (usual, long) = (view.timing.leader_timeout(), view.timing.long_timeout());
         if usual > long {
@@ -158,7 +160,9 @@ impl LeaderWatch {
             return if is_dead { long } else { usual };
         }
         let is_commit_late = self.oldest_vote_at().is_some_and(|at| out.is_due(at + usual));
-        if is_commit_late && !findings.has_seen_invalid_block { long } else { usual }
+        let may_be_hopeless =
+            findings.has_seen_invalid_block || findings.timeouts.has_anyone_given_up();
+        if is_commit_late && !may_be_hopeless { long } else { usual }
     }
 
     fn oldest_vote_at(&self) -> Option<Timestamp> {
@@ -233,8 +237,12 @@ impl LeaderWatch {
     }
 }
 
+/// An honest peer may show another signer's block: a round has two leaders in turn if the one before
+/// it is first closed and then timed out (L1).
 fn is_against_leader(proof: &DoubleProposal, view: &View) -> bool {
-    proof.first.statement.0.round == view.round && Some(proof.first.share.signer) == view.leader
+    [proof.first, proof.second]
+        .iter()
+        .all(|it| it.statement.0.round == view.round && Some(it.share.signer) == view.leader)
 }
 
 /// Whether an election lacks nothing but time. If the honest all vote alike and none gives up,

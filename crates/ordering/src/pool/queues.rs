@@ -224,15 +224,20 @@ impl Queues {
     }
 
     /// Our own go first, since liars can fill the queues with certificates that help no client.
+    /// Those on the branch count too: a leader may propose everything in blocks that get no QC.
     pub fn next_to_announce(&self, me: ValidatorIndex) -> Option<&Certificate> {
         let order = |entry: &&Entry| (entry.certificate.statement.author != me, entry.arrival);
-        self.entries().min_by_key(order).map(|entry| &entry.certificate)
+        self.entries()
+            .chain(self.proposed.values())
+            .min_by_key(order)
+            .map(|entry| &entry.certificate)
     }
 
     pub fn note_announced(&mut self, certificate: &Certificate, now: Timestamp) {
         let header = &certificate.statement;
-        let queue = self.waiting.get_mut(&header.author);
-        if let Some(entry) = queue.and_then(|queue| queue.get_mut(&BatchKey::of(header))) {
+        let key = BatchKey::of(header);
+        let waiting = self.waiting.get_mut(&header.author).and_then(|queue| queue.get_mut(&key));
+        if let Some(entry) = waiting.or_else(|| self.proposed.get_mut(&key)) {
             entry.announced_at.get_or_insert(now.max(header.not_before));
         }
     }

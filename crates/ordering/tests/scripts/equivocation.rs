@@ -1,9 +1,9 @@
-//! A leader shows one voter another block than the rest, while every honest vote is needed.
+//! A leader tells one voter something else than the rest, while every honest vote is needed.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
-use tidewater_ordering::{DoubleProposal, Message, Proposal};
-use tidewater_protocol::{Block, BlockHeader, Signature};
+use tidewater_ordering::{DoubleProposal, Message, Proposal, SyncInfo, Timeout};
+use tidewater_protocol::{Block, BlockHeader, Rank, Signature};
 
 use crate::network::{Network, ms};
 
@@ -109,5 +109,75 @@ fn l4_a_false_accusation_deposes_nobody() {
     assert!(deposes(first, second));
     for other in [first, higher, by_another.signed(), forged] {
         assert!(!deposes(first, other) && !deposes(other, first));
+    }
+}
+
+/// The leader shows its timeout to one voter alone, and its block to all. Returns that voter.
+fn strand_one(network: &mut Network, proposal: &Proposal) -> u16 {
+    let (BlockHeader { round, proposer, .. }, voter) =
+        (*proposal.block.header(), network.running()[0]);
+    let timeout = Timeout { round, highest: Rank::default() };
+    let timeout = network.keys.signer(proposer).sign(&network.keys.committee, timeout);
+    network.inject(proposer.0, voter, Message::Timeout { timeout, sync_info: Arc::default() });
+    network.inject_everywhere(proposer.0, Message::Proposal(proposal.clone()));
+    voter
+}
+
+#[test]
+fn l4_a_leader_that_makes_one_voter_time_out_alone_earns_no_long_timeout() {
+    let (mut network, _, proposal) = taken_over();
+    let failed_rounds = network.failed_rounds();
+    strand_one(&mut network, &proposal);
+    network.within(ms(850), |network| network.failed_rounds() > failed_rounds);
+}
+
+/// Otherwise the next winner would owe nothing, and could play the same again.
+#[test]
+fn l4_a_certificate_in_a_block_that_is_not_final_is_announced_with_the_timeout() {
+    let (mut network, _, proposal) = taken_over();
+    let (author, failed_rounds) = (network.running()[1], network.failed_rounds());
+    let certificate = network.certificate(author);
+    network.offer_to(author, certificate.clone());
+    let block = Block::new(*proposal.block.header(), vec![certificate.clone().into_inner()]);
+    let proposal = network.proposal(Arc::new(block), proposal.sync_info);
+    let (announced, heard) = mpsc::sync_channel(1);
+    network.meddle(move |letter| {
+        if let Message::Waiting(certificate) = &letter.message {
+            _ = announced.try_send(certificate.clone());
+        }
+    });
+    strand_one(&mut network, &proposal);
+    network.within(ms(3_000), |network| network.failed_rounds() > failed_rounds);
+    assert_eq!(heard.try_recv().ok(), Some(certificate.into_inner()));
+}
+
+/// A round that is both closed and timed out gives the next one two leaders, one after the other.
+#[test]
+fn l4_nobody_is_blamed_for_showing_the_signature_of_a_rounds_earlier_leader() {
+    let (mut network, liar, proposal) = taken_over();
+    let closing = rival(&network, &proposal, |header| header.successor = Some(header.proposer));
+    let framed = strand_one(&mut network, &closing);
+    network.run(ms(700));
+
+    // The liar adds its vote to the other two, and leads the next round in one validator's eyes.
+    network.meddle(move |letter| {
+        if letter.from == framed || letter.to == framed {
+            letter.delay += ms(100);
+        }
+    });
+    let certified = Some(network.keys.certify(closing.block.vote()).into_inner());
+    let sync_info = Arc::new(SyncInfo { certified, ..SyncInfo::default() });
+    let header = BlockHeader { successor: None, ..*closing.block.header() };
+    for ahead in 2..6 {
+        let (round, height) = (header.round.next(), header.height + ahead);
+        let block = Arc::new(Block::new(BlockHeader { round, height, ..header }, Vec::new()));
+        network.inject(liar, framed, Message::Proposal(network.proposal(block, sync_info.clone())));
+    }
+    network.run(ms(200));
+    network.heal();
+
+    network.load(&network.running(), ms(3_000));
+    for honest in network.running() {
+        assert_eq!(network.node(honest).liars, [0; 0], "says validator {honest}");
     }
 }

@@ -4,7 +4,11 @@ use std::ops::Range;
 use std::sync::{Arc, mpsc};
 
 use tidewater_ordering::{Message, Proposal, Ticket};
-use tidewater_protocol::{Block, BlockHeader, Certificate, Round, ValidatorIndex};
+use tidewater_protocol::{
+    Block, BlockDigest, BlockHeader, BlockResults, Certificate, Handover, Height, Round,
+    ValidatorIndex, Vote,
+};
+use tidewater_testkit::{START, TestNetwork};
 
 use crate::network::{Network, ms};
 
@@ -261,4 +265,24 @@ fn l5_if_the_best_candidate_repeats_a_batch_the_next_wins_the_same_round() {
         network.run(ms(300));
         assert_eq!(network.log.last().unwrap().header().round, round.next());
     }
+}
+
+/// A validator may change its key for the next epoch, and could try keys until its tickets win.
+#[test]
+fn l5_the_draws_of_an_epoch_are_unknown_while_its_keys_are_chosen() {
+    let committee = TestNetwork::new(4).committee;
+    let first_draw_after = |last_block: u8| {
+        let last = BlockResults {
+            height: Height(7),
+            block: BlockDigest([last_block; 32]),
+            timestamp: START,
+            first_position: Default::default(),
+            entry_count: 0,
+            root: Default::default(),
+        };
+        let configuration = committee.configuration().clone();
+        let handover = Handover { epoch: committee.epoch().next(), last, configuration };
+        Vote::root(&committee.after(&handover).unwrap()).draw_in(Round(2))
+    };
+    assert!(first_draw_after(1).abs_diff(first_draw_after(2)) > 1 << 40);
 }

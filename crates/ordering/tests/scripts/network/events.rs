@@ -118,7 +118,8 @@ impl Network {
                 Certificate::check_all(&certificates, &self.keys.committee)
                     .expect("V4: they are sound");
             }
-            Action::Seen(_) | Action::Voted(_) | Action::Liar(_) => {}
+            Action::Liar(liar) => self.node_mut(index).liars.push(liar.0),
+            Action::Seen(_) | Action::Voted(_) => {}
         }
     }
 

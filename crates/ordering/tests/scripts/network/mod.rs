@@ -43,6 +43,8 @@ pub struct Node {
     pub machine: Option<Ordering>,
     pub disk: Disk,
     pub evidence: Vec<Verified<DoubleVote>>,
+    /// Whom it has reported for a false signature.
+    pub liars: Vec<u16>,
     pub signature_checks: usize,
     /// Added to the time of every sync, and of every job that checks anything.
     pub slowness: Duration,
