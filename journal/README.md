@@ -27,6 +27,7 @@ and [performance](../docs/performance.md) say how they stand now.
 - [Deposing bad leaders, and only those](deposing-leaders.md)
 - [How long liars can stall a recovery](stalling-recoveries.md)
 - [One timeout rule, and elections that serve clients](one-timeout-rule.md)
+- [A first reader, and an attack on the new rules](attacking-the-new-rules.md)
 - [Leaders that hold a round open, or are gone](leaders-that-linger.md)
 - [Losing a third of the validators at once](a-third-down.md)
 - [An election must wait for its slowest voter](slowest-voter.md)

@@ -12,6 +12,7 @@ a median gap of 4.5 s with 31 validators, against 3.0 s for `stall-closely`.
 ## Making the question go away
 
 A leader has two ways to keep a block from its quorum. We closed both (3beee4c), so a late commit now always earns the long timeout.
+([There was a third.](attacking-the-new-rules.md))
 
 - **It shows a voter a rival block.** Proposals are now signed. A voter that sees a vote for a rival sends that voter the leader's signature, and the two signatures depose the leader.
 - **It shows a voter rubbish, or nothing.** We had planned to convict it for that too, but rubbish need not be signed. The voter now fetches whatever f+1 have voted for, and votes for that.
