@@ -6,7 +6,7 @@ A network had one committee for ever. Every part assumed it: a validator's index
 the links, in batch headers and in the size of many tables. We wanted members, keys and rules to change on a running
 network, with a pause of at most 3 s. The rules that came of it are in [epochs](../docs/epochs.md).
 
-Nearly all choices here were made on paper, from counter-examples. We built no losing design, so none has numbers.
+Nearly all choices here were made on paper, from counter-examples. Only the pause was measured.
 
 ## How to enter an epoch
 
@@ -16,7 +16,7 @@ Nearly all choices here were made on paper, from counter-examples. We built no l
 | Restart the process, as after joining from a snapshot | Simplest, and still correct: any driver may do it. But a restart replays up to 15 s of traffic, on all validators at once, and drops every client and link. |
 | **Replace the state machine, and keep the rest** | Won. It takes the path of every start, so it has no rules of its own. The cost is that work in flight must be told apart: jobs, reads, votes and executions carry their epoch. |
 
-What the old machine leaves to the new one is optional: its unfinished transfers, and whether it was up to date. Without the second,
+What the old machine leaves to the new one is optional: its unfinished transfers and batches, and whether it was up to date. Without the last,
 every validator would refuse transfers until the first commit, and the first blocks would be empty.
 
 ## Blocks beyond the last
@@ -65,7 +65,19 @@ Simulated hosts at 799fe6f: 100 validators on the reference network, 150,000 tra
 
 Most of the gap is S6 and the election: a ping, two rounds of timeouts, the election's window, a vote and a commit. We kept S6 for a
 validator that never stopped, because a start without it would be a second kind of start. In the last run the network was already
-short of capacity before the first handover, and carried 121,000 a second. The simulator charges nothing for replacing the machine itself.
+short of capacity before the first handover, and carried 121,000 a second.
+
+The simulator charges nothing for replacing the machine itself, and that hid a cost. Like any start, the new machine read the last minute's
+blocks, to find the stored batches that none of them names. The old machine knows those batches, and now leaves the list. We measured
+four real processes on a busy machine, at 4,000 transfers a second and 5 ms between blocks, with a change of keys after 64 s. It was one run each.
+
+| | replacing the machine | longest gap between receipts |
+|---|---|---|
+| reading the blocks | 0.49 to 0.75 s | 1.34 s |
+| taking the old machine's list | 0.06 to 0.15 s | 0.72 s |
+
+The list has a trap. The executor may finish blocks that the old machine never hears of, and their batches would expire and be erased.
+So the old machine leaves those blocks too.
 
 ## What we got wrong
 

@@ -83,7 +83,7 @@ impl Usage {
 }
 
 pub(crate) struct Holdings {
-    /// Never iterated.
+    /// Its order must never show.
     batches: HashMap<BatchDigest, Holding>,
     by_expiry: BTreeSet<(Timestamp, BatchDigest)>,
     usage: BTreeMap<(Epoch, ValidatorIndex), Usage>,
@@ -108,6 +108,13 @@ impl Holdings {
 
     pub fn usage(&self, author: ValidatorIndex) -> Usage {
         self.usage.get(&(self.epoch, author)).copied().unwrap_or_default()
+    }
+
+    pub fn stored_and_unexecuted(&self) -> Vec<BatchHeader> {
+        let held = self.batches.values().filter(|it| it.is_stored() && it.stage < Stage::Executed);
+        let mut headers: Vec<_> = held.map(|holding| holding.header).collect();
+        headers.sort_by_cached_key(BatchHeader::digest);
+        headers
     }
 
     /// Whether no block can name the batch any more.

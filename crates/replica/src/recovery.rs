@@ -81,6 +81,9 @@ impl Replica {
             )?;
         }
 
+        let lifetime = epochs.newest().parameters().max_batch_lifetime();
+        let unexecuted = unless_fatal(store.uncommitted_batches(head.height, lifetime))?;
+        let unexecuted_batches = unexecuted.unwrap_or_default();
         let schedule = Schedule::new(config.snapshot_interval_bytes, head.timestamp);
         let shared = Arc::new(Shared {
             epochs: RwLock::new(epochs),
@@ -100,7 +103,7 @@ impl Replica {
             voting_history.entries.into_iter().filter(|it| it.epoch == shared.store.epoch());
         let voting_records = votes.map(|entry| entry.body).collect();
         Ok(Self {
-            restored: Restored { voting_records, ..restore(&shared, commit)? },
+            restored: Restored { voting_records, unexecuted_batches, ..restore(&shared, commit)? },
             votes: VoteWriter::new(shared.clone(), voting_log),
             writer: LogWriter::new(shared.clone()),
             executor: Executor::new(shared.clone(), schedule),
@@ -110,7 +113,7 @@ impl Replica {
     }
 }
 
-/// What a validator of the newest epoch starts from, but for its voting records. `snapshots_commit`
+/// What a validator of the newest epoch starts from, but for its votes and batches. `snapshots_commit`
 /// is needed if the ledger's block is of that epoch.
 pub(crate) fn restore(
     shared: &Shared,
@@ -121,8 +124,6 @@ pub(crate) fn restore(
         let ledger = shared.ledger.read();
         (*ledger.head(), ledger.head_handover())
     };
-    let lifetime = epochs.newest().parameters().max_batch_lifetime();
-    let unexecuted = unless_fatal(store.uncommitted_batches(head.height, lifetime))?;
     let lasts = epochs.handovers_after(Epoch(0)).iter().map(|it| it.statement.last);
     let mut restored = Restored {
         executed_height: head.height,
@@ -130,7 +131,6 @@ pub(crate) fn restore(
         handover: handover.map(Box::new),
         last_blocks: lasts.map(|last| (last.height, last.block)).collect(),
         commits: Vec::from_iter(snapshots_commit),
-        unexecuted_batches: unexecuted.unwrap_or_default(),
         ..Restored::default()
     };
     let newest = add_stored_blocks(store, &mut restored)?;

@@ -243,7 +243,7 @@ pub struct Restored {
     /// Consecutive commits up to the newest, if that is of this epoch. They reach back to the
     /// epoch's root, or to a block at least a batch lifetime older than `executed_timestamp`.
     pub commits: Vec<Verified<Commit>>,
-    /// The stored batches that no block up to `executed_height` names.
+    /// The stored batches that no block up to `executed_height` names, unless `carryover` has them.
     pub unexecuted_batches: Vec<BatchHeader>,
     /// The blocks that were executed just before this epoch was entered. Clients may still be
     /// waiting for their receipts.

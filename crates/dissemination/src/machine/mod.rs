@@ -175,6 +175,11 @@ impl Dissemination {
         self.step(now, out, |this, step| this.on_fetch(step, guest, headers));
     }
 
+    /// The stored batches that no executed block names, as [`Restored::unexecuted`] wants them.
+    pub fn unexecuted_batches(&self) -> Vec<BatchHeader> {
+        self.holdings.stored_and_unexecuted()
+    }
+
     /// Every transfer that was accepted here and has not been seen executed.
     pub fn unfinished(&self) -> Vec<Verified<Transfer>> {
         self.author.unfinished()

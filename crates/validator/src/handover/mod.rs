@@ -12,8 +12,11 @@ mod collector;
 mod declarations;
 mod departure;
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{Signature, Transfer, Verified};
+use tidewater_protocol::{BatchHeader, Block, Height, Signature, Transfer, Verified};
 
 pub(crate) use self::collector::Collector;
 pub use self::collector::{CheckedHandover, HandoverCheck};
@@ -30,14 +33,51 @@ pub enum HandoverMessage {
     Declaration(Transfer),
 }
 
-/// What one epoch's validator leaves to the next. Losing it costs only time.
+/// What one epoch's validator leaves to the next. Losing it costs only time and disk space.
 #[derive(Clone, Debug, Default)]
 pub struct Carryover {
     /// Accepted, and not seen executed. They are batched again (H4).
     pub(crate) transfers: Vec<Verified<Transfer>>,
+    /// Stored, and not seen executed. To find these on the disk takes a minute's blocks.
+    pub(crate) batches: Vec<BatchHeader>,
+    /// Committed, and not seen executed.
+    pub(crate) blocks: Vec<Arc<Block>>,
     pub(crate) vitals: Vitals,
     pub(crate) refill_blocks: Option<u64>,
 }
 
 #[cfg(test)]
 mod tests;
+
+impl Carryover {
+    /// The stored batches that no block up to `executed` names. The executor may have got further
+    /// than the old validator heard, and an executed batch in this list would be erased.
+    pub(crate) fn unexecuted_batches(&self, executed: Height) -> impl Iterator<Item = BatchHeader> {
+        let blocks = self.blocks.iter().filter(|block| block.height() <= executed);
+        let named = blocks.flat_map(|block| block.certificates());
+        let named: BTreeSet<_> = named.map(|certificate| certificate.statement.digest()).collect();
+        self.batches.iter().copied().filter(move |header| !named.contains(&header.digest()))
+    }
+}
+
+#[cfg(test)]
+mod carryover_tests {
+    use tidewater_testkit::{START, TestNetwork};
+
+    use super::*;
+
+    #[test]
+    fn h3_a_batch_that_was_executed_unheard_is_not_left_to_expire() {
+        let network = TestNetwork::new(4);
+        let batches = [1, 2, 3].map(|it| network.batch(0, START, &[network.transfer(0, 1, it)]));
+        let first = network.block(network.committee.root(), START, &batches[..1]);
+        let second = network.block(first.reference(), START, &batches[1..2]);
+        let headers = batches.map(|batch| *batch.header());
+        let (batches, blocks) = (headers.into(), vec![first, second]);
+        let carryover = Carryover { batches, blocks, ..Carryover::default() };
+        for executed in 0..=2 {
+            let left = Vec::from_iter(carryover.unexecuted_batches(Height(executed as u64)));
+            assert_eq!(left, headers[executed..]);
+        }
+    }
+}

@@ -38,6 +38,10 @@ impl Validator {
             Input::Refill(blocks_left) => self.wholeness.on_refill(blocks_left),
             Input::Written(written) => {
                 self.chain.on_written(now, &written);
+                if written.synced {
+                    // Only so that the next validator knows of them. The shares stay unsent.
+                    self.dissemination.on_stored(now, &written.batches, &mut Vec::new());
+                }
                 if self.departure.as_mut().is_some_and(|it| it.on_written(now, &written)) {
                     actions.push(Action::EnterEpoch(Box::new(self.carryover())));
                 }
@@ -65,6 +69,8 @@ impl Validator {
     fn carryover(&self) -> Carryover {
         Carryover {
             transfers: self.dissemination.unfinished(),
+            batches: self.dissemination.unexecuted_batches(),
+            blocks: self.chain.unexecuted().cloned().collect(),
             vitals: self.vitals.clone(),
             refill_blocks: self.wholeness.refill_blocks(),
         }

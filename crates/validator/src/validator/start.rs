@@ -88,8 +88,9 @@ fn for_dissemination(restored: &Restored) -> dissemination::Restored {
         .flat_map(|block| block.certificates())
         .map(|certificate| certificate.statement)
         .filter(|header| header.expiry >= restored.executed_timestamp);
+    let carried = restored.carryover.unexecuted_batches(restored.executed_height);
     dissemination::Restored {
-        unexecuted: restored.unexecuted_batches.clone(),
+        unexecuted: restored.unexecuted_batches.iter().copied().chain(carried).collect(),
         executed: executed.collect(),
         executed_at: restored.executed_timestamp,
     }
