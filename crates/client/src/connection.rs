@@ -1,4 +1,4 @@
-//! One address of a client API, whoever is behind it, and learning of newer epochs from it (E2).
+//! One address of a client API, whoever is behind it, and learning of newer epochs from it (K2).
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;

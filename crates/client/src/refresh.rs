@@ -1,4 +1,4 @@
-//! Asks the validators whether a newer epoch has begun (E3).
+//! Asks the validators whether a newer epoch has begun (K3).
 //!
 //! An answer names its epoch, but a liar with retired keys would go on naming the old one. So a
 //! client asks the whole committee before it believes its first answer, and regularly after that.

@@ -1,4 +1,4 @@
-//! Which validators a client talks to in each epoch, and in what order (E4).
+//! Which validators a client talks to in each epoch, and in what order (K4).
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;

@@ -73,7 +73,7 @@ impl Keeper {
         blocks.max(self.shared.trouble.lock().is_damaged.into())
     }
 
-    /// After a wipe, the fill stops where this validator's earlier archive ends (E16).
+    /// After a wipe, the fill stops where this validator's earlier archive ends (E20).
     ///
     /// The archive is believed only once the fill has come down to it, and the chain of execution
     /// records from the peers' snapshot leads to the very record that the archive ends with.

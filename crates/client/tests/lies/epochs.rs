@@ -1,4 +1,4 @@
-//! Committees that change, and keys that have retired (E1 to E5).
+//! Committees that change, and keys that have retired (K1 to K5).
 //!
 //! In epoch 1 member 4 has taken the place of member 0, whose key is now the liars'. Member 1 lies.
 

@@ -1,4 +1,4 @@
-//! D5, D8 and D9: an old store costs no more than a young one, and survives the loss of its disk.
+//! W5, W8 and W9: an old store costs no more than a young one, and survives the loss of its disk.
 
 use std::sync::Arc;
 
