@@ -42,6 +42,7 @@ For the first we tried three cures against the first form of `strand-one`, with 
 
 The echo removes the cause, but its figures flatter it: the other attacks still work. It also slows the common failure to guard against a rare one. We chose the
 single condition, which elections already had. Its price is small, because [the long timeout gains little](one-timeout-rule.md#what-else-went): 0.6 s at the median with a slow disk.
+In one seed of `hosts-third-returns`, where 33 restarts bring timeouts, p99 was 3.09 s without the cure and 3.07 s with it.
 The losers were switches in a scratch build, and were not committed. Announcing what is on the branch took the p99 from 8.9 to 7.8 s with 31 validators, and changed nothing with 10.
 
 [The odds after these changes](../results/simulator/README.md#the-worst-attacks-on-leadership) are with the simulator's results.
