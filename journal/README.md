@@ -2,7 +2,24 @@
 
 One entry for each decision: the problem, the options with their numbers, why one won, and what we
 guessed wrong. An entry tells how things stood when it was written. [The protocol](../docs/protocol.md)
-and [performance](../docs/performance.md) say how they stand now.
+and [performance](../docs/performance.md) say how they stand now. Older entries use some words and rules that are gone, such as *pace* and *pooling*.
+
+## Start here
+
+These ten decisions mattered most. Each is listed again under its subject.
+
+| the question | what we chose, and what it taught us |
+|---|---|
+| [A new leader for each block?](leader-tenure.md) | No. A leader that stays and pipelines its blocks saves 200 ms across continents. |
+| [Who gets a batch's signatures?](shares-to-the-leader.md) | The leader as well as the author. That saves a trip, about 100 ms. |
+| [Must everyone verify every client signature?](who-checks-signatures.md) | No. The promises need only f+1 checkers among a certificate's signers. |
+| [Do those three hold on real machines?](three-trade-offs-on-hosts.md) | Yes, but the simulator had one of the CPU costs backwards. |
+| [When is a leader replaced?](one-timeout-rule.md) | By one timeout rule. We had added a rule for each attack, and they still did not suffice. |
+| [How often are batches and blocks made?](intervals-in-genesis.md) | At intervals that genesis sets. We removed an adaptive pace that followed the wrong validator. |
+| [When does a wiped validator stop counting as faulty?](wiped-disks.md) | For a few rounds, never. The model check refuted our design's claim in four seconds. |
+| [How does the committee change?](handover.md) | By replacing the state machine, so that consensus needs no rules about epochs. |
+| [How is an exchange of currencies made atomic?](payments.md) | As one signed transfer with several legs, which no validator can split. |
+| [Why did the simulator miss what real hosts showed?](simulating-hosts.md) | It had no CPU, and its clients were not the SDK. It now has both. |
 
 ## Measuring
 
@@ -10,6 +27,7 @@ and [performance](../docs/performance.md) say how they stand now.
 - [What a hundred validators on real hosts taught us](real-hosts.md)
 - [The three trade-offs, on real hosts](three-trade-offs-on-hosts.md)
 - [Trying what an operator is given](running-it-for-real.md)
+- [Where a newcomer stumbled in the documents](a-newcomer-reads-the-docs.md)
 
 ## Dissemination
 
