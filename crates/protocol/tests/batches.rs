@@ -62,6 +62,7 @@ fn a_header_describes_its_payload_exactly() {
         BatchHeader { payload_digest: Default::default(), ..sound },
     ] {
         assert_eq!(join(header), Err(BatchError::PayloadMismatch), "{header:?}");
+        assert_ne!(header.digest(), batch.digest());
     }
     let encoding = [&batch.encoding_before_payload()[..], batch.payload()].concat();
     assert_eq!(encoding, codec::encode(&batch));

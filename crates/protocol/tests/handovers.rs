@@ -66,5 +66,6 @@ fn a_retired_committee_proves_receipts_only_up_to_its_last_block() {
         let receipt = Receipt { inclusion: Inclusion { entry, path: Default::default() }, results };
         assert_eq!(epochs.verify_saved(id, receipt).is_ok(), is_proof);
     }
-    assert_ne!(first.hash(founders.network()), handover(founders, 10, 3).hash(founders.network()));
+    let hashes = [first, handover(founders, 10, 3)].map(|it| it.hash(founders.network()));
+    assert_eq!(hashes.map(|hash| epochs.includes(hash)), [true, false]);
 }

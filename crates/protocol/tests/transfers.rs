@@ -164,6 +164,18 @@ fn the_largest_transfers_parse_and_none_that_is_larger_or_cut_short() {
 }
 
 #[test]
+fn a_change_locks_its_reserve_in_a_currency_that_the_network_has() {
+    let (network, currency) = (TestNetwork::new(1), "EUR".parse().unwrap());
+    let (wallet, setting) = (network.wallet(0), Setting::Consent(true));
+    let change =
+        network.signed(&[(0, 0)], Action::Change { wallet, currency, sequence: 0, setting });
+    assert_eq!(
+        change.check_fields(&network.committee),
+        Err(TransferError::UnknownCurrency(currency))
+    );
+}
+
+#[test]
 fn an_order_that_no_batch_could_hold_is_refused() {
     let parameters = Parameters { max_batch_bytes: 1_000, ..Parameters::for_committee_of(1) };
     let network = TestNetwork::with(1, 2, parameters);

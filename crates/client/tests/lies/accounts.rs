@@ -84,10 +84,12 @@ async fn an_answer_is_for_the_height_asked_and_signed_by_the_validator_asked() {
 #[tokio::test]
 async fn f_liars_move_neither_the_height_nor_the_amount_of_a_confirmed_balance() {
     let (keys, now) = (TestNetwork::new(7), SystemTime::now().into());
-    for claimed_height in [1, 1_000] {
-        let liar = |index| validator(&keys, (index, claimed_height), now, |it| it.amount += 1);
-        let honest = [2, 3, 4].map(|index| validator(&keys, (index, 10), now, |_| {}));
-        let client = client_of(&keys, (0..2).map(liar).chain(honest)).await;
+    for (claimed_height, liars) in [(1, 0..2), (1_000, 0..2), (1, 2..4), (1_000, 1..3)] {
+        let script = |index| match liars.contains(&index) {
+            true => validator(&keys, (index, claimed_height), now, |it| it.amount += 1),
+            false => validator(&keys, (index, 10), now, |_| {}),
+        };
+        let client = client_of(&keys, (0..5).map(script)).await;
         let confirm = async || client.confirmed_balance(keys.wallet(1), Currency::USD).await;
         assert_eq!(confirm().await.unwrap().statement, balance_at(&keys, 10, now));
 

@@ -107,3 +107,14 @@ fn d11_a_late_proposal_of_a_committed_batch_does_not_have_it_released() {
     cluster.run(ms(1_000));
     assert_eq!(cluster.nodes[1].stored.len(), 1);
 }
+
+#[test]
+fn d5_a_batch_that_fails_its_check_is_not_kept() {
+    let mut cluster = Cluster::new(4);
+    let batch = cluster.network.batch(0, cluster.now, &[cluster.network.transfer(0, 1, 0)]);
+    cluster.deliver(0, 1, Message::Push(batch));
+    assert_eq!(
+        (cluster.status(1).windows[0], cluster.nodes[1].stored.len()),
+        (Usage::default(), 0)
+    );
+}

@@ -208,6 +208,16 @@ fn e10_an_id_is_known_in_memory_until_its_run_has_been_handed_out() {
     assert_eq!(bucket.end(), START + Duration::from_secs(2));
 }
 
+/// Storage searches a run by halving it.
+#[test]
+fn e10_a_run_is_in_order_of_fingerprints() {
+    let mut books = Books::new();
+    let transfers: Vec<_> = (0..20).map(|serial| books.transfer((0, 1, 1), serial, 500)).collect();
+    books.execute(0, &[&transfers]);
+    books.execute(1_000, &[]);
+    assert!(books.runs[0].entries.len() == 20 && books.runs[0].entries.is_sorted());
+}
+
 #[test]
 fn e11_the_past_stays_readable_for_five_seconds_or_back_to_a_pinned_block() {
     let mut books = Books::new();

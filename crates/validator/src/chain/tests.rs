@@ -22,6 +22,7 @@ fn advance(chain: &mut Chain, now: Timestamp, held: &[Batch]) -> Vec<String> {
     chain.advance(now, |digest| held.iter().any(|batch| batch.digest() == *digest), &mut actions);
     let describe = |action| match action {
         Action::Write(Write::Commit(commit)) => format!("write {}", commit.tip().height),
+        Action::Write(Write::Blocks(blocks)) => format!("write {} ended", blocks.len()),
         Action::Execute(Assignment::Final(block)) => format!("execute {}", block.height()),
         Action::Execute(Assignment::Tentative(block)) => format!("try {}", block.height()),
         Action::Execute(Assignment::Confirm(block)) => format!("confirm {}", block.height()),
@@ -45,6 +46,7 @@ fn p4_nothing_executes_past_a_missing_batch() {
     chain.on_executed(Height(1));
     assert!(advance(&mut chain, START, &all_but_second).is_empty());
     assert_eq!(advance(&mut chain, START, &batches), ["execute 2", "execute 3"]);
+    assert_eq!(chain.executed().height, Height(1));
 }
 
 #[test]
@@ -182,4 +184,12 @@ fn commits_that_come_before_the_ended_epochs_blocks_wait_in_order_and_take_up_ro
     early.push(large.clone());
     assert_eq!((early.newest(), early.has_room()), (Some(Height(2)), false));
     assert!(early.take() == [small, large] && early.has_room());
+}
+
+#[test]
+fn h5_blocks_of_an_ended_epoch_are_written_and_executed_like_others() {
+    let (network, mut chain) = (TestNetwork::new(4), Chain::new(&Restored::default()));
+    let (blocks, batches) = branch(&network, 2, 0);
+    chain.extend_ended(&blocks);
+    assert_eq!(advance(&mut chain, START, &batches), ["write 2 ended", "execute 1", "execute 2"]);
 }
