@@ -5,8 +5,9 @@ use std::time::Duration;
 use tidewater_ledger::ChunkError;
 use tidewater_protocol::Rejection::*;
 use tidewater_protocol::{
-    Action, Amendment, Change, Currency, CurrencyRules, Epoch, Governance, GovernanceEntry,
-    KeyChange, Member, Order, Outcome, Parameters, Ready, Rejection, Setting, Timestamp, Transfer,
+    Action, Amendment, Change, Currency, CurrencyRules, Epoch, GoWithout, Governance,
+    GovernanceEntry, KeyChange, Member, Order, Outcome, Parameters, Ready, Rejection, Setting,
+    Timestamp, Transfer,
 };
 use tidewater_testkit::{START, TestNetwork};
 
@@ -361,6 +362,16 @@ fn a_quorum_can_go_without_up_to_f_members() {
     assert_eq!(it.epoch(), 0, "two orders do not add up to more than f");
     it.ready(&[6], true);
     assert_eq!((it.epoch(), it.names().len()), (1, 7));
+}
+
+#[test]
+fn fewer_than_a_quorum_cannot_go_without_anybody() {
+    let mut it = Council::of(4);
+    it.amend(&RAISE).unwrap();
+    let amendment = it.state().pending_amendment().unwrap().hash;
+    let order = GoWithout { amendment, members: vec![it.network.governance_key(3)] };
+    let by_two = it.network.approved_by(order, [KEYS, KEYS + 1]);
+    assert_eq!(it.submit(GovernanceEntry::GoWithout(by_two)), Err(ShortOfSignatures));
 }
 
 #[test]
