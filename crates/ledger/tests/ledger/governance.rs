@@ -331,6 +331,25 @@ fn a_parameter_can_change_while_the_others_stay() {
 }
 
 #[test]
+fn keys_that_came_after_genesis_are_never_used_again_either() {
+    let mut it = Council::of(4);
+    for generation in 1..=2 {
+        it.change_keys(1, generation).unwrap();
+        it.all_ready();
+        it.wait(KEY_CHANGE_INTERVAL_MS);
+    }
+    assert_eq!((it.epoch(), it.change_keys(1, 1)), (2, Err(KeyReused)));
+}
+
+#[test]
+fn a_members_own_change_needs_a_usable_address() {
+    let mut it = Council::of(4);
+    let mut applicant = it.network.applicant(1, 1);
+    applicant.member.peer_address = "no port".into();
+    assert_eq!(it.submit(it.network.change_keys(it.state(), applicant)), Err(Unworkable));
+}
+
+#[test]
 fn a_member_may_repeat_its_own_pending_change() {
     let mut it = Council::of(4);
     it.change_keys(0, 1).unwrap();
@@ -482,6 +501,11 @@ fn a_key_change_voids_no_amendment_no_signature_and_no_declaration() {
     assert_eq!((it.epoch(), it.state().awaited()), (2, vec![it.member(0, 1)]));
     it.ready_with_new_keys(0, 1);
     assert_eq!((it.epoch(), it.state().configuration().version), (3, 2));
+    assert_eq!(
+        it.state().configuration().validators[1],
+        it.member(1, 1),
+        "its old keys stay retired"
+    );
 }
 
 #[test]
