@@ -103,6 +103,7 @@ These ten decisions mattered most. Each is listed again under its subject.
 
 - [A simulator that can fail](simulator.md)
 - [A simulator that sees what real hosts see](simulating-hosts.md)
+- [Finding the checks that no test would miss](mutation-testing.md)
 - [A load generator that leaves the machine to the validators](load-generator.md)
 - [Checking a run that is too large to move](checking-from-outside.md)
 - [Slow log writes did not bring the collapse back](slow-log-writes.md)

@@ -118,6 +118,8 @@ fn h1_nothing_is_executed_on_top_of_an_epochs_last_block_until_the_next_epoch_is
     assert!(rig.write([Write::Handovers(vec![certified.into()])]));
     let restored = rig.replica.executor.enter_epoch(Default::default()).unwrap();
     assert_eq!((restored.executed_height, restored.just_executed.len()), (last, 1));
+    assert_eq!(restored.last_blocks, [(last, history.block(last).digest())]);
+    assert!(restored.handover.is_some());
     assert_eq!(rig.replica.executor.epoch(), Epoch(1));
     assert!(matches!(rig.execute(next), Some(Execution::Done(_))));
 }
