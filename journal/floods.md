@@ -88,7 +88,7 @@ peers that is over 6 GB, and the first batches were checked, stored and ordered 
 We built the third. It needs only the header, so the links now show a long frame's first bytes to the validator, and a mute cuts the
 frame off. The kernel then takes about what was in flight: 0.4 MB in a test with 1,500-byte packets, and 6.5 MB if we only stop reading.
 
-With [50 real validators behind one link](../results/flood-onset), an honest validator read 7 to 11 MB of flood where it had read 53 to 68, and p99
+With 50 real validators behind one link (`git show 77cd891:results/flood-onset`), an honest validator read 7 to 11 MB of flood where it had read 53 to 68, and p99
 fell from 5.9 s to between 3.8 and 4.1. That is still over 3 s. With 16, in one pair of runs on a busy machine, it read 108 MB against 157, and
 p99 was 5.2 s against 6.9: there the flood is little over the cap. A first try with 31 validators at 15,000 a second had collapsed before the
 fault, on the old code, and we did not repeat it.

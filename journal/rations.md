@@ -34,7 +34,7 @@ One run each. Those marked * had 16 or 20 s of load and deadlines of 15 s, and t
 | and 30 s without reading for twice the due; a backlog's dates must be an interval apart (3046d29) | all three held | a review showed that it shut an honest third out after a heal, since they had kept a faster pace while cut off |
 | **no such penalty; exceeding the due forfeits the backlog** | all three held | |
 
-Every run of the three rows with the last two designs, of 280,508 transfers. The last of each is the last design ([reports](../results/faults/rations/table.md)).
+Every run of the three rows with the last two designs, of 280,508 transfers. The last of each is the last design (reports: `git show 77cd891:results/faults/rations/table.md`).
 
 | | not acked | p50, s | p99, s |
 |---|---|---|---|

@@ -75,7 +75,7 @@ impl Validator {
         self.results.take_over(now, &restored.just_executed, &mut self.from_start);
         let transfers = restored.carryover.transfers;
         // After a restart no client waits for them here. And an old disk may hide what we have just
-        // sealed, so that sealing at once would look like a flood (D19).
+        // sealed, so that sealing at once would look like a flood (D6).
         if self.ordering.is_some() && self.vitals.has_rejoined() && !transfers.is_empty() {
             self.dissemination.enqueue(now, transfers, &mut self.from_dissemination);
         }
