@@ -106,12 +106,20 @@ impl Backend for NodeBackend {
     ) -> Result<StatementPage, Unavailable> {
         self.require_caught_up(query.cursor.is_none())?;
         let StatementQuery { wallet, currency, cursor, limit, proofs, .. } = query;
-        let read =
-            move |reader: &Reader, _: &_| match reader.statement(wallet, currency, cursor, limit) {
-                Err(ReadError::Uncertified) => Ok(None),
-                page => page.map(Some),
-            };
-        let page = once_signed(|| self.read(caller, read)).await?.ok_or(Unavailable::Behind)?;
+        let read = |limit| {
+            self.read(caller, move |reader, _| {
+                match reader.statement(wallet, currency, cursor, limit) {
+                    Err(ReadError::Uncertified) => Ok(None),
+                    page => page.map(Some),
+                }
+            })
+        };
+        let mut page = read(limit).await?;
+        // That has asked for the whole page's signatures. Polling for one entry costs far less.
+        if page.is_none() && once_signed(|| read(1)).await?.is_some() {
+            page = read(limit).await?;
+        }
+        let page = page.ok_or(Unavailable::Behind)?;
         Ok(StatementPage { records: records(page.entries, proofs), next_cursor: page.next })
     }
 
