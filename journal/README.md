@@ -82,6 +82,7 @@ These ten decisions mattered most. Each is listed again under its subject.
 - [Deciding: amendments, key changes and readiness](governance.md)
 - [Handing over: a restart that keeps the ledger and the links](handover.md)
 - [Clients that follow the committee](following-epochs.md)
+- [Testing handovers](testing-handovers.md)
 
 ## Links and clients
 

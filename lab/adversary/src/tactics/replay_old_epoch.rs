@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use tidewater_dissemination::Message::Push;
-use tidewater_ordering::Message::{Certificates, Proposal};
+use tidewater_ordering::Message::{Certificates, CommitVote, Proposal, SyncInfo, Vote};
 use tidewater_protocol::{Block, ValidatorIndex};
 use tidewater_scenario::FaultKind::ReplayOldEpoch as KIND;
 use tidewater_validator::{Machine, Message};
@@ -27,12 +27,19 @@ pub struct ReplayOldEpoch {
 
 impl Tactic for ReplayOldEpoch {
     fn hear(&mut self, agent: &mut Agent, _: ValidatorIndex, message: &mut Message) -> Heed {
-        keep(agent, message);
+        keep_proofs(agent, message);
         Heed::Pass
     }
 
     fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
-        keep(agent, &outgoing.message);
+        keep_proofs(agent, &outgoing.message);
+        if let Message::Dissemination(Push(_))
+        | Message::Results(_)
+        | Message::Handover(_)
+        | Message::Ordering(Vote(_) | CommitVote(_)) = &outgoing.message
+        {
+            agent.plot.keep(agent.committee().epoch(), outgoing.message.clone());
+        }
         let stale = self.old.iter().flatten().find_map(|old| match old {
             Message::Ordering(Certificates(certificates)) => certificates.first(),
             _ => None,
@@ -56,21 +63,13 @@ impl Tactic for ReplayOldEpoch {
     }
 }
 
-fn keep(agent: &Agent, message: &Message) {
-    let keep = |message| agent.plot.keep(agent.committee().epoch(), message);
-    match message {
-        Message::Dissemination(Push(batch)) if batch.header().author != agent.me() => {}
-        Message::Ordering(Proposal(proposal)) => {
-            let block = &proposal.block;
-            keep(message.clone());
-            if !block.certificates().is_empty() {
-                keep(Message::Ordering(Certificates(block.certificates().to_vec())));
-            }
-        }
-        Message::Dissemination(Push(_))
-        | Message::Ordering(_)
-        | Message::Results(_)
-        | Message::Handover(_) => keep(message.clone()),
-        _ => {}
+/// Of what others say, it keeps only what anyone may pass on. A vote under another's name would get
+/// it banned before its old proofs were looked at.
+fn keep_proofs(agent: &Agent, message: &Message) {
+    let Message::Ordering(Proposal(proposal)) = message else { return };
+    let keep = |proofs| agent.plot.keep(agent.committee().epoch(), Message::Ordering(proofs));
+    keep(SyncInfo(proposal.sync_info.clone()));
+    if !proposal.block.certificates().is_empty() {
+        keep(Certificates(proposal.block.certificates().to_vec()));
     }
 }

@@ -1,0 +1,63 @@
+# Testing handovers
+
+**The problem.** The design of epochs had been checked on paper only. The simulator assumed in many places that a
+validator is its index, and that there is one committee. A handover lasts about half a second, so a fault at a
+random time seldom hits the step that matters.
+
+## What was chosen
+
+**Numbers outside, indices inside.** Hosts, clients and faults name a validator by a number that never changes. One small
+type, `Roster`, translates at the edge of a process. We did not give numbers a type of their own, which would have touched
+every file of the simulator. The price is that the compiler cannot tell the two apart.
+
+**Handovers on top of the old seeds.** A seed draws its changes from a random stream of its own, after its other faults. So
+the seeds without handovers draw what they drew before, and the old tests keep their meaning.
+
+**Faults that wait for a step.** Such a fault strikes within two syncs of its victim's step. The planted bugs
+`handover-signed-before-sync` and `no-fence-in-first-round` each need a kill within milliseconds of one message. They were
+caught at seeds 23 and 6. We did not measure how many seeds faults at random times would take.
+
+**Operators that look at the log, and not at receipts.** They submit whatever the state does not show yet. A lost entry, a
+crash and a repeat then need no code of their own. They also judge liveness: a change that could be made must be made
+within 40 s. That check, and not the gap between receipts, is what reported the first and the third bug below.
+
+**The same f places.** Lies and lost disks follow a place in the committee, from a leaver to the newcomer that replaces it.
+The committee never shrinks below the founders' 3f+1. This keeps every committee within its f without a count at run time. It
+also means that no seed has more faults after the committee has grown than before.
+
+## What it found
+
+All three are in [the register](../docs/bugs.md). None broke safety.
+
+| bug | how often |
+|---|---|
+| An epoch stalled for ever if its first election failed after a vote | 4 of the first 60 seeds |
+| Lowering the limit on deadlines stalled transfers in flight, for up to 43 s | 5 of 200 |
+| A rolled-back validator sealed a batch too early in a new epoch, and was muted for 60 s | 1 of about 1,500 |
+
+For the second, the better fix is to honour the old limit for one more period. The next committee would have to know
+that limit, which changes the handover's format in three SDKs. We refuse such an amendment instead. So the limit can never be
+lowered again, and a network should raise it with care.
+
+The fix for the third removes the handover's part in it. A rolled-back validator that catches up within a second of a heavy batch could still be
+muted. It counts among the f, and no seed has shown it.
+
+## What we got wrong
+
+- **The first `replay-old-epoch` was too eager.** It repeated everything that it had heard, also other validators' votes. It then missed the planted bug
+  `old-epoch-counts` in 200 seeds. We think that a vote under another's name got it banned before its old proofs were looked at. It now
+  repeats only its own messages, and proofs that anyone may pass on, and the bug is caught at seed 10.
+- **`junk-parcels` divided by the number of liars in the committee,** which is zero once the only liar has been voted out. Four seeds failed
+  as "spins on its timer", through the liar's fault and not the validator's.
+- **`scripts/planted-bugs` had stopped building** when the simulator began to use the SDK, and its `--check` could not see that.
+- **`peers.addresses` could redirect only founders,** so the lab's relays could not have cut off a newcomer. It now takes a member's name.
+
+## What is not tested here
+
+- No liar in the simulator holds a quorum, or f+1, of *retired* keys. The SDKs' and the validator's own tests do that.
+- The simulator has no second protocol version, no reset of an issuer's keys, and no thief who runs a stolen old key. It adds a currency, but no client pays in it.
+- Simulated hosts learn of handovers from anyone they can reach. The real greetings and seeds run only on real processes.
+- About one seed in five gives a change up, because a fault that never ends makes it impossible. With four members, one that is down for good
+  blocks the replacement of any other.
+
+The figures are in [results/handovers](../results/handovers/README.md).
