@@ -24,7 +24,7 @@ use crate::roster::number_of;
 use crate::surroundings::Surroundings;
 
 /// An entry is submitted again, signed anew, after this long.
-const ENTRY_LIFETIME: Duration = Duration::from_secs(3);
+const RESUBMISSION_INTERVAL: Duration = Duration::from_secs(3);
 /// How long an amendment waits for members that are down, before a quorum goes without them.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How long a change may take while nothing stands in its way.
@@ -121,9 +121,11 @@ impl Operators {
         if world.now() < self.submit_at {
             return Vec::new();
         }
-        self.submit_at = world.now() + ENTRY_LIFETIME;
+        self.submit_at = world.now() + RESUBMISSION_INTERVAL;
+        // The deadline that `tidewater governance submit` sets.
+        let deadline = world.now() + governance.configuration().parameters.max_deadline_ahead() / 2;
         let entries = self.entries(&governance, &is_well, world).into_iter();
-        entries.map(|entry| world.keys.submission(entry, self.submit_at)).collect()
+        entries.map(|entry| world.keys.submission(entry, deadline)).collect()
     }
 
     fn look(&mut self, hosts: &[Host], world: &Surroundings<'_>) -> Option<Arc<Governance>> {
