@@ -74,7 +74,7 @@ impl Job {
             Work::Assemble(tallies) => Finding::Assembled(assemble(tallies, committee)),
             Work::CheckParcel { from, parcel } => Finding::ParcelChecked {
                 from,
-                size_bytes: parcel.size_bytes(),
+                size_bytes: parcel.counted_bytes(),
                 transfers: check_parcel(parcel.transfers, committee),
             },
             Work::List(batch) => Finding::Listed {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_protocol::{
-    BatchHeader, CAP_BYTES_PER_TRANSFER, Committee, Epoch, Parameters, ValidatorIndex,
+    BatchHeader, CAP_BYTES_PER_TRANSFER, Committee, Epoch, Parameters, Transfer, ValidatorIndex,
 };
 
 use crate::Config;
@@ -87,6 +87,12 @@ impl Limits {
     /// n-1 times at once, so a backlog leaves in several and not in one burst.
     pub fn batch_bytes(&self, interval: Duration) -> u64 {
         (2 * self.bytes_in(interval)).min(self.max_batch_bytes)
+    }
+
+    /// The most that one transfer in a parcel may count as (D18). A helper keeps half of each batch
+    /// for its own clients. Only a governance entry can be over this.
+    pub fn largest_handed_off_bytes(&self) -> u64 {
+        (self.batch_bytes(self.batch_interval) / 2).max(Transfer::MAX_BYTES as u64)
     }
 
     /// How long after an author's previous batch one of several transfers and this size may be

@@ -78,4 +78,8 @@ impl Parcel {
     pub fn size_bytes(&self) -> u64 {
         self.transfers.iter().map(|transfer| transfer.bytes().len() as u64).sum()
     }
+
+    pub(crate) fn counted_bytes(&self) -> u64 {
+        self.transfers.iter().map(crate::queue::counted_bytes).sum()
+    }
 }

@@ -26,9 +26,16 @@ impl Pending {
         Self { id: transfer.id(), transfer, accepted: None }
     }
 
-    pub fn size_bytes(&self) -> u64 {
-        self.transfer.bytes().len() as u64
+    pub fn counted_bytes(&self) -> u64 {
+        counted_bytes(&self.transfer)
     }
+}
+
+/// The room that a transfer takes in a queue, a parcel or a batch: its size, or that of as many
+/// plain transfers as it weighs (D2). The rate cap is paid after a batch is sealed, so by size alone
+/// a few heavy governance entries could silence an author for seconds.
+pub(crate) fn counted_bytes(transfer: &Transfer) -> u64 {
+    transfer.bytes().len().max(transfer.weight() * Transfer::MIN_BYTES) as u64
 }
 
 pub(crate) struct FairQueue<Source, Item> {
@@ -142,7 +149,7 @@ impl<Source: Copy + Ord> FairQueue<Source, Pending> {
     /// Moves transfers to `taken`, in fair order, for as long as they fit in `room_bytes`.
     pub fn take(&mut self, room_bytes: &mut u64, taken: &mut Vec<Pending>) {
         while let Some(pending) = self.pop_within(*room_bytes) {
-            *room_bytes -= pending.size_bytes();
+            *room_bytes -= pending.counted_bytes();
             taken.push(pending);
         }
     }

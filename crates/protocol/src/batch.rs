@@ -116,11 +116,15 @@ impl BatchHeader {
     pub fn check_limits(&self, committee: &Committee) -> Result<(), BatchError> {
         let parameters = committee.parameters();
         let latest_expiry = self.not_before + parameters.max_batch_lifetime();
+        // It may weigh as much as a full batch of plain transfers. One entry alone may weigh more.
+        let most_weight = parameters.max_batch_bytes / Transfer::MIN_BYTES as u32;
+        let is_too_large = self.size_bytes > parameters.max_batch_bytes
+            || (self.transfer_count > 1 && self.weight > most_weight);
         if self.epoch != committee.epoch() {
             Err(BatchError::OtherEpoch)
         } else if !committee.contains(self.author) {
             Err(BatchError::UnknownAuthor)
-        } else if self.transfer_count == 0 || self.size_bytes > parameters.max_batch_bytes {
+        } else if self.transfer_count == 0 || is_too_large {
             Err(BatchError::Size)
         } else if !(self.not_before..=latest_expiry).contains(&self.expiry) {
             Err(BatchError::Lifetime)

@@ -111,7 +111,7 @@ impl HandOff {
         transfers.retain(|pending| !self.contains(&pending.id));
         for (place, pending) in transfers.iter().enumerate() {
             self.places.insert(pending.id, (number, place));
-            self.window.sent(pending.size_bytes());
+            self.window.sent(pending.counted_bytes());
         }
         if transfers.is_empty() {
             return;
@@ -150,7 +150,7 @@ impl HandOff {
             let parcel = self.parcels.get_mut(&number).expect("a placed transfer has a parcel");
             let (pending, is_seen) = parcel.transfers[place].take().expect("it was placed");
             let helper = &mut self.helpers[parcel.helper.as_usize()];
-            self.window.completed(now, pending.size_bytes());
+            self.window.completed(now, pending.counted_bytes());
             // It is unseen if it has been handed off anew since this batch was listed.
             parcel.unseen -= usize::from(!is_seen);
             helper.unseen -= usize::from(!is_seen);
@@ -213,7 +213,7 @@ impl HandOff {
             parcel.transfers.into_iter().flatten().map(|(pending, _)| pending).collect();
         for pending in &transfers {
             self.places.remove(&pending.id);
-            self.window.lost(pending.size_bytes());
+            self.window.lost(pending.counted_bytes());
         }
         transfers
     }

@@ -130,7 +130,7 @@ impl Author {
             {
                 Admission::Busy { retry_after }
             } else {
-                accepted_bytes += pending.size_bytes();
+                accepted_bytes += pending.counted_bytes();
                 self.enqueue(step.now, pending);
                 Admission::Accepted
             }
@@ -169,7 +169,7 @@ impl Author {
     ) {
         self.parcel_checks.finished(from, reserved_bytes);
         for pending in transfers.into_iter().filter(|pending| self.in_flight.insert(pending.id)) {
-            let size_bytes = pending.size_bytes();
+            let size_bytes = pending.counted_bytes();
             self.handed_in.push(now, from, pending, size_bytes);
         }
     }
@@ -238,7 +238,7 @@ impl Author {
 
     fn enqueue(&mut self, now: Timestamp, pending: Pending) {
         self.in_flight.insert(pending.id);
-        let size_bytes = pending.size_bytes();
+        let size_bytes = pending.counted_bytes();
         let (client, accepted_at) = pending.accepted.unzip();
         self.local.push(accepted_at.unwrap_or(now), client, pending, size_bytes);
     }

@@ -8,6 +8,7 @@ use super::Author;
 use crate::action::Step;
 use crate::limits::Limits;
 use crate::presence::Presence;
+use crate::queue::Pending;
 
 /// What is handed off (D16) goes in parcels of this part of a batch.
 pub(super) const PARCELS_PER_BATCH: u64 = 16;
@@ -136,19 +137,23 @@ impl Author {
         let least_bytes = if is_due { 1 } else { parcel_bytes };
         while self.excess_bytes(step) >= least_bytes && self.hand_off.has_room(&limits) {
             let Some(helper) = self.hand_off.next_helper(step, presence) else { return };
-            self.send_parcel(step, helper, self.excess_bytes(step).min(parcel_bytes));
+            let (mut room_bytes, mut taken) =
+                (self.excess_bytes(step).min(parcel_bytes), Vec::new());
+            self.local.take(&mut room_bytes, &mut taken);
+            if taken.is_empty() {
+                // What no helper would take waits for a batch of our own.
+                let most_bytes = limits.largest_handed_off_bytes();
+                let Some(large) = self.local.pop_within(most_bytes) else { return };
+                taken.push(large);
+            }
+            self.send_parcel(step, helper, taken);
         }
     }
 
-    fn send_parcel(&mut self, step: &mut Step, helper: ValidatorIndex, mut room_bytes: u64) {
-        let mut taken = Vec::new();
-        self.local.take(&mut room_bytes, &mut taken);
-        if taken.is_empty() {
-            taken.extend(self.local.pop());
-        }
+    fn send_parcel(&mut self, step: &mut Step, helper: ValidatorIndex, taken: Vec<Pending>) {
         for pending in &taken {
             self.in_flight.remove(&pending.id);
-            self.allowance.handed_off(&step.limits, pending.size_bytes());
+            self.allowance.handed_off(&step.limits, pending.counted_bytes());
         }
         self.hand_off.hand(step, helper, taken);
     }

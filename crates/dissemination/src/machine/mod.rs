@@ -24,7 +24,7 @@ use crate::job::{Finding, Work};
 use crate::leader_shares::{EarlyShares, LeaderShares};
 use crate::limits::Limits;
 use crate::presence::Presence;
-use crate::queue::Pending;
+use crate::queue::{Pending, counted_bytes};
 use crate::writes::Writes;
 use crate::{Action, Admission, ClientId, Config, Message, Outcome, Parcel};
 
@@ -292,8 +292,10 @@ impl Dissemination {
     }
 
     fn on_parcel(&mut self, step: &mut Step, from: ValidatorIndex, parcel: Parcel) {
-        let size_bytes = parcel.size_bytes();
+        let size_bytes = parcel.counted_bytes();
+        let most_bytes = self.limits.largest_handed_off_bytes();
         let is_welcome = (1..=self.limits.max_batch_bytes).contains(&size_bytes)
+            && parcel.transfers.iter().all(|it| counted_bytes(it) <= most_bytes)
             && self.writes.has_room()
             && !self.intake.is_banned(step.now, from)
             && self.author.reserve_for_parcel(step, from, size_bytes);

@@ -8,3 +8,4 @@ mod expiry;
 mod fetching;
 mod hand_off;
 mod quotas;
+mod weight;
