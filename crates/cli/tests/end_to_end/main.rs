@@ -12,6 +12,7 @@ mod http;
 mod localnet;
 mod operator;
 mod payments;
+mod samples;
 mod sdk;
 mod statements;
 mod stumbles;

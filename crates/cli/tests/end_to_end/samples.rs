@@ -1,0 +1,86 @@
+//! This build must read the data folders and receipts of every release (`docs/compatibility.md`).
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+use serde_json::{Value, json};
+use tidewater_node::NodeConfig;
+
+use crate::harness::{ALICE, BOB, Folder, Process, curl, eventually, free_ports};
+
+const CONFIG: &str = "localnet/validator-0/node.toml";
+
+fn releases() -> Vec<PathBuf> {
+    let samples = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../samples")).unwrap();
+    let releases: Vec<_> = samples.map(|release| release.unwrap().path()).collect();
+    assert!(!releases.is_empty());
+    releases
+}
+
+/// Starts the unpacked validator on free ports, and gives its client URL once it is ready.
+fn start(folder: &Folder) -> (Process, String) {
+    let (old, port) = (NodeConfig::read(&folder.path(CONFIG)).unwrap(), free_ports());
+    let mut settings = folder.read(CONFIG);
+    for (new, old) in (port..).zip([old.api.listen, old.peers.listen, old.admin.listen]) {
+        settings = settings.replace(&old.to_string(), &format!("localhost:{new}"));
+    }
+    folder.write(CONFIG, settings.replace("localhost:", "127.0.0.1:"));
+    let mut command = folder.command(&format!("node --exit-with-stdin --config {CONFIG}"));
+    let log = fs::File::create(folder.path("node.log")).unwrap();
+    let mut node = Process(command.stdin(Stdio::piped()).stderr(log).spawn().unwrap());
+    eventually("the validator is ready", || {
+        assert!(node.0.try_wait().unwrap().is_none(), "{}", folder.read("node.log"));
+        curl(&format!("http://127.0.0.1:{}/ready", port + 2), &[], None).0 == 200
+    });
+    (node, format!("http://127.0.0.1:{port}"))
+}
+
+#[test]
+fn a_validator_carries_on_from_the_data_folder_of_every_release() {
+    for release in releases() {
+        let (folder, mut tar) = (Folder::new(), Command::new("tar"));
+        tar.args(["--no-same-owner", "-xzf"]).arg(release.join("network.tar.gz"));
+        assert!(tar.current_dir(folder.path("")).status().unwrap().success());
+        let (_node, url) = start(&folder);
+        let ask = |command: &str| {
+            folder.run(&format!("--json {command} --validator 0 --url {url}")).json(0)
+        };
+
+        let entries = fs::read(release.join("entries.json")).unwrap();
+        let entries: [Value; 2] = serde_json::from_slice(&entries).unwrap();
+        for old in entries {
+            let new = ask(&format!("receipt get {} --wait", old["entry"]["id"].as_str().unwrap()));
+            assert_eq!(new["transfer"]["bytes"], old["transfer"]["bytes"]);
+            assert_eq!(new["receipt"]["inclusion"]["entry"], old["entry"]);
+        }
+        let balance = |of: &str| ask(&format!("balance {of}"))["statement"]["amount"].take();
+        assert_eq!(balance(BOB), "100003550");
+        assert_eq!(balance("localnet/wallets/maria.key --currency MXN"), "42750");
+        assert_eq!(ask("governance status")["epoch"], 1);
+        ask(&format!("send --from {ALICE} --to {BOB} --amount 0.01"));
+        ask("audit");
+        // A validator would carry on without a snapshot that it cannot read.
+        let log = folder.read("node.log");
+        assert!(!log.contains("passing over a snapshot") && !log.contains("damage"), "{log}");
+    }
+}
+
+#[test]
+fn the_saved_receipts_of_every_release_verify_offline() {
+    for release in releases() {
+        let folder = Folder::new();
+        let read = |name| fs::read(release.join(format!("receipts/{name}.json"))).unwrap();
+        folder.write("genesis.json", read("genesis"));
+        let verify = || folder.run("--json receipt verify receipt.json --genesis genesis.json");
+        for basis in ["commit_voted", "committed"] {
+            folder.write("receipt.json", read(basis));
+            assert_eq!(verify().json(0)["receipt"]["results"]["statement"]["basis"], basis);
+
+            let mut forged: Value = serde_json::from_slice(&read(basis)).unwrap();
+            forged["receipt"]["results"]["statement"]["timestamp"] = json!(1);
+            folder.write("receipt.json", forged.to_string());
+            assert!(verify().output.contains("forged"));
+        }
+    }
+}

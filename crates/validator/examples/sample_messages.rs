@@ -1,0 +1,162 @@
+//! Prints one message of every kind, for `scripts/make-samples`. Each line has a message's kind and
+//! its bytes in hexadecimal. The signatures are real, but the messages tell no one story.
+
+use std::sync::Arc;
+
+use tidewater_dissemination::{self as dissemination, BatchShare, Parcel};
+use tidewater_ordering::{
+    self as ordering, DoubleProposal, Fetch, Pong, Proposal, SyncInfo, Timeout, TimeoutCertificate,
+};
+use tidewater_protocol::{
+    Basis, Batch, Block, BlockResults, CommitVote, Digest, Governance, Height, Position, Ready,
+    Round, Signed, Statement, ValidatorIndex, Vote, codec,
+};
+use tidewater_testkit::{START, TestNetwork};
+use tidewater_validator::{
+    CatchUpMessage, Description, HandoverMessage, HistoryMessage, HistoryReply, HistoryRequest,
+    Manifest, Message, RecordPiece, ResultsMessage,
+};
+
+struct Story {
+    network: TestNetwork,
+    batch: Batch,
+    block: Arc<Block>,
+    results: BlockResults,
+}
+
+fn main() {
+    let story = Story::new();
+    for message in [story.dissemination(), story.ordering(), story.history(), story.rest()].concat()
+    {
+        println!("{} {}", message.kind(), hex::encode(codec::encode(&message)));
+    }
+}
+
+impl Story {
+    fn new() -> Self {
+        let network = TestNetwork::with_real_keys(4);
+        let governance = Governance::new(&network.committee);
+        let amendment = network.amend(&governance, vec![network.admit(4)]);
+        let transfers = [network.transfer(0, 1, 2_500), network.submission(amendment, START)];
+        let batch = network.batch(1, START, &transfers);
+        let block = network.block(network.committee.root(), START, std::slice::from_ref(&batch));
+        let results = BlockResults {
+            height: block.height(),
+            block: block.digest(),
+            timestamp: START,
+            first_position: Position(0),
+            entry_count: 2,
+            root: Digest::sha256(b"results"),
+        };
+        Self { network, batch, block, results }
+    }
+
+    fn signed<S: Statement>(&self, statement: S) -> Signed<S> {
+        self.network.signer(ValidatorIndex(0)).sign(&self.network.committee, statement)
+    }
+
+    fn dissemination(&self) -> Vec<Message> {
+        use dissemination::Message::*;
+        let (batch, header, digest) = (&self.batch, *self.batch.header(), self.batch.digest());
+        let messages = [
+            Push(batch.clone()),
+            Shares(vec![BatchShare { digest, signature: self.signed(header).share.signature }]),
+            Offer(vec![header]),
+            Credit(vec![digest]),
+            Fetch(vec![header]),
+            Served { batches: vec![batch.clone()], lacking: vec![digest] },
+            HandOff(Parcel { number: 7, transfers: batch.transfers().take(1).collect() }),
+            Decline(7),
+        ];
+        messages.map(Message::Dissemination).into()
+    }
+
+    fn ordering(&self) -> Vec<Message> {
+        use ordering::Message as Ordering;
+        let (network, block, round) = (&self.network, self.block.reference(), Round(1));
+        let next_proposer = ValidatorIndex(2);
+        let vote = Vote { block, timestamp: START, next_proposer, closes_round: true, draw: 3 };
+        let timeout = Timeout { round, highest: block.rank() };
+        let groups = vec![network.certify(timeout).into_inner()];
+        let sync_info = Arc::new(SyncInfo {
+            certified: Some(network.certify(vote).into_inner()),
+            timed_out: Some(TimeoutCertificate { round, groups }),
+            committed: Some(network.certify(CommitVote(block)).into_inner()),
+        });
+        let signer = network.signer(ValidatorIndex(0));
+        let propose = |block| Proposal::new(block, sync_info.clone(), &*signer, &network.committee);
+        let proposal = propose(self.block.clone());
+        let rival = propose(network.block(network.committee.root(), START, &[])).signed();
+        let certificate = &self.block.certificates()[0];
+        let messages = [
+            Ordering::Proposal(Proposal { ticket: Some(proposal.signature), ..proposal.clone() }),
+            Ordering::Vote(self.signed(vote)),
+            Ordering::CommitVote(self.signed(CommitVote(block))),
+            Ordering::Complaint { round, overdue: Some(certificate.clone()) },
+            Ordering::Timeout { timeout: self.signed(timeout), sync_info: sync_info.clone() },
+            Ordering::SyncInfo(sync_info.clone()),
+            Ordering::Certificates(vec![certificate.clone()]),
+            Ordering::Waiting(certificate.clone()),
+            Ordering::Ping(START),
+            Ordering::Pong(Pong {
+                pinged_at: START,
+                sync_info,
+                quorum_round_trip_us: Some(160_000),
+                asks_for_closing: true,
+            }),
+            Ordering::Fetch(Fetch { height: block.height, digest: block.digest, above: Height(0) }),
+            Ordering::Blocks(vec![self.block.clone()]),
+            Ordering::Rival(rival),
+            Ordering::DoubleProposal(
+                DoubleProposal { first: proposal.signed(), second: rival }.into(),
+            ),
+        ];
+        messages.map(Message::Ordering).into()
+    }
+
+    fn history(&self) -> Vec<Message> {
+        let (height, bytes) = (self.block.height(), b"only the replica reads these".to_vec());
+        let digest = Digest::blake3(&bytes);
+        let manifest = Manifest { head: self.results, record: digest, pieces: vec![digest] };
+        let anchor = self.network.commit(std::slice::from_ref(&self.block)).into_inner();
+        let requests = [
+            HistoryRequest::Offers,
+            HistoryRequest::Description(height),
+            HistoryRequest::Piece(height, 2),
+            HistoryRequest::Records(height..=Height(9)),
+            HistoryRequest::Hold(height),
+            HistoryRequest::RecordPiece(height, 2),
+        ];
+        let replies = [
+            HistoryReply::Offers(vec![manifest.offer()]),
+            HistoryReply::Description(Description { manifest, anchor }.into()),
+            HistoryReply::Piece(height, 2, bytes.clone()),
+            HistoryReply::Records(vec![bytes.clone()]),
+            HistoryReply::RecordPiece(RecordPiece { index: 1, hashes: vec![digest.0; 2], bytes }),
+        ];
+        let requests = requests.into_iter().map(HistoryMessage::Request);
+        let messages = requests.chain(replies.map(HistoryMessage::Reply));
+        messages.chain([HistoryMessage::Whole(true)]).map(Message::History).collect()
+    }
+
+    fn rest(&self) -> Vec<Message> {
+        let (network, committee) = (&self.network, &self.network.committee);
+        let (height, blocks) = (self.block.height(), vec![self.block.clone()]);
+        let vote = |basis| self.results.vote(basis, committee.epoch());
+        let handover = network.hand_over(committee, 1, &[0, 1, 2, 3], |_| ()).statement;
+        let ready = Ready { subject: Digest::sha256(b"amendment"), is_history_whole: true };
+        let declaration = network.declaration(&network.applicant(4, 0).member, ready, START);
+        let certified = network.certify(vote(Basis::Committed)).into_inner();
+        vec![
+            CatchUpMessage::Request(height).into(),
+            CatchUpMessage::Reply(vec![network.commit(&blocks).into_inner()]).into(),
+            CatchUpMessage::AncestorsRequest(height..=Height(9)).into(),
+            CatchUpMessage::Ancestors(blocks).into(),
+            ResultsMessage::Shares(vec![self.signed(vote(Basis::CommitVoted))]).into(),
+            ResultsMessage::Request(vec![height]).into(),
+            ResultsMessage::Certificates(vec![certified]).into(),
+            HandoverMessage::Share(self.signed(handover).share.signature).into(),
+            HandoverMessage::Declaration(declaration).into(),
+        ]
+    }
+}
