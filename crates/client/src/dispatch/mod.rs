@@ -131,7 +131,7 @@ impl<W> Dispatcher<W> {
             tracks: (0..endpoints).map(|_| Track::default()).collect(),
             balancer: Balancer::new(endpoints, max_faulty, seed, now),
             meter: Meter::new(parameters, now),
-            timing: Timing::INITIAL,
+            timing: Timing::new(parameters),
             laps: Laps::new(now),
             backlog: Backlog::default(),
             parked: Vec::new(),

@@ -39,6 +39,7 @@ impl<W> Dispatcher<W> {
         rearrange(&mut self.tracks, former, Track::default);
         self.balancer.regroup(former, max_faulty, now);
         self.meter = Meter::new(parameters, now);
+        self.timing.enter_epoch(parameters);
         self.max_faulty = max_faulty;
 
         stranded.into_iter().for_each(|id| self.place(id, now));

@@ -9,11 +9,11 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use tidewater_protocol::TransferId;
+use tidewater_protocol::{Parameters, TransferId};
 
 const LEAST_TIMEOUT: Duration = Duration::from_millis(400);
-/// The timeout before any receipt has come, and the most there ever is: an
-/// endpoint must not be able to teach us that seconds are normal.
+/// The timeout before any receipt has come, and the most there is unless genesis sets long
+/// intervals: an endpoint must not be able to teach us that seconds are normal.
 const LONGEST_TIMEOUT: Duration = Duration::from_millis(1200);
 /// A latency that was measured longer ago than this no longer counts.
 const LATENCY_MEMORY: Duration = Duration::from_secs(5);
@@ -34,6 +34,7 @@ pub(super) struct Timing {
     pub timeout: Duration,
     /// The same without its upper limit, for when everybody is slow.
     pub long_timeout: Duration,
+    longest_timeout: Duration,
     /// When the youngest transfer that has come back was first sent, and when it came.
     frontier: Option<(Instant, Instant)>,
     /// When the oldest attempt was made that has come back since the endpoints were last judged.
@@ -41,12 +42,15 @@ pub(super) struct Timing {
 }
 
 impl Timing {
-    pub const INITIAL: Self = Self {
-        timeout: LONGEST_TIMEOUT,
-        long_timeout: LONGEST_TIMEOUT,
-        frontier: None,
-        oldest_returned: None,
-    };
+    pub fn new(parameters: &Parameters) -> Self {
+        let timeout = longest_timeout(parameters);
+        let (frontier, oldest_returned) = (None, None);
+        Self { timeout, long_timeout: timeout, longest_timeout: timeout, frontier, oldest_returned }
+    }
+
+    pub fn enter_epoch(&mut self, parameters: &Parameters) {
+        self.longest_timeout = longest_timeout(parameters);
+    }
 
     pub fn settled(&mut self, first_sent_at: Instant, now: Instant) {
         // A stale frontier gives way even to an older transfer: once nothing new
@@ -81,8 +85,13 @@ impl Timing {
         let middle = (latencies.len() - 1) / 2;
         let usual = *latencies.select_nth_unstable(middle).1;
         self.long_timeout = (usual * 2).max(LEAST_TIMEOUT);
-        self.timeout = self.long_timeout.min(LONGEST_TIMEOUT);
+        self.timeout = self.long_timeout.min(self.longest_timeout);
     }
+}
+
+/// An honest validator may make a transfer wait for both of the intervals in genesis.
+fn longest_timeout(parameters: &Parameters) -> Duration {
+    LONGEST_TIMEOUT.max(2 * (parameters.batch_interval() + parameters.block_interval()))
 }
 
 /// What to do about an endpoint's oldest transfers.

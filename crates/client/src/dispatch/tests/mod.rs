@@ -301,3 +301,12 @@ fn stragglers_are_rescued_together_after_the_last_transfer_has_come_back() {
     world.drain();
     assert!(world.latency_ms(1.0, 0) < 4000);
 }
+
+#[test]
+fn f10_waits_that_the_intervals_in_genesis_explain_cause_no_copies() {
+    let parameters = tidewater_protocol::Parameters::for_machines(100, 0.32);
+    let mut world = World::with_parameters(100, 0, &parameters);
+    world.latency_ms = 1_500..2_500;
+    world.offer(10, 10_000);
+    assert_eq!(world.sendings.len(), world.submitted_at_ms.len());
+}

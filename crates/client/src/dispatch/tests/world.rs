@@ -96,6 +96,10 @@ pub struct World {
 
 impl World {
     pub fn new(size: usize, seed: u64) -> Self {
+        Self::with_parameters(size, seed, &Parameters::for_committee_of(size))
+    }
+
+    pub fn with_parameters(size: usize, seed: u64, parameters: &Parameters) -> Self {
         let start = Instant::now();
         Self {
             conduct: vec![Conduct::Honest; size],
@@ -108,13 +112,7 @@ impl World {
             health_check_count: 0,
             submitted_at_ms: Vec::new(),
             endings: BTreeMap::new(),
-            dispatcher: Dispatcher::new(
-                size,
-                (size - 1) / 3,
-                &Parameters::for_committee_of(size),
-                seed,
-                start,
-            ),
+            dispatcher: Dispatcher::new(size, (size - 1) / 3, parameters, seed, start),
             start,
             events: BTreeMap::new(),
             fates: HashMap::new(),
