@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_protocol::{Block, BlockHeader, Recipients, Timestamp, ValidatorIndex};
 
@@ -17,6 +18,8 @@ pub(crate) const MAX_UNPROVEN: u64 = 2 * MAX_UNCERTIFIED;
 /// Closing a round stalls the pipeline, so it is done at most once in this many block intervals,
 /// or in the shortest tenure: whoever has just started must not wait long.
 const MIN_ROUND_BLOCKS: u32 = 20;
+/// The most that slow commits can stretch the time between blocks to, less two round trips.
+const LONGEST_NEAR_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub(crate) struct Proposer {
@@ -49,7 +52,8 @@ impl Proposer {
         out: &mut Outbox,
     ) -> Option<Arc<Block>> {
         let interval = view.timing.block_interval();
-        if !may_propose(view) || self.proposed_at.is_some_and(|last| !out.is_due(last + interval)) {
+        let spacing = interval.max(self.interval_for_quorum(view));
+        if !may_propose(view) || self.proposed_at.is_some_and(|last| !out.is_due(last + spacing)) {
             return None;
         }
         let shortest_round = (interval * MIN_ROUND_BLOCKS).min(MIN_TENURE);
@@ -77,6 +81,21 @@ impl Proposer {
             draw: tip.draw,
         };
         Some(Arc::new(Block::new(header, certificates)))
+    }
+
+    /// A block that is not committed after two round trips shows that the quorum is short of CPU,
+    /// and more blocks would cost it more (L2). Over long distances, blocks are rare anyway.
+    fn interval_for_quorum(&self, view: &View) -> Duration {
+        let on_the_wire = 2 * view.timing.quorum_round_trip();
+        let is_late = |it: &Proposal| {
+            let header = it.block.header();
+            header.height > view.proven_height() && view.now.since(header.timestamp) > on_the_wire
+        };
+        if self.recent.iter().any(is_late) {
+            LONGEST_NEAR_INTERVAL.saturating_sub(on_the_wire)
+        } else {
+            Duration::ZERO
+        }
     }
 
     pub fn propose(&mut self, block: Arc<Block>, view: &View, out: &mut Outbox) {

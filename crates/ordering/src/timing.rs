@@ -58,6 +58,10 @@ impl Timing {
         &self.config
     }
 
+    pub fn quorum_round_trip(&self) -> Duration {
+        self.quorum_round_trip
+    }
+
     pub fn set_quorum_round_trip(&mut self, measured: Duration) {
         self.quorum_round_trip = measured;
     }

@@ -67,6 +67,20 @@ fn l2_blocks_do_not_wait_for_each_other() {
 }
 
 #[test]
+fn l2_a_near_quorum_that_is_short_of_cpu_gets_fewer_blocks() {
+    let mut network = Network::local(4);
+    network.run(ms(3_000));
+    network.followers().into_iter().for_each(|at| network.nodes[at as usize].slowness = ms(30));
+    let (height, leader) = (network.log.len(), network.leader());
+    for _ in 0..400 {
+        network.offer(leader);
+        network.run(ms(5));
+    }
+    let blocks = network.log.len() - height;
+    assert!((15..70).contains(&blocks), "{blocks}");
+}
+
+#[test]
 fn l3_the_lead_goes_round_the_best_placed() {
     let mut network = Network::worldwide(16);
     network.run(ms(6_000));
