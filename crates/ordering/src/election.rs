@@ -21,6 +21,10 @@ use crate::pool::Pool;
 use crate::votes::VoteCollector;
 use crate::{Message, Proposal};
 
+/// About this many candidates, those with the lowest lots, carry certificates. With f validators
+/// down, none of the rest is among them once in 40,000 elections, which costs one more election.
+const FULL_CANDIDATES: usize = 16;
+
 /// What a validator signs to draw its lot: the number of the draw. Keys cannot be chosen to suit
 /// it: the network's name, and the first draw of each later epoch, are fixed only after the keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
@@ -82,7 +86,12 @@ impl Election {
         if self.entered.contains(view.me) || blocks.follow(parent.block, pool, view).is_err() {
             return;
         }
-        let (timestamp, certificates) = pool.fill_block(&parent, view);
+        let draw = parent.draw_in(view.round);
+        let ticket = view.safety.ticket(draw);
+        let (timestamp, mut certificates) = pool.fill_block(&parent, view);
+        if !is_likely_to_win(&ticket, view.committee.size()) {
+            certificates.clear();
+        }
         let header = BlockHeader {
             round: view.round,
             height: parent.block.height.next(),
@@ -90,9 +99,8 @@ impl Election {
             timestamp,
             proposer: view.me,
             successor: None,
-            draw: parent.draw_in(view.round),
+            draw,
         };
-        let ticket = view.safety.ticket(header.draw);
         let proposal = view.safety.propose(Arc::new(Block::new(header, certificates)));
         let candidate = Proposal { ticket: Some(ticket), ..proposal };
         out.send(Recipients::All, Message::Proposal(candidate.clone()));
@@ -154,6 +162,12 @@ impl Election {
         self.candidates.retain(|&(_, proposer), _| proposer != block.header().proposer);
         self.favourite.take().filter(|_| is_valid)
     }
+}
+
+/// Whether a ticket can expect to be among the first [`FULL_CANDIDATES`] of a committee of `size`.
+fn is_likely_to_win(ticket: &Signature, size: usize) -> bool {
+    let [high, low, ..] = Ticket::lot(ticket).0;
+    usize::from(u16::from_be_bytes([high, low])) * size < FULL_CANDIDATES << u16::BITS
 }
 
 /// V1 and V2 for a candidate.

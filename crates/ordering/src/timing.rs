@@ -31,6 +31,7 @@ const LONG_TIMEOUT_FACTOR: u32 = 3;
 #[derive(Debug)]
 pub(crate) struct Timing {
     config: Config,
+    batch_interval: Duration,
     least_block_interval: Duration,
     idle_interval: Duration,
     quorum_round_trip: Duration,
@@ -45,6 +46,7 @@ impl Timing {
             .clamp(config.idle_interval, config.idle_interval * MAX_IDLE_STRETCH);
         Self {
             config,
+            batch_interval: committee.parameters().batch_interval(),
             least_block_interval: committee.parameters().block_interval(),
             idle_interval,
             quorum_round_trip: Duration::ZERO,
@@ -115,8 +117,11 @@ impl Timing {
     }
 
     /// How long candidates are collected.
+    ///
+    /// A candidate holds about one certificate of each author, and pings do not show how long it
+    /// takes to send that to everyone. But any machine that can lead does so in a batch interval.
     pub fn election_window(&self) -> Duration {
-        self.stretch(self.config.election_window, self.step())
+        self.stretch(self.config.election_window, self.step().max(self.batch_interval))
     }
 
     fn stretch(&self, least: Duration, measured: Duration) -> Duration {

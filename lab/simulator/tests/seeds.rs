@@ -53,6 +53,16 @@ fn a_hundred_validators_outlast_their_next_33_leaders() {
     passing(0..1, |seed| situation.simulate(&situation.scenario(100, seed), None));
 }
 
+/// The links carry a leader's blocks with room to spare, but a candidate needs most of a second.
+#[test]
+fn a_network_with_long_intervals_and_slow_links_replaces_a_dead_leader() {
+    let crash = "[[fault]]\nat_s = 10\nkind = 'crash'\nwho = 'next-leaders:1'";
+    let mut scenario = with_faults(37, crash).with_link_rate(250_000);
+    (scenario.parameters.batch_interval_ms, scenario.parameters.block_interval_ms) = (2_000, 1_000);
+    (scenario.workload.rate_per_s, scenario.workload.seconds) = (40.0, 25.0);
+    passing(0..1, |_| all_acked(simulate(&scenario, None)));
+}
+
 #[test]
 fn seven_validators_come_through_the_short_situations() {
     let long = ["glut", "flood", "overload", "hot-spot", "hot-quarter", "third-returns"];

@@ -178,6 +178,28 @@ fn l5_the_winning_candidate_carries_the_certificates_that_wait() {
     assert_eq!(network.log[height].certificates().len(), batches.len());
 }
 
+/// If all carried them, each validator would send and receive n² certificates in one election.
+#[test]
+fn l5_only_the_candidates_that_may_win_carry_certificates() {
+    let mut network = Network::local(64);
+    network.crash(network.leader());
+    network.run(ms(100));
+    let (witness, (sizes, seen)) = (network.running()[0], mpsc::sync_channel(1_000));
+    network.meddle(move |letter| {
+        if let Message::Proposal(Proposal { ticket: Some(_), block, .. }) = &letter.message
+            && letter.to == witness
+        {
+            sizes.send(block.certificates().len()).unwrap();
+        }
+    });
+    network.running().into_iter().for_each(|author| _ = network.offer(author));
+    let height = network.log.len();
+    network.within(ms(2_000), |network| network.log.len() > height);
+    assert_ne!(network.log[height].certificates(), []);
+    let (empty, full): (Vec<_>, Vec<_>) = seen.try_iter().partition(|&size| size == 0);
+    assert!(empty.len() > full.len(), "{} of the candidates were full", full.len());
+}
+
 /// Every candidate is replaced by one that holds `contents`, well signed.
 fn replace_candidates(network: &mut Network, contents: Vec<Certificate>) {
     rewrite_candidates(network, move |it| Block::new(*it.block.header(), contents.clone()));
