@@ -49,6 +49,7 @@ These ten decisions mattered most. Each is listed again under its subject.
 - [Leaders that hold a round open, or are gone](leaders-that-linger.md)
 - [Losing a third of the validators at once](a-third-down.md)
 - [An election must wait for its slowest voter](slowest-voter.md)
+- [Three hundred validators that could not elect a leader](three-hundred-validators.md)
 - [A wiped validator never quite stops counting as faulty](wiped-disks.md)
 
 ## Signatures and CPU
