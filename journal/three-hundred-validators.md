@@ -43,7 +43,8 @@ With 100 validators it is 160 ms, and the window stays at 350 ms. With 300 and t
 A validator knows its ticket before it proposes. If that is unlikely to win, it now stands with an empty block. The winner is the same as before, and what a validator receives
 no longer grows with n². We preferred this to smaller candidates, because L5 deposes a winner that leaves out an announced certificate.
 
-With 300 simulated validators on links of 120 Mbit/s, the old rules failed ten elections in a row, as the real hosts did. The new rules need one, and the gap is 3.6 s (one seed).
+With 300 simulated validators on links of 120 Mbit/s, the old rules failed ten elections in a row, as the real hosts did, and gave no receipt for 34 s.
+The new rules need one election, and the gap is 3.6 s (one seed).
 In the fourteen `leaders-` situations no gap moved by more than 0.05 s (31 validators, three seeds each).
 
 ## What is not mended
