@@ -7,6 +7,8 @@ mod machine;
 mod process;
 mod workers;
 
+use std::any::Any;
+use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
 use rand::RngExt;
@@ -122,10 +124,11 @@ impl Host {
             }
         } else if let Some(process) = &mut self.process {
             let epoch = process.epoch();
-            match process.perform(task, world) {
-                Ok(()) if process.epoch() == epoch => {}
-                Ok(()) => self.reconnect(world),
-                Err(error) => self.fail(&error, world),
+            match panic::catch_unwind(AssertUnwindSafe(|| process.perform(task, world))) {
+                Ok(Ok(())) if process.epoch() == epoch => {}
+                Ok(Ok(())) => self.reconnect(world),
+                Ok(Err(error)) => self.fail(&error, world),
+                Err(cause) => self.on_panic(cause, world),
             }
         }
         if self.process.as_ref().is_some_and(|process| process.wants_restart) {
@@ -155,6 +158,18 @@ impl Host {
         for peer in world.everyone().flat_map(HostId::copies) {
             world.connect(self.id, peer);
         }
+    }
+
+    /// A validator stops on purpose when it is shown a final block that conflicts with its log.
+    /// That is a fork, even if nobody has committed the other side yet. Any other panic goes on.
+    fn on_panic(&mut self, cause: Box<dyn Any + Send>, world: &mut Surroundings<'_>) {
+        let Some(text) = cause.downcast_ref::<String>().filter(|it| it.contains("forks the log"))
+        else {
+            panic::resume_unwind(cause)
+        };
+        world.watch.report(Promise::OneLog, format!("{} stopped: {text}", self.id));
+        self.process = None;
+        world.set_running(self.id, false);
     }
 
     /// A validator may stop on a full or damaged disk. Then its operator restarts it, or wipes it.
