@@ -131,6 +131,6 @@ impl Limits {
     /// What an author may have in flight before anything of its own has executed, and the most that
     /// it ever has uncertified (D4).
     pub fn initial_window_bytes(&self) -> u64 {
-        self.bytes_in(INITIAL_WINDOW).max(1)
+        self.bytes_in(INITIAL_WINDOW.div_f64(self.slowdown)).max(1)
     }
 }

@@ -37,8 +37,7 @@ impl Author {
         if size_bytes == limits.max_batch_bytes {
             return earliest;
         }
-        let due_at = self.sealed_at + self.interval(limits).max(self.interval_for_quorum(limits));
-        earliest.max(if limits.slowdown > 1.0 { nearest_slot(limits, due_at) } else { due_at })
+        earliest.max(self.sealed_at + self.interval(limits).max(self.interval_for_quorum(limits)))
     }
 
     /// Hands off what is more than our share, and seals a batch if one is due.
@@ -172,13 +171,4 @@ impl Author {
         }
         self.local.bytes().saturating_sub(kept_bytes)
     }
-}
-
-/// Each author has its own moment in every batch interval (D3). Authors that a load reaches at the
-/// same time would otherwise stay in step, and every batch would wait for the checks of all.
-fn nearest_slot(limits: &Limits, time: Timestamp) -> Timestamp {
-    let interval_us = limits.batch_interval.as_micros() as u64;
-    let offset_us = interval_us * u64::from(limits.me.0) / limits.size as u64;
-    let slot = (time.0 + interval_us / 2).saturating_sub(offset_us) / interval_us;
-    Timestamp(slot * interval_us + offset_us)
 }

@@ -56,7 +56,7 @@ fn d2_when_nothing_executes_clients_are_soon_refused_and_nothing_accepted_is_los
 
 #[test]
 fn d3_a_lone_transfer_is_sealed_at_once_and_the_next_ones_share_a_batch() {
-    for interval_ms in [10, 15] {
+    for interval_ms in [10, 30] {
         let mut cluster = Cluster::with(10, |limits| limits.batch_interval_ms = interval_ms as u32);
         cluster.submit_one(0);
         assert_eq!(cluster.batches_by(0).len(), 1);
@@ -71,25 +71,10 @@ fn d3_a_lone_transfer_is_sealed_at_once_and_the_next_ones_share_a_batch() {
 }
 
 #[test]
-fn d3_on_small_machines_authors_that_start_together_soon_take_turns() {
-    let mut cluster = Cluster::with(4, |limits| limits.batch_interval_ms = 400);
-    for _ in 0..200 {
-        for author in 0..4 {
-            cluster.submit_one(author);
-        }
-        cluster.wait(ms(10));
-    }
-    let mut dates: Vec<_> =
-        (0..4).map(|at| cluster.batches_by(at).last().unwrap().header().not_before).collect();
-    dates.sort();
-    assert!(dates.windows(2).all(|pair| pair[1].since(pair[0]) == ms(100)), "{dates:?}");
-}
-
-#[test]
 fn d3_the_interval_follows_a_slow_quorum_up_to_twice_its_length_and_comes_back() {
-    let mut cluster = Cluster::with(4, |limits| limits.batch_interval_ms = 6);
+    let mut cluster = Cluster::with(4, |limits| limits.batch_interval_ms = 100);
     cluster.input(0, |machine, _, _| machine.set_quorum_round_trip(ms(200)));
-    for (certified_after_ms, interval_ms) in [(203, 6), (209, 9), (700, 12), (203, 6)] {
+    for (certified_after_ms, interval_ms) in [(250, 100), (350, 150), (700, 200), (250, 100)] {
         cluster.run(ms(1_000));
         (1..4).for_each(|at| cluster.set_disk(at, Disk::Stuck));
         cluster.submit_one(0);
