@@ -60,6 +60,7 @@ These ten decisions mattered most. Each is listed again under its subject.
 - [Not every voter need verify every certificate](sharing-certificate-checks.md)
 - [How often to seal a batch and propose a block](pace.md)
 - [Intervals in genesis, and letting the quorum set the clock](intervals-in-genesis.md)
+- [One machine again, without the pace and pooling](one-machine-again.md)
 - [A hundred validators on one machine, and what a batch and a block cost](fixed-costs.md)
 - [A hundred processes under faults](pooling-under-faults.md)
 - [Liars within the caps, on validators with a third of a core](rations.md), a design that we removed
