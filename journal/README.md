@@ -26,6 +26,7 @@ These ten decisions mattered most. Each is listed again under its subject.
 - [The baseline, and later versions against it](baseline.md)
 - [What a hundred validators on real hosts taught us](real-hosts.md)
 - [The three trade-offs, on real hosts](three-trade-offs-on-hosts.md)
+- [Two visits to a hundred hosts](holding-the-target.md)
 - [Trying what an operator is given](running-it-for-real.md)
 - [Where a newcomer stumbled in the documents](a-newcomer-reads-the-docs.md)
 
@@ -42,6 +43,7 @@ These ten decisions mattered most. Each is listed again under its subject.
 ## Ordering
 
 - [A leader for each block, or a long tenure](leader-tenure.md)
+- [Executing a block before its commit](execute-before-commit.md)
 - [Deposing bad leaders, and only those](deposing-leaders.md)
 - [How long liars can stall a recovery](stalling-recoveries.md)
 - [One timeout rule, and elections that serve clients](one-timeout-rule.md)

@@ -3,7 +3,7 @@
 ## The problem
 
 On real hosts the threads that check batches took 5.0 of a validator's 13.1 µs a transfer
-([target-2.json](../results/many-hosts/target-2.json)), although each validator checks only
+(target-2.json (`results/many-hosts/target-2.json` at 77cd891)), although each validator checks only
 [40% of the signatures](who-checks-signatures.md). On a processor without AVX-512 IFMA a signature
 cost 21 to 30 µs, and four validators carried less than half as much.
 

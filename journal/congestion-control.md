@@ -23,7 +23,7 @@ So votes and shares, 1% of the bytes, cost it as much as the batches do.
 ## The two, side by side
 
 Thirty-two validators on 16 hosts give each host the target's traffic for a third of the price. Runs of
-22 s, in this order; the reports are in [`32-validators`](../results/many-hosts/32-validators).
+22 s, in this order; the reports are in `32-validators` (`results/many-hosts/32-validators` at 77cd891).
 
 | | a second | p50 / p99 ms | the worst host lost, of 8 vCPUs |
 |---|---|---|---|

@@ -79,7 +79,7 @@ about 21,000. With a third of the machine taken by other work, 24,000 was alread
 ## Not built, for real hosts
 
 At 150,000 a second on real hosts, batches cost about 0.6 of a validator's 1.9 cores, and blocks
-0.12. These are estimates from the counters of [one run](../results/many-hosts/target-3.json), as
+0.12. These are estimates from the counters of one run (`results/many-hosts/target-3.json` at 77cd891), as
 are the gains below.
 
 - **Pooling among neighbours** would halve the batches and save 0.2 core. Each batch would leave in a

@@ -32,7 +32,7 @@ have drowned before the first review. A validator that knows its share of the ma
 from a floor worked out from that.
 
 **On real hosts it did harm.** With 100 validators on 50 hosts at 150,000/s the pace ranged from 1 to
-8 among the validators ([second.json](../results/many-hosts/earlier/second.json): p50 1,035 ms, p99
+8 among the validators (second.json (`results/many-hosts/earlier/second.json` at 77cd891): p50 1,035 ms, p99
 2,968). Three things were wrong with the idea there:
 
 1. A validator's own batches are a hundredth of its load, so a slow one gains nothing by stretching
@@ -42,7 +42,7 @@ from a floor worked out from that.
    it in the hosts' network: connections whose least round trip was 140 ms averaged 230.
 
 With six times the tolerance nearly all stayed at full pace, for 0.2 core more, and the same hosts
-gave p50 787 and p99 1,051 ([third.json](../results/many-hosts/earlier/third.json)). That run also
+gave p50 787 and p99 1,051 (third.json (`results/many-hosts/earlier/third.json` at 77cd891)). That run also
 had larger TCP buffers and kept freed memory, so the gain is not all the pace's. The tolerance is
 now at least a quarter of the round trip to a quorum: over long distances the pace changes only
 when a machine is really saturated.

@@ -1,10 +1,10 @@
 # What a hundred validators on real hosts taught us
 
 The simulator promised 560 ms at the median and 800 at p99. The first run on
-[50 hosts](../docs/performance.md#on-50-hosts) gave 947 and 9,290. Each run below is one run, on hosts
+50 hosts (`docs/performance.md` at 77cd891) gave 947 and 9,290. Each run below is one run, on hosts
 whose speed changed by the minute, and most changed several things at once: the order of causes is our
 reading of the metrics, not an experiment. The reports are in
-[`results/many-hosts/earlier`](../results/many-hosts/earlier).
+`results/many-hosts/earlier` (`results/many-hosts/earlier` at 77cd891).
 
 ## Without faults
 
@@ -102,7 +102,7 @@ log (`32-validators/liars-spoiled.json` and `25-hosts/50-liars.json`). Every hos
 
 ## The third round
 
-Fifty hosts could not be had again, so 5dbe6bc ran [with 32 validators](../docs/performance-earlier.md#on-16-hosts).
+Fifty hosts could not be had again, so 5dbe6bc ran with 32 validators (`docs/performance-earlier.md` at 77cd891).
 
 **We spoiled the liars' check a third way.** Our script gave it 100 s, and a host with two liars had to read a remote log,
 at about 23,000 entries a second. We ran it again with 220 s without doing that sum, and cut it short again. It needed about 300.
@@ -112,7 +112,7 @@ ten seconds after the return. [The limit that we did not build](pooling-under-fa
 
 ## The fourth round
 
-Fifty hosts could be had at last, for [four runs](../docs/performance.md#on-50-hosts) of 46c4191. The liars' p99 fell from 25 s to 2.0 s, and the CPU from 1.93 cores to 1.70.
+Fifty hosts could be had at last, for four runs (`docs/performance.md` at 77cd891) of 46c4191. The liars' p99 fell from 25 s to 2.0 s, and the CPU from 1.93 cores to 1.70.
 
 **We prepared for the wrong failure.** The catch-up had just been taught [to yield](yielding-catch-up.md), and the power-loss run never got as far as testing
 that: its elections failed for 6 s, and the backlog hid all that followed. No smaller run had a survivor [slow enough](slowest-voter.md) to show it.

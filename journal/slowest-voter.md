@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Thirty-three of 100 validators lost power](../results/many-hosts/46c4191/power-loss.json), and the next leader came after 6 s and five failed elections.
+Thirty-three of 100 validators lost power (`results/many-hosts/46c4191/power-loss.json` at 77cd891), and the next leader came after 6 s and five failed elections.
 One surviving host was losing 44% of its CPU to neighbours. With a bare quorum every vote is needed, and validators gave up 450 ms after casting their own.
 The logs do not say whose vote was missing, so that it was this host's is our inference. But one slow survivor does it in a script, and far worse.
 

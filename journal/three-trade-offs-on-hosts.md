@@ -5,7 +5,7 @@
 costs or saves CPU, so real hosts might have chosen otherwise.
 
 We put the losing side of each back into 84fe299 with
-[a small patch](../results/many-hosts/32-validators/variants.patch) and ran the four in turn, twice: 32
+a small patch (`results/many-hosts/32-validators/variants.patch` at 77cd891) and ran the four in turn, twice: 32
 validators on 16 hosts of 8 vCPUs, the reference round trips, 150,000 transfers a second for 20 s. The hosts
 were noisy, the worst of each run losing 1.7 to 4.2 vCPUs to its neighbours, so p99 says little.
 

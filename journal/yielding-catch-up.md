@@ -2,7 +2,7 @@
 
 ## The problem
 
-On real hosts, [10 of 32 validators lost power for 15 s](../results/many-hosts/32-validators/5dbe6bc-power-loss.json).
+On real hosts, 10 of 32 validators lost power for 15 s (`results/many-hosts/32-validators/5dbe6bc-power-loss.json` at 77cd891).
 p99 was 1.4 s late in the outage, and 3.0 s after they came back. Those that had stayed authored for all clients
 and now pushed to everyone again, about 110 MB/s each. On top of that they served their whole budget of 64 MB/s.
 
