@@ -4,6 +4,7 @@ import copy
 import json
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
+from unittest import mock
 
 import pytest
 import urllib3
@@ -140,5 +141,11 @@ def test_a_seed_a_trusted_hash_and_a_later_currency(localnet: Localnet) -> None:
     epochs = Epochs(genesis, file, client.epochs.chain.hashes[0])
     assert Client(epochs, gone, seeds=genesis.urls[1:2]).currency("EUR").exponent == 2
     assert Epochs(genesis, file).newest.epoch == 1
+
+    # Other threads must not see a handover that is not saved yet: their program may end first.
+    saving, seen = Epochs(genesis, localnet.folder / "other.json"), []
+    with mock.patch("os.fsync", lambda _: seen.append(saving.newest.epoch)):
+        saving.adopt(epochs.chain)
+    assert (seen, saving.newest.epoch) == ([0], 1)
     arguments = ["balance", bob.address, "--currency", "EUR", "--handovers", str(file)]
     assert localnet.run(*arguments).startswith("5.00 EUR")

@@ -120,11 +120,12 @@ class Epochs:
             ours = self.chain.hashes
             carries_on = len(chain.hashes) > len(ours) and chain.hashes[: len(ours)] == ours
             if carries_on and self.is_trusted(chain):
-                self.chain = chain
                 try:
-                    self._save()
+                    self._save(chain)
                 except (OSError, InvalidProof) as error:
                     logging.getLogger(__package__).warning("cannot save the handovers: %s", error)
+                # Only now: another thread's call may return as soon as it sees the new chain.
+                self.chain = chain
 
     def _saved(self) -> list[Json]:
         if not self._file or not self._file.exists():
@@ -132,12 +133,12 @@ class Epochs:
         with untrusted(f"handovers in {self._file}"):
             return list(json.loads(self._file.read_bytes())["handovers"])
 
-    def _save(self) -> None:
+    def _save(self, chain: Chain) -> None:
         """Replaces the file at once, unless another process has saved a longer chain."""
-        if not self._file or len(self._saved()) >= len(self.chain.handovers):
+        if not self._file or len(self._saved()) >= len(chain.handovers):
             return
         with tempfile.NamedTemporaryFile("w", dir=self._file.parent, delete=False) as scratch:
-            json.dump({"handovers": self.chain.handovers}, scratch)
+            json.dump({"handovers": chain.handovers}, scratch)
             scratch.flush()
             os.fsync(scratch.fileno())
         os.replace(scratch.name, self._file)
