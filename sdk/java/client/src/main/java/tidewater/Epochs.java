@@ -95,13 +95,14 @@ public final class Epochs {
     if (theirs.size() > ours.size()
         && theirs.subList(0, ours.size()).equals(ours)
         && isTrusted(longer)) {
-      chain = longer;
       try {
-        save();
+        save(longer);
       } catch (IOException | InvalidProofException error) {
         System.getLogger("tidewater")
             .log(System.Logger.Level.WARNING, "cannot save the handovers in " + file, error);
       }
+      // Only now: another thread's call may return as soon as it sees the new chain.
+      chain = longer;
     }
   }
 
@@ -113,12 +114,12 @@ public final class Epochs {
   }
 
   /** Replaces the file at once, unless another process has saved a longer chain. */
-  private void save() throws IOException {
-    if (file == null || saved().size() >= chain.handovers().size()) {
+  private void save(Chain longer) throws IOException {
+    if (file == null || saved().size() >= longer.handovers().size()) {
       return;
     }
     var document = Json.MAPPER.createObjectNode();
-    document.putArray("handovers").addAll(chain.handovers());
+    document.putArray("handovers").addAll(longer.handovers());
     Path scratch = Files.createTempFile(file.toAbsolutePath().getParent(), "handovers", null);
     Files.writeString(scratch, document.toString(), WRITE, SYNC);
     Files.move(scratch, file, ATOMIC_MOVE);
