@@ -10,7 +10,7 @@
 //! out. The server and the simulator both drive this very code.
 //!
 //! Each submitted transfer gets exactly one answer. A transfer starts to wait *before* the ledger
-//! is asked about it, so a block that is certified in between cannot pass it by.
+//! is asked about it, so a block that is certified in between cannot miss it.
 
 mod action;
 mod admission;

@@ -13,7 +13,7 @@ const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// Checking more signatures at once than this gains little, and keeps a worker from urgent jobs.
 const GROUP_TRANSFERS: usize = 512;
 /// Refusing this many takes about as long as checking a group.
-const MOST_SIFTED_TRANSFERS: usize = 16 * GROUP_TRANSFERS;
+const MAX_SIFTED_TRANSFERS: usize = 16 * GROUP_TRANSFERS;
 /// About a group's worth.
 const NEVER_STALE_BYTES: usize = 256 << 10;
 /// About a quarter of a group.
@@ -140,7 +140,7 @@ impl<C: Clone> Queue<C> {
 
     /// The submission whose turn it is, unless `group` is full or has passed over too many.
     pub fn pop_for(&mut self, group: &mut Group<C>) -> Option<Submission<C>> {
-        if group.kept >= GROUP_TRANSFERS || group.seen >= MOST_SIFTED_TRANSFERS {
+        if group.kept >= GROUP_TRANSFERS || group.seen >= MAX_SIFTED_TRANSFERS {
             return None;
         }
         let submission = self.waiting.pop()?;

@@ -78,7 +78,7 @@ pub struct Credential {
     #[serde(with = "hex")]
     pub token_sha256: [u8; 32],
     /// What the client may use, over all of its connections.
-    #[serde(default = "Limits::member")]
+    #[serde(default = "Limits::credential")]
     pub limits: Limits,
 }
 
@@ -114,7 +114,7 @@ impl Limits {
     };
 
     /// A firm's own payment systems.
-    pub const MEMBER: Self = Self {
+    pub const CREDENTIAL: Self = Self {
         transfers_per_s: 100_000,
         transfers_in_flight: 300_000,
         reads_per_s: 20_000,
@@ -125,8 +125,8 @@ impl Limits {
     pub const STRANGER: Self =
         Self { transfers_per_s: 2_000, transfers_in_flight: 8_000, reads_per_s: 200, calls: 16 };
 
-    fn member() -> Self {
-        Self::MEMBER
+    fn credential() -> Self {
+        Self::CREDENTIAL
     }
 
     pub(crate) fn times(self, factor: u32) -> Self {

@@ -1,8 +1,8 @@
 //! The table of open connections.
 //!
-//! Nobody is known before their first request, so a full table cannot simply
-//! turn newcomers away: idle strangers would lock the members out. Instead the
-//! stranger with the most connections loses its oldest.
+//! Nobody is known before their first request, so a full table cannot simply turn newcomers away:
+//! idle strangers would lock out the clients that have a credential. Instead the stranger with the
+//! most connections loses its oldest.
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,21 +16,21 @@ use crate::access::Account;
 pub(crate) struct Connection {
     /// Pays for the requests that come without a credential.
     pub stranger: Arc<Account>,
-    member: AtomicBool,
+    authenticated: AtomicBool,
     eviction: Notify,
 }
 
 impl Connection {
-    pub fn mark_as_member(&self) {
-        self.member.store(true, Ordering::Relaxed);
+    pub fn mark_as_authenticated(&self) {
+        self.authenticated.store(true, Ordering::Relaxed);
     }
 
     pub async fn evicted(&self) {
         self.eviction.notified().await;
     }
 
-    fn is_member(&self) -> bool {
-        self.member.load(Ordering::Relaxed)
+    fn is_authenticated(&self) -> bool {
+        self.authenticated.load(Ordering::Relaxed)
     }
 }
 
@@ -52,26 +52,28 @@ impl Connections {
         if self.open.len() >= self.capacity {
             self.evict_one();
         }
-        let member = AtomicBool::new(false);
-        let connection = Arc::new(Connection { stranger, member, eviction: Notify::new() });
+        let authenticated = AtomicBool::new(false);
+        let connection = Arc::new(Connection { stranger, authenticated, eviction: Notify::new() });
         self.open.push(Arc::downgrade(&connection));
         connection
     }
 
-    /// With only members left, the oldest goes: its host may be long dead.
+    /// With only clients that have a credential left, the oldest goes: its host may be long dead.
     fn evict_one(&mut self) {
         let open = self.open.iter().enumerate();
         let live: Vec<_> =
             open.filter_map(|(index, weak)| Some((index, weak.upgrade()?))).collect();
         let mut held = HashMap::<_, usize>::new();
-        for (_, connection) in live.iter().filter(|(_, connection)| !connection.is_member()) {
+        for (_, connection) in live.iter().filter(|(_, connection)| !connection.is_authenticated())
+        {
             *held.entry(Arc::as_ptr(&connection.stranger)).or_default() += 1;
         }
-        let greed = |connection: &Connection| match connection.is_member() {
+        let eviction_rank = |connection: &Connection| match connection.is_authenticated() {
             true => 0,
             false => held.get(&Arc::as_ptr(&connection.stranger)).copied().unwrap_or(0),
         };
-        if let Some((index, victim)) = live.iter().rev().max_by_key(|(_, each)| greed(each)) {
+        if let Some((index, victim)) = live.iter().rev().max_by_key(|(_, each)| eviction_rank(each))
+        {
             victim.eviction.notify_one();
             self.open.remove(*index);
         }
@@ -90,12 +92,12 @@ mod tests {
     fn a_flood_of_connections_pushes_out_only_its_own() {
         let (gate, mut table) = (Gate::new(&ApiConfig::default()), Connections::new(10));
         let mut open = |host: u8| table.open(gate.stranger(([10, 0, 0, host], 1).into()));
-        let (member, modest_stranger) = (open(1), open(2));
-        member.mark_as_member();
+        let (authenticated, modest_stranger) = (open(1), open(2));
+        authenticated.mark_as_authenticated();
         let flood: Vec<_> = (0..100).map(|_| open(1)).collect();
 
         let is_evicted = |connection: &Connection| connection.evicted().now_or_never().is_some();
-        assert!(!is_evicted(&member) && !is_evicted(&modest_stranger));
+        assert!(!is_evicted(&authenticated) && !is_evicted(&modest_stranger));
         let (old, young) = flood.split_at(92);
         assert!(old.iter().all(|it| is_evicted(it)) && !young.iter().any(|it| is_evicted(it)));
     }

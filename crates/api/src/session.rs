@@ -47,8 +47,8 @@ impl Answers {
         let _ = self.queue.try_send(answer);
     }
 
-    /// Says that a transfer has passed the door. It is not the transfer's one
-    /// answer; it releases a client that chose not to wait for the receipt.
+    /// Says that a transfer has passed admission. It is not the transfer's one answer; it releases
+    /// a client that chose not to wait for the receipt.
     pub fn accepted(&self, id: TransferId) {
         if !self.waits_for_receipts {
             self.send(Answer::Pending(id));
@@ -133,8 +133,8 @@ impl Session {
         async move { call.overhead_paid().await }
     }
 
-    /// Waits for one answer and takes those that are ready with it, so that
-    /// messages grow with the load and nothing waits for company.
+    /// Waits for one answer and takes those that are ready with it, so that messages grow with the
+    /// load and no answer waits for later ones.
     pub async fn answers(&mut self) -> Vec<Answer> {
         let mut answers = Vec::new();
         self.queue.recv_many(&mut answers, MAX_ANSWERS_PER_MESSAGE).await;

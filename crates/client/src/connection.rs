@@ -23,7 +23,7 @@ const WINDOW_BYTES: u32 = 4 << 20;
 const RETRIES: usize = 10;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Handovers are large, so one validator is asked at a time. After this long the others are too.
-const FETCH_PATIENCE: Duration = Duration::from_millis(500);
+const FETCH_HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// A quorum of retired keys could make up a chain without end.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -71,7 +71,7 @@ impl Connection {
             return Ok(());
         }
         let turn = self.network.refreshes.fetching.lock();
-        let _turn = tokio::time::timeout(FETCH_PATIENCE, turn).await;
+        let _turn = tokio::time::timeout(FETCH_HEDGE_DELAY, turn).await;
         let fetching = tokio::time::timeout(FETCH_TIMEOUT, Box::pin(self.fetch(epoch)));
         fetching.await.map_err(|_| ReadError::Timeout)?
     }
@@ -80,7 +80,7 @@ impl Connection {
         let mut epochs = self.network.epochs();
         while !self.network.has_reached(epoch) {
             let after = epochs.newest().epoch();
-            let page = patiently(|| self.handovers(after)).await?;
+            let page = with_retries(|| self.handovers(after)).await?;
             if page.is_empty() && !self.network.has_trusted_handover() {
                 return Err(ReadError::UnknownHandover);
             }
@@ -156,7 +156,7 @@ impl Address {
 }
 
 /// Calls again, a few times, while the validator says that a little later will do.
-pub(crate) async fn patiently<T, Calling>(call: impl Fn() -> Calling) -> Result<T, ReadError>
+pub(crate) async fn with_retries<T, Calling>(call: impl Fn() -> Calling) -> Result<T, ReadError>
 where
     Calling: Future<Output = Result<T, ReadError>>,
 {

@@ -131,11 +131,11 @@ impl Driver {
     fn take_answers(&mut self, slot: Slot, answers: Answers, now: Instant) {
         for receipt in answers.receipts {
             let id = receipt.entry().id;
-            let Some((waiter, fellows)) = self.dispatcher.settled(slot, id, now) else {
+            let Some((waiter, other_callers)) = self.dispatcher.settled(slot, id, now) else {
                 continue;
             };
-            for fellow in fellows {
-                fellow.complete(id, Ok(receipt.clone()), answers.verified_at);
+            for caller in other_callers {
+                caller.complete(id, Ok(receipt.clone()), answers.verified_at);
             }
             waiter.complete(id, Ok(receipt), answers.verified_at);
         }

@@ -10,7 +10,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
-use crate::connection::{CONNECT_TIMEOUT, Connection, patiently};
+use crate::connection::{CONNECT_TIMEOUT, Connection, with_retries};
 use crate::roster::{Directory, Roster};
 
 /// How often a client in use refreshes, in the background.
@@ -95,7 +95,8 @@ impl Directory {
     async fn ask(&self, roster: &Roster) -> bool {
         let call = |connection: &Arc<Connection>, is_seed: bool| {
             let connection = connection.clone();
-            let task = tokio::spawn(async move { patiently(|| connection.status()).await.is_ok() });
+            let task =
+                tokio::spawn(async move { with_retries(|| connection.status()).await.is_ok() });
             async move { (is_seed, task.await.unwrap_or(false)) }
         };
         let members = roster.validators.iter().map(|it| call(&it.connection, false));

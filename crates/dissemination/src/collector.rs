@@ -11,10 +11,11 @@ use crate::action::Step;
 use crate::job::Work;
 
 /// While this many jobs run, full tallies wait and are then checked together, for less.
-const MOST_JOBS: usize = 3;
-const MOST_TALLIES_IN_A_JOB: usize = 16;
+const MAX_JOBS: usize = 3;
+const MAX_TALLIES_IN_A_JOB: usize = 16;
 
-/// Finding a third of liars again delays every batch for a second or so, and should be rare.
+/// How long a liar's shares are ignored (D9). It is long, because finding f liars again delays
+/// every batch for about a second.
 const LIARS_BAN: Duration = Duration::from_secs(600);
 
 pub(crate) struct Collector {
@@ -97,8 +98,8 @@ impl Collector {
 
     pub fn start_jobs(&mut self, step: &mut Step) {
         self.liars.end_bans(step.now);
-        while self.jobs < MOST_JOBS && !self.full.is_empty() {
-            let digests = self.full.drain(..self.full.len().min(MOST_TALLIES_IN_A_JOB));
+        while self.jobs < MAX_JOBS && !self.full.is_empty() {
+            let digests = self.full.drain(..self.full.len().min(MAX_TALLIES_IN_A_JOB));
             let tallies: Vec<_> = digests
                 .filter_map(|digest| Some(self.counts.get(&digest)?.tally.clone()))
                 .collect();

@@ -13,9 +13,9 @@ use crate::rate_cap::RateCap;
 /// A validator that has sent a forgery or a flood is not listened to for this long.
 pub(crate) const BAN_TIME: Duration = Duration::from_secs(60);
 
-/// An author's window has room for about this much of its time.
+/// An author's window has room for about this much of its traffic.
 const WINDOW_TIME: Duration = Duration::from_secs(3);
-const MOST_WINDOWS: u64 = 40;
+const MAX_WINDOWS: u64 = 40;
 
 pub(crate) struct Intake {
     authors: Vec<Account>,
@@ -55,7 +55,7 @@ impl Intake {
 
     /// Notes how old the last block was when we committed it.
     pub fn set_lag(&mut self, lag: Duration) {
-        self.windows = (1 + lag.as_secs() / WINDOW_TIME.as_secs()).min(MOST_WINDOWS);
+        self.windows = (1 + lag.as_secs() / WINDOW_TIME.as_secs()).min(MAX_WINDOWS);
     }
 
     pub fn ban(&mut self, now: Timestamp, liar: ValidatorIndex) {

@@ -84,8 +84,8 @@ impl Job {
         })
     }
 
-    /// The peer whose bulk this is. The other jobs are short, and hold up a certificate or
-    /// clear a helper of blame (D17), so they should go first.
+    /// The peer whose batch or parcel this job checks. The other jobs are short, and hold up a
+    /// certificate or clear a helper of blame (D17), so they should go first.
     pub fn origin(&self) -> Option<ValidatorIndex> {
         match &self.0 {
             Work::Check { header, .. } => Some(header.author),
@@ -117,7 +117,8 @@ fn check(batch: &Batch, committee: &Committee, with_signatures: bool) -> Result<
     if with_signatures { batch.check_signatures(committee) } else { Ok(()) }
 }
 
-/// An honest forwarder has checked every transfer, so one bad one condemns the parcel.
+/// An honest forwarder has checked every transfer, so one bad transfer is reason to drop the whole
+/// parcel.
 fn check_parcel(transfers: Vec<Transfer>, committee: &Committee) -> Option<Vec<Pending>> {
     let is_sound = transfers.iter().all(|transfer| transfer.check_fields(committee).is_ok())
         && committee.verifier().verify_transfers(&transfers);

@@ -11,11 +11,11 @@ use crate::{BatchShare, Message};
 /// A leader hears from everyone about every batch, so shares travel together,
 /// this many times in a batch interval.
 const SENDS_PER_INTERVAL: u32 = 10;
-const MOST_IN_A_MESSAGE: usize = 1_024;
+const MAX_IN_A_MESSAGE: usize = 1_024;
 
 /// A share that overtakes its batch is kept for between one and two of these.
 const EARLY_FOR: Duration = Duration::from_millis(500);
-const MOST_EARLY_FROM_EACH: u16 = 512;
+const MAX_EARLY_FROM_EACH: u16 = 512;
 
 /// Our shares on their way to the leader.
 #[derive(Default)]
@@ -40,7 +40,7 @@ impl LeaderShares {
         }
         self.send_at = step.now + step.limits.batch_interval / SENDS_PER_INTERVAL;
         if let Some(leader) = self.leader.filter(|&leader| leader != step.limits.me) {
-            for shares in self.unsent.chunks(MOST_IN_A_MESSAGE) {
+            for shares in self.unsent.chunks(MAX_IN_A_MESSAGE) {
                 step.send(leader, Message::Shares(shares.to_vec()));
             }
         }
@@ -71,7 +71,7 @@ impl EarlyShares {
             self.counts.fill(0);
         }
         let count = &mut self.counts[share.signer.as_usize()];
-        if *count < MOST_EARLY_FROM_EACH {
+        if *count < MAX_EARLY_FROM_EACH {
             *count += 1;
             self.newer.entry(digest).or_default().push(share);
         }

@@ -108,7 +108,7 @@ impl Limits {
         self.config.serve_bytes_per_s.max(2 * self.rate_bytes_per_s)
     }
 
-    /// The part of that which a backlog is sure of.
+    /// The part of that which a backlog is guaranteed.
     pub fn backlog_floor_bytes_per_s(&self) -> u64 {
         (self.config.serve_bytes_per_s / 8).max(self.rate_bytes_per_s)
     }

@@ -11,7 +11,8 @@ use crate::limits::Limits;
 /// twice as much through before its dates give it away, and a third of the committee may flood.
 const SAVINGS: Duration = Duration::from_millis(250);
 
-/// A network that heals delivers this much of an author's time at once.
+/// The burst that is allowed by time of arrival (D6). A network that heals delivers this much of an
+/// author's traffic at once.
 const BUNCHING: Duration = Duration::from_secs(4);
 
 /// A transfer or a batch costs its checks however small it is, so each has a cap of its own.

@@ -74,7 +74,7 @@ impl Ledger {
         let before = self.controls.get(&wallet).cloned().unwrap_or_else(|| Control::new(wallet));
         let control = Control { signing_key, recovery_key: Some(recovery_key), ..before };
         let block = self.recent.newest().expect("a block has begun");
-        block.journal.put_control(&mut self.controls, control);
+        block.undo_log.put_control(&mut self.controls, control);
     }
 }
 

@@ -11,10 +11,10 @@ use tidewater_protocol::{
 use crate::accounts::Accounts;
 use crate::controls::Controls;
 use crate::instruction::Body;
-use crate::journal::{Journal, Lengths, Movement};
 use crate::recent::{RecentBlock, RecentBlocks};
 use crate::rules::Entry;
 use crate::seen::SeenIds;
+use crate::undo_log::{Lengths, Movement, UndoLog};
 use crate::{Bucket, IdRun, Instruction, Line, Link, Opening};
 
 /// For how long, in block time, balances can be asked for at an earlier height. A client needs
@@ -76,10 +76,10 @@ impl Ledger {
         assert!(block.timestamp() > self.tip.timestamp, "block time never goes back");
         let headers = block.certificates().iter().map(|certificate| &certificate.statement);
         let transfers = headers.map(|header| header.transfer_count as usize).sum();
-        let journal = Journal::new(self.tip.next_position(), self.lengths(), transfers);
+        let undo_log = UndoLog::new(self.tip.next_position(), self.lengths(), transfers);
         let (height, timestamp) = (block.height(), block.timestamp());
         let (parent, governance_before) = (self.tip, self.governance.clone());
-        self.recent.push(RecentBlock { height, timestamp, parent, journal, governance_before });
+        self.recent.push(RecentBlock { height, timestamp, parent, undo_log, governance_before });
         if self.governance.has_lapsed(timestamp) {
             Arc::make_mut(&mut self.governance).drop_amendment();
         }
@@ -110,21 +110,21 @@ impl Ledger {
     }
 
     fn apply_one(&mut self, instruction: &Instruction) -> Line {
-        let RecentBlock { timestamp, journal, .. } =
+        let RecentBlock { timestamp, undo_log, .. } =
             self.recent.newest().expect("a block has begun");
-        let position = journal.next_position();
+        let position = undo_log.next_position();
         let is_void =
             instruction.id.deadline() < *timestamp || matches!(instruction.body, Body::Unreadable);
         // The id is used up before the rules are looked at, so a rejection is final (E4).
         if is_void || !self.seen.claim(&instruction.id, position) {
             return Line::Skipped;
         }
-        journal.begin_entry();
+        undo_log.begin_entry();
         let mut entry = Entry {
             accounts: &mut self.accounts,
             controls: &mut self.controls,
             governance: &mut self.governance,
-            journal,
+            undo_log,
             timestamp: *timestamp,
         };
         let outcome = match &instruction.body {
@@ -136,14 +136,14 @@ impl Ledger {
         };
         let link = |&Movement { account, balance, statement_end }| Link {
             gap: position.0 - statement_end.0,
-            opening: (statement_end <= journal.first_position).then(|| Opening {
+            opening: (statement_end <= undo_log.first_position).then(|| Opening {
                 amount: self.accounts.shown(account, balance),
                 count: self.accounts.table[account].standing.count - 1,
             }),
         };
         match outcome {
             Outcome::Applied => {
-                Line::Applied(journal.latest_movements().iter().map(link).collect())
+                Line::Applied(undo_log.latest_movements().iter().map(link).collect())
             }
             Outcome::Rejected { reason, leg } => Line::Rejected { reason, leg },
         }
@@ -159,7 +159,7 @@ impl Ledger {
     /// Ends the begun block. It stays tentative until [`Self::finalize`].
     pub fn finish_block(&mut self, results: BlockResults) {
         let block = self.recent.newest().expect("a block has begun");
-        let finished = (block.height, block.journal.next_position());
+        let finished = (block.height, block.undo_log.next_position());
         assert_eq!((results.height, results.next_position()), finished, "another block's results");
         self.tip = results;
         if self.governance.is_handover_due(results.timestamp) {
@@ -181,7 +181,7 @@ impl Ledger {
     /// Undoes every tentative block, and one that is half done (E15).
     pub fn roll_back(&mut self) {
         while let Some(block) = self.recent.pop_above(self.head.height) {
-            block.journal.undo(&mut self.accounts, &mut self.controls);
+            block.undo_log.undo(&mut self.accounts, &mut self.controls);
             self.set_governance(block.governance_before);
         }
         self.seen.truncate(self.head.next_position());
@@ -205,6 +205,6 @@ impl Ledger {
     /// How many rows the final blocks have left.
     pub(crate) fn final_lengths(&self) -> Lengths {
         let tentative = self.recent.at(self.head.height.next());
-        tentative.map_or(self.lengths(), |block| block.journal.lengths_before)
+        tentative.map_or(self.lengths(), |block| block.undo_log.lengths_before)
     }
 }

@@ -1,7 +1,7 @@
 //! Executes committed transfers: balances, seen ids and results.
 //!
-//! The [`Ledger`] is a function of the committed log and of nothing else: it has no clock, no
-//! disk and no threads. The rules that it keeps are numbered E1 to E19 in `docs/ledger.md`.
+//! The [`Ledger`] is a function of the committed log and of nothing else: it has no clock, no disk
+//! and no threads. The rules that it keeps are numbered E1 and up in `docs/ledger.md`.
 //!
 //! A block is executed in steps, so that whoever shares the ledger with readers can let them in
 //! between two batches, and can hash outside the lock:
@@ -18,7 +18,6 @@ mod accounts;
 mod controls;
 mod epochs;
 mod instruction;
-mod journal;
 mod ledger;
 mod line;
 mod reads;
@@ -29,6 +28,7 @@ mod seen;
 mod shard;
 mod snapshot;
 mod table;
+mod undo_log;
 mod varint;
 
 pub use instruction::Instruction;

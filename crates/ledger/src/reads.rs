@@ -121,14 +121,14 @@ impl Ledger {
 
     pub(crate) fn standing(&self, account: AccountNumber, height: Height) -> Standing {
         let now = self.accounts.table[account].standing;
-        let journals = self.recent.journals_above(height, now.statement_end);
-        journals.fold(now, |standing, journal| journal.standing_before(account, standing))
+        let undo_logs = self.recent.undo_logs_above(height, now.statement_end);
+        undo_logs.fold(now, |standing, undo_log| undo_log.standing_before(account, standing))
     }
 
     pub(crate) fn control(&self, row: RowNumber, height: Height) -> &Control {
         let now = &self.controls.table[row];
-        let journals = self.recent.journals_above(height, now.changes_end);
-        journals.fold(now, |control, journal| journal.control_before(control))
+        let undo_logs = self.recent.undo_logs_above(height, now.changes_end);
+        undo_logs.fold(now, |control, undo_log| undo_log.control_before(control))
     }
 
     fn control_of(&self, wallet: &WalletId, height: Height) -> Option<&Control> {

@@ -1,18 +1,18 @@
-//! The latest blocks' journals, by which any account or control is wound back to a recent height.
+//! The latest blocks' undo logs, by which any account or control is wound back to a recent height.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidewater_protocol::{BlockResults, Governance, Height, Position, Timestamp};
 
-use crate::journal::Journal;
+use crate::undo_log::UndoLog;
 
 #[derive(Clone)]
 pub(crate) struct RecentBlock {
     pub height: Height,
     pub timestamp: Timestamp,
     pub parent: BlockResults,
-    pub journal: Journal,
+    pub undo_log: UndoLog,
     /// As the parent left it. Few blocks change it, so nearly all share one.
     pub governance_before: Arc<Governance>,
 }
@@ -48,13 +48,13 @@ impl RecentBlocks {
         self.0.pop_front_if(|block| is_stale(block))
     }
 
-    /// The journals that wind a row back to `height`, newest first, if its latest change was just
+    /// The undo logs that wind a row back to `height`, newest first, if its latest change was just
     /// before the position `end`. Every block above `height` must still be here.
-    pub fn journals_above(&self, height: Height, end: Position) -> impl Iterator<Item = &Journal> {
+    pub fn undo_logs_above(&self, height: Height, end: Position) -> impl Iterator<Item = &UndoLog> {
         let first = self.0.front().map_or(0, |oldest| height.next().0 - oldest.height.0) as usize;
         // Nearly all rows have not changed since, and this spares them the walk.
-        let has_changed = self.0.get(first).is_some_and(|it| it.journal.first_position < end);
+        let has_changed = self.0.get(first).is_some_and(|it| it.undo_log.first_position < end);
         let blocks = if has_changed { first..self.0.len() } else { 0..0 };
-        self.0.range(blocks).rev().map(|block| &block.journal)
+        self.0.range(blocks).rev().map(|block| &block.undo_log)
     }
 }

@@ -1,4 +1,4 @@
-//! A block's results tree, from which its receipts are cut.
+//! A block's results tree, from which its receipts are made.
 //!
 //! The tree has two levels: one subtree for each batch that added any entry, and a tree over
 //! their roots (E9). A receipt for an old transfer therefore needs only that transfer's batch and

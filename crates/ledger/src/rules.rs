@@ -13,14 +13,14 @@ use tidewater_protocol::{
 use crate::accounts::{AccountNumber, Accounts};
 use crate::controls::{Control, Controls, Freeze, Role};
 use crate::epochs::check_new_issuers;
-use crate::journal::Journal;
+use crate::undo_log::UndoLog;
 
-/// The state that one position may change, and the journal in which that position has begun.
+/// The state that one position may change, and the undo log in which that position has begun.
 pub(crate) struct Entry<'a> {
     pub accounts: &'a mut Accounts,
     pub controls: &'a mut Controls,
     pub governance: &'a mut Arc<Governance>,
-    pub journal: &'a mut Journal,
+    pub undo_log: &'a mut UndoLog,
     /// The block's.
     pub timestamp: Timestamp,
 }
@@ -53,7 +53,7 @@ impl Entry<'_> {
         let account_count = self.accounts.table.len();
         for (index, leg) in (0..).zip(legs) {
             if let Err(reason) = self.move_money(signers, leg) {
-                self.journal.undo_latest_movements(self.accounts, account_count);
+                self.undo_log.undo_latest_movements(self.accounts, account_count);
                 return Outcome::Rejected { reason, leg: index };
             }
         }
@@ -65,8 +65,8 @@ impl Entry<'_> {
         check_parties(signers, leg, payer, payee)?;
         let from = self.check_funds(&leg.from, leg.currency, leg.amount, payer)?;
         let to = self.accounts.find(&leg.to, leg.currency).map_or_else(|| self.open(leg), Ok)?;
-        *self.journal.balance_mut(self.accounts, from) -= leg.amount;
-        *self.journal.balance_mut(self.accounts, to) += leg.amount;
+        *self.undo_log.balance_mut(self.accounts, from) -= leg.amount;
+        *self.undo_log.balance_mut(self.accounts, to) += leg.amount;
         Ok(())
     }
 
@@ -122,7 +122,7 @@ impl Entry<'_> {
             Setting::RecoveryKey(key) => control.recovery_key = Some(key),
             Setting::Consent(consent) => control.consent = consent,
         }
-        self.journal.put_control(self.controls, control);
+        self.undo_log.put_control(self.controls, control);
         Ok(())
     }
 
@@ -143,7 +143,7 @@ impl Entry<'_> {
         let mut freeze = Freeze { is_frozen, ..control.freeze(currency) };
         advance(&mut freeze.sequence, sequence)?;
         control.set_freeze(currency, freeze);
-        self.journal.put_control(self.controls, control);
+        self.undo_log.put_control(self.controls, control);
         Ok(())
     }
 

@@ -1,8 +1,8 @@
 //! The ledger at one height, as a list of chunks that is the same on every validator (E13).
 //!
 //! Taking a snapshot copies nothing up front. It pins the height, and each chunk is then read
-//! through the recent journals while later blocks execute. Chunks hold only what differs from
-//! the opening balances, so restoring starts from those, or from any earlier state of the ledger.
+//! through the recent undo logs while later blocks execute. Chunks hold only what differs from the
+//! opening balances, so restoring starts from those, or from any earlier state of the ledger.
 
 use std::sync::Arc;
 
@@ -11,10 +11,10 @@ use tidewater_protocol::{BlockResults, Currency, Position, WalletId, codec};
 
 use crate::accounts::{AccountNumber, Standing};
 use crate::controls::Control;
-use crate::journal::Lengths;
 use crate::recent::RecentBlocks;
 use crate::seen::SeenIds;
 use crate::table::RowNumber;
+use crate::undo_log::Lengths;
 use crate::{Bucket, Fingerprint, Ledger, varint};
 
 /// Keeps a chunk under 1 MB, and the time to read one near a millisecond.

@@ -34,7 +34,7 @@ impl Receiver for Forward {
         let lane = delivery.lane;
         self.gathered.lock().push(delivery);
         if !self.waits_for_lull {
-            self.on_lull(lane);
+            self.on_idle(lane);
         }
     }
 
@@ -42,7 +42,7 @@ impl Receiver for Forward {
 
     fn on_epochs(&self, _: Epochs) {}
 
-    fn on_lull(&self, _: Lane) {
+    fn on_idle(&self, _: Lane) {
         let gathered = std::mem::take(&mut *self.gathered.lock());
         if let Some(core) = self.core.as_ref().filter(|_| !gathered.is_empty()) {
             _ = core.try_send(gathered);

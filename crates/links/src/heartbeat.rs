@@ -1,7 +1,7 @@
 //! Tells a dead peer from a quiet one, and measures the round trip on the way.
 //!
-//! Only the control lane has a heartbeat, and the other lanes share its fate: that costs an idle
-//! validator a third as much. TCP's own keepalive would not do, because the kernel of a frozen
+//! Only the control lane has a heartbeat, and the other lanes are closed with it: that costs an
+//! idle validator a third as much. TCP's own keepalive would not do, because the kernel of a frozen
 //! process, or a proxy in between, goes on answering.
 
 use std::sync::LazyLock;
@@ -41,7 +41,7 @@ impl Heartbeat {
         self.has_heard.store(true, Relaxed);
     }
 
-    /// While we do not read, the silence is ours.
+    /// While we do not read from a peer, its silence does not count.
     pub(crate) fn set_throttled(&self, is_throttled: bool) {
         self.is_throttled.store(is_throttled, Relaxed);
     }

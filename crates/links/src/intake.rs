@@ -11,11 +11,12 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::{LaneLimits, Rate};
 
 /// What the smallest frame is charged, which turns the bound on bytes into one on frames too.
-const LEAST_CHARGE_BYTES: usize = 4096;
+const MIN_CHARGE_BYTES: usize = 4096;
 /// What it counts as toward the rate, for the same reason.
-const LEAST_RATED_BYTES: usize = 256;
-/// Invitations that went unused do not add up for ever.
-const MOST_INVITED_BYTES: usize = 256 << 20;
+const MIN_RATED_BYTES: usize = 256;
+/// The most that a peer may send beyond its rate because we asked, so that unanswered requests do
+/// not add up for ever.
+const MAX_INVITED_BYTES: usize = 256 << 20;
 
 /// Takes what the links receive. It is called on the lanes' threads and must not block.
 pub trait Receiver: Send + Sync + 'static {
@@ -28,7 +29,7 @@ pub trait Receiver: Send + Sync + 'static {
 
     /// A lane's thread has delivered all that it has for now. To wake another thread here, and
     /// not for each delivery, is much cheaper.
-    fn on_lull(&self, lane: Lane);
+    fn on_idle(&self, lane: Lane);
 
     /// All lanes to `peer` are up, after at least one was not, or it has just been heard in our
     /// epoch. Frames may have been lost.
@@ -110,7 +111,7 @@ impl Allowance {
 
     pub(crate) fn invite(&self, size_bytes: usize) {
         let mut invited_bytes = self.invited_bytes.lock();
-        *invited_bytes = invited_bytes.saturating_add(size_bytes).min(MOST_INVITED_BYTES);
+        *invited_bytes = invited_bytes.saturating_add(size_bytes).min(MAX_INVITED_BYTES);
     }
 
     pub(crate) fn taken_bytes(&self) -> usize {
@@ -134,7 +135,7 @@ impl Allowance {
     fn grant(&self, permit: OwnedSemaphorePermit, size_bytes: usize, now: Instant) -> Credit {
         let (mut paid_until, mut invited_bytes) =
             (self.paid_until.lock(), self.invited_bytes.lock());
-        let rated_bytes = size_bytes.max(LEAST_RATED_BYTES);
+        let rated_bytes = size_bytes.max(MIN_RATED_BYTES);
         let free_bytes = rated_bytes.min(*invited_bytes);
         *invited_bytes -= free_bytes;
         *paid_until =
@@ -143,6 +144,6 @@ impl Allowance {
     }
 
     fn charge(&self, size_bytes: usize) -> u32 {
-        size_bytes.max(LEAST_CHARGE_BYTES).min(self.total_bytes) as u32
+        size_bytes.max(MIN_CHARGE_BYTES).min(self.total_bytes) as u32
     }
 }

@@ -1,8 +1,8 @@
 //! Links between validators: opaque frames over mutually authenticated TLS 1.3.
 //!
-//! Each pair of validators shares one TCP connection per [`Lane`], dialled by the one whose key
-//! is senior. Each lane has a thread of its own, so a vote never waits behind a batch and
-//! serving a straggler never delays live traffic.
+//! Each pair of validators shares one TCP connection per [`Lane`], dialled by the one whose key is
+//! older. Each lane has a thread of its own, so a vote never waits behind a batch and serving a
+//! peer that lags never delays live traffic.
 //!
 //! # Guarantees
 //!

@@ -13,8 +13,8 @@ use crate::intake::Allowance;
 use crate::outbox::Outbox;
 use crate::{Frame, LaneLimits, LaneStatistics, PeerStatistics, Receiver};
 
-/// A mute of this length is worth the connection that shutting the lane costs.
-const LEAST_SHUTTING: Duration = Duration::from_secs(20);
+/// A mute of at least this length also shuts the lane, which costs a new connection afterwards.
+const MIN_MUTE_TO_SHUT: Duration = Duration::from_secs(20);
 
 /// The three lanes to one peer.
 pub(crate) struct PeerLinks {
@@ -182,7 +182,7 @@ impl Link {
 
     pub(crate) fn mute(&self, time: Duration) {
         self.allowance.suspend(time);
-        if time >= LEAST_SHUTTING {
+        if time >= MIN_MUTE_TO_SHUT {
             self.shut_until.send_replace(Instant::now() + time);
         }
     }

@@ -154,7 +154,7 @@ fn thread(name: &'static str) -> Builder {
 fn rest_between_polls(lane: Lane, gap: Duration, receiver: Arc<dyn Receiver>) -> impl Fn() {
     let next_poll = Mutex::new(Instant::now());
     move || {
-        receiver.on_lull(lane);
+        receiver.on_idle(lane);
         let mut next_poll = next_poll.lock();
         std::thread::sleep(next_poll.saturating_duration_since(Instant::now()));
         *next_poll = Instant::now() + gap;

@@ -27,9 +27,9 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Places for handshakes beyond one for each lane of each peer.
 const SPARE_HANDSHAKES: usize = 128;
 /// Every new connection makes the validator resend, so a peer may not have them at will.
-const LEAST_CONNECTION_GAP: Duration = Duration::from_millis(250);
+const MIN_CONNECTION_GAP: Duration = Duration::from_millis(250);
 /// The pause after a failed accept, which most likely means that no file descriptor is free.
-const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) struct Listener {
     pub(crate) table: SharedTable,
@@ -53,7 +53,7 @@ impl Listener {
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a peer's connection");
-                    sleep(ACCEPT_RETRY).await;
+                    sleep(ACCEPT_RETRY_DELAY).await;
                 }
             }
         }
@@ -70,7 +70,7 @@ impl Listener {
         if let Err(error) =
             timeout(HANDSHAKE_TIMEOUT, answer).await.unwrap_or_else(|it| Err(it.into()))
         {
-            // No louder than this, or a stranger could fill the disk with log lines.
+            // No higher log level than this, or a stranger could fill the disk with log lines.
             tracing::debug!(%address, %error, "refused a connection");
         }
     }
@@ -105,7 +105,7 @@ pub(crate) async fn serve(peer: Arc<PeerLinks>, lane: Lane, mut streams: mpsc::R
             std::future::pending().await
         };
         let replacement = async {
-            sleep(LEAST_CONNECTION_GAP).await;
+            sleep(MIN_CONNECTION_GAP).await;
             streams.recv().await
         };
         next = tokio::select! { never = carry => never, stream = replacement => stream };

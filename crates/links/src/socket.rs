@@ -76,7 +76,7 @@ impl ReceiveWindow {
         SockRef::from(stream.get_ref().0.get_ref()).try_clone().map(Self)
     }
 
-    /// For good, since the kernel never again tunes a buffer whose size was set.
+    /// This is permanent, since the kernel never again tunes a buffer whose size was set.
     pub(crate) fn close(&self) -> io::Result<()> {
         self.0.set_recv_buffer_size(READ_BUFFER_BYTES)
     }

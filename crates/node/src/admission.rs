@@ -85,7 +85,7 @@ impl AdmissionDriver {
         self.step(|machine, now| machine.on_committed(now, block));
     }
 
-    /// The life of the thread that turns certified results into receipts for those who wait.
+    /// The main loop of the thread that turns certified results into receipts for those who wait.
     pub(crate) fn hand_out_receipts(self: &Arc<Self>) -> Result<(), Stop> {
         loop {
             let sweep_at = Instant::now() + SWEEP_INTERVAL;

@@ -35,7 +35,7 @@ pub(crate) fn batches(store: &Store, digests: &[BatchDigest]) -> Result<Vec<Batc
     Ok(page)
 }
 
-/// The details name files and servers, which are the operator's business alone.
+/// The details name files and servers, which only the operator may know.
 fn unreadable(error: Error) -> Unavailable {
     tracing::debug!(%error, "cannot read history for a client");
     let reason = if matches!(error, Error::Damaged { .. }) { "damaged" } else { "out of reach" };

@@ -26,18 +26,19 @@ use crate::ports::Ports;
 use crate::queries::{Progress, Queries};
 use crate::roster::Rosters;
 use crate::setup::{Identity, store_trusted_handovers};
-use crate::threads::{self, Core, Crew, Decoder, Machines, Priority};
+use crate::threads::{self, Core, Decoder, Machines, Priority, ThreadGroup};
 use crate::{Hooks, MemoryPlan, NodeConfig, NodeError, admin};
 
-/// More would check signatures faster than the one executor can use them.
-const MOST_WORKERS: usize = 12;
+/// The most threads in each pool. More would check signatures faster than the one executor can use
+/// them.
+const MAX_WORKERS: usize = 12;
 
 /// A running validator. Dropping it stops it, and frees its ports and its data folder.
 ///
 /// Starting and dropping block, so neither belongs inside an asynchronous task.
 pub struct Node {
     // Dropped in this order: first nothing more is decided, then clients go, then peers.
-    crew: Crew,
+    group: ThreadGroup,
     runtime: Runtime,
     _admin_runtime: Runtime,
     parts: Arc<Parts>,
@@ -109,30 +110,30 @@ impl Node {
             store,
         });
 
-        let mut crew = Crew::new(parts.clone());
-        crew.spawn("core", |parts| Core::new((machine, machines), parts, publisher).run())?;
-        spawn_disk_threads(&mut crew, votes, writer, keeper)?;
-        crew.spawn("receipts", |parts| parts.admission.hand_out_receipts())?;
-        crew.spawn("membership", threads::tend_membership)?;
-        spawn_workers(&mut crew, cores)?;
+        let mut group = ThreadGroup::new(parts.clone());
+        group.spawn("core", |parts| Core::new((machine, machines), parts, publisher).run())?;
+        spawn_disk_threads(&mut group, votes, writer, keeper)?;
+        group.spawn("receipts", |parts| parts.admission.hand_out_receipts())?;
+        group.spawn("membership", threads::tend_membership)?;
+        spawn_workers(&mut group, cores)?;
 
         let backend: Arc<dyn Backend> = Arc::new(NodeBackend(parts.clone()));
         let backend = (hooks.backend)(backend, &committee, &signer);
         runtime.spawn(ports.api.serve(backend, std::future::pending()));
         let _admin_runtime = admin::start(ports.admin, parts.clone()).map_err(NodeError::System)?;
         log_start(config, &parts);
-        Ok((Self { crew, runtime, _admin_runtime, parts }, made))
+        Ok((Self { group, runtime, _admin_runtime, parts }, made))
     }
 
     /// Runs until `stop` resolves or the validator fails, and then stops it.
     pub fn run_until(mut self, stop: impl Future<Output = ()>) -> Result<(), NodeError> {
         self.runtime.block_on(async {
             tokio::select! {
-                error = self.crew.failure() => Err(error),
+                error = self.group.failure() => Err(error),
                 () = stop => Ok(()),
             }
         })?;
-        drop(self.crew);
+        drop(self.group);
         // Nothing depends on this sync, but it spares the next start some signing and fetching.
         match self.parts.store.sync() {
             Err(error) if error.is_fatal() => Err(error.into()),
@@ -168,29 +169,29 @@ fn validator_settings(config: &NodeConfig, sizes: &Sizes) -> tidewater_validator
 }
 
 fn spawn_disk_threads(
-    crew: &mut Crew,
+    group: &mut ThreadGroup,
     votes: VoteWriter,
     writer: LogWriter,
     keeper: Keeper,
 ) -> Result<(), NodeError> {
-    crew.spawn("votes", |parts| threads::persist_votes(parts, votes))?;
-    crew.spawn("log", |parts| threads::write_log(parts, writer))?;
+    group.spawn("votes", |parts| threads::persist_votes(parts, votes))?;
+    group.spawn("log", |parts| threads::write_log(parts, writer))?;
     let (prepared, ready) = std::sync::mpsc::sync_channel(1);
-    crew.spawn("prepare", |parts| threads::prepare(parts, prepared))?;
-    crew.spawn("executor", |parts| threads::execute(parts, ready))?;
-    crew.spawn_at(Priority::Background, "keeper", |parts| threads::keep(parts, keeper))?;
+    group.spawn("prepare", |parts| threads::prepare(parts, prepared))?;
+    group.spawn("executor", |parts| threads::execute(parts, ready))?;
+    group.spawn_at(Priority::Background, "keeper", |parts| threads::keep(parts, keeper))?;
     for _ in 0..tidewater_archive::PARALLEL_SEGMENTS {
-        crew.spawn_at(Priority::Background, "archive", threads::archive_segments)?;
+        group.spawn_at(Priority::Background, "archive", threads::archive_segments)?;
     }
-    crew.spawn_at(Priority::Background, "archive", threads::archive_index)?;
-    crew.spawn("serve", threads::serve)?;
+    group.spawn_at(Priority::Background, "archive", threads::archive_index)?;
+    group.spawn("serve", threads::serve)?;
     Ok(())
 }
 
-fn spawn_workers(crew: &mut Crew, cores: usize) -> Result<(), NodeError> {
-    for _ in 0..cores.clamp(1, MOST_WORKERS) {
-        crew.spawn("verifier", threads::work_urgently)?;
-        crew.spawn_at(Priority::Bulk, "checker", threads::work_in_bulk)?;
+fn spawn_workers(group: &mut ThreadGroup, cores: usize) -> Result<(), NodeError> {
+    for _ in 0..cores.clamp(1, MAX_WORKERS) {
+        group.spawn("verifier", threads::work_urgently)?;
+        group.spawn_at(Priority::Bulk, "checker", threads::work_in_bulk)?;
     }
     Ok(())
 }

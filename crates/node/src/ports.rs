@@ -10,7 +10,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use crate::memory::Sizes;
 use crate::{NodeConfig, NodeError};
 
-/// All lanes of a large committee may dial at once.
+/// The queue of connections to accept. All lanes of a large committee may dial at once.
 const BACKLOG: u32 = 4096;
 
 /// Bound, but not yet answering.

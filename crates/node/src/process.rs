@@ -12,14 +12,14 @@ use tracing_subscriber::EnvFilter;
 use crate::{Hooks, LogConfig, LogFormat, Node, NodeConfig, NodeError};
 
 /// Clearing the unused parts of huge pages takes seconds of a small share of a machine.
-const LEAST_CORES_FOR_HUGE_PAGES: f64 = 1.0;
+const MIN_CORES_FOR_HUGE_PAGES: f64 = 1.0;
 
 /// Runs a validator until SIGTERM or SIGINT, or until it fails. It blocks, and takes over the
 /// process's logging.
 pub fn run(config: &NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
     start_logging(&config.log)?;
     allow_many_files();
-    allow_huge_pages(config.resources.planned_cores() >= LEAST_CORES_FOR_HUGE_PAGES);
+    allow_huge_pages(config.resources.planned_cores() >= MIN_CORES_FOR_HUGE_PAGES);
     let after_recovery = || {
         allow_huge_pages(false);
         // Until now a signal simply kills, so that it never has to wait.

@@ -7,7 +7,7 @@ use tidewater_validator::Status;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-/// The core reports at least once a second, so this long without means that it hangs.
+/// The core reports at least once a second, so this long without a report means that it hangs.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
 
 /// The status that the core last published.

@@ -10,8 +10,9 @@ use crate::memory::{LaneSizes, Sizes};
 use crate::setup::Seat;
 
 const MIB: usize = 1 << 20;
-/// Each question invites its answer past this limit of the repair lane. What is left is for answers
-/// to a previous run's questions, and is too little for liars to crowd the real answers out.
+/// The limit on what a peer may send on the repair lane without being asked. Answers to our
+/// requests are exempt. It leaves room for answers to requests from before a restart, and too
+/// little for liars to crowd the real answers out.
 const UNINVITED_RATE: Rate = Rate { bytes_per_second: 1 << 20, burst_bytes: 32 << 20 };
 
 /// Makes the roster of any epoch.
@@ -82,7 +83,7 @@ impl Rosters {
     }
 }
 
-/// Several times what a leader sends to one peer, yet f flooders cannot bury the core.
+/// Several times what a leader sends to one peer, yet f flooders cannot overload the core.
 fn control_rate(committee_size: usize) -> Rate {
     let bytes_per_second = (64 * MIB / committee_size).max(2 * MIB) as u64;
     Rate { bytes_per_second, burst_bytes: 2 * bytes_per_second }

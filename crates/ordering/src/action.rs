@@ -68,7 +68,7 @@ pub struct Status {
     pub proven: Height,
     /// The height committed here.
     pub committed: Height,
-    /// How many rounds have timed out, but for those that were sat out after the start.
+    /// How many rounds have timed out, not counting those given up at the start (S6).
     pub failed_rounds: u64,
     /// How many certificates wait here for a block.
     pub waiting_certificates: usize,

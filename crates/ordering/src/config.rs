@@ -5,7 +5,8 @@ use std::time::Duration;
 /// The least that each wait lasts. Waits grow by themselves on slower networks and machines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Config {
-    /// How long a well-placed leader keeps the lead. Each handover stalls the pipeline briefly.
+    /// How long a well-placed leader keeps the lead. Each change of leader stalls the pipeline
+    /// briefly.
     pub tenure: Duration,
     /// How long a leader may be late before a validator complains.
     pub leader_timeout: Duration,
@@ -16,7 +17,7 @@ pub struct Config {
 }
 
 impl Default for Config {
-    /// Suits any network up to the size of the Earth.
+    /// Suits a network that spans the world, and any smaller one.
     fn default() -> Self {
         Self {
             tenure: Duration::from_secs(30),

@@ -74,7 +74,7 @@ impl View {
 
     /// L6: from when this round may close. Only a commit ends a recovery, since a QC could be one
     /// that liars made in private. And an election's winner that could close its round at once
-    /// would escape the bar on a deposed leader, and could choose between two draws each time.
+    /// could pass the lead back to a deposed leader, and could choose between two draws each time.
     pub fn may_close_from(&self) -> Timestamp {
         const SHORTEST_ELECTED_ROUND: Duration = Duration::from_secs(2);
         if self.is_recovering() {

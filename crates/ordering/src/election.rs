@@ -1,9 +1,10 @@
 //! Choosing a leader when a round has timed out (L5).
 //!
-//! Everyone proposes a candidate block with a ticket, and the lowest lot wins. A BLS signature is
-//! unique, so nobody can choose a ticket, and nobody can foresee another's. Crashed and silent
-//! validators draw none. Liars can foresee their own, so draws are numbered by failed rounds and
-//! not by all rounds: a leader could close rounds until its friends' luck was due.
+//! Everyone proposes a candidate block with a ticket, and the ticket with the lowest hash, its
+//! *lot*, wins. A BLS signature is unique, so nobody can choose a ticket, and nobody can foresee
+//! another's. Crashed and silent validators draw none. Liars can foresee their own, so draws are
+//! numbered by failed rounds and not by all rounds: a leader could close rounds until a draw came
+//! that another liar would win.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use crate::votes::VoteCollector;
 use crate::{Message, Proposal};
 
 /// About this many candidates, those with the lowest lots, carry certificates. With f validators
-/// down, none of the rest is among them once in 40,000 elections, which costs one more election.
+/// down, about one election in 40,000 has no such candidate, which costs one more election.
 const FULL_CANDIDATES: usize = 16;
 
 /// What a validator signs to draw its lot: the number of the draw. Keys cannot be chosen to suit
@@ -157,7 +158,7 @@ impl Election {
             || match blocks.follow(parent, pool, view) {
                 Ok(()) => blocks.chain().admits(block),
                 Err(Gap::Missing(_)) => return None,
-                Err(Gap::Astray) => false,
+                Err(Gap::OnAnotherBranch) => false,
             };
         self.candidates.retain(|&(_, proposer), _| proposer != block.header().proposer);
         self.favourite.take().filter(|_| is_valid)

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use tidewater_protocol::Timestamp;
 
-/// A sample makes this part of the average, and a telling one caps it at this many times itself.
+/// A new sample counts for 1/`WEIGHT` of the average. See also [`Lag::cap_by`].
 const WEIGHT: u32 = 8;
 const LONGEST_SAMPLE: Duration = Duration::from_millis(1_500);
-/// Shorter samples cannot stretch a wait much, however many there are.
+/// A sample this long may be a pause of the process, and one pause is counted only once. Shorter
+/// samples cannot lengthen a timeout much, however many there are.
 const PAUSE: Duration = Duration::from_millis(300);
 /// A machine that is slow but at work finishes something more often than this.
 const STALE_AFTER: Duration = Duration::from_secs(2);

@@ -1,8 +1,8 @@
-//! Deciding when to give up on a round: its leader is dead, drags, censors or equivocates (L4).
+//! Deciding when to give up on a round: its leader is dead, is slow, censors or equivocates (L4).
 //!
-//! A timeout cannot be taken back, and with f validators down a single hasty one
-//! would stop the round. So a validator first complains, which binds it to
-//! nothing, and times out only once f+1 validators are dissatisfied.
+//! A timeout cannot be taken back, and with f validators down a single hasty one would stop the
+//! round. So a validator first complains, which binds it to nothing, and times out only once f+1
+//! validators have complained or timed out.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -17,9 +17,11 @@ use crate::pool::Pool;
 use crate::votes::{TimeoutCollector, VoteCollector};
 use crate::{DoubleProposal, Message};
 
-/// It never backs off, so that a healed network moves on at once however long it was cut.
+/// How often a timeout is sent again. It never backs off, so that a healed network moves on at
+/// once, however long it was cut.
 const TIMEOUT_RESEND: Duration = Duration::from_millis(500);
-/// Beyond two pings, by which it hears of it, a leader has this long to close a round (L8).
+/// How long a leader has to close a round that someone has given up (L8), on top of the two ping
+/// intervals that it may take to hear of that.
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// What the other parts know of the round.
@@ -225,11 +227,11 @@ impl LeaderWatch {
         }
     }
 
-    /// Whether f+1 validators have given up on this round, or f+1 have complained of late.
+    /// Whether f+1 validators have given up on this round, or f+1 have complained recently.
     ///
-    /// The two are not added up. Whoever has just started gives up without a grievance, so after f
-    /// restarts one complaint would do. If f or fewer have given up and the round is stuck, f+1
-    /// honest validators are left to complain.
+    /// The two are not added up. Whoever has just started gives up the round whatever its leader
+    /// has done, so after f restarts one complaint would do. If f or fewer have given up and the
+    /// round is stuck, f+1 honest validators are left to complain.
     fn is_leader_rejected(&self, timeouts: &TimeoutCollector, view: &View) -> bool {
         let timeout = view.timing.leader_timeout();
         let complaints = self.complaints.values().filter(|&&at| view.now.since(at) < timeout);
@@ -245,8 +247,9 @@ fn is_against_leader(proof: &DoubleProposal, view: &View) -> bool {
         .all(|it| it.statement.0.round == view.round && Some(it.share.signer) == view.leader)
 }
 
-/// Whether an election lacks nothing but time. If the honest all vote alike and none gives up,
-/// they need nobody else, and otherwise everyone hears of it. Any liar can make this false.
+/// Whether an election will succeed if only it is given more time. If the honest all vote alike and
+/// none gives up, they need nobody else, and otherwise everyone hears of it. Any liar can make this
+/// false.
 fn is_unanimous(findings: Findings<'_>, view: &View) -> bool {
     !findings.timeouts.has_anyone_given_up()
         && (view.leader.is_some() || findings.votes.is_unanimous(view.round))

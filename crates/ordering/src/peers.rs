@@ -33,7 +33,7 @@ impl Peer {
 /// A round trip to a quorum.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct QuorumRoundTrip {
-    /// At best, which tells where this validator is.
+    /// The shortest measured, which shows how well placed this validator is.
     pub best: Duration,
     /// As it usually is, queues included.
     pub usual: Duration,
@@ -91,7 +91,7 @@ impl Peers {
     pub fn on_pong(&mut self, peer: ValidatorIndex, pong: &Pong, now: Timestamp) -> bool {
         let (pinged_at, newest) = (pong.pinged_at, now.since(pong.pinged_at));
         let is_ours = (self.started_at..=now).contains(&pinged_at);
-        // An answer that sat out a partition says nothing of the network as it is now.
+        // An answer that was held up by a partition says nothing of the network as it is now.
         if is_ours && newest <= self.memory() {
             let known = &mut self.peers[peer.as_usize()];
             let [last, older, _] = known.map_or([newest; 3], |known| known.round_trips);
@@ -119,7 +119,7 @@ impl Peers {
         everyone.filter_map(move |peer| self.live(peer, now))
     }
 
-    /// Whether a peer has not answered of late, although a quorum has.
+    /// Whether a peer has not answered recently, although a quorum has.
     pub fn is_gone(&self, peer: ValidatorIndex, now: Timestamp) -> bool {
         self.live(peer, now).is_none() && 1 + self.all_live(now).count() >= self.quorum
     }
@@ -129,12 +129,13 @@ impl Peers {
         self.peers[peer.as_usize()].is_some_and(|known| known.pinged_at > time)
     }
 
-    /// The usual round trip to a peer that has answered of late.
+    /// The usual round trip to a peer that has answered recently.
     pub fn round_trip(&self, peer: ValidatorIndex, now: Timestamp) -> Option<Duration> {
         self.live(peer, now).map(|known| known.sorted()[1])
     }
 
-    /// What a peer that has answered of late claims as its quorum round trip, if it is fit to lead.
+    /// What a peer that has answered recently claims as its quorum round trip, if it is fit to
+    /// lead.
     pub fn claim_of(&self, peer: ValidatorIndex, now: Timestamp) -> Option<Duration> {
         self.live(peer, now)?.claim
     }

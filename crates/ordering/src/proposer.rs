@@ -11,7 +11,7 @@ use crate::pool::Pool;
 use crate::succession::MIN_TENURE;
 use crate::{Message, Proposal};
 
-/// How far a leader may run ahead of its votes.
+/// How many blocks a leader may propose beyond its highest QC.
 pub(crate) const MAX_UNCERTIFIED: u64 = 16;
 /// How far it may run ahead of its commits.
 pub(crate) const MAX_UNPROVEN: u64 = 2 * MAX_UNCERTIFIED;

@@ -1,4 +1,4 @@
-//! When a leader hands over, and to whom (L3).
+//! When a leader passes the lead on, and to whom (L3).
 //!
 //! A leader names its own successor, so validators need not agree on anyone's merits. It picks
 //! among those that claim the shortest quorum round trip. A claim can be a lie, and a failed leader
@@ -13,11 +13,11 @@ use crate::context::View;
 
 /// A badly placed leader stays this long, so that noisy measurements cannot keep the lead moving.
 pub(crate) const MIN_TENURE: Duration = Duration::from_secs(2);
-/// An election's winner stays this long if one leader has failed of late, and if more have.
+/// An election's winner stays this long if one leader has failed recently, and if more have.
 const STAY_AFTER_ONE_FAILURE: Duration = Duration::from_secs(32);
 const STAY_AFTER_MORE_FAILURES: Duration = Duration::from_secs(128);
 /// How long the last leader to fail is kept out of elections.
-const BAR: Duration = Duration::from_secs(10);
+const BARRED_FOR: Duration = Duration::from_secs(10);
 /// How long failures are remembered.
 const MEMORY: Duration = Duration::from_secs(600);
 /// Round trips that differ by less than this and a tenth are as good as equal.
@@ -42,7 +42,7 @@ impl Succession {
         Self { failed_at, last_deposed: None, leading_since: now, was_elected: true }
     }
 
-    pub fn on_handover(&mut self, now: Timestamp) {
+    pub fn on_lead_passed(&mut self, now: Timestamp) {
         (self.leading_since, self.was_elected) = (now, false);
     }
 
@@ -59,10 +59,10 @@ impl Succession {
     /// be honest, and the liars must stay within a third of those who are left.
     pub fn barred(&self, view: &View) -> Option<ValidatorIndex> {
         let (leader, then) = self.last_deposed?;
-        (view.committee.max_faulty() > 0 && view.now.since(then) < BAR).then_some(leader)
+        (view.committee.max_faulty() > 0 && view.now.since(then) < BARRED_FOR).then_some(leader)
     }
 
-    /// To whom this validator, as leader, should hand over now.
+    /// To whom this validator, as leader, should pass the lead now.
     pub fn successor(
         &self,
         contenders: impl FnOnce() -> Vec<Contender>,
@@ -76,7 +76,7 @@ impl Succession {
         let own = contenders.iter().find(|&&(it, _)| it == view.me).map(|&(_, claim)| claim);
         let count = self.rank(view.me, &mut contenders, view.now);
         let well_placed = &contenders[..count];
-        // Leading is itself a load, which must not be reason enough for a handover.
+        // Leading is itself a load, which must not be reason enough to pass the lead on.
         let best = well_placed.iter().map(|&(_, claim)| claim).min()?;
         let is_still_fit =
             !self.was_elected && own.is_some_and(|it| it <= best * 3 / 2 + TOLERANCE);

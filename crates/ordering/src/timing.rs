@@ -16,14 +16,16 @@ use crate::lag::Lag;
 const MAX_STRETCH: u32 = 12;
 /// Each further failed round adds half a wait, this many times, so that P6 holds after any outage.
 const MAX_BACKOFF: u32 = 8;
-/// Liars can spoil some rounds in a row, so only a longer run suggests that waits are too short.
-/// Those that failed while the network was unstable count too, and longer waits help the liars.
+/// How many rounds must fail in a row before the backoff begins. Liars can spoil a few, so only a
+/// longer run suggests that waits are too short. Those that failed while the network was unstable
+/// count too, and longer waits help the liars.
 const ROUNDS_BEFORE_BACKOFF: u32 = 12;
 /// Empty blocks are most of what an idle validator does, and cost more in a larger committee.
 const IDLE_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(20);
-/// An idle network must still replace a dead leader before its validators feel cut off (C5).
+/// The most by which the idle interval is multiplied. An idle network must still replace a dead
+/// leader before its validators count themselves as behind (C5).
 const MAX_IDLE_STRETCH: u32 = 2;
-/// More blocks than this in the time that one takes to be certified would gain next to nothing.
+/// The most blocks in the time that one takes to be certified. More would gain very little.
 const BLOCKS_PER_STEP: u32 = 6;
 /// The long timeout is this many times the configured one.
 const LONG_TIMEOUT_FACTOR: u32 = 3;

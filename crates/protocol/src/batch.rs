@@ -31,10 +31,9 @@ impl BatchDigest {
 /// validators hold the batch, and one has checked its client signatures.
 pub type Certificate = Certified<BatchHeader>;
 
-/// What a validator signs about a batch. The signature says: this batch is
-/// synced to my disk, where it stays for good if it is committed, and otherwise
-/// until I have committed a block later than its expiry. Unless I am excused, I
-/// have checked that every transfer is signed by its sender.
+/// What a validator signs about a batch. The signature says: this batch is synced to my disk, where
+/// it stays permanently if it is committed, and otherwise until I have committed a block later than
+/// its expiry. Unless I am excused, I have checked that every transfer is signed by its sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct BatchHeader {
     /// The only epoch whose blocks may name it, and in which `author` means anything.

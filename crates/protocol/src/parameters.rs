@@ -14,7 +14,7 @@ pub const CAP_BYTES_PER_TRANSFER: u64 = 400;
 /// Every batch and every block costs each validator a signature and a check, however little it
 /// holds. So the shortest intervals grow with the committee: this much for each member.
 const BATCH_INTERVAL_PER_VALIDATOR_MS: u32 = 1;
-const LEAST_BLOCK_INTERVAL_MS: u32 = 5;
+const MIN_BLOCK_INTERVAL_MS: u32 = 5;
 
 /// At the shortest intervals those fixed costs take about a core, which should be under a third
 /// of what a validator has.
@@ -72,7 +72,7 @@ impl Parameters {
             author_window_bytes: (author_rate_bytes_per_s * 6).max(4 << 20),
             author_window_batches: (4_096 / size).max(128) as u32,
             batch_interval_ms,
-            block_interval_ms: (batch_interval_ms / 2).max(LEAST_BLOCK_INTERVAL_MS),
+            block_interval_ms: (batch_interval_ms / 2).max(MIN_BLOCK_INTERVAL_MS),
             key_change_interval_ms: 600_000,
         }
     }

@@ -6,9 +6,7 @@ use crate::{SignerSet, Timestamp, ValidatorIndex};
 
 /// Long, because each further try of a silent peer costs a whole timeout.
 const FIRST_BACKOFF: Duration = Duration::from_secs(30);
-const MOST_DOUBLINGS: u32 = 4;
-/// Each failed attempt at a small object asks this many times as many peers as the last.
-const WIDENING: usize = 3;
+const MAX_DOUBLINGS: u32 = 4;
 
 /// Draws peers at random, so that validators who lack the same thing ask different peers.
 ///
@@ -30,6 +28,9 @@ struct Backoff {
 }
 
 impl PeerPicker {
+    /// Each failed attempt at a small object asks this many times as many peers as the last.
+    pub const WIDENING: usize = 3;
+
     /// A picker for validator `me`, which it never picks.
     pub fn new(committee_size: usize, me: ValidatorIndex) -> Self {
         let backoffs = vec![Backoff::default(); committee_size];
@@ -60,7 +61,7 @@ impl PeerPicker {
         let silent = std::mem::take(&mut self.awaited);
         silent.iter().for_each(|peer| self.failed(now, peer));
         let mut chosen = SignerSet::default();
-        for _ in 0..(silent.len() * WIDENING).clamp(1, self.backoffs.len()) {
+        for _ in 0..(silent.len() * Self::WIDENING).clamp(1, self.backoffs.len()) {
             let rank = |peer| (!chosen.contains(peer)).then(|| !is_likely(peer));
             chosen.extend(self.pick(now, rank));
         }
@@ -87,7 +88,7 @@ impl PeerPicker {
         let Backoff { doublings, until } = &mut self.backoffs[peer.as_usize()];
         if *until <= now {
             *until = now + FIRST_BACKOFF * (1 << *doublings);
-            *doublings = (*doublings + 1).min(MOST_DOUBLINGS);
+            *doublings = (*doublings + 1).min(MAX_DOUBLINGS);
         }
         // Fewer than a third are faulty. If over half have failed, the trouble was our own.
         if 2 * self.backoffs.iter().filter(|it| now < it.until).count() > self.backoffs.len() {

@@ -1,6 +1,6 @@
 //! Whatever a client signs and submits. Each transfer takes one position in the log.
 //!
-//! A transfer stays in the bytes that were signed, from the door to the disk, and its fields are
+//! A transfer stays in the bytes that were signed, from the client to the disk, and its fields are
 //! read from them in place. It is either an [`Order`](crate::Order), or a *plain transfer*: the
 //! short form of a payment of one leg, signed by the sender's first key.
 //!

@@ -64,14 +64,18 @@ impl Executor {
         let Prepared { assignment, batches } = work.into();
         match assignment {
             Assignment::Tentative(block) => {
-                Ok(Some(Execution::Tentative(self.speculate(&block, &batches))))
+                Ok(Some(Execution::Tentative(self.execute_tentatively(&block, &batches))))
             }
             Assignment::Final(block) | Assignment::Confirm(block) => self.commit(block, &batches),
         }
     }
 
     /// A block too large to have been prepared whole is left until its commit, to bound memory.
-    fn speculate(&mut self, block: &Block, prepared: &[Vec<Instruction>]) -> Option<BlockResults> {
+    fn execute_tentatively(
+        &mut self,
+        block: &Block,
+        prepared: &[Vec<Instruction>],
+    ) -> Option<BlockResults> {
         let parent = block.header().parent;
         if parent == self.shared.ledger.read().head().block {
             self.roll_back();

@@ -1,4 +1,4 @@
-//! The blocks just executed, with their whole trees. Nearly every receipt is cut from these,
+//! The blocks just executed, with their whole trees. Nearly every receipt is made from these,
 //! without a disk read or a hash.
 
 use std::collections::VecDeque;
@@ -8,7 +8,8 @@ use std::time::Duration;
 use tidewater_ledger::ExecutedBlock;
 use tidewater_protocol::{Block, BlockResults, CertifiedResults, Height, Position};
 
-/// In block time. Signatures take one trip between validators, and this leaves time for retries.
+/// How long a block is kept here, in block time. Signatures take one trip between validators, and
+/// this leaves time for retries.
 const FRESH_FOR: Duration = Duration::from_secs(3);
 /// About 64 MB of entries and trees.
 const MAX_ENTRIES: u64 = 600_000;

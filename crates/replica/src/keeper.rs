@@ -1,4 +1,4 @@
-//! Work that nobody waits for: snapshots, mending history, and the store's own upkeep.
+//! Work that nobody waits for: snapshots, repairing history, and the store's own upkeep.
 
 use std::sync::Arc;
 
@@ -21,7 +21,7 @@ const SCRUBBED_BLOCKS: u64 = 72_000;
 pub struct Keeper {
     shared: Arc<Shared>,
     taking: Option<Taking>,
-    /// Over the blocks that a join jumped over.
+    /// Over the blocks below the snapshot that this validator joined from.
     fill: Option<Sweep>,
     /// From a block whose id run a reader is waiting for.
     rebuild: Option<Sweep>,
@@ -75,7 +75,7 @@ impl Keeper {
 
     /// After a wipe, the fill stops where this validator's earlier archive ends (E20).
     ///
-    /// The archive is believed only once the fill has come down to it, and the chain of execution
+    /// The archive is believed only once the refill has come down to it, and the chain of execution
     /// records from the peers' snapshot leads to the very record that the archive ends with.
     fn take_up_archive(&mut self) -> Result<(), Error> {
         let Some(fill) = &mut self.fill else { return Ok(()) };

@@ -10,7 +10,8 @@ use tidewater_validator::Assignment;
 
 use crate::shared::Shared;
 
-/// By weight, and about 30 MB. The executor reads the rest of a larger block by itself.
+/// The most that is prepared of one block, by weight: about 30 MB. The executor reads the rest of a
+/// larger block by itself.
 const MAX_INSTRUCTIONS: usize = 250_000;
 
 /// A block, with the instructions of as many of its first batches as were at hand.

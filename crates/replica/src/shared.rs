@@ -17,7 +17,7 @@ use crate::record::Record;
 use crate::snapshot::{Installing, Loans, Pinned};
 use crate::upcoming::Upcoming;
 
-/// Anything beyond this is reported by the next reader to meet it.
+/// The most missing things to remember. Others are reported by the next reader that meets them.
 const MAX_MISSING: usize = 4_096;
 /// How far to look above a lost record or block for one that is intact.
 const MAX_DAMAGED_STRETCH: u64 = 1_024;
@@ -164,7 +164,7 @@ impl Shared {
     fn report_lost_records(&self, height: Height) {
         let unfilled = self.unfilled.lock().clone();
         let is_unfilled = unfilled.contains(&height);
-        // The records that a join jumped over come in order, so searching among them is futile.
+        // The records that a join jumped over come in order, so searching among them finds nothing.
         let reach = if is_unfilled { 1 } else { MAX_DAMAGED_STRETCH };
         let last = *self.last_record.lock();
         let above = height.next().0..=last.0.min(height + reach).0;

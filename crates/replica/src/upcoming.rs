@@ -33,7 +33,7 @@ impl Upcoming {
     }
 
     /// Takes note of a batch that has just been synced. The oldest make way, since some are never
-    /// asked for: those fetched to mend the past, for one.
+    /// asked for: for example, those that are fetched to repair old history.
     pub fn add(&self, batch: &Batch) {
         let instructions = Instruction::all_of(batch);
         let needed_bytes = cost_bytes(&instructions);

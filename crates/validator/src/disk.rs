@@ -32,7 +32,7 @@ pub struct VotingRecord {
 pub enum Write {
     /// A batch to keep until it is released.
     Batch(Batch),
-    /// Final blocks. Their batches are kept for good.
+    /// Final blocks. Their batches are kept permanently.
     Commit(Verified<Commit>),
     /// Consecutive blocks of ended epochs, oldest first, which a handover proves.
     Blocks(Vec<Arc<Block>>),
@@ -104,7 +104,7 @@ pub enum Read {
         /// Which.
         heights: Vec<Height>,
     },
-    /// Snapshots or execution records, for a peer that is joining or mending.
+    /// Snapshots or execution records, for a peer that is joining or repairing.
     History {
         /// Who asked.
         peer: ValidatorIndex,

@@ -13,7 +13,7 @@ pub enum Input {
         ticket: u64,
         /// Whose turn they use.
         client: ClientId,
-        /// Already checked at the door.
+        /// Admission has checked them.
         transfers: Vec<Verified<Transfer>>,
     },
     /// A message arrived.

@@ -30,8 +30,8 @@ mod job;
 mod machine;
 mod message;
 mod readiness;
+mod request_limiter;
 mod results;
-mod turnstile;
 mod validator;
 
 pub use action::{Action, Event, Refusal};

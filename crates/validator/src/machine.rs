@@ -17,7 +17,7 @@ pub trait Machine: Send {
     /// When it next wants an [`Input::Tick`]. Any input may change this.
     fn next_wake(&self) -> Timestamp;
 
-    /// A view for operators. It is too dear to ask for after every input.
+    /// A view for operators. It is too costly to ask for after every input.
     fn status(&self) -> Status;
 }
 

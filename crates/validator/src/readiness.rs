@@ -7,7 +7,8 @@ use tidewater_protocol::{Height, Timestamp};
 use crate::Refusal;
 use crate::chain::{Chain, Tip};
 
-/// Even an idle network commits every two seconds, so this long without means being cut off.
+/// A validator that has seen no commit for this long is behind (C5). Even an idle network commits
+/// every two seconds.
 const MAX_SILENCE: Duration = Duration::from_secs(5);
 /// A client that would wait this long for execution here is better off elsewhere.
 const MAX_EXECUTION_LAG: Duration = Duration::from_secs(3);

@@ -10,13 +10,13 @@
 //! simulator's stand-in signatures would let them do.
 
 mod adversary;
-mod agent;
+mod attacker;
 mod ballast;
 mod client_lies;
 mod plot;
 mod tactics;
 
 pub use adversary::Adversary;
-pub use agent::{Half, Kit};
+pub use attacker::{Half, Kit};
 pub use client_lies::ClientLies;
 pub use plot::{Deed, Plot};

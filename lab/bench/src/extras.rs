@@ -13,7 +13,7 @@ use tidewater_client::{Client, Endpoint, ReadError, Validator};
 use tidewater_node::NodeConfig;
 use tidewater_protocol::{Currency, Position, PublicKey};
 
-use crate::layout::Door;
+use crate::layout::Service;
 use crate::{Layout, usage};
 
 const TOKEN: &str = "lab";
@@ -90,7 +90,9 @@ pub(crate) async fn read_along(
     for &index in validators {
         let validator = || client.validators()[usize::from(index)].clone();
         readers.extend(layout.extras.iter().filter_map(|extra| match extra {
-            Extra::Monitoring => Some(monitor(layout.address(index.into(), Door::Admin)).boxed()),
+            Extra::Monitoring => {
+                Some(monitor(layout.address(index.into(), Service::Admin)).boxed())
+            }
             Extra::Follower => Some(follow(validator()).boxed()),
             Extra::Statements => Some(read_statements(validator()).boxed()),
             Extra::Tls | Extra::Archive => None,
@@ -104,7 +106,7 @@ pub(crate) async fn read_along(
     }
 }
 
-async fn patiently<T, Call>(call: impl Fn() -> Call) -> Result<T, ReadError>
+async fn with_retries<T, Call>(call: impl Fn() -> Call) -> Result<T, ReadError>
 where
     Call: Future<Output = Result<T, ReadError>>,
 {
@@ -141,7 +143,7 @@ async fn read_statements(validator: Arc<Validator>) -> Result<Infallible> {
         let from = validator.status().await?.log_length;
         tokio::time::sleep(ASKING_INTERVAL).await;
         let query = || LogQuery { from, limit: 1, proofs: false };
-        for record in patiently(|| validator.log(query())).await? {
+        for record in with_retries(|| validator.log(query())).await? {
             let (wallet, currency) = (record.transfer.sender(), Currency::USD);
             let limit = STATEMENT_RECORDS;
             let query = || StatementQuery {
@@ -153,7 +155,7 @@ async fn read_statements(validator: Arc<Validator>) -> Result<Infallible> {
                 since: None,
                 until: None,
             };
-            patiently(|| validator.statement(query())).await?;
+            with_retries(|| validator.statement(query())).await?;
         }
     }
 }

@@ -58,7 +58,7 @@ pub struct Site {
 
 /// What a validator listens for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Door {
+pub enum Service {
     /// Other validators.
     Peers,
     /// Clients.
@@ -83,7 +83,7 @@ impl From<u16> for Instance {
 }
 
 impl Site {
-    /// Three doors for the validator, three for its twin, and two relays.
+    /// Three ports for the validator, three for its twin, and two relays.
     pub const PORTS: u16 = 8;
 
     /// Deals validators to hosts in order, as evenly as they go.
@@ -174,18 +174,18 @@ impl Layout {
     }
 
     /// The port on which a process really listens.
-    pub fn port(&self, instance: Instance, door: Door) -> u16 {
-        self.site(instance.validator).first_port + 3 * u16::from(instance.twin) + door as u16
+    pub fn port(&self, instance: Instance, service: Service) -> u16 {
+        self.site(instance.validator).first_port + 3 * u16::from(instance.twin) + service as u16
     }
 
     /// The address at which a process really listens, past any relay.
-    pub fn address(&self, instance: Instance, door: Door) -> String {
-        format!("{}:{}", self.site(instance.validator).host, self.port(instance, door))
+    pub fn address(&self, instance: Instance, service: Service) -> String {
+        format!("{}:{}", self.site(instance.validator).host, self.port(instance, service))
     }
 
-    /// The port of the relay in front of a validator's door for peers or for clients.
-    pub(crate) fn relay_port(&self, validator: u16, door: Door) -> u16 {
-        self.site(validator).first_port + 6 + door as u16
+    /// The port of the relay in front of a validator's service for peers or for clients.
+    pub(crate) fn relay_port(&self, validator: u16, service: Service) -> u16 {
+        self.site(validator).first_port + 6 + service as u16
     }
 
     /// The folder with a process's configuration, key, log and data.

@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::layout::Door;
+use crate::layout::Service;
 use crate::{Layout, Strike, network};
 
 /// How long before a fault the hosts begin to agree. That takes two round trips.
@@ -40,7 +40,7 @@ impl<'a> LeaderAgreement<'a> {
     pub async fn start(layout: &'a Layout, local: &'a [u16]) -> Result<Self> {
         let (decisions, mut server) = (watch::Sender::default(), JoinSet::new());
         if let Some(&first) = local.first().filter(|_| local.len() < layout.validators()) {
-            let address = (Ipv4Addr::UNSPECIFIED, layout.relay_port(first, Door::Peers));
+            let address = (Ipv4Addr::UNSPECIFIED, layout.relay_port(first, Service::Peers));
             let listener = TcpListener::bind(address).await.context("cannot listen for hosts")?;
             server.spawn(serve(listener, decisions.subscribe()));
         }
@@ -75,7 +75,8 @@ impl<'a> LeaderAgreement<'a> {
 
     async fn ask(&self, validator: u16, fault: u16) -> Result<Decisions> {
         let host = self.layout.site(validator).host.as_str();
-        let connecting = TcpStream::connect((host, self.layout.relay_port(validator, Door::Peers)));
+        let connecting =
+            TcpStream::connect((host, self.layout.relay_port(validator, Service::Peers)));
         let mut stream = timeout(CONNECT_TIMEOUT, connecting).await??;
         stream.write_u16(fault).await?;
         let mut answer = Vec::new();

@@ -18,7 +18,7 @@ use tidewater_scenario::{KEY_CHANGE_INTERVAL_MS, OPENING_BALANCE, PROVIDERS};
 
 use crate::consequences::is_malicious;
 use crate::keys::Keyring;
-use crate::layout::Door;
+use crate::layout::Service;
 use crate::members::{self, governance_key};
 use crate::meter::Meter;
 use crate::process::{self, Launcher};
@@ -42,9 +42,9 @@ pub fn prepare(layout: &Layout, mut parameters: Parameters, shard: Shard) -> Res
     let site = |validator: u16| tidewater_node::Site {
         region: layout.placement.regions()[layout.placement.region(validator)].clone(),
         host: layout.site(validator).host.clone(),
-        peer_port: layout.port(validator.into(), Door::Peers),
-        api_port: layout.port(validator.into(), Door::Clients),
-        admin_port: layout.port(validator.into(), Door::Admin),
+        peer_port: layout.port(validator.into(), Service::Peers),
+        api_port: layout.port(validator.into(), Service::Clients),
+        admin_port: layout.port(validator.into(), Service::Admin),
     };
     let mut network = Network::new(NetworkPlan {
         name: format!("lab-{}", layout.seed),
@@ -61,7 +61,7 @@ pub fn prepare(layout: &Layout, mut parameters: Parameters, shard: Shard) -> Res
     for config in network.configs.iter_mut().filter(|_| layout.newcomers > 0) {
         // A validator that has slept may find none of the members that it knows.
         config.peers.seeds =
-            layout.everyone().map(|one| layout.address(one.into(), Door::Peers)).collect();
+            layout.everyone().map(|one| layout.address(one.into(), Service::Peers)).collect();
     }
     let (local, newcomers) =
         (layout.local(shard), network.genesis.validators.split_off(layout.validators()));
@@ -101,20 +101,20 @@ fn opening_balances(layout: &Layout) -> Result<OpeningBalances> {
 /// validator's own, but for a twin's ports and disk.
 pub(crate) fn configure(layout: &Layout, instance: Instance) -> Result<()> {
     let mut config = NodeConfig::read(&layout.config_file(instance.validator.into()))?;
-    let through_relay = |peer| relay_address(layout, Caller::Peer(instance), peer, Door::Peers);
+    let through_relay = |peer| relay_address(layout, Caller::Peer(instance), peer, Service::Peers);
     config.peers.addresses =
         layout.everyone().map(|peer| (format!("validator-{peer}"), through_relay(peer))).collect();
     if !config.peers.seeds.is_empty() {
         config.peers.seeds = layout.everyone().map(through_relay).collect();
     }
-    config.peers.listen.set_port(layout.port(instance, Door::Peers));
-    config.api.listen.set_port(layout.port(instance, Door::Clients));
-    config.admin.listen.set_port(layout.port(instance, Door::Admin));
+    config.peers.listen.set_port(layout.port(instance, Service::Peers));
+    config.api.listen.set_port(layout.port(instance, Service::Clients));
+    config.admin.listen.set_port(layout.port(instance, Service::Admin));
     config.data = layout.data_folder(instance);
     Ok(config.write(&layout.config_file(instance))?)
 }
 
-fn relay_address(layout: &Layout, caller: Caller, callee: u16, door: Door) -> String {
+fn relay_address(layout: &Layout, caller: Caller, callee: u16, door: Service) -> String {
     SocketAddr::from((caller.address(), layout.relay_port(callee, door))).to_string()
 }
 
@@ -206,7 +206,7 @@ pub(crate) async fn current_inspector(layout: &Layout) -> Result<Client> {
 }
 
 pub(crate) fn directly(layout: &Layout) -> ClientConfig {
-    config(layout, layout.everyone(), |one| layout.address(one.into(), Door::Clients))
+    config(layout, layout.everyone(), |one| layout.address(one.into(), Service::Clients))
 }
 
 fn config(
@@ -227,8 +227,8 @@ pub(crate) fn client(layout: &Layout, config: ClientConfig) -> Result<Client> {
 /// How the client beside `home` reaches the committee: over the run's network, nearest first.
 pub(crate) fn beside(layout: &Layout, home: u16) -> ClientConfig {
     let address = |one: u16| match layout.relayed {
-        true => relay_address(layout, Caller::Client(home), one, Door::Clients),
-        false => layout.address(one.into(), Door::Clients),
+        true => relay_address(layout, Caller::Client(home), one, Service::Clients),
+        false => layout.address(one.into(), Service::Clients),
     };
     config(layout, layout.placement.nearest_first(home).into_iter(), address)
 }

@@ -29,7 +29,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(400);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const ENTRY_LIFETIME: Duration = Duration::from_secs(10);
 /// How long an amendment waits for members that do not answer, before a quorum goes without them.
-const PATIENCE: Duration = Duration::from_secs(3);
+const GO_WITHOUT_AFTER: Duration = Duration::from_secs(3);
 /// A run fails if one change takes this long.
 const CHANGE_LIMIT: Duration = Duration::from_secs(180);
 
@@ -169,7 +169,7 @@ impl<'a> Operators<'a> {
                 self.submit(entry.clone(), &governance_key(self.layout, 0)).await?;
             } else if governance.pending_amendment().is_none() {
                 return Ok(governance.root().map(|last| last.height));
-            } else if began_at.elapsed() > PATIENCE {
+            } else if began_at.elapsed() > GO_WITHOUT_AFTER {
                 self.go_without_absent(&governance).await?;
             }
             Ok(None)

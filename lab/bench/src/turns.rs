@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 
 use crate::Layout;
-use crate::layout::Door;
+use crate::layout::Service;
 use crate::usage::admin_page;
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -44,7 +44,7 @@ impl Turns {
     /// Asks the admin port of the validator whose turn it is. This blocks.
     pub fn next_move(&mut self, layout: &Layout) -> Result<Move> {
         let Some(&victim) = self.victims.front() else { return Ok(Move::Finish) };
-        let address = layout.address(victim.into(), Door::Admin);
+        let address = layout.address(victim.into(), Service::Admin);
         let says = |path, word| admin_page(&address, path).is_some_and(|it| it.starts_with(word));
         let (stage, next) = match self.stage {
             Stage::WaitingUntilSafeToStop if says("/safe-to-stop", "safe") => {

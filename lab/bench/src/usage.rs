@@ -11,7 +11,7 @@ use std::time::Duration;
 use procfs::process::Process;
 use serde::{Deserialize, Serialize};
 
-use crate::layout::Door;
+use crate::layout::Service;
 use crate::{Layout, clock, files, process};
 
 /// Threads and metrics are read less often than the rest: at 100 validators they are many.
@@ -137,7 +137,7 @@ impl Sampler {
         }
         if in_detail && stat.state != 'T' {
             let page =
-                admin_page(&self.layout.address(self.validator.into(), Door::Admin), "/metrics");
+                admin_page(&self.layout.address(self.validator.into(), Service::Admin), "/metrics");
             let page = page.unwrap_or_default();
             self.usage.memory_bound_mb = memory_bound_mb(&page).or(self.usage.memory_bound_mb);
             let counters = counters(&page);

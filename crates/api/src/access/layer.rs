@@ -45,8 +45,9 @@ fn begin_call(
         return connection.stranger.clone().begin_call();
     };
     let token = header.as_bytes().strip_prefix(b"Bearer ");
-    let account = token.and_then(|token| gate.member(token)).ok_or(CallError::UnknownCredential)?;
-    connection.mark_as_member();
+    let account =
+        token.and_then(|token| gate.credential(token)).ok_or(CallError::UnknownCredential)?;
+    connection.mark_as_authenticated();
     account.begin_call()
 }
 

@@ -26,7 +26,7 @@ use crate::{ApiConfig, ClientId, Limits};
 const STRANGERS_AT_FULL_SPEED: u32 = 8;
 const CALL_WAIT: Duration = Duration::from_millis(200);
 /// How many reads may run at once: for each credential, for each stranger, and for all strangers.
-const MEMBER_READ_THREADS: usize = 4;
+const CREDENTIAL_READ_THREADS: usize = 4;
 const STRANGER_READ_THREADS: usize = 2;
 const ALL_STRANGERS_READ_THREADS: usize = 4;
 /// A TLS handshake costs about as much CPU as this many refused submissions.
@@ -35,7 +35,7 @@ const CONNECTION_OVERHEAD: usize = 50;
 /// Hands out accounts.
 #[derive(Debug)]
 pub(crate) struct Gate {
-    members: HashMap<[u8; 32], Arc<Account>>,
+    credentials: HashMap<[u8; 32], Arc<Account>>,
     strangers: Mutex<HashMap<SocketAddr, Arc<Account>>>,
     stranger_limits: Limits,
     all_strangers: Arc<Mutex<Quota>>,
@@ -47,11 +47,11 @@ impl Gate {
         let stranger_limits = config.anonymous_limits();
         let together = stranger_limits.times(STRANGERS_AT_FULL_SPEED);
         let all_strangers = Quota::new(together, ALL_STRANGERS_READ_THREADS, Instant::now());
-        let members = config.clients.iter().map(|client| {
+        let credentials = config.clients.iter().map(|client| {
             (client.token_sha256, Account::new(&client.token_sha256, client.limits, None))
         });
         Self {
-            members: members.collect(),
+            credentials: credentials.collect(),
             strangers: Mutex::default(),
             stranger_limits,
             all_strangers: Arc::new(Mutex::new(all_strangers)),
@@ -60,8 +60,8 @@ impl Gate {
     }
 
     /// Tokens are compared by their hashes, so timing tells nothing about them.
-    pub fn member(&self, token: &[u8]) -> Option<Arc<Account>> {
-        self.members.get(&<[u8; 32]>::from(Sha256::digest(token))).cloned()
+    pub fn credential(&self, token: &[u8]) -> Option<Arc<Account>> {
+        self.credentials.get(&<[u8; 32]>::from(Sha256::digest(token))).cloned()
     }
 
     /// The account outlives the connection, or reconnecting would refill it.
@@ -99,7 +99,8 @@ impl Account {
     fn new(name: &[u8], limits: Limits, shared: Option<Arc<Mutex<Quota>>>) -> Arc<Self> {
         let [a, b, c, d, e, f, g, h, ..] = <[u8; 32]>::from(Sha256::digest(name));
         let id = ClientId(u64::from_le_bytes([a, b, c, d, e, f, g, h]));
-        let threads = if shared.is_some() { STRANGER_READ_THREADS } else { MEMBER_READ_THREADS };
+        let threads =
+            if shared.is_some() { STRANGER_READ_THREADS } else { CREDENTIAL_READ_THREADS };
         let own = Mutex::new(Quota::new(limits, threads, Instant::now()));
         Arc::new(Self { id, limits, own, shared })
     }
@@ -119,7 +120,7 @@ impl Account {
         self.own.lock().overhead.take(CONNECTION_OVERHEAD);
     }
 
-    /// Pays for reads, going into debt if they are dearer than what is left.
+    /// Pays for reads, going into debt if they cost more than what is left.
     fn pay_for_reads(&self, count: usize) -> Result<(), CallError> {
         let now = Instant::now();
         let mut quotas = self.quotas();
@@ -264,7 +265,7 @@ mod tests {
     }
 
     #[test]
-    fn a_crowd_of_strangers_is_bounded_and_leaves_members_their_share() {
+    fn a_crowd_of_strangers_is_bounded_and_leaves_credentials_their_share() {
         let gate = gate();
         let crowd = (0..1000).filter_map(|host| stranger(&gate, host, 1).begin_call().ok());
         let calls: Vec<_> = crowd.collect();
@@ -272,9 +273,9 @@ mod tests {
         assert_eq!((calls.len(), taken), (16, 80));
         assert!(gate.strangers.lock().len() <= 100);
 
-        assert!(gate.member(b"guess").is_none());
-        let member = gate.member(b"secret").unwrap().begin_call().unwrap();
-        assert_eq!(member.take_transfers(&[1; 10]).0, 10);
+        assert!(gate.credential(b"guess").is_none());
+        let credential = gate.credential(b"secret").unwrap().begin_call().unwrap();
+        assert_eq!(credential.take_transfers(&[1; 10]).0, 10);
     }
 
     #[test]

@@ -49,7 +49,8 @@ impl Quota {
         self.calls < self.limits.calls as usize
     }
 
-    /// The last that fits may go into debt, or a low limit would shut heavy transfers out for good.
+    /// The last that fits may go into debt, or a low limit would shut heavy transfers out
+    /// permanently.
     pub fn room_for_transfers(&mut self, weights: &[usize], now: Instant) -> usize {
         let mut left = self.transfers.available(now);
         let fits = |&&weight: &&usize| {

@@ -20,8 +20,8 @@ const MAX_BODY_BYTES: usize = 2 * MAX_REQUEST_BYTES + (64 << 10);
 const MAX_DISCARDED_BYTES: usize = 16 * MAX_BODY_BYTES;
 const DEFAULT_WAIT_MS: u64 = 10_000;
 const LONGEST_WAIT_MS: u64 = 60_000;
-/// How long a client that does not wait for receipts waits for the door.
-const DOOR_WAIT: Duration = Duration::from_secs(2);
+/// How long a client that does not wait for receipts waits for admission.
+const ADMISSION_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -58,7 +58,7 @@ pub(super) async fn submit(
     let mut session = service.session(wait_ms > 0);
     let mut sheet = AnswerSheet::new(&transfers);
     sheet.note(session.submit(&transfers, false)?);
-    let wait = if wait_ms > 0 { Duration::from_millis(wait_ms) } else { DOOR_WAIT };
+    let wait = if wait_ms > 0 { Duration::from_millis(wait_ms) } else { ADMISSION_WAIT };
     let deadline = tokio::time::Instant::now() + wait;
     while session.is_waiting() {
         let Ok(answers) = tokio::time::timeout_at(deadline, session.answers()).await else { break };

@@ -145,7 +145,10 @@ struct Remote {
 }
 
 impl Remote {
-    fn patiently<T>(&self, call: impl AsyncFn() -> Result<T, ReadError>) -> Result<T, SourceError> {
+    fn with_retries<T>(
+        &self,
+        call: impl AsyncFn() -> Result<T, ReadError>,
+    ) -> Result<T, SourceError> {
         for _ in 0..RETRIES {
             match self.runtime.block_on(call()) {
                 Err(error) if error.is_declined_for_now() => std::thread::sleep(RETRY_DELAY),
@@ -158,20 +161,20 @@ impl Remote {
 
 impl Source for Remote {
     fn height(&mut self) -> Result<Height, SourceError> {
-        Ok(self.patiently(async || self.validator.status().await)?.executed_height)
+        Ok(self.with_retries(async || self.validator.status().await)?.executed_height)
     }
 
     fn stretch(&mut self, first: Height) -> Result<Option<Stretch>, SourceError> {
         let BlockPage { blocks, proof, results } =
-            self.patiently(async || self.validator.blocks(first).await)?;
+            self.with_retries(async || self.validator.blocks(first).await)?;
         Ok(Some(Stretch { blocks, proof, results }))
     }
 
     fn handovers(&mut self, after: Epoch) -> Result<Vec<CertifiedHandover>, SourceError> {
-        self.patiently(async || self.validator.handovers(after).await)
+        self.with_retries(async || self.validator.handovers(after).await)
     }
 
     fn batches(&mut self, digests: &[BatchDigest]) -> Result<Vec<Batch>, SourceError> {
-        self.patiently(async || self.validator.batches(digests).await)
+        self.with_retries(async || self.validator.batches(digests).await)
     }
 }

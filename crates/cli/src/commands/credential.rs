@@ -15,7 +15,7 @@ pub struct Credential {
 impl Credential {
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
         let token = hex::encode(rand::random::<[u8; 32]>());
-        let credential = tidewater_api::Credential::new(&self.name, &token, Limits::MEMBER);
+        let credential = tidewater_api::Credential::new(&self.name, &token, Limits::CREDENTIAL);
         let settings = toml::to_string(&json!({ "api": { "clients": [credential] } }))?;
         let text = format!(
             "Give the client this token. It is stored nowhere:\n\n    {token}\n\n\

@@ -71,7 +71,7 @@ impl Localnet {
             biased;
             exit = processes.next_exit() => {
                 let (process, status) = exit?;
-                bail!(process.obituary(status));
+                bail!(process.exit_report(status));
             }
             verdict = self.first_transfer(&client) => verdict?,
         };
@@ -79,8 +79,8 @@ impl Localnet {
         loop {
             let (process, status) = processes.next_exit().await?;
             let (program, config) = (program(), process.config.display());
-            let obituary = process.obituary(status);
-            eprintln!("\n{obituary}\nTo bring it back: {program} node --config {config}");
+            let exit_report = process.exit_report(status);
+            eprintln!("\n{exit_report}\nTo bring it back: {program} node --config {config}");
         }
     }
 

@@ -18,7 +18,7 @@ pub struct Process {
     index: ValidatorIndex,
     child: Child,
     /// Held apart, since waiting for a child would close it.
-    _lifeline: Option<ChildStdin>,
+    _stdin: Option<ChildStdin>,
 }
 
 pub struct Processes(pub Vec<Process>);
@@ -65,11 +65,11 @@ impl Process {
             .spawn()
             .context("cannot start a validator")?;
         let id = child.id().unwrap_or_default();
-        Ok(Self { config, log, id, index, _lifeline: child.stdin.take(), child })
+        Ok(Self { config, log, id, index, _stdin: child.stdin.take(), child })
     }
 
     /// What to tell the user when it has exited.
-    pub fn obituary(&self, status: ExitStatus) -> String {
+    pub fn exit_report(&self, status: ExitStatus) -> String {
         let log = std::fs::read_to_string(&self.log).unwrap_or_default();
         let last_line = log.lines().next_back().filter(|_| status.code().is_some());
         let last_words = last_line.map(|line| format!("\n  {line}")).unwrap_or_default();

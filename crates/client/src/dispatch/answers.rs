@@ -17,8 +17,8 @@ impl<W> Dispatcher<W> {
         self.timing.settled(flight.first_sent_at, now);
         self.laps.came_back(flight.probe.map_or(flight.first_sent_at, |(_, at)| at));
         self.give_credit(slot, &flight, now);
-        flight.objectors().for_each(|slanderer| self.blame(slanderer, Record::lost, now));
-        Some((flight.waiter, flight.fellows.into_iter().map(|(_, waiter)| waiter).collect()))
+        flight.objectors().for_each(|objector| self.blame(objector, Record::lost, now));
+        Some((flight.waiter, flight.other_callers.into_iter().map(|(_, waiter)| waiter).collect()))
     }
 
     /// The endpoint did not take the transfer.
@@ -69,16 +69,16 @@ impl<W> Dispatcher<W> {
         self.rescue(slot, now, Record::lied, now);
     }
 
-    /// Whoever got the last copy has earned the receipt, although `bringer` brought it: a censor
+    /// Whoever got the last copy has earned the receipt, although `deliverer` brought it: a censor
     /// delivers the receipts that others earn.
-    fn give_credit(&mut self, bringer: Slot, flight: &Flight<W>, now: Instant) {
+    fn give_credit(&mut self, deliverer: Slot, flight: &Flight<W>, now: Instant) {
         let Some(current) = flight.current else { return };
         let (earner, sent_at) = flight.probe.unwrap_or((current.slot, current.sent_at));
         self.balancer[earner].served(sent_at, now);
         self.balancer.budget.earn();
         self.timing.returned(sent_at);
-        if current.slot == bringer && !flight.copied {
-            self.tracks[bringer].progressed(sent_at, now);
+        if current.slot == deliverer && !flight.copied {
+            self.tracks[deliverer].progressed(sent_at, now);
         }
     }
 

@@ -1,7 +1,7 @@
 //! The transfers that wait here because no endpoint has room (F6).
 //!
 //! They leave in the order of their deadlines, which is oldest first when all are given the same
-//! time, and new ones queue behind them. The order is the client's own affair: no validator is told
+//! time, and new ones queue behind them. The order is the client's own choice: no validator is told
 //! a transfer's age, so nobody gains by lying about it.
 
 use std::collections::BTreeSet;
@@ -11,8 +11,8 @@ use tidewater_protocol::TransferId;
 
 /// A transfer loses its turn when it has less than twice the usual latency left, within these
 /// limits. Otherwise a lasting overload would spend all capacity on transfers that expire on the way.
-const LEAST_COMFORTABLE_TIME: Duration = Duration::from_secs(5);
-const MOST_COMFORTABLE_TIME: Duration = Duration::from_secs(10);
+const MIN_COMFORTABLE_TIME: Duration = Duration::from_secs(5);
+const MAX_COMFORTABLE_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -36,7 +36,7 @@ impl Backlog {
     /// Takes the transfer whose turn it is. Those that have lost their turn come last, the most
     /// hopeful first.
     pub fn take_next(&mut self, latency: Duration, now: Instant) -> Option<TransferId> {
-        let comfortable = (2 * latency).clamp(LEAST_COMFORTABLE_TIME, MOST_COMFORTABLE_TIME);
+        let comfortable = (2 * latency).clamp(MIN_COMFORTABLE_TIME, MAX_COMFORTABLE_TIME);
         let in_turn = self.waiting.range((now + comfortable, TransferId([0; 32]))..).next();
         let next = *in_turn.or_else(|| self.most_hopeful(latency, now))?;
         self.waiting.take(&next).map(|(_, id)| id)
@@ -50,7 +50,7 @@ impl Backlog {
 
     /// A longer latency than the least comfortable time was a stall, and foretells nothing.
     fn most_hopeful(&self, latency: Duration, now: Instant) -> Option<&(Instant, TransferId)> {
-        let needed = (latency * 5 / 4).min(LEAST_COMFORTABLE_TIME);
+        let needed = (latency * 5 / 4).min(MIN_COMFORTABLE_TIME);
         self.waiting.last().filter(|(deadline, _)| *deadline > now + needed)
     }
 }

@@ -153,7 +153,7 @@ impl Balancer {
         }
     }
 
-    /// What the middle endpoint holds. Liars can make it neither large nor small.
+    /// What the median endpoint holds. Liars can make it neither large nor small.
     fn median_held(&self) -> usize {
         let mut held: SmallVec<[_; 128]> = self.records.iter().map(|it| it.window.held).collect();
         let middle = (held.len() - 1) / 2;

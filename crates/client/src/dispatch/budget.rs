@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 /// The budget, in transfers, when it is full.
-const MOST_TRANSFERS: usize = 4000;
+const MAX_TRANSFERS: usize = 4000;
 /// One receipt in this many adds a transfer to it.
 const RECEIPTS_PER_TRANSFER: usize = 10;
 /// An endpoint is offered its share over this time, so that a refusal comes early.
@@ -18,7 +18,7 @@ pub(super) struct RetryBudget {
 }
 
 impl RetryBudget {
-    pub const FULL: Self = Self { receipts: MOST_TRANSFERS * RECEIPTS_PER_TRANSFER };
+    pub const FULL: Self = Self { receipts: MAX_TRANSFERS * RECEIPTS_PER_TRANSFER };
 
     /// By how many transfers a window may be exceeded once it has refused nothing for `calm`.
     pub fn excess(&self, share: usize, calm: Duration) -> usize {

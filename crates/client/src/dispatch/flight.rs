@@ -20,7 +20,7 @@ pub(super) struct Flight<W> {
     pub waiter: W,
     /// Further callers who handed in the same transfer, each with its own bytes: an id leaves out
     /// the signature, so theirs may be sound where ours are not.
-    pub fellows: Vec<(Bytes, W)>,
+    pub other_callers: Vec<(Bytes, W)>,
     pub deadline: Instant,
     pub preferred: Slot,
     pub handed_in_at: Instant,
@@ -53,7 +53,7 @@ impl<W> Flight<W> {
         Self {
             bytes,
             waiter,
-            fellows: Vec::new(),
+            other_callers: Vec::new(),
             deadline,
             preferred,
             handed_in_at: now,

@@ -1,10 +1,10 @@
 //! Which endpoints are alive (F7).
 //!
 //! A host that has lost power closes no connection and refuses nothing. By its transfers alone it
-//! looks like a stalled network, and to a refused transfer it looks like a validator with room.
-//! A *health check* tells them apart: it asks for the validator's status, which costs next to nothing
-//! and is answered however the network fares. An answer proves life and no more, since liars
-//! answer too.
+//! looks like a stalled network, and to a refused transfer it looks like a validator with room. A
+//! *health check* tells them apart: it asks for the validator's status, which costs very little and
+//! is answered even while the network stalls. An answer proves life and no more, since liars answer
+//! too.
 
 use std::time::{Duration, Instant};
 
@@ -15,15 +15,16 @@ use super::{Slot, TICK, rearrange};
 
 /// An endpoint that owes us receipts is checked once it has been quiet for this long.
 const QUIET: Duration = Duration::from_millis(250);
-const LEAST_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// An endpoint that is down is checked again after a quarter of its silence, up to this, or sooner in a survey.
-const MOST_CHECK_INTERVAL: Duration = Duration::from_secs(15);
-const LEAST_TIMEOUT: Duration = Duration::from_millis(450);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(15);
+const MIN_TIMEOUT: Duration = Duration::from_millis(450);
 /// A first call must open a connection, which takes up to three round trips.
 const FIRST_CALL_FACTOR: u32 = 3;
 /// A survey leaves out those that were heard from within this time.
 const FRESH_FOR: Duration = Duration::from_millis(2500);
-/// A passing doubt then costs few calls, and a lasting one soon reaches everybody.
+/// How many endpoints a survey asks in each tick. A short survey then costs few calls, and a long
+/// one soon reaches them all.
 const SURVEYED_PER_TICK: usize = 8;
 /// A longer pause between ticks was our own, and is not held against any endpoint.
 const LONGEST_TICK: Duration = TICK.saturating_mul(4);
@@ -44,8 +45,8 @@ impl Health {
     }
 
     fn is_due(&self, is_surveying: bool, now: Instant) -> bool {
-        let longest = if is_surveying { LEAST_CHECK_INTERVAL } else { MOST_CHECK_INTERVAL };
-        let interval = (self.doubt(now) / 4).clamp(LEAST_CHECK_INTERVAL, longest);
+        let longest = if is_surveying { MIN_CHECK_INTERVAL } else { MAX_CHECK_INTERVAL };
+        let interval = (self.doubt(now) / 4).clamp(MIN_CHECK_INTERVAL, longest);
         !self.is_being_checked && self.checked_at.is_none_or(|at| now - at >= interval)
     }
 
@@ -86,7 +87,7 @@ impl HealthChecks {
     /// Whether it is worth sending to: it is not down, nor on its way there.
     pub fn is_there(&self, slot: Slot, now: Instant) -> bool {
         let health = &self.endpoints[slot];
-        !(health.is_down || health.is_being_checked && health.doubt(now) >= LEAST_TIMEOUT / 2)
+        !(health.is_down || health.is_being_checked && health.doubt(now) >= MIN_TIMEOUT / 2)
     }
 
     pub fn heard(&mut self, slot: Slot, now: Instant) {
@@ -99,7 +100,7 @@ impl HealthChecks {
         self.endpoints[slot].is_being_checked = false;
     }
 
-    /// Transfers are looking for a new home, so it is worth knowing who is there.
+    /// Transfers are leaving an endpoint, so it is worth knowing which others are up.
     pub fn want_survey(&mut self) {
         self.wants_survey = true;
     }
@@ -109,7 +110,7 @@ impl HealthChecks {
     pub fn find_down(&mut self, usual_latency: Duration, now: Instant) -> Vec<Slot> {
         let own_pause =
             (now - std::mem::replace(&mut self.ticked_at, now)).saturating_sub(LONGEST_TICK);
-        let timeout = LEAST_TIMEOUT.max(usual_latency * 2 / 3);
+        let timeout = MIN_TIMEOUT.max(usual_latency * 2 / 3);
         let mut found = Vec::new();
         for (slot, health) in self.endpoints.iter_mut().enumerate().filter(|(_, it)| !it.is_down) {
             let Some(doubted_at) = &mut health.doubted_at else { continue };
@@ -127,7 +128,7 @@ impl HealthChecks {
     /// in a survey those of which nothing is known. An awaited one that is slow to answer starts a
     /// survey, so that its transfers will have somewhere to go.
     pub fn start_health_checks(&mut self, awaited: &[Slot], now: Instant) -> Vec<Slot> {
-        let is_slow = |slot: &Slot| self.endpoints[*slot].doubt(now) >= LEAST_TIMEOUT / 3;
+        let is_slow = |slot: &Slot| self.endpoints[*slot].doubt(now) >= MIN_TIMEOUT / 3;
         let is_surveying = std::mem::take(&mut self.wants_survey) || awaited.iter().any(is_slow);
         let mut surveyed = 0..if is_surveying { SURVEYED_PER_TICK } else { 0 };
         let mut started = Vec::new();

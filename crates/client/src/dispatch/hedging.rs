@@ -1,7 +1,7 @@
 //! When a transfer goes to several endpoints at once (F11).
 //!
-//! Liars may serve everything but one transfer, and so keep the best of reputes. A transfer that
-//! fails again and again while others get through therefore stops relying on anybody's repute.
+//! Liars may serve everything but one transfer, and so keep a good record. A transfer that fails
+//! again and again while others get through therefore goes to endpoints that are drawn at random.
 
 /// To how many endpoints a transfer goes after its first setbacks. From then on it is f+1.
 const FAN_OUTS: [usize; 3] = [1, 2, 8];

@@ -7,20 +7,20 @@
 use std::time::{Duration, Instant};
 
 /// An attempt is given up once it has sat out this many whole laps.
-const MOST_WHOLE_LAPS: usize = 3;
+const MAX_WHOLE_LAPS: usize = 3;
 
 #[derive(Debug)]
 pub(super) struct Laps {
     pub number: u64,
     /// When the latest laps began, the current one last.
-    starts: [Instant; MOST_WHOLE_LAPS + 1],
+    starts: [Instant; MAX_WHOLE_LAPS + 1],
     /// When the youngest transfer set out that has come back.
     youngest_back: Instant,
 }
 
 impl Laps {
     pub fn new(now: Instant) -> Self {
-        Self { number: 0, starts: [now; MOST_WHOLE_LAPS + 1], youngest_back: now }
+        Self { number: 0, starts: [now; MAX_WHOLE_LAPS + 1], youngest_back: now }
     }
 
     pub fn came_back(&mut self, set_out_at: Instant) {
@@ -28,17 +28,17 @@ impl Laps {
     }
 
     pub fn advance(&mut self, timeout: Duration, now: Instant) {
-        let start = self.starts[MOST_WHOLE_LAPS];
+        let start = self.starts[MAX_WHOLE_LAPS];
         if self.youngest_back > start && now - start >= timeout {
             self.starts.rotate_left(1);
-            self.starts[MOST_WHOLE_LAPS] = now;
+            self.starts[MAX_WHOLE_LAPS] = now;
             self.number += 1;
         }
     }
 
     /// Whatever was sent up to this moment has waited long enough.
     pub fn hopeless_up_to(&self) -> Option<Instant> {
-        (self.number > MOST_WHOLE_LAPS as u64).then_some(self.starts[0])
+        (self.number > MAX_WHOLE_LAPS as u64).then_some(self.starts[0])
     }
 
     /// Whether nothing has come back that set out within the last `time`.

@@ -161,7 +161,7 @@ impl<W> Dispatcher<W> {
             Start::AllOf(slots) => (0, slots),
         };
         let flight = match self.flights.entry(id) {
-            Entry::Occupied(known) => return known.into_mut().fellows.push((bytes, waiter)),
+            Entry::Occupied(known) => return known.into_mut().other_callers.push((bytes, waiter)),
             Entry::Vacant(new) => new.insert(Flight::new(bytes, waiter, deadline, preferred, now)),
         };
         self.counters.submitted += 1;
@@ -222,7 +222,7 @@ impl<W> Dispatcher<W> {
         let is_badly_signed =
             matches!(failure, Failure::Refused(it) if it.reason == Reason::BadSignature);
         self.failures.push((id, flight.waiter, failure));
-        for (bytes, waiter) in flight.fellows {
+        for (bytes, waiter) in flight.other_callers {
             if !is_badly_signed || bytes == flight.bytes {
                 self.failures.push((id, waiter, failure));
             } else if flight.copied {

@@ -20,7 +20,7 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(250);
 /// A validator's request to stay away is honoured only this far: it may lie.
 const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(5);
 /// An endpoint that takes nothing at all is left alone for a quarter of the time that this has lasted.
-const LEAST_BACKOFF: Duration = Duration::from_millis(50);
+const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(800);
 
 #[derive(Clone, Debug)]
@@ -128,7 +128,7 @@ impl Record {
         let mut backoff = at_least;
         if self.window.held == 0 {
             let lasted = now - *self.fruitless_since.get_or_insert(now);
-            backoff = backoff.max((lasted / 4).clamp(LEAST_BACKOFF, LONGEST_BACKOFF));
+            backoff = backoff.max((lasted / 4).clamp(MIN_BACKOFF, LONGEST_BACKOFF));
         }
         self.backoff_until = self.backoff_until.max(now + backoff);
     }

@@ -11,9 +11,9 @@ use std::time::{Duration, Instant};
 
 use tidewater_protocol::{Parameters, TransferId};
 
-const LEAST_TIMEOUT: Duration = Duration::from_millis(400);
+const MIN_TIMEOUT: Duration = Duration::from_millis(400);
 /// The timeout before any receipt has come, and the most there is unless genesis sets long
-/// intervals: an endpoint must not be able to teach us that seconds are normal.
+/// intervals: slow endpoints must not be able to raise it to many seconds.
 const LONGEST_TIMEOUT: Duration = Duration::from_millis(1200);
 /// A latency that was measured longer ago than this no longer counts.
 const LATENCY_MEMORY: Duration = Duration::from_secs(5);
@@ -84,7 +84,7 @@ impl Timing {
         }
         let middle = (latencies.len() - 1) / 2;
         let usual = *latencies.select_nth_unstable(middle).1;
-        self.long_timeout = (usual * 2).max(LEAST_TIMEOUT);
+        self.long_timeout = (usual * 2).max(MIN_TIMEOUT);
         self.timeout = self.long_timeout.min(self.longest_timeout);
     }
 }

@@ -11,9 +11,9 @@ use tidewater_protocol::{
 };
 use tidewater_rpc::{BalanceQuery, SettingsQuery};
 
-use super::canvass::Canvass;
 use super::confirmed;
-use crate::connection::patiently;
+use super::hedged::HedgedRead;
+use crate::connection::with_retries;
 use crate::roster::Roster;
 use crate::{Client, ReadError, Validator};
 
@@ -59,7 +59,7 @@ impl Client {
             let height = Some(self.recent_height(&roster).await?);
             let query = SettingsQuery { wallet, currency, height, signed: true };
             let proof = confirm(&roster, |validator| async move {
-                patiently(|| validator.settings(query)).await.map(|it| (it.settings, it.share))
+                with_retries(|| validator.settings(query)).await.map(|it| (it.settings, it.share))
             });
             proof.await
         };
@@ -67,14 +67,14 @@ impl Client {
         check_age(proof.statement.timestamp).map(|()| proof)
     }
 
-    /// The middle one of the heights that a quorum has reached, which f liars can move neither into
-    /// the past nor into the future.
+    /// The median of the heights that a quorum has reached, which f liars can move neither into the
+    /// past nor into the future.
     async fn recent_height(&self, roster: &Roster) -> Result<Height, ReadError> {
         let committee = &roster.committee;
-        let mut canvass = Canvass::new(&roster.validators, Validator::status);
+        let mut read = HedgedRead::new(&roster.validators, Validator::status);
         let mut heights = Vec::new();
         while heights.len() < committee.quorum() {
-            match canvass.next(committee.quorum() - heights.len()).await {
+            match read.next(committee.quorum() - heights.len()).await {
                 Ok(status) => heights.push(status.executed_height),
                 Err(error) if heights.len() < committee.one_honest() => return Err(error),
                 Err(_) => break,
@@ -90,7 +90,7 @@ pub(super) async fn confirm_balance(
     query: BalanceQuery,
 ) -> Result<Verified<Confirmed<Balance>>, ReadError> {
     let proof = confirm(roster, |validator| async move {
-        patiently(|| validator.balance(query)).await.map(|it| (it.balance, it.share))
+        with_retries(|| validator.balance(query)).await.map(|it| (it.balance, it.share))
     });
     proof.await
 }
@@ -104,10 +104,10 @@ where
     Asking: Future<Output = Result<(S, Option<EpochShare>), ReadError>>,
 {
     let committee = &roster.committee;
-    let mut canvass = Canvass::new(&roster.validators, ask);
+    let mut read = HedgedRead::new(&roster.validators, ask);
     let mut tallies = HashMap::<S, Tally<S>>::new();
     let mut missing = committee.one_honest();
-    while let Ok((statement, Some(EpochShare { epoch, share }))) = canvass.next(missing).await
+    while let Ok((statement, Some(EpochShare { epoch, share }))) = read.next(missing).await
         && epoch == committee.epoch()
     {
         let tally = tallies.entry(statement).or_insert(Tally::new(statement));

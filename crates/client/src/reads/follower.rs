@@ -11,7 +11,7 @@ use crate::{Client, ReadError};
 
 /// A validator that withholds looks like an idle network, so after this much
 /// silence another is asked.
-const PATIENCE: Duration = Duration::from_secs(3);
+const PAGE_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Follows the log. Every record comes with a verified receipt, in order,
@@ -37,7 +37,7 @@ impl Follower {
     pub async fn next(&mut self) -> Vec<LogRecord> {
         loop {
             self.client.directory().stay_current().await;
-            match tokio::time::timeout(PATIENCE, self.next_page()).await {
+            match tokio::time::timeout(PAGE_TIMEOUT, self.next_page()).await {
                 Ok(Ok(records)) if !records.is_empty() => {
                     self.position = self.position + records.len() as u64;
                     return records;

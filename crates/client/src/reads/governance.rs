@@ -10,7 +10,7 @@ use tidewater_protocol::Governance;
 use crate::roster::Roster;
 use crate::{Client, ReadError};
 
-/// The state can change while the validators are being asked.
+/// How often to ask, since the state can change while the validators are being asked.
 const ATTEMPTS: usize = 3;
 const WAIT_FOR_REST: Duration = Duration::from_millis(500);
 

@@ -10,7 +10,7 @@ use tidewater_protocol::{Balance, Currency, Height, Timestamp, WalletId};
 use tidewater_rpc::{BalanceQuery, LogRecord, StatementQuery};
 
 use super::accounts::confirm_balance;
-use crate::connection::patiently;
+use crate::connection::with_retries;
 use crate::error::expect;
 use crate::roster::Roster;
 use crate::{AccountStatement, Client, ReadError, Validator};
@@ -122,7 +122,7 @@ async fn walk(
     let newest = StatementQuery::newest(closing.wallet, closing.currency, PAGE_RECORDS);
     let (mut query, mut records) = (StatementQuery { proofs: true, ..newest }, Vec::new());
     loop {
-        let page = patiently(move || validator.statement(query)).await?;
+        let page = with_retries(move || validator.statement(query)).await?;
         for record in page.records.into_iter().filter(|record| record.height <= closing.height) {
             let is_too_old = match start {
                 Start::Since(since) => record.timestamp < since,

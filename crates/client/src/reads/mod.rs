@@ -2,9 +2,9 @@
 //! word is not enough.
 
 mod accounts;
-mod canvass;
 mod follower;
 mod governance;
+mod hedged;
 mod history;
 
 use std::sync::Arc;
@@ -16,8 +16,8 @@ use tidewater_protocol::{
 };
 use tidewater_rpc::{LogQuery, LogRecord, Lookup};
 
-use self::canvass::Canvass;
 pub use self::follower::Follower;
+use self::hedged::HedgedRead;
 pub use self::history::{Checkpoint, WalletFollower};
 use crate::roster::Roster;
 use crate::{Client, ReadError, SubmitError};
@@ -56,8 +56,8 @@ impl Client {
         };
         let longest = self.network().committee().parameters().max_deadline_ahead();
         let until_deadline = id.deadline().since(SystemTime::now().into()).min(longest);
-        let patience = self.directory().config.resolve_timeout;
-        let outcome = tokio::time::timeout(until_deadline + patience, asking).await;
+        let timeout = self.directory().config.resolve_timeout;
+        let outcome = tokio::time::timeout(until_deadline + timeout, asking).await;
         outcome.unwrap_or(Err(SubmitError::Unknown(id)))
     }
 
@@ -65,7 +65,7 @@ impl Client {
     pub async fn log(&self, from: Position, limit: usize) -> Result<Vec<LogRecord>, ReadError> {
         let query = LogQuery { from, limit, proofs: true };
         let read = |roster: Arc<Roster>| async move {
-            Canvass::new(&roster.validators, |validator| validator.log(query)).next(1).await
+            HedgedRead::new(&roster.validators, |validator| validator.log(query)).next(1).await
         };
         self.in_newest_epoch(read).await
     }
@@ -98,12 +98,12 @@ impl Client {
 
 async fn look_up(roster: Arc<Roster>, id: TransferId) -> Result<Resolution, ReadError> {
     let committee = &roster.committee;
-    let mut canvass = Canvass::new(&roster.validators, |validator| validator.transfer(id));
+    let mut read = HedgedRead::new(&roster.validators, |validator| validator.transfer(id));
     let mut expired = Tally::new(Expired { id });
     let (mut answered, mut pending) = (false, 0);
     loop {
         let missing = committee.one_honest() - expired.signers().len().max(pending);
-        match canvass.next(if answered { missing } else { 1 }).await {
+        match read.next(if answered { missing } else { 1 }).await {
             Ok(Lookup::Settled(transfer, receipt)) => {
                 return Ok(Resolution::Settled(transfer, Verified::assume(receipt)));
             }

@@ -13,8 +13,9 @@ use crate::limits::Limits;
 /// How many times the mean we allow ourselves to send.
 const TIMES_THE_MEAN: f64 = 2.2;
 
-/// More than the one copy that it takes, so that a validator which has every client stays
-/// well under three times the mean even while it also leads.
+/// What a byte that is handed off counts as. That is more than the one copy that it takes, so that
+/// a validator which has every client stays well under three times the mean even while it also
+/// leads.
 const HAND_OFF_COST: f64 = 1.5;
 
 /// Sending this little is never worth the delay of another hop.

@@ -6,9 +6,10 @@ use tidewater_protocol::Timestamp;
 
 const SHORTEST: Duration = Duration::from_millis(250);
 /// That makes about eight minutes.
-const MOST_DOUBLINGS: u32 = 11;
-/// Everyone declines during an outage, and must not be shut out for long after it.
-const MOST_DOUBLINGS_FOR_DECLINING: u32 = 2;
+const MAX_DOUBLINGS: u32 = 11;
+/// The limit for a helper that only declines. Everyone declines during an outage, and must not be
+/// shut out for long after it.
+const MAX_DOUBLINGS_FOR_DECLINING: u32 = 2;
 const DOUBLINGS_FOR_A_TIMEOUT: u32 = 5;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -27,7 +28,7 @@ impl Backoff {
     }
 
     pub fn declined(&mut self, now: Timestamp) {
-        self.start(now, u32::from(self.doublings < MOST_DOUBLINGS_FOR_DECLINING));
+        self.start(now, u32::from(self.doublings < MAX_DOUBLINGS_FOR_DECLINING));
     }
 
     pub fn timed_out(&mut self, now: Timestamp) {
@@ -41,7 +42,7 @@ impl Backoff {
     /// One outage fails many parcels, and counts once.
     fn start(&mut self, now: Timestamp, doublings: u32) {
         if !self.is_on(now) {
-            self.doublings = (self.doublings + doublings).min(MOST_DOUBLINGS);
+            self.doublings = (self.doublings + doublings).min(MAX_DOUBLINGS);
             self.until = now + SHORTEST * (1 << self.doublings);
         }
     }

@@ -68,7 +68,7 @@ impl Checkers {
         Excused::all_but(named)
     }
 
-    /// An excuse is wasted on the dead, and with a third down the rest have most need of it.
+    /// Excusing a validator that is down saves nothing. With a third down, the others need it most.
     fn no_more_than_any_quorum_can_spare(
         &self,
         step: &Step,
@@ -90,8 +90,8 @@ impl Checkers {
         Excused::only(leader.into_iter().chain(others).take(spare / places))
     }
 
-    /// A peer is slow if its last share was over twice as late as the middle one's. With a third
-    /// down, every certificate and every block waits for the slowest peer, so it is spared the work.
+    /// A peer is slow if its last share was over twice as late as the median. With a third down,
+    /// every certificate and every block waits for the slowest peer, so it is spared the work.
     fn slow_and_quick(
         &self,
         peers: &[ValidatorIndex],

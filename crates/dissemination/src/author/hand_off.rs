@@ -16,10 +16,12 @@ use crate::presence::Presence;
 use crate::queue::Pending;
 use crate::{Message, Parcel};
 
-/// The slowest round trip and a wait for the next batch fit in this twice.
+/// How soon a parcel must be seen in a batch (D17): twice the slowest round trip and a wait for the
+/// next batch.
 const SEEN_WITHIN: Duration = Duration::from_secs(1);
 
-/// Measured by block timestamps, so that nobody is blamed while nothing commits.
+/// How soon a parcel must be executed (D17). It is measured by block timestamps, so that nobody is
+/// blamed while nothing commits.
 const EXECUTED_WITHIN: Duration = Duration::from_secs(4);
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);

@@ -113,7 +113,7 @@ impl Author {
         let wait = self.local.wait_of(source, step.now);
         let is_backed_up = wait > LONGEST_WAIT + step.limits.batch_interval;
         // The client is to come back before what it has queued runs out. But only a batch makes
-        // room, and each try in vain costs the check of its signatures.
+        // room, and each refused try costs the check of its signatures.
         let retry_after = (wait / 3).max(step.limits.batch_interval / 2);
         let retry_after = retry_after.clamp(LONGEST_WAIT / 10, LONGEST_WAIT / 2);
         let most_bytes =

@@ -10,7 +10,8 @@ use crate::action::Step;
 use crate::collector::Collector;
 use crate::limits::Limits;
 
-/// Longer than the slowest round trip and a sync, so that offers are rare.
+/// How long a batch may lack its certificate before it is offered again (D10). That is longer than
+/// the slowest round trip and a sync, so that offers are rare.
 const OFFER_INTERVAL: Duration = Duration::from_millis(750);
 /// A batch is not overdue until it has queued this many times as long as the one before.
 const SLOWER_THAN_THE_LAST: u32 = 4;
@@ -100,7 +101,7 @@ impl OwnBatches {
     }
 
     /// What may still be on its way to a quorum. An overdue batch may never get its certificate,
-    /// and must not hold up the others for good.
+    /// and must not hold up the others permanently.
     pub fn uncertified_bytes(&self) -> u64 {
         let recent = self.uncertified.range(self.overdue_until + Duration::from_micros(1)..);
         recent.map(|(_, it)| u64::from(self.batches[it].batch.header().size_bytes)).sum()

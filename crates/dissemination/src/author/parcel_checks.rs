@@ -1,7 +1,7 @@
 //! How much of peers' parcels the workers may be checking at once (D18).
 //!
 //! A repeat is dropped after its check, so no quota on what we author holds it back. Liars can
-//! therefore keep the common room full for good, and each peer has a little that is its own.
+//! therefore keep the common room full permanently, and each peer has a little that is its own.
 
 use tidewater_protocol::ValidatorIndex;
 

@@ -12,11 +12,11 @@ use crate::ClientId;
 
 const HALF_LIFE: Duration = Duration::from_secs(2);
 
-/// A client with less than this is forgotten, so a single transfer is soon.
-const LEAST_BYTES: u64 = 100;
+/// A client with less than this is forgotten, so one that sent a single transfer is soon forgotten.
+const MIN_BYTES: u64 = 100;
 
 /// Being refused is free, so it must not buy a place in memory without limit.
-const MOST_REFUSED_CLIENTS: usize = 16_384;
+const MAX_REFUSED_CLIENTS: usize = 16_384;
 
 #[derive(Default)]
 pub(super) struct RecentUse {
@@ -26,10 +26,10 @@ pub(super) struct RecentUse {
 }
 
 impl RecentUse {
-    /// How long a queue the client may join, as a multiple of the usual length:
-    /// 2 for one that has had nothing, down to 1/2 for one that has had far more
-    /// than the mean. Under overload the queue stays at the length where the
-    /// hungriest are refused, and everyone who has had less gets in.
+    /// How long a queue the client may join, as a multiple of the usual length: 2 for one that has
+    /// had nothing, down to 1/2 for one that has had far more than the mean. Under overload the
+    /// queue stays at the length where the busiest clients are refused, and everyone who has had
+    /// less gets in.
     pub fn tolerance(&self, client: ClientId) -> f64 {
         let own_bytes = self.bytes.get(&client).copied().unwrap_or(0);
         let over_mean =
@@ -47,7 +47,7 @@ impl RecentUse {
         was_refused: bool,
     ) {
         self.forget(now);
-        if accepted_bytes == 0 && (!was_refused || self.bytes.len() >= MOST_REFUSED_CLIENTS) {
+        if accepted_bytes == 0 && (!was_refused || self.bytes.len() >= MAX_REFUSED_CLIENTS) {
             return;
         }
         let mean_bytes = self.total_bytes / self.bytes.len().max(1) as u64;
@@ -62,7 +62,7 @@ impl RecentUse {
         if halvings > 0 {
             self.halved_at = now;
             self.bytes.values_mut().for_each(|bytes| *bytes >>= halvings);
-            self.bytes.retain(|_, bytes| *bytes >= LEAST_BYTES);
+            self.bytes.retain(|_, bytes| *bytes >= MIN_BYTES);
             self.total_bytes = self.bytes.values().sum();
         }
     }

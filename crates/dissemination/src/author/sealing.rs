@@ -106,7 +106,7 @@ impl Author {
     fn seal(&mut self, step: &Step, committee: &Committee, presence: &Presence) -> Option<Batch> {
         let limits = &step.limits;
         let batch_bytes = self.batch_bytes(limits).min(self.room_bytes(limits));
-        // Each queue is sure of half of the batch, and may have what the other leaves.
+        // Each queue is guaranteed half of the batch, and may have what the other leaves.
         let (mut room_bytes, mut taken) = (batch_bytes / 2, Vec::new());
         self.local.take(&mut room_bytes, &mut taken);
         room_bytes += batch_bytes - batch_bytes / 2;

@@ -10,7 +10,7 @@ use tidewater_protocol::{Block, Timestamp};
 use crate::limits::Limits;
 
 /// Several blocks' time, with three batch intervals for committees whose blocks are rarer.
-const LEAST_SILENCE: Duration = Duration::from_millis(300);
+const MIN_SILENCE: Duration = Duration::from_millis(300);
 
 /// Empty blocks are left out, since a recovery commits one before it orders anything.
 #[derive(Default)]
@@ -39,7 +39,7 @@ impl Stall {
 
     /// While execution has work left, it is what our batches wait for.
     pub fn review(&mut self, now: Timestamp, limits: &Limits) {
-        let silence = LEAST_SILENCE.max(3 * limits.batch_interval);
+        let silence = MIN_SILENCE.max(3 * limits.batch_interval);
         self.is_on = self.committed <= self.executed && now.since(self.heard_at) > silence;
     }
 }

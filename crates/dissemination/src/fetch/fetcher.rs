@@ -18,13 +18,13 @@ use crate::presence::Presence;
 const ASK_INTERVAL: Duration = Duration::from_millis(5);
 const WATCH_INTERVAL: Duration = Duration::from_millis(25);
 const PAUSE_AFTER_ASKING_EVERYONE: Duration = Duration::from_millis(500);
-const MOST_ASKED: usize = 2_048;
+const MAX_ASKED: usize = 2_048;
 
 /// Whoever lacks more batches than this has been away, and cannot blame their authors.
-const MOST_WITHHELD: usize = 256;
+const MAX_WITHHELD: usize = 256;
 
 /// How many wants may be passed over at once because their sources are busy.
-const MOST_PASSED_OVER: usize = 64;
+const MAX_PASSED_OVER: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Urgency {
@@ -183,7 +183,7 @@ impl Fetcher {
     }
 
     fn end_graces(&mut self, step: &Step) {
-        let has_been_away = self.wants.len() > MOST_WITHHELD;
+        let has_been_away = self.wants.len() > MAX_WITHHELD;
         while let Some(&(due_at, digest)) = self.waiting.first()
             && due_at <= step.now
         {
@@ -220,8 +220,8 @@ impl Fetcher {
         let mut requests: BTreeMap<ValidatorIndex, Vec<BatchHeader>> = BTreeMap::new();
         let mut passed_over = Vec::new();
         while self.sources.asked_bytes() < step.limits.config.fetch_bytes
-            && self.asked.len() < MOST_ASKED
-            && passed_over.len() < MOST_PASSED_OVER
+            && self.asked.len() < MAX_ASKED
+            && passed_over.len() < MAX_PASSED_OVER
             && let Some((rank, digest)) = self.ready.pop_first()
         {
             let want = self.wants.get_mut(&digest).expect("what is ready is wanted");

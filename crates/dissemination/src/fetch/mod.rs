@@ -16,17 +16,17 @@ pub(crate) use server::Server;
 const BACKLOG_AFTER: Duration = Duration::from_secs(3);
 
 /// One request names at most this many batches.
-const MOST_IN_A_REQUEST: usize = 64;
+const MAX_IN_A_REQUEST: usize = 64;
 
 /// One request names at most this much payload, unless it names a single batch.
-const MOST_REQUEST_BYTES: u64 = 1 << 20;
+const MAX_REQUEST_BYTES: u64 = 1 << 20;
 
 /// How many of the first `headers` fit in one request.
 fn request_length(headers: &[BatchHeader]) -> usize {
     let mut bytes = 0;
-    let fitting = headers.iter().take(MOST_IN_A_REQUEST).take_while(|header| {
+    let fitting = headers.iter().take(MAX_IN_A_REQUEST).take_while(|header| {
         bytes += u64::from(header.size_bytes);
-        bytes <= MOST_REQUEST_BYTES
+        bytes <= MAX_REQUEST_BYTES
     });
     fitting.count().max(1)
 }

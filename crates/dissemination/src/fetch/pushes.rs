@@ -1,8 +1,8 @@
 //! Whether a missing batch may still come from its author, so that a fetch would bring a second
 //! copy (D12).
 //!
-//! Execution waits while we do, and a liar can keep its pushes late for good. So we wait long only
-//! if more authors are late than could be lying: then it is our own link that is slow.
+//! Execution waits while we do, and a liar can keep its pushes late permanently. So we wait long
+//! only if more authors are late than could be lying: then it is our own link that is slow.
 
 use std::time::Duration;
 

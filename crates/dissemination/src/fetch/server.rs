@@ -1,6 +1,6 @@
 //! Answers fetches in equal turns, within a budget that spares live traffic (D14).
 //!
-//! A backlog is sure of half of the budget, and gets what fresh batches leave of the rest. While
+//! A backlog is guaranteed half of the budget, and gets what fresh batches leave of the rest. While
 //! our own batches are slow to reach a quorum, it gets a floor and no more.
 
 use std::collections::BTreeMap;
@@ -16,11 +16,11 @@ use crate::queue::FairQueue;
 use crate::{Action, Message};
 
 /// The payload that waiting requests of each kind may name. They hold only digests.
-const MOST_REQUESTED_BYTES: u64 = 256 << 20;
+const MAX_REQUESTED_BYTES: u64 = 256 << 20;
 
 const BURST: Duration = Duration::from_millis(100);
 /// A limit for all peers together would let one whose reads are slow use it up.
-const MOST_READS_PER_PEER: usize = 2;
+const MAX_READS_PER_PEER: usize = 2;
 
 /// By now the asker has turned to someone else.
 const STALE_AFTER: Duration = Duration::from_secs(10);
@@ -44,7 +44,7 @@ pub(crate) struct Server {
     fresh: FairQueue<ValidatorIndex, Request>,
     backlog: FairQueue<ValidatorIndex, Request>,
     budget: Bucket,
-    /// The part of the budget that the backlog is sure of.
+    /// The part of the budget that the backlog is guaranteed.
     floor: Bucket,
     /// The most of it that those who get no pushes (D9) may have, all together.
     liars_budget: Bucket,
@@ -56,8 +56,8 @@ pub(crate) struct Server {
 impl Server {
     pub fn new(limits: &Limits) -> Self {
         Self {
-            fresh: FairQueue::new(MOST_REQUESTED_BYTES),
-            backlog: FairQueue::new(MOST_REQUESTED_BYTES),
+            fresh: FairQueue::new(MAX_REQUESTED_BYTES),
+            backlog: FairQueue::new(MAX_REQUESTED_BYTES),
             budget: Bucket::new(limits.serve_bytes_per_s(), BURST),
             floor: Bucket::new(limits.backlog_floor_bytes_per_s(), BURST),
             liars_budget: Bucket::new(limits.rate_bytes_per_s, BURST),
@@ -151,7 +151,7 @@ impl Server {
 }
 
 fn has_room(reads: &BTreeMap<ValidatorIndex, usize>) -> impl Fn(ValidatorIndex) -> bool {
-    |peer| reads.get(&peer).is_none_or(|&reads| reads < MOST_READS_PER_PEER)
+    |peer| reads.get(&peer).is_none_or(|&reads| reads < MAX_READS_PER_PEER)
 }
 
 fn enqueue(

@@ -18,9 +18,9 @@ const WIDESPREAD_AFTER: Duration = Duration::from_secs(10);
 const LONGEST_TIMEOUT: Duration = Duration::from_millis(700);
 const POOR_RATE_BYTES_PER_S: f64 = 16_000_000.0;
 /// The least that it gets beyond two round trips, besides the time that its own share would take.
-const LEAST_MARGIN: Duration = Duration::from_millis(80);
+const MIN_MARGIN: Duration = Duration::from_millis(80);
 const POOR_LINK_BYTES_PER_S: f64 = 2_000_000.0;
-/// A peer may be this many times as late as the middle one.
+/// A peer may be this many times as late as the median peer.
 const LATENESS_TOLERANCE: u32 = 3;
 const LATENESS_MEMORY: Duration = Duration::from_secs(5);
 
@@ -46,7 +46,7 @@ pub(super) struct Sources {
     peers: Vec<Source>,
     asked_bytes: u64,
     delivered_at: Timestamp,
-    /// That of the middle peer among those that have lately served.
+    /// The median among those that have lately served.
     usual_lateness: Duration,
 }
 
@@ -145,7 +145,7 @@ impl Sources {
         let sending = Duration::from_secs_f64(source.asked_bytes as f64 / POOR_LINK_BYTES_PER_S);
         // While nothing at all arrives, it may be our own link that is slow.
         let receiving = if self.delivered_at > asked_at { Duration::ZERO } else { queueing };
-        let margin = step.limits.scaled(LEAST_MARGIN) + self.usual_lateness * LATENESS_TOLERANCE;
+        let margin = step.limits.scaled(MIN_MARGIN) + self.usual_lateness * LATENESS_TOLERANCE;
         longest.min(round_trip * 2 + margin + sending.max(receiving))
     }
 

@@ -28,8 +28,8 @@ impl Dissemination {
         });
     }
 
-    /// Keeps a block's batches for good, fetches those that we lack, and drops
-    /// those that have expired. Every block must come through here, in order.
+    /// Keeps a block's batches permanently, fetches those that we lack, and drops those that have
+    /// expired. Every block must come through here, in order.
     pub fn on_committed(&mut self, now: Timestamp, block: &Block, out: &mut Vec<Action>) {
         self.step(now, out, |this, step| {
             for certificate in block.certificates() {

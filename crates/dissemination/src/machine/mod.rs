@@ -253,7 +253,7 @@ impl Dissemination {
         self.limits.quorum_round_trip = round_trip;
     }
 
-    /// Says how long a round trip usually takes to each peer that has answered of late (D8, D13).
+    /// Says how long a round trip usually takes to each peer that has answered recently (D8, D13).
     pub fn set_round_trips(&mut self, round_trip_to: impl Fn(ValidatorIndex) -> Option<Duration>) {
         self.limits
             .peers()

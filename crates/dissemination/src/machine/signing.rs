@@ -16,7 +16,7 @@ use crate::job::Work;
 use crate::{Action, BatchShare, Message};
 
 /// The shares that answer an offer must fit one message. The rest is offered again.
-const MOST_OFFERED: usize = 1_024;
+const MAX_OFFERED: usize = 1_024;
 
 impl Dissemination {
     /// Notes that these batches are synced to the disk. Only now may our shares leave (D7).
@@ -136,7 +136,7 @@ impl Dissemination {
     ) {
         let (mut held, mut credit) = (Vec::new(), Vec::new());
         let mut used = self.holdings.usage(from);
-        let (headers, limits) = (headers.iter().take(MOST_OFFERED), self.limits);
+        let (headers, limits) = (headers.iter().take(MAX_OFFERED), self.limits);
         for header in headers.filter(|header| limits.author_of(header) == Some(from)) {
             let digest = header.digest();
             if self.holdings.get(&digest).is_some() {

@@ -40,7 +40,7 @@ impl Receiver for Mailbox {
         self.openings.lock().push((self.deliveries.lock().len(), opening.to_vec()));
     }
 
-    fn on_lull(&self, _: Lane) {}
+    fn on_idle(&self, _: Lane) {}
 
     fn on_connected(&self, peer: ValidatorIndex) {
         self.connections.lock().push(peer);

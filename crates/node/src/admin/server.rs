@@ -16,7 +16,8 @@ use tokio::task::AbortHandle;
 
 use crate::parts::Parts;
 
-/// Beyond this the oldest is closed. Refusing the newest would let idle ones lock monitoring out.
+/// Beyond this many connections, the oldest is closed. Refusing the newest would let idle ones lock
+/// monitoring out.
 const MAX_CONNECTIONS: usize = 64;
 /// How long a connection may take to send its next request.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(15);

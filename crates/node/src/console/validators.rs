@@ -12,9 +12,9 @@ use crate::parts::Parts;
 use crate::setup::Seat;
 
 /// Blocks and pings are at most two seconds apart, so a peer that keeps up is never this late.
-const MOST_LAG: Duration = Duration::from_secs(3);
+const MAX_LAG: Duration = Duration::from_secs(3);
 /// After a stall, two blocks in a row are far apart in time.
-const MOST_LAG_BLOCKS: u64 = 2;
+const MAX_LAG_BLOCKS: u64 = 2;
 
 #[derive(Serialize)]
 pub(super) struct Row<'a> {
@@ -101,7 +101,7 @@ fn judge_self(status: &Status) -> (Health, Option<u64>) {
 fn judge_peer(is_connected: bool, reached: Option<Tip>, committed: Tip) -> (Health, Option<u64>) {
     let Tip { height, timestamp } = reached.unwrap_or_default();
     let lag_blocks = committed.height.0.saturating_sub(height.0);
-    let is_late = lag_blocks > MOST_LAG_BLOCKS && committed.timestamp.since(timestamp) > MOST_LAG;
+    let is_late = lag_blocks > MAX_LAG_BLOCKS && committed.timestamp.since(timestamp) > MAX_LAG;
     let health = match is_connected {
         false => Health::Unreachable,
         true if is_late => Health::Lagging,

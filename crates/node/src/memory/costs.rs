@@ -13,9 +13,9 @@ const PROGRAM_BYTES: u64 = 160 * MIB;
 
 const ACCOUNT_BYTES: u64 = 88;
 /// Accounts are never closed. This many may be opened, or a quarter more than at genesis.
-const LEAST_NEW_ACCOUNTS: u64 = 1_000_000;
+const MIN_NEW_ACCOUNTS: u64 = 1_000_000;
 const ID_BYTES: u64 = 45;
-/// What the journal holds of a transfer, kept for so long.
+/// What the undo log holds of a transfer. It is kept for `RECENT_S`.
 const RECENT_BYTES: u64 = 52;
 const RECENT_S: u64 = 5;
 /// An entry, its part of the results tree and its movement, in the block that is being executed.
@@ -42,7 +42,7 @@ pub(super) fn by_part(
     genesis: &Genesis,
     opening_accounts: u64,
 ) -> [(&'static str, u64); 7] {
-    let new_accounts = LEAST_NEW_ACCOUNTS.max(opening_accounts / 4);
+    let new_accounts = MIN_NEW_ACCOUNTS.max(opening_accounts / 4);
     [
         ("program", PROGRAM_BYTES),
         ("accounts", ACCOUNT_BYTES * (opening_accounts + new_accounts)),

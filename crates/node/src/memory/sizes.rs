@@ -8,7 +8,7 @@ use crate::NodeConfig;
 
 const MIB: usize = 1 << 20;
 /// No queue shrinks below this part of its full size.
-const LEAST_PART: f64 = 0.25;
+const MIN_PART: f64 = 0.25;
 /// A few seconds of traffic.
 const CACHE_BYTES: usize = 256 * MIB;
 /// What the caches of one host's validators may take together. The more validators share a host,
@@ -35,7 +35,7 @@ pub(crate) struct LaneSizes {
 impl Sizes {
     /// From the smallest sizes at a `generosity` of 0, with no cache at all, to the full ones at 1.
     pub(super) fn new(generosity: f64, config: &NodeConfig, genesis: &Genesis) -> Self {
-        let part = LEAST_PART + (1.0 - LEAST_PART) * generosity;
+        let part = MIN_PART + (1.0 - MIN_PART) * generosity;
         let cut = |full: usize| (full as f64 * part).ceil() as usize;
         let sharers = config.resources.validators_on_machine.max(1);
         let cache_bytes = (HOST_CACHE_BYTES / sharers).clamp(CACHE_BYTES / 8, CACHE_BYTES);

@@ -62,7 +62,7 @@ struct Trace {
 pub(crate) struct Tracer {
     me: ValidatorIndex,
     next_sample: Timestamp,
-    /// When each came to the door, and when the core had it.
+    /// When each was submitted, and when the core had it.
     queued: HashMap<(WalletId, Reference), (Timestamp, Timestamp)>,
     batched: Vec<Trace>,
 }

@@ -1,4 +1,4 @@
-//! The threads that may wait for the disk. Each function is the life of one.
+//! The threads that may wait for the disk. Each function is the main loop of one.
 
 use std::sync::mpsc::{Receiver, SyncSender};
 use std::time::{Duration, Instant};
@@ -33,7 +33,7 @@ pub(crate) fn persist_votes(parts: &Parts, mut writer: VoteWriter) -> Result<(),
     }
 }
 
-/// All that arrives between two syncs shares the second.
+/// Everything that arrives during one sync is written together with the next.
 pub(crate) fn write_log(parts: &Parts, mut writer: LogWriter) -> Result<(), Stop> {
     let Parts { mailboxes, metrics, .. } = parts;
     let gap = gathering::sync_gap(parts.seat().committee.size());

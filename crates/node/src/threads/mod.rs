@@ -13,9 +13,9 @@
 //! ```
 
 mod core;
-mod crew;
 mod disk;
 mod gathering;
+mod group;
 mod membership;
 mod peers;
 mod priority;
@@ -23,10 +23,10 @@ mod serve;
 mod workers;
 
 pub(crate) use self::core::{Core, Machines};
-pub(crate) use self::crew::{Crew, Stop};
 pub(crate) use self::disk::{
     archive_index, archive_segments, execute, keep, persist_votes, prepare, write_log,
 };
+pub(crate) use self::group::{Stop, ThreadGroup};
 pub(crate) use self::membership::tend_membership;
 pub(crate) use self::peers::{Decoder, connect};
 pub(crate) use self::priority::Priority;

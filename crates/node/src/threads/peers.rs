@@ -86,7 +86,7 @@ impl Receiver for Decoder {
         }
     }
 
-    fn on_lull(&self, lane: Lane) {
+    fn on_idle(&self, lane: Lane) {
         if lane == Lane::Control {
             self.mailboxes.core.put_quietly(|inbox| inbox.has_unseen());
         }

@@ -1,6 +1,6 @@
 //! Which threads give way when there are more of them than cores.
 
-/// How far a thread stands back from those that carry votes, blocks and receipts.
+/// How much lower a thread's priority is than that of those that carry votes, blocks and receipts.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Priority {
     /// A transfer waits for this work, but only at the quickest two thirds of the validators.

@@ -16,9 +16,9 @@ use crate::queues::Turns;
 /// A worker takes further checks from the queue until it has this many client signatures. More
 /// would save little, and keep the first batch waiting and other workers idle.
 const ENOUGH_SIGNATURES: usize = 512;
-const MOST_TASKS_AT_ONCE: usize = 32;
+const MAX_TASKS_AT_ONCE: usize = 32;
 
-/// The life of a thread that checks proposals, votes, results and submissions.
+/// The main loop of a thread that checks proposals, votes, results and submissions.
 pub(crate) fn work_urgently(parts: &Parts) -> Result<(), Stop> {
     loop {
         let (task, queued) = parts.mailboxes.workers.urgent.take(Turns::pop)?;
@@ -26,7 +26,7 @@ pub(crate) fn work_urgently(parts: &Parts) -> Result<(), Stop> {
     }
 }
 
-/// The life of a thread that checks peers' batches.
+/// The main loop of a thread that checks peers' batches.
 pub(crate) fn work_in_bulk(parts: &Parts) -> Result<(), Stop> {
     let Parts { mailboxes, metrics, .. } = parts;
     let perform_all = |tasks: Vec<(Task, Instant)>| {
@@ -54,7 +54,7 @@ fn take_group(tasks: &mut Tasks) -> Option<Vec<(Task, Instant)>> {
     let mut group = vec![tasks.pop()?];
     let mut signatures = group[0].0.unchecked_signatures();
     while (1..ENOUGH_SIGNATURES).contains(&signatures)
-        && group.len() < MOST_TASKS_AT_ONCE
+        && group.len() < MAX_TASKS_AT_ONCE
         && let Some(next) = tasks.pop()
     {
         signatures += next.0.unchecked_signatures();

@@ -113,7 +113,7 @@ impl File for Gated<dyn File> {
 fn with_history(size: usize, strangers: Limits, hooks: Hooks) -> Testnet {
     let mut testnet = Testnet::write(size);
     testnet.configs[0].api.anonymous = Some(strangers);
-    testnet.configs[0].api.clients.push(Credential::new("bank", "secret", Limits::MEMBER));
+    testnet.configs[0].api.clients.push(Credential::new("bank", "secret", Limits::CREDENTIAL));
     testnet.start(0, hooks);
     testnet.start_the_rest();
     for _ in 0..10 {

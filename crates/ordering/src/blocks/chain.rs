@@ -50,7 +50,7 @@ pub(crate) enum Gap {
     /// It, or this ancestor, is not here.
     Missing(BlockKey),
     /// It does not descend from the last commit.
-    Astray,
+    OnAnotherBranch,
 }
 
 /// How the branch changed.
@@ -162,7 +162,7 @@ impl Chain {
         let mut fork = (tip.height, tip.digest);
         while !self.leads_through(fork) {
             if fork.0 <= self.committed.height {
-                return Err(Gap::Astray);
+                return Err(Gap::OnAnotherBranch);
             }
             let block = self.get(fork).ok_or(Gap::Missing(fork))?;
             fork = parent_of(block);

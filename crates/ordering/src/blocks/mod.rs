@@ -21,7 +21,7 @@ use crate::pool::Pool;
 use crate::proposer::MAX_UNCERTIFIED;
 use crate::{Action, Fetch, Restored};
 
-/// How long ordering tries to fill a gap by itself, and then the time between calls for help.
+/// How long ordering tries to fill a gap by itself, and then how often it asks catch-up to do so.
 const BEHIND_INTERVAL: Duration = Duration::from_millis(250);
 /// The newest blocks that a validator keeps while it lags, so that catch-up ends on them.
 const KEPT_WHILE_BEHIND: u64 = 4 * KEPT_BLOCKS;
@@ -85,7 +85,8 @@ impl BlockStore {
         }
     }
 
-    /// Takes a block that its QC has outrun. One for each height is kept on the chance that it fits.
+    /// Takes a block that arrives after its QC. One for each height is kept on the chance that it
+    /// fits.
     pub fn on_late_block(&mut self, block: &Arc<Block>, view: &View) {
         let is_useful = block.height() > self.chain.committed().height
             && block.height() <= view.sync_info().certified_rank().height
@@ -176,7 +177,7 @@ impl BlockStore {
             match self.follow(tip, pool, view) {
                 Ok(()) => {}
                 Err(Gap::Missing(_)) => return false,
-                Err(Gap::Astray) => {
+                Err(Gap::OnAnotherBranch) => {
                     panic!("{tip:?} is proven final but forks the log: over a third are faulty")
                 }
             }

@@ -36,7 +36,7 @@ impl Ordering {
         self.out.end_input(actions);
     }
 
-    /// Takes a certificate, and sees to it that it is committed unless it expires first.
+    /// Takes a certificate, and ensures that it is committed unless it expires first.
     pub fn offer(
         &mut self,
         now: Timestamp,
@@ -66,7 +66,7 @@ impl Ordering {
         self.finish(actions);
     }
 
-    /// Takes word that every record up to `sequence` is synced.
+    /// Notes that every record up to `sequence` is synced.
     pub fn on_persisted(&mut self, now: Timestamp, sequence: u64, actions: &mut Vec<Action>) {
         self.begin(now);
         while let Some(held) = self.view.safety.release(sequence) {
@@ -76,7 +76,7 @@ impl Ordering {
         self.finish(actions);
     }
 
-    /// Takes word that the link to `peer` is up again, and sends again what it may have lost.
+    /// Notes that the link to `peer` is up again, and sends again what it may have lost.
     pub fn on_connected(
         &mut self,
         now: Timestamp,
@@ -320,8 +320,8 @@ impl Ordering {
         true
     }
 
-    /// L7: a certificate that comes before our own vote spares us that vote. Liars may have
-    /// completed it for our eyes only, so the others, who may need our vote, get it instead.
+    /// L7: a certificate that comes before our own vote spares us that vote. Liars may have shown
+    /// it to us alone, so the others, who may need our vote, get it instead.
     fn relay_in_place_of_vote(&mut self, round: Round) {
         if self.view.safety.takes_part_in(round) {
             self.out.send(Recipients::All, Message::SyncInfo(self.view.sync_info().clone()));

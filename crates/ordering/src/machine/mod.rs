@@ -29,7 +29,8 @@ use crate::timing::Timing;
 use crate::votes::{SyncInbox, TimeoutCollector, VoteCollector};
 use crate::{Config, Restored, Status};
 
-/// Short enough that a validator which has been repaired can help to make a quorum within P6.
+/// How long the sender of a false signature is ignored. It is short, so that a validator which has
+/// been repaired can help to make a quorum within P6's 10 s.
 const BAN: Duration = Duration::from_secs(8);
 
 /// One validator's part in agreeing on the order of blocks.
@@ -127,7 +128,7 @@ impl Ordering {
         self.blocks.rejoined_at()
     }
 
-    /// The usual round trip to a peer, if it has answered of late.
+    /// The usual round trip to a peer, if it has answered recently.
     pub fn round_trip_to(&self, peer: ValidatorIndex) -> Option<Duration> {
         self.view.peers.round_trip(peer, self.view.now)
     }
@@ -152,8 +153,8 @@ impl Ordering {
         }
     }
 
-    /// The whole committee: the leader first, then the others in the order in which
-    /// this validator would hand over to them.
+    /// The whole committee: the leader first, then the others in the order in which this validator
+    /// would pass them the lead.
     pub fn upcoming_leaders(&self) -> Vec<ValidatorIndex> {
         let view = &self.view;
         let leader = self.next_proposer().or(view.leader);
@@ -172,7 +173,7 @@ fn own_claim(blocks: &BlockStore, view: &View) -> Option<Duration> {
     view.peers.own_claim().filter(|_| is_fit)
 }
 
-/// Everyone who has lately said that it is fit to lead, and has done nothing to belie it.
+/// Everyone who has lately said that it is fit to lead, and has not shown otherwise.
 fn contenders(
     blocks: &BlockStore,
     votes: &VoteCollector,

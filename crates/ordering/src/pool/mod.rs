@@ -23,8 +23,9 @@ use crate::job::Task;
 /// Keeps a message far below the limit of its lane, in any committee.
 const MAX_MESSAGE_CERTIFICATES: usize = 256;
 /// For how long after a complaint authors announce their new certificates at once.
-const WARINESS: Duration = Duration::from_secs(5);
-/// One liar's complaint is enough to start that, so all together announce one in this time.
+const ANNOUNCE_AT_ONCE_FOR: Duration = Duration::from_secs(5);
+/// All authors together make at most one such announcement in this time, since one liar's complaint
+/// is enough to start them.
 const ANNOUNCEMENT_SPACING: Duration = Duration::from_millis(50);
 /// The proposer starts checks only this often in a block interval. A certificate costs over twice
 /// as much alone as in a group, and checking each as it comes would take a whole core.
@@ -103,7 +104,7 @@ impl Pool {
     pub fn on_own_certificate(&mut self, certificate: &Certificate, view: &View, out: &mut Outbox) {
         let (now, size) = (view.now, view.committee.size() as u32);
         let last = std::mem::replace(&mut self.offered_at, now);
-        if self.overdue_at.is_some_and(|at| now.since(at) < WARINESS)
+        if self.overdue_at.is_some_and(|at| now.since(at) < ANNOUNCE_AT_ONCE_FOR)
             && now.since(last) >= view.timing.leader_timeout()
             && now.since(self.announced_at) >= ANNOUNCEMENT_SPACING * size
         {

@@ -19,7 +19,7 @@ struct Entry {
     given_at: Timestamp,
     /// When the leader's time for it began. That is later for the back of a queue.
     since: Option<Timestamp>,
-    /// A handover restarts that time only once, or liars could censor by taking turns.
+    /// A change of leader (L3) restarts that time only once, or liars could censor by taking turns.
     is_extended: bool,
     /// How many certificates arrived before it.
     arrival: u64,
@@ -185,8 +185,8 @@ impl Queues {
         });
     }
 
-    /// The leader has been deposed, and the next owes nothing yet. These have waited long
-    /// enough, so the next cannot buy more time by handing over.
+    /// The leader has been deposed, and the next owes nothing yet. These have waited long enough,
+    /// so the next cannot buy more time by passing the lead on.
     pub fn start_over(&mut self) {
         self.reopen(|entry| (entry.since, entry.is_extended) = (None, true));
     }

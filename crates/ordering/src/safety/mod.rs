@@ -42,7 +42,7 @@ impl VotingRecord {
     }
 }
 
-/// A signature that binds its signer.
+/// A signed vote, commit vote or timeout. Each limits what its signer may sign later.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Pledge {
     Vote(Signed<Vote>),

@@ -12,7 +12,7 @@ use tidewater_protocol::{
 const MAX_PER_VOTER: u16 = 256;
 
 /// More blocks than a winner can have proposed before its QC has reached everyone.
-const MOST_IN_AN_ELECTION: usize = 32;
+const MAX_IN_AN_ELECTION: usize = 32;
 
 /// A vote of either kind.
 pub(crate) trait Ballot: Statement + Copy + Eq {
@@ -129,7 +129,7 @@ impl<S: Ballot> Ballots<S> {
         let mut counts = contests.flat_map(|(_, contest)| &contest.counts);
         let Some(voters) = counts.next().map(|lowest| lowest.tally.signers()) else { return true };
         let agrees = |count: &Count<S>| count.tally.signers().iter().all(|it| voters.contains(it));
-        counts.by_ref().take(MOST_IN_AN_ELECTION).all(agrees) && counts.next().is_none()
+        counts.by_ref().take(MAX_IN_AN_ELECTION).all(agrees) && counts.next().is_none()
     }
 
     pub fn finish_check(&mut self, statement: &S) {

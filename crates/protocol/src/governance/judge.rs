@@ -10,9 +10,9 @@ use super::state::{Governance, PendingAmendment, fingerprints};
 use crate::{Digest, GenesisError, Member, PublicKey, Timestamp, Transfer};
 
 /// A quorum's signatures may take half of an entry, which leaves the other half for its changes.
-const MOST_APPROVALS: usize = Transfer::MAX_GOVERNANCE_BYTES / 2 / size_of::<Approval>();
+const MAX_APPROVALS: usize = Transfer::MAX_GOVERNANCE_BYTES / 2 / size_of::<Approval>();
 /// Every handover repeats the currencies, and the ledger searches them one by one.
-const MOST_CURRENCIES: usize = 256;
+const MAX_CURRENCIES: usize = 256;
 const LONGEST_TEXT_BYTES: usize = 200;
 
 impl Governance {
@@ -96,10 +96,10 @@ impl Governance {
         let quorum = self.configuration.quorum();
         if staying < quorum {
             Err(unworkable(format!("only {staying} members would stay, and {quorum} must")))
-        } else if next.quorum() > MOST_APPROVALS.max(quorum) {
+        } else if next.quorum() > MAX_APPROVALS.max(quorum) {
             Err(unworkable("the signatures of so many members would not fit in an amendment"))
-        } else if next.currencies.len() > MOST_CURRENCIES.max(self.configuration.currencies.len()) {
-            Err(unworkable(format!("there can be {MOST_CURRENCIES} currencies at most")))
+        } else if next.currencies.len() > MAX_CURRENCIES.max(self.configuration.currencies.len()) {
+            Err(unworkable(format!("there can be {MAX_CURRENCIES} currencies at most")))
         } else {
             Ok(())
         }

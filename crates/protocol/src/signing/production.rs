@@ -22,9 +22,9 @@ const POSSESSION_SUITE: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const WEIGHT_BITS: usize = 64;
 
 /// Up to this many signatures are cheaper to check one by one than as a batch.
-const MOST_SIGNATURES_ALONE: usize = 4;
+const MAX_SIGNATURES_ALONE: usize = 4;
 /// Fewer than this do not repay the higher fixed cost of our own batch verifier.
-const LEAST_SIGNATURES_IN_BULK: usize = 12;
+const MIN_SIGNATURES_IN_BULK: usize = 12;
 
 byte_string! {
     /// A validator's BLS public key: a compressed point of G2.
@@ -180,7 +180,7 @@ impl Verifier for ProductionVerifier {
 
 fn verify_ed25519(messages: &[SignedMessage]) -> bool {
     match tidewater_ed25519::BatchVerifier::available().next() {
-        Some(verifier) if messages.len() >= LEAST_SIGNATURES_IN_BULK => verifier.verify(messages),
+        Some(verifier) if messages.len() >= MIN_SIGNATURES_IN_BULK => verifier.verify(messages),
         _ => verify_by_library(messages),
     }
 }
@@ -212,7 +212,7 @@ fn signed_messages(transfer: &Transfer) -> impl Iterator<Item = SignedMessage<'_
 /// The same verdict, on any processor.
 fn verify_by_library(messages: &[SignedMessage]) -> bool {
     let parts: Vec<_> = messages.iter().map(SignedParts::of).collect();
-    if parts.len() <= MOST_SIGNATURES_ALONE {
+    if parts.len() <= MAX_SIGNATURES_ALONE {
         return parts.iter().all(|it| it.key.verify(it.namespace, it.message, &it.signature));
     }
     ed25519::VerifyingKey::verify_batch(

@@ -8,7 +8,7 @@ use super::Reader;
 
 /// For how long, in the new epoch's block time, those who have left stay connected. They pass the
 /// handover on, and their clients get their last receipts.
-const FAREWELL: Duration = Duration::from_secs(60);
+const LEAVERS_STAY_FOR: Duration = Duration::from_secs(60);
 
 impl Reader {
     /// The guests in the newest of `epochs`: those whom a pending change has invited, and for a
@@ -19,7 +19,7 @@ impl Reader {
         if governance.epoch() == committee.epoch() {
             guests.extend(governance.invited().cloned());
         }
-        if self.head().timestamp < committee.root_timestamp() + FAREWELL {
+        if self.head().timestamp < committee.root_timestamp() + LEAVERS_STAY_FOR {
             guests.extend(leavers(epochs));
         }
         let members = committee.configuration().validators.iter();

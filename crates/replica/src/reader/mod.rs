@@ -58,7 +58,7 @@ pub enum ReadError {
     BadCursor,
 }
 
-/// What the ledger says about a transfer at the door.
+/// What the ledger says about a transfer when it is submitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Screening {
     /// It is not in the log, and may enter.

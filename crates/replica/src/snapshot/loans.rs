@@ -10,7 +10,8 @@ use std::time::Duration;
 use tidewater_protocol::{Height, Timestamp, ValidatorIndex};
 use tidewater_storage::{Error, SnapshotReader, Store};
 
-/// In block time, from the peer's last request. A joiner renews every few seconds.
+/// How long a snapshot is kept for a peer: in block time, from the peer's last request. A joiner
+/// renews every few seconds.
 const LOAN_PERIOD: Duration = Duration::from_secs(30);
 
 #[derive(Default)]

@@ -10,7 +10,7 @@ use tidewater_protocol::{Block, Certificate, Height, Timestamp};
 
 const PERIOD: Duration = Duration::from_secs(10);
 /// Under this share of the interval, a replay costs less than a snapshot would.
-const LEAST_SHARE: u64 = 8;
+const MIN_SHARE: u64 = 8;
 
 /// What executing costs beside the payload, in bytes of payload that take as long.
 const TRANSFER_WORK: u64 = 500;
@@ -40,7 +40,7 @@ impl Schedule {
         };
         self.work_bytes += BLOCK_WORK + block.certificates().iter().map(batch_work).sum::<u64>();
         let is_overdue = block.timestamp() >= self.last_due + PERIOD;
-        let enough_bytes = self.interval_bytes / if is_overdue { LEAST_SHARE } else { 1 };
+        let enough_bytes = self.interval_bytes / if is_overdue { MIN_SHARE } else { 1 };
         let is_due = self.work_bytes >= enough_bytes;
         if is_due {
             *self = Self::new(self.interval_bytes, block.timestamp());

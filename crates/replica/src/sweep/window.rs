@@ -16,7 +16,8 @@ use crate::shared::Shared;
 const MAX_BLOCKS: usize = 1_024;
 /// About 25 MB of records.
 const MAX_ENTRIES: u64 = 4_000_000;
-/// Missing signatures cost the validator one of its own each, so they are spread over steps.
+/// How many blocks the window grows by in a step. The validator must sign each block whose
+/// signatures are missing, so that work is spread out.
 const BLOCKS_PER_STEP: usize = 128;
 /// How much payload is asked for at once. Kept small, because live traffic shares the links.
 const WANTED_BYTES: u64 = 48 << 20;

@@ -8,4 +8,4 @@ mod joining;
 mod reading;
 mod restarts;
 mod rig;
-mod speculation;
+mod tentative;

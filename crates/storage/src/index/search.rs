@@ -89,7 +89,7 @@ impl Outcome {
             (hit, None) => Ok(hit),
             // A record that is there is a true answer, even if the gap holds a newer copy of it.
             (Some(hit), _) if is_final && hit.entry.location.is_some() => Ok(Some(hit)),
-            // The entries of a damaged page are lost for good. What was written again counts.
+            // The entries of a damaged page are lost permanently. What was written again counts.
             (Some(hit), Some(Error::Damaged { .. })) => Ok(Some(hit)),
             // "Not here" could be false, so it is not the answer.
             (_, Some(error)) => Err(error),

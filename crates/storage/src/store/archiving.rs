@@ -21,7 +21,8 @@ impl Store {
         self.log.archive_index()
     }
 
-    /// Frees every thread that is waiting for the archive, for good, so that a validator can stop.
+    /// Frees every thread that is waiting for the archive, permanently, so that a validator can
+    /// stop.
     pub fn close_archive(&self) {
         self.log.options().archive.iter().for_each(|archive| archive.close());
     }
@@ -38,8 +39,9 @@ impl Store {
         self.log.offered()
     }
 
-    /// Takes up the [earlier archive](Self::earlier_archive) for good if it ends at `agreed`, and
-    /// otherwise refuses it. `agreed` must come from the network's log. Says whether it took it up.
+    /// Takes up the [earlier archive](Self::earlier_archive) permanently if it ends at `agreed`,
+    /// and otherwise refuses it. `agreed` must come from the network's log. Says whether it took it
+    /// up.
     pub fn take_up_archive(&self, agreed: Checkpoint) -> Result<bool, Error> {
         self.log.settle_offer(agreed)
     }

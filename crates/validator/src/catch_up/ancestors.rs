@@ -14,7 +14,7 @@ use tidewater_protocol::{
     ValidatorIndex,
 };
 
-use super::{CatchUpMessage, MAX_DAMAGED, PATIENCE};
+use super::{CatchUpMessage, MAX_DAMAGED, REPLY_TIMEOUT};
 use crate::{Action, Write};
 
 #[derive(Debug)]
@@ -64,7 +64,7 @@ impl AncestorFetcher {
             self.next_attempt = Timestamp::NEVER;
             return self.picker.narrow();
         };
-        self.next_attempt = now + PATIENCE;
+        self.next_attempt = now + REPLY_TIMEOUT;
         let peers = self.picker.next_attempt(now, |_| true);
         self.asked.extend(peers.iter().copied());
         let request = CatchUpMessage::AncestorsRequest(heights);

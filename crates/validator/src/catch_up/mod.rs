@@ -27,11 +27,11 @@ pub(crate) use server::Server;
 pub enum CatchUpMessage {
     /// Send me commits, starting with the one that holds this height.
     Request(Height),
-    /// Consecutive commits, as many as I care to send.
+    /// Consecutive commits, as many as I choose to send.
     Reply(Vec<Commit>),
     /// Send me these blocks of ended epochs, starting with the highest.
     AncestorsRequest(RangeInclusive<Height>),
-    /// Consecutive blocks, newest first, as many as I care to send.
+    /// Consecutive blocks, newest first, as many as I choose to send.
     Ancestors(Vec<Arc<Block>>),
 }
 
@@ -57,8 +57,9 @@ impl ChainCheck {
 }
 
 /// Time for a round trip between continents and a full reply.
-const PATIENCE: Duration = Duration::from_millis(700);
-/// Damage beyond this is reported again by the next reader to meet it.
+pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_millis(700);
+/// The most damaged blocks to remember. Others are reported again by the next reader that meets
+/// them.
 const MAX_DAMAGED: usize = 1_024;
 /// The most commits in a reply, since each costs the asker a signature check.
 const MAX_REPLY_COMMITS: usize = 512;

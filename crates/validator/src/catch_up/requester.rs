@@ -8,7 +8,9 @@ use tidewater_protocol::{
     Verified,
 };
 
-use super::{CatchUpMessage, ChainCheck, CheckedChain, MAX_DAMAGED, MAX_REPLY_COMMITS, PATIENCE};
+use super::{
+    CatchUpMessage, ChainCheck, CheckedChain, MAX_DAMAGED, MAX_REPLY_COMMITS, REPLY_TIMEOUT,
+};
 use crate::{Action, Job, Write};
 
 #[derive(Debug)]
@@ -86,7 +88,7 @@ impl Requester {
             self.next_attempt = Timestamp::NEVER;
             return self.picker.narrow();
         };
-        self.next_attempt = now + PATIENCE;
+        self.next_attempt = now + REPLY_TIMEOUT;
         let peers = self.picker.next_attempt(now, |_| true);
         self.asked.extend(peers.iter().copied());
         actions.push(Action::send(Recipients::Some(peers), CatchUpMessage::Request(from)));

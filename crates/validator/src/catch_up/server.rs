@@ -6,21 +6,21 @@ use std::sync::Arc;
 use tidewater_protocol::{Block, Commit, Height, Timestamp, ValidatorIndex, codec};
 
 use super::{CatchUpMessage, MAX_REPLY_COMMITS};
-use crate::turnstile::Turnstile;
+use crate::request_limiter::RequestLimiter;
 use crate::{Action, Read};
 
-/// About four seconds of chain at Kelpline's target.
+/// The size of a reply: about four seconds of blocks at 150,000 transfers a second.
 const REPLY_BYTES: usize = 1 << 20;
 
 #[derive(Debug)]
 pub(crate) struct Server {
-    commits: Turnstile<Read>,
-    ancestors: Turnstile<Read>,
+    commits: RequestLimiter<Read>,
+    ancestors: RequestLimiter<Read>,
 }
 
 impl Server {
     pub fn new() -> Self {
-        Self { commits: Turnstile::new(), ancestors: Turnstile::new() }
+        Self { commits: RequestLimiter::new(), ancestors: RequestLimiter::new() }
     }
 
     pub fn on_request(&mut self, peer: ValidatorIndex, from: Height, actions: &mut Vec<Action>) {

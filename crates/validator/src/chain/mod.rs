@@ -5,7 +5,7 @@
 //! before it is synced, and is written again if the disk was full.
 
 mod early;
-mod speculation;
+mod tentative;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,15 +14,17 @@ use std::time::Duration;
 use tidewater_protocol::{BatchDigest, Block, Commit, Height, Timestamp, Verified};
 
 pub(crate) use self::early::EarlyCommits;
-use self::speculation::Speculation;
+use self::tentative::TentativeBlocks;
 use crate::{Action, Assignment, Restored, Write, Written};
 
-/// Enough to keep the executor busy while its answers travel back.
+/// The most blocks that are given to the executor at once. That keeps it busy while its answers
+/// travel back.
 const MAX_EXECUTING: usize = 8;
-/// The most blocks and certificates that wait in memory: about 64 MB, or four
-/// minutes at Kelpline's target. Beyond it ordering is held back (C2).
+/// The most blocks and certificates that wait in memory: about 64 MB, or four minutes at 150,000
+/// transfers a second. Beyond it ordering is held back (C2).
 const MAX_BACKLOG: usize = 250_000;
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// How long to wait before a failed write or execution is tried again.
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// How far the chain has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
@@ -45,13 +47,13 @@ struct Unexecuted {
     /// Its batches that were not yet seen to be held.
     awaited: Vec<BatchDigest>,
     /// Whether the executor was given it before its commit.
-    is_speculated: bool,
+    is_tentative: bool,
 }
 
 impl Unexecuted {
     fn new(block: Arc<Block>) -> Self {
         let awaited = block.certificates().iter().map(|it| it.statement.digest()).collect();
-        Self { block, awaited, is_speculated: false }
+        Self { block, awaited, is_tentative: false }
     }
 
     fn is_complete(&mut self, holds: impl Fn(&BatchDigest) -> bool) -> bool {
@@ -75,7 +77,7 @@ pub(crate) struct Chain {
     unexecuted: VecDeque<Unexecuted>,
     /// How many at the front of `unexecuted` the executor has been given.
     executing: usize,
-    speculation: Speculation,
+    tentative: TentativeBlocks,
     unwritten: VecDeque<Unwritten>,
     /// The newest block that is synced, with all before it.
     synced: Height,
@@ -104,7 +106,7 @@ impl Chain {
             executed,
             unexecuted: VecDeque::new(),
             executing: 0,
-            speculation: Speculation::default(),
+            tentative: TentativeBlocks::default(),
             unwritten: VecDeque::new(),
             synced: executed.height,
             writing: 0,
@@ -163,17 +165,17 @@ impl Chain {
         assert_eq!(block.height(), self.committed.height.next(), "commits must be consecutive");
         self.committed = Tip::of(&block);
         self.backlog += weight(&block);
-        let is_speculated = self.speculation.on_committed(&block);
-        self.unexecuted.push_back(Unexecuted { is_speculated, ..Unexecuted::new(block) });
+        let is_tentative = self.tentative.on_committed(&block);
+        self.unexecuted.push_back(Unexecuted { is_tentative, ..Unexecuted::new(block) });
     }
 
     pub fn on_voted(&mut self, block: Arc<Block>) {
-        self.speculation.on_voted(block);
+        self.tentative.on_voted(block);
     }
 
     /// The executor could not execute a block ahead of its commit, nor can it any that follow.
-    pub fn on_speculation_failed(&mut self) {
-        self.speculation.restart();
+    pub fn on_tentative_failed(&mut self) {
+        self.tentative.restart();
     }
 
     /// Starts whatever writes and executions can start.
@@ -191,12 +193,12 @@ impl Chain {
             if !next.is_complete(&holds) {
                 break;
             }
-            let assign = if next.is_speculated { Assignment::Confirm } else { Assignment::Final };
+            let assign = if next.is_tentative { Assignment::Confirm } else { Assignment::Final };
             actions.push(Action::Execute(assign(next.block.clone())));
             self.executing += 1;
         }
         if self.executing == self.unexecuted.len() {
-            self.speculation.advance(self.committed.height, holds, actions);
+            self.tentative.advance(self.committed.height, holds, actions);
         }
     }
 

@@ -1,13 +1,11 @@
 //! From holding a certified handover to having synced it (H2).
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidewater_protocol::{CertifiedHandover, Timestamp};
 
+use crate::chain::RETRY_PAUSE;
 use crate::{Action, Write, Written};
-
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub(crate) struct Departure {

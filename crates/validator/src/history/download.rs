@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidewater_protocol::{Digest, Height, SignerSet, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Digest, Height, PeerPicker, SignerSet, Timestamp, ValidatorIndex};
 
 use super::{Description, HistoryMessage, HistoryRequest, Offer, SnapshotWrite};
 use crate::{Action, Write};
@@ -16,13 +16,11 @@ use crate::{Action, Write};
 /// The most pieces that are asked for, held or with the disk: about 40 MB.
 const WINDOW: u32 = 16;
 /// After this a piece is asked of another peer too.
-const PATIENCE: Duration = Duration::from_millis(1_500);
-/// So many times as many peers are asked after each wait in vain (C4).
-const WIDENING: usize = 3;
+const PIECE_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// How often every source is reminded to keep the snapshot. It does so for 30 s.
-const RENEWAL: Duration = Duration::from_secs(5);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 /// After this long without a piece, the sources have probably lost the snapshot.
-const GIVE_UP: Duration = Duration::from_secs(6);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(6);
 
 pub(super) struct Download {
     description: Box<Description>,
@@ -55,8 +53,8 @@ impl Download {
             given: 0,
             written: 0,
             width: 1,
-            renew_at: now + PATIENCE,
-            give_up_at: now + GIVE_UP,
+            renew_at: now + PIECE_TIMEOUT,
+            give_up_at: now + GIVE_UP_AFTER,
         }
     }
 
@@ -93,7 +91,7 @@ impl Download {
             let width = if index == self.given { self.width } else { 1 };
             for _ in self.asked.values().filter(|owed| is_coming(owed)).count()..width {
                 let Some(peer) = self.idle.pop_front() else { return };
-                self.asked.insert(peer, (index, now + PATIENCE));
+                self.asked.insert(peer, (index, now + PIECE_TIMEOUT));
                 let request = HistoryRequest::Piece(self.height(), index);
                 actions.push(Action::send_to(peer, HistoryMessage::Request(request)));
             }
@@ -118,7 +116,7 @@ impl Download {
             }
             if index >= self.given {
                 self.held.insert(index, bytes);
-                self.give_up_at = now + GIVE_UP;
+                self.give_up_at = now + GIVE_UP_AFTER;
                 self.write_in_order(actions);
             }
         }
@@ -148,7 +146,7 @@ impl Download {
         }
     }
 
-    /// Asks again for what is overdue, and says whether there is still hope.
+    /// Asks again for what is overdue, and says whether the download can still succeed.
     pub fn tick(&mut self, now: Timestamp, actions: &mut Vec<Action>) -> bool {
         let mut is_first_overdue = false;
         for (owed, due) in self.asked.values_mut().filter(|(_, due)| *due <= now) {
@@ -156,11 +154,11 @@ impl Download {
             is_first_overdue |= *owed == self.given;
         }
         if is_first_overdue {
-            self.width = (self.width * WIDENING).min(self.sources.len());
+            self.width = (self.width * PeerPicker::WIDENING).min(self.sources.len());
         }
         self.ask(now, actions);
         if self.renew_at <= now {
-            self.renew_at = now + RENEWAL;
+            self.renew_at = now + RENEWAL_INTERVAL;
             self.renew(actions);
         }
         now < self.give_up_at

@@ -11,7 +11,7 @@ use super::{Description, HistoryMessage, HistoryReply, HistoryRequest, Offer};
 use crate::{Action, Tip, Written};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// A liar may offer more, and only these are counted.
+/// How many of a peer's snapshots are counted. Only a liar offers more.
 const OFFERS_PER_PEER: usize = 2;
 
 pub(crate) struct Joiner {

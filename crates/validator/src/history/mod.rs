@@ -67,7 +67,7 @@ pub enum HistoryReply {
     Description(Box<Description>),
     /// The snapshot's height, and the piece's number and bytes.
     Piece(Height, u32, Vec<u8>),
-    /// From the newest asked for downwards, as many as I care to send.
+    /// From the newest asked for downwards, as many as I choose to send.
     Records(Vec<Vec<u8>>),
     /// Its first piece also answers a request for records, if the newest of them is too large.
     RecordPiece(RecordPiece),

@@ -11,10 +11,9 @@ use tidewater_protocol::{
 };
 
 use super::{HistoryMessage, HistoryRequest, RecordPiece, RecordsWanted};
+use crate::catch_up::REPLY_TIMEOUT;
 use crate::{Action, Write};
 
-/// Time for a round trip between continents and a full reply.
-const PATIENCE: Duration = Duration::from_millis(700);
 /// An attempt that is not renewed for this long is forgotten.
 const MEMORY: Duration = Duration::from_secs(5);
 const MAX_ATTEMPTS: usize = 16;
@@ -45,7 +44,7 @@ impl RecordFetcher {
     pub fn on_missing(&mut self, now: Timestamp, wanted: RecordsWanted, actions: &mut Vec<Action>) {
         self.attempts.retain(|_, attempt| now < attempt.asked_at + MEMORY);
         match self.attempts.get(&wanted.newest) {
-            Some(attempt) if now < attempt.asked_at + PATIENCE => return,
+            Some(attempt) if now < attempt.asked_at + REPLY_TIMEOUT => return,
             Some(_) => {}
             None if self.attempts.len() >= MAX_ATTEMPTS => return,
             None => self.picker.narrow(),

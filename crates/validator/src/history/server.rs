@@ -3,7 +3,7 @@
 use tidewater_protocol::{Committee, Timestamp, ValidatorIndex, codec};
 
 use super::{HistoryMessage, HistoryReply, HistoryRequest};
-use crate::turnstile::Turnstile;
+use crate::request_limiter::RequestLimiter;
 use crate::{Action, Read};
 
 /// What all peers together may have us send. A joiner draws on many peers at once, so a snapshot
@@ -12,12 +12,12 @@ const TOTAL_BYTES_PER_S: f64 = 200e6;
 
 #[derive(Debug)]
 pub(crate) struct Server {
-    turnstile: Turnstile<HistoryRequest>,
+    limiter: RequestLimiter<HistoryRequest>,
 }
 
 impl Server {
     pub fn new(committee: &Committee) -> Self {
-        Self { turnstile: Turnstile::with_rate(TOTAL_BYTES_PER_S / committee.size() as f64) }
+        Self { limiter: RequestLimiter::with_rate(TOTAL_BYTES_PER_S / committee.size() as f64) }
     }
 
     pub fn on_request(
@@ -26,7 +26,7 @@ impl Server {
         request: HistoryRequest,
         actions: &mut Vec<Action>,
     ) {
-        let request = self.turnstile.enter(peer, request);
+        let request = self.limiter.enter(peer, request);
         actions.extend(request.map(|request| Action::Read(Read::History { peer, request })));
     }
 
@@ -37,17 +37,17 @@ impl Server {
         reply: Option<HistoryReply>,
         actions: &mut Vec<Action>,
     ) {
-        self.turnstile.leave(now, peer, codec::encoded_size(&reply));
+        self.limiter.leave(now, peer, codec::encoded_size(&reply));
         actions.extend(reply.map(|reply| Action::send_to(peer, HistoryMessage::Reply(reply))));
     }
 
     pub fn tick(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
-        while let Some((peer, request)) = self.turnstile.next_due(now) {
+        while let Some((peer, request)) = self.limiter.next_due(now) {
             actions.push(Action::Read(Read::History { peer, request }));
         }
     }
 
     pub fn next_wake(&self) -> Timestamp {
-        self.turnstile.next_wake()
+        self.limiter.next_wake()
     }
 }

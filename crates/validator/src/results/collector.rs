@@ -19,14 +19,18 @@ use crate::{Action, Event, Evidence, Executed, Job, Write};
 const BASES: [Basis; 2] = [Basis::CommitVoted, Basis::Committed];
 /// How far ahead of our own execution peers' shares are kept.
 const LOOKAHEAD_BLOCKS: u64 = 256;
-/// How long a certificate is kept at hand, to convict late liars with.
+/// How long a certificate is kept at hand, so that a false share which comes late still becomes
+/// evidence.
 const RECENT_BLOCKS: usize = 64;
-/// Beyond this the oldest are given up, until a client asks for one of their receipts.
+/// The most blocks whose signatures are sought. The oldest are given up, until a client asks for
+/// one of their receipts.
 const MAX_UNCERTIFIED: usize = 16_384;
-/// Longer than honest shares take to arrive, even with a third of them absent.
-const PATIENCE: Duration = Duration::from_millis(400);
+/// How long to wait for shares before asking for them (R3). That is longer than honest shares take
+/// to arrive, even with a third of them absent.
+const SHARES_TIMEOUT: Duration = Duration::from_millis(400);
 
-/// A reader's wishes for old blocks' signatures gather for this long, so that one request names many.
+/// Readers' requests for old blocks' signatures gather for this long, so that one request names
+/// many.
 const GATHERING: Duration = Duration::from_millis(20);
 /// Clients may still wait for blocks that are this close to the end of their epoch.
 const STILL_AWAITED: Duration = Duration::from_secs(3);
@@ -35,7 +39,7 @@ const STILL_AWAITED: Duration = Duration::from_secs(3);
 #[derive(Debug, Default)]
 struct Upcoming {
     /// The results of the block that we executed there ahead of its commit.
-    speculated: Option<BlockResults>,
+    tentative: Option<BlockResults>,
     /// The block that we voted to commit there.
     commit_voted: Option<BlockDigest>,
     shares: Shares,
@@ -82,9 +86,9 @@ impl Collector {
         self.uncertified.len()
     }
 
-    pub fn on_speculated(&mut self, results: BlockResults, actions: &mut Vec<Action>) {
+    pub fn on_executed_tentatively(&mut self, results: BlockResults, actions: &mut Vec<Action>) {
         self.race.on_executed(results.height);
-        self.prepare(results.height, actions, |it| it.speculated = Some(results));
+        self.prepare(results.height, actions, |it| it.tentative = Some(results));
     }
 
     /// Our commit vote for `block` is synced, and is leaving now.
@@ -104,7 +108,7 @@ impl Collector {
         note(upcoming);
         let is_due =
             |it: &BlockResults| it.entry_count > 0 && upcoming.commit_voted == Some(it.block);
-        if let Some(results) = upcoming.speculated.filter(is_due)
+        if let Some(results) = upcoming.tentative.filter(is_due)
             && let vote = results.vote(Basis::CommitVoted, epoch)
             && upcoming.shares.get(me, vote).is_none()
         {
@@ -169,7 +173,7 @@ impl Collector {
                 break;
             }
         }
-        self.seek(now + PATIENCE, results, shares);
+        self.seek(now + SHARES_TIMEOUT, results, shares);
         self.check_if_full(results.height, actions);
         unsent
     }
@@ -190,8 +194,9 @@ impl Collector {
         actions: &mut Vec<Action>,
     ) -> Option<Signed<ResultsVote>> {
         if !self.uncertified.contains_key(&results.height) {
-            // No share for an old block is on its way, so there is nothing to be patient for.
-            let wait = if self.is_of_ended_epoch(results.height) { GATHERING } else { PATIENCE };
+            // No share for an old block is on its way, so there is nothing to wait for.
+            let wait =
+                if self.is_of_ended_epoch(results.height) { GATHERING } else { SHARES_TIMEOUT };
             self.seek(now + wait, results, Shares::default());
         }
         self.is_member().then_some(())?;
@@ -242,7 +247,7 @@ impl Collector {
         for share in own {
             self.on_share(share, actions);
             let height = share.statement.height;
-            let unexecuted = self.upcoming.get(&height).filter(|it| it.speculated.is_none());
+            let unexecuted = self.upcoming.get(&height).filter(|it| it.tentative.is_none());
             // More than half, so that liars alone cannot make us turn clients away.
             if unexecuted.is_some_and(|it| it.shares.signers().len() > self.committee.size() / 2) {
                 self.race.on_most_executed(now, height);
@@ -352,7 +357,7 @@ impl Collector {
             .take(MAX_HEIGHTS)
             .collect();
         self.next_request =
-            if self.uncertified.is_empty() { Timestamp::NEVER } else { now + PATIENCE };
+            if self.uncertified.is_empty() { Timestamp::NEVER } else { now + SHARES_TIMEOUT };
         if overdue.is_empty() {
             return self.picker.narrow();
         }

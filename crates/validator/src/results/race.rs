@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use tidewater_protocol::{Committee, Height, Timestamp};
 
-/// More than a client loses by being refused and turning to a neighbour.
+/// How long after most validators we may execute a block before we count as behind (C5). It is more
+/// than a client loses by being refused and going to a neighbour.
 const MAX_LEAD: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]

@@ -9,7 +9,7 @@ use tidewater_protocol::{
 };
 
 use super::{MAX_HEIGHTS, ResultsMessage};
-use crate::turnstile::Turnstile;
+use crate::request_limiter::RequestLimiter;
 use crate::{Action, Read};
 
 /// What a peer is to be told about the blocks that it has asked about.
@@ -43,12 +43,12 @@ impl fmt::Debug for Signing {
 
 #[derive(Debug)]
 pub(crate) struct Server {
-    turnstile: Turnstile<Vec<Height>>,
+    limiter: RequestLimiter<Vec<Height>>,
 }
 
 impl Server {
     pub fn new() -> Self {
-        Self { turnstile: Turnstile::new() }
+        Self { limiter: RequestLimiter::new() }
     }
 
     pub fn on_request(
@@ -58,12 +58,12 @@ impl Server {
         actions: &mut Vec<Action>,
     ) {
         let heights = heights[..heights.len().min(MAX_HEIGHTS)].to_vec();
-        actions.extend(self.turnstile.enter(peer, heights).map(|heights| read(peer, heights)));
+        actions.extend(self.limiter.enter(peer, heights).map(|heights| read(peer, heights)));
     }
 
     pub fn answer(&mut self, now: Timestamp, answer: ResultsAnswer, actions: &mut Vec<Action>) {
         let ResultsAnswer { peer, certificates, shares } = answer;
-        self.turnstile.leave(now, peer, codec::encoded_size(&(&certificates, &shares)));
+        self.limiter.leave(now, peer, codec::encoded_size(&(&certificates, &shares)));
         if !certificates.is_empty() {
             actions.push(Action::send_to(peer, ResultsMessage::Certificates(certificates)));
         }
@@ -73,13 +73,13 @@ impl Server {
     }
 
     pub fn tick(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
-        while let Some((peer, heights)) = self.turnstile.next_due(now) {
+        while let Some((peer, heights)) = self.limiter.next_due(now) {
             actions.push(read(peer, heights));
         }
     }
 
     pub fn next_wake(&self) -> Timestamp {
-        self.turnstile.next_wake()
+        self.limiter.next_wake()
     }
 }
 

@@ -63,8 +63,8 @@ impl Script {
             .sign(&self.network.committee, results.vote(Basis::Committed, Epoch(0)))
     }
 
-    fn speculates(&mut self, results: BlockResults) {
-        self.step(|collector, actions| collector.on_speculated(results, actions));
+    fn executes_tentatively(&mut self, results: BlockResults) {
+        self.step(|collector, actions| collector.on_executed_tentatively(results, actions));
     }
 
     fn commit_votes(&mut self, BlockResults { height, block: digest, .. }: BlockResults) {
@@ -167,7 +167,7 @@ fn evidence_of_wrong_results_needs_a_contradiction_and_two_true_signatures() {
 #[test]
 fn a_block_without_entries_or_with_a_stored_certificate_is_not_signed() {
     let (mut script, empty) = (Script::new(), BlockResults { entry_count: 0, ..TRUE });
-    script.speculates(empty);
+    script.executes_tentatively(empty);
     script.commit_votes(empty);
     for (results, is_certified) in
         [(empty, false), (BlockResults { height: Height(2), ..TRUE }, true)]
@@ -244,11 +244,11 @@ fn a_validator_whose_ledger_has_diverged_stops() {
 #[test]
 fn r1_results_are_signed_early_only_with_a_commit_vote_for_the_same_block() {
     let mut script = Script::new();
-    script.speculates(ABANDONED);
+    script.executes_tentatively(ABANDONED);
     assert_eq!(script.take_signed(), []);
     script.commit_votes(TRUE);
     assert_eq!(script.take_signed(), []);
-    script.speculates(TRUE);
+    script.executes_tentatively(TRUE);
     script.commit_votes(TRUE);
     assert_eq!(script.take_signed(), [TRUE.vote(Basis::CommitVoted, Epoch(0))]);
 }
@@ -257,7 +257,7 @@ fn r1_results_are_signed_early_only_with_a_commit_vote_for_the_same_block() {
 fn r2_a_quorum_of_early_signatures_spares_the_second_one() {
     let mut script = Script::new();
     script.commit_votes(TRUE);
-    script.speculates(TRUE);
+    script.executes_tentatively(TRUE);
     (1..5).for_each(|peer| script.hears_early(peer, TRUE));
     assert!(script.certified.is_empty(), "the block is not final here yet");
     script.executes();

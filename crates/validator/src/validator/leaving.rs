@@ -12,7 +12,8 @@ use super::Validator;
 use crate::handover::Departure;
 use crate::{Action, Carryover, Event, Input, Refusal};
 
-/// About the time of two syncs and of starting the next validator.
+/// When a client that is refused during a handover should try again: about the time of two syncs
+/// and of starting the next validator.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 impl Validator {

@@ -263,8 +263,10 @@ impl Validator {
                 self.results.on_executed(now, &executed, actions);
                 executed.handover.into_iter().for_each(|it| self.handover.on_last_block(it));
             }
-            Execution::Tentative(Some(results)) => self.results.on_speculated(results, actions),
-            Execution::Tentative(None) => self.chain.on_speculation_failed(),
+            Execution::Tentative(Some(results)) => {
+                self.results.on_executed_tentatively(results, actions)
+            }
+            Execution::Tentative(None) => self.chain.on_tentative_failed(),
             Execution::Blocked { lost, .. } => {
                 self.chain.on_blocked(now);
                 lost.into_iter().for_each(|it| self.on_missing(now, Missing::Batch(it), actions));

@@ -9,7 +9,7 @@ use tidewater_scenario::FaultKind::Censor as KIND;
 use tidewater_validator::Message;
 
 use super::{Heed, Outgoing, Tactic, canvass};
-use crate::agent::Agent;
+use crate::attacker::Attacker;
 
 const REMEMBERED_BATCHES: usize = 512;
 
@@ -22,18 +22,18 @@ pub struct Censor {
 
 impl Censor {
     /// Sparing nobody stops all receipts. Sparing most keeps the blocks looking healthy.
-    fn spares(&mut self, agent: &Agent, author: ValidatorIndex) -> bool {
+    fn spares(&mut self, attacker: &Attacker, author: ValidatorIndex) -> bool {
         let draw = || {
-            let honest = agent.honest_count();
+            let honest = attacker.honest_count();
             let counts = [0, 0, honest / 2, honest.saturating_sub(1)];
-            agent.circle(0, counts[agent.agreed_choice(1, counts.len())])
+            attacker.circle(0, counts[attacker.agreed_choice(1, counts.len())])
         };
         self.spared.get_or_insert_with(draw).contains(author)
     }
 
-    fn note_batch(&mut self, agent: &Agent, message: &Message) {
+    fn note_batch(&mut self, attacker: &Attacker, message: &Message) {
         if let Message::Dissemination(Push(batch)) = message
-            && self.spares(agent, batch.header().author)
+            && self.spares(attacker, batch.header().author)
         {
             self.spared_batches.truncate(REMEMBERED_BATCHES);
             self.spared_batches.push_front(batch.digest());
@@ -42,19 +42,25 @@ impl Censor {
 }
 
 impl Tactic for Censor {
-    fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
-        canvass(agent, from, message);
-        self.note_batch(agent, message);
+    fn hear(
+        &mut self,
+        attacker: &mut Attacker,
+        from: ValidatorIndex,
+        message: &mut Message,
+    ) -> Heed {
+        canvass(attacker, from, message);
+        self.note_batch(attacker, message);
         match message {
-            Message::Dissemination(HandOff(_)) => return self.take(agent),
+            Message::Dissemination(HandOff(_)) => return self.take(attacker),
             Message::Dissemination(Shares(shares)) => {
                 shares.retain(|share| self.spared_batches.contains(&share.digest));
             }
             Message::Ordering(Certificates(certificates)) => {
                 let before = certificates.len();
-                certificates.retain(|certificate| self.spares(agent, certificate.statement.author));
+                certificates
+                    .retain(|certificate| self.spares(attacker, certificate.statement.author));
                 (certificates.len()..before)
-                    .for_each(|_| agent.count(KIND, "certificates dropped"));
+                    .for_each(|_| attacker.count(KIND, "certificates dropped"));
             }
             Message::Ordering(Complaint { .. } | Waiting(_)) => return Heed::Swallow,
             _ => {}
@@ -62,13 +68,13 @@ impl Tactic for Censor {
         Heed::Pass
     }
 
-    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
-        canvass(agent, agent.me(), &mut outgoing.message);
-        self.note_batch(agent, &outgoing.message);
+    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
+        canvass(attacker, attacker.me(), &mut outgoing.message);
+        self.note_batch(attacker, &outgoing.message);
     }
 
-    fn take(&mut self, agent: &mut Agent) -> Heed {
-        agent.count(KIND, "submissions dropped");
+    fn take(&mut self, attacker: &mut Attacker) -> Heed {
+        attacker.count(KIND, "submissions dropped");
         Heed::Swallow
     }
 }

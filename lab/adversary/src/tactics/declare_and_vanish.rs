@@ -9,7 +9,7 @@ use tidewater_scenario::FaultKind::DeclareAndVanish as KIND;
 use tidewater_validator::{HandoverMessage, Machine, Message};
 
 use super::{Outgoing, Tactic};
-use crate::agent::Agent;
+use crate::attacker::Attacker;
 
 #[derive(Default)]
 pub struct DeclareAndVanish {
@@ -17,18 +17,18 @@ pub struct DeclareAndVanish {
 }
 
 impl Tactic for DeclareAndVanish {
-    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
+    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
         self.has_vanished |=
             matches!(outgoing.message, Message::Handover(HandoverMessage::Share(_)));
         if self.has_vanished {
             outgoing.to.clear();
-            agent.count(KIND, "messages kept back");
+            attacker.count(KIND, "messages kept back");
         }
     }
 
-    fn strike(&mut self, agent: &mut Agent, _: &dyn Machine) -> Option<Duration> {
-        let committee = agent.committee();
-        self.has_vanished = committee.epoch().0 > 0 && committee.contains(agent.me());
+    fn strike(&mut self, attacker: &mut Attacker, _: &dyn Machine) -> Option<Duration> {
+        let committee = attacker.committee();
+        self.has_vanished = committee.epoch().0 > 0 && committee.contains(attacker.me());
         None
     }
 }

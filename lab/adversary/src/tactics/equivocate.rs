@@ -14,7 +14,7 @@ use tidewater_validator::Message;
 
 use super::{Heed, Outgoing, Tactic, canvass};
 use crate::Half;
-use crate::agent::Agent;
+use crate::attacker::Attacker;
 
 const REMEMBERED: usize = 32;
 
@@ -28,42 +28,52 @@ pub struct Equivocate {
 }
 
 impl Tactic for Equivocate {
-    fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
-        canvass(agent, from, message);
+    fn hear(
+        &mut self,
+        attacker: &mut Attacker,
+        from: ValidatorIndex,
+        message: &mut Message,
+    ) -> Heed {
+        canvass(attacker, from, message);
         if let Message::Ordering(ordering::Message::Proposal(proposal)) = message {
             self.remember(&proposal.sync_info);
-            if agent.colludes_with(from) {
+            if attacker.colludes_with(from) {
                 // A fork comes just before its original, and tells who was shown which.
                 if let Some(audience) = audience_of_fork(&proposal.block) {
                     self.audience_of_originals = Some(other(audience));
-                    endorse(agent, &proposal.block, audience);
+                    endorse(attacker, &proposal.block, audience);
                     return Heed::Swallow;
                 }
-                endorse(agent, &proposal.block, self.audience_of_originals.unwrap_or(Half::First));
+                endorse(
+                    attacker,
+                    &proposal.block,
+                    self.audience_of_originals.unwrap_or(Half::First),
+                );
             }
         }
-        let is_strange = agent.kit.half.is_some_and(|own| agent.half(other(own)).contains(&from));
+        let is_strange =
+            attacker.kit.half.is_some_and(|own| attacker.half(other(own)).contains(&from));
         if is_strange { Heed::Swallow } else { Heed::Pass }
     }
 
-    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
-        canvass(agent, agent.me(), &mut outgoing.message);
-        let own = agent.kit.half.unwrap_or(Half::First);
+    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
+        canvass(attacker, attacker.me(), &mut outgoing.message);
+        let own = attacker.kit.half.unwrap_or(Half::First);
         if let Message::Ordering(ordering::Message::Proposal(proposal)) = &outgoing.message {
             self.remember(&proposal.sync_info);
-            let fork = self.fork(agent, proposal, other(own));
+            let fork = self.fork(attacker, proposal, other(own));
             let (block, sibling) = (proposal.block.clone(), fork.block.clone());
-            let mut to = agent.everyone();
-            to.retain(|peer| !agent.half(own).contains(peer));
-            agent.send(to, Message::Ordering(ordering::Message::Proposal(fork)));
-            agent.count(KIND, "proposals forked");
-            endorse(agent, &sibling, other(own));
-            endorse(agent, &block, own);
-        } else if agent.kit.half.is_none() {
+            let mut to = attacker.everyone();
+            to.retain(|peer| !attacker.half(own).contains(peer));
+            attacker.send(to, Message::Ordering(ordering::Message::Proposal(fork)));
+            attacker.count(KIND, "proposals forked");
+            endorse(attacker, &sibling, other(own));
+            endorse(attacker, &block, own);
+        } else if attacker.kit.half.is_none() {
             return;
         }
-        outgoing.to.retain(|peer| !agent.half(other(own)).contains(peer));
-        agent.count(KIND, "messages for one half");
+        outgoing.to.retain(|peer| !attacker.half(other(own)).contains(peer));
+        attacker.count(KIND, "messages for one half");
     }
 }
 
@@ -78,7 +88,7 @@ impl Equivocate {
     }
 
     /// A rival to `proposal`. In every other recovery round it would undo certified blocks.
-    fn fork(&mut self, agent: &Agent, proposal: &Proposal, audience: Half) -> Proposal {
+    fn fork(&mut self, attacker: &Attacker, proposal: &Proposal, audience: Half) -> Proposal {
         let (mut header, mut sync_info) = (*proposal.block.header(), proposal.sync_info.clone());
         header.timestamp.0 = header.timestamp.0 / 1000 * 1000 + mark(audience);
         if let Some(&(_, sibling)) = self.siblings.iter().find(|(own, _)| *own == header.parent)
@@ -90,7 +100,7 @@ impl Equivocate {
             header.parent = sibling;
         }
         if proposal.ticket.is_some()
-            && agent.agreed_choice(header.round.0, 2) == 0
+            && attacker.agreed_choice(header.round.0, 2) == 0
             && let Some(old) = self.certified.get(1)
         {
             let parent = old.statement.block;
@@ -104,7 +114,7 @@ impl Equivocate {
         let block = Block::new(header, certificates);
         self.siblings.truncate(REMEMBERED);
         self.siblings.push_front((proposal.block.digest(), block.digest()));
-        Proposal { sync_info, ..agent.swap_block(proposal, block) }
+        Proposal { sync_info, ..attacker.swap_block(proposal, block) }
     }
 }
 
@@ -122,11 +132,11 @@ fn audience_of_fork(block: &Block) -> Option<Half> {
 }
 
 /// Votes, and votes to commit, towards the half that was shown this block.
-fn endorse(agent: &mut Agent, block: &Block, audience: Half) {
-    let vote = ordering::Message::Vote(agent.sign(block.vote()));
-    let commit_vote = ordering::Message::CommitVote(agent.sign(CommitVote(block.reference())));
+fn endorse(attacker: &mut Attacker, block: &Block, audience: Half) {
+    let vote = ordering::Message::Vote(attacker.sign(block.vote()));
+    let commit_vote = ordering::Message::CommitVote(attacker.sign(CommitVote(block.reference())));
     for message in [vote, commit_vote] {
-        agent.send(agent.half(audience).to_vec(), Message::Ordering(message));
+        attacker.send(attacker.half(audience).to_vec(), Message::Ordering(message));
     }
-    agent.count(KIND, "blocks endorsed unchecked");
+    attacker.count(KIND, "blocks endorsed unchecked");
 }

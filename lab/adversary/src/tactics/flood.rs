@@ -6,7 +6,7 @@ use tidewater_scenario::FaultKind;
 use tidewater_validator::Machine;
 
 use super::Tactic;
-use crate::agent::Agent;
+use crate::attacker::Attacker;
 use crate::ballast::Ballast;
 
 const INTERVAL: Duration = Duration::from_millis(50);
@@ -25,11 +25,12 @@ impl Default for Flood {
 }
 
 impl Tactic for Flood {
-    fn strike(&mut self, agent: &mut Agent, _: &dyn Machine) -> Option<Duration> {
-        let batch_bytes = BATCH_BYTES.min(agent.committee().parameters().max_batch_bytes as usize);
-        let transfers = self.ballast.take(agent, batch_bytes, FRESH_PER_BATCH);
-        agent.publish(agent.seal(transfers));
-        agent.count(FaultKind::Flood, "batches pushed");
+    fn strike(&mut self, attacker: &mut Attacker, _: &dyn Machine) -> Option<Duration> {
+        let batch_bytes =
+            BATCH_BYTES.min(attacker.committee().parameters().max_batch_bytes as usize);
+        let transfers = self.ballast.take(attacker, batch_bytes, FRESH_PER_BATCH);
+        attacker.publish(attacker.seal(transfers));
+        attacker.count(FaultKind::Flood, "batches pushed");
         Some(INTERVAL)
     }
 }

@@ -11,7 +11,7 @@ use tidewater_scenario::FaultKind::FloodWithinCap as KIND;
 use tidewater_validator::{Machine, Message};
 
 use super::{Outgoing, Tactic};
-use crate::agent::Agent;
+use crate::attacker::Attacker;
 use crate::ballast::{Ballast, MOST_BACKDATED};
 
 const SHARE_OF_CAP: f64 = 0.98;
@@ -46,50 +46,50 @@ impl Default for FloodWithinCap {
 }
 
 impl FloodWithinCap {
-    fn pay_for(&mut self, agent: &Agent, header: &BatchHeader) {
+    fn pay_for(&mut self, attacker: &Attacker, header: &BatchHeader) {
         let counted_bytes = header.size_bytes.max(header.weight * TRANSFER_BYTES as u32);
-        let cost = Duration::from_secs_f64(f64::from(counted_bytes) / rate_bytes_per_s(agent));
-        let earliest = agent.now - MOST_SAVED;
+        let cost = Duration::from_secs_f64(f64::from(counted_bytes) / rate_bytes_per_s(attacker));
+        let earliest = attacker.now - MOST_SAVED;
         self.bytes_paid_at = self.bytes_paid_at.max(earliest) + cost;
-        self.batches_paid_at = self.batches_paid_at.max(earliest) + batch_interval(agent);
+        self.batches_paid_at = self.batches_paid_at.max(earliest) + batch_interval(attacker);
         self.newest_date = header.not_before;
     }
 }
 
 impl Tactic for FloodWithinCap {
-    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
+    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
         if let Message::Dissemination(Push(batch)) = &outgoing.message
             && batch.header().not_before > self.newest_date
         {
-            self.pay_for(agent, batch.header());
+            self.pay_for(attacker, batch.header());
         }
     }
 
-    fn strike(&mut self, agent: &mut Agent, _: &dyn Machine) -> Option<Duration> {
-        let saved_s = agent.now.since(self.bytes_paid_at).min(MOST_SAVED).as_secs_f64();
+    fn strike(&mut self, attacker: &mut Attacker, _: &dyn Machine) -> Option<Duration> {
+        let saved_s = attacker.now.since(self.bytes_paid_at).min(MOST_SAVED).as_secs_f64();
         // Dated early, it takes none of the time that the honest machine's next batch needs.
-        let date = (agent.now - MOST_BACKDATED).max(self.newest_date + Duration::from_micros(1));
-        let free = INTERVAL_PER_VALIDATOR * agent.committee().size() as u32;
+        let date = (attacker.now - MOST_BACKDATED).max(self.newest_date + Duration::from_micros(1));
+        let free = INTERVAL_PER_VALIDATOR * attacker.committee().size() as u32;
         let most_s = TIMES_THE_CAP * (date.since(self.newest_date) + free).as_secs_f64();
-        let largest_bytes = agent.committee().parameters().max_batch_bytes as usize;
-        let saved_bytes = (saved_s.min(most_s) * rate_bytes_per_s(agent)) as usize;
+        let largest_bytes = attacker.committee().parameters().max_batch_bytes as usize;
+        let saved_bytes = (saved_s.min(most_s) * rate_bytes_per_s(attacker)) as usize;
         let size_bytes = saved_bytes.clamp(TRANSFER_BYTES, largest_bytes);
-        if self.bytes_paid_at.max(self.batches_paid_at) <= agent.now {
-            let fresh_count = FRESH_PER_S * size_bytes as f64 / rate_bytes_per_s(agent);
-            let transfers = self.ballast.take(agent, size_bytes, fresh_count.ceil() as usize);
-            let batch = agent.seal_at(date, transfers);
-            self.pay_for(agent, batch.header());
-            agent.publish(batch);
-            agent.count(KIND, "batches pushed");
+        if self.bytes_paid_at.max(self.batches_paid_at) <= attacker.now {
+            let fresh_count = FRESH_PER_S * size_bytes as f64 / rate_bytes_per_s(attacker);
+            let transfers = self.ballast.take(attacker, size_bytes, fresh_count.ceil() as usize);
+            let batch = attacker.seal_at(date, transfers);
+            self.pay_for(attacker, batch.header());
+            attacker.publish(batch);
+            attacker.count(KIND, "batches pushed");
         }
-        Some(batch_interval(agent))
+        Some(batch_interval(attacker))
     }
 }
 
-fn rate_bytes_per_s(agent: &Agent) -> f64 {
-    agent.committee().parameters().author_rate_bytes_per_s as f64 * SHARE_OF_CAP
+fn rate_bytes_per_s(attacker: &Attacker) -> f64 {
+    attacker.committee().parameters().author_rate_bytes_per_s as f64 * SHARE_OF_CAP
 }
 
-fn batch_interval(agent: &Agent) -> Duration {
-    (INTERVAL_PER_VALIDATOR * agent.committee().size() as u32).div_f64(2.0 * SHARE_OF_CAP)
+fn batch_interval(attacker: &Attacker) -> Duration {
+    (INTERVAL_PER_VALIDATOR * attacker.committee().size() as u32).div_f64(2.0 * SHARE_OF_CAP)
 }

@@ -11,7 +11,7 @@ use tidewater_scenario::FaultKind::ForgeTimeouts as KIND;
 use tidewater_validator::Message;
 
 use super::{Heed, Outgoing, Tactic, canvass, hide_certificates};
-use crate::agent::Agent;
+use crate::attacker::Attacker;
 
 /// The time from one colluder's forgery to the next: their guess at how long a check takes.
 const GAPS_MS: [u64; 4] = [2, 15, 70, 260];
@@ -23,25 +23,32 @@ pub struct ForgeTimeouts {
 }
 
 impl Tactic for ForgeTimeouts {
-    fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
-        canvass(agent, from, message);
+    fn hear(
+        &mut self,
+        attacker: &mut Attacker,
+        from: ValidatorIndex,
+        message: &mut Message,
+    ) -> Heed {
+        canvass(attacker, from, message);
         Heed::Pass
     }
 
-    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
+    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
         hide_certificates(outgoing);
-        canvass(agent, agent.me(), &mut outgoing.message);
+        canvass(attacker, attacker.me(), &mut outgoing.message);
         match &mut outgoing.message {
             Message::Ordering(Proposal(_)) => outgoing.to.clear(),
-            Message::Ordering(Pong(_)) => agent.count(KIND, "bids for the lead"),
+            Message::Ordering(Pong(_)) => attacker.count(KIND, "bids for the lead"),
             Message::Ordering(Timeout { timeout, .. }) => {
                 let (to, round) = (std::mem::take(&mut outgoing.to), timeout.statement.round);
                 if std::mem::replace(&mut self.forged, round) < round {
-                    timeout.share.signature = agent.kit.signer.sign_message(b"something else");
-                    let turn = agent.circle(0, 0).iter().filter(|&it| it < agent.me()).count();
-                    let gap = Duration::from_millis(GAPS_MS[agent.agreed_choice(0, GAPS_MS.len())]);
-                    agent.send_after(gap * turn as u32, to, outgoing.message.clone());
-                    agent.count(KIND, "timeouts forged");
+                    timeout.share.signature = attacker.kit.signer.sign_message(b"something else");
+                    let turn =
+                        attacker.circle(0, 0).iter().filter(|&it| it < attacker.me()).count();
+                    let gap =
+                        Duration::from_millis(GAPS_MS[attacker.agreed_choice(0, GAPS_MS.len())]);
+                    attacker.send_after(gap * turn as u32, to, outgoing.message.clone());
+                    attacker.count(KIND, "timeouts forged");
                 }
             }
             _ => {}

@@ -12,7 +12,7 @@ use tidewater_validator::{Machine, Message};
 
 use super::regent::{BLOCK_INTERVAL, Regent};
 use super::{Heed, Outgoing, Tactic};
-use crate::agent::Agent;
+use crate::attacker::Attacker;
 
 #[derive(Default)]
 pub struct FreezeTime {
@@ -20,19 +20,24 @@ pub struct FreezeTime {
 }
 
 impl Tactic for FreezeTime {
-    fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
-        self.regent.hear(agent, from, message)
+    fn hear(
+        &mut self,
+        attacker: &mut Attacker,
+        from: ValidatorIndex,
+        message: &mut Message,
+    ) -> Heed {
+        self.regent.hear(attacker, from, message)
     }
 
-    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
-        self.regent.say(agent, KIND, outgoing);
+    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
+        self.regent.say(attacker, KIND, outgoing);
     }
 
-    fn strike(&mut self, agent: &mut Agent, honest: &dyn Machine) -> Option<Duration> {
-        self.regent.enter(agent, honest.status().ordering.round);
-        if let Some(proposal) = self.regent.propose_backdated(agent) {
-            agent.send(agent.everyone(), Message::Ordering(Proposal(proposal)));
-            agent.count(KIND, "blocks dated back");
+    fn strike(&mut self, attacker: &mut Attacker, honest: &dyn Machine) -> Option<Duration> {
+        self.regent.enter(attacker, honest.status().ordering.round);
+        if let Some(proposal) = self.regent.propose_backdated(attacker) {
+            attacker.send(attacker.everyone(), Message::Ordering(Proposal(proposal)));
+            attacker.count(KIND, "blocks dated back");
         }
         Some(BLOCK_INTERVAL)
     }

@@ -13,7 +13,7 @@ use tidewater_scenario::FaultKind;
 use tidewater_validator::Message;
 
 use super::{Heed, Outgoing, canvass};
-use crate::agent::Agent;
+use crate::attacker::Attacker;
 
 /// Often enough that the voters always have a block which is not final yet.
 pub(crate) const BLOCK_INTERVAL: Duration = Duration::from_millis(100);
@@ -36,41 +36,41 @@ pub(crate) struct Regent {
 }
 
 impl Regent {
-    pub fn enter(&mut self, agent: &Agent, round: Round) {
-        let began_at = Some(*self.began_at.get_or_insert(agent.now));
+    pub fn enter(&mut self, attacker: &Attacker, round: Round) {
+        let began_at = Some(*self.began_at.get_or_insert(attacker.now));
         if round > self.round {
             *self = Self { began_at, round, ..Self::default() };
         }
     }
 
     /// Ignores the honest validators' pings, and holds back complaints and overruled proposals.
-    pub fn say(&mut self, agent: &mut Agent, kind: FaultKind, outgoing: &mut Outgoing) {
-        play_dead(agent, kind, outgoing);
-        self.stand_empty(agent, outgoing);
+    pub fn say(&mut self, attacker: &mut Attacker, kind: FaultKind, outgoing: &mut Outgoing) {
+        play_dead(attacker, kind, outgoing);
+        self.stand_empty(attacker, outgoing);
         let is_grievance =
             matches!(outgoing.message, Message::Ordering(Complaint { .. } | Waiting(_)));
-        if is_grievance || self.overrules(agent, &outgoing.message) {
+        if is_grievance || self.overrules(attacker, &outgoing.message) {
             outgoing.to.clear();
         }
     }
 
     /// Takes the certificates out of a candidate, since a winner that carried them would serve the
     /// clients. The honest machine does not know that block, and is handed it when it asks.
-    fn stand_empty(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
+    fn stand_empty(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
         match &mut outgoing.message {
             Message::Ordering(ordering::Message::Proposal(proposal))
                 if proposal.ticket.is_some() =>
             {
-                self.enter(agent, proposal.block.header().round);
+                self.enter(attacker, proposal.block.header().round);
                 *proposal =
-                    agent.swap_block(proposal, Block::new(*proposal.block.header(), Vec::new()));
+                    attacker.swap_block(proposal, Block::new(*proposal.block.header(), Vec::new()));
                 self.candidate = Some(proposal.block.clone());
             }
             Message::Ordering(ordering::Message::Fetch(fetch)) => {
                 let asked = self.candidate.iter().filter(|block| block.digest() == fetch.digest);
                 for (block, &peer) in asked.zip(&outgoing.to) {
                     let answer = ordering::Message::Blocks(vec![block.clone()]);
-                    agent.hear_after(Duration::ZERO, peer, Message::Ordering(answer));
+                    attacker.hear_after(Duration::ZERO, peer, Message::Ordering(answer));
                 }
             }
             _ => {}
@@ -79,15 +79,15 @@ impl Regent {
 
     /// Whether a message of the honest machine's must not be sent. Its proposals pass at first,
     /// and its candidates always.
-    fn overrules(&mut self, agent: &Agent, message: &Message) -> bool {
+    fn overrules(&mut self, attacker: &Attacker, message: &Message) -> bool {
         let Message::Ordering(ordering::Message::Proposal(proposal)) = message else {
             return false;
         };
-        self.enter(agent, proposal.block.header().round);
-        let is_time = self.began_at.is_some_and(|then| agent.now.since(then) > TAKES_OVER_AFTER);
+        self.enter(attacker, proposal.block.header().round);
+        let is_time = self.began_at.is_some_and(|then| attacker.now.since(then) > TAKES_OVER_AFTER);
         let is_overruled = is_time && proposal.ticket.is_none();
         if is_overruled {
-            self.usurp(agent, proposal);
+            self.usurp(attacker, proposal);
         } else {
             self.witness(proposal);
         }
@@ -95,10 +95,15 @@ impl Regent {
     }
 
     /// Keeps the lead among the liars, and notes the certificates that it is passed.
-    pub fn hear(&mut self, agent: &Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
-        canvass(agent, from, message);
+    pub fn hear(
+        &mut self,
+        attacker: &Attacker,
+        from: ValidatorIndex,
+        message: &mut Message,
+    ) -> Heed {
+        canvass(attacker, from, message);
         if let Message::Ordering(ordering::Message::Certificates(certificates)) = message {
-            self.keep(agent.now, certificates);
+            self.keep(attacker.now, certificates);
         }
         Heed::Pass
     }
@@ -112,11 +117,11 @@ impl Regent {
     }
 
     /// Takes the round over at a proposal of the honest machine's, which must not be sent.
-    fn usurp(&mut self, agent: &Agent, proposal: &Proposal) {
+    fn usurp(&mut self, attacker: &Attacker, proposal: &Proposal) {
         if self.next.is_none() {
             let header = BlockHeader { successor: None, ..*proposal.block.header() };
             self.next = Some((header, proposal.sync_info.clone()));
-            self.keep(agent.now, proposal.block.certificates());
+            self.keep(attacker.now, proposal.block.certificates());
         }
     }
 
@@ -131,31 +136,31 @@ impl Regent {
     }
 
     /// For how long the oldest certificate has been kept out.
-    pub fn longest_wait(&self, agent: &Agent) -> Duration {
-        self.waiting.front().map_or(Duration::ZERO, |(since, _)| agent.now.since(*since))
+    pub fn longest_wait(&self, attacker: &Attacker) -> Duration {
+        self.waiting.front().map_or(Duration::ZERO, |(since, _)| attacker.now.since(*since))
     }
 
     /// The next block, with the certificates that have waited for `least_wait`, if it reigns.
-    pub fn propose(&mut self, agent: &Agent, least_wait: Duration) -> Option<Proposal> {
-        let timestamp = self.next.as_ref()?.0.timestamp.max(agent.now);
-        let capacity = agent.committee().parameters().max_block_certificates as usize;
-        let is_due = |(since, _): &mut (Timestamp, _)| agent.now.since(*since) >= least_wait;
+    pub fn propose(&mut self, attacker: &Attacker, least_wait: Duration) -> Option<Proposal> {
+        let timestamp = self.next.as_ref()?.0.timestamp.max(attacker.now);
+        let capacity = attacker.committee().parameters().max_block_certificates as usize;
+        let is_due = |(since, _): &mut (Timestamp, _)| attacker.now.since(*since) >= least_wait;
         let certificates = std::iter::from_fn(|| self.waiting.pop_front_if(is_due))
             .map(|(_, certificate)| certificate)
             .filter(|certificate| certificate.statement.is_in_force_at(timestamp))
             .take(capacity.min(MOST_CERTIFICATES))
             .collect();
-        self.extend(agent, timestamp, certificates)
+        self.extend(attacker, timestamp, certificates)
     }
 
     /// An empty block with the earliest timestamp that is valid, if it reigns.
-    pub fn propose_backdated(&mut self, agent: &Agent) -> Option<Proposal> {
-        self.extend(agent, self.next.as_ref()?.0.timestamp, Vec::new())
+    pub fn propose_backdated(&mut self, attacker: &Attacker) -> Option<Proposal> {
+        self.extend(attacker, self.next.as_ref()?.0.timestamp, Vec::new())
     }
 
     fn extend(
         &mut self,
-        agent: &Agent,
+        attacker: &Attacker,
         timestamp: Timestamp,
         certificates: Vec<Certificate>,
     ) -> Option<Proposal> {
@@ -166,18 +171,18 @@ impl Regent {
         Some(Proposal::new(
             Arc::new(block),
             sync_info.clone(),
-            &*agent.kit.signer,
-            agent.committee(),
+            &*attacker.kit.signer,
+            attacker.committee(),
         ))
     }
 }
 
 /// Answers only the colluders' pings, so that the honest take the liars for dead.
-fn play_dead(agent: &Agent, kind: FaultKind, outgoing: &mut Outgoing) {
-    canvass(agent, agent.me(), &mut outgoing.message);
+fn play_dead(attacker: &Attacker, kind: FaultKind, outgoing: &mut Outgoing) {
+    canvass(attacker, attacker.me(), &mut outgoing.message);
     if let Message::Ordering(ordering::Message::Pong(_)) = outgoing.message
-        && !outgoing.confine(&agent.circle(0, 0)).is_empty()
+        && !outgoing.confine(&attacker.circle(0, 0)).is_empty()
     {
-        agent.count(kind, "pings ignored");
+        attacker.count(kind, "pings ignored");
     }
 }

@@ -14,7 +14,7 @@ use tidewater_scenario::FaultKind::ReplayOldEpoch as KIND;
 use tidewater_validator::{Machine, Message};
 
 use super::{Heed, Outgoing, Tactic};
-use crate::agent::Agent;
+use crate::attacker::Attacker;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 const MESSAGES_AT_ONCE: usize = 4;
@@ -26,19 +26,19 @@ pub struct ReplayOldEpoch {
 }
 
 impl Tactic for ReplayOldEpoch {
-    fn hear(&mut self, agent: &mut Agent, _: ValidatorIndex, message: &mut Message) -> Heed {
-        keep_proofs(agent, message);
+    fn hear(&mut self, attacker: &mut Attacker, _: ValidatorIndex, message: &mut Message) -> Heed {
+        keep_proofs(attacker, message);
         Heed::Pass
     }
 
-    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
-        keep_proofs(agent, &outgoing.message);
+    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
+        keep_proofs(attacker, &outgoing.message);
         if let Message::Dissemination(Push(_))
         | Message::Results(_)
         | Message::Handover(_)
         | Message::Ordering(Vote(_) | CommitVote(_)) = &outgoing.message
         {
-            agent.plot.keep(agent.committee().epoch(), outgoing.message.clone());
+            attacker.plot.keep(attacker.committee().epoch(), outgoing.message.clone());
         }
         let stale = self.old.iter().flatten().find_map(|old| match old {
             Message::Ordering(Certificates(certificates)) => certificates.first(),
@@ -47,17 +47,17 @@ impl Tactic for ReplayOldEpoch {
         if let (Message::Ordering(Proposal(proposal)), Some(stale)) = (&mut outgoing.message, stale)
         {
             let block = Block::new(*proposal.block.header(), vec![stale.clone()]);
-            *proposal = agent.swap_block(proposal, block);
-            agent.count(KIND, "old certificates proposed");
+            *proposal = attacker.swap_block(proposal, block);
+            attacker.count(KIND, "old certificates proposed");
         }
     }
 
-    fn strike(&mut self, agent: &mut Agent, _: &dyn Machine) -> Option<Duration> {
-        let epoch = agent.committee().epoch();
-        let old = self.old.get_or_insert_with(|| agent.plot.kept_before(epoch));
-        for message in old.sample(&mut agent.random, MESSAGES_AT_ONCE) {
-            agent.send(agent.everyone(), message.clone());
-            agent.count(KIND, "messages of an ended epoch");
+    fn strike(&mut self, attacker: &mut Attacker, _: &dyn Machine) -> Option<Duration> {
+        let epoch = attacker.committee().epoch();
+        let old = self.old.get_or_insert_with(|| attacker.plot.kept_before(epoch));
+        for message in old.sample(&mut attacker.random, MESSAGES_AT_ONCE) {
+            attacker.send(attacker.everyone(), message.clone());
+            attacker.count(KIND, "messages of an ended epoch");
         }
         (!old.is_empty()).then_some(INTERVAL)
     }
@@ -65,9 +65,9 @@ impl Tactic for ReplayOldEpoch {
 
 /// Of what others say, it keeps only what anyone may pass on. A vote under another's name would get
 /// it banned before its old proofs were looked at.
-fn keep_proofs(agent: &Agent, message: &Message) {
+fn keep_proofs(attacker: &Attacker, message: &Message) {
     let Message::Ordering(Proposal(proposal)) = message else { return };
-    let keep = |proofs| agent.plot.keep(agent.committee().epoch(), Message::Ordering(proofs));
+    let keep = |proofs| attacker.plot.keep(attacker.committee().epoch(), Message::Ordering(proofs));
     keep(SyncInfo(proposal.sync_info.clone()));
     if !proposal.block.certificates().is_empty() {
         keep(Certificates(proposal.block.certificates().to_vec()));

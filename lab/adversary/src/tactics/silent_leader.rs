@@ -6,24 +6,29 @@ use tidewater_scenario::FaultKind::SilentLeader as KIND;
 use tidewater_validator::Message;
 
 use super::{Heed, Outgoing, Tactic, canvass};
-use crate::agent::Agent;
+use crate::attacker::Attacker;
 
 pub struct SilentLeader;
 
 impl Tactic for SilentLeader {
-    fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
-        canvass(agent, from, message);
+    fn hear(
+        &mut self,
+        attacker: &mut Attacker,
+        from: ValidatorIndex,
+        message: &mut Message,
+    ) -> Heed {
+        canvass(attacker, from, message);
         Heed::Pass
     }
 
-    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
-        canvass(agent, agent.me(), &mut outgoing.message);
+    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
+        canvass(attacker, attacker.me(), &mut outgoing.message);
         match outgoing.message {
             Message::Ordering(Proposal(_)) => {
                 outgoing.to.clear();
-                agent.count(KIND, "proposals suppressed");
+                attacker.count(KIND, "proposals suppressed");
             }
-            Message::Ordering(Pong(_)) => agent.count(KIND, "bids for the lead"),
+            Message::Ordering(Pong(_)) => attacker.count(KIND, "bids for the lead"),
             _ => {}
         }
     }

@@ -9,7 +9,7 @@ use tidewater_scenario::FaultKind::SlowLeader as KIND;
 use tidewater_validator::{Machine, Message};
 
 use super::{Heed, Outgoing, Tactic, canvass};
-use crate::agent::Agent;
+use crate::attacker::Attacker;
 
 /// How much of the others' patience a run's liars use up: from sure to be tolerated, to not.
 const DARING: [f64; 4] = [0.4, 0.6, 0.8, 0.95];
@@ -20,28 +20,37 @@ pub struct SlowLeader {
 }
 
 impl Tactic for SlowLeader {
-    fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
-        canvass(agent, from, message);
+    fn hear(
+        &mut self,
+        attacker: &mut Attacker,
+        from: ValidatorIndex,
+        message: &mut Message,
+    ) -> Heed {
+        canvass(attacker, from, message);
         Heed::Pass
     }
 
-    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
-        canvass(agent, agent.me(), &mut outgoing.message);
+    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
+        canvass(attacker, attacker.me(), &mut outgoing.message);
         match &outgoing.message {
             Message::Ordering(Proposal(proposal)) => {
                 let window = ordering::Config::default().election_window;
                 let limit = if proposal.ticket.is_some() { window } else { self.patience };
-                let delay = limit.mul_f64(DARING[agent.agreed_choice(0, DARING.len())]);
-                agent.send_after(delay, std::mem::take(&mut outgoing.to), outgoing.message.clone());
-                agent.count(KIND, "proposals delayed");
+                let delay = limit.mul_f64(DARING[attacker.agreed_choice(0, DARING.len())]);
+                attacker.send_after(
+                    delay,
+                    std::mem::take(&mut outgoing.to),
+                    outgoing.message.clone(),
+                );
+                attacker.count(KIND, "proposals delayed");
             }
-            Message::Ordering(Pong(_)) => agent.count(KIND, "bids for the lead"),
+            Message::Ordering(Pong(_)) => attacker.count(KIND, "bids for the lead"),
             _ => {}
         }
     }
 
     /// The honest machine's own patience is the best guess at everyone else's.
-    fn strike(&mut self, _: &mut Agent, honest: &dyn Machine) -> Option<Duration> {
+    fn strike(&mut self, _: &mut Attacker, honest: &dyn Machine) -> Option<Duration> {
         self.patience = honest.status().ordering.leader_timeout;
         Some(Duration::from_secs(1))
     }

@@ -14,7 +14,7 @@ use tidewater_scenario::FaultKind::SplitVotes as KIND;
 use tidewater_validator::{Machine, Message};
 
 use super::{Heed, Outgoing, Tactic, canvass};
-use crate::agent::Agent;
+use crate::attacker::Attacker;
 
 #[derive(Default)]
 pub struct SplitVotes {
@@ -29,11 +29,11 @@ struct Play {
 }
 
 impl Play {
-    fn of(agent: &Agent, round: Round) -> Self {
-        let (fewest, half) = (agent.fewest_honest(), agent.honest_count() / 2);
+    fn of(attacker: &Attacker, round: Round) -> Self {
+        let (fewest, half) = (attacker.fewest_honest(), attacker.honest_count() / 2);
         // In half of all runs they stick to one play, since any one may be the worst.
-        let occasion = if agent.agreed_choice(u64::MAX, 2) == 0 { 0 } else { round.0 };
-        let (proposals, votes, commit_votes) = match agent.agreed_choice(occasion, 5) {
+        let occasion = if attacker.agreed_choice(u64::MAX, 2) == 0 { 0 } else { round.0 };
+        let (proposals, votes, commit_votes) = match attacker.agreed_choice(occasion, 5) {
             // No quorum anywhere.
             0 | 1 => (half, 0, 0),
             // A quorum certificate that one honest validator knows of.
@@ -48,13 +48,18 @@ impl Play {
 }
 
 impl Tactic for SplitVotes {
-    fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
-        canvass(agent, from, message);
+    fn hear(
+        &mut self,
+        attacker: &mut Attacker,
+        from: ValidatorIndex,
+        message: &mut Message,
+    ) -> Heed {
+        canvass(attacker, from, message);
         Heed::Pass
     }
 
-    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
-        canvass(agent, agent.me(), &mut outgoing.message);
+    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
+        canvass(attacker, attacker.me(), &mut outgoing.message);
         let Message::Ordering(message) = &mut outgoing.message else { return };
         let round = match &*message {
             Proposal(proposal) => proposal.block.header().round,
@@ -64,7 +69,7 @@ impl Tactic for SplitVotes {
             _ => self.round,
         };
         self.round = self.round.max(round);
-        let play = Play::of(agent, round);
+        let play = Play::of(attacker, round);
         let (shown_to, deed) = match message {
             Proposal(_) => (play.proposals, "proposals shown to a few"),
             Vote(_) => (play.votes, "votes withheld"),
@@ -75,18 +80,18 @@ impl Tactic for SplitVotes {
             Pong(pong) => return pong.sync_info = Default::default(),
             _ => return,
         };
-        if !outgoing.confine(&agent.circle(round.0, shown_to)).is_empty() {
-            agent.count(KIND, deed);
+        if !outgoing.confine(&attacker.circle(round.0, shown_to)).is_empty() {
+            attacker.count(KIND, deed);
         }
     }
 
     /// With all the liars complaining, one impatient honest validator ends any round.
-    fn strike(&mut self, agent: &mut Agent, honest: &dyn Machine) -> Option<Duration> {
+    fn strike(&mut self, attacker: &mut Attacker, honest: &dyn Machine) -> Option<Duration> {
         let status = honest.status().ordering;
-        if status.leader.is_some_and(|leader| !agent.colludes_with(leader)) {
+        if status.leader.is_some_and(|leader| !attacker.colludes_with(leader)) {
             let complaint = Complaint { round: status.round, overdue: None };
-            agent.send(agent.everyone(), Message::Ordering(complaint));
-            agent.count(KIND, "false complaints");
+            attacker.send(attacker.everyone(), Message::Ordering(complaint));
+            attacker.count(KIND, "false complaints");
         }
         Some(Duration::from_millis(300))
     }

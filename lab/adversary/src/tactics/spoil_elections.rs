@@ -14,7 +14,7 @@ use tidewater_validator::{Machine, Message};
 
 use super::stall::{self, Stall};
 use super::{Heed, Outgoing, Tactic, hide_certificates};
-use crate::agent::Agent;
+use crate::attacker::Attacker;
 
 /// How late the colluders vote, from well within the time for a QC to the very end of it.
 const VOTE_DELAYS_MS: [u64; 3] = [230, 300, 370];
@@ -29,7 +29,12 @@ pub struct SpoilElections {
 }
 
 impl Tactic for SpoilElections {
-    fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
+    fn hear(
+        &mut self,
+        attacker: &mut Attacker,
+        from: ValidatorIndex,
+        message: &mut Message,
+    ) -> Heed {
         match &*message {
             Message::Ordering(Proposal(proposal)) if proposal.ticket.is_some() => {
                 self.election = self.election.max(proposal.block.header().round);
@@ -40,17 +45,17 @@ impl Tactic for SpoilElections {
             }
             _ => {}
         }
-        self.stall.hear(agent, from, message)
+        self.stall.hear(attacker, from, message)
     }
 
-    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
+    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
         hide_certificates(outgoing);
         match &outgoing.message {
             Message::Ordering(Proposal(proposal)) if proposal.ticket.is_some() => {
                 self.election = proposal.block.header().round;
-                outgoing.confine(&agent.circle(self.election.0, agent.fewest_honest()));
+                outgoing.confine(&attacker.circle(self.election.0, attacker.fewest_honest()));
                 let to = std::mem::take(&mut outgoing.to);
-                agent.send_after(stall::CLOSE.ticket_delay, to, outgoing.message.clone());
+                attacker.send_after(stall::CLOSE.ticket_delay, to, outgoing.message.clone());
             }
             Message::Ordering(Proposal(proposal))
                 if proposal.block.header().round == self.election =>
@@ -61,19 +66,19 @@ impl Tactic for SpoilElections {
                 if vote.statement.block.round == self.election && self.voted < self.election =>
             {
                 self.voted = self.election;
-                if agent.colludes_with(vote.statement.next_proposer) {
-                    self.vote_late(agent, outgoing);
+                if attacker.colludes_with(vote.statement.next_proposer) {
+                    self.vote_late(attacker, outgoing);
                 } else {
                     outgoing.to.clear();
-                    self.dissent(agent);
+                    self.dissent(attacker);
                 }
             }
-            _ => self.stall.say(agent, outgoing),
+            _ => self.stall.say(attacker, outgoing),
         }
     }
 
-    fn strike(&mut self, agent: &mut Agent, honest: &dyn Machine) -> Option<Duration> {
-        self.stall.strike(agent, honest)
+    fn strike(&mut self, attacker: &mut Attacker, honest: &dyn Machine) -> Option<Duration> {
+        self.stall.strike(attacker, honest)
     }
 }
 
@@ -83,21 +88,23 @@ impl SpoilElections {
         Self { kind, stall, election: Round(0), voted: Round(0) }
     }
 
-    fn vote_late(&self, agent: &mut Agent, outgoing: &mut Outgoing) {
-        let delay_ms = VOTE_DELAYS_MS[agent.agreed_choice(0, VOTE_DELAYS_MS.len())];
-        outgoing.confine(&agent.circle(self.election.0, agent.honest_count().saturating_sub(1)));
+    fn vote_late(&self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
+        let delay_ms = VOTE_DELAYS_MS[attacker.agreed_choice(0, VOTE_DELAYS_MS.len())];
+        outgoing
+            .confine(&attacker.circle(self.election.0, attacker.honest_count().saturating_sub(1)));
         let to = std::mem::take(&mut outgoing.to);
-        agent.send_after(Duration::from_millis(delay_ms), to, outgoing.message.clone());
-        agent.count(self.kind, "votes cast late");
+        attacker.send_after(Duration::from_millis(delay_ms), to, outgoing.message.clone());
+        attacker.count(self.kind, "votes cast late");
     }
 
-    fn dissent(&self, agent: &mut Agent) {
+    fn dissent(&self, attacker: &mut Attacker) {
         let round = self.election;
-        let timeout = agent.sign(tidewater_ordering::Timeout { round, highest: Rank::default() });
+        let timeout =
+            attacker.sign(tidewater_ordering::Timeout { round, highest: Rank::default() });
         let timeout = Timeout { timeout, sync_info: Default::default() };
         for message in [timeout, Complaint { round, overdue: None }] {
-            agent.send(agent.everyone(), Message::Ordering(message));
+            attacker.send(attacker.everyone(), Message::Ordering(message));
         }
-        agent.count(self.kind, "honest winners opposed");
+        attacker.count(self.kind, "honest winners opposed");
     }
 }

@@ -14,7 +14,7 @@ use tidewater_validator::{Machine, Message};
 
 use super::regent::{BLOCK_INTERVAL, Regent};
 use super::{Heed, Outgoing, Tactic};
-use crate::agent::Agent;
+use crate::attacker::Attacker;
 
 /// How much of each limit the liars dare to use.
 #[derive(Clone, Copy)]
@@ -72,38 +72,43 @@ pub struct Stall {
 }
 
 impl Tactic for Stall {
-    fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
-        self.regent.hear(agent, from, message)
+    fn hear(
+        &mut self,
+        attacker: &mut Attacker,
+        from: ValidatorIndex,
+        message: &mut Message,
+    ) -> Heed {
+        self.regent.hear(attacker, from, message)
     }
 
-    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
-        self.regent.say(agent, self.daring.kind, outgoing);
+    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
+        self.regent.say(attacker, self.daring.kind, outgoing);
         match &outgoing.message {
             Message::Ordering(Proposal(proposal)) if proposal.ticket.is_some() => {
                 self.recovery = proposal.block.header().round;
                 let to = std::mem::take(&mut outgoing.to);
-                agent.send_after(self.daring.ticket_delay, to, outgoing.message.clone());
+                attacker.send_after(self.daring.ticket_delay, to, outgoing.message.clone());
             }
             Message::Ordering(Vote(_) | CommitVote(_) | Timeout { .. }) => {
-                outgoing.to.retain(|&peer| agent.colludes_with(peer));
+                outgoing.to.retain(|&peer| attacker.colludes_with(peer));
             }
             _ => {}
         }
     }
 
-    fn strike(&mut self, agent: &mut Agent, honest: &dyn Machine) -> Option<Duration> {
+    fn strike(&mut self, attacker: &mut Attacker, honest: &dyn Machine) -> Option<Duration> {
         let round = honest.status().ordering.round;
-        self.regent.enter(agent, round);
+        self.regent.enter(attacker, round);
         let is_indulged =
-            round != self.recovery && agent.committee().size() >= LEAST_SIZE_FOR_LONGER_HOLD;
+            round != self.recovery && attacker.committee().size() >= LEAST_SIZE_FOR_LONGER_HOLD;
         let hold = if is_indulged { self.daring.first_hold } else { self.daring.winners_hold };
-        let is_due = self.regent.longest_wait(agent) >= hold;
+        let is_due = self.regent.longest_wait(attacker) >= hold;
         match (round <= self.spoiled, self.daring.kind == FaultKind::StrandOne) {
-            (true, true) => self.propose(agent, Duration::ZERO),
+            (true, true) => self.propose(attacker, Duration::ZERO),
             (true, false) => {}
-            (false, true) if is_due => self.resign_to_one(agent, round),
-            (false, false) if is_due => self.split_vote(agent),
-            (false, _) => self.propose(agent, Duration::MAX),
+            (false, true) if is_due => self.resign_to_one(attacker, round),
+            (false, false) if is_due => self.split_vote(attacker),
+            (false, _) => self.propose(attacker, Duration::MAX),
         }
         Some(BLOCK_INTERVAL)
     }
@@ -114,47 +119,49 @@ impl Stall {
         Self { daring, regent: Regent::default(), spoiled: Round(0), recovery: Round(0) }
     }
 
-    fn propose(&mut self, agent: &mut Agent, least_wait: Duration) {
-        if let Some(proposal) = self.regent.propose(agent, least_wait) {
-            agent.send(agent.everyone(), Message::Ordering(Proposal(proposal)));
+    fn propose(&mut self, attacker: &mut Attacker, least_wait: Duration) {
+        if let Some(proposal) = self.regent.propose(attacker, least_wait) {
+            attacker.send(attacker.everyone(), Message::Ordering(Proposal(proposal)));
         }
     }
 
     /// Shows the leader's timeout to one honest validator, and to the colluders as their cue.
-    fn resign_to_one(&mut self, agent: &mut Agent, round: Round) {
+    fn resign_to_one(&mut self, attacker: &mut Attacker, round: Round) {
         if !self.regent.reigns() {
             return;
         }
-        let timeout = agent.sign(tidewater_ordering::Timeout { round, highest: Rank::default() });
+        let timeout =
+            attacker.sign(tidewater_ordering::Timeout { round, highest: Rank::default() });
         let message = Message::Ordering(Timeout { timeout, sync_info: Default::default() });
-        let mut outgoing = Outgoing { to: agent.everyone(), message };
-        outgoing.confine(&agent.circle(round.0, 1));
-        agent.send(outgoing.to, outgoing.message);
-        agent.count(self.daring.kind, "rounds wasted");
+        let mut outgoing = Outgoing { to: attacker.everyone(), message };
+        outgoing.confine(&attacker.circle(round.0, 1));
+        attacker.send(outgoing.to, outgoing.message);
+        attacker.count(self.daring.kind, "rounds wasted");
         self.spoiled = round;
     }
 
-    fn split_vote(&mut self, agent: &mut Agent) {
-        let Some(proposal) = self.regent.propose(agent, Duration::ZERO) else { return };
+    fn split_vote(&mut self, attacker: &mut Attacker) {
+        let Some(proposal) = self.regent.propose(attacker, Duration::ZERO) else { return };
         let header = *proposal.block.header();
         let timestamp = header.timestamp + Duration::from_micros(1);
         let (is_invalid, is_unsigned) = match self.daring.kind {
-            FaultKind::MisleadOne => FLAWS[agent.agreed_choice(header.round.0, FLAWS.len())],
+            FaultKind::MisleadOne => FLAWS[attacker.agreed_choice(header.round.0, FLAWS.len())],
             _ => (false, false),
         };
         let draw = header.draw + u64::from(is_invalid);
         let block = Block::new(BlockHeader { timestamp, draw, ..header }, Vec::new());
-        let mut rival = agent.swap_block(&proposal, block);
+        let mut rival = attacker.swap_block(&proposal, block);
         if is_unsigned {
             rival.signature = proposal.signature;
         }
-        let misled_count = (agent.honest_count() + 1).saturating_sub(agent.committee().quorum());
+        let misled_count =
+            (attacker.honest_count() + 1).saturating_sub(attacker.committee().quorum());
         let mut outgoing =
-            Outgoing { to: agent.everyone(), message: Message::Ordering(Proposal(rival)) };
-        let others = outgoing.confine(&agent.circle(header.round.0, misled_count));
-        agent.send(outgoing.to, outgoing.message);
-        agent.send(others, Message::Ordering(Proposal(proposal)));
-        agent.count(self.daring.kind, "rounds wasted");
+            Outgoing { to: attacker.everyone(), message: Message::Ordering(Proposal(rival)) };
+        let others = outgoing.confine(&attacker.circle(header.round.0, misled_count));
+        attacker.send(outgoing.to, outgoing.message);
+        attacker.send(others, Message::Ordering(Proposal(proposal)));
+        attacker.count(self.daring.kind, "rounds wasted");
         self.spoiled = header.round;
     }
 }

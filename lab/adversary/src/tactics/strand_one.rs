@@ -17,7 +17,7 @@ use tidewater_validator::{Machine, Message};
 use super::spoil_elections::SpoilElections;
 use super::stall::{self, Daring, Stall};
 use super::{Heed, Outgoing, Tactic, hide_certificates};
-use crate::agent::Agent;
+use crate::attacker::Attacker;
 
 /// The timing, and how many winners in a row strand a voter. A first leader that draws complaints
 /// holds certificates back for longer, but they are announced, and the first winner owes them.
@@ -36,20 +36,25 @@ pub struct StrandOne {
 }
 
 impl Tactic for StrandOne {
-    fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
+    fn hear(
+        &mut self,
+        attacker: &mut Attacker,
+        from: ValidatorIndex,
+        message: &mut Message,
+    ) -> Heed {
         if self.is_spoiling(message) {
-            return self.spoiler.hear(agent, from, message);
+            return self.spoiler.hear(attacker, from, message);
         }
         match &*message {
             Message::Ordering(Timeout { timeout, .. })
                 if timeout.statement.round > self.stranded =>
             {
                 self.stranded = timeout.statement.round;
-                if agent.colludes_with(from) {
+                if attacker.colludes_with(from) {
                     let complaint = Complaint { round: self.stranded, overdue: None };
-                    let victim = agent.circle(self.stranded.0, 1);
-                    let to = victim.iter().filter(|&it| !agent.colludes_with(it)).collect();
-                    agent.send(to, Message::Ordering(complaint));
+                    let victim = attacker.circle(self.stranded.0, 1);
+                    let to = victim.iter().filter(|&it| !attacker.colludes_with(it)).collect();
+                    attacker.send(to, Message::Ordering(complaint));
                     return Heed::Swallow;
                 }
             }
@@ -59,19 +64,19 @@ impl Tactic for StrandOne {
             }
             _ => {}
         }
-        self.stall.hear(agent, from, message)
+        self.stall.hear(attacker, from, message)
     }
 
-    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
+    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
         if self.is_spoiling(&outgoing.message) {
-            return self.spoiler.say(agent, outgoing);
+            return self.spoiler.say(attacker, outgoing);
         }
         hide_certificates(outgoing);
-        self.stall.say(agent, outgoing);
+        self.stall.say(attacker, outgoing);
     }
 
-    fn strike(&mut self, agent: &mut Agent, honest: &dyn Machine) -> Option<Duration> {
-        self.stall.strike(agent, honest)
+    fn strike(&mut self, attacker: &mut Attacker, honest: &dyn Machine) -> Option<Duration> {
+        self.stall.strike(attacker, honest)
     }
 }
 

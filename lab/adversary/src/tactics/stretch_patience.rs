@@ -12,7 +12,7 @@ use tidewater_validator::{Machine, Message};
 
 use super::regent::{BLOCK_INTERVAL, Regent};
 use super::{Heed, Outgoing, Tactic};
-use crate::agent::Agent;
+use crate::attacker::Attacker;
 
 /// With a round trip and a block interval, this is just within 2.25 s.
 const DELAY: Duration = Duration::from_millis(1_750);
@@ -26,21 +26,26 @@ pub struct StretchPatience {
 }
 
 impl Tactic for StretchPatience {
-    fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
-        self.regent.hear(agent, from, message)
+    fn hear(
+        &mut self,
+        attacker: &mut Attacker,
+        from: ValidatorIndex,
+        message: &mut Message,
+    ) -> Heed {
+        self.regent.hear(attacker, from, message)
     }
 
-    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
-        self.regent.say(agent, KIND, outgoing);
+    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
+        self.regent.say(attacker, KIND, outgoing);
     }
 
-    fn strike(&mut self, agent: &mut Agent, honest: &dyn Machine) -> Option<Duration> {
-        self.regent.enter(agent, honest.status().ordering.round);
+    fn strike(&mut self, attacker: &mut Attacker, honest: &dyn Machine) -> Option<Duration> {
+        self.regent.enter(attacker, honest.status().ordering.round);
         let delay = std::mem::take(&mut self.delay);
-        if let Some(proposal) = self.regent.propose(agent, delay) {
+        if let Some(proposal) = self.regent.propose(attacker, delay) {
             self.delay = DELAY.min(delay + DELAY_STEP);
-            agent.send(agent.everyone(), Message::Ordering(Proposal(proposal)));
-            agent.count(KIND, "blocks of old certificates");
+            attacker.send(attacker.everyone(), Message::Ordering(Proposal(proposal)));
+            attacker.count(KIND, "blocks of old certificates");
         }
         Some(BLOCK_INTERVAL)
     }

@@ -12,32 +12,34 @@ use tidewater_validator::{CatchUpMessage, HistoryMessage, HistoryReply, Message,
 
 use super::withhold::hoard;
 use super::{Outgoing, Tactic};
-use crate::agent::Agent;
+use crate::attacker::Attacker;
 
 pub struct SwapData;
 
 impl Tactic for SwapData {
-    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
-        hoard(agent, outgoing, KIND);
-        if outgoing.to.iter().all(|&peer| agent.colludes_with(peer)) {
+    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
+        hoard(attacker, outgoing, KIND);
+        if outgoing.to.iter().all(|&peer| attacker.colludes_with(peer)) {
             return;
         }
         match &mut outgoing.message {
             Message::Dissemination(Served { batches, .. }) => {
                 for batch in batches {
                     *batch = look_alike(batch);
-                    agent.count(KIND, "batches swapped");
+                    attacker.count(KIND, "batches swapped");
                 }
             }
-            Message::Ordering(Blocks(blocks)) => swap_one(agent, blocks, KIND),
-            Message::CatchUp(CatchUpMessage::Reply(commits)) => rewrite_chain(agent, commits, KIND),
+            Message::Ordering(Blocks(blocks)) => swap_one(attacker, blocks, KIND),
+            Message::CatchUp(CatchUpMessage::Reply(commits)) => {
+                rewrite_chain(attacker, commits, KIND)
+            }
             Message::Results(ResultsMessage::Certificates(certificates)) => {
                 for certificate in certificates {
                     certificate.statement.results.root.0[0] ^= 1;
-                    agent.count(KIND, "results swapped");
+                    attacker.count(KIND, "results swapped");
                 }
             }
-            Message::History(HistoryMessage::Reply(reply)) => rewrite_history(agent, reply),
+            Message::History(HistoryMessage::Reply(reply)) => rewrite_history(attacker, reply),
             _ => {}
         }
     }
@@ -55,44 +57,44 @@ fn look_alike(batch: &Batch) -> Batch {
 }
 
 /// Mostly swaps a commit's tip, and then all fits together but the signature on its proof.
-pub(super) fn rewrite_chain(agent: &mut Agent, commits: &mut [Commit], kind: FaultKind) {
-    if let Some(Commit { blocks, proof }) = commits.choose_mut(&mut agent.random) {
+pub(super) fn rewrite_chain(attacker: &mut Attacker, commits: &mut [Commit], kind: FaultKind) {
+    if let Some(Commit { blocks, proof }) = commits.choose_mut(&mut attacker.random) {
         let first =
-            if agent.random.random_ratio(3, 4) { blocks.len().saturating_sub(1) } else { 0 };
-        swap_one(agent, &mut blocks[first..], kind);
+            if attacker.random.random_ratio(3, 4) { blocks.len().saturating_sub(1) } else { 0 };
+        swap_one(attacker, &mut blocks[first..], kind);
         proof.statement.0 = blocks.last().map_or(proof.statement.0, |tip| tip.reference());
     }
 }
 
 /// Makes one block skip its batches.
-fn swap_one(agent: &mut Agent, blocks: &mut [Arc<Block>], kind: FaultKind) {
+fn swap_one(attacker: &mut Attacker, blocks: &mut [Arc<Block>], kind: FaultKind) {
     if !blocks.is_empty() {
-        let block = &mut blocks[agent.random.random_range(0..blocks.len())];
+        let block = &mut blocks[attacker.random.random_range(0..blocks.len())];
         let mut header = *block.header();
         header.timestamp.0 += u64::from(block.certificates().is_empty());
         *block = Arc::new(Block::new(header, Vec::new()));
-        agent.count(kind, "blocks swapped");
+        attacker.count(kind, "blocks swapped");
     }
 }
 
 /// Vouches for a newer snapshot that does not exist, and for true ones, which it then spoils.
-fn rewrite_history(agent: &mut Agent, reply: &mut HistoryReply) {
+fn rewrite_history(attacker: &mut Attacker, reply: &mut HistoryReply) {
     let bytes = match reply {
         HistoryReply::Offers(offers) => {
             if let Some(mut invented) = offers.first().copied() {
                 invented.height = invented.height.next();
-                offers.pop_if(|_| agent.random.random());
+                offers.pop_if(|_| attacker.random.random());
                 offers.insert(0, invented);
             }
             None
         }
         HistoryReply::Piece(_, _, bytes) => Some(bytes),
-        HistoryReply::Records(records) => records.choose_mut(&mut agent.random),
+        HistoryReply::Records(records) => records.choose_mut(&mut attacker.random),
         HistoryReply::RecordPiece(piece) => Some(&mut piece.bytes),
         HistoryReply::Description(_) => None,
     };
-    if let Some(byte) = bytes.and_then(|bytes| bytes.choose_mut(&mut agent.random)) {
+    if let Some(byte) = bytes.and_then(|bytes| bytes.choose_mut(&mut attacker.random)) {
         *byte ^= 1;
-        agent.count(KIND, "history swapped");
+        attacker.count(KIND, "history swapped");
     }
 }

@@ -7,7 +7,7 @@ use tidewater_scenario::FaultKind;
 use tidewater_validator::{CatchUpMessage, HistoryMessage, Message, ResultsMessage};
 
 use super::{Heed, Outgoing, Tactic};
-use crate::agent::Agent;
+use crate::attacker::Attacker;
 
 /// All colluders load the same few holders for this long. Then they move on, in case too many of
 /// those are down for anything to be certified.
@@ -16,7 +16,12 @@ const FAVOUR_US: u64 = 8_000_000;
 pub struct Withhold;
 
 impl Tactic for Withhold {
-    fn hear(&mut self, agent: &mut Agent, from: ValidatorIndex, message: &mut Message) -> Heed {
+    fn hear(
+        &mut self,
+        attacker: &mut Attacker,
+        from: ValidatorIndex,
+        message: &mut Message,
+    ) -> Heed {
         let is_request = matches!(
             message,
             Message::Dissemination(Fetch(_))
@@ -27,24 +32,24 @@ impl Tactic for Withhold {
                 | Message::History(HistoryMessage::Request(_))
                 | Message::Results(ResultsMessage::Request(_))
         );
-        if !is_request || agent.colludes_with(from) {
+        if !is_request || attacker.colludes_with(from) {
             return Heed::Pass;
         }
-        agent.count(FaultKind::Withhold, "requests ignored");
+        attacker.count(FaultKind::Withhold, "requests ignored");
         Heed::Swallow
     }
 
-    fn say(&mut self, agent: &mut Agent, outgoing: &mut Outgoing) {
-        hoard(agent, outgoing, FaultKind::Withhold);
+    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
+        hoard(attacker, outgoing, FaultKind::Withhold);
     }
 }
 
 /// Shows a batch to no more honest validators than its certificate needs.
-pub(super) fn hoard(agent: &Agent, outgoing: &mut Outgoing, kind: FaultKind) {
+pub(super) fn hoard(attacker: &Attacker, outgoing: &mut Outgoing, kind: FaultKind) {
     if matches!(outgoing.message, Message::Dissemination(Push(_) | Offer(_))) {
-        let holders = agent.circle(agent.now.0 / FAVOUR_US, agent.fewest_honest());
+        let holders = attacker.circle(attacker.now.0 / FAVOUR_US, attacker.fewest_honest());
         if !outgoing.confine(&holders).is_empty() {
-            agent.count(kind, "batches withheld");
+            attacker.count(kind, "batches withheld");
         }
     }
 }

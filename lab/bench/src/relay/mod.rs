@@ -24,7 +24,7 @@ use tokio::task::JoinSet;
 
 pub(crate) use self::route::Caller;
 use self::route::Route;
-use crate::layout::Door;
+use crate::layout::Service;
 use crate::strike::{Effects, POLL_INTERVAL};
 use crate::{Layout, Strike, clock, process};
 
@@ -100,7 +100,7 @@ pub async fn run(layout: Layout, first: u16) -> Result<()> {
     shared.read_announcements()?;
     let mut tasks = JoinSet::new();
     for validator in validators {
-        for door in [Door::Peers, Door::Clients] {
+        for door in [Service::Peers, Service::Clients] {
             let port = shared.layout.relay_port(validator, door);
             let listener = listen(port).with_context(|| format!("cannot listen on port {port}"))?;
             tasks.spawn(accept(shared.clone(), listener, validator, door));
@@ -118,7 +118,12 @@ fn listen(port: u16) -> std::io::Result<TcpListener> {
     socket.listen(4096)
 }
 
-async fn accept(shared: Arc<Shared>, listener: TcpListener, callee: u16, door: Door) -> Result<()> {
+async fn accept(
+    shared: Arc<Shared>,
+    listener: TcpListener,
+    callee: u16,
+    door: Service,
+) -> Result<()> {
     loop {
         let (socket, _) = listener.accept().await?;
         let caller =

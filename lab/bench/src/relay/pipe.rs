@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Shared;
 use super::route::{Caller, Direction, Route};
-use crate::layout::{Door, Instance};
+use crate::layout::{Instance, Service};
 
 /// What may be in flight one way, as with a well-tuned TCP window: 100 MB/s over the longest link.
 const WINDOW_BYTES: usize = 16 << 20;
@@ -23,7 +23,7 @@ const CHUNK_BYTES: usize = 256 << 10;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Carries one connection until either end closes it.
-pub(super) async fn connect(shared: Arc<Shared>, caller: TcpStream, route: Route, door: Door) {
+pub(super) async fn connect(shared: Arc<Shared>, caller: TcpStream, route: Route, door: Service) {
     let delay = shared.layout.placement.one_way(route.caller.home(), route.callee);
     let pipe = Pipe { shared, route, delay, held_close: Once::new() };
     // Whatever goes wrong, the right answer is to close both ends.
@@ -38,7 +38,7 @@ struct Pipe {
 }
 
 impl Pipe {
-    async fn run(&self, caller: &TcpStream, door: Door) -> io::Result<()> {
+    async fn run(&self, caller: &TcpStream, door: Service) -> io::Result<()> {
         self.shared.look_at_clock();
         self.count_hold(&Direction::BOTH, "calls_held");
         timeout(CONNECT_TIMEOUT, self.open(&Direction::BOTH)).await?;

@@ -36,9 +36,9 @@ impl Call {
             may_lose_power: true,
             extras: Vec::new(),
         });
-        let door = listen(shared.layout.port(1.into(), Door::Peers)).unwrap();
-        let port = shared.layout.relay_port(1, Door::Peers);
-        tokio::spawn(accept(shared.clone(), listen(port).unwrap(), 1, Door::Peers));
+        let door = listen(shared.layout.port(1.into(), Service::Peers)).unwrap();
+        let port = shared.layout.relay_port(1, Service::Peers);
+        tokio::spawn(accept(shared.clone(), listen(port).unwrap(), 1, Service::Peers));
         let caller = TcpStream::connect((Caller::Peer(0.into()).address(), port)).await.unwrap();
         Self { shared, caller, callee: door.accept().await.unwrap().0, _folder: folder }
     }

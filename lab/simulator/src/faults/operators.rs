@@ -26,7 +26,7 @@ use crate::surroundings::Surroundings;
 /// An entry is submitted again, signed anew, after this long.
 const RESUBMISSION_INTERVAL: Duration = Duration::from_secs(3);
 /// How long an amendment waits for members that are down, before a quorum goes without them.
-const PATIENCE: Duration = Duration::from_secs(3);
+const GO_WITHOUT_AFTER: Duration = Duration::from_secs(3);
 /// How long a change may take while nothing stands in its way.
 const CHANGE_LIMIT: Duration = Duration::from_secs(40);
 /// How long a change stays impossible, after the last fault has begun or ended, until it is given up.
@@ -258,7 +258,7 @@ impl Operators {
             .collect();
         match self.draft.as_ref().map(|draft| (draft, draft.pending_since)) {
             Some((draft, None)) => entries.push(draft.entry.clone()),
-            Some((_, Some(since))) if world.now().since(since) >= PATIENCE => {
+            Some((_, Some(since))) if world.now().since(since) >= GO_WITHOUT_AFTER => {
                 let awaited = governance.awaited();
                 let absent: Vec<_> =
                     awaited.iter().map(|it| number_of(it).0).filter(|&it| !is_well(it)).collect();

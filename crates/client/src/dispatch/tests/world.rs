@@ -330,10 +330,10 @@ impl World {
             }
             Event::Receipt(slot, _) if matches!(self.conduct[slot], Conduct::Silent) => {}
             Event::Receipt(slot, id) => {
-                let Some((waiter, fellows)) = self.dispatcher.settled(slot, id, now) else {
+                let Some((waiter, other_callers)) = self.dispatcher.settled(slot, id, now) else {
                     return;
                 };
-                for number in std::iter::once(waiter).chain(fellows) {
+                for number in std::iter::once(waiter).chain(other_callers) {
                     self.end(number, Ok(self.now_ms - self.submitted_at_ms[number]));
                 }
             }

@@ -1,7 +1,7 @@
 //! Blocks that we have voted for, which are executed while the votes travel (C6).
 //!
-//! This only saves time. Whenever it loses the thread it starts again, and a block that it has left
-//! out is executed after its commit.
+//! This only saves time. Whenever a block does not follow the last one, it starts again, and a
+//! block that it has left out is executed after its commit.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,18 +11,19 @@ use tidewater_protocol::{BatchDigest, Block, Height};
 use super::Unexecuted;
 use crate::{Action, Assignment};
 
-/// About twice the blocks that lie between a vote and its commit when a third are down.
+/// The most tentative blocks: about twice the blocks that lie between a vote and its commit when a
+/// third are down.
 const MAX_BLOCKS: usize = 16;
 
 #[derive(Debug, Default)]
-pub(super) struct Speculation {
+pub(super) struct TentativeBlocks {
     /// Each is the child of the one before, and none is committed.
     voted: VecDeque<Unexecuted>,
     /// How many at the front the executor has been given.
     given: usize,
 }
 
-impl Speculation {
+impl TentativeBlocks {
     pub fn on_voted(&mut self, block: Arc<Block>) {
         let follows = |last: &Unexecuted| block.header().parent == last.block.digest();
         if !self.voted.back().is_some_and(follows) || self.voted.len() == MAX_BLOCKS {

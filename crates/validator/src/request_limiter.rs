@@ -8,19 +8,19 @@ use tidewater_protocol::{Timestamp, ValidatorIndex};
 /// What one peer may have us read and send, for one kind of request, at the least.
 const BYTES_PER_S: f64 = 4e6;
 /// Even an empty answer costs a read.
-const LEAST_PAUSE: Duration = Duration::from_millis(20);
+const MIN_PAUSE: Duration = Duration::from_millis(20);
 
 /// Lets through one request from each peer at a time, with a pause after each
 /// that grows with its answer. Of the requests that wait, only the newest is kept.
 #[derive(Debug)]
-pub(crate) struct Turnstile<Request> {
+pub(crate) struct RequestLimiter<Request> {
     /// The peers that are being served or are pausing, and their next request.
     inside: BTreeMap<ValidatorIndex, Option<Request>>,
     pauses: BTreeSet<(Timestamp, ValidatorIndex)>,
     bytes_per_s: f64,
 }
 
-impl<Request> Turnstile<Request> {
+impl<Request> RequestLimiter<Request> {
     pub fn new() -> Self {
         Self::with_rate(BYTES_PER_S)
     }
@@ -43,8 +43,7 @@ impl<Request> Turnstile<Request> {
 
     /// Notes that a peer's request was answered with so many bytes.
     pub fn leave(&mut self, now: Timestamp, peer: ValidatorIndex, answer_bytes: usize) {
-        let pause =
-            Duration::from_secs_f64(answer_bytes as f64 / self.bytes_per_s).max(LEAST_PAUSE);
+        let pause = Duration::from_secs_f64(answer_bytes as f64 / self.bytes_per_s).max(MIN_PAUSE);
         self.pauses.insert((now + pause, peer));
     }
 
@@ -72,15 +71,15 @@ mod tests {
     #[test]
     fn a_greedy_peer_waits_and_others_do_not() {
         let (greedy, other, start) = (ValidatorIndex(1), ValidatorIndex(2), Timestamp(0));
-        let mut turnstile = Turnstile::new();
-        assert_eq!(turnstile.enter(greedy, "first"), Some("first"));
-        assert_eq!(turnstile.enter(greedy, "second"), None);
-        assert_eq!(turnstile.enter(greedy, "third"), None);
-        assert_eq!(turnstile.enter(other, "other"), Some("other"));
+        let mut limiter = RequestLimiter::new();
+        assert_eq!(limiter.enter(greedy, "first"), Some("first"));
+        assert_eq!(limiter.enter(greedy, "second"), None);
+        assert_eq!(limiter.enter(greedy, "third"), None);
+        assert_eq!(limiter.enter(other, "other"), Some("other"));
 
-        turnstile.leave(start, greedy, 4_000_000);
-        assert_eq!(turnstile.next_due(start + Duration::from_millis(999)), None);
-        assert_eq!(turnstile.next_due(start + Duration::from_secs(1)), Some((greedy, "third")));
-        assert_eq!(turnstile.enter(greedy, "fourth"), None);
+        limiter.leave(start, greedy, 4_000_000);
+        assert_eq!(limiter.next_due(start + Duration::from_millis(999)), None);
+        assert_eq!(limiter.next_due(start + Duration::from_secs(1)), Some((greedy, "third")));
+        assert_eq!(limiter.enter(greedy, "fourth"), None);
     }
 }

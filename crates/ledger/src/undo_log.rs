@@ -1,8 +1,8 @@
 //! What one block has overwritten, so that it can be read again or put back.
 //!
-//! An account names the position of its latest movement, and the journal says for that position
-//! how the account stood before. Controls are chained in the same way. This one record serves
-//! reads at earlier heights (E11), snapshots (E13), rolling back (E15) and failed payments (E16).
+//! An account names the position of its latest movement, and the undo log says for that position
+//! how the account stood before. Controls are chained in the same way. This one record serves reads
+//! at earlier heights (E11), snapshots (E13), rolling back (E15) and failed payments (E16).
 
 use tidewater_protocol::Position;
 
@@ -36,7 +36,7 @@ pub(crate) struct Lengths {
 }
 
 #[derive(Clone)]
-pub(crate) struct Journal {
+pub(crate) struct UndoLog {
     pub first_position: Position,
     pub lengths_before: Lengths,
     /// For each position, where its movements begin.
@@ -46,7 +46,7 @@ pub(crate) struct Journal {
     controls: Vec<(Position, RowNumber, Control)>,
 }
 
-impl Journal {
+impl UndoLog {
     /// With room for `transfers` plain ones.
     pub fn new(first_position: Position, lengths_before: Lengths, transfers: usize) -> Self {
         let (starts, movements) =

@@ -16,7 +16,7 @@ fn assign(rig: &mut Rig, assignment: Assignment) -> Execution {
     rig.replica.executor.execute(prepared).unwrap().expect("it is the next block")
 }
 
-fn speculate(rig: &mut Rig, block: Arc<Block>) -> Option<BlockResults> {
+fn execute_tentatively(rig: &mut Rig, block: Arc<Block>) -> Option<BlockResults> {
     match assign(rig, Assignment::Tentative(block)) {
         Execution::Tentative(results) => results,
         other => panic!("unexpected {other:?}"),
@@ -28,7 +28,7 @@ fn readers_see_a_block_only_once_it_is_confirmed() {
     let history = History::new();
     let (peer, mut rig) = (Rig::at(&history, 1), Rig::at(&history, 0));
     rig.store_block(Height(1));
-    let results = speculate(&mut rig, history.block(Height(1)));
+    let results = execute_tentatively(&mut rig, history.block(Height(1)));
     assert_eq!(results, Some(peer.reader().head()));
     assert_eq!(rig.reader().head().height, Height(0));
     assert_eq!(rig.reader().transfer(history.logged[0].id()), Ok(Lookup::Pending));
@@ -44,8 +44,8 @@ fn a_block_whose_parent_or_batch_is_not_at_hand_is_left_for_later() {
     let history = History::new();
     let mut rig = Rig::at(&history, 0);
     rig.store_block(Height(2));
-    assert_eq!(speculate(&mut rig, history.block(Height(1))), None);
-    assert_eq!(speculate(&mut rig, history.block(Height(2))), None);
+    assert_eq!(execute_tentatively(&mut rig, history.block(Height(1))), None);
+    assert_eq!(execute_tentatively(&mut rig, history.block(Height(2))), None);
 }
 
 #[test]
@@ -59,9 +59,10 @@ fn abandoned_blocks_leave_no_trace_even_in_snapshots() {
         let batches = history.batches_of(&history.block(later));
         rig.write(batches.iter().cloned().map(Write::Batch));
         let time = block.timestamp() + Duration::from_secs(3);
-        assert!(speculate(&mut rig, block.clone()).is_some());
+        assert!(execute_tentatively(&mut rig, block.clone()).is_some());
         assert!(
-            speculate(&mut rig, history.network.block(block.reference(), time, &batches)).is_some()
+            execute_tentatively(&mut rig, history.network.block(block.reference(), time, &batches))
+                .is_some()
         );
         rig.execute_and_certify(height);
         rig.keep();
@@ -82,7 +83,7 @@ fn the_committed_block_replaces_a_rival_that_was_executed_in_its_place() {
     assert!(rig.store_block(Height(2)) && rig.store_block(Height(3)));
     let (parent, third) = (history.block(Height(1)).reference(), history.block(Height(3)));
     let rival = history.network.block(parent, third.timestamp(), &history.batches_of(&third));
-    assert!(speculate(&mut rig, rival).is_some());
+    assert!(execute_tentatively(&mut rig, rival).is_some());
     assign(&mut rig, Assignment::Confirm(history.block(Height(2))));
     assert_eq!(rig.reader().head(), peer.reader().head());
 }
@@ -109,8 +110,8 @@ fn h1_nothing_is_executed_on_top_of_an_epochs_last_block_until_the_next_epoch_is
     let history = history_with_a_handover();
     let (mut rig, [last, next]) = (Rig::at(&history, 0), [1, 2].map(Height));
     rig.store_block(last);
-    assert!(speculate(&mut rig, history.block(last)).is_some());
-    assert_eq!(speculate(&mut rig, history.block(next)), None);
+    assert!(execute_tentatively(&mut rig, history.block(last)).is_some());
+    assert_eq!(execute_tentatively(&mut rig, history.block(next)), None);
     let handover = rig.execute_and_certify(last).handover.unwrap();
     assert!(rig.execute(next).is_none());
 

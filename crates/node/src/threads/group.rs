@@ -1,4 +1,4 @@
-//! Starts threads, and sees to it that when one fails, all stop.
+//! Starts threads, and ensures that when one fails, all stop.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use crate::NodeError;
 use crate::parts::Parts;
 use crate::queues::Closed;
 
-/// Why a thread's life ends.
+/// Why a thread ends.
 #[derive(Debug)]
 pub(crate) enum Stop {
     Asked,
@@ -31,14 +31,14 @@ impl From<tidewater_storage::Error> for Stop {
 }
 
 /// The node's own threads. Dropping it stops them and waits for them.
-pub(crate) struct Crew {
+pub(crate) struct ThreadGroup {
     parts: Arc<Parts>,
     threads: Vec<JoinHandle<()>>,
     failures: mpsc::Sender<NodeError>,
     first_failure: mpsc::Receiver<NodeError>,
 }
 
-impl Crew {
+impl ThreadGroup {
     pub(crate) fn new(parts: Arc<Parts>) -> Self {
         let (failures, first_failure) = mpsc::channel(1);
         Self { parts, threads: Vec::new(), failures, first_failure }
@@ -47,13 +47,13 @@ impl Crew {
     pub(crate) fn spawn(
         &mut self,
         name: &'static str,
-        life: impl FnOnce(&Parts) -> Result<(), Stop> + Send + 'static,
+        body: impl FnOnce(&Parts) -> Result<(), Stop> + Send + 'static,
     ) -> Result<(), NodeError> {
         let (parts, failures) = (self.parts.clone(), self.failures.clone());
         let thread = thread::Builder::new().name(name.into()).spawn(move || {
-            let life = AssertUnwindSafe(|| life(&parts));
+            let body = AssertUnwindSafe(|| body(&parts));
             let panicked = Err(Stop::Failed(NodeError::Panicked(name)));
-            if let Err(Stop::Failed(error)) = catch_unwind(life).unwrap_or(panicked) {
+            if let Err(Stop::Failed(error)) = catch_unwind(body).unwrap_or(panicked) {
                 // Later failures are only consequences of the first.
                 _ = failures.try_send(error);
                 parts.mailboxes.close();
@@ -67,21 +67,21 @@ impl Crew {
         &mut self,
         priority: Priority,
         name: &'static str,
-        life: impl FnOnce(&Parts) -> Result<(), Stop> + Send + 'static,
+        body: impl FnOnce(&Parts) -> Result<(), Stop> + Send + 'static,
     ) -> Result<(), NodeError> {
         self.spawn(name, move |parts| {
             priority.assume();
-            life(parts)
+            body(parts)
         })
     }
 
     /// Resolves when a thread has failed.
     pub(crate) async fn failure(&mut self) -> NodeError {
-        self.first_failure.recv().await.expect("the crew keeps a sender")
+        self.first_failure.recv().await.expect("the group keeps a sender")
     }
 }
 
-impl Drop for Crew {
+impl Drop for ThreadGroup {
     fn drop(&mut self) {
         self.parts.mailboxes.close();
         self.parts.store.close_archive();

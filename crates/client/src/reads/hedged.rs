@@ -1,4 +1,5 @@
-//! Puts one question to validators in order of preference, to as few as will do.
+//! A hedged read: asks as few validators as needed, in order of preference, and more if they are
+//! slow.
 
 use std::slice;
 use std::sync::Arc;
@@ -10,16 +11,16 @@ use futures_util::stream::FuturesUnordered;
 use crate::{ReadError, Validator};
 
 /// After this much silence, twice as many validators are asked.
-const PATIENCE: Duration = Duration::from_millis(500);
+const HEDGE_DELAY: Duration = Duration::from_millis(500);
 
-pub(super) struct Canvass<'a, Ask, Asking> {
+pub(super) struct HedgedRead<'a, Ask, Asking> {
     unasked: slice::Iter<'a, Arc<Validator>>,
     ask: Ask,
     asking: FuturesUnordered<Asking>,
     last_error: ReadError,
 }
 
-impl<'a, Ask, Asking, T> Canvass<'a, Ask, Asking>
+impl<'a, Ask, Asking, T> HedgedRead<'a, Ask, Asking>
 where
     Ask: Fn(&'a Validator) -> Asking,
     Asking: Future<Output = Result<T, ReadError>>,
@@ -35,7 +36,7 @@ where
         loop {
             let more = self.unasked.by_ref().take(wanted.saturating_sub(self.asking.len()));
             self.asking.extend(more.map(|validator| (self.ask)(validator)));
-            match tokio::time::timeout(PATIENCE, self.asking.next()).await {
+            match tokio::time::timeout(HEDGE_DELAY, self.asking.next()).await {
                 Ok(Some(Ok(answer))) => return Ok(answer),
                 Ok(Some(Err(error))) => self.last_error = error,
                 Ok(None) => return Err(self.last_error.clone()),
