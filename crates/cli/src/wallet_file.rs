@@ -52,7 +52,8 @@ pub fn read(path: &Path) -> anyhow::Result<KeyFile> {
     ensure!(is_private, "other users have access to {name}; `chmod 600` it");
     // The parser's own message might quote the secret.
     let file = serde_json::from_str::<WalletFile>(&text).ok();
-    let WalletFile { wallet, seed } = file.with_context(|| format!("{name} is not a key file"))?;
+    let WalletFile { wallet, seed } =
+        file.with_context(|| format!("{name} holds no wallet key or governance key"))?;
     Ok(KeyFile { wallet, key: WalletKey::from_seed(&seed) })
 }
 

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use bytes::{BufMut, Bytes};
+use rustls::AlertDescription;
 use tidewater_protocol::{Epoch, Lane, ValidatorIndex};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -29,6 +30,8 @@ pub(crate) enum Ended {
     Closed,
     #[error("the peer announced a frame of {0} bytes, more than the lane allows")]
     Oversized(usize),
+    #[error("the peer does not accept this validator's key; it may have been replaced or removed")]
+    KeyRefused,
     #[error("the peer fell silent")]
     Silent,
     #[error("the control lane ended")]
@@ -39,7 +42,11 @@ pub(crate) enum Ended {
 
 impl From<io::Error> for Ended {
     fn from(error: io::Error) -> Self {
-        if error.kind() == io::ErrorKind::UnexpectedEof { Self::Closed } else { Self::Io(error) }
+        match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+            Some(rustls::Error::AlertReceived(AlertDescription::UnknownCA)) => Self::KeyRefused,
+            _ if error.kind() == io::ErrorKind::UnexpectedEof => Self::Closed,
+            _ => Self::Io(error),
+        }
     }
 }
 

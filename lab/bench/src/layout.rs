@@ -183,7 +183,7 @@ impl Layout {
         format!("{}:{}", self.site(instance.validator).host, self.port(instance, service))
     }
 
-    /// The port of the relay in front of a validator's service for peers or for clients.
+    /// The port of the relay in front of a validator's port for peers or for clients.
     pub(crate) fn relay_port(&self, validator: u16, service: Service) -> u16 {
         self.site(validator).first_port + 6 + service as u16
     }

@@ -186,7 +186,10 @@ impl Check {
     fn run(self, output: Output) -> anyhow::Result<()> {
         let genesis = Genesis::from_json(&files::read(&self.file)?)?;
         let hash = genesis.committee()?.genesis_hash();
-        ensure!(self.hash.is_none_or(|expected| expected == hash), "its hash is {hash} instead");
+        ensure!(
+            self.hash.is_none_or(|expected| expected == hash),
+            "--hash does not match: its hash is {hash}"
+        );
         for path in &self.entry {
             let member = files::read_json::<Entry>(path, "an entry")?.verify(&genesis.name)?;
             let is_listed = genesis.validators.contains(&member);

@@ -51,7 +51,7 @@ pub struct Draft {
     /// Withdraw the pending amendment. Any other changes take its place.
     #[arg(long)]
     withdraw: bool,
-    /// It lapses unless it has taken effect after this time.
+    /// The amendment lapses unless it takes effect within this time.
     #[arg(long, value_name = "TIME", default_value = "7days", value_parser = humantime::parse_duration)]
     valid_for: Duration,
     /// Where to write it.
@@ -129,8 +129,9 @@ pub struct ChangeKeys {
     /// The validator's key file. Leave it out only if it is lost.
     #[arg(long, value_name = "FILE", required_unless_present = "new_keys")]
     keys: Option<PathBuf>,
-    /// Make new keys in this file: beside the old one, with its name and a suffix. If the file
-    /// exists, its keys are used. Without this, the keys stay.
+    /// Make new keys in this file. A running validator finds it only beside the old one, with the
+    /// same name and a suffix, such as `validator.key.2`. If the file exists, its keys are used.
+    /// Without this option, the keys stay.
     #[arg(long, value_name = "FILE")]
     new_keys: Option<PathBuf>,
     /// Where other validators are to reach it.

@@ -113,7 +113,10 @@ impl Sign {
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
         let proposal = Proposal::read(&self.file)?;
         let hash = proposal.hash();
-        ensure!(self.hash.is_none_or(|expected| expected == hash), "its hash is {hash} instead");
+        ensure!(
+            self.hash.is_none_or(|expected| expected == hash),
+            "--hash does not match: its hash is {hash}"
+        );
         let key = wallet_file::read(&self.key)?.key;
         let signature = Ed25519Signature(key.signature(&proposal.message()));
         let file = SignatureFile { proposal: hash, key: key.id(), signature };

@@ -9,7 +9,8 @@ use futures_util::future::join_all;
 use serde_json::json;
 use tidewater_client::Client;
 use tidewater_protocol::{
-    Governance, GovernanceEntry, GovernanceError, Member, Timestamp, Transfer, WalletId, WalletKey,
+    Configuration, Governance, GovernanceEntry, GovernanceError, Member, Timestamp, Transfer,
+    WalletId, WalletKey,
 };
 
 use super::list;
@@ -19,6 +20,8 @@ use crate::connection::Connection;
 use crate::output::{Ending, Output};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// After this many polls, `wait` says what it may be waiting for.
+const POLLS_BEFORE_HINT: u32 = 10;
 
 #[derive(Args)]
 struct Signed {
@@ -50,7 +53,13 @@ impl Proposal {
         Ok(key.cosign(&unsigned)?)
     }
 
-    /// Signatures aside, then with them: a signer should hear first what else is wrong.
+    /// A warning for each signature that does not count.
+    fn outsiders(&self, current: &Configuration) -> impl Iterator<Item = String> {
+        let outsiders = self.entry.approvals().iter().filter(|it| current.member(it.key).is_none());
+        outsiders.map(|it| format!("{} has signed, but is not a member.", it.key))
+    }
+
+    /// Missing signatures are reported last: a signer should hear first what else is wrong.
     fn judge(&self, governance: &Governance) -> Result<(), GovernanceError> {
         let verdict = governance.check(WalletId([0; 32]), &self.entry, SystemTime::now().into());
         if let Err(GovernanceError::ShortOfSignatures { .. }) = verdict {
@@ -90,8 +99,7 @@ impl Show {
         if !matches!(proposal.entry, GovernanceEntry::ChangeKeys(_)) {
             lines.push(format!("Not signed by: {}", list(unsigned)));
         }
-        let strangers = approvals.iter().filter(|it| current.member(it.key).is_none());
-        lines.extend(strangers.map(|it| format!("{} has signed, but is not a member.", it.key)));
+        lines.extend(proposal.outsiders(current));
         let problem = proposal.judge(&governance).err().map(|it| it.to_string());
         lines.push(match &problem {
             Some(problem) => format!("It would be rejected now: {problem}."),
@@ -118,6 +126,7 @@ pub struct Submit {
 impl Submit {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let (proposal, client, governance) = self.signed.open().await?;
+        proposal.outsiders(governance.configuration()).for_each(|line| eprintln!("{line}"));
         proposal.judge(&governance).context("not submitted, and nothing has changed")?;
         let lifetime = governance.configuration().parameters.max_deadline_ahead() / 2;
         let transfer = proposal.transfer(Timestamp::from(SystemTime::now()) + lifetime)?;
@@ -141,6 +150,7 @@ pub struct Wait {
 impl Wait {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let (proposal, client) = (Proposal::read(&self.file)?, self.connection.client().await?);
+        let mut polls = 0;
         loop {
             // Validators do not answer for a moment during the handover.
             if let Ok(governance) = client.governance().await
@@ -151,6 +161,13 @@ impl Wait {
                 output
                     .show(&json!({ "epoch": epoch }), format!("In force. The epoch is {epoch}."))?;
                 return Ok(Ending::Success);
+            }
+            polls += 1;
+            if polls == POLLS_BEFORE_HINT {
+                eprintln!(
+                    "Still waiting. `tidewater governance status` shows whether it has been \
+                     submitted, and who is not ready."
+                );
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
