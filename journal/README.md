@@ -2,11 +2,11 @@
 
 One entry for each decision: the problem, the options with their numbers, why one won, and what we
 guessed wrong. An entry tells how things stood when it was written. [The protocol](../docs/protocol.md)
-and [performance](../docs/performance.md) say how they stand now. Older entries use some words and rules that are gone, such as *pace* and *pooling*.
+and [performance](../docs/performance.md) say how they stand now. Where a later decision replaced an earlier one, the list says so. Such entries use words and rules that are gone, such as *pace* and *pooling*.
 
 ## Start here
 
-These ten decisions mattered most. Each is listed again under its subject.
+These twelve decisions mattered most. Each is listed again under its subject.
 
 | the question | what we chose, and what it taught us |
 |---|---|
@@ -16,6 +16,8 @@ These ten decisions mattered most. Each is listed again under its subject.
 | [Do those three hold on real machines?](three-trade-offs-on-hosts.md) | Yes, but the simulator had one of the CPU costs backwards. |
 | [When is a leader replaced?](one-timeout-rule.md) | By one timeout rule. We had added a rule for each attack, and they still did not suffice. |
 | [How often are batches and blocks made?](intervals-in-genesis.md) | At intervals that genesis sets. We removed an adaptive pace that followed the wrong validator. |
+| [When does a client send a transfer again?](sdk-failover.md) | When a later transfer has overtaken it. A plain timeout sends copies just when the network is slowest. |
+| [Which database holds the ledger?](ledger.md) | None. One thread keeps the accounts in memory, and a restart replays the log from a snapshot. |
 | [When does a wiped validator stop counting as faulty?](wiped-disks.md) | For a few rounds, never. The model check refuted our design's claim in four seconds. |
 | [How does the committee change?](handover.md) | By replacing the state machine, so that consensus needs no rules about epochs. |
 | [How is an exchange of currencies made atomic?](payments.md) | As one signed transfer with several legs, which no validator can split. |
@@ -44,7 +46,7 @@ These ten decisions mattered most. Each is listed again under its subject.
 
 - [A leader for each block, or a long tenure](leader-tenure.md)
 - [Executing a block before its commit](execute-before-commit.md)
-- [Deposing bad leaders, and only those](deposing-leaders.md)
+- [Deposing bad leaders, and only those](deposing-leaders.md), mostly replaced by the one timeout rule below
 - [How long liars can stall a recovery](stalling-recoveries.md)
 - [One timeout rule, and elections that serve clients](one-timeout-rule.md)
 - [A first reader, and an attack on the new rules](attacking-the-new-rules.md)
@@ -60,11 +62,11 @@ These ten decisions mattered most. Each is listed again under its subject.
 - [Who checks the client signatures](who-checks-signatures.md)
 - [A verifier of our own for batches of client signatures](batch-verifier.md)
 - [Not every voter need verify every certificate](sharing-certificate-checks.md)
-- [How often to seal a batch and propose a block](pace.md)
+- [How often to seal a batch and propose a block](pace.md), replaced by the next entry
 - [Intervals in genesis, and letting the quorum set the clock](intervals-in-genesis.md)
 - [One machine again, without the pace and pooling](one-machine-again.md)
 - [A hundred validators on one machine, and what a batch and a block cost](fixed-costs.md)
-- [A hundred processes under faults](pooling-under-faults.md)
+- [A hundred processes under faults](pooling-under-faults.md), about pooling, which we removed
 - [Liars within the caps, on validators with a third of a core](rations.md), a design that we removed
 - [What each transfer costs after its signature](cost-of-a-transfer.md)
 
@@ -101,7 +103,7 @@ These ten decisions mattered most. Each is listed again under its subject.
 - [Whole addresses, in place of a search by prefix](whole-addresses.md)
 - [When the SDK sends a transfer again](sdk-failover.md)
 - [A backlog leaves oldest first](backlog.md)
-- [A window for each validator](sdk-windows.md)
+- [A window for each validator](sdk-windows.md), revised by the next entry
 - [A large bank spreads its transfers, and the SDK loses some rules](sdk-spreading.md)
 
 ## The lab
