@@ -77,11 +77,6 @@ impl ExecutedBlock {
         Self { results, batches, top }
     }
 
-    /// Takes it apart again. Batches that added no entry do not come back.
-    pub fn into_batches(self) -> Vec<ExecutedBatch> {
-        self.batches
-    }
-
     /// The batches that added any entry, which are the leaves of its tree.
     pub fn batches(&self) -> &[ExecutedBatch] {
         &self.batches

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 use tidewater_protocol::{Reference, Transfer, TransferOrder, WalletId};
 
-use crate::attacker::Attacker;
+use crate::liar::Liar;
 
 /// The transfers are valid in a batch that is dated this far back.
 pub(crate) const MOST_BACKDATED: Duration = Duration::from_millis(100);
@@ -26,7 +26,7 @@ impl Ballast {
     /// As many transfers as fit in `size_bytes`, the first `fresh_count` of them never used before.
     pub fn take(
         &mut self,
-        attacker: &mut Attacker,
+        liar: &mut Liar,
         size_bytes: usize,
         fresh_count: usize,
     ) -> impl Iterator<Item = &Transfer> + use<'_> {
@@ -34,23 +34,23 @@ impl Ballast {
         let reused_count = count.saturating_sub(fresh_count).min(self.stock.len());
         let kept_count = self.stock.len().max(count);
         for _ in reused_count..count {
-            self.stock.push_front(self.sign(attacker));
+            self.stock.push_front(self.sign(liar));
         }
         self.stock.truncate(kept_count);
         self.stock.iter().take(count)
     }
 
-    fn sign(&self, attacker: &mut Attacker) -> Transfer {
+    fn sign(&self, liar: &mut Liar) -> Transfer {
         let mut memo = vec![0; self.transfer_bytes - Transfer::MIN_BYTES];
-        attacker.random.fill(&mut memo[..]);
-        let committee = &attacker.kit.committee;
-        (attacker.kit.sign_transfer)(&TransferOrder {
+        liar.random.fill(&mut memo[..]);
+        let committee = &liar.kit.committee;
+        (liar.kit.sign_transfer)(&TransferOrder {
             network: committee.network(),
-            payee: WalletId(attacker.random.random()),
+            payee: WalletId(liar.random.random()),
             currency: committee.currencies()[0].currency,
             amount: 1,
-            reference: Reference(attacker.random.random()),
-            deadline: attacker.now - MOST_BACKDATED + committee.parameters().max_deadline_ahead(),
+            reference: Reference(liar.random.random()),
+            deadline: liar.now - MOST_BACKDATED + committee.parameters().max_deadline_ahead(),
             memo,
         })
     }

@@ -10,13 +10,13 @@
 //! simulator's stand-in signatures would let them do.
 
 mod adversary;
-mod attacker;
 mod ballast;
 mod client_lies;
+mod liar;
 mod plot;
 mod tactics;
 
 pub use adversary::Adversary;
-pub use attacker::{Half, Kit};
 pub use client_lies::ClientLies;
+pub use liar::{Half, Kit};
 pub use plot::{Deed, Plot};

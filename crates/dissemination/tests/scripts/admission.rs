@@ -1,4 +1,4 @@
-//! From the door into a batch.
+//! From admission into a batch.
 
 use tidewater_dissemination::Admission;
 use tidewater_protocol::TransferOrder;

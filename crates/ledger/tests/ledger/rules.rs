@@ -182,7 +182,7 @@ fn e9_every_entry_and_nothing_else_is_proven() {
         assert!(inclusion.check(block.results()).is_err());
     }
     assert_eq!([1, 12].map(|position| block.inclusion(Position(position))), [None, None]);
-    assert_eq!((block.batches().len(), block.into_batches().len()), (3, 3), "one added nothing");
+    assert_eq!(block.batches().len(), 3, "one added nothing");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! What clients hear at the door.
+//! What admission tells clients.
 
 use std::time::Duration;
 

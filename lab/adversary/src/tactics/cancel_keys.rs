@@ -11,47 +11,40 @@ use tidewater_protocol::{Rank, ValidatorIndex};
 use tidewater_scenario::FaultKind::CancelKeys as KIND;
 use tidewater_validator::{Machine, Message};
 
-use super::{Heed, Outgoing, Tactic, canvass, hide_certificates};
-use crate::attacker::Attacker;
+use super::{Heed, Outgoing, Tactic, bid_for_lead, hide_certificates};
+use crate::liar::Liar;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct CancelKeys;
 
 impl Tactic for CancelKeys {
-    fn hear(
-        &mut self,
-        attacker: &mut Attacker,
-        from: ValidatorIndex,
-        message: &mut Message,
-    ) -> Heed {
-        canvass(attacker, from, message);
+    fn hear(&mut self, liar: &mut Liar, from: ValidatorIndex, message: &mut Message) -> Heed {
+        bid_for_lead(liar, from, message);
         Heed::Pass
     }
 
-    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
+    fn say(&mut self, liar: &mut Liar, outgoing: &mut Outgoing) {
         hide_certificates(outgoing);
-        canvass(attacker, attacker.me(), &mut outgoing.message);
+        bid_for_lead(liar, liar.me(), &mut outgoing.message);
         match outgoing.message {
             Message::Ordering(
                 ordering::Message::Timeout { .. } | ordering::Message::Proposal(_),
             ) => outgoing.to.clear(),
-            Message::Ordering(ordering::Message::Pong(_)) => {
-                attacker.count(KIND, "bids for the lead")
-            }
+            Message::Ordering(ordering::Message::Pong(_)) => liar.count(KIND, "bids for the lead"),
             _ => {}
         }
     }
 
-    fn strike(&mut self, attacker: &mut Attacker, honest: &dyn Machine) -> Option<Duration> {
+    fn strike(&mut self, liar: &mut Liar, honest: &dyn Machine) -> Option<Duration> {
         let status = honest.status().ordering;
-        if status.leader.is_some_and(|leader| attacker.colludes_with(leader)) {
-            let timeout = attacker.sign(Timeout { round: status.round, highest: Rank::default() });
+        if status.leader.is_some_and(|leader| liar.colludes_with(leader)) {
+            let timeout = liar.sign(Timeout { round: status.round, highest: Rank::default() });
             let message = ordering::Message::Timeout { timeout, sync_info: Default::default() };
             // The leader's own timeout sets the honest ones off, so it comes after its friends'.
-            let delay = INTERVAL * if status.leader == Some(attacker.me()) { 4 } else { 0 };
-            attacker.send_after(delay, attacker.everyone(), Message::Ordering(message));
-            attacker.count(KIND, "timeouts that cancel");
+            let delay = INTERVAL * if status.leader == Some(liar.me()) { 4 } else { 0 };
+            liar.send_after(delay, liar.everyone(), Message::Ordering(message));
+            liar.count(KIND, "timeouts that cancel");
         }
         Some(INTERVAL)
     }

@@ -8,8 +8,8 @@ use tidewater_protocol::{BatchDigest, SignerSet, ValidatorIndex};
 use tidewater_scenario::FaultKind::Censor as KIND;
 use tidewater_validator::Message;
 
-use super::{Heed, Outgoing, Tactic, canvass};
-use crate::attacker::Attacker;
+use super::{Heed, Outgoing, Tactic, bid_for_lead};
+use crate::liar::Liar;
 
 const REMEMBERED_BATCHES: usize = 512;
 
@@ -22,18 +22,18 @@ pub struct Censor {
 
 impl Censor {
     /// Sparing nobody stops all receipts. Sparing most keeps the blocks looking healthy.
-    fn spares(&mut self, attacker: &Attacker, author: ValidatorIndex) -> bool {
+    fn spares(&mut self, liar: &Liar, author: ValidatorIndex) -> bool {
         let draw = || {
-            let honest = attacker.honest_count();
+            let honest = liar.honest_count();
             let counts = [0, 0, honest / 2, honest.saturating_sub(1)];
-            attacker.circle(0, counts[attacker.agreed_choice(1, counts.len())])
+            liar.circle(0, counts[liar.agreed_choice(1, counts.len())])
         };
         self.spared.get_or_insert_with(draw).contains(author)
     }
 
-    fn note_batch(&mut self, attacker: &Attacker, message: &Message) {
+    fn note_batch(&mut self, liar: &Liar, message: &Message) {
         if let Message::Dissemination(Push(batch)) = message
-            && self.spares(attacker, batch.header().author)
+            && self.spares(liar, batch.header().author)
         {
             self.spared_batches.truncate(REMEMBERED_BATCHES);
             self.spared_batches.push_front(batch.digest());
@@ -42,25 +42,18 @@ impl Censor {
 }
 
 impl Tactic for Censor {
-    fn hear(
-        &mut self,
-        attacker: &mut Attacker,
-        from: ValidatorIndex,
-        message: &mut Message,
-    ) -> Heed {
-        canvass(attacker, from, message);
-        self.note_batch(attacker, message);
+    fn hear(&mut self, liar: &mut Liar, from: ValidatorIndex, message: &mut Message) -> Heed {
+        bid_for_lead(liar, from, message);
+        self.note_batch(liar, message);
         match message {
-            Message::Dissemination(HandOff(_)) => return self.take(attacker),
+            Message::Dissemination(HandOff(_)) => return self.take(liar),
             Message::Dissemination(Shares(shares)) => {
                 shares.retain(|share| self.spared_batches.contains(&share.digest));
             }
             Message::Ordering(Certificates(certificates)) => {
                 let before = certificates.len();
-                certificates
-                    .retain(|certificate| self.spares(attacker, certificate.statement.author));
-                (certificates.len()..before)
-                    .for_each(|_| attacker.count(KIND, "certificates dropped"));
+                certificates.retain(|certificate| self.spares(liar, certificate.statement.author));
+                (certificates.len()..before).for_each(|_| liar.count(KIND, "certificates dropped"));
             }
             Message::Ordering(Complaint { .. } | Waiting(_)) => return Heed::Swallow,
             _ => {}
@@ -68,13 +61,13 @@ impl Tactic for Censor {
         Heed::Pass
     }
 
-    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
-        canvass(attacker, attacker.me(), &mut outgoing.message);
-        self.note_batch(attacker, &outgoing.message);
+    fn say(&mut self, liar: &mut Liar, outgoing: &mut Outgoing) {
+        bid_for_lead(liar, liar.me(), &mut outgoing.message);
+        self.note_batch(liar, &outgoing.message);
     }
 
-    fn take(&mut self, attacker: &mut Attacker) -> Heed {
-        attacker.count(KIND, "submissions dropped");
+    fn take(&mut self, liar: &mut Liar) -> Heed {
+        liar.count(KIND, "submissions dropped");
         Heed::Swallow
     }
 }

@@ -9,7 +9,7 @@ use tidewater_scenario::FaultKind::DeclareAndVanish as KIND;
 use tidewater_validator::{HandoverMessage, Machine, Message};
 
 use super::{Outgoing, Tactic};
-use crate::attacker::Attacker;
+use crate::liar::Liar;
 
 #[derive(Default)]
 pub struct DeclareAndVanish {
@@ -17,18 +17,18 @@ pub struct DeclareAndVanish {
 }
 
 impl Tactic for DeclareAndVanish {
-    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
+    fn say(&mut self, liar: &mut Liar, outgoing: &mut Outgoing) {
         self.has_vanished |=
             matches!(outgoing.message, Message::Handover(HandoverMessage::Share(_)));
         if self.has_vanished {
             outgoing.to.clear();
-            attacker.count(KIND, "messages kept back");
+            liar.count(KIND, "messages kept back");
         }
     }
 
-    fn strike(&mut self, attacker: &mut Attacker, _: &dyn Machine) -> Option<Duration> {
-        let committee = attacker.committee();
-        self.has_vanished = committee.epoch().0 > 0 && committee.contains(attacker.me());
+    fn strike(&mut self, liar: &mut Liar, _: &dyn Machine) -> Option<Duration> {
+        let committee = liar.committee();
+        self.has_vanished = committee.epoch().0 > 0 && committee.contains(liar.me());
         None
     }
 }

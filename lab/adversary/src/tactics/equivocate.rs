@@ -12,9 +12,9 @@ use tidewater_protocol::{Block, BlockDigest, CommitVote, QuorumCertificate, Vali
 use tidewater_scenario::FaultKind::Equivocate as KIND;
 use tidewater_validator::Message;
 
-use super::{Heed, Outgoing, Tactic, canvass};
+use super::{Heed, Outgoing, Tactic, bid_for_lead};
 use crate::Half;
-use crate::attacker::Attacker;
+use crate::liar::Liar;
 
 const REMEMBERED: usize = 32;
 
@@ -28,52 +28,42 @@ pub struct Equivocate {
 }
 
 impl Tactic for Equivocate {
-    fn hear(
-        &mut self,
-        attacker: &mut Attacker,
-        from: ValidatorIndex,
-        message: &mut Message,
-    ) -> Heed {
-        canvass(attacker, from, message);
+    fn hear(&mut self, liar: &mut Liar, from: ValidatorIndex, message: &mut Message) -> Heed {
+        bid_for_lead(liar, from, message);
         if let Message::Ordering(ordering::Message::Proposal(proposal)) = message {
             self.remember(&proposal.sync_info);
-            if attacker.colludes_with(from) {
+            if liar.colludes_with(from) {
                 // A fork comes just before its original, and tells who was shown which.
                 if let Some(audience) = audience_of_fork(&proposal.block) {
                     self.audience_of_originals = Some(other(audience));
-                    endorse(attacker, &proposal.block, audience);
+                    endorse(liar, &proposal.block, audience);
                     return Heed::Swallow;
                 }
-                endorse(
-                    attacker,
-                    &proposal.block,
-                    self.audience_of_originals.unwrap_or(Half::First),
-                );
+                endorse(liar, &proposal.block, self.audience_of_originals.unwrap_or(Half::First));
             }
         }
-        let is_strange =
-            attacker.kit.half.is_some_and(|own| attacker.half(other(own)).contains(&from));
+        let is_strange = liar.kit.half.is_some_and(|own| liar.half(other(own)).contains(&from));
         if is_strange { Heed::Swallow } else { Heed::Pass }
     }
 
-    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
-        canvass(attacker, attacker.me(), &mut outgoing.message);
-        let own = attacker.kit.half.unwrap_or(Half::First);
+    fn say(&mut self, liar: &mut Liar, outgoing: &mut Outgoing) {
+        bid_for_lead(liar, liar.me(), &mut outgoing.message);
+        let own = liar.kit.half.unwrap_or(Half::First);
         if let Message::Ordering(ordering::Message::Proposal(proposal)) = &outgoing.message {
             self.remember(&proposal.sync_info);
-            let fork = self.fork(attacker, proposal, other(own));
+            let fork = self.fork(liar, proposal, other(own));
             let (block, sibling) = (proposal.block.clone(), fork.block.clone());
-            let mut to = attacker.everyone();
-            to.retain(|peer| !attacker.half(own).contains(peer));
-            attacker.send(to, Message::Ordering(ordering::Message::Proposal(fork)));
-            attacker.count(KIND, "proposals forked");
-            endorse(attacker, &sibling, other(own));
-            endorse(attacker, &block, own);
-        } else if attacker.kit.half.is_none() {
+            let mut to = liar.everyone();
+            to.retain(|peer| !liar.half(own).contains(peer));
+            liar.send(to, Message::Ordering(ordering::Message::Proposal(fork)));
+            liar.count(KIND, "proposals forked");
+            endorse(liar, &sibling, other(own));
+            endorse(liar, &block, own);
+        } else if liar.kit.half.is_none() {
             return;
         }
-        outgoing.to.retain(|peer| !attacker.half(other(own)).contains(peer));
-        attacker.count(KIND, "messages for one half");
+        outgoing.to.retain(|peer| !liar.half(other(own)).contains(peer));
+        liar.count(KIND, "messages for one half");
     }
 }
 
@@ -88,7 +78,7 @@ impl Equivocate {
     }
 
     /// A rival to `proposal`. In every other recovery round it would undo certified blocks.
-    fn fork(&mut self, attacker: &Attacker, proposal: &Proposal, audience: Half) -> Proposal {
+    fn fork(&mut self, liar: &Liar, proposal: &Proposal, audience: Half) -> Proposal {
         let (mut header, mut sync_info) = (*proposal.block.header(), proposal.sync_info.clone());
         header.timestamp.0 = header.timestamp.0 / 1000 * 1000 + mark(audience);
         if let Some(&(_, sibling)) = self.siblings.iter().find(|(own, _)| *own == header.parent)
@@ -100,7 +90,7 @@ impl Equivocate {
             header.parent = sibling;
         }
         if proposal.ticket.is_some()
-            && attacker.agreed_choice(header.round.0, 2) == 0
+            && liar.agreed_choice(header.round.0, 2) == 0
             && let Some(old) = self.certified.get(1)
         {
             let parent = old.statement.block;
@@ -114,7 +104,7 @@ impl Equivocate {
         let block = Block::new(header, certificates);
         self.siblings.truncate(REMEMBERED);
         self.siblings.push_front((proposal.block.digest(), block.digest()));
-        Proposal { sync_info, ..attacker.swap_block(proposal, block) }
+        Proposal { sync_info, ..liar.swap_block(proposal, block) }
     }
 }
 
@@ -132,11 +122,11 @@ fn audience_of_fork(block: &Block) -> Option<Half> {
 }
 
 /// Votes, and votes to commit, towards the half that was shown this block.
-fn endorse(attacker: &mut Attacker, block: &Block, audience: Half) {
-    let vote = ordering::Message::Vote(attacker.sign(block.vote()));
-    let commit_vote = ordering::Message::CommitVote(attacker.sign(CommitVote(block.reference())));
+fn endorse(liar: &mut Liar, block: &Block, audience: Half) {
+    let vote = ordering::Message::Vote(liar.sign(block.vote()));
+    let commit_vote = ordering::Message::CommitVote(liar.sign(CommitVote(block.reference())));
     for message in [vote, commit_vote] {
-        attacker.send(attacker.half(audience).to_vec(), Message::Ordering(message));
+        liar.send(liar.half(audience).to_vec(), Message::Ordering(message));
     }
-    attacker.count(KIND, "blocks endorsed unchecked");
+    liar.count(KIND, "blocks endorsed unchecked");
 }

@@ -6,8 +6,8 @@ use tidewater_scenario::FaultKind;
 use tidewater_validator::Machine;
 
 use super::Tactic;
-use crate::attacker::Attacker;
 use crate::ballast::Ballast;
+use crate::liar::Liar;
 
 const INTERVAL: Duration = Duration::from_millis(50);
 const BATCH_BYTES: usize = 1_000_000;
@@ -25,12 +25,11 @@ impl Default for Flood {
 }
 
 impl Tactic for Flood {
-    fn strike(&mut self, attacker: &mut Attacker, _: &dyn Machine) -> Option<Duration> {
-        let batch_bytes =
-            BATCH_BYTES.min(attacker.committee().parameters().max_batch_bytes as usize);
-        let transfers = self.ballast.take(attacker, batch_bytes, FRESH_PER_BATCH);
-        attacker.publish(attacker.seal(transfers));
-        attacker.count(FaultKind::Flood, "batches pushed");
+    fn strike(&mut self, liar: &mut Liar, _: &dyn Machine) -> Option<Duration> {
+        let batch_bytes = BATCH_BYTES.min(liar.committee().parameters().max_batch_bytes as usize);
+        let transfers = self.ballast.take(liar, batch_bytes, FRESH_PER_BATCH);
+        liar.publish(liar.seal(transfers));
+        liar.count(FaultKind::Flood, "batches pushed");
         Some(INTERVAL)
     }
 }

@@ -11,8 +11,8 @@ use tidewater_scenario::FaultKind::FloodWithinCap as KIND;
 use tidewater_validator::{Machine, Message};
 
 use super::{Outgoing, Tactic};
-use crate::attacker::Attacker;
 use crate::ballast::{Ballast, MOST_BACKDATED};
+use crate::liar::Liar;
 
 const SHARE_OF_CAP: f64 = 0.98;
 /// The smallest transfers with which the cap on bytes can be reached (D6).
@@ -46,50 +46,50 @@ impl Default for FloodWithinCap {
 }
 
 impl FloodWithinCap {
-    fn pay_for(&mut self, attacker: &Attacker, header: &BatchHeader) {
+    fn pay_for(&mut self, liar: &Liar, header: &BatchHeader) {
         let counted_bytes = header.size_bytes.max(header.weight * TRANSFER_BYTES as u32);
-        let cost = Duration::from_secs_f64(f64::from(counted_bytes) / rate_bytes_per_s(attacker));
-        let earliest = attacker.now - MOST_SAVED;
+        let cost = Duration::from_secs_f64(f64::from(counted_bytes) / rate_bytes_per_s(liar));
+        let earliest = liar.now - MOST_SAVED;
         self.bytes_paid_at = self.bytes_paid_at.max(earliest) + cost;
-        self.batches_paid_at = self.batches_paid_at.max(earliest) + batch_interval(attacker);
+        self.batches_paid_at = self.batches_paid_at.max(earliest) + batch_interval(liar);
         self.newest_date = header.not_before;
     }
 }
 
 impl Tactic for FloodWithinCap {
-    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
+    fn say(&mut self, liar: &mut Liar, outgoing: &mut Outgoing) {
         if let Message::Dissemination(Push(batch)) = &outgoing.message
             && batch.header().not_before > self.newest_date
         {
-            self.pay_for(attacker, batch.header());
+            self.pay_for(liar, batch.header());
         }
     }
 
-    fn strike(&mut self, attacker: &mut Attacker, _: &dyn Machine) -> Option<Duration> {
-        let saved_s = attacker.now.since(self.bytes_paid_at).min(MOST_SAVED).as_secs_f64();
+    fn strike(&mut self, liar: &mut Liar, _: &dyn Machine) -> Option<Duration> {
+        let saved_s = liar.now.since(self.bytes_paid_at).min(MOST_SAVED).as_secs_f64();
         // Dated early, it takes none of the time that the honest machine's next batch needs.
-        let date = (attacker.now - MOST_BACKDATED).max(self.newest_date + Duration::from_micros(1));
-        let free = INTERVAL_PER_VALIDATOR * attacker.committee().size() as u32;
+        let date = (liar.now - MOST_BACKDATED).max(self.newest_date + Duration::from_micros(1));
+        let free = INTERVAL_PER_VALIDATOR * liar.committee().size() as u32;
         let most_s = TIMES_THE_CAP * (date.since(self.newest_date) + free).as_secs_f64();
-        let largest_bytes = attacker.committee().parameters().max_batch_bytes as usize;
-        let saved_bytes = (saved_s.min(most_s) * rate_bytes_per_s(attacker)) as usize;
+        let largest_bytes = liar.committee().parameters().max_batch_bytes as usize;
+        let saved_bytes = (saved_s.min(most_s) * rate_bytes_per_s(liar)) as usize;
         let size_bytes = saved_bytes.clamp(TRANSFER_BYTES, largest_bytes);
-        if self.bytes_paid_at.max(self.batches_paid_at) <= attacker.now {
-            let fresh_count = FRESH_PER_S * size_bytes as f64 / rate_bytes_per_s(attacker);
-            let transfers = self.ballast.take(attacker, size_bytes, fresh_count.ceil() as usize);
-            let batch = attacker.seal_at(date, transfers);
-            self.pay_for(attacker, batch.header());
-            attacker.publish(batch);
-            attacker.count(KIND, "batches pushed");
+        if self.bytes_paid_at.max(self.batches_paid_at) <= liar.now {
+            let fresh_count = FRESH_PER_S * size_bytes as f64 / rate_bytes_per_s(liar);
+            let transfers = self.ballast.take(liar, size_bytes, fresh_count.ceil() as usize);
+            let batch = liar.seal_at(date, transfers);
+            self.pay_for(liar, batch.header());
+            liar.publish(batch);
+            liar.count(KIND, "batches pushed");
         }
-        Some(batch_interval(attacker))
+        Some(batch_interval(liar))
     }
 }
 
-fn rate_bytes_per_s(attacker: &Attacker) -> f64 {
-    attacker.committee().parameters().author_rate_bytes_per_s as f64 * SHARE_OF_CAP
+fn rate_bytes_per_s(liar: &Liar) -> f64 {
+    liar.committee().parameters().author_rate_bytes_per_s as f64 * SHARE_OF_CAP
 }
 
-fn batch_interval(attacker: &Attacker) -> Duration {
-    (INTERVAL_PER_VALIDATOR * attacker.committee().size() as u32).div_f64(2.0 * SHARE_OF_CAP)
+fn batch_interval(liar: &Liar) -> Duration {
+    (INTERVAL_PER_VALIDATOR * liar.committee().size() as u32).div_f64(2.0 * SHARE_OF_CAP)
 }

@@ -1,4 +1,5 @@
-//! Batches theft, spoils its shares, makes up proofs, and sends whatever garbage still decodes.
+//! Batches forged transfers, sends false shares, makes up proofs, and sends whatever garbage still
+//! decodes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use tidewater_validator::{CatchUpMessage, Machine, Message, ResultsMessage};
 
 use super::swap_data::rewrite_chain;
 use super::{Heed, Outgoing, Tactic};
-use crate::attacker::Attacker;
+use crate::liar::Liar;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 
@@ -31,14 +32,9 @@ pub struct Forge {
 }
 
 impl Tactic for Forge {
-    fn hear(
-        &mut self,
-        attacker: &mut Attacker,
-        from: ValidatorIndex,
-        message: &mut Message,
-    ) -> Heed {
+    fn hear(&mut self, liar: &mut Liar, from: ValidatorIndex, message: &mut Message) -> Heed {
         match &*message {
-            Message::Dissemination(Push(batch)) if !attacker.colludes_with(from) => {
+            Message::Dissemination(Push(batch)) if !liar.colludes_with(from) => {
                 self.transfer = batch.transfers().next();
             }
             Message::Ordering(ordering::Message::Proposal(proposal)) => {
@@ -49,19 +45,19 @@ impl Tactic for Forge {
         Heed::Pass
     }
 
-    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
+    fn say(&mut self, liar: &mut Liar, outgoing: &mut Outgoing) {
         if self.strikes <= DISCREET_STRIKES {
             return;
         }
-        if attacker.random.random_ratio(1, 6)
-            && let Some(garbage) = garble(attacker, &outgoing.message)
+        if liar.random.random_ratio(1, 6)
+            && let Some(garbage) = garble(liar, &outgoing.message)
         {
-            attacker.send(outgoing.to.clone(), garbage);
-            attacker.count(KIND, "garbled messages");
+            liar.send(outgoing.to.clone(), garbage);
+            liar.count(KIND, "garbled messages");
         }
         let signature = match &mut outgoing.message {
             Message::CatchUp(CatchUpMessage::Reply(commits)) => {
-                return rewrite_chain(attacker, commits, KIND);
+                return rewrite_chain(liar, commits, KIND);
             }
             Message::Dissemination(Shares(shares)) => shares.first_mut().map(|s| &mut s.signature),
             Message::Ordering(Vote(vote)) => Some(&mut vote.share.signature),
@@ -72,50 +68,49 @@ impl Tactic for Forge {
             }
             _ => None,
         };
-        if let Some(signature) = signature.filter(|_| attacker.random.random_ratio(1, 3)) {
-            *signature = wrong_signature(attacker);
-            attacker.count(KIND, "bad shares");
+        if let Some(signature) = signature.filter(|_| liar.random.random_ratio(1, 3)) {
+            *signature = wrong_signature(liar);
+            liar.count(KIND, "bad shares");
         }
     }
 
-    fn strike(&mut self, attacker: &mut Attacker, _: &dyn Machine) -> Option<Duration> {
+    fn strike(&mut self, liar: &mut Liar, _: &dyn Machine) -> Option<Duration> {
         self.strikes += 1;
         let is_brazen = self.strikes > DISCREET_STRIKES;
         if let Some(seen) = &self.transfer {
-            let batch = attacker.seal([&theft(attacker, seen)]).excusing(dupes(attacker));
-            let certificate = counterfeit(attacker, *batch.header());
-            attacker.publish(batch);
+            let batch = liar.seal([&theft(liar, seen)]).excusing(dupes(liar));
+            let certificate = counterfeit(liar, *batch.header());
+            liar.publish(batch);
             if is_brazen {
-                attacker
-                    .send(attacker.everyone(), Message::Ordering(Certificates(vec![certificate])));
+                liar.send(liar.everyone(), Message::Ordering(Certificates(vec![certificate])));
             }
-            attacker.count(KIND, "badly signed batches");
+            liar.count(KIND, "badly signed batches");
         }
         if is_brazen && let Some(parent) = &self.block {
-            let lie = false_proof(attacker, parent);
-            attacker.send(attacker.everyone(), lie);
-            attacker.count(KIND, "false proofs");
+            let lie = false_proof(liar, parent);
+            liar.send(liar.everyone(), lie);
+            liar.count(KIND, "false proofs");
         }
         Some(INTERVAL)
     }
 }
 
 /// Mostly all the honest, who then sign the theft unseen. Now and then one has to look.
-fn dupes(attacker: &mut Attacker) -> Excused {
-    let members = attacker.committee().members();
-    let witness = ValidatorIndex(attacker.random.random_range(0..4 * members.len() as u16));
-    let me = attacker.me();
-    Excused::all_but(members.filter(|&it| it == me || it == witness || attacker.colludes_with(it)))
+fn dupes(liar: &mut Liar) -> Excused {
+    let members = liar.committee().members();
+    let witness = ValidatorIndex(liar.random.random_range(0..4 * members.len() as u16));
+    let me = liar.me();
+    Excused::all_but(members.filter(|&it| it == me || it == witness || liar.colludes_with(it)))
 }
 
 /// A larger payment from the same wallet, under the signature of the one that was seen.
-fn theft(attacker: &Attacker, seen: &Transfer) -> Transfer {
+fn theft(liar: &Liar, seen: &Transfer) -> Transfer {
     let leg = seen.legs().next();
     let order = TransferOrder {
         network: seen.network(),
         payee: leg.map_or(seen.sender(), |leg| leg.to),
         currency: leg.map_or(Currency::USD, |leg| leg.currency),
-        amount: leg.map_or(0, |leg| leg.amount).saturating_add(1 + attacker.now.0 % 1000),
+        amount: leg.map_or(0, |leg| leg.amount).saturating_add(1 + liar.now.0 % 1000),
         reference: seen.reference(),
         deadline: seen.deadline(),
         memo: Vec::new(),
@@ -125,50 +120,50 @@ fn theft(attacker: &Attacker, seen: &Transfer) -> Transfer {
 }
 
 /// Either no signature at all, or a real one on something else, which only a pairing exposes.
-fn wrong_signature(attacker: &mut Attacker) -> Signature {
-    let mut signature = attacker.kit.signer.sign_message(b"something else");
-    if attacker.random.random() {
-        attacker.random.fill(&mut signature.0[..]);
+fn wrong_signature(liar: &mut Liar) -> Signature {
+    let mut signature = liar.kit.signer.sign_message(b"something else");
+    if liar.random.random() {
+        liar.random.fill(&mut signature.0[..]);
     }
     signature
 }
 
 /// Our own signature, passed off as a quorum's or honestly labelled and too few.
-fn counterfeit<S: Statement>(attacker: &mut Attacker, statement: S) -> Certified<S> {
-    let signed = attacker.sign(statement);
-    let named = if attacker.random.random() { attacker.committee().quorum() } else { 0 };
-    let signers = attacker.committee().members().take(named).chain([attacker.me()]).collect();
+fn counterfeit<S: Statement>(liar: &mut Liar, statement: S) -> Certified<S> {
+    let signed = liar.sign(statement);
+    let named = if liar.random.random() { liar.committee().quorum() } else { 0 };
+    let signers = liar.committee().members().take(named).chain([liar.me()]).collect();
     Certified { statement: signed.statement, signers, signature: signed.share.signature }
 }
 
 /// Claims that a block which nobody has seen is certified or final, or that its round timed out.
-fn false_proof(attacker: &mut Attacker, parent: &Block) -> Message {
-    let round = parent.header().round + attacker.random.random_range(0..3) * 500;
+fn false_proof(liar: &mut Liar, parent: &Block) -> Message {
+    let round = parent.header().round + liar.random.random_range(0..3) * 500;
     let header = BlockHeader {
         round,
         height: parent.height().next(),
         parent: parent.digest(),
-        timestamp: attacker.now,
-        proposer: attacker.me(),
-        successor: Some(attacker.me()),
+        timestamp: liar.now,
+        proposer: liar.me(),
+        successor: Some(liar.me()),
         draw: parent.header().draw,
     };
     let block = Arc::new(Block::new(header, Vec::new()));
-    let proof = counterfeit(attacker, protocol::CommitVote(block.reference()));
+    let proof = counterfeit(liar, protocol::CommitVote(block.reference()));
     let mut sync_info = ordering::SyncInfo::default();
-    match attacker.random.random_range(0..4) {
-        0 => sync_info.certified = Some(counterfeit(attacker, block.vote())),
+    match liar.random.random_range(0..4) {
+        0 => sync_info.certified = Some(counterfeit(liar, block.vote())),
         1 => sync_info.committed = Some(proof),
         2 => {
             // One signer, counted once for each rank that it reports.
             let report = |height| {
                 let highest = Rank { height: protocol::Height(height), ..Rank::default() };
-                let signed = attacker.sign(ordering::Timeout { round, highest });
+                let signed = liar.sign(ordering::Timeout { round, highest });
                 let (signers, signature) =
-                    ([attacker.me()].into_iter().collect(), signed.share.signature);
+                    ([liar.me()].into_iter().collect(), signed.share.signature);
                 Certified { statement: signed.statement, signers, signature }
             };
-            let groups = (0..attacker.committee().quorum() as u64).map(report).collect();
+            let groups = (0..liar.committee().quorum() as u64).map(report).collect();
             sync_info.timed_out = Some(TimeoutCertificate { round, groups });
         }
         _ => {
@@ -180,11 +175,11 @@ fn false_proof(attacker: &mut Attacker, parent: &Block) -> Message {
 }
 
 /// Overwrites a few bytes, preferring the extremes that make arithmetic overflow.
-fn garble(attacker: &mut Attacker, message: &Message) -> Option<Message> {
+fn garble(liar: &mut Liar, message: &Message) -> Option<Message> {
     let mut bytes = codec::encode(message);
-    let start = attacker.random.random_range(0..bytes.len().min(256));
-    let length = 1 << attacker.random.random_range(0..4);
-    let filler = [0x00, 0xff, 0xff, attacker.random.random()][attacker.random.random_range(0..4)];
+    let start = liar.random.random_range(0..bytes.len().min(256));
+    let length = 1 << liar.random.random_range(0..4);
+    let filler = [0x00, 0xff, 0xff, liar.random.random()][liar.random.random_range(0..4)];
     bytes.iter_mut().skip(start).take(length).for_each(|byte| *byte = filler);
     codec::decode(&bytes).ok().filter(|garbled| garbled != message)
 }

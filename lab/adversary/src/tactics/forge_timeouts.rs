@@ -10,8 +10,8 @@ use tidewater_protocol::{Round, ValidatorIndex};
 use tidewater_scenario::FaultKind::ForgeTimeouts as KIND;
 use tidewater_validator::Message;
 
-use super::{Heed, Outgoing, Tactic, canvass, hide_certificates};
-use crate::attacker::Attacker;
+use super::{Heed, Outgoing, Tactic, bid_for_lead, hide_certificates};
+use crate::liar::Liar;
 
 /// The time from one colluder's forgery to the next: their guess at how long a check takes.
 const GAPS_MS: [u64; 4] = [2, 15, 70, 260];
@@ -23,32 +23,25 @@ pub struct ForgeTimeouts {
 }
 
 impl Tactic for ForgeTimeouts {
-    fn hear(
-        &mut self,
-        attacker: &mut Attacker,
-        from: ValidatorIndex,
-        message: &mut Message,
-    ) -> Heed {
-        canvass(attacker, from, message);
+    fn hear(&mut self, liar: &mut Liar, from: ValidatorIndex, message: &mut Message) -> Heed {
+        bid_for_lead(liar, from, message);
         Heed::Pass
     }
 
-    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
+    fn say(&mut self, liar: &mut Liar, outgoing: &mut Outgoing) {
         hide_certificates(outgoing);
-        canvass(attacker, attacker.me(), &mut outgoing.message);
+        bid_for_lead(liar, liar.me(), &mut outgoing.message);
         match &mut outgoing.message {
             Message::Ordering(Proposal(_)) => outgoing.to.clear(),
-            Message::Ordering(Pong(_)) => attacker.count(KIND, "bids for the lead"),
+            Message::Ordering(Pong(_)) => liar.count(KIND, "bids for the lead"),
             Message::Ordering(Timeout { timeout, .. }) => {
                 let (to, round) = (std::mem::take(&mut outgoing.to), timeout.statement.round);
                 if std::mem::replace(&mut self.forged, round) < round {
-                    timeout.share.signature = attacker.kit.signer.sign_message(b"something else");
-                    let turn =
-                        attacker.circle(0, 0).iter().filter(|&it| it < attacker.me()).count();
-                    let gap =
-                        Duration::from_millis(GAPS_MS[attacker.agreed_choice(0, GAPS_MS.len())]);
-                    attacker.send_after(gap * turn as u32, to, outgoing.message.clone());
-                    attacker.count(KIND, "timeouts forged");
+                    timeout.share.signature = liar.kit.signer.sign_message(b"something else");
+                    let turn = liar.circle(0, 0).iter().filter(|&it| it < liar.me()).count();
+                    let gap = Duration::from_millis(GAPS_MS[liar.agreed_choice(0, GAPS_MS.len())]);
+                    liar.send_after(gap * turn as u32, to, outgoing.message.clone());
+                    liar.count(KIND, "timeouts forged");
                 }
             }
             _ => {}

@@ -10,34 +10,29 @@ use tidewater_protocol::ValidatorIndex;
 use tidewater_scenario::FaultKind::FreezeTime as KIND;
 use tidewater_validator::{Machine, Message};
 
-use super::regent::{BLOCK_INTERVAL, Regent};
+use super::proposer::{BLOCK_INTERVAL, Proposer};
 use super::{Heed, Outgoing, Tactic};
-use crate::attacker::Attacker;
+use crate::liar::Liar;
 
 #[derive(Default)]
 pub struct FreezeTime {
-    regent: Regent,
+    proposer: Proposer,
 }
 
 impl Tactic for FreezeTime {
-    fn hear(
-        &mut self,
-        attacker: &mut Attacker,
-        from: ValidatorIndex,
-        message: &mut Message,
-    ) -> Heed {
-        self.regent.hear(attacker, from, message)
+    fn hear(&mut self, liar: &mut Liar, from: ValidatorIndex, message: &mut Message) -> Heed {
+        self.proposer.hear(liar, from, message)
     }
 
-    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
-        self.regent.say(attacker, KIND, outgoing);
+    fn say(&mut self, liar: &mut Liar, outgoing: &mut Outgoing) {
+        self.proposer.say(liar, KIND, outgoing);
     }
 
-    fn strike(&mut self, attacker: &mut Attacker, honest: &dyn Machine) -> Option<Duration> {
-        self.regent.enter(attacker, honest.status().ordering.round);
-        if let Some(proposal) = self.regent.propose_backdated(attacker) {
-            attacker.send(attacker.everyone(), Message::Ordering(Proposal(proposal)));
-            attacker.count(KIND, "blocks dated back");
+    fn strike(&mut self, liar: &mut Liar, honest: &dyn Machine) -> Option<Duration> {
+        self.proposer.enter(liar, honest.status().ordering.round);
+        if let Some(proposal) = self.proposer.propose_backdated(liar) {
+            liar.send(liar.everyone(), Message::Ordering(Proposal(proposal)));
+            liar.count(KIND, "blocks dated back");
         }
         Some(BLOCK_INTERVAL)
     }

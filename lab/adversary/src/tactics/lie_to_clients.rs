@@ -6,18 +6,18 @@ use tidewater_scenario::FaultKind;
 use tidewater_validator::{Message, ResultsMessage};
 
 use super::{Outgoing, Tactic};
-use crate::attacker::Attacker;
+use crate::liar::Liar;
 
 pub struct LieToClients;
 
 impl Tactic for LieToClients {
-    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
+    fn say(&mut self, liar: &mut Liar, outgoing: &mut Outgoing) {
         if let Message::Results(ResultsMessage::Shares(shares)) = &mut outgoing.message {
             for signed in shares {
                 let mut vote = signed.statement;
                 vote.results.root.0.reverse();
-                *signed = attacker.sign(vote);
-                attacker.count(FaultKind::LieToClients, "false results signed");
+                *signed = liar.sign(vote);
+                liar.count(FaultKind::LieToClients, "false results signed");
             }
         }
     }

@@ -11,8 +11,8 @@ mod forge_timeouts;
 mod freeze_time;
 mod junk_parcels;
 mod lie_to_clients;
+mod proposer;
 mod read_history;
-mod regent;
 mod replay;
 mod replay_old_epoch;
 mod silent_leader;
@@ -33,30 +33,25 @@ use tidewater_protocol::{SignerSet, ValidatorIndex};
 use tidewater_scenario::FaultKind;
 use tidewater_validator::{Machine, Message};
 
-use crate::attacker::Attacker;
+use crate::liar::Liar;
 
 /// One way to lie. Whatever it does not override is left honest.
 pub(crate) trait Tactic: Send {
     /// Sees, and may edit, a message before the honest machine does.
-    fn hear(
-        &mut self,
-        _agent: &mut Attacker,
-        _from: ValidatorIndex,
-        _message: &mut Message,
-    ) -> Heed {
+    fn hear(&mut self, _agent: &mut Liar, _from: ValidatorIndex, _message: &mut Message) -> Heed {
         Heed::Pass
     }
 
     /// Sees, and may edit, what the honest machine wants to send.
-    fn say(&mut self, _agent: &mut Attacker, _outgoing: &mut Outgoing) {}
+    fn say(&mut self, _agent: &mut Liar, _outgoing: &mut Outgoing) {}
 
     /// Decides on a client's transfers. Those swallowed are reported as taken.
-    fn take(&mut self, _agent: &mut Attacker) -> Heed {
+    fn take(&mut self, _agent: &mut Liar) -> Heed {
         Heed::Pass
     }
 
     /// Acts unprompted: when engaged, and again after each pause that it returns.
-    fn strike(&mut self, _agent: &mut Attacker, _honest: &dyn Machine) -> Option<Duration> {
+    fn strike(&mut self, _agent: &mut Liar, _honest: &dyn Machine) -> Option<Duration> {
         None
     }
 }
@@ -115,9 +110,9 @@ pub(crate) fn for_kind(kind: FaultKind, seed: u64) -> Box<dyn Tactic> {
 
 /// Makes colluders look like perfect leaders and everyone else unfit, so that the lead comes to
 /// the liars and stays among them. `speaker` is whoever sends the message.
-fn canvass(attacker: &Attacker, speaker: ValidatorIndex, message: &mut Message) {
+fn bid_for_lead(liar: &Liar, speaker: ValidatorIndex, message: &mut Message) {
     if let Message::Ordering(ordering::Message::Pong(pong)) = message {
-        pong.quorum_round_trip_us = attacker.colludes_with(speaker).then_some(1);
+        pong.quorum_round_trip_us = liar.colludes_with(speaker).then_some(1);
     }
 }
 

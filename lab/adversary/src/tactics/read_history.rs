@@ -14,7 +14,7 @@ use tidewater_validator::{
 };
 
 use super::{Heed, Tactic};
-use crate::attacker::Attacker;
+use crate::liar::Liar;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 const HEIGHTS_PER_REQUEST: usize = 256;
@@ -27,7 +27,7 @@ pub struct ReadHistory {
 }
 
 impl Tactic for ReadHistory {
-    fn hear(&mut self, _: &mut Attacker, _: ValidatorIndex, message: &mut Message) -> Heed {
+    fn hear(&mut self, _: &mut Liar, _: ValidatorIndex, message: &mut Message) -> Heed {
         if let Message::Dissemination(Push(batch)) = message
             && self.old_batches.len() < BATCHES_PER_REQUEST
         {
@@ -36,9 +36,9 @@ impl Tactic for ReadHistory {
         Heed::Pass
     }
 
-    fn strike(&mut self, attacker: &mut Attacker, honest: &dyn Machine) -> Option<Duration> {
+    fn strike(&mut self, liar: &mut Liar, honest: &dyn Machine) -> Option<Duration> {
         let older_half = (honest.status().executed.height.0 / 2).max(1);
-        let mut old = || Height(attacker.random.random_range(1..=older_half));
+        let mut old = || Height(liar.random.random_range(1..=older_half));
         let requests = [
             ResultsMessage::Request((0..HEIGHTS_PER_REQUEST).map(|_| old()).collect()).into(),
             HistoryMessage::Request(HistoryRequest::Records(Height(1)..=old())).into(),
@@ -46,8 +46,8 @@ impl Tactic for ReadHistory {
             Message::Dissemination(Fetch(self.old_batches.clone())),
         ];
         for request in requests {
-            attacker.send(attacker.everyone(), request);
-            attacker.count(FaultKind::ReadHistory, "requests for old data");
+            liar.send(liar.everyone(), request);
+            liar.count(FaultKind::ReadHistory, "requests for old data");
         }
         Some(INTERVAL)
     }

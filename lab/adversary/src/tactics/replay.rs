@@ -11,7 +11,7 @@ use tidewater_scenario::FaultKind::Replay as KIND;
 use tidewater_validator::{Machine, Message};
 
 use super::{Heed, Outgoing, Tactic};
-use crate::attacker::Attacker;
+use crate::liar::Liar;
 
 const INTERVAL: Duration = Duration::from_millis(400);
 const TRANSFERS_PER_BATCH: usize = 12;
@@ -37,61 +37,53 @@ impl<T> Default for Hoard<T> {
 impl<T> Hoard<T> {
     const CAPACITY: usize = 256;
 
-    fn offer(&mut self, attacker: &mut Attacker, item: impl FnOnce() -> T) {
+    fn offer(&mut self, liar: &mut Liar, item: impl FnOnce() -> T) {
         self.seen += 1;
         if self.items.len() < Self::CAPACITY {
             self.items.push(item());
-        } else if let Some(slot) = self.items.get_mut(attacker.random.random_range(0..self.seen)) {
+        } else if let Some(slot) = self.items.get_mut(liar.random.random_range(0..self.seen)) {
             *slot = item();
         }
     }
 }
 
 impl Tactic for Replay {
-    fn hear(
-        &mut self,
-        attacker: &mut Attacker,
-        from: ValidatorIndex,
-        message: &mut Message,
-    ) -> Heed {
+    fn hear(&mut self, liar: &mut Liar, from: ValidatorIndex, message: &mut Message) -> Heed {
         match &*message {
-            Message::Dissemination(Push(batch)) if !attacker.colludes_with(from) => {
-                batch
-                    .transfers()
-                    .take(1)
-                    .for_each(|first| self.transfers.offer(attacker, || first));
+            Message::Dissemination(Push(batch)) if !liar.colludes_with(from) => {
+                batch.transfers().take(1).for_each(|first| self.transfers.offer(liar, || first));
             }
             Message::Ordering(Proposal(proposal)) => {
                 let certificates = proposal.block.certificates().iter().take(8).cloned();
                 let again = || Message::Ordering(Certificates(certificates.collect()));
-                self.messages.offer(attacker, again);
+                self.messages.offer(liar, again);
             }
-            Message::Ordering(_) if attacker.random.random_ratio(1, 16) => {
-                self.messages.offer(attacker, || message.clone());
+            Message::Ordering(_) if liar.random.random_ratio(1, 16) => {
+                self.messages.offer(liar, || message.clone());
             }
             _ => {}
         }
         Heed::Pass
     }
 
-    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
-        self.messages.offer(attacker, || outgoing.message.clone());
+    fn say(&mut self, liar: &mut Liar, outgoing: &mut Outgoing) {
+        self.messages.offer(liar, || outgoing.message.clone());
     }
 
-    fn strike(&mut self, attacker: &mut Attacker, _: &dyn Machine) -> Option<Duration> {
-        let mut room = attacker.committee().parameters().max_batch_bytes as usize;
+    fn strike(&mut self, liar: &mut Liar, _: &dyn Machine) -> Option<Duration> {
+        let mut room = liar.committee().parameters().max_batch_bytes as usize;
         let fits =
             |old: &&Transfer| room.checked_sub(old.bytes().len()).map(|left| room = left).is_some();
         // Drawn with replacement: a batch may even hold one transfer twice.
-        let draws = std::iter::from_fn(|| self.transfers.items.choose(&mut attacker.random));
+        let draws = std::iter::from_fn(|| self.transfers.items.choose(&mut liar.random));
         let old: Vec<_> = draws.take(TRANSFERS_PER_BATCH).filter(fits).collect();
         if !old.is_empty() {
-            attacker.publish(attacker.seal(old));
-            attacker.count(KIND, "batches of old transfers");
+            liar.publish(liar.seal(old));
+            liar.count(KIND, "batches of old transfers");
         }
-        if let Some(old) = self.messages.items.choose(&mut attacker.random) {
-            attacker.send(attacker.everyone(), old.clone());
-            attacker.count(KIND, "old messages");
+        if let Some(old) = self.messages.items.choose(&mut liar.random) {
+            liar.send(liar.everyone(), old.clone());
+            liar.count(KIND, "old messages");
         }
         Some(INTERVAL)
     }

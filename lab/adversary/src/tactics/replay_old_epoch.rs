@@ -14,7 +14,7 @@ use tidewater_scenario::FaultKind::ReplayOldEpoch as KIND;
 use tidewater_validator::{Machine, Message};
 
 use super::{Heed, Outgoing, Tactic};
-use crate::attacker::Attacker;
+use crate::liar::Liar;
 
 const INTERVAL: Duration = Duration::from_millis(100);
 const MESSAGES_AT_ONCE: usize = 4;
@@ -26,19 +26,19 @@ pub struct ReplayOldEpoch {
 }
 
 impl Tactic for ReplayOldEpoch {
-    fn hear(&mut self, attacker: &mut Attacker, _: ValidatorIndex, message: &mut Message) -> Heed {
-        keep_proofs(attacker, message);
+    fn hear(&mut self, liar: &mut Liar, _: ValidatorIndex, message: &mut Message) -> Heed {
+        keep_proofs(liar, message);
         Heed::Pass
     }
 
-    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
-        keep_proofs(attacker, &outgoing.message);
+    fn say(&mut self, liar: &mut Liar, outgoing: &mut Outgoing) {
+        keep_proofs(liar, &outgoing.message);
         if let Message::Dissemination(Push(_))
         | Message::Results(_)
         | Message::Handover(_)
         | Message::Ordering(Vote(_) | CommitVote(_)) = &outgoing.message
         {
-            attacker.plot.keep(attacker.committee().epoch(), outgoing.message.clone());
+            liar.plot.keep(liar.committee().epoch(), outgoing.message.clone());
         }
         let stale = self.old.iter().flatten().find_map(|old| match old {
             Message::Ordering(Certificates(certificates)) => certificates.first(),
@@ -47,17 +47,17 @@ impl Tactic for ReplayOldEpoch {
         if let (Message::Ordering(Proposal(proposal)), Some(stale)) = (&mut outgoing.message, stale)
         {
             let block = Block::new(*proposal.block.header(), vec![stale.clone()]);
-            *proposal = attacker.swap_block(proposal, block);
-            attacker.count(KIND, "old certificates proposed");
+            *proposal = liar.swap_block(proposal, block);
+            liar.count(KIND, "old certificates proposed");
         }
     }
 
-    fn strike(&mut self, attacker: &mut Attacker, _: &dyn Machine) -> Option<Duration> {
-        let epoch = attacker.committee().epoch();
-        let old = self.old.get_or_insert_with(|| attacker.plot.kept_before(epoch));
-        for message in old.sample(&mut attacker.random, MESSAGES_AT_ONCE) {
-            attacker.send(attacker.everyone(), message.clone());
-            attacker.count(KIND, "messages of an ended epoch");
+    fn strike(&mut self, liar: &mut Liar, _: &dyn Machine) -> Option<Duration> {
+        let epoch = liar.committee().epoch();
+        let old = self.old.get_or_insert_with(|| liar.plot.kept_before(epoch));
+        for message in old.sample(&mut liar.random, MESSAGES_AT_ONCE) {
+            liar.send(liar.everyone(), message.clone());
+            liar.count(KIND, "messages of an ended epoch");
         }
         (!old.is_empty()).then_some(INTERVAL)
     }
@@ -65,9 +65,9 @@ impl Tactic for ReplayOldEpoch {
 
 /// Of what others say, it keeps only what anyone may pass on. A vote under another's name would get
 /// it banned before its old proofs were looked at.
-fn keep_proofs(attacker: &Attacker, message: &Message) {
+fn keep_proofs(liar: &Liar, message: &Message) {
     let Message::Ordering(Proposal(proposal)) = message else { return };
-    let keep = |proofs| attacker.plot.keep(attacker.committee().epoch(), Message::Ordering(proofs));
+    let keep = |proofs| liar.plot.keep(liar.committee().epoch(), Message::Ordering(proofs));
     keep(SyncInfo(proposal.sync_info.clone()));
     if !proposal.block.certificates().is_empty() {
         keep(Certificates(proposal.block.certificates().to_vec()));

@@ -5,30 +5,25 @@ use tidewater_protocol::ValidatorIndex;
 use tidewater_scenario::FaultKind::SilentLeader as KIND;
 use tidewater_validator::Message;
 
-use super::{Heed, Outgoing, Tactic, canvass};
-use crate::attacker::Attacker;
+use super::{Heed, Outgoing, Tactic, bid_for_lead};
+use crate::liar::Liar;
 
 pub struct SilentLeader;
 
 impl Tactic for SilentLeader {
-    fn hear(
-        &mut self,
-        attacker: &mut Attacker,
-        from: ValidatorIndex,
-        message: &mut Message,
-    ) -> Heed {
-        canvass(attacker, from, message);
+    fn hear(&mut self, liar: &mut Liar, from: ValidatorIndex, message: &mut Message) -> Heed {
+        bid_for_lead(liar, from, message);
         Heed::Pass
     }
 
-    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
-        canvass(attacker, attacker.me(), &mut outgoing.message);
+    fn say(&mut self, liar: &mut Liar, outgoing: &mut Outgoing) {
+        bid_for_lead(liar, liar.me(), &mut outgoing.message);
         match outgoing.message {
             Message::Ordering(Proposal(_)) => {
                 outgoing.to.clear();
-                attacker.count(KIND, "proposals suppressed");
+                liar.count(KIND, "proposals suppressed");
             }
-            Message::Ordering(Pong(_)) => attacker.count(KIND, "bids for the lead"),
+            Message::Ordering(Pong(_)) => liar.count(KIND, "bids for the lead"),
             _ => {}
         }
     }

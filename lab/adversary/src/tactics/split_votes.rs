@@ -13,8 +13,8 @@ use tidewater_protocol::{Round, ValidatorIndex};
 use tidewater_scenario::FaultKind::SplitVotes as KIND;
 use tidewater_validator::{Machine, Message};
 
-use super::{Heed, Outgoing, Tactic, canvass};
-use crate::attacker::Attacker;
+use super::{Heed, Outgoing, Tactic, bid_for_lead};
+use crate::liar::Liar;
 
 #[derive(Default)]
 pub struct SplitVotes {
@@ -29,11 +29,11 @@ struct Play {
 }
 
 impl Play {
-    fn of(attacker: &Attacker, round: Round) -> Self {
-        let (fewest, half) = (attacker.fewest_honest(), attacker.honest_count() / 2);
+    fn of(liar: &Liar, round: Round) -> Self {
+        let (fewest, half) = (liar.fewest_honest(), liar.honest_count() / 2);
         // In half of all runs they stick to one play, since any one may be the worst.
-        let occasion = if attacker.agreed_choice(u64::MAX, 2) == 0 { 0 } else { round.0 };
-        let (proposals, votes, commit_votes) = match attacker.agreed_choice(occasion, 5) {
+        let occasion = if liar.agreed_choice(u64::MAX, 2) == 0 { 0 } else { round.0 };
+        let (proposals, votes, commit_votes) = match liar.agreed_choice(occasion, 5) {
             // No quorum anywhere.
             0 | 1 => (half, 0, 0),
             // A quorum certificate that one honest validator knows of.
@@ -48,18 +48,13 @@ impl Play {
 }
 
 impl Tactic for SplitVotes {
-    fn hear(
-        &mut self,
-        attacker: &mut Attacker,
-        from: ValidatorIndex,
-        message: &mut Message,
-    ) -> Heed {
-        canvass(attacker, from, message);
+    fn hear(&mut self, liar: &mut Liar, from: ValidatorIndex, message: &mut Message) -> Heed {
+        bid_for_lead(liar, from, message);
         Heed::Pass
     }
 
-    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
-        canvass(attacker, attacker.me(), &mut outgoing.message);
+    fn say(&mut self, liar: &mut Liar, outgoing: &mut Outgoing) {
+        bid_for_lead(liar, liar.me(), &mut outgoing.message);
         let Message::Ordering(message) = &mut outgoing.message else { return };
         let round = match &*message {
             Proposal(proposal) => proposal.block.header().round,
@@ -69,7 +64,7 @@ impl Tactic for SplitVotes {
             _ => self.round,
         };
         self.round = self.round.max(round);
-        let play = Play::of(attacker, round);
+        let play = Play::of(liar, round);
         let (shown_to, deed) = match message {
             Proposal(_) => (play.proposals, "proposals shown to a few"),
             Vote(_) => (play.votes, "votes withheld"),
@@ -80,18 +75,18 @@ impl Tactic for SplitVotes {
             Pong(pong) => return pong.sync_info = Default::default(),
             _ => return,
         };
-        if !outgoing.confine(&attacker.circle(round.0, shown_to)).is_empty() {
-            attacker.count(KIND, deed);
+        if !outgoing.confine(&liar.circle(round.0, shown_to)).is_empty() {
+            liar.count(KIND, deed);
         }
     }
 
     /// With all the liars complaining, one impatient honest validator ends any round.
-    fn strike(&mut self, attacker: &mut Attacker, honest: &dyn Machine) -> Option<Duration> {
+    fn strike(&mut self, liar: &mut Liar, honest: &dyn Machine) -> Option<Duration> {
         let status = honest.status().ordering;
-        if status.leader.is_some_and(|leader| !attacker.colludes_with(leader)) {
+        if status.leader.is_some_and(|leader| !liar.colludes_with(leader)) {
             let complaint = Complaint { round: status.round, overdue: None };
-            attacker.send(attacker.everyone(), Message::Ordering(complaint));
-            attacker.count(KIND, "false complaints");
+            liar.send(liar.everyone(), Message::Ordering(complaint));
+            liar.count(KIND, "false complaints");
         }
         Some(Duration::from_millis(300))
     }

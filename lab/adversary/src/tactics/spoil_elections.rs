@@ -14,7 +14,7 @@ use tidewater_validator::{Machine, Message};
 
 use super::stall::{self, Stall};
 use super::{Heed, Outgoing, Tactic, hide_certificates};
-use crate::attacker::Attacker;
+use crate::liar::Liar;
 
 /// How late the colluders vote, from well within the time for a QC to the very end of it.
 const VOTE_DELAYS_MS: [u64; 3] = [230, 300, 370];
@@ -29,12 +29,7 @@ pub struct SpoilElections {
 }
 
 impl Tactic for SpoilElections {
-    fn hear(
-        &mut self,
-        attacker: &mut Attacker,
-        from: ValidatorIndex,
-        message: &mut Message,
-    ) -> Heed {
+    fn hear(&mut self, liar: &mut Liar, from: ValidatorIndex, message: &mut Message) -> Heed {
         match &*message {
             Message::Ordering(Proposal(proposal)) if proposal.ticket.is_some() => {
                 self.election = self.election.max(proposal.block.header().round);
@@ -45,17 +40,17 @@ impl Tactic for SpoilElections {
             }
             _ => {}
         }
-        self.stall.hear(attacker, from, message)
+        self.stall.hear(liar, from, message)
     }
 
-    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
+    fn say(&mut self, liar: &mut Liar, outgoing: &mut Outgoing) {
         hide_certificates(outgoing);
         match &outgoing.message {
             Message::Ordering(Proposal(proposal)) if proposal.ticket.is_some() => {
                 self.election = proposal.block.header().round;
-                outgoing.confine(&attacker.circle(self.election.0, attacker.fewest_honest()));
+                outgoing.confine(&liar.circle(self.election.0, liar.fewest_honest()));
                 let to = std::mem::take(&mut outgoing.to);
-                attacker.send_after(stall::CLOSE.ticket_delay, to, outgoing.message.clone());
+                liar.send_after(stall::CLOSE.ticket_delay, to, outgoing.message.clone());
             }
             Message::Ordering(Proposal(proposal))
                 if proposal.block.header().round == self.election =>
@@ -66,19 +61,19 @@ impl Tactic for SpoilElections {
                 if vote.statement.block.round == self.election && self.voted < self.election =>
             {
                 self.voted = self.election;
-                if attacker.colludes_with(vote.statement.next_proposer) {
-                    self.vote_late(attacker, outgoing);
+                if liar.colludes_with(vote.statement.next_proposer) {
+                    self.vote_late(liar, outgoing);
                 } else {
                     outgoing.to.clear();
-                    self.dissent(attacker);
+                    self.dissent(liar);
                 }
             }
-            _ => self.stall.say(attacker, outgoing),
+            _ => self.stall.say(liar, outgoing),
         }
     }
 
-    fn strike(&mut self, attacker: &mut Attacker, honest: &dyn Machine) -> Option<Duration> {
-        self.stall.strike(attacker, honest)
+    fn strike(&mut self, liar: &mut Liar, honest: &dyn Machine) -> Option<Duration> {
+        self.stall.strike(liar, honest)
     }
 }
 
@@ -88,23 +83,21 @@ impl SpoilElections {
         Self { kind, stall, election: Round(0), voted: Round(0) }
     }
 
-    fn vote_late(&self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
-        let delay_ms = VOTE_DELAYS_MS[attacker.agreed_choice(0, VOTE_DELAYS_MS.len())];
-        outgoing
-            .confine(&attacker.circle(self.election.0, attacker.honest_count().saturating_sub(1)));
+    fn vote_late(&self, liar: &mut Liar, outgoing: &mut Outgoing) {
+        let delay_ms = VOTE_DELAYS_MS[liar.agreed_choice(0, VOTE_DELAYS_MS.len())];
+        outgoing.confine(&liar.circle(self.election.0, liar.honest_count().saturating_sub(1)));
         let to = std::mem::take(&mut outgoing.to);
-        attacker.send_after(Duration::from_millis(delay_ms), to, outgoing.message.clone());
-        attacker.count(self.kind, "votes cast late");
+        liar.send_after(Duration::from_millis(delay_ms), to, outgoing.message.clone());
+        liar.count(self.kind, "votes cast late");
     }
 
-    fn dissent(&self, attacker: &mut Attacker) {
+    fn dissent(&self, liar: &mut Liar) {
         let round = self.election;
-        let timeout =
-            attacker.sign(tidewater_ordering::Timeout { round, highest: Rank::default() });
+        let timeout = liar.sign(tidewater_ordering::Timeout { round, highest: Rank::default() });
         let timeout = Timeout { timeout, sync_info: Default::default() };
         for message in [timeout, Complaint { round, overdue: None }] {
-            attacker.send(attacker.everyone(), Message::Ordering(message));
+            liar.send(liar.everyone(), Message::Ordering(message));
         }
-        attacker.count(self.kind, "honest winners opposed");
+        liar.count(self.kind, "honest winners opposed");
     }
 }

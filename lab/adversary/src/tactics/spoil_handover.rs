@@ -11,21 +11,21 @@ use tidewater_scenario::FaultKind::SpoilHandover as KIND;
 use tidewater_validator::{CatchUpMessage, HandoverMessage, Message};
 
 use super::{Outgoing, Tactic};
-use crate::attacker::Attacker;
+use crate::liar::Liar;
 
 pub struct SpoilHandover;
 
 impl Tactic for SpoilHandover {
-    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
-        let occasion = u64::from(attacker.committee().epoch().0);
+    fn say(&mut self, liar: &mut Liar, outgoing: &mut Outgoing) {
+        let occasion = u64::from(liar.committee().epoch().0);
         match &mut outgoing.message {
             Message::Handover(HandoverMessage::Share(share)) => {
-                if attacker.agreed_choice(!occasion, 2) == 0 {
-                    *share = attacker.sign(CommitVote(attacker.committee().root())).share.signature;
-                    attacker.count(KIND, "false shares");
+                if liar.agreed_choice(!occasion, 2) == 0 {
+                    *share = liar.sign(CommitVote(liar.committee().root())).share.signature;
+                    liar.count(KIND, "false shares");
                 } else {
-                    outgoing.confine(&attacker.circle(occasion, 1));
-                    attacker.count(KIND, "shares for one validator");
+                    outgoing.confine(&liar.circle(occasion, 1));
+                    liar.count(KIND, "shares for one validator");
                 }
             }
             Message::CatchUp(CatchUpMessage::Ancestors(blocks)) => {
@@ -36,7 +36,7 @@ impl Tactic for SpoilHandover {
                     header.timestamp.0 += 1;
                     *block = Arc::new(Block::new(header, Vec::new()));
                 }
-                attacker.count(KIND, "false blocks of ended epochs");
+                liar.count(KIND, "false blocks of ended epochs");
             }
             _ => {}
         }

@@ -12,9 +12,9 @@ use tidewater_protocol::{Block, BlockHeader, Rank, Round, ValidatorIndex};
 use tidewater_scenario::FaultKind;
 use tidewater_validator::{Machine, Message};
 
-use super::regent::{BLOCK_INTERVAL, Regent};
+use super::proposer::{BLOCK_INTERVAL, Proposer};
 use super::{Heed, Outgoing, Tactic};
-use crate::attacker::Attacker;
+use crate::liar::Liar;
 
 /// How much of each limit the liars dare to use.
 #[derive(Clone, Copy)]
@@ -64,7 +64,7 @@ const LEAST_SIZE_FOR_LONGER_HOLD: usize = 29;
 
 pub struct Stall {
     daring: Daring,
-    regent: Regent,
+    proposer: Proposer,
     /// The last round in which it has done its worst.
     spoiled: Round,
     /// The last round that began with a lottery.
@@ -72,43 +72,38 @@ pub struct Stall {
 }
 
 impl Tactic for Stall {
-    fn hear(
-        &mut self,
-        attacker: &mut Attacker,
-        from: ValidatorIndex,
-        message: &mut Message,
-    ) -> Heed {
-        self.regent.hear(attacker, from, message)
+    fn hear(&mut self, liar: &mut Liar, from: ValidatorIndex, message: &mut Message) -> Heed {
+        self.proposer.hear(liar, from, message)
     }
 
-    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
-        self.regent.say(attacker, self.daring.kind, outgoing);
+    fn say(&mut self, liar: &mut Liar, outgoing: &mut Outgoing) {
+        self.proposer.say(liar, self.daring.kind, outgoing);
         match &outgoing.message {
             Message::Ordering(Proposal(proposal)) if proposal.ticket.is_some() => {
                 self.recovery = proposal.block.header().round;
                 let to = std::mem::take(&mut outgoing.to);
-                attacker.send_after(self.daring.ticket_delay, to, outgoing.message.clone());
+                liar.send_after(self.daring.ticket_delay, to, outgoing.message.clone());
             }
             Message::Ordering(Vote(_) | CommitVote(_) | Timeout { .. }) => {
-                outgoing.to.retain(|&peer| attacker.colludes_with(peer));
+                outgoing.to.retain(|&peer| liar.colludes_with(peer));
             }
             _ => {}
         }
     }
 
-    fn strike(&mut self, attacker: &mut Attacker, honest: &dyn Machine) -> Option<Duration> {
+    fn strike(&mut self, liar: &mut Liar, honest: &dyn Machine) -> Option<Duration> {
         let round = honest.status().ordering.round;
-        self.regent.enter(attacker, round);
+        self.proposer.enter(liar, round);
         let is_indulged =
-            round != self.recovery && attacker.committee().size() >= LEAST_SIZE_FOR_LONGER_HOLD;
+            round != self.recovery && liar.committee().size() >= LEAST_SIZE_FOR_LONGER_HOLD;
         let hold = if is_indulged { self.daring.first_hold } else { self.daring.winners_hold };
-        let is_due = self.regent.longest_wait(attacker) >= hold;
+        let is_due = self.proposer.longest_wait(liar) >= hold;
         match (round <= self.spoiled, self.daring.kind == FaultKind::StrandOne) {
-            (true, true) => self.propose(attacker, Duration::ZERO),
+            (true, true) => self.propose(liar, Duration::ZERO),
             (true, false) => {}
-            (false, true) if is_due => self.resign_to_one(attacker, round),
-            (false, false) if is_due => self.split_vote(attacker),
-            (false, _) => self.propose(attacker, Duration::MAX),
+            (false, true) if is_due => self.resign_to_one(liar, round),
+            (false, false) if is_due => self.split_vote(liar),
+            (false, _) => self.propose(liar, Duration::MAX),
         }
         Some(BLOCK_INTERVAL)
     }
@@ -116,52 +111,50 @@ impl Tactic for Stall {
 
 impl Stall {
     pub fn new(daring: Daring) -> Self {
-        Self { daring, regent: Regent::default(), spoiled: Round(0), recovery: Round(0) }
+        Self { daring, proposer: Proposer::default(), spoiled: Round(0), recovery: Round(0) }
     }
 
-    fn propose(&mut self, attacker: &mut Attacker, least_wait: Duration) {
-        if let Some(proposal) = self.regent.propose(attacker, least_wait) {
-            attacker.send(attacker.everyone(), Message::Ordering(Proposal(proposal)));
+    fn propose(&mut self, liar: &mut Liar, least_wait: Duration) {
+        if let Some(proposal) = self.proposer.propose(liar, least_wait) {
+            liar.send(liar.everyone(), Message::Ordering(Proposal(proposal)));
         }
     }
 
     /// Shows the leader's timeout to one honest validator, and to the colluders as their cue.
-    fn resign_to_one(&mut self, attacker: &mut Attacker, round: Round) {
-        if !self.regent.reigns() {
+    fn resign_to_one(&mut self, liar: &mut Liar, round: Round) {
+        if !self.proposer.reigns() {
             return;
         }
-        let timeout =
-            attacker.sign(tidewater_ordering::Timeout { round, highest: Rank::default() });
+        let timeout = liar.sign(tidewater_ordering::Timeout { round, highest: Rank::default() });
         let message = Message::Ordering(Timeout { timeout, sync_info: Default::default() });
-        let mut outgoing = Outgoing { to: attacker.everyone(), message };
-        outgoing.confine(&attacker.circle(round.0, 1));
-        attacker.send(outgoing.to, outgoing.message);
-        attacker.count(self.daring.kind, "rounds wasted");
+        let mut outgoing = Outgoing { to: liar.everyone(), message };
+        outgoing.confine(&liar.circle(round.0, 1));
+        liar.send(outgoing.to, outgoing.message);
+        liar.count(self.daring.kind, "rounds wasted");
         self.spoiled = round;
     }
 
-    fn split_vote(&mut self, attacker: &mut Attacker) {
-        let Some(proposal) = self.regent.propose(attacker, Duration::ZERO) else { return };
+    fn split_vote(&mut self, liar: &mut Liar) {
+        let Some(proposal) = self.proposer.propose(liar, Duration::ZERO) else { return };
         let header = *proposal.block.header();
         let timestamp = header.timestamp + Duration::from_micros(1);
         let (is_invalid, is_unsigned) = match self.daring.kind {
-            FaultKind::MisleadOne => FLAWS[attacker.agreed_choice(header.round.0, FLAWS.len())],
+            FaultKind::MisleadOne => FLAWS[liar.agreed_choice(header.round.0, FLAWS.len())],
             _ => (false, false),
         };
         let draw = header.draw + u64::from(is_invalid);
         let block = Block::new(BlockHeader { timestamp, draw, ..header }, Vec::new());
-        let mut rival = attacker.swap_block(&proposal, block);
+        let mut rival = liar.swap_block(&proposal, block);
         if is_unsigned {
             rival.signature = proposal.signature;
         }
-        let misled_count =
-            (attacker.honest_count() + 1).saturating_sub(attacker.committee().quorum());
+        let misled_count = (liar.honest_count() + 1).saturating_sub(liar.committee().quorum());
         let mut outgoing =
-            Outgoing { to: attacker.everyone(), message: Message::Ordering(Proposal(rival)) };
-        let others = outgoing.confine(&attacker.circle(header.round.0, misled_count));
-        attacker.send(outgoing.to, outgoing.message);
-        attacker.send(others, Message::Ordering(Proposal(proposal)));
-        attacker.count(self.daring.kind, "rounds wasted");
+            Outgoing { to: liar.everyone(), message: Message::Ordering(Proposal(rival)) };
+        let others = outgoing.confine(&liar.circle(header.round.0, misled_count));
+        liar.send(outgoing.to, outgoing.message);
+        liar.send(others, Message::Ordering(Proposal(proposal)));
+        liar.count(self.daring.kind, "rounds wasted");
         self.spoiled = header.round;
     }
 }

@@ -17,7 +17,7 @@ use tidewater_validator::{Machine, Message};
 use super::spoil_elections::SpoilElections;
 use super::stall::{self, Daring, Stall};
 use super::{Heed, Outgoing, Tactic, hide_certificates};
-use crate::attacker::Attacker;
+use crate::liar::Liar;
 
 /// The timing, and how many winners in a row strand a voter. A first leader that draws complaints
 /// holds certificates back for longer, but they are announced, and the first winner owes them.
@@ -36,25 +36,20 @@ pub struct StrandOne {
 }
 
 impl Tactic for StrandOne {
-    fn hear(
-        &mut self,
-        attacker: &mut Attacker,
-        from: ValidatorIndex,
-        message: &mut Message,
-    ) -> Heed {
+    fn hear(&mut self, liar: &mut Liar, from: ValidatorIndex, message: &mut Message) -> Heed {
         if self.is_spoiling(message) {
-            return self.spoiler.hear(attacker, from, message);
+            return self.spoiler.hear(liar, from, message);
         }
         match &*message {
             Message::Ordering(Timeout { timeout, .. })
                 if timeout.statement.round > self.stranded =>
             {
                 self.stranded = timeout.statement.round;
-                if attacker.colludes_with(from) {
+                if liar.colludes_with(from) {
                     let complaint = Complaint { round: self.stranded, overdue: None };
-                    let victim = attacker.circle(self.stranded.0, 1);
-                    let to = victim.iter().filter(|&it| !attacker.colludes_with(it)).collect();
-                    attacker.send(to, Message::Ordering(complaint));
+                    let victim = liar.circle(self.stranded.0, 1);
+                    let to = victim.iter().filter(|&it| !liar.colludes_with(it)).collect();
+                    liar.send(to, Message::Ordering(complaint));
                     return Heed::Swallow;
                 }
             }
@@ -64,19 +59,19 @@ impl Tactic for StrandOne {
             }
             _ => {}
         }
-        self.stall.hear(attacker, from, message)
+        self.stall.hear(liar, from, message)
     }
 
-    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
+    fn say(&mut self, liar: &mut Liar, outgoing: &mut Outgoing) {
         if self.is_spoiling(&outgoing.message) {
-            return self.spoiler.say(attacker, outgoing);
+            return self.spoiler.say(liar, outgoing);
         }
         hide_certificates(outgoing);
-        self.stall.say(attacker, outgoing);
+        self.stall.say(liar, outgoing);
     }
 
-    fn strike(&mut self, attacker: &mut Attacker, honest: &dyn Machine) -> Option<Duration> {
-        self.stall.strike(attacker, honest)
+    fn strike(&mut self, liar: &mut Liar, honest: &dyn Machine) -> Option<Duration> {
+        self.stall.strike(liar, honest)
     }
 }
 

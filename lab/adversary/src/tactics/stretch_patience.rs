@@ -10,9 +10,9 @@ use tidewater_protocol::ValidatorIndex;
 use tidewater_scenario::FaultKind::StretchPatience as KIND;
 use tidewater_validator::{Machine, Message};
 
-use super::regent::{BLOCK_INTERVAL, Regent};
+use super::proposer::{BLOCK_INTERVAL, Proposer};
 use super::{Heed, Outgoing, Tactic};
-use crate::attacker::Attacker;
+use crate::liar::Liar;
 
 /// With a round trip and a block interval, this is just within 2.25 s.
 const DELAY: Duration = Duration::from_millis(1_750);
@@ -21,31 +21,26 @@ const DELAY_STEP: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct StretchPatience {
-    regent: Regent,
+    proposer: Proposer,
     delay: Duration,
 }
 
 impl Tactic for StretchPatience {
-    fn hear(
-        &mut self,
-        attacker: &mut Attacker,
-        from: ValidatorIndex,
-        message: &mut Message,
-    ) -> Heed {
-        self.regent.hear(attacker, from, message)
+    fn hear(&mut self, liar: &mut Liar, from: ValidatorIndex, message: &mut Message) -> Heed {
+        self.proposer.hear(liar, from, message)
     }
 
-    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
-        self.regent.say(attacker, KIND, outgoing);
+    fn say(&mut self, liar: &mut Liar, outgoing: &mut Outgoing) {
+        self.proposer.say(liar, KIND, outgoing);
     }
 
-    fn strike(&mut self, attacker: &mut Attacker, honest: &dyn Machine) -> Option<Duration> {
-        self.regent.enter(attacker, honest.status().ordering.round);
+    fn strike(&mut self, liar: &mut Liar, honest: &dyn Machine) -> Option<Duration> {
+        self.proposer.enter(liar, honest.status().ordering.round);
         let delay = std::mem::take(&mut self.delay);
-        if let Some(proposal) = self.regent.propose(attacker, delay) {
+        if let Some(proposal) = self.proposer.propose(liar, delay) {
             self.delay = DELAY.min(delay + DELAY_STEP);
-            attacker.send(attacker.everyone(), Message::Ordering(Proposal(proposal)));
-            attacker.count(KIND, "blocks of old certificates");
+            liar.send(liar.everyone(), Message::Ordering(Proposal(proposal)));
+            liar.count(KIND, "blocks of old certificates");
         }
         Some(BLOCK_INTERVAL)
     }

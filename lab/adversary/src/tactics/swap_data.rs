@@ -12,34 +12,32 @@ use tidewater_validator::{CatchUpMessage, HistoryMessage, HistoryReply, Message,
 
 use super::withhold::hoard;
 use super::{Outgoing, Tactic};
-use crate::attacker::Attacker;
+use crate::liar::Liar;
 
 pub struct SwapData;
 
 impl Tactic for SwapData {
-    fn say(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
-        hoard(attacker, outgoing, KIND);
-        if outgoing.to.iter().all(|&peer| attacker.colludes_with(peer)) {
+    fn say(&mut self, liar: &mut Liar, outgoing: &mut Outgoing) {
+        hoard(liar, outgoing, KIND);
+        if outgoing.to.iter().all(|&peer| liar.colludes_with(peer)) {
             return;
         }
         match &mut outgoing.message {
             Message::Dissemination(Served { batches, .. }) => {
                 for batch in batches {
                     *batch = look_alike(batch);
-                    attacker.count(KIND, "batches swapped");
+                    liar.count(KIND, "batches swapped");
                 }
             }
-            Message::Ordering(Blocks(blocks)) => swap_one(attacker, blocks, KIND),
-            Message::CatchUp(CatchUpMessage::Reply(commits)) => {
-                rewrite_chain(attacker, commits, KIND)
-            }
+            Message::Ordering(Blocks(blocks)) => swap_one(liar, blocks, KIND),
+            Message::CatchUp(CatchUpMessage::Reply(commits)) => rewrite_chain(liar, commits, KIND),
             Message::Results(ResultsMessage::Certificates(certificates)) => {
                 for certificate in certificates {
                     certificate.statement.results.root.0[0] ^= 1;
-                    attacker.count(KIND, "results swapped");
+                    liar.count(KIND, "results swapped");
                 }
             }
-            Message::History(HistoryMessage::Reply(reply)) => rewrite_history(attacker, reply),
+            Message::History(HistoryMessage::Reply(reply)) => rewrite_history(liar, reply),
             _ => {}
         }
     }
@@ -57,44 +55,43 @@ fn look_alike(batch: &Batch) -> Batch {
 }
 
 /// Mostly swaps a commit's tip, and then all fits together but the signature on its proof.
-pub(super) fn rewrite_chain(attacker: &mut Attacker, commits: &mut [Commit], kind: FaultKind) {
-    if let Some(Commit { blocks, proof }) = commits.choose_mut(&mut attacker.random) {
-        let first =
-            if attacker.random.random_ratio(3, 4) { blocks.len().saturating_sub(1) } else { 0 };
-        swap_one(attacker, &mut blocks[first..], kind);
+pub(super) fn rewrite_chain(liar: &mut Liar, commits: &mut [Commit], kind: FaultKind) {
+    if let Some(Commit { blocks, proof }) = commits.choose_mut(&mut liar.random) {
+        let first = if liar.random.random_ratio(3, 4) { blocks.len().saturating_sub(1) } else { 0 };
+        swap_one(liar, &mut blocks[first..], kind);
         proof.statement.0 = blocks.last().map_or(proof.statement.0, |tip| tip.reference());
     }
 }
 
 /// Makes one block skip its batches.
-fn swap_one(attacker: &mut Attacker, blocks: &mut [Arc<Block>], kind: FaultKind) {
+fn swap_one(liar: &mut Liar, blocks: &mut [Arc<Block>], kind: FaultKind) {
     if !blocks.is_empty() {
-        let block = &mut blocks[attacker.random.random_range(0..blocks.len())];
+        let block = &mut blocks[liar.random.random_range(0..blocks.len())];
         let mut header = *block.header();
         header.timestamp.0 += u64::from(block.certificates().is_empty());
         *block = Arc::new(Block::new(header, Vec::new()));
-        attacker.count(kind, "blocks swapped");
+        liar.count(kind, "blocks swapped");
     }
 }
 
 /// Vouches for a newer snapshot that does not exist, and for true ones, which it then spoils.
-fn rewrite_history(attacker: &mut Attacker, reply: &mut HistoryReply) {
+fn rewrite_history(liar: &mut Liar, reply: &mut HistoryReply) {
     let bytes = match reply {
         HistoryReply::Offers(offers) => {
             if let Some(mut invented) = offers.first().copied() {
                 invented.height = invented.height.next();
-                offers.pop_if(|_| attacker.random.random());
+                offers.pop_if(|_| liar.random.random());
                 offers.insert(0, invented);
             }
             None
         }
         HistoryReply::Piece(_, _, bytes) => Some(bytes),
-        HistoryReply::Records(records) => records.choose_mut(&mut attacker.random),
+        HistoryReply::Records(records) => records.choose_mut(&mut liar.random),
         HistoryReply::RecordPiece(piece) => Some(&mut piece.bytes),
         HistoryReply::Description(_) => None,
     };
-    if let Some(byte) = bytes.and_then(|bytes| bytes.choose_mut(&mut attacker.random)) {
+    if let Some(byte) = bytes.and_then(|bytes| bytes.choose_mut(&mut liar.random)) {
         *byte ^= 1;
-        attacker.count(KIND, "history swapped");
+        liar.count(KIND, "history swapped");
     }
 }

@@ -1,8 +1,8 @@
 //! A wide-area network on one machine: TCP relays that delay, hold and drop.
 //!
-//! A relay stands in front of each validator's doors. It needs no privileges and no kernel
-//! support for traffic shaping. It knows who is calling from the loopback address that was
-//! dialled, so a committee needs a port for each door and not one for each pair.
+//! A relay stands in front of each validator's ports. It needs no privileges and no kernel support
+//! for traffic shaping. It knows who is calling from the loopback address that was dialled, so a
+//! committee needs a port for each of those and not one for each pair.
 //!
 //! It is not a packet network. Bytes are delayed faithfully, but TCP's congestion control and
 //! retransmission see only the loopback hop to the relay.

@@ -1,4 +1,4 @@
-//! Raw bytes to the client port of a real, running validator: HTTP, JSON, the door and the reads.
+//! Raw bytes to the client port of a real, running validator: HTTP, JSON, admission and the reads.
 //!
 //! The validator must go on answering. A panic on one of its own threads does not come out
 //! here, so whoever runs this target must watch for those, as libFuzzer and the tests do.

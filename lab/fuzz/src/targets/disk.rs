@@ -1,6 +1,6 @@
 //! A validator's data folder, damaged at will and then started from.
 //!
-//! An input is a list of injuries. The start may be refused only if the folder's identity is
+//! An input is a list of corruptions. The start may be refused only if the folder's identity is
 //! gone. After it, every entry of the log reads as it was written, or not at all.
 
 use std::sync::LazyLock;

@@ -1,7 +1,7 @@
 //! Client signatures, judged by every verifier that a validator may use and by ed25519-consensus.
 //!
-//! Validators that disagree on one signature would shun each other. Random bytes are never a
-//! valid signature, so an input is a recipe: the fuzzer signs, with keys and nonces of odd kinds.
+//! Validators that disagree on one signature would ban each other. Random bytes are never a valid
+//! signature, so an input is a recipe: the fuzzer signs, with keys and nonces of odd kinds.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::constants::EIGHT_TORSION;

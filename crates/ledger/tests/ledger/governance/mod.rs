@@ -58,7 +58,7 @@ impl Council {
         self.books.execute(self.now_ms, &[]);
     }
 
-    /// Also checks that a rejection changes nothing, and that the door would have foreseen it.
+    /// Also checks that a rejection changes nothing, and that admission would have foreseen it.
     fn execute(&mut self, transfer: Transfer) -> Result<(), Rejection> {
         let verified = self.network.committee.verify_transfers(vec![transfer.clone()]).remove(0);
         assert!(verified.is_ok() || transfer.governance_entry().is_none(), "{verified:?}");

@@ -53,7 +53,7 @@ impl Kit {
     }
 }
 
-pub(crate) struct Attacker {
+pub(crate) struct Liar {
     pub kit: Kit,
     pub plot: Plot,
     pub random: ChaCha8Rng,
@@ -69,7 +69,7 @@ pub(crate) struct Attacker {
     published: VecDeque<(BatchDigest, Tally<BatchHeader>)>,
 }
 
-impl Attacker {
+impl Liar {
     pub fn new(kit: Kit, plot: Plot) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(kit.seed);
         random.set_stream(kit.signer.index().0.into());

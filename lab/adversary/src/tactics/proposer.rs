@@ -12,8 +12,8 @@ use tidewater_protocol::{
 use tidewater_scenario::FaultKind;
 use tidewater_validator::Message;
 
-use super::{Heed, Outgoing, canvass};
-use crate::attacker::Attacker;
+use super::{Heed, Outgoing, bid_for_lead};
+use crate::liar::Liar;
 
 /// Often enough that the voters always have a block which is not final yet.
 pub(crate) const BLOCK_INTERVAL: Duration = Duration::from_millis(100);
@@ -24,7 +24,7 @@ const MOST_CERTIFICATES: usize = 256;
 
 /// Holds one round's state. The blocks that it makes are valid, and never close the round.
 #[derive(Default)]
-pub(crate) struct Regent {
+pub(crate) struct Proposer {
     began_at: Option<Timestamp>,
     round: Round,
     /// The header of the next block, and the proofs to send with it.
@@ -35,42 +35,42 @@ pub(crate) struct Regent {
     candidate: Option<Arc<Block>>,
 }
 
-impl Regent {
-    pub fn enter(&mut self, attacker: &Attacker, round: Round) {
-        let began_at = Some(*self.began_at.get_or_insert(attacker.now));
+impl Proposer {
+    pub fn enter(&mut self, liar: &Liar, round: Round) {
+        let began_at = Some(*self.began_at.get_or_insert(liar.now));
         if round > self.round {
             *self = Self { began_at, round, ..Self::default() };
         }
     }
 
     /// Ignores the honest validators' pings, and holds back complaints and overruled proposals.
-    pub fn say(&mut self, attacker: &mut Attacker, kind: FaultKind, outgoing: &mut Outgoing) {
-        play_dead(attacker, kind, outgoing);
-        self.stand_empty(attacker, outgoing);
+    pub fn say(&mut self, liar: &mut Liar, kind: FaultKind, outgoing: &mut Outgoing) {
+        play_dead(liar, kind, outgoing);
+        self.stand_empty(liar, outgoing);
         let is_grievance =
             matches!(outgoing.message, Message::Ordering(Complaint { .. } | Waiting(_)));
-        if is_grievance || self.overrules(attacker, &outgoing.message) {
+        if is_grievance || self.overrules(liar, &outgoing.message) {
             outgoing.to.clear();
         }
     }
 
     /// Takes the certificates out of a candidate, since a winner that carried them would serve the
     /// clients. The honest machine does not know that block, and is handed it when it asks.
-    fn stand_empty(&mut self, attacker: &mut Attacker, outgoing: &mut Outgoing) {
+    fn stand_empty(&mut self, liar: &mut Liar, outgoing: &mut Outgoing) {
         match &mut outgoing.message {
             Message::Ordering(ordering::Message::Proposal(proposal))
                 if proposal.ticket.is_some() =>
             {
-                self.enter(attacker, proposal.block.header().round);
+                self.enter(liar, proposal.block.header().round);
                 *proposal =
-                    attacker.swap_block(proposal, Block::new(*proposal.block.header(), Vec::new()));
+                    liar.swap_block(proposal, Block::new(*proposal.block.header(), Vec::new()));
                 self.candidate = Some(proposal.block.clone());
             }
             Message::Ordering(ordering::Message::Fetch(fetch)) => {
                 let asked = self.candidate.iter().filter(|block| block.digest() == fetch.digest);
                 for (block, &peer) in asked.zip(&outgoing.to) {
                     let answer = ordering::Message::Blocks(vec![block.clone()]);
-                    attacker.hear_after(Duration::ZERO, peer, Message::Ordering(answer));
+                    liar.hear_after(Duration::ZERO, peer, Message::Ordering(answer));
                 }
             }
             _ => {}
@@ -79,15 +79,15 @@ impl Regent {
 
     /// Whether a message of the honest machine's must not be sent. Its proposals pass at first,
     /// and its candidates always.
-    fn overrules(&mut self, attacker: &Attacker, message: &Message) -> bool {
+    fn overrules(&mut self, liar: &Liar, message: &Message) -> bool {
         let Message::Ordering(ordering::Message::Proposal(proposal)) = message else {
             return false;
         };
-        self.enter(attacker, proposal.block.header().round);
-        let is_time = self.began_at.is_some_and(|then| attacker.now.since(then) > TAKES_OVER_AFTER);
+        self.enter(liar, proposal.block.header().round);
+        let is_time = self.began_at.is_some_and(|then| liar.now.since(then) > TAKES_OVER_AFTER);
         let is_overruled = is_time && proposal.ticket.is_none();
         if is_overruled {
-            self.usurp(attacker, proposal);
+            self.usurp(liar, proposal);
         } else {
             self.witness(proposal);
         }
@@ -95,15 +95,10 @@ impl Regent {
     }
 
     /// Keeps the lead among the liars, and notes the certificates that it is passed.
-    pub fn hear(
-        &mut self,
-        attacker: &Attacker,
-        from: ValidatorIndex,
-        message: &mut Message,
-    ) -> Heed {
-        canvass(attacker, from, message);
+    pub fn hear(&mut self, liar: &Liar, from: ValidatorIndex, message: &mut Message) -> Heed {
+        bid_for_lead(liar, from, message);
         if let Message::Ordering(ordering::Message::Certificates(certificates)) = message {
-            self.keep(attacker.now, certificates);
+            self.keep(liar.now, certificates);
         }
         Heed::Pass
     }
@@ -117,11 +112,11 @@ impl Regent {
     }
 
     /// Takes the round over at a proposal of the honest machine's, which must not be sent.
-    fn usurp(&mut self, attacker: &Attacker, proposal: &Proposal) {
+    fn usurp(&mut self, liar: &Liar, proposal: &Proposal) {
         if self.next.is_none() {
             let header = BlockHeader { successor: None, ..*proposal.block.header() };
             self.next = Some((header, proposal.sync_info.clone()));
-            self.keep(attacker.now, proposal.block.certificates());
+            self.keep(liar.now, proposal.block.certificates());
         }
     }
 
@@ -136,31 +131,31 @@ impl Regent {
     }
 
     /// For how long the oldest certificate has been kept out.
-    pub fn longest_wait(&self, attacker: &Attacker) -> Duration {
-        self.waiting.front().map_or(Duration::ZERO, |(since, _)| attacker.now.since(*since))
+    pub fn longest_wait(&self, liar: &Liar) -> Duration {
+        self.waiting.front().map_or(Duration::ZERO, |(since, _)| liar.now.since(*since))
     }
 
     /// The next block, with the certificates that have waited for `least_wait`, if it reigns.
-    pub fn propose(&mut self, attacker: &Attacker, least_wait: Duration) -> Option<Proposal> {
-        let timestamp = self.next.as_ref()?.0.timestamp.max(attacker.now);
-        let capacity = attacker.committee().parameters().max_block_certificates as usize;
-        let is_due = |(since, _): &mut (Timestamp, _)| attacker.now.since(*since) >= least_wait;
+    pub fn propose(&mut self, liar: &Liar, least_wait: Duration) -> Option<Proposal> {
+        let timestamp = self.next.as_ref()?.0.timestamp.max(liar.now);
+        let capacity = liar.committee().parameters().max_block_certificates as usize;
+        let is_due = |(since, _): &mut (Timestamp, _)| liar.now.since(*since) >= least_wait;
         let certificates = std::iter::from_fn(|| self.waiting.pop_front_if(is_due))
             .map(|(_, certificate)| certificate)
             .filter(|certificate| certificate.statement.is_in_force_at(timestamp))
             .take(capacity.min(MOST_CERTIFICATES))
             .collect();
-        self.extend(attacker, timestamp, certificates)
+        self.extend(liar, timestamp, certificates)
     }
 
     /// An empty block with the earliest timestamp that is valid, if it reigns.
-    pub fn propose_backdated(&mut self, attacker: &Attacker) -> Option<Proposal> {
-        self.extend(attacker, self.next.as_ref()?.0.timestamp, Vec::new())
+    pub fn propose_backdated(&mut self, liar: &Liar) -> Option<Proposal> {
+        self.extend(liar, self.next.as_ref()?.0.timestamp, Vec::new())
     }
 
     fn extend(
         &mut self,
-        attacker: &Attacker,
+        liar: &Liar,
         timestamp: Timestamp,
         certificates: Vec<Certificate>,
     ) -> Option<Proposal> {
@@ -168,21 +163,16 @@ impl Regent {
         let block = Block::new(BlockHeader { timestamp, ..*next }, certificates);
         (next.height, next.parent) = (block.height().next(), block.digest());
         next.timestamp = timestamp + Duration::from_micros(1);
-        Some(Proposal::new(
-            Arc::new(block),
-            sync_info.clone(),
-            &*attacker.kit.signer,
-            attacker.committee(),
-        ))
+        Some(Proposal::new(Arc::new(block), sync_info.clone(), &*liar.kit.signer, liar.committee()))
     }
 }
 
 /// Answers only the colluders' pings, so that the honest take the liars for dead.
-fn play_dead(attacker: &Attacker, kind: FaultKind, outgoing: &mut Outgoing) {
-    canvass(attacker, attacker.me(), &mut outgoing.message);
+fn play_dead(liar: &Liar, kind: FaultKind, outgoing: &mut Outgoing) {
+    bid_for_lead(liar, liar.me(), &mut outgoing.message);
     if let Message::Ordering(ordering::Message::Pong(_)) = outgoing.message
-        && !outgoing.confine(&attacker.circle(0, 0)).is_empty()
+        && !outgoing.confine(&liar.circle(0, 0)).is_empty()
     {
-        attacker.count(kind, "pings ignored");
+        liar.count(kind, "pings ignored");
     }
 }
