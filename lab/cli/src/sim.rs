@@ -1,7 +1,8 @@
 //! `tidewater-lab sim`: runs a range of seeds in virtual time.
 
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -9,7 +10,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, value_parser};
 use indicatif::ProgressBar;
 use tidewater_protocol::Parameters;
-use tidewater_scenario::{FaultKind, FaultPlan, Wan};
+use tidewater_scenario::{FaultKind, FaultPlan, Payment, Wan};
 use tidewater_simulator::{Run, Scenario, Situation, Trace, run_seeds, simulate};
 
 use crate::Verdict;
@@ -50,6 +51,9 @@ pub struct Sim {
     seconds: Option<f64>,
     #[command(flatten)]
     shape: ShapeOptions,
+    /// Sends the rows of this CSV, as `bench --trace` does. Wallets are taken modulo the run's own.
+    #[arg(long, value_name = "FILE", requires = "hosts", conflicts_with_all = ["rate", "seconds", "hot_spot", "banks", "via", "multi_leg", "burst", "waves"])]
+    load: Option<PathBuf>,
     /// Divides the limits that are counted in bytes, so that a light load presses on them.
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     shrink: Option<u32>,
@@ -96,11 +100,15 @@ impl Sim {
             faults.iter().flat_map(|plan| &plan.faults).all(|it| it.kind != FaultKind::WipeInTurn),
             "wipe-in-turn asks the admin port as an operator does, so only `bench` can inject it"
         );
+        let recorded_load = self.load.as_deref().map(|path| self.read_load(path)).transpose()?;
         let from = Duration::from_secs(self.trace_from);
         let trace = self.trace.clone().map(|validators| Trace { validators, from });
 
         let run = |seed| {
-            let scenario = self.scenario(seed, wan.as_ref(), faults.as_ref());
+            let mut scenario = self.scenario(seed, wan.as_ref(), faults.as_ref());
+            if let Some(payments) = &recorded_load {
+                scenario = scenario.with_recorded_load(payments.clone());
+            }
             trace.iter().for_each(|_| println!("{scenario}"));
             let run = match self.situation {
                 Some(situation) => situation.simulate(&scenario, trace.as_ref()),
@@ -130,6 +138,11 @@ impl Sim {
             Some(kind) => bail!("the {kind} fault never took effect"),
             None => Ok(Verdict::Held),
         }
+    }
+
+    fn read_load(&self, path: &Path) -> Result<Arc<[Payment]>> {
+        let rows = tidewater_scenario::Trace::open(path, self.validators.into(), u32::MAX)?;
+        rows.collect::<Result<_, _>>().with_context(|| format!("in {}", path.display()))
     }
 
     fn is_drawn(&self) -> bool {

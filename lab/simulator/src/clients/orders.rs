@@ -18,9 +18,16 @@ const DEADLINE_MARGIN: Duration = Duration::from_secs(2);
 /// has their mean size. So a sample varies no more than the whole load does.
 pub fn payments(scenario: &Scenario) -> Box<dyn Iterator<Item = Payment>> {
     let seconds = if scenario.is_open_ended() { 86_400.0 } else { scenario.workload.seconds };
-    let all = Workload { seconds, ..scenario.workload.clone() }.payments(scenario.validators);
+    let wallets = scenario.workload.wallets;
+    let funded = move |it: Payment| Payment { from: it.from % wallets, to: it.to % wallets, ..it };
+    let all: Box<dyn Iterator<Item = Payment>> = match scenario.recorded_load.clone() {
+        Some(rows) => Box::new((0..rows.len()).map(move |row| funded(rows[row].clone()))),
+        None => Box::new(
+            Workload { seconds, ..scenario.workload.clone() }.payments(scenario.validators),
+        ),
+    };
     if !scenario.is_sampled {
-        return Box::new(all);
+        return all;
     }
     let (weight, size) = (scenario.weight, scenario.validators as u32);
     // Clients start part of the way, or all would make their first payments at the same time.

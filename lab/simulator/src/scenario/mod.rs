@@ -7,13 +7,14 @@ mod twins;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use tidewater_protocol::{Parameters, ValidatorIndex};
-use tidewater_scenario::{FaultPlan, KEY_CHANGE_INTERVAL_MS, Wan, Workload};
+use tidewater_scenario::{FaultPlan, KEY_CHANGE_INTERVAL_MS, Payment, Wan, Workload};
 use tidewater_storage::Options;
 
 pub(crate) use self::handovers::Step;
@@ -46,6 +47,8 @@ pub struct Scenario {
     pub faults: FaultPlan,
     /// What clients send.
     pub workload: Workload,
+    /// The rows of a trace, which they then send in its place.
+    pub recorded_load: Option<Arc<[Payment]>>,
     /// Whether clients also overdraw, mint, race their deadlines and repeat themselves.
     pub has_odd_clients: bool,
     /// Whether clients use the SDK's dispatcher. Otherwise they follow a few simple rules of their own.
@@ -107,6 +110,7 @@ impl Scenario {
             wan: KELPLINE.parse().expect("the reference network is sound"),
             faults: FaultPlan::default(),
             workload: Workload::new(20.0, 10.0, 64, seed),
+            recorded_load: None,
             has_odd_clients: false,
             client_patience: Duration::from_millis(1500),
             most_busy_retries: u32::MAX,
@@ -145,6 +149,12 @@ impl Scenario {
         scenario.parameters = Parameters::for_machines(validators, Parameters::USUAL_CORES);
         scenario.workload = Workload::new(150_000.0, 25.0, 1_000, seed);
         scenario.sampled(weight).on_hosts(4)
+    }
+
+    /// Sends these payments, which are in order of time, in place of generated ones.
+    pub fn with_recorded_load(mut self, payments: Arc<[Payment]>) -> Self {
+        self.workload.seconds = payments.last().map_or(0.0, |last| (last.at_us + 1) as f64 / 1e6);
+        Self { recorded_load: Some(payments), ..self }
     }
 
     /// Takes these faults, and makes the load last until a while after them.
