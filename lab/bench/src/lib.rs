@@ -44,6 +44,6 @@ pub use inject::{needs_hooks, needs_relays};
 pub use layout::{Instance, Layout, Shard, Site};
 pub use load::{Load, load};
 pub use network::{await_ready, next_leaders, prepare, start};
-pub use report::{Costs, FaultReport, Quantiles, Report, Second};
+pub use report::{Bank, Costs, FaultReport, Quantiles, Report, Second};
 pub use strike::Strike;
 pub use summary::Summary;

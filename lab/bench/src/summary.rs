@@ -44,6 +44,15 @@ pub(crate) struct Run {
     pub clients: BTreeMap<String, u64>,
     /// How late the generator handed transfers to the SDK. It is part of their latency.
     pub generator_lag: Latencies,
+    /// The same two, by the client's home.
+    pub by_client: BTreeMap<u16, ClientCounts>,
+}
+
+/// What one client met with.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ClientCounts {
+    pub counters: BTreeMap<String, u64>,
+    pub longest_lag_ms: Option<f64>,
 }
 
 /// The submissions, counted.
@@ -57,6 +66,8 @@ pub(crate) struct Traffic {
     pub by_region: BTreeMap<usize, Latencies>,
     /// The same, by the client's home.
     pub by_client: BTreeMap<u16, Latencies>,
+    /// The longest of those waits in microseconds, and the second in which it began.
+    pub slowest_by_client: BTreeMap<u16, (u64, u64)>,
     /// Offered and acked, by the client's home.
     pub by_home: BTreeMap<u16, (u64, u64)>,
     /// By the second in which they were to be sent.
@@ -90,6 +101,8 @@ impl Traffic {
                 region.or_insert_with(|| Latencies::new(3)).record(waited_us);
                 let client = traffic.by_client.entry(sent.home);
                 client.or_insert_with(|| Latencies::new(3)).record(waited_us);
+                let slowest = traffic.slowest_by_client.entry(sent.home).or_default();
+                *slowest = (waited_us.unwrap_or(u64::MAX), sent_at.as_secs()).max(*slowest);
             }
             if let Some(position) = sent.position() {
                 traffic.acked_length = traffic.acked_length.max(position.next().0);
@@ -108,6 +121,7 @@ impl Traffic {
         merge_maps(&mut self.endings, other.endings, add);
         merge_maps(&mut self.by_region, other.by_region, Latencies::merge);
         merge_maps(&mut self.by_client, other.by_client, Latencies::merge);
+        merge_maps(&mut self.slowest_by_client, other.slowest_by_client, |a, b| *a = *b.max(a));
         merge_maps(&mut self.by_home, other.by_home, |a, b| *a = (a.0 + b.0, a.1 + b.1));
         merge_maps(&mut self.by_second, other.by_second, Latencies::merge);
         merge_maps(&mut self.receipts_by_second, other.receipts_by_second, add);
@@ -141,6 +155,7 @@ impl Summary {
             (Some(ours), Some(theirs)) => {
                 ensure!(ours.start_us == theirs.start_us, "these summaries are of different runs");
                 ours.usage.extend(theirs.usage);
+                ours.by_client.extend(theirs.by_client);
                 ours.generator_lag.merge(&theirs.generator_lag);
                 merge_maps(&mut ours.clients, theirs.clients, add);
             }

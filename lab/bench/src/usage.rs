@@ -9,6 +9,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use procfs::process::Process;
+use procfs::{CurrentSI, KernelStats};
 use serde::{Deserialize, Serialize};
 
 use crate::layout::Service;
@@ -26,6 +27,10 @@ pub(crate) const EVIDENCE: &str = "evidence_total";
 pub struct Usage {
     /// User and system time in each second.
     pub cpu_ms: Vec<u32>,
+    /// The time for which its host's cores were idle in each second.
+    pub host_idle_ms: Vec<u32>,
+    /// The time that other virtual machines took from them.
+    pub host_stolen_ms: Vec<u32>,
     /// Resident memory at the end of each second; 0 while it is down.
     pub rss_mb: Vec<u32>,
     /// The most resident memory that any of its processes ever had.
@@ -87,12 +92,20 @@ struct Sampler {
     layout: Layout,
     validator: u16,
     last: Readings,
+    /// The host's idle and stolen time at the last sample.
+    last_host_ms: [u64; 2],
     usage: Usage,
 }
 
 impl Sampler {
     fn new(layout: Layout, validator: u16) -> Self {
-        Self { layout, validator, last: Readings::default(), usage: Usage::default() }
+        Self {
+            layout,
+            validator,
+            last: Readings::default(),
+            last_host_ms: [0; 2],
+            usage: Usage::default(),
+        }
     }
 
     fn run(mut self, start_us: u64, stop: &AtomicBool) -> Usage {
@@ -121,6 +134,10 @@ impl Sampler {
         let (cpu_ms, rss_mb) = found.and_then(|one| self.read(&one, in_detail)).unwrap_or((0, 0));
         self.usage.cpu_ms.push(cpu_ms);
         self.usage.rss_mb.push(rss_mb);
+        let [idle_before, stolen_before] = self.last_host_ms;
+        self.last_host_ms = host_idle_and_stolen_ms().unwrap_or(self.last_host_ms);
+        self.usage.host_idle_ms.push(self.last_host_ms[0].saturating_sub(idle_before) as u32);
+        self.usage.host_stolen_ms.push(self.last_host_ms[1].saturating_sub(stolen_before) as u32);
     }
 
     fn read(&mut self, process: &Process, in_detail: bool) -> Option<(u32, u32)> {
@@ -162,6 +179,11 @@ fn add_growth(
 
 fn ticks_to_ms(ticks: u64) -> u64 {
     ticks * 1000 / procfs::ticks_per_second()
+}
+
+fn host_idle_and_stolen_ms() -> Option<[u64; 2]> {
+    let cores = KernelStats::current().ok()?.total;
+    Some([cores.idle + cores.iowait.unwrap_or(0), cores.steal.unwrap_or(0)].map(ticks_to_ms))
 }
 
 fn threads(process: &Process) -> BTreeMap<String, f64> {

@@ -205,6 +205,8 @@ fn peers_refuse_swapped_batches_from_a_validator_that_they_trusted() {
 fn clients_catch_a_validator_that_lies_to_them() {
     let report = assert_survives(4, &["lie-to-clients [3] 1"]);
     assert!(report.clients["bad_answers"] > 0, "{report}");
+    let deceived = report.banks.iter().find(|bank| bank.home == 3).expect("each bank has a row");
+    assert!(deceived.client["bad_answers"] > 0, "{report}");
     assert!(report.faults[0].effects["false_expiries"] > 0, "{report}");
     assert!(report.faults[0].effects["false_balances"] > 0, "{report}");
     assert!(report.costs.counters.contains_key("evidence_total/3"), "peers keep the proof");

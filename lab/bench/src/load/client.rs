@@ -7,13 +7,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tidewater_checker::{Ending, Submission};
-use tidewater_client::{Client, Completion, Completions, Failure, Network, Route, Submitter};
+use tidewater_client::{
+    Client, Completion, Completions, Counters, Failure, Network, Route, Submitter,
+};
 use tidewater_protocol::{Genesis, Timestamp, Transfer, ValidatorIndex};
 use tidewater_scenario::Payment;
 use tokio::sync::mpsc;
 
 use super::Tally;
 use crate::latencies::Latencies;
+use crate::summary::ClientCounts;
 use crate::{Layout, clock, network};
 
 /// A minute of volleys: by then their deadlines have passed, and the SDK makes room again.
@@ -37,6 +40,7 @@ pub(super) struct Endings {
     pub submissions: Vec<Vec<Submission>>,
     pub counters: BTreeMap<String, u64>,
     pub lag: Latencies,
+    pub by_client: BTreeMap<u16, ClientCounts>,
 }
 
 pub(super) struct Clients(BTreeMap<u16, Client>);
@@ -74,6 +78,7 @@ impl Clients {
             queues.insert(home, queue);
             let sending = tokio::spawn(send(volleys, submitter, start, tally.clone()));
             tasks.push((
+                home,
                 client,
                 sending,
                 tokio::spawn(record(completions, home, start, tally.clone())),
@@ -81,17 +86,24 @@ impl Clients {
         }
         let endings = async move {
             let (submissions, counters, lag) = (Vec::new(), BTreeMap::new(), Latencies::new(2));
-            let mut endings = Endings { submissions, counters, lag };
-            for (client, sending, recording) in tasks {
-                endings.lag.merge(&sending.await?);
+            let mut endings = Endings { submissions, counters, lag, by_client: BTreeMap::new() };
+            for (home, client, sending, recording) in tasks {
+                let lag = sending.await?;
+                endings.lag.merge(&lag);
                 endings.submissions.push(recording.await?);
-                let seen = client.counters();
-                let names = ["refusals", "failovers", "bad_answers"];
-                for (name, count) in
-                    names.iter().zip([seen.refusals, seen.failovers, seen.bad_answers])
-                {
-                    *endings.counters.entry(name.to_string()).or_default() += count;
+                let Counters { refusals, failovers, bad_answers, .. } = client.counters();
+                let named = [
+                    ("refusals", refusals),
+                    ("failovers", failovers),
+                    ("bad_answers", bad_answers),
+                ];
+                let counters = BTreeMap::from(named.map(|(name, count)| (name.to_owned(), count)));
+                for (name, count) in &counters {
+                    *endings.counters.entry(name.clone()).or_default() += count;
                 }
+                endings
+                    .by_client
+                    .insert(home, ClientCounts { counters, longest_lag_ms: lag.quantile_ms(1.0) });
             }
             Ok(endings)
         };

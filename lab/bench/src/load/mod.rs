@@ -129,8 +129,8 @@ pub async fn load(layout: &Layout, shard: Shard, load: &Load, launcher: &Launche
     }
     let ended: usize = endings.submissions.iter().map(Vec::len).sum();
     ensure!(ended == offered, "the SDK took {offered} transfers and reported on {ended}");
-    let (clients, generator_lag) = (endings.counters, endings.lag);
-    let run = Run { start_us, workload, usage: watch.finish(), clients, generator_lag };
+    let (clients, generator_lag, by_client) = (endings.counters, endings.lag, endings.by_client);
+    let run = Run { start_us, workload, usage: watch.finish(), clients, generator_lag, by_client };
     save(layout, &run, &endings.submissions).context("cannot save the record")
 }
 

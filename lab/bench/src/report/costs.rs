@@ -105,7 +105,7 @@ fn means(all: &[&Usage], of: fn(&Usage) -> &BTreeMap<String, f64>) -> BTreeMap<S
     means
 }
 
-fn stages(counters: &BTreeMap<String, f64>) -> BTreeMap<String, f64> {
+pub(super) fn stages(counters: &BTreeMap<String, f64>) -> BTreeMap<String, f64> {
     let mean_ms = |(name, seconds): (&String, &f64)| {
         let stage = name.strip_prefix("stage_seconds_sum/")?;
         let count = counters.get(&format!("stage_seconds_count/{stage}"))?;

@@ -1,5 +1,6 @@
 //! The report of a run. `docs/lab.md` defines every field.
 
+mod banks;
 mod costs;
 mod text;
 
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_checker::{Promise, Violation, check_recovery, compare_logs};
 use tidewater_scenario::{Fault, FaultKind, Workload};
 
+pub use self::banks::Bank;
 pub use self::costs::Costs;
 use crate::consequences::{is_excused, is_malicious};
 use crate::latencies::Latencies;
@@ -77,6 +79,9 @@ pub struct Report {
     pub log_length: u64,
     /// One row for each second.
     pub timeline: Vec<Second>,
+    /// One row for each client, the worst served first. Early reports lack it.
+    #[serde(default)]
+    pub banks: Vec<Bank>,
     /// Empty when all promises held.
     pub violations: Vec<Violation>,
 }
@@ -108,6 +113,12 @@ pub struct Second {
     pub rss_mb: u32,
     /// The mean honest validator.
     pub cores: f64,
+    /// What the mean honest validator's host left unused. Early reports lack this and the next.
+    #[serde(default)]
+    pub idle_cores: f64,
+    /// The most that other virtual machines took from any such host.
+    #[serde(default)]
+    pub most_stolen_cores: f64,
 }
 
 /// One fault, and what it really did.
@@ -183,6 +194,7 @@ impl Report {
             logs_compared: summary.logs.len(),
             log_length: longest.map_or(0, |log| log.whole_length()),
             timeline: timeline(summary, run, &honest),
+            banks: banks::banks(summary, run),
             violations: violations(summary, &honest),
         })
     }
@@ -225,7 +237,10 @@ fn timeline(summary: &Summary, run: &Run, honest: &[&Usage]) -> Vec<Second> {
     let row = |second: u64| {
         let sent = traffic.by_second.get(&second);
         let sample = |samples: &[u32]| samples.get(second as usize).copied().unwrap_or(0);
-        let cpu_ms: u32 = honest.iter().map(|usage| sample(&usage.cpu_ms)).sum();
+        let cores = |of: fn(&Usage) -> &[u32]| {
+            honest.iter().map(move |usage| f64::from(sample(of(usage))) / 1000.0)
+        };
+        let mean_cores = |of| cores(of).sum::<f64>() / honest.len().max(1) as f64;
         Second {
             second,
             offered: sent.map_or(0, Latencies::offered),
@@ -233,7 +248,9 @@ fn timeline(summary: &Summary, run: &Run, honest: &[&Usage]) -> Vec<Second> {
             p50_ms: sent.and_then(|sent| sent.quantile_ms(0.5)),
             p99_ms: sent.and_then(|sent| sent.quantile_ms(0.99)),
             rss_mb: honest.iter().map(|usage| sample(&usage.rss_mb)).max().unwrap_or(0),
-            cores: f64::from(cpu_ms) / 1000.0 / honest.len().max(1) as f64,
+            cores: mean_cores(|usage| &usage.cpu_ms),
+            idle_cores: mean_cores(|usage| &usage.host_idle_ms),
+            most_stolen_cores: cores(|usage| &usage.host_stolen_ms).fold(0.0, f64::max),
         }
     };
     (0..last_receipt.max(run.workload.seconds.ceil() as u64)).map(row).collect()

@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 
 use indicatif::HumanCount;
 
-use super::{Costs, FaultReport, Quantiles, Report};
+use super::{Bank, Costs, FaultReport, Quantiles, Report};
 
 impl Display for Report {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
@@ -16,6 +16,7 @@ impl Display for Report {
         row("throughput", &format!("{per_s} acked a second by {validators} validators"))?;
         row("latency", &self.latency_ms.to_string())?;
         row("p99, ms", &self.tails())?;
+        self.banks.first().map(|worst| row("worst bank", &worst.to_string())).transpose()?;
         row("generator", &format!("late by {}", self.generator_lag_ms))?;
         let (all, one) = (self.longest_ack_gap_s, self.longest_client_gap_s);
         row("longest gap", &format!("{all:.2} s between receipts; {one:.2} s for one client"))?;
@@ -80,6 +81,19 @@ impl Display for Quantiles {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         let [p50, p99, p999, max] = [self.p50, self.p99, self.p999, self.max].map(|x| figure(x, 1));
         write!(out, "p50 {p50}, p99 {p99}, p99.9 {p999}, max {max} ms")
+    }
+}
+
+impl Display for Bank {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let Self { home, region, slowest_second, .. } = self;
+        let (lag, stolen) =
+            (figure(self.longest_generator_lag_ms, 0), figure(self.stolen_cores, 1));
+        write!(
+            out,
+            "at {home} ({region}), slowest in second {slowest_second} with {stolen} cores stolen; "
+        )?;
+        write!(out, "generator late by up to {lag} ms; {}", list(&self.client))
     }
 }
 
