@@ -105,6 +105,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [A backlog leaves oldest first](backlog.md)
 - [A window for each validator](sdk-windows.md), revised by the next entry
 - [A large bank spreads its transfers, and the SDK loses some rules](sdk-spreading.md)
+- [Uneven loads that we had not tried](uneven-loads.md)
 
 ## The lab
 

@@ -91,7 +91,7 @@ impl<W> Dispatcher<W> {
         let is_too_late = reason == Reason::DeadlinePassed && flight.deadline <= now;
         if is_too_late || flight.objections_for(reason) >= one_honest {
             self.fail(id, now);
-        } else if flight.copied && flight.deadline <= now {
+        } else if flight.may_be_elsewhere() && flight.deadline <= now {
             self.parked.push(id);
         } else if reason.is_about_timing() {
             self.backlog.hold(id, flight.deadline);

@@ -90,6 +90,11 @@ impl Balancer {
         !is_failing && record.backoff_until <= now && record.has_room(on_trust, now)
     }
 
+    /// Whether an endpoint can be relied on to serve a transfer, or else to refuse it at once.
+    pub fn will_answer(&self, slot: Slot, now: Instant) -> bool {
+        !self.health.is_down(slot) && !self[slot].is_suspect(now)
+    }
+
     /// The best endpoint that has room. The client has `open` transfers in all.
     pub fn choose(&mut self, wish: Wish, open: usize, now: Instant) -> Option<Slot> {
         if let Some(slot) = self.continue_run(wish, now) {

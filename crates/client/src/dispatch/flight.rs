@@ -32,8 +32,10 @@ pub(super) struct Flight<W> {
     pub probe: Option<(Slot, Instant)>,
     /// Where else it has been sent, latest last.
     pub tried: Vec<Slot>,
-    /// Whether a copy may be alive anywhere but at the current endpoint.
+    /// Whether a copy that we counted on may be alive anywhere but at the current endpoint.
     pub copied: bool,
+    /// Whether the caller had it sent to endpoints that we expect nothing of (F3).
+    pub has_stray_copy: bool,
     pub hedging: Hedging,
     /// The endpoints that called it invalid, each with its reason.
     pub objections: Vec<(Slot, Reason)>,
@@ -62,6 +64,7 @@ impl<W> Flight<W> {
             probe: None,
             tried: Vec::new(),
             copied: false,
+            has_stray_copy: false,
             hedging: Hedging::default(),
             objections: Vec::new(),
             refusal: None,
@@ -76,9 +79,14 @@ impl<W> Flight<W> {
         self.current.is_some_and(|sending| sending.slot == slot)
     }
 
+    /// Whether it may get into the log by another way than the current attempt.
+    pub fn may_be_elsewhere(&self) -> bool {
+        self.copied || self.has_stray_copy
+    }
+
     /// Begins an attempt, and says how many endpoints are to have it.
     pub fn set_out(&mut self, sending: Sending, lap: u64) -> usize {
-        if !self.copied {
+        if !self.may_be_elsewhere() {
             self.first_sent_at = sending.sent_at;
         }
         (self.current, self.probe, self.refusal) = (Some(sending), None, None);

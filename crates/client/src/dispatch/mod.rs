@@ -221,11 +221,12 @@ impl<W> Dispatcher<W> {
         let failure = flight.failure(self.one_honest());
         let is_badly_signed =
             matches!(failure, Failure::Refused(it) if it.reason == Reason::BadSignature);
+        let may_be_elsewhere = flight.may_be_elsewhere();
         self.failures.push((id, flight.waiter, failure));
         for (bytes, waiter) in flight.other_callers {
             if !is_badly_signed || bytes == flight.bytes {
                 self.failures.push((id, waiter, failure));
-            } else if flight.copied {
+            } else if may_be_elsewhere {
                 // An answer to the first may still come, and would be taken for this one's.
                 self.failures.push((id, waiter, Failure::Unanswered));
             } else {

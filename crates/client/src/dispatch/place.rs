@@ -18,19 +18,25 @@ impl<W> Dispatcher<W> {
         }
     }
 
-    /// Makes the first attempt where the caller has said (F3).
+    /// Makes the first attempt where the caller has said. If that is likely to be in vain, the
+    /// transfer also goes where it would have gone otherwise (F3).
     pub(super) fn send_to_all(&mut self, id: TransferId, slots: &[Slot], now: Instant) {
         let Some(flight) = self.flights.get_mut(&id) else { return };
-        let watched = slots.iter().copied().find(|slot| !self.balancer.health.is_down(*slot));
+        let watched = slots.iter().copied().find(|slot| self.balancer.will_answer(*slot, now));
         let sent_before = self.sends.len();
         for &slot in slots.iter().filter(|slot| Some(**slot) != watched) {
-            flight.copied = true;
             self.sends.push(flight.outgoing(id, slot));
         }
-        let Some(watched) = watched else { return self.place(id, now) };
-        self.send(id, watched, now);
-        let is_sheddable = self.meter.is_over(now) && self.can_spread();
+        flight.has_stray_copy = watched.is_none();
+        flight.copied = watched.is_some() && slots.len() > 1;
+        if let Some(watched) = watched {
+            self.send(id, watched, now);
+        }
+        let is_sheddable = (watched.is_none() || self.meter.is_over(now)) && self.can_spread();
         self.sends[sent_before..].iter_mut().for_each(|it| it.is_sheddable = is_sheddable);
+        if watched.is_none() {
+            self.place(id, now);
+        }
     }
 
     /// Lets the backlog go, until no endpoint has room (F6).
@@ -79,7 +85,7 @@ impl<W> Dispatcher<W> {
     /// A copy may have been in time, and then any honest validator has the receipt.
     fn expire(&mut self, id: TransferId, now: Instant) {
         let Some(flight) = self.flights.get_mut(&id) else { return };
-        if flight.copied {
+        if flight.may_be_elsewhere() {
             return self.seek_another_opinion(id, now);
         }
         let in_its_time = self.latest_refusal.filter(|(_, at)| *at >= flight.handed_in_at);

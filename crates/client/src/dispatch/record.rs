@@ -69,6 +69,11 @@ impl Record {
         now < self.busy_until
     }
 
+    /// Whether it is ejected, or has lost transfers and has yet to earn room for one more.
+    pub fn is_suspect(&self, now: Instant) -> bool {
+        self.is_ejected(now) || (now < self.doubted_until && self.window.held >= self.window.size)
+    }
+
     /// One that has lately neither refused nor failed may exceed its window, up to `on_trust`.
     pub fn has_room(&self, on_trust: usize, now: Instant) -> bool {
         let is_trusted = self.doubted_until <= now && !self.is_busy(now);

@@ -60,6 +60,35 @@ fn the_33_most_preferred_validators_turning_bad_cost_a_few_seconds_once() {
 }
 
 #[test]
+fn f3_a_bank_that_must_try_a_bad_validator_first_does_not_wait_for_it_every_time() {
+    for (name, conduct) in misconduct() {
+        let mut world = World::new(100, 0);
+        world.is_via_home = true;
+        world.offer(2, 5000);
+        world.conduct[0] = conduct;
+        world.offer(2, 40_000);
+        world.drain();
+        let first_attempts = world.sendings.iter().filter(|(_, slot)| *slot == 0).count();
+        assert!(first_attempts >= world.submitted_at_ms.len());
+        let settled_p99_ms = world.latency_ms(0.99, 15_000);
+        assert!(settled_p99_ms < 1000, "{name}: p99 from 10 s on is {settled_p99_ms} ms");
+    }
+}
+
+#[test]
+fn f3_a_named_validator_that_has_recovered_gets_the_only_copy_again() {
+    let mut world = World::new(100, 0);
+    world.is_via_home = true;
+    world.conduct[0] = Conduct::Censors(100);
+    world.offer(2, 5000);
+    world.conduct[0] = Conduct::Honest;
+    world.offer(2, 20_000);
+    world.sendings.clear();
+    world.offer(2, 1000);
+    assert!(world.sendings.iter().all(|(_, slot)| *slot == 0));
+}
+
+#[test]
 fn a_lone_transfer_gets_past_33_bad_validators() {
     for (name, conduct) in misconduct() {
         let mut worst_ms = 0;
