@@ -14,7 +14,7 @@ use crate::sweep::Sweep;
 const SNAPSHOTS_KEPT: usize = 2;
 /// Filling in the past waits while execution is this many blocks behind the present.
 const MAX_LAG_WHILE_FILLING: u64 = 40;
-/// Damage seldom comes alone, so after any the newest blocks are all read: about an hour's.
+/// Damage seldom comes alone, so this many blocks on either side of it are read: about an hour's.
 const SCRUBBED_BLOCKS: u64 = 72_000;
 
 /// Does background work in short steps.
@@ -48,7 +48,7 @@ impl Keeper {
             || self.step_fill()?;
         if !is_busy {
             // Never a reason to be called again at once, which is what keeps it slow.
-            advance(&mut self.scrub, &self.shared)?;
+            self.step_scrub()?;
         }
         Ok(unless_fatal(self.shared.store.maintain())? == Some(true) || is_busy)
     }
@@ -70,7 +70,8 @@ impl Keeper {
         let left = [&self.fill, &self.scrub].into_iter().flatten().map(Sweep::remaining);
         let blocks: u64 = left.map(|heights| heights.end.0.saturating_sub(heights.start.0)).sum();
         // Damage that no scrub has begun to look for counts too.
-        blocks.max(self.shared.trouble.lock().is_damaged.into())
+        let is_damaged = self.shared.trouble.lock().is_damaged;
+        blocks.max((is_damaged || !self.shared.store.damage().is_empty()).into())
     }
 
     /// After a wipe, the fill stops where this validator's earlier archive ends (E20).
@@ -96,22 +97,40 @@ impl Keeper {
     }
 
     fn start_sweeps(&mut self) {
-        let (lost_run, is_scrub_due) = {
-            let mut trouble = self.shared.trouble.lock();
-            trouble.is_damaged |= self.shared.store.take_loss();
-            // Damage found during a scrub may lie in what it has passed, so another must follow.
-            let is_due = self.scrub.is_none() && std::mem::take(&mut trouble.is_damaged);
-            (trouble.lost_run.take(), is_due)
+        let shared = &self.shared;
+        let (lost_run, is_damaged) = {
+            let mut trouble = shared.trouble.lock();
+            (trouble.lost_run.take(), std::mem::take(&mut trouble.is_damaged))
         };
-        let unfilled = self.shared.unfilled.lock().clone();
+        let unfilled = shared.unfilled.lock().clone();
         if let Some(sealer) = lost_run.filter(|sealer| !unfilled.contains(sealer)) {
             self.rebuild.get_or_insert_with(|| Sweep::over(sealer..sealer.next()));
         }
-        if is_scrub_due {
-            let end = self.shared.executed_height().min(self.shared.durable_height()).next();
-            let filled_from = if unfilled.is_empty() { Height(1) } else { unfilled.end };
-            self.scrub = Some(Sweep::over(filled_from.max(end - SCRUBBED_BLOCKS)..end));
+        let newest = shared.executed_height().min(shared.durable_height());
+        if is_damaged {
+            shared.store.damage().add(newest);
         }
+        // The damage may lie below the blocks that a join jumped over, so those come first.
+        if self.scrub.is_none()
+            && self.fill.is_none()
+            && let Some(noted) = shared.store.damage().begin_check()
+        {
+            let first = (noted.start.min(newest) - SCRUBBED_BLOCKS).max(Height(1));
+            let last = (noted.end.min(newest) + SCRUBBED_BLOCKS).min(newest);
+            self.scrub = Some(Sweep::over(first..last.next()));
+        }
+    }
+
+    /// The note of the damage stays on the disk until the repairs are there too (W10).
+    fn step_scrub(&mut self) -> Result<(), Error> {
+        let Some(scrub) = &mut self.scrub else { return Ok(()) };
+        let Shared { store, trouble, .. } = &*self.shared;
+        unless_fatal(scrub.step(&self.shared))?;
+        if scrub.is_done() && !trouble.lock().is_damaged && unless_fatal(store.sync())?.is_some() {
+            unless_fatal(store.damage().end_check())?;
+            self.scrub = None;
+        }
+        Ok(())
     }
 
     fn step_fill(&mut self) -> Result<bool, Error> {

@@ -20,6 +20,7 @@
 
 mod archive;
 mod catalog;
+mod damage;
 pub mod disk;
 mod error;
 mod fuse;
@@ -37,6 +38,7 @@ mod voting;
 
 pub use archive::Archive;
 pub use catalog::Checkpoint;
+pub use damage::DamageNotes;
 pub use disk::{Disk, Folder};
 pub use error::Error;
 pub use identity::Identity;

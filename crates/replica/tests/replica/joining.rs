@@ -31,7 +31,7 @@ fn joined_from<'a>(peer: &Rig<'a>, own_height: u64) -> Rig<'a> {
     join(Rig::at(peer.history, own_height), peer)
 }
 
-fn join<'a>(mut rig: Rig<'a>, peer: &Rig<'a>) -> Rig<'a> {
+pub fn join<'a>(mut rig: Rig<'a>, peer: &Rig<'a>) -> Rig<'a> {
     let (height, steps) = snapshot_of(peer);
     assert!(rig.write(steps));
     let mut rig = rig.after_power_loss(0);

@@ -14,7 +14,6 @@ mod segments;
 mod upkeep;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::BorshDeserialize;
 use parking_lot::{Mutex, RwLock};
@@ -28,7 +27,7 @@ use crate::index::{ArchivedRuns, Entry, Index};
 use crate::record::{Extent, Kind, Location, Record};
 use crate::record_file::RecordWriter;
 use crate::volume::Volume;
-use crate::{Error, Options};
+use crate::{DamageNotes, Error, Options};
 
 /// Staging more than either of these syncs first, which bounds memory and the search of it.
 const MAX_STAGED_RECORDS: usize = 1024;
@@ -44,7 +43,7 @@ pub struct Log {
     writer: Mutex<Option<RecordWriter>>,
     state: RwLock<State>,
     upkeep: Mutex<Upkeep>,
-    has_lost_records: AtomicBool,
+    damage: DamageNotes,
 }
 
 /// What readers see. A record passes from `staged` to `index` in one step.
@@ -62,8 +61,8 @@ impl Log {
         &self.volume
     }
 
-    pub fn take_loss(&self) -> bool {
-        self.has_lost_records.swap(false, Ordering::Relaxed)
+    pub fn damage(&self) -> &DamageNotes {
+        &self.damage
     }
 
     pub fn options(&self) -> &Options {

@@ -10,7 +10,7 @@ use crate::catalog::Inheritance;
 use crate::index::{ArchivedRuns, Index};
 use crate::scan::Scan;
 use crate::volume::Volume;
-use crate::{Error, Options};
+use crate::{DamageNotes, Error, Options};
 
 /// What opening a store had to do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -35,12 +35,12 @@ impl Log {
             segments: Segments::new(volume.clone(), &options),
             archived_runs: ArchivedRuns::new(options.archive.clone()),
             archiving: Archiving::default(),
+            damage: DamageNotes::load(volume.clone())?,
             volume,
             options,
             writer: Mutex::default(),
             state: RwLock::new(state),
             upkeep: Mutex::default(),
-            has_lost_records: false.into(),
         };
         let torn_bytes = unindexed_tail.map_or(Ok(0), |last| log.cut_torn_tail(last))?;
         let scanned_segments = log.index_local_segments(local.first().copied().unwrap_or(0))?;

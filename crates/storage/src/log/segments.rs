@@ -80,8 +80,8 @@ impl Segments {
         }
     }
 
-    /// A whole segment, unchecked. One that is nowhere to be found reads as empty.
-    pub fn read_all(&self, segment: u64) -> Result<Vec<u8>, Error> {
+    /// A whole segment, unchecked. `None` if it is nowhere to be found.
+    pub fn read_all(&self, segment: u64) -> Result<Option<Vec<u8>>, Error> {
         let name = file_name(segment);
         let outcome = match (self.local(segment)?, &self.archive) {
             (Some(file), _) => file.read_all_but_bad_sectors(),
@@ -93,9 +93,9 @@ impl Segments {
         match outcome {
             Err(error @ Error::Damaged { .. }) => {
                 tracing::error!(%error, "a whole segment is lost");
-                Ok(Vec::new())
+                Ok(None)
             }
-            outcome => outcome,
+            outcome => outcome.map(Some),
         }
     }
 

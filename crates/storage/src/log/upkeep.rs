@@ -3,11 +3,13 @@
 //! Every step is bounded by about one segment's size, and a crash after any of them, or in the
 //! middle of one, costs only that work.
 
+use tidewater_protocol::Height;
+
 use super::segments::file_name;
 use super::{Log, released_location};
 use crate::Error;
 use crate::index::{Entry, Run, RunWriter, Table, merge};
-use crate::record::Location;
+use crate::record::{Kind, Location};
 use crate::scan::Scan;
 
 /// Whoever holds this may change the closed part of the index.
@@ -45,6 +47,8 @@ impl Log {
         let table = self.state.read().index.oldest_table();
         // A restart repeats only the releases in segments without a run, so they come first.
         self.reclaim()?;
+        // Once a segment has a run, no start scans it and finds its gaps again (W10).
+        self.damage.save()?;
         let Some((segment, table)) = table else { return Ok(false) };
         let mut writer = RunWriter::create(&self.volume, segment..segment + 1)?;
         table.iter().try_for_each(|(&key, &location)| writer.push(Entry { key, location }))?;
@@ -93,10 +97,12 @@ impl Log {
         let Some(segment) = self.newest_unindexed() else { return Ok(false) };
         let name = file_name(segment);
         let bytes = self.segments.read_all(segment)?;
-        let scan = Scan::of(self.volume.key().seal(&name), &bytes);
-        for offset in scan.gaps {
+        let scan = Scan::of(self.volume.key().seal(&name), bytes.as_deref().unwrap_or_default());
+        for offset in &scan.gaps {
             tracing::error!(file = name, offset, "records are lost to damage");
-            self.has_lost_records.store(true, std::sync::atomic::Ordering::Relaxed);
+        }
+        if bytes.is_none() || !scan.gaps.is_empty() {
+            heights_around(&scan).into_iter().for_each(|height| self.damage.add(height));
         }
         let mut table = Table::new();
         let mut released = Vec::new();
@@ -113,4 +119,13 @@ impl Log {
         state.released.extend(released);
         Ok(true)
     }
+}
+
+/// The lowest and the highest block that a segment names. A refill puts old blocks among new ones,
+/// so these can be far apart. If it names none, the newest blocks are the best guess.
+fn heights_around(scan: &Scan<'_>) -> [Height; 2] {
+    let keys = scan.records.iter().map(|found| found.header.key);
+    let heights = keys.filter(|key| matches!(key.kind, Kind::Block | Kind::Execution));
+    let heights = heights.map(|key| key.number());
+    [heights.clone().min(), heights.max()].map(|height| Height(height.unwrap_or(u64::MAX)))
 }

@@ -20,8 +20,8 @@ use crate::log::Log;
 use crate::record::{Key, Record};
 use crate::volume::Volume;
 use crate::{
-    Disk, Error, Identity, Options, Recovery, SnapshotReader, SnapshotWriter, VotingHistory,
-    VotingLog, snapshot,
+    DamageNotes, Disk, Error, Identity, Options, Recovery, SnapshotReader, SnapshotWriter,
+    VotingHistory, VotingLog, snapshot,
 };
 
 /// Everything that a validator keeps. Clones are the same store, for use on any thread.
@@ -63,10 +63,10 @@ impl Store {
         self.recovery
     }
 
-    /// Whether indexing has had to step over unreadable records since the last call. No read will
-    /// ever call those damaged: they look as if they had never been written.
-    pub fn take_loss(&self) -> bool {
-        self.log.take_loss()
+    /// The damage that is still to be checked. The store itself notes only the records that
+    /// indexing has had to step over, since no read will ever call those damaged.
+    pub fn damage(&self) -> &DamageNotes {
+        self.log.damage()
     }
 
     /// Opens the voting log, which must be done only once, and returns what it holds.
