@@ -33,6 +33,8 @@ struct Account {
     /// The same cap, kept by the dates on the batches instead of by their arrival.
     rate_by_date: RateCap,
     last_date: Timestamp,
+    /// Batches dated before this do not count towards the cap by date.
+    connected_at: Timestamp,
     banned_until: Timestamp,
 }
 
@@ -40,7 +42,13 @@ impl Intake {
     pub fn new(limits: &Limits) -> Self {
         let (rate, rate_by_date) = (RateCap::by_arrival(limits), RateCap::by_date(limits));
         let never = Timestamp(0);
-        let account = Account { rate, rate_by_date, last_date: never, banned_until: never };
+        let account = Account {
+            rate,
+            rate_by_date,
+            last_date: never,
+            connected_at: never,
+            banned_until: never,
+        };
         Self {
             authors: vec![account; limits.size],
             waiting: FairQueue::new(limits.config.intake_bytes),
@@ -66,6 +74,14 @@ impl Intake {
         now < self.authors[peer.as_usize()].banned_until
     }
 
+    /// A new connection may come from a new process, which cannot know what its last batches owe
+    /// (D6). A flooder gains nothing by this that dating its batches out of order would not give it.
+    pub fn on_connected(&mut self, step: &Step, author: ValidatorIndex) {
+        let account = &mut self.authors[author.as_usize()];
+        account.rate_by_date = RateCap::by_date(&step.limits);
+        (account.last_date, account.connected_at) = (Timestamp(0), step.now);
+    }
+
     /// Whether a batch was sealed against the rate cap (D6). The network can bunch an honest
     /// author's batches up, but it cannot change their dates, and losing one makes us more lenient.
     pub fn is_flood(&self, limits: &Limits, header: &BatchHeader) -> bool {
@@ -78,6 +94,9 @@ impl Intake {
     /// Counts a push towards what [`Self::is_flood`] says of later ones.
     pub fn note_date(&mut self, header: &BatchHeader) {
         let (account, date) = (&mut self.authors[header.author.as_usize()], header.not_before);
+        if date < account.connected_at {
+            return;
+        }
         if account.last_date < date && account.rate_by_date.opens_at() <= date {
             account.rate_by_date.spend(date, header);
         }

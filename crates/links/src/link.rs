@@ -133,9 +133,8 @@ impl PeerLinks {
         let link = self.lane(lane);
         link.outbox.open();
         // It may have restarted in an older epoch, and would then drop what we send now.
-        let mut place = self.place.lock();
-        place.is_in_step = place.epoch == Epoch(0);
-        drop(place);
+        // The receiver must also hear of a new process before it gets that one's first batch (D6).
+        self.place.lock().is_in_step = false;
         link.counters.connections.fetch_add(1, Relaxed);
         if self.is_connected() {
             tracing::debug!(peer = %self.id(), "connected");

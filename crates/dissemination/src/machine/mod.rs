@@ -233,6 +233,7 @@ impl Dissemination {
     pub fn on_connected(&mut self, now: Timestamp, peer: ValidatorIndex, out: &mut Vec<Action>) {
         self.on_heard(now, peer);
         self.step(now, out, |this, step| {
+            this.intake.on_connected(step, peer);
             let digests = this.author.batches.uncertified();
             this.author.batches.offer(step, &this.collector, [peer].into_iter(), &digests);
         });

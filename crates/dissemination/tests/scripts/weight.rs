@@ -99,3 +99,20 @@ fn d18_a_helper_declines_an_entry_that_would_not_fit_in_half_a_batch() {
     cluster.deliver(3, 0, Message::HandOff(Parcel { number: 0, transfers }));
     assert_eq!(cluster.sent_of("decline").count(), 1);
 }
+
+/// Its disk was rolled back, or it crashed before the batch was synced. A peer that is slow may
+/// read that batch only after the new connection has come up.
+#[test]
+fn d6_an_author_that_has_forgotten_a_heavy_batch_is_not_muted() {
+    let (mut cluster, governance) = three_and_a_liar();
+    let entry = unapproved_admissions(&cluster, &governance);
+    let heavy = cluster.network.batch(0, cluster.now, &copies(&cluster, &entry, 1));
+    cluster.deliver(0, 1, Message::Push(heavy.clone()));
+    cluster.wait(ms(10));
+    cluster.restart(0);
+    cluster.connect_all();
+    cluster.deliver(0, 2, Message::Push(heavy));
+    let wait = wait_of_a_client(&mut cluster);
+    assert!(cluster.nodes.iter().all(|node| node.muted.is_empty()));
+    assert!(wait < ms(500), "{wait:?}");
+}

@@ -76,8 +76,9 @@ impl Inbox {
         self.unseen = 0;
         let connected = |peer| Arrival::Local(Input::Connected(peer));
         taken.extend(self.epochs.take().map(Input::Epochs).map(Arrival::Local));
+        // All of them, so that none is overtaken by a batch that came on the new connection (D6).
+        taken.extend(std::mem::take(&mut self.connected).into_iter().map(connected));
         take_turn(taken, || self.local.pop_front());
-        take_turn(taken, || self.connected.pop_first().map(connected));
         for lane in &mut self.lanes {
             take_turn(taken, || lane.pop());
         }
