@@ -163,13 +163,15 @@ impl Sources {
         let most_bytes = step.limits.config.most_asked_bytes(step.limits.peer_count());
         let most_bytes = if is_fresh { most_bytes } else { most_bytes.div_ceil(2) };
         let is_busy = |peer: ValidatorIndex| self.peers[peer.as_usize()].asked_bytes >= most_bytes;
+        // A guest hears only from those whom it asks, so silence tells it nothing (H6).
+        let is_member = step.limits.me.as_usize() < step.limits.size;
         let drawbacks = |peer: ValidatorIndex| {
             let source = &self.peers[peer.as_usize()];
             [
                 age <= WIDESPREAD_AFTER && !certificate.signers.contains(peer),
                 // Half of the signers may be faulty, and one timeout is enough for one batch.
                 !tried.is_empty() && source.delivered_at == Timestamp(0),
-                !presence.is_live(step.now, peer),
+                is_member && !presence.is_live(step.now, peer),
                 is_busy(peer),
                 source.silent_since.is_some(),
                 is_fresh && pushes.is_withholding(peer),

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidewater_dissemination::Message;
-use tidewater_protocol::{Batch, ValidatorIndex};
+use tidewater_dissemination::{Action, Config, Dissemination, Message, Restored};
+use tidewater_protocol::{Batch, SignerSet, ValidatorIndex};
 
 use crate::certifying::forged;
 use crate::cluster::{Cluster, ms};
@@ -401,4 +401,24 @@ fn d13_a_server_gets_the_time_that_its_floor_takes_over_a_backlog() {
         cluster.wait(ms(1_600));
         assert!(cluster.sent_of("fetch").count() > fetch_count);
     }
+}
+
+/// Members send a guest nothing unasked, so the one that has just served it is no more alive than the rest.
+#[test]
+fn d13_a_guest_spreads_its_requests_over_members_that_it_has_not_heard_from() {
+    let mut cluster = Cluster::new(4);
+    certify_among(&mut cluster, 0..4, 50);
+    let (block, network, now) = (cluster.propose(), &cluster.network, cluster.now);
+    let (signer, out) = (network.signer_for(4, 0, ValidatorIndex(4)), &mut Vec::new());
+    let (committee, restored) = (network.committee.clone(), Restored::default());
+    let mut guest = Dissemination::new(committee, signer, Config::default(), restored, now, out);
+    let answer = Message::Served { batches: Vec::new(), lacking: Vec::new() };
+    guest.on_message(now, ValidatorIndex(1), answer, out);
+    guest.on_committed(now, &block, out);
+    guest.tick(now + ms(400), out);
+    let asked = out.iter().flat_map(|action| match action {
+        Action::Send { to, message: Message::Fetch(_) } => to.resolve(ValidatorIndex(4), 4),
+        _ => Vec::new(),
+    });
+    assert!(asked.collect::<SignerSet>().len() >= 3);
 }
