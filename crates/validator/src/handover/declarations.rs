@@ -4,31 +4,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::{Committee, PeerPicker, Timestamp, Transfer, ValidatorIndex, Verified};
-
-use super::HandoverMessage;
-use crate::Action;
+use tidewater_protocol::{Committee, Timestamp, Transfer, ValidatorIndex, Verified};
 
 /// A guest's declaration costs a member one signature check, and room in a batch.
 const LEAST_GAP: Duration = Duration::from_millis(500);
 
 pub(crate) struct Declarations {
     committee: Arc<Committee>,
-    picker: PeerPicker,
     /// When each guest may next be heard.
     open_at: BTreeMap<ValidatorIndex, Timestamp>,
 }
 
 impl Declarations {
-    pub fn new(committee: Arc<Committee>, me: ValidatorIndex) -> Self {
-        Self { picker: PeerPicker::new(committee.size(), me), committee, open_at: BTreeMap::new() }
-    }
-
-    /// Gives ours to a member, drawn anew each time. The driver repeats it until it has executed.
-    pub fn pass_on(&mut self, now: Timestamp, declaration: Transfer, actions: &mut Vec<Action>) {
-        if let Some(member) = self.picker.pick(now, |_| Some(())) {
-            actions.push(Action::send_to(member, HandoverMessage::Declaration(declaration)));
-        }
+    pub fn new(committee: Arc<Committee>) -> Self {
+        Self { committee, open_at: BTreeMap::new() }
     }
 
     /// Checks a guest's. Anyone may submit any transfer, so only its cost matters here.

@@ -7,7 +7,7 @@ use tidewater_protocol::{
 use tidewater_testkit::{START, TestNetwork};
 
 use super::*;
-use crate::{Action, Job, Message, Write, Written};
+use crate::{Action, Config, Input, Job, Machine, Message, Restored, Validator, Write, Written};
 
 const LAST: Height = Height(9);
 
@@ -113,4 +113,18 @@ fn h2_an_epoch_is_left_only_once_its_handover_is_synced() {
     assert!(later < Timestamp::NEVER);
     assert!(!writes(&mut departure, START) && writes(&mut departure, later));
     assert!(departure.on_written(later, &written(true, true)));
+}
+
+#[test]
+fn h7_one_declaration_reaches_more_members_than_can_be_lying() {
+    let (network, me, mut actions) = (TestNetwork::new(7), ValidatorIndex(7), Vec::new());
+    let (committee, signer) = (network.committee.clone(), network.signer_for(7, 0, me));
+    let mut guest =
+        Validator::new(committee, signer, Config::default(), Restored::default(), START);
+    guest.handle(START, Input::Declare(network.sign(0, &network.order(1, 1))), &mut actions);
+    let told = actions.iter().flat_map(|action| match action {
+        Action::Send { to, message: Message::Handover(_) } => to.resolve(me, 7),
+        _ => Vec::new(),
+    });
+    assert!(told.count() > 2);
 }

@@ -16,8 +16,8 @@ use tidewater_protocol::{
 use crate::chain::{Chain, EarlyCommits};
 use crate::readiness::Vitals;
 use crate::{
-    Action, ClientId, Event, Execution, Input, JobOutcome, Loaded, Machine, Missing, Refusal,
-    ResultsAnswer, Status, Written, catch_up, handover, history, results,
+    Action, ClientId, Event, Execution, HandoverMessage, Input, JobOutcome, Loaded, Machine,
+    Missing, Refusal, ResultsAnswer, Status, Written, catch_up, handover, history, results,
 };
 
 /// An honest validator, for the length of one epoch.
@@ -162,7 +162,8 @@ impl Validator {
             let own = vec![Verified::assume(declaration)];
             self.dissemination.enqueue(now, own, &mut self.from_dissemination);
         } else {
-            self.declarations.pass_on(now, declaration, actions);
+            // To every member, so that no liar can hold it back. Its copies take effect once (H7).
+            actions.push(Action::send(Recipients::All, HandoverMessage::Declaration(declaration)));
         }
     }
 

@@ -54,7 +54,7 @@ impl Validator {
             wholeness: history::Wholeness::new(restored.carryover.refill_blocks),
             vitals: restored.carryover.vitals.clone(),
             handover: handover::Collector::new(committee.clone(), signer),
-            declarations: handover::Declarations::new(committee.clone(), me),
+            declarations: handover::Declarations::new(committee.clone()),
             departure: None,
             from_start: Vec::new(),
             from_dissemination,
