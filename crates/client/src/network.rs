@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 use tidewater_protocol::{
     CertifiedHandover, CertifiedResults, Committee, Digest, Epoch, Epochs, Genesis, GenesisError,
     HandoverError, Height, Inclusion, Receipt, ReceiptError, TransferId, Verified,
@@ -136,20 +136,22 @@ impl Network {
         if !self.trust.is_met_by(epochs) {
             return;
         }
-        let mut known = self.known.write();
+        // This keeps out other writers, and lets readers in.
+        let known = self.known.upgradable_read();
         let [ours, theirs] = [&known.epochs, epochs].map(|it| it.handovers_after(Epoch(0)));
         let agrees = ours.iter().zip(theirs).all(|(one, other)| one.statement == other.statement);
         if !agrees || theirs.len() <= ours.len() {
             return;
         }
-        *known = Known { epochs: epochs.clone(), has_trusted_handover: true };
-        drop(known);
-        tracing::info!(epoch = %epochs.newest().epoch(), "following a new epoch");
         if let Some(path) = &self.trust.file
             && let Err(error) = SavedHandovers::of(epochs).write(path)
         {
             tracing::warn!(%error, path = %path.display(), "cannot save the handovers");
         }
+        // Only now: another task's call may return, and end the program, once it sees the new chain.
+        *RwLockUpgradableReadGuard::upgrade(known) =
+            Known { epochs: epochs.clone(), has_trusted_handover: true };
+        tracing::info!(epoch = %epochs.newest().epoch(), "following a new epoch");
     }
 
     /// The greatest height in any receipt that has been verified.
@@ -217,5 +219,23 @@ mod tests {
             network.adopt(&chain(offered));
             assert_eq!(network.committee().epoch(), Epoch(epoch), "after {offered:?}");
         }
+    }
+
+    /// Saving begins by reading the file. A named pipe in its place holds the saver there.
+    #[test]
+    fn a_handover_is_saved_before_other_threads_see_it() {
+        let (keys, folder) = (TestNetwork::new(4), tempfile::tempdir().unwrap());
+        let file = folder.path().join("handovers.json");
+        let trust = Trust { file: Some(file.clone()), handover: None };
+        let open = || Network::trusting(keys.committee.clone(), trust.clone()).unwrap();
+        let (network, handover) =
+            (open(), keys.hand_over(&keys.committee, 1, &[0, 1, 2, 4], |_| {}));
+        assert!(std::process::Command::new("mkfifo").arg(&file).status().unwrap().success());
+        std::thread::scope(|scope| {
+            scope.spawn(|| network.extend(vec![handover]).unwrap());
+            let _pipe = std::fs::File::options().write(true).open(&file).unwrap();
+            assert_eq!(network.committee().epoch(), Epoch(0));
+        });
+        assert_eq!([network, open()].map(|it| it.committee().epoch()), [Epoch(1); 2]);
     }
 }

@@ -7,7 +7,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The chain of handovers that the Rust and the Python code are pinned by. */
 class HandoverVectorsTest {
@@ -74,5 +78,22 @@ class HandoverVectorsTest {
     assertEquals(2, Receipt.answered(vectors.at("/saved_receipts/1"), id, epochs).epoch());
     JsonNode older = vectors.at("/saved_receipts/0");
     assertThrows(InvalidProofException.class, () -> Receipt.answered(older, id, epochs));
+  }
+
+  /** Saving begins by reading the file. A named pipe in its place holds the saver there. */
+  @Test
+  void aHandoverIsSavedBeforeOtherThreadsSeeIt(@TempDir Path folder) throws Exception {
+    Path file = folder.resolve("handovers.json");
+    Epochs epochs = Epochs.open(genesis, file, null);
+    Chain longer = epochs.chain().extended(handovers);
+    assertEquals(0, new ProcessBuilder("mkfifo", file.toString()).start().waitFor());
+    var adopting = CompletableFuture.runAsync(() -> epochs.adopt(longer));
+    try (var pipe = Files.newBufferedWriter(file)) {
+      pipe.write("{\"handovers\": []}");
+      assertEquals(0, epochs.newestEpoch());
+    }
+    adopting.get();
+    assertEquals(2, epochs.newestEpoch());
+    assertEquals(2, Epochs.open(genesis, file, null).newestEpoch());
   }
 }
