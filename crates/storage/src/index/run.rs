@@ -4,9 +4,13 @@
 //! in the archive. Both end with their [`Contents`], twice, so that one damaged sector does not
 //! hide which keys the run is about.
 
+use std::num::NonZeroUsize;
 use std::ops::Range;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use lru::LruCache;
+use parking_lot::Mutex;
 
 use super::{Entry, KeyRanges};
 use crate::Error;
@@ -19,6 +23,8 @@ use crate::volume::{Draft, Volume};
 const FILE_PREFIX: &str = "index-";
 /// About 16 KB.
 const ENTRIES_PER_PAGE: usize = 256;
+/// Enough for a reader of consecutive blocks, who needs a page for each kind of record.
+const CACHED_PAGES: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 /// A run is synced in steps of this size: one large flush would hold up the log's syncs.
 const SYNC_STEP_BYTES: u64 = 1 << 20;
 
@@ -71,6 +77,8 @@ pub struct Run {
     pub file: RecordFile,
     pub summary: RunSummary,
     pub contents: Contents,
+    /// The pages that were last searched, by their offsets.
+    cache: Mutex<LruCache<u64, Arc<Vec<Entry>>>>,
 }
 
 impl Run {
@@ -119,7 +127,8 @@ impl Run {
         let size_bytes = u64::from(extent.size_bytes);
         let first = extent.offset - if is_second_copy { size_bytes } else { 0 };
         let copies = [first, first + size_bytes].map(|offset| Extent { offset, ..extent });
-        Self { file, summary: RunSummary { segments, level, keys, contents: copies }, contents }
+        let summary = RunSummary { segments, level, keys, contents: copies };
+        Self { file, summary, contents, cache: Mutex::new(LruCache::new(CACHED_PAGES)) }
     }
 
     /// Writes a branch over `children`, which are consecutive.
@@ -155,13 +164,22 @@ impl Run {
         pages.iter().map(|(_, extent)| extent)
     }
 
-    pub fn page(&self, extent: Extent) -> Result<Vec<Entry>, Error> {
+    pub fn page(&self, extent: Extent) -> Result<Arc<Vec<Entry>>, Error> {
+        if let Some(page) = self.cache.lock().get(&extent.offset) {
+            return Ok(page.clone());
+        }
+        let page = Arc::new(self.read_page(extent)?);
+        self.cache.lock().put(extent.offset, page.clone());
+        Ok(page)
+    }
+
+    fn read_page(&self, extent: Extent) -> Result<Vec<Entry>, Error> {
         decode(self.name(), &self.file.read(extent)?)
     }
 
     /// Every page, in order. A branch has none.
     pub fn pages(&self) -> impl Iterator<Item = Result<Vec<Entry>, Error>> {
-        self.page_extents().map(|&extent| self.page(extent))
+        self.page_extents().map(|&extent| self.read_page(extent))
     }
 }
 

@@ -130,7 +130,7 @@ impl Outcome {
     fn search_local(&mut self, run: &Run, archived: &ArchivedRuns) -> Result<(), Error> {
         match &run.contents {
             _ if !self.wants(&run.summary) => {}
-            Contents::Leaf(pages) => self.search_pages(pages, |it| run.page(it).map(Arc::new))?,
+            Contents::Leaf(pages) => self.search_pages(pages, |it| run.page(it))?,
             Contents::Branch(children) => self.search_archived(children, archived),
         }
         Ok(())
@@ -168,7 +168,8 @@ impl Outcome {
         let end = pages.partition_point(|(first, _)| first <= self.keys.end());
         for (first, extent) in pages[..end].iter().rev() {
             let (page, keys) = (read(*extent)?, self.keys.clone());
-            self.take(page.iter().rev().filter(|entry| keys.contains(&entry.key)).copied());
+            let not_above = &page[..page.partition_point(|entry| entry.key <= *keys.end())];
+            self.take(not_above.iter().rev().take_while(|it| it.key >= *keys.start()).copied());
             if first <= self.keys.start() {
                 break;
             }
