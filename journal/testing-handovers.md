@@ -40,7 +40,34 @@ that limit, which changes the handover's format in three SDKs. We refuse such an
 lowered again, and a network should raise it with care.
 
 The fix for the third removes the handover's part in it. A rolled-back validator that catches up within a second of a heavy batch could still be
-muted. It counts among the f, and no seed has shown it.
+muted. It counts among the f, we said, and no seed had shown it. The first whole campaign then showed it twice.
+
+## The four seeds that failed
+
+Four of 21,500 seeds failed at f11a3f6, from three bugs. None of the three was in the rules for handovers. The operators' check
+found two of them only because it asks that *every* validator works, where payments need just a quorum.
+
+**Damage that a restart forgot.** Our guess was to store one flag. That would not have mended the seed: its validator had also joined from a
+snapshot, and the scrub began above the join's gap while the lost batch lay below it. So the scrub now waits for the fill, and the note
+names a height, because the newest blocks may be days away from the damage by then. The note is an empty file. A record in the log could
+be lost with the damage that it reports, and needs more room on a full disk. Two of our three new tests first passed on the old code:
+one checked batches where the damage had hit a block, and in the other the fill happened to read the lost block.
+
+**The forgetful author.** We weighed four ways, on paper, and built the last.
+
+| way | against it |
+|---|---|
+| After a start, wait as long as the heaviest batch takes to pay off | 0.6 s at the target for plain transfers, but one governance entry may weigh more, so seconds. It misses a clock that went back. |
+| Forgive the first offence | Every flooder gets a second megabyte through, which [we had worked to stop](floods.md#the-first-batch). |
+| Store a batch before pushing it | It puts a sync before every push, and does not help after a rollback. |
+| Count afresh on each connection | A flooder can reconnect to avoid the ban. But it could already, by dating its batches out of order, and the cap by arrival still holds it. |
+
+**The slow newcomer.** We had looked for a delay of 2.7 s, and there was none: it was a queue. Counting its requests by peer showed the cause at once.
+From second 32 to second 50 all 225 went to one member, and none to the other three. This was not special to the seed. Any guest
+would lose its sources one by one, and at the target one member's serving budget (64 MB/s) is less than the log's growth (83 MB/s).
+
+**The campaign was slow for a reason.** A seed took 2.5 s of CPU where the script expected 0.5 s. A profile put 60% of that in the store, which read, checked and decoded a
+page of 256 index entries for every look-up. Each run of the index now keeps its last eight pages. Twelve seeds took 30.6 s before and 10.9 s after, once each, on a busy machine.
 
 ## What we got wrong
 
