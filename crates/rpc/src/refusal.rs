@@ -59,7 +59,7 @@ pub enum Reason {
     #[error("a wallet or key is of small order; use a properly generated Ed25519 key")]
     WeakKey,
     #[error(
-        "a signature is not its signer's; sign every byte before the signatures with plain Ed25519"
+        "a signature is not its signer's; sign every byte before the signatures with plain Ed25519. A co-signer can still correct its own, so wait until the transfer has expired before signing anew"
     )]
     BadSignature,
     #[error("no signer has a wallet yet; one must be credited first")]
@@ -90,7 +90,8 @@ impl Reason {
 
     /// Whether these bytes can never take effect, so that it is safe to sign anew once f+1
     /// validators have said this. Any other fault can heal: a wallet can be opened or get another
-    /// key, and an amendment can add a currency or change a limit.
+    /// key, an amendment can add a currency or change a limit, and a co-signer can replace its bad
+    /// signature with a good one.
     pub fn is_permanent(self) -> bool {
         matches!(
             self,
@@ -99,7 +100,6 @@ impl Reason {
                 | Self::WrongNetwork
                 | Self::ZeroAmount
                 | Self::WeakKey
-                | Self::BadSignature
                 | Self::TooManyLegs
         )
     }

@@ -46,6 +46,16 @@ def test_both_legs_of_an_exchange_apply_or_neither_does(localnet: Localnet) -> N
     assert client.balance(maria.address, "MXN").amount == 426_25
 
 
+def test_a_co_signers_bad_signature_is_no_reason_to_sign_anew(localnet: Localnet) -> None:
+    client, alice, bob = localnet.client(), localnet.alice, localnet.bob
+    legs = Leg(alice.address, bob.address, "USD", 500), Leg(bob.address, alice.address, "USD", 1)
+    ours = client.draft(legs).signed_by(alice)
+    with pytest.raises(Refused, match="bad_signature") as refused:
+        client.submit(Transfer(ours.data[:-64] + bytes([1] * 64)))
+    assert client.submit(ours.signed_by(bob)).applied
+    assert not refused.value.is_permanent
+
+
 def test_keys_consent_and_a_freeze(localnet: Localnet) -> None:
     client, alice, bob = localnet.client(), localnet.alice, localnet.bob
     recovery, fresh = (Wallet(secrets.token_bytes(32), bob.address) for _ in range(2))

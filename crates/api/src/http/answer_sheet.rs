@@ -1,8 +1,7 @@
 //! Matches answers, which name transfers by id, to the places of one request.
 //!
 //! An id leaves the signature out, so a request can hold a sound transfer and a badly signed copy
-//! of it. "Bad signature" means that it is safe to sign anew, so it is said of an id only once it
-//! has been said of every copy.
+//! of it. So "bad signature" is said of an id only once it has been said of every copy.
 
 use std::collections::HashMap;
 

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_client::{
-    Client, ClientConfig, Endpoint, Network, Resolution, Route, Submission, SubmitError,
+    Client, ClientConfig, Endpoint, Network, Reason, Resolution, Route, Submission, SubmitError,
 };
-use tidewater_protocol::{Currency, Outcome, Position, ValidatorIndex};
+use tidewater_protocol::{Currency, Leg, Outcome, Position, ValidatorIndex};
 
 use crate::harness::{ALICE, BOB, Folder, signal};
 
@@ -54,6 +54,26 @@ async fn a_pipeline_and_a_follower_lose_nothing_when_their_validator_is_killed()
     }
     assert!(followed.iter().map(|record| (record.position, record.transfer.id())).eq(acked));
     folder.assert_balance(BOB, 100_002_500 + COUNT);
+}
+
+/// An id leaves out the signatures, so a co-signer who returns a false one can still supply the true.
+#[tokio::test]
+async fn a_co_signers_bad_signature_is_no_reason_to_sign_anew() {
+    let folder = Folder::new();
+    let network = folder.localnet(1);
+    let client = preferring_first(&folder, network.api(), 1);
+    let (alice, bob) = (folder.wallet(ALICE), folder.wallet(BOB));
+    let leg = |from, to, amount| Leg { from, to, currency: Currency::USD, amount };
+    let legs = vec![leg(alice.id(), bob.id(), 500), leg(bob.id(), alice.id(), 1)];
+    let ours = alice.cosign(&client.draft(legs).await.unwrap().unsigned().unwrap()).unwrap();
+
+    let spoiled = ours.with_signature(bob.id(), &[1; 64]).unwrap();
+    let Err(SubmitError::Refused(refusal)) = client.submit(spoiled).await else {
+        panic!("it is badly signed");
+    };
+    let receipt = client.submit(bob.cosign(&ours).unwrap()).await.unwrap();
+    assert_eq!((receipt.entry().id, receipt.entry().outcome), (ours.id(), Outcome::Applied));
+    assert_eq!((refusal.reason, refusal.reason.is_permanent()), (Reason::BadSignature, false));
 }
 
 /// The validator of another network makes a thorough liar: its receipts, its

@@ -9,7 +9,6 @@ _PERMANENT = {
     "wrong_network",
     "zero_amount",
     "weak_key",
-    "bad_signature",
 }
 
 
@@ -47,7 +46,7 @@ class Refused(NoReceipt):
     """An honest validator finds it invalid.
 
     Sign anew only if `is_permanent`. Any other fault can heal, as when an amendment adds the
-    currency, and is final only once the transfer has expired.
+    currency or a co-signer corrects its signature, and is final only once it has expired.
     """
 
     def __init__(self, id: bytes, reason: str) -> None:
