@@ -22,6 +22,10 @@ const CORES_FOR_SHORTEST_INTERVALS: f64 = 3.2;
 /// Longer intervals than this would not leave time to replace a leader within P6's ten seconds.
 const LONGEST_INTERVAL_MS: u32 = 2_000;
 
+/// That of an eighth of a core. A small committee may have a long interval for another reason, and
+/// its timeouts would otherwise last for minutes.
+const MOST_SLOWDOWN: f64 = 16.0;
+
 /// The limits that genesis sets.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -100,13 +104,13 @@ impl Parameters {
         Duration::from_millis(BATCH_INTERVAL_PER_VALIDATOR_MS.into()) * size.max(1) as u32
     }
 
-    /// This network's batch interval over that for the usual cores, and at least 1. Machines that
+    /// This network's batch interval over that for the usual cores, from 1 to 16. Machines that
     /// need a longer interval are slower at everything, so timeouts are multiplied by this.
     pub fn slowdown(&self, size: usize) -> f64 {
         let factor = Self::interval_factor(Self::USUAL_CORES);
         self.batch_interval()
             .div_duration_f64(Self::shortest_batch_interval(size).mul_f64(factor))
-            .max(1.0)
+            .clamp(1.0, MOST_SLOWDOWN)
     }
 
     /// How much of an author's time a transfer of this size takes, at the rate cap.

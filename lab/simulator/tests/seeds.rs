@@ -63,6 +63,14 @@ fn a_network_with_long_intervals_and_slow_links_replaces_a_dead_leader() {
     passing(0..1, |_| all_acked(simulate(&scenario, None)));
 }
 
+/// Timeouts grow with the batch interval, and an amendment may set that as long as this.
+#[test]
+fn a_small_committee_with_the_longest_batch_interval_keeps_up_with_a_withholder() {
+    let mut scenario = with_faults(4, include_str!("../../../faults/withhold.toml"));
+    scenario.parameters.batch_interval_ms = 2_000;
+    passing(0..1, |_| all_acked(simulate(&scenario, None)));
+}
+
 #[test]
 fn seven_validators_come_through_the_short_situations() {
     let long = ["glut", "flood", "overload", "hot-spot", "hot-quarter", "third-returns"];
