@@ -79,6 +79,12 @@ impl Catalog {
         crate::archive::put_and_compare(archive, &object, record.encode_alone(key.seal(&object)))
     }
 
+    /// Whether it relies on the data folder with this key. If another folder wrote it, then this one
+    /// has been restored from a backup, and is writing over what the catalog lists.
+    pub fn lists(&self, folder: FolderKey) -> bool {
+        self.folders.iter().any(|listed| listed.salt == folder.salt)
+    }
+
     /// What it lists of the data folder with this key, if that folder wrote it.
     pub fn own_part(&self, folder: FolderKey) -> Option<&ArchivedFolder> {
         self.folders.first().filter(|first| first.salt == folder.salt)

@@ -87,8 +87,8 @@ impl Log {
     fn fetch_catalog(&self, archive: &dyn Archive) -> Result<Known, Error> {
         let catalog = Catalog::fetch(archive, self.volume.key())?;
         let own = catalog.as_ref().and_then(|catalog| catalog.own_part(self.volume.key()));
-        if let Some(Catalog { folders, checkpoint: Some(checkpoint) }) = catalog.clone()
-            && own.is_none()
+        let foreign = catalog.clone().filter(|catalog| !catalog.lists(self.volume.key()));
+        if let Some(Catalog { folders, checkpoint: Some(checkpoint) }) = foreign
             && self.inherited().is_none()
         {
             *self.archiving.offered.lock() = Some(Arc::new(Inheritance { folders, checkpoint }));
@@ -162,6 +162,7 @@ impl Log {
         let (folder, checkpoint) = (self.volume.key(), self.last_checkpoint_below(segment_count)?);
         let is_news = |old: &Catalog| match old.own_part(folder) {
             Some(own) => own.runs != runs || old.checkpoint != checkpoint,
+            None if old.lists(folder) => true,
             // A wiped validator may be wiped again before it is whole. It then needs the old one.
             None => checkpoint.map(|it| it.height) >= old.checkpoint.map(|it| it.height),
         };

@@ -257,6 +257,32 @@ fn a_wipe_before_history_is_whole_again_does_not_lose_the_archive() {
     assert!(offered.is_some() && ledger.wipe() == offered);
 }
 
+/// The backup writes its later segments over those that the wiped folder's successor has inherited.
+#[test]
+fn an_archive_is_not_taken_up_if_a_restored_backup_writes_over_it() {
+    for is_wiped_again in [false, true] {
+        let mut ledger = Ledger::aged(10, 4);
+        let backup = ledger.disk.image();
+        ledger.grow(30);
+        let offered = ledger.wipe().unwrap();
+        assert!(ledger.store.take_up_archive(offered).unwrap());
+        ledger.height = offered.height.0;
+        ledger.grow(10);
+
+        ledger.disk.restore(&backup);
+        ledger.restart();
+        // It has joined from a snapshot and is not whole yet, so it writes no checkpoint.
+        fill(&ledger.store, 60);
+        ledger.keep_up().unwrap();
+        let offered = if is_wiped_again { ledger.wipe() } else { ledger.store.earlier_archive() };
+        if let Some(offered) = offered {
+            assert!(ledger.store.take_up_archive(offered).unwrap());
+            ledger.height = offered.height.0;
+            ledger.assert_whole();
+        }
+    }
+}
+
 #[test]
 fn an_archive_of_another_history_or_key_or_with_a_changed_catalog_is_not_taken_up() {
     let mut ledger = Ledger::aged(30, 4);
