@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BlockResults, Certified, Committee, Configuration, Digest, Epoch, GenesisError, Height, Kind,
-    NetworkId, Receipt, ReceiptError, SignatureError, Statement, TransferId, Verified, codec,
+    NetworkId, Receipt, ReceiptError, ResultsVote, SignatureError, Statement, Timestamp,
+    TransferId, Verified, codec,
 };
 
 /// "I have executed and synced this block. It is the last of my epoch, and this comes next."
@@ -112,12 +113,32 @@ impl Epochs {
         id: TransferId,
         receipt: Receipt,
     ) -> Result<Verified<Receipt>, ReceiptError> {
-        let (epoch, height) = (receipt.results.statement.epoch, receipt.results.statement.height);
-        let committee = self.committee(epoch).ok_or(ReceiptError::UnknownEpoch(epoch))?;
-        if self.epoch_at(height) > epoch {
+        let ResultsVote { results, epoch, .. } = receipt.results.statement;
+        let committee = self.witnesses_of(id, epoch)?;
+        let is_too_late = self.end_of(epoch).is_some_and(|end| results.timestamp > end);
+        if self.epoch_at(results.height) > epoch || is_too_late {
             return Err(ReceiptError::EndedEpoch(epoch));
         }
         receipt.verify(id, &committee)
+    }
+
+    /// The committee of `epoch`, unless the deadline in `id` shows that the transfer was made after
+    /// that epoch had ended. So retired keys can prove nothing about later transfers.
+    pub fn witnesses_of(
+        &self,
+        id: TransferId,
+        epoch: Epoch,
+    ) -> Result<Arc<Committee>, ReceiptError> {
+        let committee = self.committee(epoch).ok_or(ReceiptError::UnknownEpoch(epoch))?;
+        let ahead = committee.parameters().max_deadline_ahead();
+        match self.end_of(epoch) {
+            Some(end) if id.deadline() > end + ahead => Err(ReceiptError::EndedEpoch(epoch)),
+            _ => Ok(committee),
+        }
+    }
+
+    fn end_of(&self, epoch: Epoch) -> Option<Timestamp> {
+        self.handovers_after(epoch).first().map(|it| it.statement.last.timestamp)
     }
 
     /// The epoch of the block at `height`, as far as the known handovers tell.

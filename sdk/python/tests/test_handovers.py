@@ -74,8 +74,9 @@ def test_a_saved_receipt_needs_its_handovers() -> None:
 
 @pytest.mark.parametrize("vector", CHAIN["forged_receipts"], ids=lambda it: it["flaw"])
 def test_forged_receipt_with_true_handovers(vector: Any) -> None:
+    id = bytes.fromhex(vector["id"])
     with pytest.raises(InvalidProof):
-        Receipt.verify(vector["receipt"] | {"handovers": HANDOVERS}, ID, GENESIS)
+        Receipt.verify(vector["receipt"] | {"handovers": HANDOVERS}, id, GENESIS)
 
 
 def test_transfers_in_flight_are_paid_once_when_the_preferred_validator_leaves(

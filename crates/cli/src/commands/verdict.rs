@@ -1,6 +1,6 @@
 //! What became of a transfer, as the commands print it and as a receipt file holds it.
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use tidewater_api::json::{self, Status};
 use tidewater_client::{Answer, SubmitError};
@@ -50,7 +50,7 @@ impl Verdict {
         let result = match (self.answer.receipt, self.expired) {
             (Some(receipt), _) => Ok(epochs.verify_saved(id, receipt)?),
             (None, Some(proof)) if proof.statement.id == id => {
-                let committee = epochs.committee(proof.epoch).context("its epoch is unknown")?;
+                let committee = epochs.witnesses_of(id, proof.epoch)?;
                 proof.check(&committee)?;
                 Err(SubmitError::Expired(Verified::assume(proof)))
             }

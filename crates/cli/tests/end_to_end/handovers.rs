@@ -12,8 +12,8 @@ use tidewater_client::{
 };
 use tidewater_node::ValidatorKeys;
 use tidewater_protocol::{
-    Basis, BlockResults, Currency, Epoch, Inclusion, LogEntry, MerkleTree, Outcome, Receipt, Tally,
-    Transfer, ValidatorIndex,
+    Basis, BlockResults, Certified, Confirmed, Currency, Epoch, Expired, Inclusion, LogEntry,
+    MerkleTree, Outcome, Receipt, Statement, Tally, Transfer, ValidatorIndex,
 };
 use tidewater_rpc::proto;
 use tokio::runtime::Runtime;
@@ -166,16 +166,20 @@ fn forge(folder: &Folder, transfer: &Transfer, block: BlockResults) -> Receipt {
         LogEntry { id: transfer.id(), position: block.first_position, outcome: Outcome::Applied };
     let tree = MerkleTree::new(vec![entry.leaf()]);
     let vote = BlockResults { root: tree.root(), ..block }.vote(Basis::Committed, Epoch(0));
-    let mut tally = Tally::new(vote);
+    let inclusion = Inclusion { entry, path: tree.path(0) };
+    let receipt = Receipt { inclusion, results: by_two_founders(folder, vote) };
+    receipt.verify(transfer.id(), &founders).expect("it convinces genesis").into_inner()
+}
+
+fn by_two_founders<S: Statement + Copy>(folder: &Folder, statement: S) -> Certified<S> {
+    let (founders, mut tally) = (folder.genesis().committee().unwrap(), Tally::new(statement));
     for index in [0, 1] {
         let keys =
             ValidatorKeys::read(&folder.path(format!("localnet/validator-{index}/validator.key")));
         let signer = keys.unwrap().signing_key().into_signer(ValidatorIndex(index));
-        tally.add(signer.share(&founders, &vote));
+        tally.add(signer.share(&founders, &statement));
     }
-    let inclusion = Inclusion { entry, path: tree.path(0) };
-    let receipt = Receipt { inclusion, results: tally.sum(&founders).unwrap() };
-    receipt.verify(transfer.id(), &founders).expect("it convinces genesis").into_inner()
+    tally.sum(&founders).unwrap()
 }
 
 fn always(reply: impl prost::Message + Clone + 'static) -> axum::routing::MethodRouter {
@@ -235,4 +239,14 @@ fn a_retired_key_and_one_liar_cannot_forge_a_receipt() {
             .all(|it| runtime.block_on(it.status()).is_ok_and(|it| it.epoch == Epoch(1)))
     });
     assert_eq!(is_deceived("after.json"), [false; 2]);
+
+    // Nor can they say, in a saved proof, that a transfer which was made after their time expired.
+    let mut later = honest.order(folder.wallet(BOB).id(), Currency::USD, 1);
+    later.deadline = later.deadline + Duration::from_secs(3_600);
+    let id = folder.wallet(ALICE).sign(&later).unwrap().id();
+    let proof = Confirmed { epoch: Epoch(0), certified: by_two_founders(&folder, Expired { id }) };
+    let saved = json!({ "id": id, "status": "expired", "expired": proof });
+    folder.write("expired.json", saved.to_string());
+    let verify = |known| folder.run(&format!("receipt verify expired.json --handovers {known}"));
+    assert_eq!((verify("none.json").code, verify("after.json").code), (4, 7));
 }

@@ -1,5 +1,7 @@
 //! A chain of two handovers, receipts that were saved along it, and forgeries of both.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
 use tidewater_protocol::*;
 
@@ -97,15 +99,30 @@ pub fn vectors(founders: &std::sync::Arc<Committee>, model: &Receipt) -> Value {
     };
     let saved = [receipt(1, 1, &first(2, 1)), receipt(2, 2, &[(3, 3), (5, 4)])];
     assert!(saved.iter().all(|it| epochs.verify_saved(id, it.clone()).is_ok()));
+    // Epoch 0 ended at noon, with block 50, and allowed deadlines a minute ahead.
+    let by_founders = |timestamp, deadline: Timestamp| {
+        let mut entry = *model.entry();
+        entry.id.0[..8].copy_from_slice(&deadline.0.to_be_bytes());
+        let (height, root) = (Height(LAST_HEIGHTS[0]), entry.leaf());
+        let results = BlockResults { height, timestamp, root, ..model.results.statement.results };
+        let results = signed(founders, results.vote(Basis::Committed, Epoch(0)), &first(2, 0));
+        Receipt { inclusion: Inclusion { entry, path: MerklePath::default() }, results }
+    };
+    let (minute, moment) = (Duration::from_secs(60), Duration::from_micros(1));
+    let latest = by_founders(NOON, NOON + minute);
+    assert!(epochs.verify_saved(latest.entry().id, latest).is_ok());
     let forged = [
+        ("retired keys date a block after their epoch", by_founders(NOON + moment, NOON)),
+        ("retired keys speak of a later transfer", by_founders(NOON, NOON + minute + moment)),
         ("a retired key and one liar, for a later block", receipt(0, 0, &first(2, 0))),
         ("the same, in the name of the newest epoch", receipt(2, 2, &first(2, 0))),
         ("it names another epoch than was signed", receipt(2, 1, &first(2, 1))),
         ("no handover leads to its epoch", receipt(3, 2, &first(2, 2))),
     ];
     let forged = forged.map(|(flaw, receipt)| {
+        let id = receipt.entry().id;
         assert!(epochs.verify_saved(id, receipt.clone()).is_err(), "{flaw}");
-        json!({ "flaw": flaw, "receipt": receipt })
+        json!({ "flaw": flaw, "id": id, "receipt": receipt })
     });
     let explain = |certified: &CertifiedHandover| {
         let handover = &certified.statement;

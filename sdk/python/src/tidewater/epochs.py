@@ -42,14 +42,17 @@ class Chain:
                     chain._append(certified)
         return chain
 
-    def signers_of(self, results: Json) -> Committee:
-        """The committee of any known epoch, if it was still in office for this block."""
+    def signers_of(self, results: Json, id: bytes) -> Committee:
+        """The committee of any known epoch, if it was in office for this block and transfer."""
         epoch: int = results["epoch"]
         if not 0 <= epoch <= self.newest.epoch:
             raise InvalidProof(f"the handovers up to epoch {epoch} are missing")
         for ending in self.handovers[epoch : epoch + 1]:
-            if results["height"] > ending["statement"]["last"]["height"]:
+            last, ahead_s = ending["statement"]["last"], self.committees[epoch].max_deadline_ahead_s
+            if results["height"] > last["height"] or results["timestamp"] > last["timestamp"]:
                 raise InvalidProof(f"epoch {epoch} had ended before this block")
+            if int.from_bytes(id[:8]) > last["timestamp"] + round(ahead_s * 1e6):
+                raise InvalidProof(f"epoch {epoch} had ended before this transfer was made")
         return self.committees[epoch]
 
     def _append(self, certified: Json) -> None:

@@ -73,7 +73,7 @@ class Receipt:
             chain = epochs.chain.extended(proof.get("handovers", []))
             if not epochs.is_trusted(chain):
                 raise InvalidProof("the handovers do not include the trusted one")
-            return cls._check(proof, id, chain.signers_of(proof["results"]["statement"]), chain)
+            return cls._check(proof, id, chain.signers_of(proof["results"]["statement"], id), chain)
 
     @classmethod
     def answered(cls, proof: Json, id: bytes, epochs: Epochs) -> Self:

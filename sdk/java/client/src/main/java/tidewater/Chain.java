@@ -3,6 +3,7 @@ package tidewater;
 import static tidewater.InvalidProofException.unless;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -31,16 +32,23 @@ record Chain(List<Committee> committees, List<JsonNode> handovers, List<Bytes> h
     return longer;
   }
 
-  /** The committee of any known epoch, if it was still in office for this block. */
-  Committee signersOf(JsonNode block) {
+  /** The committee of any known epoch, if it was in office for this block and transfer. */
+  Committee signersOf(JsonNode block, TransferId id) {
     int epoch = Json.epoch(block);
     unless(epoch < committees.size(), "the handovers up to epoch " + epoch + " are missing");
-    unless(
-        epoch == handovers.size()
-            || Json.number(block.path("height"))
-                <= Json.number(handovers.get(epoch).at("/statement/last/height")),
-        "epoch " + epoch + " had ended before this block");
-    return committees.get(epoch);
+    Committee committee = committees.get(epoch);
+    if (epoch < handovers.size()) {
+      JsonNode last = handovers.get(epoch).at("/statement/last");
+      Instant end = Json.time(last.path("timestamp"));
+      unless(
+          Json.number(block.path("height")) <= Json.number(last.path("height"))
+              && !Json.time(block.path("timestamp")).isAfter(end),
+          "epoch " + epoch + " had ended before this block");
+      unless(
+          !id.deadline().isAfter(end.plus(committee.maxDeadlineAhead())),
+          "epoch " + epoch + " had ended before this transfer was made");
+    }
+    return committee;
   }
 
   /** A handover's bytes, without the kind. */

@@ -63,7 +63,7 @@ public final class Receipt {
     Chain chain = known.chain();
     chain = proof.has("handovers") ? chain.extended(proof.get("handovers")) : chain;
     unless(known.isTrusted(chain), "the handovers do not include the trusted one");
-    return new Receipt(proof, id, chain.signersOf(proof.at("/results/statement")), chain);
+    return new Receipt(proof, id, chain.signersOf(proof.at("/results/statement"), id), chain);
   }
 
   /** A validator's new answer, which the newest committee must have signed. */

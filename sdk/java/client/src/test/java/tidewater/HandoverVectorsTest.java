@@ -67,7 +67,8 @@ class HandoverVectorsTest {
     }
     for (JsonNode vector : vectors.get("forged_receipts")) {
       String forged = withChain(vector.get("receipt"));
-      assertThrows(InvalidProofException.class, () -> Receipt.verify(forged, id, genesis));
+      var named = new TransferId(Json.bytes(vector.get("id")));
+      assertThrows(InvalidProofException.class, () -> Receipt.verify(forged, named, genesis));
     }
   }
 
