@@ -91,11 +91,16 @@ impl HandOff {
     }
 
     /// Helpers take turns, so that none of them becomes the busiest sender instead.
-    pub fn next_helper(&self, step: &Step, presence: &Presence) -> Option<ValidatorIndex> {
+    pub fn next_helper(
+        &self,
+        step: &Step,
+        presence: &Presence,
+        is_wanted: impl Fn(ValidatorIndex) -> bool,
+    ) -> Option<ValidatorIndex> {
         let size = self.helpers.len();
         let mut turns =
             (1..=size).map(|turn| ValidatorIndex(((self.last_helper + turn) % size) as u16));
-        turns.find(|&peer| self.can_help(step, presence, peer))
+        turns.find(|&peer| is_wanted(peer) && self.can_help(step, presence, peer))
     }
 
     fn can_help(&self, step: &Step, presence: &Presence, peer: ValidatorIndex) -> bool {

@@ -184,11 +184,11 @@ impl Author {
     }
 
     /// Takes charge of a batch of ours, be it new or from before a restart.
-    pub fn adopt(&mut self, batch: Batch, ids: Vec<TransferId>) {
+    pub fn adopt(&mut self, batch: Batch, ids: Vec<TransferId>, has_only_parcels: bool) {
         self.in_flight.extend(&ids);
         self.window.sent(batch.payload().len() as u64);
         self.sealed_at = self.sealed_at.max(batch.header().not_before);
-        self.batches.insert(batch, ids);
+        self.batches.insert(batch, ids, has_only_parcels);
     }
 
     /// Notes a batch under our name. One from before a restart still counts with our peers (D6).
@@ -201,6 +201,17 @@ impl Author {
 
     pub fn batch_executed(&mut self, now: Timestamp, digest: &BatchDigest) {
         self.hand_off.batch_executed(now, digest);
+        self.complete(now, digest);
+    }
+
+    /// Our execution is far behind, and says nothing about how much we can author for others (D21).
+    pub fn batch_committed_while_catching_up(&mut self, now: Timestamp, digest: &BatchDigest) {
+        if self.batches.has_only_parcels(digest) {
+            self.complete(now, digest);
+        }
+    }
+
+    fn complete(&mut self, now: Timestamp, digest: &BatchDigest) {
         if let Some(batch) = self.disown(digest) {
             self.window.completed(now, batch.payload().len() as u64);
         }

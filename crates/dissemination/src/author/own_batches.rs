@@ -9,6 +9,7 @@ use crate::Message;
 use crate::action::Step;
 use crate::collector::Collector;
 use crate::limits::Limits;
+use crate::presence::Presence;
 
 /// How long a batch may lack its certificate before it is offered again (D10). That is longer than
 /// the slowest round trip and a sync, so that offers are rare.
@@ -16,6 +17,9 @@ const OFFER_INTERVAL: Duration = Duration::from_millis(750);
 /// A batch is not overdue until it has queued this many times as long as the one before.
 const SLOWER_THAN_THE_LAST: u32 = 4;
 const LONGEST_OFFER_INTERVAL: Duration = Duration::from_secs(3);
+
+/// With room on the uplink, the first share comes within this time and the shortest round trip.
+const FIRST_SHARE_WITHIN: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(crate) struct OwnBatches {
@@ -28,11 +32,15 @@ pub(crate) struct OwnBatches {
     offered_at: Timestamp,
     /// Those sealed by this time have been found overdue.
     overdue_until: Timestamp,
+    /// The sealing date of the newest one that any peer has signed.
+    signed_until: Timestamp,
 }
 
 pub(crate) struct OwnBatch {
     pub batch: Batch,
     pub ids: Vec<TransferId>,
+    /// Whether all of it was handed to us, so that others watch it until it is executed (D17).
+    has_only_parcels: bool,
     /// Each of these peers may claim one more copy.
     offered_to: SignerSet,
     is_certified: bool,
@@ -47,14 +55,30 @@ impl OwnBatches {
         self.batches.values().map(|own| &own.batch)
     }
 
-    pub fn insert(&mut self, batch: Batch, ids: Vec<TransferId>) {
+    pub fn insert(&mut self, batch: Batch, ids: Vec<TransferId>, has_only_parcels: bool) {
         self.uncertified.insert(batch.header().not_before, batch.digest());
-        let own = OwnBatch { batch, ids, offered_to: SignerSet::default(), is_certified: false };
+        let offered_to = SignerSet::default();
+        let own = OwnBatch { batch, ids, has_only_parcels, offered_to, is_certified: false };
         self.batches.insert(own.batch.digest(), own);
     }
 
     pub fn is_uncertified(&self, digest: &BatchDigest) -> bool {
         self.batches.get(digest).is_some_and(|own| !own.is_certified)
+    }
+
+    pub fn has_only_parcels(&self, digest: &BatchDigest) -> bool {
+        self.batches.get(digest).is_some_and(|own| own.has_only_parcels)
+    }
+
+    pub fn signed_by_peer(&mut self, sealed_at: Timestamp) {
+        self.signed_until = self.signed_until.max(sealed_at);
+    }
+
+    /// Whether our batches wait to be sent. A slow quorum would not delay the first share (D21).
+    pub fn is_uplink_full(&self, step: &Step, presence: &Presence) -> bool {
+        let mut unsigned = self.uncertified.range(self.signed_until + Duration::from_micros(1)..);
+        let due_after = step.limits.scaled(FIRST_SHARE_WITHIN) + presence.shortest_round_trip();
+        unsigned.next().is_some_and(|(&sealed_at, _)| sealed_at + due_after < step.now)
     }
 
     pub fn certified(&mut self, digest: &BatchDigest) {

@@ -1,4 +1,4 @@
-//! When the queues are emptied, and into what: our own batch or a parcel (D3, D4, D16).
+//! When the queues are emptied, and into what: our own batch or a parcel (D3, D4, D16, D21).
 
 use std::time::Duration;
 
@@ -106,6 +106,7 @@ impl Author {
     fn seal(&mut self, step: &Step, committee: &Committee, presence: &Presence) -> Option<Batch> {
         let limits = &step.limits;
         let batch_bytes = self.batch_bytes(limits).min(self.room_bytes(limits));
+        let local_bytes = self.local.bytes();
         // Each queue is guaranteed half of the batch, and may have what the other leaves.
         let (mut room_bytes, mut taken) = (batch_bytes / 2, Vec::new());
         self.local.take(&mut room_bytes, &mut taken);
@@ -126,7 +127,8 @@ impl Author {
         let batch = Batch::seal(step.limits.me, step.now, expiry, transfers)
             .in_epoch(step.limits.epoch)
             .excusing(self.checkers.choose(step, committee, presence));
-        self.adopt(batch.clone(), taken.iter().map(|pending| pending.id).collect());
+        let has_only_parcels = self.local.bytes() == local_bytes;
+        self.adopt(batch.clone(), taken.iter().map(|it| it.id).collect(), has_only_parcels);
         Some(batch)
     }
 
@@ -135,10 +137,11 @@ impl Author {
         let limits = step.limits;
         let parcel_bytes = (limits.batch_bytes(limits.batch_interval) / PARCELS_PER_BATCH).max(1);
         let least_bytes = if is_due { 1 } else { parcel_bytes };
-        while self.excess_bytes(step) >= least_bytes && self.hand_off.has_room(&limits) {
-            let Some(helper) = self.hand_off.next_helper(step, presence) else { return };
-            let (mut room_bytes, mut taken) =
-                (self.excess_bytes(step).min(parcel_bytes), Vec::new());
+        while self.local.bytes() >= least_bytes && self.hand_off.has_room(&limits) {
+            let Some((helper, excess_bytes)) = self.next_parcel(step, presence, least_bytes) else {
+                return;
+            };
+            let (mut room_bytes, mut taken) = (excess_bytes.min(parcel_bytes), Vec::new());
             self.local.take(&mut room_bytes, &mut taken);
             if taken.is_empty() {
                 // What no helper would take waits for a batch of our own.
@@ -148,6 +151,27 @@ impl Author {
             }
             self.send_parcel(step, helper, taken);
         }
+    }
+
+    /// Who gets the next parcel, and the most that it may hold.
+    fn next_parcel(
+        &self,
+        step: &Step,
+        presence: &Presence,
+        least_bytes: u64,
+    ) -> Option<(ValidatorIndex, u64)> {
+        // A peer that is catching up has no clients, and so has room on its uplink (D21).
+        let is_catching_up = |peer| presence.is_catching_up(step.now, peer);
+        if self.batches.is_uplink_full(step, presence)
+            && let Some(helper) = self.hand_off.next_helper(step, presence, is_catching_up)
+        {
+            return Some((helper, self.local.bytes()));
+        }
+        let excess_bytes = self.excess_bytes(step);
+        if excess_bytes < least_bytes {
+            return None;
+        }
+        Some((self.hand_off.next_helper(step, presence, |_| true)?, excess_bytes))
     }
 
     fn send_parcel(&mut self, step: &mut Step, helper: ValidatorIndex, taken: Vec<Pending>) {

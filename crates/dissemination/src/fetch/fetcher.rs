@@ -90,6 +90,10 @@ impl Fetcher {
         self.wants.len()
     }
 
+    pub fn has_been_away(&self) -> bool {
+        self.wants.len() > MAX_WITHHELD
+    }
+
     pub fn is_asked(&self, digest: &BatchDigest) -> bool {
         self.asked.contains_key(digest)
     }
@@ -183,7 +187,7 @@ impl Fetcher {
     }
 
     fn end_graces(&mut self, step: &Step) {
-        let has_been_away = self.wants.len() > MAX_WITHHELD;
+        let has_been_away = self.has_been_away();
         while let Some(&(due_at, digest)) = self.waiting.first()
             && due_at <= step.now
         {

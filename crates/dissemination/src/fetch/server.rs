@@ -12,6 +12,7 @@ use crate::action::Step;
 use crate::bucket::Bucket;
 use crate::holdings::Holdings;
 use crate::limits::Limits;
+use crate::presence::Presence;
 use crate::queue::FairQueue;
 use crate::{Action, Message};
 
@@ -70,6 +71,7 @@ impl Server {
         &mut self,
         step: &mut Step,
         holdings: &Holdings,
+        presence: &mut Presence,
         peer: ValidatorIndex,
         headers: &[BatchHeader],
     ) {
@@ -82,6 +84,9 @@ impl Server {
         let (fresh, backlog): (Vec<_>, Vec<_>) = named.partition(|(digest, header)| {
             fresh_from < header.not_before || holdings.was_uncommitted_at(digest, fresh_from)
         });
+        if !backlog.is_empty() {
+            presence.asked_for_backlog(step.now, peer);
+        }
         enqueue(&mut self.fresh, step, peer, &fresh);
         enqueue(&mut self.backlog, step, peer, &backlog);
     }

@@ -38,6 +38,9 @@ impl Dissemination {
                 let lateness =
                     self.presence.lateness(signer, step.now.since(held.header.not_before));
                 self.author.checkers.signed(signer, lateness);
+                if signer != self.limits.me {
+                    self.author.batches.signed_by_peer(held.header.not_before);
+                }
             }
             if held.stage() == Stage::Uncertified && (is_ours || is_leading) {
                 let makes_quorum = self.collector.add(&self.committee, digest, &held.header, share);

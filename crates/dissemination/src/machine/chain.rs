@@ -41,6 +41,9 @@ impl Dissemination {
                 this.fetcher.committed(now, &digest, block.timestamp());
                 if this.limits.is_ours(&certificate.statement) {
                     this.author.recall(&certificate.statement);
+                    if this.fetcher.has_been_away() {
+                        this.author.batch_committed_while_catching_up(now, &digest);
+                    }
                 }
             }
             this.author.stall.block_committed(now, block);

@@ -52,7 +52,7 @@ impl Dissemination {
         headers: &[BatchHeader],
     ) {
         if !self.collector.liars().contains(from) || self.server.has_room_for_liar(step, headers) {
-            self.server.on_fetch(step, &self.holdings, from, headers);
+            self.server.on_fetch(step, &self.holdings, &mut self.presence, from, headers);
         }
     }
 

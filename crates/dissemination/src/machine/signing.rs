@@ -57,7 +57,7 @@ impl Dissemination {
             let digest = batch.digest();
             if this.holdings.get(&digest).is_some_and(|held| held.stage() == Stage::Uncertified) {
                 let ids = batch.transfers().map(|transfer| transfer.id()).collect();
-                this.author.adopt(batch, ids);
+                this.author.adopt(batch, ids, false);
                 this.start_signing(step, &digest);
             }
         });

@@ -11,7 +11,7 @@ use crate::certifying::forged;
 use crate::cluster::{Cluster, ms};
 
 /// Certifies batches of validator 0's that only `holders` have.
-fn certify_among(cluster: &mut Cluster, holders: Range<u16>, count: usize) -> Vec<Batch> {
+pub fn certify_among(cluster: &mut Cluster, holders: Range<u16>, count: usize) -> Vec<Batch> {
     let batches: Vec<_> = (0..count).map(|_| cluster.batch(0, 4)).collect();
     for batch in &batches {
         for holder in holders.clone() {
