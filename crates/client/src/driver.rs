@@ -115,7 +115,7 @@ impl Driver {
         let now = Instant::now();
         match news {
             News::Answers(answers) => self.take_answers(slot, answers, now),
-            News::Checked { is_alive } => self.dispatcher.checked(slot, is_alive, now),
+            News::Checked(checked) => self.dispatcher.checked(slot, checked, now),
             News::Closed { lied } => {
                 self.links[slot] = None;
                 self.dispatcher.sends.retain(|outgoing| outgoing.slot != slot);

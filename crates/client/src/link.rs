@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 
 use crate::connection::Connection;
-use crate::dispatch::Outgoing;
+use crate::dispatch::{CheckResult, Outgoing};
 use crate::network::include;
 use crate::roster::Directory;
 use crate::{Network, ReadError};
@@ -23,7 +23,7 @@ pub(crate) const TRANSFERS_PER_MESSAGE: usize = MAX_REQUEST_BYTES / (Transfer::M
 pub(crate) enum News {
     Answers(Answers),
     Closed { lied: bool },
-    Checked { is_alive: bool },
+    Checked(CheckResult),
 }
 
 /// News names its connection, since slots change with the epoch.
@@ -57,11 +57,15 @@ pub(crate) fn open(
     queue
 }
 
-/// Asks for the validator's status, only to learn whether it is there.
+/// Asks for the validator's status, to learn whether it is there.
 pub(crate) fn health_check(connection: Arc<Connection>, news: NewsSender) {
     tokio::spawn(async move {
-        let is_alive = connection.status().await.err().is_none_or(|it| it.is_declined_for_now());
-        let _ = news.send((connection, News::Checked { is_alive })).await;
+        let checked = match connection.status().await {
+            Ok(status) if !status.caught_up => CheckResult::Behind,
+            Err(error) if !error.is_declined_for_now() => CheckResult::Silent,
+            _ => CheckResult::Up,
+        };
+        let _ = news.send((connection, News::Checked(checked))).await;
     });
 }
 

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use tidewater_admission::Checked;
+use tidewater_client::dispatch::CheckResult;
 use tidewater_protocol::{
     CertifiedResults, Epoch, Epochs, Receipt, Transfer, ValidatorIndex, Verified,
 };
@@ -103,7 +104,7 @@ pub enum ClientEvent {
     Status {
         home: ValidatorIndex,
         of: ValidatorIndex,
-        is_alive: bool,
+        checked: CheckResult,
     },
     /// A transfer that has ended is sent once more, by a client that lost its notes.
     Repeat(usize),

@@ -29,6 +29,17 @@ const SURVEYED_PER_TICK: usize = 8;
 /// A longer pause between ticks was our own, and is not held against any endpoint.
 const LONGEST_TICK: Duration = TICK.saturating_mul(4);
 
+/// What came of a health check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CheckResult {
+    /// There was no answer.
+    Silent,
+    /// The validator runs, and says that it takes no transfers yet.
+    Behind,
+    /// Any other answer.
+    Up,
+}
+
 #[derive(Clone, Debug, Default)]
 struct Health {
     heard_at: Option<Instant>,
@@ -96,8 +107,15 @@ impl HealthChecks {
         self.heard_at = Some(now);
     }
 
-    pub fn health_check_ended(&mut self, slot: Slot) {
-        self.endpoints[slot].is_being_checked = false;
+    pub fn health_check_ended(&mut self, slot: Slot, checked: CheckResult, now: Instant) {
+        let health = &mut self.endpoints[slot];
+        health.is_being_checked = false;
+        match checked {
+            CheckResult::Silent => {}
+            // It has just restarted. It would refuse every transfer, and is too busy to do so quickly.
+            CheckResult::Behind if health.is_down => health.doubted_at = Some(now),
+            CheckResult::Behind | CheckResult::Up => self.heard(slot, now),
+        }
     }
 
     /// Transfers are leaving an endpoint, so it is worth knowing which others are up.

@@ -40,6 +40,7 @@ use self::backlog::Backlog;
 use self::balancer::Balancer;
 pub use self::balancer::Slot;
 use self::flight::Flight;
+pub use self::health::CheckResult;
 use self::laps::Laps;
 use self::meter::Meter;
 pub(crate) use self::regroup::rearrange;

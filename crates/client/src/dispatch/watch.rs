@@ -7,7 +7,7 @@ use tidewater_protocol::TransferId;
 
 use super::record::Record;
 use super::track::{Attempt, Verdict};
-use super::{Dispatcher, Slot};
+use super::{CheckResult, Dispatcher, Slot};
 
 /// How many transfers at a time are copied to learn whether the network moves.
 const PROBES: usize = 4;
@@ -22,11 +22,8 @@ impl<W> Dispatcher<W> {
     }
 
     /// A health check has ended.
-    pub fn checked(&mut self, slot: Slot, is_alive: bool, now: Instant) {
-        self.balancer.health.health_check_ended(slot);
-        if is_alive {
-            self.heard(slot, now);
-        }
+    pub fn checked(&mut self, slot: Slot, checked: CheckResult, now: Instant) {
+        self.balancer.health.health_check_ended(slot, checked, now);
     }
 
     pub(super) fn watch(&mut self, now: Instant) {

@@ -218,8 +218,8 @@ impl Clients {
                 self.sdk(home, world).tick(hosts, world);
                 self.flush(home, hosts, world);
             }
-            ClientEvent::Status { home, of, is_alive } => {
-                self.sdk(home, world).on_status(of, is_alive, world.now());
+            ClientEvent::Status { home, of, checked } => {
+                self.sdk(home, world).on_status(of, checked, world.now());
                 self.flush(home, hosts, world);
             }
             ClientEvent::Repeat(_) if self.payments.peek().is_none() => {}

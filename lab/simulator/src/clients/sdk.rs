@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tidewater_client::dispatch::{Dispatcher, Order, Outgoing, Slot, Start, TICK};
+use tidewater_client::dispatch::{CheckResult, Dispatcher, Order, Outgoing, Slot, Start, TICK};
 use tidewater_client::{Failure, Refusal};
 use tidewater_protocol::{Epoch, Timestamp, Transfer, TransferId, ValidatorIndex};
 use tidewater_testkit::START;
@@ -137,9 +137,9 @@ impl Sdk {
         self.dispatcher.lied(slot, self.instant(now));
     }
 
-    pub fn on_status(&mut self, of: ValidatorIndex, is_alive: bool, now: Timestamp) {
+    pub fn on_status(&mut self, of: ValidatorIndex, checked: CheckResult, now: Timestamp) {
         if let Some(slot) = self.find(of) {
-            self.dispatcher.checked(slot, is_alive, self.instant(now));
+            self.dispatcher.checked(slot, checked, self.instant(now));
         }
     }
 
@@ -227,8 +227,12 @@ impl Sdk {
             Some(_) => READ_TIMEOUT,
             None => CONNECT_TIMEOUT,
         };
-        let is_alive = is_answered && host.process.is_some();
-        let status = ClientEvent::Status { home: self.home, of: self.endpoints[slot], is_alive };
+        let checked = match host.process.as_ref().filter(|_| is_answered) {
+            Some(process) if process.readiness.is_caught_up() => CheckResult::Up,
+            Some(_) => CheckResult::Behind,
+            None => CheckResult::Silent,
+        };
+        let status = ClientEvent::Status { home: self.home, of: self.endpoints[slot], checked };
         world.agenda.schedule(world.now() + time, Event::Client(status));
     }
 

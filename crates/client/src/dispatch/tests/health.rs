@@ -77,3 +77,17 @@ fn a_client_that_is_itself_cut_off_blames_nobody() {
     world.offer(1, 8000);
     assert!(world.repeats() < 0.01, "{}", world.repeats());
 }
+
+#[test]
+fn f7_validators_that_return_get_no_transfer_until_they_have_caught_up() {
+    let mut world = World::new(100, 0);
+    world.offer(1, 3000);
+    world.conduct[..33].fill(Conduct::Dead);
+    world.offer(1, 7000);
+    world.conduct[..33].fill(Conduct::RefusesAfterMs(1000, Refusal::behind(Duration::ZERO)));
+    world.offer(1, 10_000);
+    assert_eq!(sent_to_first_33_from(&world, 10_000), 0);
+    world.conduct[..33].fill(Conduct::Honest);
+    world.offer(1, 1200);
+    assert!(sent_to_first_33_from(&world, 20_000) > 0, "and are then in use within a second");
+}

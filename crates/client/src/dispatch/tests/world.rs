@@ -10,10 +10,10 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tidewater_protocol::{Parameters, TransferId};
-use tidewater_rpc::Refusal;
+use tidewater_rpc::{Reason, Refusal};
 
 use crate::Failure;
-use crate::dispatch::{Dispatcher, Order, Outgoing, Slot, Start, TICK, rearrange};
+use crate::dispatch::{CheckResult, Dispatcher, Order, Outgoing, Slot, Start, TICK, rearrange};
 
 pub const LIFETIME_MS: u64 = 30_000;
 const ROUND_TRIP_MS: u64 = 20;
@@ -54,7 +54,7 @@ enum Event {
     Dropped(Slot, TransferId),
     Disconnect(Slot),
     Forgery(Slot),
-    Checked(Slot, bool),
+    Checked(Slot, CheckResult),
 }
 
 #[derive(Default)]
@@ -237,9 +237,18 @@ impl World {
         for slot in std::mem::take(&mut self.dispatcher.health_checks) {
             self.health_check_count += 1;
             match self.conduct[slot] {
-                Conduct::Silent => self.after(CALL_TIMEOUT_MS, Event::Checked(slot, false)),
-                Conduct::Dead => self.after(ROUND_TRIP_MS, Event::Checked(slot, false)),
-                _ => self.after(ROUND_TRIP_MS, Event::Checked(slot, true)),
+                Conduct::Silent => {
+                    self.after(CALL_TIMEOUT_MS, Event::Checked(slot, CheckResult::Silent))
+                }
+                Conduct::Dead => {
+                    self.after(ROUND_TRIP_MS, Event::Checked(slot, CheckResult::Silent))
+                }
+                Conduct::Refuses(refusal) | Conduct::RefusesAfterMs(_, refusal)
+                    if refusal.reason == Reason::Behind =>
+                {
+                    self.after(ROUND_TRIP_MS, Event::Checked(slot, CheckResult::Behind));
+                }
+                _ => self.after(ROUND_TRIP_MS, Event::Checked(slot, CheckResult::Up)),
             }
         }
         for (_, number, failure) in std::mem::take(&mut self.dispatcher.failures) {
@@ -343,7 +352,7 @@ impl World {
             Event::Dropped(slot, id) => {
                 self.dispatcher.dropped(slot, id, now);
             }
-            Event::Checked(slot, is_alive) => self.dispatcher.checked(slot, is_alive, now),
+            Event::Checked(slot, checked) => self.dispatcher.checked(slot, checked, now),
             Event::Disconnect(slot) => self.dispatcher.disconnected(slot, now),
             Event::Forgery(slot) => self.dispatcher.lied(slot, now),
         }
