@@ -20,7 +20,7 @@ pub enum Job {
     Chain(ChainCheck),
     /// Checks signatures on results.
     Results(ResultsCheck),
-    /// Signs the results of blocks of ended epochs again, for a peer.
+    /// Signs the results of blocks of ended epochs again.
     Signing(Signing),
     /// Checks signatures on the handover.
     Handover(Box<HandoverCheck>),
@@ -74,7 +74,9 @@ impl Job {
         match self {
             Self::Dissemination(job) => job.origin(),
             Self::Chain(job) => Some(job.peer),
-            Self::Results(ResultsCheck::Certificates(peer, _)) => Some(*peer),
+            Self::Results(
+                ResultsCheck::Certificates(peer, _) | ResultsCheck::OldShares(peer, _),
+            ) => Some(*peer),
             Self::Signing(job) => Some(job.answer.peer),
             Self::Ordering(_) | Self::Handover(_) | Self::Results(ResultsCheck::Shares(_)) => None,
         }

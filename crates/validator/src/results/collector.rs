@@ -9,9 +9,10 @@ use tidewater_protocol::{
     Recipients, ResultsVote, Signed, Signer, SignerSet, Timestamp, ValidatorIndex, Verified,
 };
 
+use super::old_blocks::SigningQueue;
 use super::race::Race;
 use super::shares::Shares;
-use super::{CheckedResults, MAX_HEIGHTS, ResultsAnswer, ResultsCheck, ResultsMessage, Signing};
+use super::{CheckedResults, MAX_HEIGHTS, ResultsAnswer, ResultsCheck, ResultsMessage};
 use crate::evidence::contradicts;
 use crate::{Action, Event, Evidence, Executed, Job, Write};
 
@@ -61,6 +62,7 @@ pub(crate) struct Collector {
     uncertified: BTreeMap<Height, Uncertified>,
     recent: BTreeMap<Height, CertifiedResults>,
     liars: SignerSet,
+    signing: SigningQueue,
     pub race: Race,
     picker: PeerPicker,
     next_request: Timestamp,
@@ -71,6 +73,7 @@ impl Collector {
         Self {
             picker: PeerPicker::new(committee.size(), signer.index()),
             race: Race::new(&committee),
+            signing: SigningQueue::new(signer.clone()),
             committee,
             signer,
             executed,
@@ -155,9 +158,7 @@ impl Collector {
         actions: &mut Vec<Action>,
     ) -> Vec<Signed<ResultsVote>> {
         let mut unsent = Vec::new();
-        if results.entry_count == 0
-            || results.timestamp + STILL_AWAITED < self.committee.root_timestamp()
-        {
+        if results.entry_count == 0 || !is_awaited(&results, &self.committee) {
             return unsent;
         }
         // Our share on the weaker basis is owed even now: a peer may be one short of a quorum. For
@@ -186,18 +187,20 @@ impl Collector {
         height <= self.committee.root().height
     }
 
-    /// Our share for a final block that we executed, whose certificate we then seek too.
+    /// Our share for a final block that we executed, whose certificate we then seek too. For a block
+    /// of an ended epoch, a job makes the share later.
     pub fn sign(
         &mut self,
         now: Timestamp,
         results: BlockResults,
         actions: &mut Vec<Action>,
     ) -> Option<Signed<ResultsVote>> {
+        if self.is_of_ended_epoch(results.height) {
+            self.seek_again(now, results, actions);
+            return None;
+        }
         if !self.uncertified.contains_key(&results.height) {
-            // No share for an old block is on its way, so there is nothing to wait for.
-            let wait =
-                if self.is_of_ended_epoch(results.height) { GATHERING } else { SHARES_TIMEOUT };
-            self.seek(now + wait, results, Shares::default());
+            self.seek(now + SHARES_TIMEOUT, results, Shares::default());
         }
         self.is_member().then_some(())?;
         let vote = results.vote(Basis::Committed, self.committee.epoch());
@@ -205,6 +208,19 @@ impl Collector {
         let own = known.unwrap_or_else(|| self.signer.sign(&self.committee, vote));
         self.on_share(own, actions);
         Some(own)
+    }
+
+    /// Only so many blocks are sought at once. A reader who finds no room asks again.
+    fn seek_again(&mut self, now: Timestamp, results: BlockResults, actions: &mut Vec<Action>) {
+        if self.uncertified.contains_key(&results.height) || self.uncertified.len() >= MAX_HEIGHTS {
+            return;
+        }
+        // No share for an old block is on its way, so there is nothing to wait for.
+        self.seek(now + GATHERING, results, Shares::default());
+        if self.is_member() {
+            let is_wanted = |it: &BlockResults| self.uncertified.contains_key(&it.height);
+            self.signing.push_own(results, is_wanted, actions);
+        }
     }
 
     /// Adds our shares for `uncertified` to an answer. If that takes a job, the job returns it.
@@ -222,8 +238,21 @@ impl Collector {
         if old.is_empty() {
             return Some(answer);
         }
-        let signing = Signing { answer, results: old, signer: self.signer.clone() };
-        actions.push(Action::Run(Job::Signing(signing)));
+        self.signing.push(answer, old, actions);
+        None
+    }
+
+    /// Takes what a signing job has made, and returns it if it is for a peer.
+    pub fn on_signed(
+        &mut self,
+        answer: ResultsAnswer,
+        actions: &mut Vec<Action>,
+    ) -> Option<ResultsAnswer> {
+        self.signing.on_done(actions);
+        if answer.peer != self.signer.index() {
+            return Some(answer);
+        }
+        answer.shares.into_iter().for_each(|own| self.on_share(own, actions));
         None
     }
 
@@ -286,7 +315,13 @@ impl Collector {
             && let Some(tally) = BASES.into_iter().find_map(full)
         {
             block.is_being_checked = true;
-            actions.push(Action::Run(Job::Results(ResultsCheck::Shares(tally))));
+            actions.push(Action::Run(Job::Results(
+                if is_awaited(&block.results, &self.committee) {
+                    ResultsCheck::Shares(tally)
+                } else {
+                    ResultsCheck::OldShares(self.signer.index(), tally)
+                },
+            )));
         }
     }
 
@@ -373,6 +408,11 @@ impl Collector {
     pub fn next_wake(&self) -> Timestamp {
         self.next_request
     }
+}
+
+/// Whether clients that submitted its transfers may still be waiting for a block's receipts.
+fn is_awaited(results: &BlockResults, committee: &Committee) -> bool {
+    results.timestamp + STILL_AWAITED >= committee.root_timestamp()
 }
 
 fn broadcast(shares: Vec<Signed<ResultsVote>>, actions: &mut Vec<Action>) {

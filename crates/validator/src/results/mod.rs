@@ -13,6 +13,7 @@
 //! somebody asks for them (H8).
 
 mod collector;
+mod old_blocks;
 mod race;
 mod server;
 mod shares;
@@ -24,8 +25,9 @@ use tidewater_protocol::{
 };
 
 pub(crate) use collector::Collector;
+pub use old_blocks::Signing;
+pub use server::ResultsAnswer;
 pub(crate) use server::Server;
-pub use server::{ResultsAnswer, Signing};
 
 /// The most blocks that one message is about.
 const MAX_HEIGHTS: usize = 256;
@@ -46,6 +48,8 @@ pub enum ResultsMessage {
 pub enum ResultsCheck {
     /// Makes a certificate of shares.
     Shares(Tally<ResultsVote>),
+    /// The same for a block that only a reader wants, in the turn of this validator, which is us.
+    OldShares(ValidatorIndex, Tally<ResultsVote>),
     /// Checks the certificates that a peer sent.
     Certificates(ValidatorIndex, Vec<CertifiedResults>),
 }
@@ -65,7 +69,7 @@ impl ResultsCheck {
     pub(crate) fn run(self, committee: &Committee) -> CheckedResults {
         let mut liars = SignerSet::default();
         match self {
-            Self::Shares(mut tally) => {
+            Self::Shares(mut tally) | Self::OldShares(_, mut tally) => {
                 let certified = tally.certify(committee, &mut liars).into_iter().collect();
                 let heights = vec![tally.statement().height];
                 CheckedResults { heights, certified, liars, source: None }

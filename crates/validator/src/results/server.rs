@@ -1,11 +1,7 @@
 //! Answering peers that lack signatures on results.
 
-use std::fmt;
-use std::sync::Arc;
-
 use tidewater_protocol::{
-    Basis, BlockResults, CertifiedResults, Committee, Height, ResultsVote, Signed, Signer,
-    Timestamp, ValidatorIndex, codec,
+    CertifiedResults, Height, ResultsVote, Signed, Timestamp, ValidatorIndex, codec,
 };
 
 use super::{MAX_HEIGHTS, ResultsMessage};
@@ -18,27 +14,6 @@ pub struct ResultsAnswer {
     pub(crate) peer: ValidatorIndex,
     pub(crate) certificates: Vec<CertifiedResults>,
     pub(crate) shares: Vec<Signed<ResultsVote>>,
-}
-
-/// Adds our shares for blocks of ended epochs to an answer. A peer can ask for any number of those.
-pub struct Signing {
-    pub(crate) answer: ResultsAnswer,
-    pub(crate) results: Vec<BlockResults>,
-    pub(crate) signer: Arc<dyn Signer>,
-}
-
-impl Signing {
-    pub(crate) fn run(mut self, committee: &Committee) -> ResultsAnswer {
-        let votes = self.results.into_iter().map(|it| it.vote(Basis::Committed, committee.epoch()));
-        self.answer.shares.extend(votes.map(|vote| self.signer.sign(committee, vote)));
-        self.answer
-    }
-}
-
-impl fmt::Debug for Signing {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Signing({} results for {})", self.results.len(), self.answer.peer)
-    }
 }
 
 #[derive(Debug)]

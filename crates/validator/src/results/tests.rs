@@ -1,10 +1,13 @@
+use std::sync::Arc;
+use std::time::Duration;
+
 use tidewater_protocol::{
     Basis, BlockDigest, BlockRef, BlockResults, Digest, Epoch, Position, Round,
 };
 use tidewater_testkit::{START, TestNetwork};
 
 use super::*;
-use crate::{Action, Event, Evidence, Executed, Job, Message};
+use crate::{Action, Event, Evidence, Executed, Job, JobOutcome, Message};
 
 const TRUE: BlockResults = BlockResults {
     height: Height(1),
@@ -288,4 +291,63 @@ fn r4_an_early_signature_on_an_abandoned_block_is_no_lie_and_can_be_replaced() {
     (1..5).for_each(|peer| script.hears_early(peer, TRUE));
     assert_eq!(script.certified.len(), 1);
     assert!(script.evidence.is_empty());
+}
+
+/// Validator 0's collector, after an epoch whose blocks up to this one are all an hour old.
+fn after_handover(network: &TestNetwork, last: u64) -> (Arc<Committee>, Collector) {
+    let handover = network.hand_over(&network.committee, last, &[0, 1, 2, 3], |it| {
+        it.last.timestamp = START + Duration::from_secs(3_600);
+    });
+    let committee = Arc::new(network.committee.after(&handover.statement).unwrap());
+    let signer = network.signer(ValidatorIndex(0));
+    (committee.clone(), Collector::new(committee, signer, Height(last)))
+}
+
+fn old(height: u64) -> BlockResults {
+    BlockResults { height: Height(height), ..TRUE }
+}
+
+#[test]
+fn h8_readers_of_old_blocks_cause_bounded_work_and_none_of_it_goes_before_votes() {
+    let network = TestNetwork::new(4);
+    let ((committee, mut collector), mut actions) = (after_handover(&network, 2_000), Vec::new());
+    for height in 1..=2_000 {
+        let own = collector.sign(START, old(height), &mut actions);
+        assert_eq!(own, None, "it was signed by the thread that also votes");
+    }
+    assert_eq!(collector.uncertified_blocks(), MAX_HEIGHTS);
+
+    let share = |height| {
+        let statement = old(height).vote(Basis::Committed, Epoch(1));
+        Signed { statement, share: network.share_in(&committee, 1, &statement) }
+    };
+    let shares = (1..=MAX_HEIGHTS as u64).map(share).collect();
+    collector.on_shares(START, ValidatorIndex(1), shares, &mut actions);
+    while let Some(action) = actions.pop() {
+        let Action::Run(job) = action else { continue };
+        assert!(job.origin().is_some(), "{job:?} is urgent");
+        match job.run(&committee) {
+            JobOutcome::Signing(it) => assert!(collector.on_signed(it, &mut actions).is_none()),
+            JobOutcome::Results(it) => collector.on_checked(START, it, &mut actions),
+            other => panic!("unexpected {other:?}"),
+        }
+    }
+    assert_eq!(collector.uncertified_blocks(), 0);
+}
+
+#[test]
+fn h8_peers_that_ask_for_old_blocks_take_turns_on_one_worker() {
+    let network = TestNetwork::new(4);
+    let ((committee, mut collector), mut actions) = (after_handover(&network, 10), Vec::new());
+    let peers = [1, 2, 3].map(ValidatorIndex);
+    for peer in peers {
+        let answer = ResultsAnswer { peer, certificates: Vec::new(), shares: Vec::new() };
+        assert!(collector.complete(START, answer, vec![old(1), old(2)], &mut actions).is_none());
+    }
+    for peer in peers {
+        assert_eq!(actions.len(), 1);
+        let Some(Action::Run(Job::Signing(job))) = actions.pop() else { panic!("it must sign") };
+        let answer = collector.on_signed(job.run(&committee), &mut actions).unwrap();
+        assert_eq!((answer.peer, answer.shares.len()), (peer, 2));
+    }
 }

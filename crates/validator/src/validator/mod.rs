@@ -203,7 +203,11 @@ impl Validator {
                 }
             }
             JobOutcome::Results(checked) => self.results.on_checked(now, checked, actions),
-            JobOutcome::Signing(answer) => self.results_server.answer(now, answer, actions),
+            JobOutcome::Signing(answer) => {
+                if let Some(answer) = self.results.on_signed(answer, actions) {
+                    self.results_server.answer(now, answer, actions);
+                }
+            }
             JobOutcome::Handover(checked) => {
                 if let Some(certified) = self.handover.on_checked(*checked) {
                     self.depart(now, &[Arc::new(certified.into_inner())]);
