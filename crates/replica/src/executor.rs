@@ -199,7 +199,8 @@ impl Executor {
             && let Some(capture) = ledger.pin()
         {
             let (_, record) = *self.shared.last_record.lock();
-            let lifetime = ledger.governance().configuration().parameters.max_batch_lifetime();
+            // After an epoch's last block, the ledger has the next epoch's parameters already.
+            let lifetime = self.shared.epochs.read().newest().parameters().max_batch_lifetime();
             *self.shared.pinned.lock() = Some(Pinned { capture, record, lifetime });
         }
         let handover = ledger.head_handover().inspect(|it| self.compare_with_certified(it));

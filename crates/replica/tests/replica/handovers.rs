@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{
-    Basis, Block, BlockHeader, CertifiedHandover, Commit, CommitVote, Document, Epoch, Governance,
-    GovernanceEntry, Height, Position, Ready, Verified,
+    Basis, Block, BlockHeader, CertifiedHandover, Change, Commit, CommitVote, Document, Epoch,
+    Governance, GovernanceEntry, Height, Parameters, Position, Ready, Verified,
 };
 use tidewater_replica::ReadError;
 use tidewater_storage::Disk;
@@ -20,16 +20,20 @@ const LAST: Height = Height(45);
 
 /// The usual history, but that block 45 ends the epoch, and two more are ordered beyond it.
 fn history() -> History {
+    history_with(Change::RaiseVersion(2), Duration::from_millis(1))
+}
+
+/// The last three blocks are `gap` apart.
+fn history_with(change: Change, gap: Duration) -> History {
     let mut history = History::new();
     history.blocks.truncate(LAST.0 as usize - 1);
     let network = &history.network;
     let (governance, mut parent) = (Governance::new(&network.committee), history.block(LAST - 1));
-    let change = tidewater_protocol::Change::RaiseVersion(2);
     let entry = network.amend(&governance, vec![change]);
     let GovernanceEntry::Amend(amendment) = &entry else { unreachable!() };
     let ready =
         Ready { subject: amendment.document.hash(governance.network()), is_history_whole: true };
-    let deadline = parent.timestamp() + Duration::from_secs(5);
+    let deadline = parent.timestamp() + gap + Duration::from_secs(5);
     let mut transfers = vec![network.submission(entry, deadline)];
     transfers.extend(
         network.genesis.validators.iter().map(|it| network.declaration(it, ready, deadline)),
@@ -37,11 +41,7 @@ fn history() -> History {
 
     let batch = network.batch(0, parent.timestamp(), &transfers);
     for batches in [std::slice::from_ref(&batch), &[], &[]] {
-        parent = network.block(
-            parent.reference(),
-            parent.timestamp() + Duration::from_millis(1),
-            batches,
-        );
+        parent = network.block(parent.reference(), parent.timestamp() + gap, batches);
         history.blocks.push(parent.clone());
     }
     history.batches.insert(batch.digest(), batch);
@@ -85,6 +85,23 @@ fn h1_a_restart_before_the_handover_keeps_the_blocks_that_prove_the_last_one_fin
     rig.run_to(LAST.0 - 1);
     assert!(rig.execute_and_certify(LAST).handover.is_some());
     assert!(rig.execute(LAST.next()).is_none());
+}
+
+/// A committed batch that is forgotten can be pushed again, and is then erased when it expires (D11).
+#[test]
+fn h1_a_snapshot_of_the_last_block_remembers_batches_for_the_lifetime_of_their_own_epoch() {
+    let shorter = Parameters { max_batch_lifetime_ms: 10_000, ..Parameters::for_committee_of(4) };
+    let history = history_with(Change::SetParameters(shorter), Duration::from_secs(10));
+    let mut rig = at_the_end(&history).0;
+    rig.keep();
+    let restored = rig.after_power_loss(0).replica.restored;
+    assert_eq!(restored.executed_height, LAST);
+    for block in &history.blocks {
+        let mut headers = block.certificates().iter().map(|it| it.statement);
+        if headers.any(|header| header.is_in_force_at(restored.executed_timestamp)) {
+            assert!(restored.blocks().any(|it| it == block), "block {}", block.height());
+        }
+    }
 }
 
 #[test]
