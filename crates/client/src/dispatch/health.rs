@@ -19,8 +19,9 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// An endpoint that is down is checked again after a quarter of its silence, up to this, or sooner in a survey.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(15);
 const MIN_TIMEOUT: Duration = Duration::from_millis(450);
-/// A first call must open a connection, which takes up to three round trips.
-const FIRST_CALL_FACTOR: u32 = 3;
+/// A first call must open a connection, which takes up to two more round trips. A stall makes
+/// transfers slow and those round trips no longer, so this time is fixed.
+const TIME_TO_CONNECT: Duration = MIN_TIMEOUT.saturating_mul(2);
 /// A survey leaves out those that were heard from within this time.
 const FRESH_FOR: Duration = Duration::from_millis(2500);
 /// How many endpoints a survey asks in each tick. A short survey then costs few calls, and a long
@@ -133,8 +134,9 @@ impl HealthChecks {
         for (slot, health) in self.endpoints.iter_mut().enumerate().filter(|(_, it)| !it.is_down) {
             let Some(doubted_at) = &mut health.doubted_at else { continue };
             *doubted_at += own_pause;
-            let factor = if health.heard_at.is_some() { 1 } else { FIRST_CALL_FACTOR };
-            if now - *doubted_at >= timeout * factor && self.heard_at > Some(*doubted_at) {
+            let connecting =
+                if health.heard_at.is_some() { Duration::ZERO } else { TIME_TO_CONNECT };
+            if now - *doubted_at >= timeout + connecting && self.heard_at > Some(*doubted_at) {
                 health.is_down = true;
                 found.push(slot);
             }

@@ -1,11 +1,15 @@
 //! Validators that fall silent just when nobody else answers promptly either.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 use tidewater_rpc::Refusal;
 
 use super::SEEDS;
 use super::world::{Conduct, World};
+use crate::dispatch::TICK;
+use crate::dispatch::health::HealthChecks;
 
 fn sent_to_first_33_from(world: &World, from_ms: u64) -> usize {
     world.sendings.iter().filter(|(at_ms, slot)| *at_ms >= from_ms && *slot < 33).count()
@@ -90,4 +94,17 @@ fn f7_validators_that_return_get_no_transfer_until_they_have_caught_up() {
     world.conduct[..33].fill(Conduct::Honest);
     world.offer(1, 1200);
     assert!(sent_to_first_33_from(&world, 20_000) > 0, "and are then in use within a second");
+}
+
+#[test]
+fn f7_slow_transfers_do_not_multiply_the_wait_for_a_dead_validator_that_was_never_heard() {
+    let (start, usual_latency) = (Instant::now(), Duration::from_millis(1500));
+    let mut checks = HealthChecks::new(2, &mut SmallRng::seed_from_u64(0), start);
+    assert_eq!(checks.start_health_checks(&[1], start), [1]);
+    let is_found = |now: &Instant| {
+        checks.heard(0, *now);
+        checks.find_down(usual_latency, *now) == [1]
+    };
+    let found_at = (1..200).map(|ticks| start + TICK * ticks).find(is_found).unwrap();
+    assert_eq!((found_at - start).as_millis(), 1900);
 }
