@@ -116,18 +116,14 @@ impl Author {
         // room, and each refused try costs the check of its signatures.
         let retry_after = (wait / 3).max(step.limits.batch_interval / 2);
         let retry_after = retry_after.clamp(LONGEST_WAIT / 10, LONGEST_WAIT / 2);
-        let most_bytes =
-            self.usual_queue_bytes(&step.limits) as f64 * self.recent_use.tolerance(client);
+        let most_bytes = self.queue_limit_bytes(&step.limits, client);
         let mut accepted_bytes = 0;
         let admit = |transfer| {
             let pending = Pending { accepted: Some((client, step.now)), ..Pending::new(transfer) };
             if self.in_flight.contains(&pending.id) || self.hand_off.contains(&pending.id) {
                 return Admission::Accepted;
             }
-            if is_backed_up
-                || self.local.bytes() > most_bytes as u64
-                || !self.local.has_room_for(source)
-            {
+            if is_backed_up || self.local.bytes() > most_bytes || !self.local.has_room_for(source) {
                 Admission::Busy { retry_after }
             } else {
                 accepted_bytes += pending.counted_bytes();
@@ -236,6 +232,16 @@ impl Author {
             self.in_flight.remove(id);
         }
         Some(own.batch)
+    }
+
+    /// How long a queue `client` may join (D2). Not even the busiest is refused what the next batch
+    /// has room for: transfers come in clumps, and a refusal makes an SDK cautious for seconds.
+    fn queue_limit_bytes(&self, limits: &Limits, client: ClientId) -> u64 {
+        let usual_bytes = self.usual_queue_bytes(limits);
+        let next_batch_bytes =
+            limits.batch_bytes(limits.batch_interval).min(self.room_bytes(limits));
+        let favour_bytes = usual_bytes as f64 * self.recent_use.favour(client);
+        next_batch_bytes.max(usual_bytes / 2) + favour_bytes as u64
     }
 
     /// What we have lately got through, by ourselves and with help, in a short wait.

@@ -26,15 +26,15 @@ pub(super) struct RecentUse {
 }
 
 impl RecentUse {
-    /// How long a queue the client may join, as a multiple of the usual length: 2 for one that has
-    /// had nothing, down to 1/2 for one that has had far more than the mean. Under overload the
-    /// queue stays at the length where the busiest clients are refused, and everyone who has had
-    /// less gets in.
-    pub fn tolerance(&self, client: ClientId) -> f64 {
+    /// How much longer a queue this client may join than the busiest could, as a multiple of the
+    /// usual length: 1.5 for one that has had nothing, and 0 for one that has had far more than the
+    /// mean. Under overload the queue stays at the length where the busiest are refused, and
+    /// everyone who has had less gets in.
+    pub fn favour(&self, client: ClientId) -> f64 {
         let own_bytes = self.bytes.get(&client).copied().unwrap_or(0);
         let over_mean =
             (own_bytes * self.bytes.len() as u64) as f64 / self.total_bytes.max(1) as f64;
-        0.5 + 1.5 / (1.0 + over_mean)
+        1.5 / (1.0 + over_mean)
     }
 
     /// Counts one submission. Refusals raise a client to the mean and no higher: it loses the

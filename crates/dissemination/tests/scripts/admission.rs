@@ -36,6 +36,22 @@ fn d2_a_greedy_client_is_refused_while_a_modest_one_goes_first() {
     assert!(second_batch.transfers().any(|transfer| transfer.id() == modest));
 }
 
+/// A large bank's receipts come block by block, so it sends in clumps.
+#[test]
+fn d2_the_busiest_client_is_not_refused_what_the_next_batch_has_room_for() {
+    let mut cluster = Cluster::with(100, |limits| limits.batch_interval_ms = 160);
+    cluster.lose(|_| true);
+    for (client, count) in (1..=30).map(|light| (light, 1)).chain([(0, 200)]) {
+        let transfers = cluster.transfers(count, 500);
+        cluster.submit(0, client, &transfers);
+    }
+    cluster.wait(ms(200));
+    let clump = cluster.transfers(1_000, 500);
+    assert_eq!(accepted(&cluster.submit(0, 0, &clump)), 1_000);
+    cluster.wait(ms(200));
+    assert_eq!(cluster.status(0).queued_bytes, 0);
+}
+
 #[test]
 fn d2_when_nothing_executes_clients_are_soon_refused_and_nothing_accepted_is_lost() {
     let mut cluster = Cluster::with(1, |limits| limits.author_rate_bytes_per_s = 1_000_000);
