@@ -66,7 +66,12 @@ impl Ordering {
         if has_failed && self.election.is_none() {
             let was_watching = self.view.safety.fence().is_some_and(|fence| old_round > fence);
             self.failed_rounds += u64::from(was_watching);
-            self.start_election(old_leader.filter(|_| was_watching && round == old_round.next()));
+            // A leader that was away must assume that the others blame it, or it would vote for a
+            // candidate that they bar (L5). Nobody has led before an epoch's first QC.
+            let has_led =
+                old_leader == Some(self.view.me) && self.view.sync_info().certified.is_some();
+            let saw_it_fail = was_watching && round == old_round.next();
+            self.start_election(old_leader.filter(|_| saw_it_fail || has_led));
         }
     }
 

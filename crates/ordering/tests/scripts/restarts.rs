@@ -220,3 +220,21 @@ fn l8_a_timeout_that_is_shown_withdrawn_and_shown_again_does_not_depose_the_lead
     network.load(&network.everyone(), ms(3_000));
     assert_eq!(network.failed_rounds(), failed_rounds);
 }
+
+/// The others bar it. If it stood and drew the lowest lot, it would vote for itself, and a bare
+/// quorum would be split.
+#[test]
+fn l5_a_leader_that_has_restarted_knows_that_it_is_barred() {
+    let mut network = Network::local(4);
+    network.crash(network.followers()[0]);
+    for _ in 0..12 {
+        network.load(&network.running(), ms(11_000));
+        let leader = network.leader();
+        let witness = network.running().into_iter().find(|&it| it != leader).unwrap();
+        let round = network.machine(witness).status().round;
+        network.crash(leader);
+        network.start(leader);
+        network.order_within(ms(10_000), witness);
+        assert_eq!(network.machine(witness).status().round, round.next().next(), "one election");
+    }
+}
