@@ -41,6 +41,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Floods that a rate cap does not stop](floods.md)
 - [Fewer rules in dissemination](fewer-dissemination-rules.md)
 - [A bare quorum: forgers, slow hosts and the window](bare-quorum.md)
+- [Those who catch up, help](a-third-returns.md)
 
 ## Ordering
 

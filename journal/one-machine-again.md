@@ -59,5 +59,5 @@ It also drops the bound on what waits for checks on slow machines (D4). The next
 | 350 ms of the cap uncertified, in place of 750 | 3 of 4 | 8.9 |
 | 225 ms | 4 of 4 | 10.5 |
 
-So the wide window is not the cause, as [we had thought](bare-quorum.md). The stretch explains the small misses. We have not found what causes the collapses of 8 s and more.
+So the wide window is not the cause, as [we had thought](bare-quorum.md). The stretch explains the small misses. We [found the cause](a-third-returns.md) of the collapses of 8 s and more only later.
 At 74d3b9e the other 23 situations of 77cd891 that we ran held, with 31 validators and seeds 0 and 1. We did not run `glut` or `flood`.
