@@ -161,6 +161,8 @@ impl Sdk {
             let is_closed = stream.given_up_at.is_some_and(|at| is_reset || at <= now);
             self.streams[slot] = (!is_closed).then_some(stream);
             if is_closed {
+                // A health check shares the stream's connection, and fails with it.
+                self.dispatcher.checked(slot, CheckResult::Silent, instant);
                 self.dispatcher.disconnected(slot, instant);
             }
         }
