@@ -10,6 +10,7 @@
 //!   names for its sender, on this network, and was sent in the roster's epoch.
 //! - **Ordered but lossy.** Frames of one lane arrive in order and whole, or not at all: they are
 //!   dropped while a link is down or its queue is full. Sending never blocks.
+//! - **No silent restart.** The receiver hears of a new connection before its first frame.
 //! - **Bounded in bytes**, both ways, for each peer and lane. A peer whose frames the receiver has
 //!   not finished with, or that exceeds its rate, is not read: TCP pushes back on that peer alone.
 //! - **Self-healing.** A silent peer is given up after five seconds and redialled every second.

@@ -42,6 +42,8 @@ pub struct Trace {
 /// One message on its way to one host.
 pub struct Frame {
     pub from: HostId,
+    /// Tells the sender's process from earlier ones on its host.
+    pub senders_life: Option<u32>,
     pub to: HostId,
     life: u32,
     /// The sender's. A receiver in another epoch drops the frame.
@@ -221,6 +223,7 @@ impl<'a> Surroundings<'a> {
             let Some(life) = self.lives.get(host.index()).copied().flatten() else { continue };
             let frame = Frame {
                 from,
+                senders_life: self.life(from),
                 to: host,
                 life,
                 epoch: roster.epoch(),

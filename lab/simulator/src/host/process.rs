@@ -1,5 +1,6 @@
 //! What the node does with threads and sockets, done with events.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -39,6 +40,8 @@ pub struct Process {
     /// Absent on an ideal host.
     pub machine: Option<Machine>,
     is_log_resting: bool,
+    /// The newest process that it has heard on each host.
+    heard_lives: BTreeMap<HostId, Option<u32>>,
     pub store: Store,
     pub reader: Reader,
     pub door: Door,
@@ -69,6 +72,7 @@ impl Process {
             id,
             machine: Machine::new(id, seat.roster.committee.clone(), world),
             is_log_resting: false,
+            heard_lives: BTreeMap::new(),
             validator: seat.validator(
                 replica.restored,
                 plot.clone(),
@@ -157,6 +161,12 @@ impl Process {
                 if frame.epoch == self.epoch() && self.seat.hears(from, &self.reader) {
                     let (from, message) =
                         (self.seat.roster.index(from), Rc::unwrap_or_clone(frame.message));
+                    // Links report a new connection before its first frame.
+                    let heard = self.heard_lives.entry(frame.from).or_insert(frame.senders_life);
+                    if *heard < frame.senders_life {
+                        *heard = frame.senders_life;
+                        self.feed(Input::Connected(from), world);
+                    }
                     self.feed(Input::Message { from, message }, world);
                 }
             }
