@@ -62,12 +62,19 @@ one checked batches where the damage had hit a block, and in the other the fill 
 | Store a batch before pushing it | It puts a sync before every push, and does not help after a rollback. |
 | Count afresh on each connection | A flooder can reconnect to avoid the ban. But it could already, by dating its batches out of order, and the cap by arrival still holds it. |
 
+That fix needs the news of a connection to come before its first batch. Real links promised that only after a handover, and we made them always do it. We forgot the
+simulator's links, and seed 12497 of the next campaign failed in the old way.
+
 **The slow newcomer.** We had looked for a delay of 2.7 s, and there was none: it was a queue. Counting its requests by peer showed the cause at once.
 From second 32 to second 50 all 225 went to one member, and none to the other three. This was not special to the seed. Any guest
 would lose its sources one by one, and at the target one member's serving budget (64 MB/s) is less than the log's growth (83 MB/s).
 
 **The campaign was slow for a reason.** A seed took 2.5 s of CPU where the script expected 0.5 s. A profile put 60% of that in the store, which read, checked and decoded a
 page of 256 index entries for every look-up. Each run of the index now keeps its last eight pages. Twelve seeds took 30.6 s before and 10.9 s after, once each, on a busy machine.
+
+**Seeds that nearly failed.** We then traced the three longest gaps among 11,540 seeds that had held. One was a known attack on elections. One was a real bug: a restarted leader
+[split five elections in a row](../docs/bugs.md#a-leader-that-had-restarted-split-the-next-elections), and nine would have broken P6. Its fix has a price: when all restart together, the old leader does not
+stand, so the election waits out its window (350 ms). The third was the simulator's fault. A health check went on waiting for 10 s after its connection had been reset, which the real one cannot do.
 
 ## What we got wrong
 

@@ -151,11 +151,19 @@ struct Controls {
 
 impl Relay {
     pub fn to(target: SocketAddr) -> Self {
+        Self::filtering(target, |_| true)
+    }
+
+    /// Closes the connections that `may_pass` refuses.
+    pub fn filtering(
+        target: SocketAddr,
+        may_pass: impl FnMut(&TcpStream) -> bool + Send + 'static,
+    ) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let controls = Arc::new(Controls { generation: 0.into(), most_bytes: u64::MAX.into() });
         let relay = Self { address: listener.local_addr().unwrap(), controls: controls.clone() };
         thread::spawn(move || {
-            for near in listener.incoming().flatten() {
+            for near in listener.incoming().flatten().filter(may_pass) {
                 let Ok(far) = TcpStream::connect(target) else { return };
                 forward(near.try_clone().unwrap(), far.try_clone().unwrap(), controls.clone());
                 forward(far, near, controls.clone());

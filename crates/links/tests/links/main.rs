@@ -270,3 +270,20 @@ fn a_second_process_with_a_peers_key_is_refused_and_reported_until_the_first_has
         !other.mailbox.deliveries.lock().is_empty()
     });
 }
+
+/// D6 would otherwise hold an earlier process's batches against a restarted author.
+#[test]
+fn a_connection_is_reported_before_its_first_frame_even_while_other_lanes_are_down() {
+    const TLS_HANDSHAKE: u8 = 22;
+    let (mut configs, mut is_first) = (configs(), true);
+    let relay = Relay::filtering(configs[1].listener.local_addr().unwrap(), move |stream| {
+        let mut byte = [0];
+        stream.peek(&mut byte).is_ok() && byte == [TLS_HANDSHAKE] && std::mem::take(&mut is_first)
+    });
+    configs[0].roster.peers[1].address = relay.address.to_string();
+    let [sender, receiver] = configs.map(Member::start);
+    wait_until("one lane is up", || Lane::ALL.into_iter().any(|lane| sender.send(1, lane, b"new")));
+    receiver.receive(1);
+    assert_eq!(receiver.connected_peers(), 0);
+    assert_eq!(*receiver.mailbox.connections.lock(), [ValidatorIndex(0)]);
+}
