@@ -30,6 +30,12 @@ impl RetryBudget {
         self.receipts -= RECEIPTS_PER_TRANSFER;
     }
 
+    /// A large client has handed in a transfer (F2). A full budget is only a moment of its traffic.
+    /// Without this it would need many rounds to win back the room that it had before a stall.
+    pub fn add_transfer(&mut self) {
+        self.receipts = Self::FULL.receipts.min(self.receipts + RECEIPTS_PER_TRANSFER);
+    }
+
     pub fn earn(&mut self) {
         self.receipts = Self::FULL.receipts.min(self.receipts + 1);
     }

@@ -167,6 +167,9 @@ impl<W> Dispatcher<W> {
         };
         self.counters.submitted += 1;
         self.meter.add(flight.bytes.len(), now);
+        if self.meter.is_over(now) {
+            self.balancer.budget.add_transfer();
+        }
         if all.is_empty() { self.place(id, now) } else { self.send_to_all(id, &all, now) }
     }
 

@@ -1,5 +1,9 @@
 //! Stories of a bank that sends ten times what one validator can take.
 
+use std::time::Duration;
+
+use tidewater_rpc::Refusal;
+
 use super::world::{Conduct, World};
 
 const PER_MS: usize = 30;
@@ -45,4 +49,19 @@ fn a_large_bank_stops_spreading_to_a_third_that_turn_bad() {
         println!("large, {name}: worst {worst_ms} ms, later p99 {later_ms} ms");
         assert!(worst_ms < 8000 && later_ms < 1000, "{name}");
     }
+}
+
+/// Each validator refuses while it holds nothing of this bank's, so all windows fall to one.
+#[test]
+fn f4_a_large_bank_is_soon_back_at_its_rate_after_everybody_has_refused_it() {
+    let mut world = network(100, 0);
+    world.pour(PER_MS, 2000);
+    world.conduct.fill(Conduct::Refuses(Refusal::busy(Duration::from_millis(100))));
+    world.pour(PER_MS, 1500);
+    world.conduct.fill(Conduct::Carries(3300));
+    world.pour(PER_MS, 8000);
+    world.drain();
+    let (worst_ms, later_ms) = (world.latency_ms(1.0, 0), world.latency_ms(0.99, 7500));
+    println!("refused: worst {worst_ms} ms, later p99 {later_ms} ms");
+    assert!(worst_ms < 3500 && later_ms < 1500 && world.repeats() < 0.25);
 }
