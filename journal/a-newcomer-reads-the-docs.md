@@ -43,6 +43,6 @@ Every command that the pages give did what they say. The trouble was in what no 
 | A wiped validator called itself whole, while the audit said that 47 of 60 results were "not signed here". The page promised every signature since genesis. | The code was right (H8), and the page now says what it does. |
 | A validator whose keys had been replaced logged `received fatal alert: UnknownCA`, though Tidewater has no certificate authority. | It says that the peer does not accept its key. It still says so about once a second for each peer. |
 | `governance wait` was silent for ever on a proposal that I had not submitted. `submit` said "0 members" have signed, when I had signed with the wrong key. | `wait` gives a hint after 5 s, and `submit` names the key. |
-| "Handover" meant both the end of an epoch and a change of leader. "Member" meant both a firm and an API client with a token. A limit began with `MAX` or with `MOST`, and five different timeouts were called `PATIENCE`. | One word each, in code and pages. |
+| "Handover" meant both the end of an epoch and a change of leader. "Member" meant both a firm and an API client with a token. A limit began with `MAX` or with `MOST`, and six different timeouts were called `PATIENCE`. | One word each, in code and pages. |
 
 Many comments on constants gave the reason for the number, but not what the number is. I rewrote those that I could not understand alone. Many others are still terse.

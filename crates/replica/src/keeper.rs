@@ -12,8 +12,8 @@ use crate::sweep::Sweep;
 
 /// The newest, and one to fall back on.
 const SNAPSHOTS_KEPT: usize = 2;
-/// Filling in the past waits while execution is this many blocks behind the present.
-const MAX_LAG_WHILE_FILLING: u64 = 40;
+/// The refill waits while execution is this many blocks behind the present.
+const MAX_LAG_WHILE_REFILLING: u64 = 40;
 /// Damage seldom comes alone, so this many blocks on either side of it are read: about an hour's.
 const SCRUBBED_BLOCKS: u64 = 72_000;
 
@@ -22,7 +22,7 @@ pub struct Keeper {
     shared: Arc<Shared>,
     taking: Option<Taking>,
     /// Over the blocks below the snapshot that this validator joined from.
-    fill: Option<Sweep>,
+    refill: Option<Sweep>,
     /// From a block whose id run a reader is waiting for.
     rebuild: Option<Sweep>,
     /// Over blocks that nobody has asked for yet.
@@ -33,8 +33,8 @@ pub struct Keeper {
 
 impl Keeper {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        let fill = Some(Sweep::over(shared.unfilled.lock().clone())).filter(|it| !it.is_done());
-        Self { shared, taking: None, fill, rebuild: None, scrub: None, reported_refill: None }
+        let refill = Some(Sweep::over(shared.unfilled.lock().clone())).filter(|it| !it.is_done());
+        Self { shared, taking: None, refill, rebuild: None, scrub: None, reported_refill: None }
     }
 
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
@@ -45,7 +45,7 @@ impl Keeper {
         unless_fatal(self.take_up_archive())?;
         let is_busy = unless_fatal(self.step_snapshot())? == Some(true)
             || advance(&mut self.rebuild, &self.shared)?
-            || self.step_fill()?;
+            || self.step_refill()?;
         if !is_busy {
             // Never a reason to be called again at once, which is what keeps it slow.
             self.step_scrub()?;
@@ -67,19 +67,19 @@ impl Keeper {
     }
 
     fn blocks_to_refill(&self) -> u64 {
-        let left = [&self.fill, &self.scrub].into_iter().flatten().map(Sweep::remaining);
+        let left = [&self.refill, &self.scrub].into_iter().flatten().map(Sweep::remaining);
         let blocks: u64 = left.map(|heights| heights.end.0.saturating_sub(heights.start.0)).sum();
         // Damage that no scrub has begun to look for counts too.
         let is_damaged = self.shared.trouble.lock().is_damaged;
         blocks.max((is_damaged || !self.shared.store.damage().is_empty()).into())
     }
 
-    /// After a wipe, the fill stops where this validator's earlier archive ends (E20).
+    /// After a wipe, the refill stops where this validator's earlier archive ends (E20).
     ///
     /// The archive is believed only once the refill has come down to it, and the chain of execution
     /// records from the peers' snapshot leads to the very record that the archive ends with.
     fn take_up_archive(&mut self) -> Result<(), Error> {
-        let Some(fill) = &mut self.fill else { return Ok(()) };
+        let Some(refill) = &mut self.refill else { return Ok(()) };
         let store = &self.shared.store;
         if let Some(Checkpoint { height, .. }) = store.earlier_archive()
             && let Some(above) = self.shared.stored_record(height.next())
@@ -91,7 +91,7 @@ impl Keeper {
             }
         }
         if let Some(inherited) = store.inherited() {
-            fill.skip_up_to(inherited.height);
+            refill.skip_up_to(inherited.height);
         }
         Ok(())
     }
@@ -112,7 +112,7 @@ impl Keeper {
         }
         // The damage may lie below the blocks that a join jumped over, so those come first.
         if self.scrub.is_none()
-            && self.fill.is_none()
+            && self.refill.is_none()
             && let Some(noted) = shared.store.damage().begin_check()
         {
             let first = (noted.start.min(newest) - SCRUBBED_BLOCKS).max(Height(1));
@@ -133,16 +133,16 @@ impl Keeper {
         Ok(())
     }
 
-    fn step_fill(&mut self) -> Result<bool, Error> {
+    fn step_refill(&mut self) -> Result<bool, Error> {
         let shared = &self.shared;
-        if self.fill.is_none()
-            || shared.executed_height() + MAX_LAG_WHILE_FILLING < shared.durable_height()
+        if self.refill.is_none()
+            || shared.executed_height() + MAX_LAG_WHILE_REFILLING < shared.durable_height()
         {
             return Ok(false);
         }
-        let has_advanced = advance(&mut self.fill, shared)?;
-        *shared.unfilled.lock() = self.fill.as_ref().map(Sweep::remaining).unwrap_or_default();
-        if self.fill.is_none() {
+        let has_advanced = advance(&mut self.refill, shared)?;
+        *shared.unfilled.lock() = self.refill.as_ref().map(Sweep::remaining).unwrap_or_default();
+        if self.refill.is_none() {
             tracing::info!("the history behind the snapshot is filled in");
         }
         Ok(has_advanced)

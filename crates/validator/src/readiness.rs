@@ -49,7 +49,7 @@ impl Readiness {
 
 /// What readiness is judged by. A member compares no clock of its own with a peer's.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Vitals {
+pub(crate) struct ReadinessTracker {
     /// The first committed block known to be newer than our start.
     rejoined_at: Option<Height>,
     silent_from: Timestamp,
@@ -57,7 +57,7 @@ pub(crate) struct Vitals {
     readiness: Readiness,
 }
 
-impl Vitals {
+impl ReadinessTracker {
     pub fn readiness(&self) -> Readiness {
         self.readiness
     }

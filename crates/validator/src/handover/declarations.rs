@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidewater_protocol::{Committee, Timestamp, Transfer, ValidatorIndex, Verified};
 
 /// A guest's declaration costs a member one signature check, and room in a batch.
-const LEAST_GAP: Duration = Duration::from_millis(500);
+const MIN_GAP: Duration = Duration::from_millis(500);
 
 pub(crate) struct Declarations {
     committee: Arc<Committee>,
@@ -31,7 +31,7 @@ impl Declarations {
         if now < *open_at || declaration.weight() > 1 {
             return None;
         }
-        *open_at = now + LEAST_GAP;
+        *open_at = now + MIN_GAP;
         self.committee.verify_transfers(vec![declaration]).pop()?.ok()
     }
 }

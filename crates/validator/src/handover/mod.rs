@@ -22,7 +22,7 @@ pub(crate) use self::collector::Collector;
 pub use self::collector::{CheckedHandover, HandoverCheck};
 pub(crate) use self::declarations::Declarations;
 pub(crate) use self::departure::Departure;
-use crate::readiness::Vitals;
+use crate::readiness::ReadinessTracker;
 
 /// What validators say about the end of their epoch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -42,7 +42,7 @@ pub struct Carryover {
     pub(crate) batches: Vec<BatchHeader>,
     /// Committed, and not seen executed.
     pub(crate) blocks: Vec<Arc<Block>>,
-    pub(crate) vitals: Vitals,
+    pub(crate) vitals: ReadinessTracker,
     pub(crate) refill_blocks: Option<u64>,
 }
 

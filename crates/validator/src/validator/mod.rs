@@ -14,7 +14,7 @@ use tidewater_protocol::{
 };
 
 use crate::chain::{Chain, EarlyCommits};
-use crate::readiness::Vitals;
+use crate::readiness::ReadinessTracker;
 use crate::{
     Action, ClientId, Event, Execution, HandoverMessage, Input, JobOutcome, Loaded, Machine,
     Missing, Refusal, ResultsAnswer, Status, Written, catch_up, handover, history, results,
@@ -38,7 +38,7 @@ pub struct Validator {
     records: history::RecordFetcher,
     history_server: history::Server,
     wholeness: history::Wholeness,
-    vitals: Vitals,
+    vitals: ReadinessTracker,
     handover: handover::Collector,
     declarations: handover::Declarations,
     /// Set once the epoch is known to have ended.

@@ -4,11 +4,11 @@ import { bar, element, fill, shape } from "./dom.js";
 import * as format from "./format.js";
 
 const MARGIN = { top: 10, right: 6, bottom: 24, left: 58 };
-const MOST_GRID_STEPS = 4;
+const MAX_GRID_STEPS = 4;
 
 /** The least of 1, 2, 5, 10, 20, ... with which the grid reaches `highest`. */
 function gridStep(highest) {
-  const least = Math.max(highest / MOST_GRID_STEPS, 1);
+  const least = Math.max(highest / MAX_GRID_STEPS, 1);
   const power = 10 ** Math.floor(Math.log10(least));
   return [1, 2, 5, 10].map((factor) => factor * power).find((step) => step >= least);
 }

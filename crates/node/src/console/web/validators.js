@@ -4,8 +4,8 @@ import { bar, element, fill, foreign, table } from "./dom.js";
 import * as format from "./format.js";
 
 /** A committee larger than this is set in several narrow tables. */
-const MOST_IN_ONE_TABLE = 12;
-const MOST_TABLES = 4;
+const MAX_IN_ONE_TABLE = 12;
+const MAX_TABLES = 4;
 const HIGH_QUOTA = 0.8;
 
 // Each has a sign of its own, for those who cannot tell the colours apart.
@@ -59,7 +59,7 @@ function columns({ validators, me, leader }, isWide) {
 
 function showTables(overview) {
   const { validators } = overview;
-  const count = Math.min(Math.ceil(validators.length / MOST_IN_ONE_TABLE), MOST_TABLES);
+  const count = Math.min(Math.ceil(validators.length / MAX_IN_ONE_TABLE), MAX_TABLES);
   const length = Math.ceil(validators.length / count);
   const shown = columns(overview, count === 1);
   const attributes = (it) => ({ class: conditionOf(it), title: `${it.name}, ${it.region}` });
