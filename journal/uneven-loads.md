@@ -54,9 +54,20 @@ though the next batch had room for 1,060. So the clump's end was refused, and ea
 
 The last keeps the favour for light clients: in `overload` 97.5% of their transfers got through. Spacing added nothing to it (3,209 against 3,172, when one bank has all), so we left it out.
 
+It also changes even loads. These runs had a weight of 32 and 12 or 14 s of load, and each figure is one seed's p99:
+
+| | before | after | after, but with less favour |
+|---|--:|--:|--:|
+| 200,000 a second with 33 down | 3,026; 2,656 | 2,445; 1,798 | 3,022; 1,933 |
+| 33 withhold, flood, lead slowly and lie | 5,434 | 3,704 | 5,203 |
+| **260,000 a second, which got worse** | 1,301; 1,482; 1,492 | 1,590; 1,609; 1,622 | 1,645; 1,607; 1,636 |
+
+Near capacity there are now hardly any "busy" refusals. We think that those few used to steer clients away from slow hosts. We took that loss for the gain under faults.
+The simulator is much harsher on liars than hosts were, so expect a smaller gain there.
+
 **Windows that had fallen to one took many rounds to grow.** A bank with a fifth of the load met a burst and two changes of leader, among 33 liars. Each validator refused it at a moment when it held nothing of the bank's.
 The bank then sent 2,000 to 7,000 a second for 4 s, with about 200,000 waiting and hardly any refused. The retry budget exists for this, but its 4,000 transfers were 0.13 s of that bank's traffic.
-A large client's new transfers now refill it (F4).
+A large client's new transfers now refill it (F4, 30495f2).
 
 | | before | after |
 |---|--:|--:|
