@@ -62,6 +62,8 @@ impl Executor {
     /// Carries out an assignment. A committed block that is not the next is ignored.
     pub fn execute(&mut self, work: impl Into<Prepared>) -> Result<Option<Execution>, Error> {
         let Prepared { assignment, batches } = work.into();
+        let shared = self.shared.clone();
+        let _turn = shared.turn.lock();
         match assignment {
             Assignment::Tentative(block) => {
                 Ok(Some(Execution::Tentative(self.execute_tentatively(&block, &batches))))

@@ -93,6 +93,7 @@ impl Replica {
             last_record: Mutex::new((head.height, record)),
             fresh: RwLock::default(),
             durable_height: AtomicU64::default(),
+            turn: Mutex::default(),
             pinned: Mutex::default(),
             unfilled: Mutex::new(unfilled),
             installing: Mutex::default(),

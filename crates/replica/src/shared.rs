@@ -31,6 +31,10 @@ pub(crate) struct Shared {
     pub upcoming: Upcoming,
     /// Written by the executor, one batch at a time. The keeper only unpins it.
     pub ledger: RwLock<Ledger>,
+    /// Held by the executor for a whole block, and by the keeper for one chunk of a snapshot.
+    /// The ledger's own lock is released after each batch, for readers. Without this one, the
+    /// keeper would take it each time, and execution would advance one batch for each chunk.
+    pub turn: Mutex<()>,
     /// The last final block, and the hash of its record. Written by the executor.
     pub last_record: Mutex<(Height, Digest)>,
     /// The executor adds blocks, and their signatures are added as they come.

@@ -15,8 +15,8 @@ const PIECE_BYTES: usize = 2 << 20;
 /// Every validator takes its snapshot at the same moment, so a burst of writes would slow the
 /// syncs of a whole quorum. Resting after this many pieces holds them to about 40 MB/s.
 const PIECES_BETWEEN_RESTS: usize = 2;
-/// Once execution is this many entries past the snapshot there are no more rests, or a restart
-/// would have too much to replay.
+/// Once execution is this many entries past the snapshot there are no more rests, and no waits
+/// for the executor. Otherwise a restart would have too much to replay.
 const HURRY_AFTER_ENTRIES: u64 = 800_000;
 
 pub(crate) struct Taking {
@@ -72,16 +72,21 @@ impl Taking {
                 return Ok(step);
             }
         }
+        Ok(if self.must_hurry(shared) { Step::Advanced } else { Step::Waiting })
+    }
+
+    fn must_hurry(&self, shared: &Shared) -> bool {
         let hurry_from = self.manifest.head.next_position() + HURRY_AFTER_ENTRIES;
-        let must_hurry = shared.ledger.read().head().next_position() >= hurry_from;
-        Ok(if must_hurry { Step::Advanced } else { Step::Waiting })
+        shared.ledger.read().head().next_position() >= hurry_from
     }
 
     fn add_item(&mut self, shared: &Shared) -> Result<Step, Error> {
-        let head = self.manifest.head;
+        let (head, must_hurry) = (self.manifest.head, self.must_hurry(shared));
         match &mut self.stage {
             Stage::Ledger(capture) => {
+                let turn = (!must_hurry).then(|| shared.turn.lock());
                 let chunk = capture.next_chunk(&shared.ledger.read());
+                drop(turn);
                 if let Some(chunk) = chunk {
                     return self.push(Item::Ledger(chunk));
                 }
