@@ -47,7 +47,9 @@ impl Links {
         let mut runtimes = Vec::new();
         for lane in Lane::ALL {
             let rest = rest_between_polls(lane, poll_gap, receiver.clone());
-            runtimes.push(thread(LANE_THREADS[lane as usize]).on_thread_park(rest).build()?);
+            let (mut builder, receiver) = (thread(LANE_THREADS[lane as usize]), receiver.clone());
+            builder.on_thread_start(move || receiver.on_thread_start(lane)).on_thread_park(rest);
+            runtimes.push(builder.build()?);
         }
         let maker = TableMaker {
             network,

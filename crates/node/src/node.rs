@@ -175,7 +175,7 @@ fn spawn_disk_threads(
     keeper: Keeper,
 ) -> Result<(), NodeError> {
     group.spawn("votes", |parts| threads::persist_votes(parts, votes))?;
-    group.spawn("log", |parts| threads::write_log(parts, writer))?;
+    group.spawn_at(Priority::Payload, "log", |parts| threads::write_log(parts, writer))?;
     let (prepared, ready) = std::sync::mpsc::sync_channel(1);
     group.spawn("prepare", |parts| threads::prepare(parts, prepared))?;
     group.spawn("executor", |parts| threads::execute(parts, ready))?;
@@ -190,8 +190,8 @@ fn spawn_disk_threads(
 
 fn spawn_workers(group: &mut ThreadGroup, cores: usize) -> Result<(), NodeError> {
     for _ in 0..cores.clamp(1, MAX_WORKERS) {
-        group.spawn("verifier", threads::work_urgently)?;
-        group.spawn_at(Priority::Bulk, "checker", threads::work_in_bulk)?;
+        group.spawn_at(Priority::Checks, "verifier", threads::work_urgently)?;
+        group.spawn_at(Priority::Background, "checker", threads::work_in_bulk)?;
     }
     Ok(())
 }

@@ -7,7 +7,7 @@ use tidewater_links::{Config, Delivery, Frame, Links, Receiver, Roster};
 use tidewater_protocol::{Epoch, Epochs, Lane, Recipients, ValidatorIndex, codec};
 use tidewater_validator::{Input, Message};
 
-use super::gathering;
+use super::{Priority, gathering};
 use crate::mailboxes::{Arrival, Mailboxes};
 use crate::metrics::Metrics;
 use crate::parts::Parts;
@@ -83,6 +83,12 @@ impl Receiver for Decoder {
     fn on_opening(&self, epoch: Epoch, from: ValidatorIndex, _: Lane, opening: &[u8]) {
         if let Some(header) = Message::pushed_header(opening) {
             self.mailboxes.answer_core(epoch, Input::Arriving { from, header }, None);
+        }
+    }
+
+    fn on_thread_start(&self, lane: Lane) {
+        if lane == Lane::Batches {
+            Priority::Payload.assume();
         }
     }
 

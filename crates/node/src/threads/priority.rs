@@ -1,11 +1,17 @@
 //! Which threads give way when there are more of them than cores.
+//!
+//! The fewer validators can do a job in this one's place, the higher it ranks. Votes, execution and
+//! receipts keep the priority that the process started with.
 
-/// How much lower a thread's priority is than that of those that carry votes, blocks and receipts.
+/// How much lower a thread's priority is, as Linux's niceness.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Priority {
-    /// A transfer waits for this work, but only at the quickest two thirds of the validators.
-    Bulk = 5,
-    /// No transfer waits for this work.
+    /// Checks of blocks, votes and our own clients' transfers. Each takes milliseconds, and would
+    /// otherwise hold up the short steps before and after it.
+    Checks = 3,
+    /// Sending, receiving and storing batches. Every validator must, but a block's commit hides the wait.
+    Payload = 5,
+    /// Checks of peers' batches, which only the quickest two thirds need finish, and upkeep.
     Background = 10,
 }
 

@@ -2,9 +2,8 @@
 
 use tidewater_protocol::Lane;
 
-/// Linux's weights for the niceness of 5 and of 10 that the node gives these threads.
-const CHECKER_WEIGHT: f64 = 0.33;
-const KEEPER_WEIGHT: f64 = 0.11;
+/// Each step of niceness divides a thread's share of a core by this much on Linux.
+const WEIGHT_PER_NICENESS: f64 = 1.25;
 
 /// The node's threads by the names that its metrics give them, and two that run beside it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,11 +61,14 @@ impl Thread {
         }
     }
 
+    /// Follows from the niceness that the node gives the thread.
     pub fn weight(self) -> f64 {
-        match self {
-            Self::Checker(_) => CHECKER_WEIGHT,
-            Self::Keeper => KEEPER_WEIGHT,
-            _ => 1.0,
-        }
+        let niceness = match self {
+            Self::Verifier(_) => 3,
+            Self::Link(Lane::Batches) | Self::Log => 5,
+            Self::Checker(_) | Self::Keeper => 10,
+            _ => 0,
+        };
+        WEIGHT_PER_NICENESS.powi(-niceness)
     }
 }
