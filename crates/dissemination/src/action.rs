@@ -45,6 +45,9 @@ pub enum Action {
     },
     /// A batch is ready to be ordered.
     Certified(Verified<Certificate>),
+    /// As leader, we have summed a quorum's shares for another author's batch. The sum is not
+    /// verified. If it turns out to be false, call `on_false_sum`.
+    Summed(Certificate),
 }
 
 /// The answer to a submitted transfer.

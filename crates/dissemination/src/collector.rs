@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Bans, BatchDigest, BatchHeader, Committee, Share, SignerSet, Tally, Timestamp, ValidatorIndex,
+    Bans, BatchDigest, BatchHeader, Certificate, Committee, Share, SignerSet, Tally, Timestamp,
+    ValidatorIndex,
 };
 
+use crate::Action;
 use crate::action::Step;
 use crate::job::Work;
 
@@ -21,6 +23,7 @@ const LIARS_BAN: Duration = Duration::from_secs(600);
 pub(crate) struct Collector {
     counts: BTreeMap<BatchDigest, Count>,
     full: VecDeque<BatchDigest>,
+    sums: Vec<Certificate>,
     jobs: usize,
     /// Each has sent a false signature. Links are authenticated, so that is certain.
     liars: Bans,
@@ -28,8 +31,11 @@ pub(crate) struct Collector {
 
 struct Count {
     tally: Tally<BatchHeader>,
-    /// Whether it is in `full` or in a job. Shares still join it, in case some are bad.
+    /// Whether it is in `full`, in a job or with ordering. Shares still join it, in case some are bad.
     is_submitted: bool,
+    /// Whether the first sum goes to ordering unverified. A leader also gets most certificates
+    /// from their authors, and only ordering can make sure that each batch costs one check.
+    is_left_to_ordering: bool,
 }
 
 impl Collector {
@@ -37,6 +43,7 @@ impl Collector {
         Self {
             counts: BTreeMap::new(),
             full: VecDeque::new(),
+            sums: Vec::new(),
             jobs: 0,
             liars: Bans::new(LIARS_BAN),
         }
@@ -46,6 +53,7 @@ impl Collector {
     pub fn add(
         &mut self,
         committee: &Committee,
+        is_ours: bool,
         digest: BatchDigest,
         header: &BatchHeader,
         share: Share,
@@ -53,7 +61,11 @@ impl Collector {
         if self.liars().contains(share.signer) {
             return false;
         }
-        let new = || Count { tally: Tally::new(*header), is_submitted: false };
+        let new = || Count {
+            tally: Tally::new(*header),
+            is_submitted: false,
+            is_left_to_ordering: !is_ours,
+        };
         let tally = &mut self.counts.entry(digest).or_insert_with(new).tally;
         let makes_quorum = tally.add(share) && tally.signers().len() == committee.quorum();
         self.submit_if_full(committee, digest);
@@ -98,6 +110,7 @@ impl Collector {
 
     pub fn start_jobs(&mut self, step: &mut Step) {
         self.liars.end_bans(step.now);
+        step.out.extend(self.sums.drain(..).map(Action::Summed));
         while self.jobs < MAX_JOBS && !self.full.is_empty() {
             let digests = self.full.drain(..self.full.len().min(MAX_TALLIES_IN_A_JOB));
             let tallies: Vec<_> = digests
@@ -113,11 +126,14 @@ impl Collector {
     /// The caller has banned the liars that the job found.
     pub fn job_finished(&mut self, committee: &Committee, spoiled: &[BatchDigest]) {
         self.jobs -= 1;
-        for &digest in spoiled {
-            if let Some(count) = self.counts.get_mut(&digest) {
-                count.is_submitted = false;
-                self.submit_if_full(committee, digest);
-            }
+        spoiled.iter().for_each(|&digest| self.submit_again(committee, digest));
+    }
+
+    /// The last sum held a bad share. A job makes the next, and finds who sent that share.
+    pub fn submit_again(&mut self, committee: &Committee, digest: BatchDigest) {
+        if let Some(count) = self.counts.get_mut(&digest) {
+            count.is_submitted = false;
+            self.submit_if_full(committee, digest);
         }
     }
 
@@ -125,7 +141,11 @@ impl Collector {
         let Some(count) = self.counts.get_mut(&digest) else { return };
         if !count.is_submitted && count.tally.is_full(committee) {
             count.is_submitted = true;
-            self.full.push_back(digest);
+            let is_left_to_ordering = std::mem::take(&mut count.is_left_to_ordering);
+            match is_left_to_ordering.then(|| count.tally.sum(committee)).flatten() {
+                Some(sum) => self.sums.push(sum),
+                None => self.full.push_back(digest),
+            }
         }
     }
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Block, Certificate, Commit, CommitCertificate, Height, Recipients, Round, ValidatorIndex,
-    Verified,
+    BatchDigest, Block, Certificate, Commit, CommitCertificate, Height, Recipients, Round,
+    ValidatorIndex, Verified,
 };
 
 use crate::{DoubleVote, Job, Message, VotingRecord};
@@ -30,6 +30,8 @@ pub enum Action {
     Voted(Arc<Block>),
     /// These certificates are sound and have been proposed: their batches may be fetched.
     Named(Vec<Certificate>),
+    /// What was given to `offer_sum` for this batch did not verify.
+    FalseSum(BatchDigest),
     /// These blocks are final. They follow on from the last commit, adopted ones included.
     Commit(Verified<Commit>),
     /// Blocks are proven final that ordering cannot get by itself. Repeated while that lasts.

@@ -74,7 +74,7 @@ pub(crate) enum Finding {
     SyncInfo(Option<Verified<SyncInfo>>),
     Candidate(Round, Option<Verified<Proposal>>),
     BlockPart { slot: u64, is_sound: bool },
-    Certificates { sound: Vec<Verified<Certificate>>, forged: Vec<BatchKey> },
+    Certificates { sound: Vec<Verified<Certificate>>, forged: Vec<(ValidatorIndex, BatchKey)> },
     DoubleVote(ValidatorIndex, Option<Verified<DoubleVote>>),
     DoubleProposal(Option<Verified<DoubleProposal>>),
     Probe,
@@ -206,7 +206,7 @@ impl Inquiry<'_> {
                 sound.push(Verified::assume(certificate));
             } else {
                 self.liars.insert(sender);
-                forged.push(BatchKey::of(&certificate.statement));
+                forged.push((sender, BatchKey::of(&certificate.statement)));
             }
         }
         Finding::Certificates { sound, forged }

@@ -8,10 +8,32 @@ use std::time::Duration;
 use tidewater_protocol::{Committee, Recipients, Timestamp, ValidatorIndex};
 
 use crate::context::Outbox;
+use crate::lag::Lag;
 use crate::{Message, Pong};
 
 /// Machines that need this many times the usual intervals have CPU for only half as many pings.
 const SLOWDOWN_FOR_FEWER_PINGS: f64 = 4.0;
+
+/// On a busy machine, a leader keeps each certificate about this many times as long as it takes
+/// to verify one QC there.
+const CHECKS_IN_LEADERS_DELAY: u32 = 8;
+
+/// The least of the samples between the last two pings, so that a short delay does not count.
+#[derive(Debug, Default)]
+struct Lasting {
+    value: Duration,
+    since_ping: Option<Duration>,
+}
+
+impl Lasting {
+    fn note(&mut self, sample: Duration) {
+        self.since_ping = Some(self.since_ping.map_or(sample, |it| it.min(sample)));
+    }
+
+    fn on_ping(&mut self) {
+        self.value = self.since_ping.take().unwrap_or_default();
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 struct Peer {
@@ -48,10 +70,11 @@ pub(crate) struct Peers {
     ping_at: Timestamp,
     /// As of the last ping.
     quorum_round_trip: Option<QuorumRoundTrip>,
-    /// The least by which execution trailed the chain between the last two pings.
-    execution_lag: Duration,
-    /// The same since the last ping.
-    least_execution_lag: Option<Duration>,
+    /// By how much execution trails the chain.
+    execution_lag: Lasting,
+    /// How long it takes to verify a QC, the wait for a core included.
+    check_time: Lasting,
+    recent_checks: Lag,
 }
 
 impl Peers {
@@ -65,8 +88,9 @@ impl Peers {
             started_at: now,
             ping_at: now,
             quorum_round_trip: None,
-            execution_lag: Duration::ZERO,
-            least_execution_lag: None,
+            execution_lag: Lasting::default(),
+            check_time: Lasting::default(),
+            recent_checks: Lag::default(),
         }
     }
 
@@ -79,7 +103,8 @@ impl Peers {
     pub fn ping(&mut self, now: Timestamp, interval: Duration, out: &mut Outbox) -> bool {
         let is_due = out.is_due(self.ping_at);
         if is_due {
-            self.execution_lag = self.least_execution_lag.take().unwrap_or_default();
+            self.execution_lag.on_ping();
+            self.check_time.on_ping();
             out.send(Recipients::All, Message::Ping(now));
             self.ping_at = out.wake_after(interval);
         }
@@ -102,7 +127,13 @@ impl Peers {
     }
 
     pub fn note_execution_lag(&mut self, lag: Duration) {
-        self.least_execution_lag = Some(self.least_execution_lag.map_or(lag, |it| it.min(lag)));
+        self.execution_lag.note(lag);
+    }
+
+    /// Every validator runs this same job for each block, so its time compares machines.
+    pub fn on_votes_checked(&mut self, issued_at: Timestamp, now: Timestamp) {
+        self.recent_checks.note(issued_at, now);
+        self.check_time.note(self.recent_checks.average());
     }
 
     fn memory(&self) -> Duration {
@@ -140,9 +171,12 @@ impl Peers {
         self.live(peer, now)?.claim
     }
 
-    /// What this validator would claim: a lasting lag in execution counts as distance (L3).
+    /// What this validator would claim: slow checks and a lag in execution count as distance (L3).
+    /// The checks' part is capped, so that the lead stays put when every machine is busy.
     pub fn own_claim(&self) -> Option<Duration> {
-        Some(self.quorum_round_trip?.best + self.execution_lag)
+        let distance = self.quorum_round_trip?.best;
+        let slowness = (self.check_time.value * CHECKS_IN_LEADERS_DELAY).min(distance / 2);
+        Some(distance + slowness + self.execution_lag.value)
     }
 
     /// The last measurement.

@@ -20,7 +20,7 @@ const STAY_AFTER_MORE_FAILURES: Duration = Duration::from_secs(128);
 const BARRED_FOR: Duration = Duration::from_secs(10);
 /// How long failures are remembered.
 const MEMORY: Duration = Duration::from_secs(600);
-/// Round trips that differ by less than this and a tenth are as good as equal.
+/// Claims that differ by less than this are as good as equal.
 const TOLERANCE: Duration = Duration::from_millis(15);
 
 /// A validator that is fit to lead, and the quorum round trip that it claims.
@@ -78,8 +78,7 @@ impl Succession {
         let well_placed = &contenders[..count];
         // Leading is itself a load, which must not be reason enough to pass the lead on.
         let best = well_placed.iter().map(|&(_, claim)| claim).min()?;
-        let is_still_fit =
-            !self.was_elected && own.is_some_and(|it| it <= best * 3 / 2 + TOLERANCE);
+        let is_still_fit = !self.was_elected && own.is_some_and(|it| it <= best * 5 / 4);
         let may_stay = is_still_fit || well_placed.iter().any(|&(it, _)| it == view.me);
         let mut others = well_placed.iter().map(|&(it, _)| it).filter(|&it| it != view.me);
         others.next().filter(|_| served >= tenure || !may_stay)
@@ -116,7 +115,7 @@ impl Succession {
     ) -> usize {
         let unblemished = contenders.iter().filter(|&&(it, _)| !self.has_failed(it, now));
         let best = unblemished.map(|&(_, claim)| claim).min().unwrap_or_default();
-        let good_enough = best + best / 10 + TOLERANCE;
+        let good_enough = best + TOLERANCE;
         contenders.sort_by_key(|&(it, claim)| {
             (self.has_failed(it, now), claim.max(good_enough), it <= leader, it)
         });

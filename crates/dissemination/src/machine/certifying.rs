@@ -15,6 +15,11 @@ impl Dissemination {
         self.step(now, out, |this, step| this.ban_signer(step, liar));
     }
 
+    /// Takes word that the sum in an [`Action::Summed`] did not verify.
+    pub fn on_false_sum(&mut self, now: Timestamp, digest: BatchDigest, out: &mut Vec<Action>) {
+        self.step(now, out, |this, _| this.collector.submit_again(&this.committee, digest));
+    }
+
     fn ban_signer(&mut self, step: &Step, liar: ValidatorIndex) {
         if self.collector.ban(step.now, liar) {
             self.presence.forget(liar);
@@ -43,7 +48,8 @@ impl Dissemination {
                 }
             }
             if held.stage() == Stage::Uncertified && (is_ours || is_leading) {
-                let makes_quorum = self.collector.add(&self.committee, digest, &held.header, share);
+                let makes_quorum =
+                    self.collector.add(&self.committee, is_ours, digest, &held.header, share);
                 if makes_quorum && is_ours {
                     self.on_quorum(step, digest);
                 }

@@ -96,7 +96,7 @@ impl Dissemination {
             self.holdings.raise(digest, &header, Stage::Uncertified).payload =
                 Payload::Unchecked(Arc::new(batch));
             for share in self.early_shares.take(&digest) {
-                self.collector.add(&self.committee, digest, &header, share);
+                self.collector.add(&self.committee, false, digest, &header, share);
             }
         }
     }

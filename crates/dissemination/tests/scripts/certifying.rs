@@ -340,6 +340,25 @@ fn d9_the_leader_makes_the_certificate_without_the_author() {
 }
 
 #[test]
+fn d9_the_leader_finds_the_bad_share_in_a_false_sum() {
+    let mut cluster = Cluster::new(4);
+    lead(&mut cluster, 3);
+    cluster.lose(|sent| sent.to == 0 || sent.from == 1 || sent.from == 2);
+    cluster.submit_one(0);
+    let header = *cluster.batches_by(0)[0].header();
+    let shares =
+        |signature| Message::Shares(vec![BatchShare { digest: header.digest(), signature }]);
+    let (liar, honest) = (ValidatorIndex(2), ValidatorIndex(1));
+    let bad = cluster.network.signer(liar).sign_message(b"something else");
+    let good = cluster.network.signer(honest).share(&cluster.network.committee, &header).signature;
+    cluster.deliver(2, 3, shares(bad));
+    assert!(cluster.certified.is_empty());
+    cluster.deliver(1, 3, shares(good));
+    let [(3, certificate)] = &cluster.certified[..] else { panic!("{:?}", cluster.certified) };
+    assert!(!certificate.signers.contains(liar));
+}
+
+#[test]
 fn d9_shares_that_overtake_their_batch_count_when_it_comes() {
     let mut cluster = Cluster::new(7);
     lead(&mut cluster, 6);

@@ -23,6 +23,10 @@ impl BatchKey {
         Self(header.expiry, header.digest())
     }
 
+    pub fn digest(self) -> BatchDigest {
+        self.1
+    }
+
     /// Sorts before every batch that is still in force at `time`.
     pub fn first_at(time: Timestamp) -> Self {
         Self(time, BatchDigest::MIN)

@@ -51,6 +51,13 @@ impl Ordering {
         self.finish(actions);
     }
 
+    /// Takes a certificate that this validator has summed as leader, and not verified (D9).
+    pub fn offer_sum(&mut self, now: Timestamp, sum: Certificate, actions: &mut Vec<Action>) {
+        self.begin(now);
+        self.pool.on_passed(self.view.me, vec![sum]);
+        self.finish(actions);
+    }
+
     /// Takes the outcome of an [`Action::Run`].
     pub fn on_outcome(&mut self, now: Timestamp, outcome: Outcome, actions: &mut Vec<Action>) {
         self.begin(now);
@@ -58,7 +65,12 @@ impl Ordering {
         if outcome.has_checked {
             self.view.timing.on_job_done(outcome.issued_at, now);
         }
-        for liar in outcome.liars.iter() {
+        if matches!(*outcome.finding, Finding::Votes(..) | Finding::CommitVotes(..)) {
+            self.view.peers.on_votes_checked(outcome.issued_at, now);
+        }
+        // A false sum of our own is the fault of whoever sent one of its shares.
+        let me = self.view.me;
+        for liar in outcome.liars.iter().filter(|&liar| liar != me) {
             self.suspect(liar);
             self.out.push(Action::Liar(liar));
         }
@@ -243,6 +255,9 @@ impl Ordering {
                 self.slots.on_part_checked(slot, is_sound, view, out);
             }
             Finding::Certificates { sound, forged } => {
+                let own = forged.iter().filter(|&&(sender, _)| sender == view.me);
+                own.for_each(|(_, batch)| out.push(Action::FalseSum(batch.digest())));
+                let forged: Vec<_> = forged.into_iter().map(|(_, batch)| batch).collect();
                 self.pool.on_checked(sound, &forged, self.blocks.chain());
             }
             Finding::DoubleVote(_, Some(evidence)) => out.push(Action::Evidence(evidence)),

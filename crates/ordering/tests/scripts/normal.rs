@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_protocol::{ValidatorIndex, Verified};
+use tidewater_protocol::{Certificate, ValidatorIndex, Verified};
 use tidewater_testkit::TestNetwork;
 
 use crate::network::{Network, ms};
@@ -150,6 +150,53 @@ fn l3_a_leader_under_strain_hands_over() {
     }
     assert_eq!(network.leaders().last(), Some(&strained));
     assert_eq!(network.failed_rounds(), failed_rounds);
+}
+
+#[test]
+fn l3_a_leader_on_a_slow_machine_hands_over_to_a_quick_one() {
+    let mut network = Network::worldwide(16);
+    network.run(ms(6_000));
+    let (slow, failed_rounds) = ([network.leader(), network.leaders()[1]], network.failed_rounds());
+    slow.iter().for_each(|&index| network.node_mut(index).slowness = ms(12));
+    let height = network.log.len();
+    network.load(&network.everyone().repeat(5), ms(5_000));
+    assert!(network.log[height..].iter().all(|it| it.header().proposer.0 != slow[1]));
+    assert!(!slow.contains(&network.leader()));
+    assert_eq!(network.failed_rounds(), failed_rounds);
+}
+
+#[test]
+fn d9_the_leader_verifies_a_batch_once_for_its_own_sum_and_the_authors_certificate() {
+    let checks = |has_sum: bool| {
+        let mut network = Network::local(4);
+        let (leader, author) = (network.leader(), network.followers()[0]);
+        network.node_mut(leader).slowness = ms(20);
+        let certificate = network.certificate(author);
+        if has_sum {
+            network.offer_sum_to(leader, certificate.clone().into_inner());
+        }
+        network.offer_to(author, certificate.clone());
+        network.run(ms(300));
+        assert!(network.is_ordered(&certificate.statement.digest()));
+        network.node(leader).signature_checks
+    };
+    assert_eq!(checks(true), checks(false));
+}
+
+#[test]
+fn d9_a_false_sum_is_handed_back_and_the_leader_does_not_blame_itself() {
+    let mut network = Network::local(4);
+    let (leader, author) = (network.leader(), network.followers()[0]);
+    let signature = network.certificate(author).signature;
+    let certificate = network.certificate(author);
+    let batch = certificate.statement.digest();
+    network.offer_sum_to(leader, Certificate { signature, ..certificate.clone().into_inner() });
+    network.run(ms(100));
+    assert!(!network.is_ordered(&batch));
+    assert_eq!(network.node(leader).false_sums, [batch]);
+    assert!(network.node(leader).liars.is_empty());
+    network.offer_to(author, certificate);
+    network.within(ms(100), |network| network.is_ordered(&batch));
 }
 
 #[test]

@@ -65,6 +65,7 @@ impl Validator {
                 }
                 self.order(|ordering, out| ordering.offer(now, certificate, out));
             }
+            Asked::Summed(sum) => self.order(|ordering, out| ordering.offer_sum(now, sum, out)),
         }
     }
 
@@ -97,6 +98,9 @@ impl Validator {
             Asked::Voted(block) => self.chain.on_voted(block),
             Asked::Named(certificates) => {
                 self.dissemination.on_seen(now, &certificates, &mut self.from_dissemination);
+            }
+            Asked::FalseSum(digest) => {
+                self.dissemination.on_false_sum(now, digest, &mut self.from_dissemination);
             }
             Asked::Commit(commit) => self.on_commit(now, commit, actions),
             Asked::Behind { proven } => self.catch_up.on_behind(now, proven),

@@ -81,6 +81,13 @@ impl Cluster {
                     machine.on_served(now, peer, digests, found, out)
                 });
             }
+            Action::Summed(sum) if sum.check(&self.network.committee).is_ok() => {
+                self.certified.push((at, sum));
+            }
+            Action::Summed(sum) => {
+                let digest = sum.statement.digest();
+                self.call(at, |machine, now, out| machine.on_false_sum(now, digest, out));
+            }
             Action::Certified(certificate) => {
                 certificate
                     .check(&self.network.committee)

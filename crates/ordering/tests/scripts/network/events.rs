@@ -119,6 +119,7 @@ impl Network {
                     .expect("V4: they are sound");
             }
             Action::Liar(liar) => self.node_mut(index).liars.push(liar.0),
+            Action::FalseSum(batch) => self.node_mut(index).false_sums.push(batch),
             Action::Seen(_) | Action::Voted(_) => {}
         }
     }

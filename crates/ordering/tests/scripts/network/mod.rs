@@ -45,6 +45,7 @@ pub struct Node {
     pub evidence: Vec<Verified<DoubleVote>>,
     /// Whom it has reported for a false signature.
     pub liars: Vec<u16>,
+    pub false_sums: Vec<BatchDigest>,
     pub signature_checks: usize,
     /// Added to the time of every sync, and of every job that checks anything.
     pub slowness: Duration,
@@ -238,6 +239,10 @@ impl Network {
 
     pub fn offer_to(&mut self, index: u16, certificate: Verified<Certificate>) {
         self.drive(index, |machine, now, actions| machine.offer(now, certificate, actions));
+    }
+
+    pub fn offer_sum_to(&mut self, index: u16, sum: Certificate) {
+        self.drive(index, |machine, now, actions| machine.offer_sum(now, sum, actions));
     }
 
     pub fn is_ordered(&self, batch: &BatchDigest) -> bool {
