@@ -31,6 +31,10 @@ const ANNOUNCEMENT_SPACING: Duration = Duration::from_millis(50);
 /// as much alone as in a group, and checking each as it comes would take a whole core.
 const CHECKS_PER_BLOCK: u32 = 8;
 
+/// A new leader has verified what we announced, and needs only three message delays to propose it.
+/// So it gets this part of the timeout less, which shortens what a liar gains by winning an election.
+const HEAD_START_DIVISOR: u32 = 5;
+
 #[derive(Debug)]
 pub(crate) struct Pool {
     queues: Queues,
@@ -189,7 +193,8 @@ impl Pool {
             self.queues.hand_over();
         }
         let Some(proposer) = proposer.filter(|&proposer| proposer != view.me) else { return };
-        let mut unpassed = self.queues.pass(view.now, view.timing.block_interval());
+        let head_start = view.timing.leader_timeout() / HEAD_START_DIVISOR;
+        let mut unpassed = self.queues.pass(view.now, view.timing.block_interval(), head_start);
         // The leader takes only so many from one peer, and others' are mostly repeats.
         unpassed.sort_by_key(|certificate| certificate.statement.author != view.me);
         for certificates in unpassed.chunks(MAX_MESSAGE_CERTIFICATES) {

@@ -150,7 +150,13 @@ impl Queues {
 
     /// Takes what the leader has not been given yet, and starts the leader's time for it.
     /// Of one author's backlog, the leader owes only one certificate every `spacing`.
-    pub fn pass(&mut self, now: Timestamp, spacing: Duration) -> Vec<Certificate> {
+    /// The time for what we have announced starts `head_start` earlier.
+    pub fn pass(
+        &mut self,
+        now: Timestamp,
+        spacing: Duration,
+        head_start: Duration,
+    ) -> Vec<Certificate> {
         let mut unpassed = Vec::new();
         if !std::mem::take(&mut self.has_unpassed) {
             return unpassed;
@@ -161,7 +167,8 @@ impl Queues {
                 if entry.since.is_none() {
                     entry.given_at = now.max(entry.certificate.statement.not_before);
                 }
-                let since = *entry.since.get_or_insert(earliest.max(entry.given_at));
+                let gain = if entry.announced_at.is_some() { head_start } else { Duration::ZERO };
+                let since = *entry.since.get_or_insert(earliest.max(entry.given_at) - gain);
                 earliest = earliest.max(since + spacing);
                 if !std::mem::replace(&mut entry.is_passed, true) {
                     unpassed.push(entry.certificate.clone());

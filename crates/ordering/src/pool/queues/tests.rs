@@ -6,6 +6,7 @@ use tidewater_testkit::{START, TestNetwork};
 use super::*;
 
 const SPACING: Duration = Duration::from_millis(50);
+const HEAD_START: Duration = Duration::from_millis(150);
 
 fn at(milliseconds: u64) -> Timestamp {
     START + Duration::from_millis(milliseconds)
@@ -36,7 +37,7 @@ fn block(batches: &[(u16, u64)]) -> Block {
 fn passed(batches: &[(u16, u64)]) -> Queues {
     let mut pool = Queues::new(8);
     batches.iter().for_each(|&(author, number)| pool.insert(certificate(author, number), false));
-    pool.pass(START, SPACING);
+    pool.pass(START, SPACING, HEAD_START);
     pool
 }
 
@@ -49,7 +50,7 @@ fn time_counts_only_from_when_the_leader_was_given_it() {
     let mut pool = Queues::new(8);
     pool.insert(certificate(0, 0), false);
     assert_eq!(waiting_since(&pool), None);
-    pool.pass(at(700), SPACING);
+    pool.pass(at(700), SPACING, HEAD_START);
     assert_eq!(waiting_since(&pool), Some(at(700)));
 }
 
@@ -57,7 +58,7 @@ fn time_counts_only_from_when_the_leader_was_given_it() {
 fn a_certificate_passed_just_before_its_expiry_does_not_count() {
     let mut pool = Queues::new(8);
     pool.insert(certificate(0, 0), false);
-    pool.pass(at(29_000), SPACING);
+    pool.pass(at(29_000), SPACING, HEAD_START);
     assert_eq!(waiting_since(&pool), None);
 }
 
@@ -80,12 +81,22 @@ fn liars_that_take_turns_gain_time_only_once() {
     let mut pool = passed(&[(0, 0)]);
     for now in [at(700), at(1_400)] {
         pool.hand_over();
-        assert_eq!(pool.pass(now, SPACING).len(), 1);
+        assert_eq!(pool.pass(now, SPACING, HEAD_START).len(), 1);
         assert_eq!(waiting_since(&pool), Some(at(700)));
     }
     pool.start_over();
-    pool.pass(at(3_000), SPACING);
+    pool.pass(at(3_000), SPACING, HEAD_START);
     assert_eq!(waiting_since(&pool), Some(at(3_000)));
+}
+
+#[test]
+fn a_new_leader_has_less_time_for_what_was_announced() {
+    let mut pool = passed(&[(0, 0)]);
+    pool.note_announced(&certificate(0, 0), at(750));
+    assert_eq!(waiting_since(&pool), Some(START));
+    pool.start_over();
+    pool.pass(at(3_000), SPACING, HEAD_START);
+    assert_eq!(waiting_since(&pool), Some(at(3_000) - HEAD_START));
 }
 
 #[test]
@@ -103,7 +114,7 @@ fn the_certificates_of_an_abandoned_block_wait_again() {
     pool.on_joined(&abandoned, START);
     assert!(!pool.has_waiting());
     pool.on_left(&abandoned);
-    assert_eq!(pool.pass(START, SPACING), abandoned.certificates());
+    assert_eq!(pool.pass(START, SPACING, HEAD_START), abandoned.certificates());
 }
 
 #[test]
