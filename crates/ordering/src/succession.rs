@@ -16,8 +16,6 @@ pub(crate) const MIN_TENURE: Duration = Duration::from_secs(2);
 /// An election's winner stays this long if one leader has failed recently, and if more have.
 const STAY_AFTER_ONE_FAILURE: Duration = Duration::from_secs(32);
 const STAY_AFTER_MORE_FAILURES: Duration = Duration::from_secs(128);
-/// How long the last leader to fail is kept out of elections.
-const BARRED_FOR: Duration = Duration::from_secs(10);
 /// How long failures are remembered.
 const MEMORY: Duration = Duration::from_secs(600);
 /// Claims that differ by less than this are as good as equal.
@@ -53,13 +51,6 @@ impl Succession {
             self.failed_at[leader.as_usize()] = Some(now);
             self.last_deposed = Some((leader, now));
         }
-    }
-
-    /// L5: the last leader to fail may not win the lead back. Only one is barred, since it may
-    /// be honest, and the liars must stay within a third of those who are left.
-    pub fn barred(&self, view: &View) -> Option<ValidatorIndex> {
-        let (leader, then) = self.last_deposed?;
-        (view.committee.max_faulty() > 0 && view.now.since(then) < BARRED_FOR).then_some(leader)
     }
 
     /// To whom this validator, as leader, should pass the lead now.

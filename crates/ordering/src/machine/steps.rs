@@ -66,12 +66,7 @@ impl Ordering {
         if has_failed && self.election.is_none() {
             let was_watching = self.view.safety.fence().is_some_and(|fence| old_round > fence);
             self.failed_rounds += u64::from(was_watching);
-            // A leader that was away must assume that the others blame it, or it would vote for a
-            // candidate that they bar (L5). Nobody has led before an epoch's first QC.
-            let has_led =
-                old_leader == Some(self.view.me) && self.view.sync_info().certified.is_some();
-            let saw_it_fail = was_watching && round == old_round.next();
-            self.start_election(old_leader.filter(|_| saw_it_fail || has_led));
+            self.start_election(old_leader.filter(|_| was_watching && round == old_round.next()));
         }
     }
 
@@ -92,7 +87,9 @@ impl Ordering {
         view.election_began_at = Some(view.now);
         self.succession.on_election(blamed, view.now);
         self.pool.on_election();
-        self.election = Some(Election::new(self.succession.barred(view)));
+        // L5: the leader that has failed sits out this one election. Validators can differ on who
+        // that is, and a longer bar would split every vote for as long as it lasted.
+        self.election = Some(Election::new(blamed.filter(|_| view.committee.max_faulty() > 0)));
     }
 
     fn place_proposals(&mut self) {

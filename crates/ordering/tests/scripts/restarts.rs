@@ -1,5 +1,8 @@
 //! Validators come back, with whatever their disks hold.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tidewater_ordering::{Message, Timeout};
 use tidewater_protocol::ValidatorIndex;
 
@@ -221,10 +224,10 @@ fn l8_a_timeout_that_is_shown_withdrawn_and_shown_again_does_not_depose_the_lead
     assert_eq!(network.failed_rounds(), failed_rounds);
 }
 
-/// The others bar it. If it stood and drew the lowest lot, it would vote for itself, and a bare
-/// quorum would be split.
+/// It does not know that the others blame it. If they still barred it when it drew the lowest lot,
+/// a bare quorum would be split.
 #[test]
-fn l5_a_leader_that_has_restarted_knows_that_it_is_barred() {
+fn l5_a_leader_that_has_restarted_does_not_split_the_next_election() {
     let mut network = Network::local(4);
     network.crash(network.followers()[0]);
     for _ in 0..12 {
@@ -237,4 +240,24 @@ fn l5_a_leader_that_has_restarted_knows_that_it_is_barred() {
         network.order_within(ms(10_000), witness);
         assert_eq!(network.machine(witness).status().round, round.next().next(), "one election");
     }
+}
+
+/// Liars who show a QC to only some can make each honest validator think that it failed last.
+#[test]
+fn l5_a_failed_leader_sits_out_one_election_and_no_more() {
+    let mut network = Network::local(4);
+    network.load(&network.everyone(), ms(1_000));
+    let leader = network.leader();
+    let led = network.machine(leader).status().round;
+    let stood_in = Rc::new(Cell::new(None));
+    let noted = stood_in.clone();
+    network.meddle(move |letter| match &letter.message {
+        Message::Vote(_) => letter.is_lost = true,
+        Message::Proposal(it) if letter.from == leader && it.ticket.is_some() => {
+            noted.set(noted.get().or(Some(it.block.header().round)));
+        }
+        _ => {}
+    });
+    network.load(&network.everyone(), ms(20_000));
+    assert_eq!(stood_in.get(), Some(led.next().next()));
 }
