@@ -72,9 +72,14 @@ would lose its sources one by one, and at the target one member's serving budget
 **The campaign was slow for a reason.** A seed took 2.5 s of CPU where the script expected 0.5 s. A profile put 60% of that in the store, which read, checked and decoded a
 page of 256 index entries for every look-up. Each run of the index now keeps its last eight pages. Twelve seeds took 30.6 s before and 10.9 s after, once each, on a busy machine.
 
-**Seeds that nearly failed.** We then traced the three longest gaps among 11,540 seeds that had held. One was a known attack on elections. One was a real bug: a restarted leader
-[split five elections in a row](../docs/bugs.md#a-leader-that-had-restarted-split-the-next-elections), and nine would have broken P6. Its fix has a price: when all restart together, the old leader does not
-stand, so the election waits out its window (350 ms). The third was the simulator's fault. A health check went on waiting for 10 s after its connection had been reset, which the real one cannot do.
+**Seeds that nearly failed.** We then traced the longest gaps among the seeds that had held. One was the simulator's fault: a health check went on waiting
+for 10 s after its connection had been reset, which a real one cannot do. The others were [a real bug](../docs/bugs.md#validators-that-differed-on-the-barred-leader-lost-election-after-election).
+A restarted leader did not know that it was barred, and split five elections in a row.
+
+Our first fix (f904c23) added a rule: a leader that has been away bars itself. Half an hour later seed 15973 had a gap of 7.9 s, in which *all three*
+honest validators had barred themselves, one of them by the new rule. The old rule was what was wrong. It let a judgement on which validators can differ decide
+every election for 10 s. Now the bar lasts for one election, and the new rule and a constant are gone. We feared that liars would gain by that.
+We ran five attacks on elections with 4 and 10 validators, 300 seeds each, before and after. The counts of gaps by whole seconds were the same in all ten. The longest gap went from 4.82 to 4.94 s.
 
 ## What we got wrong
 
