@@ -222,6 +222,13 @@ impl<'a> Injector<'a> {
             _ => return Ok(()),
         };
         self.effects.add(strike.index, effect, count);
+        if strike.kind() == FaultKind::PowerLoss {
+            for validator in self.victims(strike) {
+                let file = self.layout.held_writes_file(validator.into());
+                let held = if file.exists() { files::read_json(&file)? } else { 0 };
+                self.effects.add(strike.index, "writes_held_until_sync", held);
+            }
+        }
         if matches!(strike.kind(), FaultKind::Wipe | FaultKind::Rollback) {
             for validator in self.victims(strike) {
                 self.replace_disk(strike, validator)?;

@@ -199,6 +199,11 @@ impl Layout {
         self.folder.join(format!("relay-{first}"))
     }
 
+    /// Where a lab validator says how many writes it has kept from the disk until their sync.
+    pub(crate) fn held_writes_file(&self, instance: Instance) -> PathBuf {
+        self.home(instance).join("held-writes.json")
+    }
+
     /// A process's configuration file.
     pub fn config_file(&self, instance: Instance) -> PathBuf {
         self.home(instance).join("node.toml")

@@ -21,7 +21,9 @@ use tidewater_scenario::FaultKind;
 
 use self::lying::LyingBackend;
 use crate::strike::{Effects, POLL_INTERVAL};
-use crate::{Instance, Layout, Strike, clock};
+use crate::{Instance, Layout, Strike, clock, files};
+
+const HELD_WRITES_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Runs the validator until it is told to stop.
 pub fn run(layout: Layout, instance: Instance) -> Result<()> {
@@ -33,16 +35,18 @@ pub fn run(layout: Layout, instance: Instance) -> Result<()> {
     }
     let switches = Switches::default();
     if layout.may_lose_power {
+        // What an earlier process held proves nothing about this one.
+        _ = std::fs::remove_file(layout.held_writes_file(instance));
         switches.disk.hold_unsynced_writes();
     }
     let hooks = switches.hooks(layout.seed);
-    let validator = instance.validator;
     let mut follower = Follower {
         layout,
-        validator,
+        instance,
         switches,
         in_force: Vec::new(),
         published: Effects::default(),
+        held_writes_due_us: 0,
     };
     // A fault that outlasts a restart is in force before the node does anything.
     follower.poll()?;
@@ -113,7 +117,6 @@ impl Switches {
     fn counts(&self, kind: FaultKind) -> Vec<(String, u64)> {
         let disk = self.disk.effects();
         let (name, count) = match kind {
-            FaultKind::PowerLoss => ("writes_held_until_sync", disk.held_writes),
             FaultKind::SlowDisk => ("syncs_delayed", disk.delayed_syncs),
             FaultKind::FullDisk => ("space_shortages", disk.space_shortages),
             FaultKind::ClockSkew => {
@@ -131,17 +134,28 @@ impl Switches {
 /// Keeps the switches as the published strikes want them, and publishes what came of it.
 struct Follower {
     layout: Layout,
-    validator: u16,
+    instance: Instance,
     switches: Switches,
     in_force: Vec<Strike>,
     published: Effects,
+    held_writes_due_us: u64,
 }
 
 impl Follower {
+    /// A power loss may come without notice, so its proof must be on file beforehand.
+    fn report_held_writes(&mut self, now_us: u64) -> Result<()> {
+        let count = self.switches.disk.effects().held_writes;
+        if count > 0 && self.held_writes_due_us <= now_us {
+            self.held_writes_due_us = now_us + clock::micros(HELD_WRITES_INTERVAL);
+            files::write_json(&self.layout.held_writes_file(self.instance), &count)?;
+        }
+        Ok(())
+    }
+
     fn poll(&mut self) -> Result<()> {
         let now_us = clock::now_us();
         let mut ours = Strike::published(&self.layout)?;
-        ours.retain(|strike| strike.hits(self.validator) && !strike.from_outside);
+        ours.retain(|strike| strike.hits(self.instance.validator) && !strike.from_outside);
         let in_force: Vec<Strike> = ours.iter().filter(|one| one.is_on(now_us)).cloned().collect();
         for ended in self.in_force.iter().filter(|strike| !in_force.contains(strike)) {
             self.switches.turn(ended, false);
@@ -151,7 +165,8 @@ impl Follower {
         }
         self.in_force = in_force;
 
-        // Counting starts with the announcement, as a power loss leaves no time for it later.
+        self.report_held_writes(now_us)?;
+
         let mut effects = self.published.clone();
         for strike in ours.iter().filter(|one| one.until_us.is_none_or(|until| now_us < until)) {
             for (name, count) in self.switches.counts(strike.kind()) {
