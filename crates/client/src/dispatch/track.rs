@@ -34,7 +34,8 @@ pub(super) struct Timing {
     pub timeout: Duration,
     /// The same without its upper limit, for when everybody is slow.
     pub long_timeout: Duration,
-    longest_timeout: Duration,
+    /// What the intervals in genesis explain, however quick other transfers have been.
+    for_intervals: Duration,
     /// When the youngest transfer that has come back was first sent, and when it came.
     frontier: Option<(Instant, Instant)>,
     /// When the oldest attempt was made that has come back since the endpoints were last judged.
@@ -43,13 +44,14 @@ pub(super) struct Timing {
 
 impl Timing {
     pub fn new(parameters: &Parameters) -> Self {
-        let timeout = longest_timeout(parameters);
+        let for_intervals = timeout_for_intervals(parameters);
+        let timeout = LONGEST_TIMEOUT.max(for_intervals);
         let (frontier, oldest_returned) = (None, None);
-        Self { timeout, long_timeout: timeout, longest_timeout: timeout, frontier, oldest_returned }
+        Self { timeout, long_timeout: timeout, for_intervals, frontier, oldest_returned }
     }
 
     pub fn enter_epoch(&mut self, parameters: &Parameters) {
-        self.longest_timeout = longest_timeout(parameters);
+        self.for_intervals = timeout_for_intervals(parameters);
     }
 
     pub fn settled(&mut self, first_sent_at: Instant, now: Instant) {
@@ -84,14 +86,14 @@ impl Timing {
         }
         let middle = (latencies.len() - 1) / 2;
         let usual = *latencies.select_nth_unstable(middle).1;
-        self.long_timeout = (usual * 2).max(MIN_TIMEOUT);
-        self.timeout = self.long_timeout.min(self.longest_timeout);
+        self.long_timeout = (usual * 2).max(MIN_TIMEOUT).max(self.for_intervals);
+        self.timeout = self.long_timeout.min(LONGEST_TIMEOUT.max(self.for_intervals));
     }
 }
 
 /// An honest validator may make a transfer wait for both of the intervals in genesis.
-fn longest_timeout(parameters: &Parameters) -> Duration {
-    LONGEST_TIMEOUT.max(2 * (parameters.batch_interval() + parameters.block_interval()))
+fn timeout_for_intervals(parameters: &Parameters) -> Duration {
+    2 * (parameters.batch_interval() + parameters.block_interval())
 }
 
 /// What to do about an endpoint's oldest transfers.

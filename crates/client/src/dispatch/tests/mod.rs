@@ -339,3 +339,15 @@ fn f10_waits_that_the_intervals_in_genesis_explain_cause_no_copies() {
     world.offer(10, 10_000);
     assert_eq!(world.sendings.len(), world.submitted_at_ms.len());
 }
+
+/// An idle validator seals its first transfer at once, and only the next ones wait for the interval.
+#[test]
+fn f1_a_quick_first_receipt_does_not_make_a_wait_for_the_intervals_look_like_a_failure() {
+    let parameters = tidewater_protocol::Parameters::for_machines(100, 0.32);
+    let mut world = World::with_parameters(100, 0, &parameters);
+    world.latency_ms = 300..400;
+    world.offer(1, 500);
+    world.latency_ms = 1_500..2_500;
+    world.offer(1, 5_000);
+    assert!(world.sendings.iter().all(|&(_, slot)| slot == 0));
+}
