@@ -1,5 +1,5 @@
 //! Turns transfers into certified batches, and gets every committed batch onto
-//! the local disk. The rules, D1 to D20, are in `docs/dissemination.md`.
+//! the local disk. The rules, D1 to D21, are in `docs/dissemination.md`.
 //!
 //! ```text
 //! submit ─► fair queue ─► seal ─► push ─► peers check, store, sync, sign ─► certificate
@@ -28,7 +28,6 @@ mod bucket;
 mod collector;
 mod config;
 mod fetch;
-mod hogs;
 mod holdings;
 mod intake;
 mod job;
@@ -40,6 +39,7 @@ mod message;
 mod presence;
 mod queue;
 mod rate_cap;
+mod throttle;
 mod writes;
 
 pub use action::{Action, Admission};

@@ -86,7 +86,7 @@ impl Limits {
     /// The largest batch that we seal after waiting `interval`. Each goes out
     /// n-1 times at once, so a backlog leaves in several and not in one burst.
     pub fn batch_bytes(&self, interval: Duration) -> u64 {
-        (2 * self.bytes_in(interval)).min(self.max_batch_bytes)
+        (2 * self.bytes_in(interval)).min(self.max_batch_bytes).min(self.max_uncertified_bytes())
     }
 
     /// The most that one transfer in a parcel may count as (D18). A helper keeps half of each batch
@@ -102,6 +102,14 @@ impl Limits {
         earning.saturating_sub(Parameters::shortest_batch_interval(self.size))
     }
 
+    /// We take parcels while all that we author stays within this (D18): two thirds of the cap, or
+    /// half of every batch where that is less, as it is on small machines.
+    pub fn helping_bytes_per_s(&self) -> u64 {
+        let half_batches = self.max_uncertified_bytes() as f64 / 2.0;
+        let per_s = (half_batches / self.batch_interval.as_secs_f64()).ceil() as u64;
+        (self.rate_bytes_per_s * 2).div_ceil(3).min(per_s)
+    }
+
     /// What fetching peers may take of us, all together (D14). In a small committee each peer
     /// must bring more than one author's worth.
     pub fn serve_bytes_per_s(&self) -> u64 {
@@ -115,7 +123,8 @@ impl Limits {
 
     /// A queue shorter than this is gone soon, and so is no backlog.
     pub fn spare_bytes(&self) -> u64 {
-        2 * self.bytes_in(self.batch_interval.max(Duration::from_millis(50)))
+        let two_batches = 2 * self.bytes_in(self.batch_interval.max(Duration::from_millis(50)));
+        two_batches.min(self.max_uncertified_bytes())
     }
 
     /// The most batches that one author may send in a second: twice the usual.
@@ -128,9 +137,15 @@ impl Limits {
         self.config.target_delay + 2 * self.batch_interval
     }
 
-    /// What an author may have in flight before anything of its own has executed, and the most that
-    /// it ever has uncertified (D4).
+    /// What an author may have in flight before anything of its own has executed (D4). It is the
+    /// same on slow machines: they carry less in a second, but each byte is in flight for longer.
     pub fn initial_window_bytes(&self) -> u64 {
+        self.bytes_in(INITIAL_WINDOW).max(1)
+    }
+
+    /// An author seals nothing while this much lacks a certificate (D4). More would only wait in
+    /// the network, or for peers' checks.
+    pub fn max_uncertified_bytes(&self) -> u64 {
         self.bytes_in(INITIAL_WINDOW.div_f64(self.slowdown)).max(1)
     }
 }

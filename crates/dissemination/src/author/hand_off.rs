@@ -16,9 +16,10 @@ use crate::presence::Presence;
 use crate::queue::Pending;
 use crate::{Message, Parcel};
 
-/// How soon a parcel must be seen in a batch (D17): twice the slowest round trip and a wait for the
-/// next batch.
-const SEEN_WITHIN: Duration = Duration::from_secs(1);
+/// A parcel must be seen in a batch within this time and two round trips (D17), or within so many
+/// batch intervals if that is longer.
+const SEEN_WITHIN: Duration = Duration::from_millis(500);
+const SEEN_WITHIN_INTERVALS: u32 = 6;
 
 /// How soon a parcel must be executed (D17). It is measured by block timestamps, so that nobody is
 /// blamed while nothing commits.
@@ -107,7 +108,7 @@ impl HandOff {
         let Helper { backoff, unseen, .. } = self.helpers[peer.as_usize()];
         // One that has failed us gets a single parcel, as a trial.
         let most_unseen =
-            if backoff.is_clean() { step.limits.transfers_in(SEEN_WITHIN / 2) } else { 0 };
+            if backoff.is_clean() { step.limits.transfers_in(SEEN_WITHIN) } else { 0 };
         presence.is_live(step.now, peer) && !backoff.is_on(step.now) && unseen <= most_unseen
     }
 
@@ -198,8 +199,10 @@ impl HandOff {
             return Vec::new();
         }
         self.watched_at = step.now;
-        let unseen_since = step.now - step.limits.scaled(SEEN_WITHIN);
-        let unexecuted_since = self.executed_at - step.limits.scaled(EXECUTED_WITHIN);
+        let seen_within = (SEEN_WITHIN + 2 * step.limits.quorum_round_trip)
+            .max(SEEN_WITHIN_INTERVALS * step.limits.batch_interval);
+        let unseen_since = step.now - seen_within;
+        let unexecuted_since = self.executed_at - EXECUTED_WITHIN.max(4 * seen_within);
         let mut overdue = Vec::new();
         for (&number, parcel) in &self.parcels {
             let since = if parcel.unseen > 0 { unseen_since } else { unexecuted_since };

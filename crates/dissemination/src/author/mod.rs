@@ -111,7 +111,7 @@ impl Author {
     ) -> Vec<Admission> {
         let source = Some(client);
         let wait = self.local.wait_of(source, step.now);
-        let is_backed_up = wait > LONGEST_WAIT + step.limits.batch_interval;
+        let is_backed_up = wait > step.limits.scaled(LONGEST_WAIT) + step.limits.batch_interval;
         // The client is to come back before what it has queued runs out. But only a batch makes
         // room, and each refused try costs the check of its signatures.
         let retry_after = (wait / 3).max(step.limits.batch_interval / 2);
@@ -147,12 +147,21 @@ impl Author {
     ) -> bool {
         let limits = &step.limits;
         let has_room = self.spare.is_left(step.now)
+            && !self.is_short_of_cpu(limits)
             && self.queued_bytes() < limits.spare_bytes().min(self.room_bytes(limits))
             && self.parcel_checks.has_room(limits, from, size_bytes);
         if has_room {
             self.parcel_checks.started(from, size_bytes);
         }
         has_room
+    }
+
+    /// Whether small machines are already late with what our own clients send (D18). They would be
+    /// saturated long before parcels reached the helping limit.
+    fn is_short_of_cpu(&self, limits: &Limits) -> bool {
+        limits.slowdown > 1.0
+            && !self.local.is_empty()
+            && self.batches.queueing_delay > limits.batch_interval / 2
     }
 
     /// Ends a reservation, and queues the transfers that came of it.

@@ -82,7 +82,7 @@ impl Author {
 
     /// Whether another batch would only queue, in the network or for peers' checks.
     fn is_congested(&self, limits: &Limits) -> bool {
-        self.batches.uncertified_bytes() >= limits.initial_window_bytes()
+        self.batches.uncertified_bytes() >= limits.max_uncertified_bytes()
     }
 
     /// The batch interval, doubling as the last half of our count is used up, so

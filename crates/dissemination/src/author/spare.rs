@@ -13,12 +13,12 @@ use crate::limits::Limits;
 /// What we have authored counts for about this long, whether it was little or much.
 const MEMORY: Duration = Duration::from_millis(500);
 
-/// We help while all that we author stays within two thirds of the cap.
+/// We help while all that we author stays within the helping limit.
 pub(crate) struct Spare(Bucket);
 
 impl Spare {
     pub fn new(limits: &Limits) -> Self {
-        Self(Bucket::new((limits.rate_bytes_per_s * 2).div_ceil(3), MEMORY))
+        Self(Bucket::new(limits.helping_bytes_per_s(), MEMORY))
     }
 
     pub fn is_left(&self, now: Timestamp) -> bool {

@@ -17,7 +17,6 @@ use crate::action::Step;
 use crate::author::Author;
 use crate::collector::Collector;
 use crate::fetch::{Fetcher, Server};
-use crate::hogs::Hogs;
 use crate::holdings::{Holding, Holdings, Payload, Stage, Usage};
 use crate::intake::Intake;
 use crate::job::{Finding, Work};
@@ -25,6 +24,7 @@ use crate::leader_shares::{EarlyShares, LeaderShares};
 use crate::limits::Limits;
 use crate::presence::Presence;
 use crate::queue::{Pending, counted_bytes};
+use crate::throttle::Throttle;
 use crate::writes::Writes;
 use crate::{Action, Admission, ClientId, Config, Message, Outcome, Parcel};
 
@@ -67,7 +67,7 @@ pub struct Dissemination {
     author: Author,
     holdings: Holdings,
     intake: Intake,
-    hogs: Hogs,
+    throttle: Throttle,
     writes: Writes,
     collector: Collector,
     leader_shares: LeaderShares,
@@ -110,7 +110,7 @@ impl Dissemination {
             author,
             holdings,
             intake: Intake::new(&limits),
-            hogs: Hogs::new(limits.size, committee.max_faulty()),
+            throttle: Throttle::new(limits.size, committee.max_faulty()),
             writes: Writes::new(limits.config.unsynced_bytes),
             collector: Collector::new(),
             leader_shares: LeaderShares::default(),

@@ -13,6 +13,7 @@ use crate::action::Step;
 use crate::holdings::{OwnShare, Payload, Stage};
 use crate::intake::BAN_TIME;
 use crate::job::Work;
+use crate::throttle::Verdict;
 use crate::{Action, BatchShare, Message};
 
 /// The shares that answer an offer must fit one message. The rest is offered again.
@@ -101,21 +102,28 @@ impl Dissemination {
         }
     }
 
-    /// Has the links stop reading a flooder (D6), and slow a hog down (D20).
+    /// Has the links stop reading a flooder (D6), or an author that small machines cannot carry (D20).
     fn restrain(&mut self, step: &mut Step, header: &BatchHeader) {
         self.stop_flood(step, header);
         // One date far ahead would make all the author's next batches look out of order.
         if self.is_dated_in_time(step.now, header) {
             self.intake.note_date(header);
         }
-        if let Some(time) = self.hogs.pause_after(step, header) {
-            self.mute(step, header.author, time);
+        match self.throttle.judge(step, header) {
+            Verdict::Read => {}
+            Verdict::Pause(time) => self.mute(step, header.author, time),
+            Verdict::Ban => self.ban_flooder(step, header.author),
         }
     }
 
     fn stop_flood(&mut self, step: &mut Step, header: &BatchHeader) {
-        let peer = header.author;
-        if self.intake.is_flood(&step.limits, header) && !self.intake.is_banned(step.now, peer) {
+        if self.intake.is_flood(&step.limits, header) {
+            self.ban_flooder(step, header.author);
+        }
+    }
+
+    fn ban_flooder(&mut self, step: &mut Step, peer: ValidatorIndex) {
+        if !self.intake.is_banned(step.now, peer) {
             self.ban(step.now, peer);
             self.mute(step, peer, BAN_TIME);
         }

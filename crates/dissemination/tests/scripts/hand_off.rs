@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tidewater_dissemination::{Admission, Message, Parcel};
-use tidewater_protocol::TransferId;
+use tidewater_protocol::{Parameters, TransferId};
 
 use crate::certifying::forged;
 use crate::cluster::{Cluster, Disk, ms};
@@ -238,4 +238,37 @@ fn d21_while_a_helper_fetches_a_backlog_its_parcels_leave_its_window_when_commit
         let unfinished = cluster.input(3, |machine, _, _| machine.unfinished());
         assert!(unfinished.iter().any(|it| it.id() == own), "nobody else watches this one");
     }
+}
+
+/// Four validators with the rate cap and the intervals of a hundred on one machine.
+fn small_machines() -> Cluster {
+    let mut cluster =
+        Cluster::with(4, |it| *it = Parameters::for_committee_of(100).slowed_by(10.0));
+    cluster.connect_all();
+    cluster
+}
+
+#[test]
+fn d4_small_machines_accept_a_steady_load_while_commits_take_seconds() {
+    let mut cluster = small_machines();
+    for _ in 0..30 {
+        for at in 0..4 {
+            let transfers = cluster.transfers(12, 500);
+            assert!(cluster.submit(at, 0, &transfers).iter().all(|it| *it == Admission::Accepted));
+        }
+        cluster.wait(ms(100));
+    }
+}
+
+#[test]
+fn d18_on_small_machines_parcels_get_about_half_of_each_batch() {
+    let mut cluster = small_machines();
+    for number in 0..200 {
+        let transfers = cluster.transfers(40, 500);
+        cluster.deliver(3, 0, Message::HandOff(Parcel { number, transfers }));
+        cluster.run(ms(100));
+    }
+    // A batch holds 155 of them, and there is one a second.
+    let helped = cluster.nodes[1].log.len();
+    assert!((1_000..2_200).contains(&helped), "{helped}");
 }

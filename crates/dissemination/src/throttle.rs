@@ -1,0 +1,91 @@
+//! Which authors send far more than the others, and are slowed or banned on small machines (D20).
+
+use std::time::Duration;
+
+use tidewater_protocol::{BatchHeader, Timestamp};
+
+use crate::action::Step;
+use crate::limits::Limits;
+
+/// Long, so that an outage and the backlog after it change little.
+const MEMORY: Duration = Duration::from_secs(16);
+const RECOUNT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Honest authors hand off what is beyond about twice the mean (D16).
+const TIMES_THE_USUAL: f64 = 4.0;
+
+/// Nobody is held back for sending what the rate cap allows in this time.
+const FREE: Duration = Duration::from_secs(2);
+
+/// What to do about the author of a push.
+pub(crate) enum Verdict {
+    Read,
+    /// Its next push must wait this long.
+    Pause(Duration),
+    /// It is not honest, and a pause would only spread its flood over a longer time.
+    Ban,
+}
+
+pub(crate) struct Throttle {
+    /// What each author has sent, fading over [`MEMORY`].
+    recent_bytes: Vec<f64>,
+    /// The latest date on each author's batches.
+    dates: Vec<Timestamp>,
+    /// What the author in place f+1 has sent: f flooders cannot raise it above an honest one's.
+    usual_bytes: f64,
+    max_faulty: usize,
+    counted_at: Timestamp,
+}
+
+impl Throttle {
+    pub fn new(committee_size: usize, max_faulty: usize) -> Self {
+        let recent_bytes = vec![0.0; committee_size];
+        let dates = vec![Timestamp(0); committee_size];
+        Self { recent_bytes, dates, usual_bytes: 0.0, max_faulty, counted_at: Timestamp(0) }
+    }
+
+    /// Notes a push, and judges its author.
+    pub fn judge(&mut self, step: &Step, header: &BatchHeader) -> Verdict {
+        self.recount(step.now);
+        let is_too_fast = self.note_date(&step.limits, header);
+        let size_bytes = f64::from(header.size_bytes);
+        let recent_bytes = &mut self.recent_bytes[header.author.as_usize()];
+        *recent_bytes += size_bytes;
+        let free_bytes = step.limits.bytes_in(FREE) as f64;
+        let fair_bytes = (TIMES_THE_USUAL * self.usual_bytes).max(free_bytes);
+        if step.limits.slowdown <= 1.0 {
+            Verdict::Read
+        } else if is_too_fast && *recent_bytes > fair_bytes / 2.0 {
+            Verdict::Ban
+        } else if *recent_bytes > fair_bytes {
+            Verdict::Pause(MEMORY.mul_f64((size_bytes / fair_bytes).min(1.0)))
+        } else {
+            Verdict::Read
+        }
+    }
+
+    /// Whether a batch is dated sooner after the last than an honest author's could be. Only a
+    /// batch that is full may come before its interval (D3), so this is for networks that have none.
+    fn note_date(&mut self, limits: &Limits, header: &BatchHeader) -> bool {
+        let (last, date) = (self.dates[header.author.as_usize()], header.not_before);
+        self.dates[header.author.as_usize()] = last.max(date);
+        let largest_bytes = limits.max_uncertified_bytes();
+        let intervals = date.since(last).div_duration_f64(limits.batch_interval);
+        largest_bytes < limits.max_batch_bytes
+            && header.transfer_count > 1
+            && last < date
+            && f64::from(header.size_bytes) > largest_bytes as f64 * intervals
+    }
+
+    fn recount(&mut self, now: Timestamp) {
+        let time = now.since(self.counted_at);
+        if time >= RECOUNT_INTERVAL {
+            self.counted_at = now;
+            let remembered = MEMORY.div_duration_f64(MEMORY + time);
+            self.recent_bytes.iter_mut().for_each(|bytes| *bytes *= remembered);
+            let mut ranked = self.recent_bytes.clone();
+            let most_first = |one: &f64, other: &f64| other.total_cmp(one);
+            self.usual_bytes = *ranked.select_nth_unstable_by(self.max_faulty, most_first).1;
+        }
+    }
+}
