@@ -24,8 +24,8 @@ const GOVERNANCE_BYTES_PER_READ: usize = 16 << 10;
 /// A statement's records lie far apart, so each is a read of its own.
 const MAX_STATEMENT_RECORDS: usize = 200;
 const MAX_PAGE_BYTES: usize = 1 << 20;
-/// A page of handovers ends once it names so many members, which take about 400 kB.
-const MAX_PAGE_MEMBERS: usize = 1_000;
+/// A page of handovers ends once it is this large. Even as JSON it stays under gRPC's usual 4 MB.
+const FULL_HANDOVER_PAGE_BYTES: usize = 256 << 10;
 const LOG_RECORDS_PER_READ: usize = 16;
 /// About what a full page of blocks or of batches costs.
 const RAW_PAGE_READS: usize = 128;
@@ -59,15 +59,15 @@ impl Service {
 
     /// The next few handovers. A validator serves them even while it is behind, or is no member.
     pub fn handovers(&self, after: Epoch) -> Result<Vec<Arc<CertifiedHandover>>, CallError> {
-        let (mut page, mut members) = (Vec::new(), 0);
+        let (mut page, mut size_bytes) = (Vec::new(), 0);
         for handover in self.backend.epochs().handovers_after(after) {
-            if members >= MAX_PAGE_MEMBERS {
+            if size_bytes >= FULL_HANDOVER_PAGE_BYTES {
                 break;
             }
-            members += handover.statement.configuration.validators.len();
+            size_bytes += codec::encode(handover).len();
             page.push(handover.clone());
         }
-        self.call.pay_for_reads(1 + members / LOG_RECORDS_PER_READ)?;
+        self.call.pay_for_reads(1 + size_bytes / GOVERNANCE_BYTES_PER_READ)?;
         Ok(page)
     }
 

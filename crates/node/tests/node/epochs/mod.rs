@@ -2,8 +2,11 @@
 
 mod operators;
 
+use tidewater_client::SavedHandovers;
 use tidewater_node::{Hooks, Node, NodeError, ValidatorKeys};
-use tidewater_protocol::{Change, Epoch, Parameters, Tally, ValidatorIndex};
+use tidewater_protocol::{
+    Change, CurrencyRules, Epoch, Epochs, Handover, Parameters, Tally, ValidatorIndex,
+};
 use tidewater_testkit::TestNetwork;
 
 use self::operators::{Operators, Payers, pay};
@@ -139,4 +142,38 @@ fn a_validator_that_starts_from_trusted_handovers_refuses_a_folder_that_holds_a_
     trust(8);
     let error = Node::start(&testnet.configs[0], Hooks::default()).err().unwrap().to_string();
     assert!(error.contains("another handover to epoch 1"), "{error}");
+}
+
+/// All of them in one answer would be 5 MB, and gRPC clients take 4.
+#[test]
+fn a_client_can_read_a_long_chain_of_handovers_that_list_many_currencies() {
+    const EPOCHS: u64 = 250;
+    let mut testnet = Testnet::write(1);
+    let mut epochs = Epochs::new(testnet.genesis.committee().unwrap());
+    let key = ValidatorKeys::read(&testnet.configs[0].keys).unwrap().signing_key();
+    let (signer, made_up) = (key.into_signer(ValidatorIndex(0)), TestNetwork::new(1));
+    let mut configuration = epochs.newest().configuration().clone();
+    let (model, letters) = (configuration.currencies[0], 'A'..='P');
+    let codes = letters.clone().flat_map(|a| letters.clone().map(move |b| format!("X{a}{b}")));
+    let rules = |code: String| CurrencyRules { currency: code.parse().unwrap(), ..model };
+    configuration.currencies = codes.map(rules).collect();
+    for height in 1..=EPOCHS {
+        let last = made_up.hand_over(&made_up.committee, height, &[0], |_| ()).statement.last;
+        let (committee, configuration) = (epochs.newest().clone(), configuration.clone());
+        let mut tally =
+            Tally::new(Handover { epoch: committee.epoch().next(), last, configuration });
+        tally.add(signer.share(&committee, tally.statement()));
+        epochs.extend(tally.sum(&committee).unwrap()).unwrap();
+    }
+    let path = testnet.folder.path().join("trusted.json");
+    std::fs::write(&path, serde_json::to_string(&SavedHandovers::of(&epochs)).unwrap()).unwrap();
+    testnet.configs[0].trusted_handovers = Some(path);
+    testnet.start(0, Hooks::default());
+
+    let mut known = Epoch(0);
+    while known < epochs.newest().epoch() {
+        let page = testnet.ask(0, async |validator| validator.handovers(known).await).unwrap();
+        assert_eq!(page[0].statement.epoch, known.next());
+        known = page[page.len() - 1].statement.epoch;
+    }
 }
