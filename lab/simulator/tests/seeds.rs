@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use tidewater_checker::Promise;
+use tidewater_protocol::Parameters;
 use tidewater_scenario::{FaultKind, FaultPlan};
 use tidewater_simulator::{Run, Scenario, Situation, Summary, Trace, run_seeds, simulate};
 
@@ -69,6 +70,29 @@ fn a_small_committee_with_the_longest_batch_interval_keeps_up_with_a_withholder(
     let mut scenario = with_faults(4, include_str!("../../../faults/withhold.toml"));
     scenario.parameters.batch_interval_ms = 2_000;
     passing(0..1, |_| all_acked(simulate(&scenario, None)));
+}
+
+/// When a third is cut off, batches lack checkers (D8), and their authors must find that out in time.
+#[test]
+fn the_longest_intervals_and_the_lowest_limits_leave_time_to_recover_from_a_partition() {
+    let faults = FaultPlan::parse_for(include_str!("../../../faults/partition.toml"), 7).unwrap();
+    passing(30..40, |seed| {
+        let mut scenario = Scenario::calm(7, seed).with_faults(faults.clone());
+        scenario.parameters = Parameters {
+            batch_interval_ms: 2_000,
+            block_interval_ms: 2_000,
+            max_clock_skew_ms: 250,
+            max_batch_lifetime_ms: 10_000,
+            max_batch_bytes: 1 << 16,
+            max_block_certificates: 64,
+            author_rate_bytes_per_s: 100_000,
+            author_window_bytes: 1 << 20,
+            author_window_batches: 16,
+            ..scenario.parameters
+        };
+        scenario.workload.seconds += 10.0;
+        simulate(&scenario, None)
+    });
 }
 
 #[test]

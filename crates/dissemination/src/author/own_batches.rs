@@ -17,6 +17,9 @@ const OFFER_INTERVAL: Duration = Duration::from_millis(750);
 /// A batch is not overdue until it has queued this many times as long as the one before.
 const SLOWER_THAN_THE_LAST: u32 = 4;
 const LONGEST_OFFER_INTERVAL: Duration = Duration::from_secs(3);
+/// When validators crash, every author may have to wait this long to replace its checkers (D8).
+/// The rest of P6's ten seconds is for the longest batch interval and block interval.
+const LONGEST_SCALED_OFFER_INTERVAL: Duration = Duration::from_secs(5);
 
 /// With room on the uplink, the first share comes within this time and the shortest round trip.
 const FIRST_SHARE_WITHIN: Duration = Duration::from_millis(200);
@@ -104,7 +107,7 @@ impl OwnBatches {
     /// Checkers that are only slow must not be taken to be gone: their batches would be sent and
     /// checked again, which slows them further. One outage may not lengthen the wait by much.
     fn offer_interval(&self, limits: &Limits) -> Duration {
-        let least = limits.scaled(OFFER_INTERVAL);
+        let least = limits.scaled(OFFER_INTERVAL).min(LONGEST_SCALED_OFFER_INTERVAL);
         (SLOWER_THAN_THE_LAST * self.queueing_delay).min(LONGEST_OFFER_INTERVAL).max(least)
     }
 
