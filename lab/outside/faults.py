@@ -176,7 +176,7 @@ class Faults:
             f"--recovery-key {euro_recovery} --out euro.json"
         )
         changes = (
-            "--add-currency euro.json --set key_change_interval_ms=1000 "
+            "--add-currency euro.json --set key_change_interval_ms=10000 "
             f"--reset-issuer MXN --signing-key {signing} --recovery-key {recovery}"
         )
         await self.propose("amendment", f"draft {changes}", self.everyone[self.f :])

@@ -183,10 +183,12 @@ impl Parameters {
                 "max_block_certificates must be from 1 to 2048",
             ),
             (self.author_rate_bytes_per_s > 0, "author_rate_bytes_per_s must be positive"),
+            // A batch that its author gives up counts until it expires (D8), and another must fit.
             (
-                self.author_window_bytes >= batch_bytes as u64 && self.author_window_batches > 0,
-                "an author's window must fit the largest batch",
+                self.author_window_bytes >= 2 * batch_bytes as u64,
+                "author_window_bytes must be at least twice max_batch_bytes",
             ),
+            (self.author_window_batches >= 2, "author_window_batches must be at least 2"),
         ];
         match rules.into_iter().find(|(holds, _)| !holds) {
             Some((_, rule)) => Err(GenesisError::Invalid(rule.into())),

@@ -113,7 +113,7 @@ fn every_procedure_in_the_guide_works() {
     folder.write("first.json", localnet.welcome["first"].to_string());
 
     let printed = operator.follow("Change a parameter");
-    assert!(printed.contains("Change key_change_interval_ms from 600000 to 1000."), "{printed}");
+    assert!(printed.contains("Change key_change_interval_ms from 600000 to 10000."), "{printed}");
     assert!(printed.contains("Not signed by: validator-3\nIt can be submitted."), "{printed}");
     operator.assert_pays_in_epoch(1);
     folder.run("governance submit faster.json faster.0.sig").assert_fails_with("submitted before");

@@ -7,6 +7,10 @@ use super::error::{GovernanceError, unworkable};
 use super::proof::{Applicant, Document, Ed25519Signature};
 use crate::{Configuration, CurrencyRules, Digest, Parameters, PublicKey, Timestamp, WalletId};
 
+/// Any member can force a handover this often, and each pauses the network for up to 2 s (G5).
+/// Only genesis can set less, which suits a test network.
+const MIN_KEY_CHANGE_INTERVAL_MS: u32 = 10_000;
+
 /// Changes to the network that take effect together, or not at all.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -141,6 +145,15 @@ impl Change {
                         "max_deadline_ahead_ms cannot be lowered: transfers in flight would be \
                          refused until their deadlines came near enough",
                     ));
+                }
+                let least_ms =
+                    MIN_KEY_CHANGE_INTERVAL_MS.min(next.parameters.key_change_interval_ms);
+                if parameters.key_change_interval_ms < least_ms {
+                    return Err(unworkable(format!(
+                        "key_change_interval_ms cannot be lowered to less than \
+                         {MIN_KEY_CHANGE_INTERVAL_MS}: one member could then keep the network \
+                         paused by changing its keys again and again"
+                    )));
                 }
                 next.parameters = parameters.clone();
             }
