@@ -67,6 +67,31 @@ fn d6_the_rate_cap_holds_for_large_batches_and_for_tiny_ones() {
     }
 }
 
+/// A new connection clears the count by dates, and nothing else.
+#[test]
+fn d6_a_flooder_that_reconnects_lifts_neither_its_cap_nor_its_ban() {
+    let mut cluster = Cluster::with(4, |limits| limits.author_rate_bytes_per_s = 100_000);
+    for _ in 0..200 {
+        cluster.connect_all();
+        flood(&mut cluster, 1, 1, 100);
+        cluster.wait(ms(10));
+    }
+    // Four seconds of burst and two of flood, at 2 batches a second.
+    let stored = cluster.nodes[0].stored.len();
+    assert!((9..=13).contains(&stored) && cluster.nodes[0].muted.is_empty(), "{stored}");
+
+    for _ in 0..2 {
+        flood(&mut cluster, 2, 1, 100);
+        cluster.wait(ms(10));
+    }
+    assert!(!cluster.nodes[0].muted.is_empty());
+    cluster.wait(ms(5_000));
+    cluster.connect_all();
+    let stored = cluster.nodes[0].stored.len();
+    flood(&mut cluster, 2, 1, 1);
+    assert_eq!(cluster.nodes[0].stored.len(), stored);
+}
+
 /// The starvation in sui#9188.
 #[test]
 fn d6_a_slow_author_goes_ahead_of_a_flood() {
