@@ -81,6 +81,10 @@ honest validators had barred themselves, one of them by the new rule. The old ru
 every election for 10 s. Now the bar lasts for one election, and the new rule and a constant are gone. We feared that liars would gain by that.
 We ran five attacks on elections with 4 and 10 validators, 300 seeds each, before and after. The counts of gaps by whole seconds were the same in all ten. The longest gap went from 4.82 to 4.94 s.
 
+**A sibling that we saw and left.** While tracing the slow newcomer we noticed that a busy peer also beats an idle one in backoff, and judged that rare. A fresh seed, 1001171,
+then failed in just that way. We only moved C4's threshold from over half to half, which matters with four members. Asking a peer in backoff whenever the others are busy
+would do more, but gives silent liars a timeout each time. We did not measure it.
+
 ## What we got wrong
 
 - **The first `replay-old-epoch` was too eager.** It repeated everything that it had heard, also other validators' votes. It then missed the planted bug

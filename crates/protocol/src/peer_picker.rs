@@ -90,8 +90,8 @@ impl PeerPicker {
             *until = now + FIRST_BACKOFF * (1 << *doublings);
             *doublings = (*doublings + 1).min(MAX_DOUBLINGS);
         }
-        // Fewer than a third are faulty. If over half have failed, the trouble was our own.
-        if 2 * self.backoffs.iter().filter(|it| now < it.until).count() > self.backoffs.len() {
+        // Fewer than a third are faulty. If half have failed, some of those are honest.
+        if 2 * self.backoffs.iter().filter(|it| now < it.until).count() >= self.backoffs.len() {
             self.backoffs.fill(Backoff::default());
         }
     }
@@ -152,5 +152,13 @@ mod tests {
         assert_eq!(picked(&mut picker, 0), [4, 5, 6]);
         picker.failed(START, ValidatorIndex(4));
         assert_eq!(picked(&mut picker, 0), [1, 2, 3, 4, 5, 6]);
+    }
+
+    /// The other two may be unable to serve a newcomer faster than the log grows.
+    #[test]
+    fn c4_two_of_four_members_are_not_both_avoided() {
+        let mut picker = PeerPicker::new(4, ValidatorIndex(4));
+        (1..=2).for_each(|peer| picker.failed(START, ValidatorIndex(peer)));
+        assert_eq!(picked(&mut picker, 0), [0, 1, 2, 3]);
     }
 }
