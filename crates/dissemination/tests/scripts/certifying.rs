@@ -285,6 +285,22 @@ fn d8_a_batch_whose_checkers_have_gone_is_replaced_once() {
 }
 
 #[test]
+fn d8_the_longest_batch_interval_leaves_time_to_replace_checkers_within_p6() {
+    let mut replaced_count = 0;
+    for gone in 1..4 {
+        let mut cluster = Cluster::with(4, |parameters| parameters.batch_interval_ms = 2_000);
+        cluster.submit_one(0);
+        cluster.run(ms(2_100));
+        cluster.lose(move |sent| sent.from == gone);
+        cluster.submit_one(0);
+        cluster.run(ms(6_000));
+        assert_eq!(cluster.nodes[0].log.len(), 2, "without validator {gone}");
+        replaced_count += cluster.batches_by(0).len() - 2;
+    }
+    assert!(replaced_count > 0, "no checker was among those that went");
+}
+
+#[test]
 fn d8_checkers_that_grow_slower_are_not_taken_to_be_gone() {
     let mut cluster = Cluster::new(4);
     cluster.submit_one(0);
