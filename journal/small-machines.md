@@ -1,0 +1,77 @@
+# Small machines: the window, junk, and no CPU to spare
+
+## The problem
+
+[Without pooling](one-machine-again.md), a hundred processes on one machine took 7 s for a transfer, and failed `flood-within-cap`. We mended the refusals and `junk-parcels`.
+**We did not get back to 77cd891.**
+
+Every figure is one run on an EPYC with 32 vCPUs and no IFMA, with the campaign's options unless noted. Each build had a fresh machine. All but the first were built without link-time optimisation.
+The trials were switches in a working copy, and are not in the history. "Gap" is the longest wait of one client, which may be 10 s. Of 280,508 transfers, 280 may go unacked.
+
+## What we tried
+
+| build | run | not acked | p50 s | gap s |
+|---|---|--:|--:|--:|
+| A: slots, the whole window, helping ÷ slowdown | `flood-within-cap` | **15,036** | 32 | **19.7** |
+| | `junk-parcels` | **22,264** | 29 | **16.3** |
+| | `replay` | **77,520** | 14 | 9.1 |
+| | `all-lose-power` | 0 | 12 | 7.9 |
+| B: window ÷ 2.5, batches of 1.5 s, at most two taken from an author in that time | `replay` | **147,337** | never | **10.5** |
+| C: A, with the uncertified limit ÷ slowdown, a ban at 8 times the usual author, and late helpers declining | `flood-within-cap` | 24 | 17 | **13.1** |
+| | `junk-parcels` | 0 | 5.7 | 4.3 |
+| | `forge` | **539** | 26 | 9.0 |
+| | `all-lose-power` | 0 | 12 | 9.0 |
+| D: no slots, no batch over the uncertified limit, no ban, helping not divided | `flood-within-cap` | **977** | 25 | **13.4** |
+| | the same with an early ban | 0 | 8.9 | 6.9 |
+| | `junk-parcels` | 0 | 19 | **17.3** |
+| | `forge` | 0 | 16 | 9.0 |
+| | `forge`, intervals of 1,500 and 750 ms | 0 | 5.4 | 4.4 |
+| **kept** (4a96b53, before it was rebased) | no faults, 12 s | 0 | 2.0 | 2.0 |
+| | `one-validator`, 12 s | 0 | 1.2 | 0.6 |
+| | `junk-parcels` | 0 | 6.3 | 5.5 |
+| | `leaders-lose-power` | 0 | 2.5 | 7.5 |
+| | `partition-no-quorum` | 0 | 19 | 6.2 |
+| | `forge` | 25 | 22 | 9.97 |
+| | `flood-within-cap` | 0 | 11 | **10.2** |
+| | `leaders-equivocate` | 0 | 17 | **13.5** |
+| 4a96b53, intervals of 1,450 and 725 ms | `leaders-equivocate` | 0 | 13 | 8.3 |
+| | `flood-within-cap` | 4 | 12 | **13.4** |
+
+We ran 77cd891 under one fault only: `flood-within-cap`, for 25 s with deadlines of 20 s. It left 74,469 unacked, with a gap of **10.5 s**. So that run may never have held on this kind of machine.
+
+## What we kept, and why
+
+- **The initial window is whole, and only the uncertified limit is divided.** One number had served for both. A slow machine carries less, but for longer, so the window must stay.
+  What waits for checks must shrink, or certifying takes ten seconds.
+- **A helper gives parcels half of each batch, and declines when its own batches are late.** With only the second rule, junk filled the machine before the first batch was seen to be late.
+- **A flooder is banned, not only slowed.** A slowed flood stays in the socket buffers and goes on for a minute after the fault.
+  The trial's ban, at 8 times the usual author, could have hit an honest one that spends its savings (D16) on an idle network. So the ban needs dates that no honest author makes.
+  As with [rations](rations.md), this helps because our liars are greedy. One that keeps an honest pace gets the throttle's rate.
+- **The SDK's timeout has the intervals as its floor.** We did not measure this alone.
+
+## What lost
+
+- **Slots.** Without faults p50 was 4.4 s (on a cold machine) and 2.2 s with them, and 1.7 and 2.4 s without. They used a little more CPU. The earlier gain did not repeat.
+- **Longer intervals** helped `forge` and `leaders-equivocate`, and not `flood-within-cap`. They also lengthen every timeout, and we had not run the other faults, so the default stays. This is the next thing to try.
+- **Dropping an author's third batch in an interval** made `replay` worse. Validators dropped different batches, and had to fetch them.
+- **A shorter queue with 16 processes** on two vCPUs. At 10,000 a second it carried 2,100, against 8,000 with the kept code and 5,900 before. The machine was shared, so this is weak evidence.
+- **Smaller caps in genesis** would be the simplest cure. The lab's floods are a share of the cap, so it would also weaken the tests. We did not try it.
+
+Our wrong guess was that the window was all of it. Without faults the machine is nine tenths full, where pooling left a third free. Pooling depended on the pace, and we did not bring it back.
+
+## Four validators
+
+77cd891 and 4a96b53 in turn, for 8 and 7 s:
+
+| | 77cd891 | now |
+|---|---|---|
+| at 350,000 a second, p99 ms | 320, 361, 383 | **458, 833, 1,767** |
+| its cores | 5.6 to 5.7 | 6.0 to 6.3 |
+| at 200 a second, p50 ms | 30.1, 29.9, 29.6 | 29.2, **31.8, 31.8** |
+| of that, waiting for a block | 4.3 | 7.9 to 9.0 |
+
+Neither is mended. At 350,000 the machine is full, and the new code needs about 9% more CPU. We have not found one place where it goes.
+Without the leader's wait (L2) the p99 was 804 ms against 403, so that rule is not the cause.
+
+Under the light load that wait costs 4 ms. But without it p50 was 29.3 ms against 27.6 (77cd891: 24.4), since there were more blocks and a quarter more CPU than the old code needs for as many.
+We suspect the signature on each proposal.
