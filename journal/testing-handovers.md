@@ -85,6 +85,23 @@ We ran five attacks on elections with 4 and 10 validators, 300 seeds each, befor
 then failed in just that way. We only moved C4's threshold from over half to half, which matters with four members. Asking a peer in backoff whenever the others are busy
 would do more, but gives silent liars a timeout each time. We did not measure it.
 
+## Twelve seeds with 100 validators
+
+The first campaign that drew handovers with 100 validators had 12 stuck changes in 1,000 seeds, at 25dc094. We expected two or three causes, because some reports
+listed members whose new keys were not in force. There was one, and it was in the simulator. The report's `None` meant that no amendment was pending: none had been accepted.
+The simulator shrinks batches to 8 KiB. The signatures of 67 members take 6.4 kB of that, so an amendment that replaces more than three members
+does not fit, and validators refuse it, as they should. Our first guess was the rate cap, which such a heavy entry exhausts for many seconds. That did not stop any change.
+
+| way | against it |
+|---|---|
+| Give such a change up as impossible | It is possible, and no large amendment would ever be tested. |
+| Replace three members at a time | No large amendment would be tested either, and a seed could need over 30 handovers. |
+| Give all seeds with handovers larger batches | It changes the course of every such seed, so the twelve would prove nothing. |
+| The operators raise the limit first, as real ones would | One more handover in these seeds. We built this one. |
+
+These seeds now replace up to 33 members in one amendment. The report also says so when an amendment was never accepted.
+A real genesis can set batches that small too. [The limits](../docs/governance.md#limits) now warn of it.
+
 ## What we got wrong
 
 - **The first `replay-old-epoch` was too eager.** It repeated everything that it had heard, also other validators' votes. It then missed the planted bug

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use tidewater_protocol::Transfer;
 use tidewater_scenario::{FaultKind, FaultPlan};
 use tidewater_simulator::{Run, Scenario, Summary, run_seeds, simulate};
 
@@ -64,4 +65,17 @@ fn a_sleeper_and_a_wiped_validator_come_back_after_several_epochs() {
 #[test]
 fn liars_cannot_stop_a_handover() {
     assert!(run_file(7, include_str!("../../../faults/handovers-liars.toml")).epochs >= 3);
+}
+
+#[test]
+fn an_amendment_that_is_larger_than_a_batch_passes_after_the_limit_is_raised() {
+    let faults = "[[fault]]\nat_s = 1\nkind = \"add-members\"\nwho = \"all\"";
+    let mut scenario = Scenario::calm(19, 0).with_faults(FaultPlan::parse_for(faults, 19).unwrap());
+    scenario.parameters.max_batch_bytes = Transfer::MAX_BYTES as u32;
+    scenario.workload.rate_per_s = 4.0;
+    let run = simulate(&scenario, None);
+    assert_eq!(run.violations, []);
+    for kind in [FaultKind::AmendRules, FaultKind::AddMembers] {
+        assert_eq!(run.effects[&kind]["amendments in force"], 1, "{kind}");
+    }
 }

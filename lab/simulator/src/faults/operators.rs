@@ -183,12 +183,10 @@ impl Operators {
         if leavers.is_empty() && !wish.leavers.is_empty() {
             return None;
         }
-        wish.leavers.retain(|it| !leavers.contains(it));
         let kind = wish.kind;
         let count =
             if kind == FaultKind::ReplaceMembers { leavers.len() } else { wish.newcomers.len() };
-        let newcomers: Vec<u16> = wish.newcomers.drain(..count).collect();
-        self.wishes.pop_front_if(|wish| wish.leavers.is_empty());
+        let newcomers = wish.newcomers[..count].to_vec();
 
         let keys = &world.keys;
         let mut changes: Vec<_> =
@@ -196,7 +194,14 @@ impl Operators {
         changes.extend(newcomers.iter().map(|&it| keys.admit(it)));
         if kind == FaultKind::AmendRules {
             changes = new_rules(governance, world);
+        } else if needs_larger_batches(&changes, governance, world) {
+            let (kind, leavers, newcomers) = (FaultKind::AmendRules, Vec::new(), Vec::new());
+            self.wishes.push_front(Wish { kind, leavers, newcomers });
+            return self.next_draft(governance, is_well, world);
         }
+        wish.leavers.retain(|it| !leavers.contains(it));
+        wish.newcomers.drain(..count);
+        self.wishes.pop_front_if(|wish| wish.leavers.is_empty());
         world.note(format_args!("OPERATORS {kind}: {leavers:?} to leave, {newcomers:?} to join"));
         (!changes.is_empty()).then(|| Draft {
             kind,
@@ -233,7 +238,10 @@ impl Operators {
         }
         let waited = world.now().since(self.outlook.1);
         if is_possible && waited > CHANGE_LIMIT {
-            let obstacle = self.view.as_ref().and_then(|(_, governance)| governance.obstacle());
+            let obstacle = match self.draft {
+                Some(Draft { pending_since: None, .. }) => Some("it was never accepted".into()),
+                _ => self.view.as_ref().and_then(|(_, governance)| governance.obstacle()),
+            };
             let detail =
                 format!("a change is stuck: {obstacle:?}, new keys of {:?}", self.rotating);
             world.watch.report(Promise::Recovery, detail);
@@ -278,6 +286,22 @@ fn numbers(governance: &Governance) -> Vec<u16> {
 
 fn entry_of(member: u16, governance: &Governance) -> Option<&Member> {
     governance.configuration().validators.iter().find(|it| number_of(it).0 == member)
+}
+
+/// Validators refuse an entry that is larger than a batch, and a scenario's batches may be smaller
+/// than any that an amendment could set. The operators then pass [`new_rules`] first.
+fn needs_larger_batches(
+    changes: &[Change],
+    governance: &Governance,
+    world: &mut Surroundings<'_>,
+) -> bool {
+    let entry = world.keys.amend(governance, changes.to_vec());
+    let size_bytes = world.keys.submission(entry, world.now()).bytes().len();
+    let limit_bytes = governance.configuration().parameters.max_batch_bytes as usize;
+    if size_bytes > limit_bytes {
+        world.note(format_args!("OPERATORS need {size_bytes} bytes, in batches of {limit_bytes}"));
+    }
+    size_bytes > limit_bytes && limit_bytes < Transfer::MAX_GOVERNANCE_BYTES
 }
 
 /// Other limits, some lower and some higher, as far as an amendment may set them. And a currency.
