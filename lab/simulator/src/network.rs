@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_protocol::{Lane, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Lane, Parameters, Timestamp, ValidatorIndex};
 use tidewater_scenario::Placement;
 
 use crate::Scenario;
@@ -43,6 +43,21 @@ struct Port {
     busy_until_us: [u64; 3],
     uplink_busy_until_us: u64,
     loss: f64,
+}
+
+/// How fast a validator reads each peer's batch lane. The numbers are those of the node's links.
+#[derive(Clone, Copy)]
+struct BatchRate {
+    bytes_per_us: f64,
+    burst_us: u64,
+}
+
+impl BatchRate {
+    fn new(parameters: &Parameters) -> Self {
+        let bytes_per_us = parameters.author_rate_bytes_per_s as f64 * 1.25e-6;
+        let largest_batch_us = f64::from(parameters.max_batch_bytes) / bytes_per_us;
+        Self { bytes_per_us, burst_us: 2 * (largest_batch_us as u64).max(1_000_000) }
+    }
 }
 
 /// What a frame takes of the network.
@@ -78,8 +93,8 @@ pub struct Network {
     /// For each validator, if payload has a limit of its own.
     uplink_bytes_per_us: Option<Vec<f64>>,
     jitter_us: u64,
-    batch_bytes_per_us: f64,
-    batch_burst_us: u64,
+    /// For each receiver.
+    batch_rates: Vec<BatchRate>,
     pub retransmissions: u64,
 }
 
@@ -90,8 +105,6 @@ impl Network {
             let one_way = placement.one_way((pair / size) as u16, (pair % size) as u16);
             Link { one_way_us: one_way.as_micros() as u64, ..Link::default() }
         };
-        let batch_bytes_per_us = scenario.parameters.author_rate_bytes_per_s as f64 * 1.25e-6;
-        let largest_batch_us = f64::from(scenario.parameters.max_batch_bytes) / batch_bytes_per_us;
         Self {
             size,
             links: (0..size * size).map(link).collect(),
@@ -103,8 +116,7 @@ impl Network {
             has_one_uplink: scenario.has_cores(),
             uplink_bytes_per_us: uplinks(scenario),
             jitter_us: scenario.hardware.jitter_us,
-            batch_bytes_per_us,
-            batch_burst_us: 2 * (largest_batch_us as u64).max(1_000_000),
+            batch_rates: vec![BatchRate::new(&scenario.parameters); size],
             retransmissions: 0,
         }
     }
@@ -139,10 +151,16 @@ impl Network {
         self.ports[host.index()].loss = loss;
     }
 
+    /// The receiver reads batches at the rate that these parameters allow.
+    pub fn set_batch_rate(&mut self, receiver: ValidatorIndex, parameters: &Parameters) {
+        self.batch_rates[receiver.as_usize()] = BatchRate::new(parameters);
+    }
+
     /// The receiver reads no more batches from the sender before `until`.
     pub fn mute(&mut self, (from, to): (ValidatorIndex, ValidatorIndex), until: Timestamp) {
         let link = &mut self.links[from.as_usize() * self.size + to.as_usize()];
-        link.refilled_at_us = link.refilled_at_us.max(until.0 + self.batch_burst_us);
+        let burst_us = self.batch_rates[to.as_usize()].burst_us;
+        link.refilled_at_us = link.refilled_at_us.max(until.0 + burst_us);
     }
 
     pub fn one_way_us(&self, from: ValidatorIndex, to: ValidatorIndex) -> u64 {
@@ -195,9 +213,10 @@ impl Network {
             arrival_us += 2 * link.one_way_us + RETRANSMISSION_US;
         }
         if lane == Lane::Batches {
-            let cost_us = (size_bytes as f64 / self.batch_bytes_per_us) as u64;
+            let rate = self.batch_rates[to.validator.as_usize()];
+            let cost_us = (size_bytes as f64 / rate.bytes_per_us) as u64;
             link.refilled_at_us = link.refilled_at_us.max(arrival_us) + cost_us;
-            arrival_us = arrival_us.max(link.refilled_at_us - self.batch_burst_us);
+            arrival_us = arrival_us.max(link.refilled_at_us - rate.burst_us);
         }
         let last_arrival_us = &mut link.last_arrival_us[lane as usize];
         *last_arrival_us = arrival_us.max(*last_arrival_us);

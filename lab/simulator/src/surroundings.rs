@@ -145,7 +145,9 @@ impl<'a> Surroundings<'a> {
         }
     }
 
+    /// A host's links follow its epoch, as the node's do: an amendment may change the rate cap.
     pub fn set_epochs(&mut self, host: HostId, epochs: Epochs) {
+        self.network.set_batch_rate(host.validator, epochs.newest().parameters());
         self.epochs[host.index()] = Some(epochs);
     }
 

@@ -79,3 +79,16 @@ fn an_amendment_that_is_larger_than_a_batch_passes_after_the_limit_is_raised() {
         assert_eq!(run.effects[&kind]["amendments in force"], 1, "{kind}");
     }
 }
+
+/// The load is ten times the old rate cap, and under half of the new one.
+#[test]
+fn links_carry_the_rate_cap_that_an_amendment_has_raised() {
+    let faults = FaultPlan::parse_for("[[fault]]\nat_s = 0\nkind = 'amend-rules'\nwho = [0]", 4);
+    let mut scenario = Scenario::calm(4, 0).shrunk(1024).with_faults(faults.unwrap());
+    scenario.parameters.author_rate_bytes_per_s = 4_000;
+    (scenario.workload.rate_per_s, scenario.workload.seconds) = (400.0, 15.0);
+    let run = simulate(&scenario, None);
+    assert_eq!(run.violations, []);
+    let p99_s = run.wait_s(0.99, run.sent_in(12.0..15.0));
+    assert!(run.epochs == 2 && p99_s < 1.0, "{} epochs, p99 {p99_s} s", run.epochs);
+}

@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use tidewater_links::{Config, Frame, Peer, Roster};
+use tidewater_links::{Config, Frame, Peer, Rate, Roster};
 use tidewater_protocol::{Epoch, Epochs, Lane, ValidatorIndex, codec};
 use tidewater_testkit::TestNetwork;
 
@@ -52,6 +52,23 @@ fn a_handover_keeps_the_connection_renumbers_the_peers_and_lets_no_old_frame_thr
     assert_eq!(*early.mailbox.connections.lock(), [ValidatorIndex(0)], "it must send again");
     assert!(late.mailbox.deliveries.lock().is_empty());
     assert!(Lane::ALL.iter().all(|&lane| early.lane(0, lane).connections == 1));
+}
+
+#[test]
+fn a_connection_that_stays_is_read_at_the_rate_of_the_new_epoch() {
+    let mut configs = configs::<2>();
+    let rosters = [0, 1].map(|it| Roster { epochs: epochs(2, 1), ..configs[it].roster.clone() });
+    // At this rate, the frames below would take hours.
+    configs[1].roster.limits[Lane::Batches as usize].intake_rate =
+        Rate { bytes_per_second: 100, burst_bytes: 100_000 };
+    let members = connect(configs);
+    for (member, roster) in members.iter().zip(rosters) {
+        member.links.set_roster(roster).unwrap();
+    }
+    let frame = Frame::encode(Epoch(1), 0, |bytes| bytes.extend([0; 100_000]));
+    assert!((0..7).all(|_| members[0].links.send(ValidatorIndex(1), Lane::Batches, &frame)));
+    members[1].receive(7);
+    assert_eq!(members[1].lane(0, Lane::Batches).connections, 1);
 }
 
 #[test]
