@@ -110,6 +110,17 @@ impl Limits {
         (self.rate_bytes_per_s * 2).div_ceil(3).min(per_s)
     }
 
+    /// Whether we follow the committee without being in it.
+    pub fn is_guest(&self) -> bool {
+        self.me.as_usize() >= self.size
+    }
+
+    /// The most that we ask of all peers together (D13). A guest gets no pushes, so it must fetch
+    /// faster than the log grows. It has the memory, since it takes no batches in and makes none.
+    pub fn fetch_bytes(&self) -> u64 {
+        self.config.fetch_bytes + if self.is_guest() { self.config.intake_bytes } else { 0 }
+    }
+
     /// What fetching peers may take of us, all together (D14). In a small committee each peer
     /// must bring more than one author's worth.
     pub fn serve_bytes_per_s(&self) -> u64 {

@@ -223,7 +223,7 @@ impl Fetcher {
     fn ask(&mut self, step: &mut Step, presence: &Presence) {
         let mut requests: BTreeMap<ValidatorIndex, Vec<BatchHeader>> = BTreeMap::new();
         let mut passed_over = Vec::new();
-        while self.sources.asked_bytes() < step.limits.config.fetch_bytes
+        while self.sources.asked_bytes() < step.limits.fetch_bytes()
             && self.asked.len() < MAX_ASKED
             && passed_over.len() < MAX_PASSED_OVER
             && let Some((rank, digest)) = self.ready.pop_first()

@@ -110,7 +110,9 @@ impl Sources {
     /// backlog to its floor, and divide that among a third of the committee (D14).
     pub fn turn_at(&self, step: &Step, peer: ValidatorIndex, is_backlog: bool) -> Timestamp {
         let source = &self.peers[peer.as_usize()];
-        if !is_backlog || source.silent_since.is_some() {
+        // A guest may learn of a block at once, and still come to its batches seconds later.
+        let may_be_held = is_backlog || step.limits.is_guest();
+        if !may_be_held || source.silent_since.is_some() {
             return step.now;
         }
         let share_bytes_per_s = step.limits.backlog_floor_bytes_per_s() as f64
@@ -159,19 +161,25 @@ impl Sources {
     ) -> Choice {
         let age = step.now.since(certificate.statement.not_before);
         let is_fresh = age < BACKLOG_AFTER;
-        // A backlog's servers may be slow (D14), and a third must not hold all that we may ask for.
+        let is_guest = step.limits.is_guest();
         let most_bytes = step.limits.config.most_asked_bytes(step.limits.peer_count());
-        let most_bytes = if is_fresh { most_bytes } else { most_bytes.div_ceil(2) };
+        // A backlog's servers may be slow (D14), and a third must not hold all that we may ask for.
+        let most_bytes = if is_guest {
+            most_bytes.min(step.limits.config.fetch_bytes)
+        } else if is_fresh {
+            most_bytes
+        } else {
+            most_bytes.div_ceil(2)
+        };
         let is_busy = |peer: ValidatorIndex| self.peers[peer.as_usize()].asked_bytes >= most_bytes;
-        // A guest hears only from those whom it asks, so silence tells it nothing (H6).
-        let is_member = step.limits.me.as_usize() < step.limits.size;
         let drawbacks = |peer: ValidatorIndex| {
             let source = &self.peers[peer.as_usize()];
             [
                 age <= WIDESPREAD_AFTER && !certificate.signers.contains(peer),
                 // Half of the signers may be faulty, and one timeout is enough for one batch.
                 !tried.is_empty() && source.delivered_at == Timestamp(0),
-                is_member && !presence.is_live(step.now, peer),
+                // A guest hears only from those whom it asks, so silence tells it nothing (H6).
+                !is_guest && !presence.is_live(step.now, peer),
                 is_busy(peer),
                 source.silent_since.is_some(),
                 is_fresh && pushes.is_withholding(peer),

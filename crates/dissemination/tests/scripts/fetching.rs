@@ -422,3 +422,52 @@ fn d13_a_guest_spreads_its_requests_over_members_that_it_has_not_heard_from() {
     });
     assert!(asked.collect::<SignerSet>().len() >= 3);
 }
+
+/// Starts a guest that hears of `count` committed batches, and returns how many it asks for in 3 s.
+/// Each member serves it `served_per_step` batches every 20 ms.
+fn batches_asked_by_a_guest(config: Config, count: usize, served_per_step: usize) -> usize {
+    let mut cluster = Cluster::with(4, |limits| limits.author_rate_bytes_per_s = 100_000);
+    let batches = certify_among(&mut cluster, 0..4, count);
+    let (block, network, mut now) = (cluster.propose(), &cluster.network, cluster.now);
+    let (signer, out) = (network.signer_for(4, 0, ValidatorIndex(4)), &mut Vec::new());
+    let committee = network.committee.clone();
+    let mut guest = Dissemination::new(committee, signer, config, Restored::default(), now, out);
+    guest.on_committed(now, &block, out);
+    let (mut queues, mut asked) = (vec![VecDeque::new(); 4], 0);
+    for _ in 0..150 {
+        now = now + ms(20);
+        guest.tick(now, out);
+        for action in std::mem::take(out) {
+            if let Action::Send { to, message: Message::Fetch(headers) } = action {
+                asked += headers.len();
+                queues[to.resolve(ValidatorIndex(4), 4)[0].as_usize()].extend(headers);
+            }
+        }
+        for (member, queue) in (0..).map(ValidatorIndex).zip(&mut queues) {
+            for header in queue.drain(..served_per_step.min(queue.len())) {
+                let batches = batches.iter().filter(|it| *it.header() == header).cloned().collect();
+                guest.on_message(
+                    now,
+                    member,
+                    Message::Served { batches, lacking: Vec::new() },
+                    out,
+                );
+            }
+        }
+    }
+    asked
+}
+
+/// With a member's limit of 2 batches in each step, it would get 300.
+#[test]
+fn d13_a_guest_asks_for_more_at_once_than_a_member_may() {
+    let config = Config { fetch_bytes: 4_000, ..Config::default() };
+    assert_eq!(batches_asked_by_a_guest(config, 400, usize::MAX), 400);
+}
+
+/// One batch of 2,000 bytes in each step is the floor of D14.
+#[test]
+fn d13_a_guest_does_not_ask_twice_while_members_serve_it_at_their_floor() {
+    let config = Config { serve_bytes_per_s: 200_000, ..Config::default() };
+    assert_eq!(batches_asked_by_a_guest(config, 400, 1), 400);
+}
