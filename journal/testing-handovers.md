@@ -102,6 +102,26 @@ does not fit, and validators refuse it, as they should. Our first guess was the 
 These seeds now replace up to 33 members in one amendment. The report also says so when an amendment was never accepted.
 A real genesis can set batches that small too. [The limits](../docs/governance.md#limits) now warn of it.
 
+**What the slow newcomers had in common.** At 25dc094, seeds 8980 and 13910 failed in the same way, so we stopped mending the choice of peers and counted bytes.
+Both had a liar that fills the log with junk parcels. A guest gets no pushes, yet it fetched within the limits of a member, who gets nearly everything by push. In seed 8980 its
+64 KiB of requests were always in use, and it gained 0.08 s a second. In seed 13910 two slow members held all of those bytes, and the other two were nearly idle.
+The table gives the seconds that each seed's last change took, from one run each.
+
+| a guest | 8980 | 13910 | 1001171 |
+|---|--:|--:|--:|
+| as it was | stuck | stuck | over 20 |
+| asks idle members in backoff | stuck | stuck | 12 |
+| allows for a backlog's wait | stuck | stuck | 8.25 |
+| asks for more at once, and asks idle members | 4 | stuck | 7.25 |
+| asks for more at once, and allows for the wait (**chosen**, 38f249b) | 4 | 6.5 | 7.75 |
+| all three | 3.5 | 9.5 | 7.75 |
+
+Asking for more was not enough: queues at the members grew past the short timeout, and the guest asked twice. Asking members in backoff, our earlier guess, added nothing, so we left it out.
+
+We could not show that the whole tail is gone, because it is too rare. In seeds 0 to 999 the 1,433 amendments took 1.75 s at the median, 9.0 s at p99 and 11.5 s at most.
+After the fix they took 1.75, 8.25 and 10.0 s. The two slow ones that we traced had waited for partitions to end. In 41 seeds with junk parcels and two newcomers forced in, neither version was stuck, and the new one
+was about 0.2 s slower on average. We do not know why. Several guests still share one serving budget, so enough of them under a full log would fall behind.
+
 ## What we got wrong
 
 - **The first `replay-old-epoch` was too eager.** It repeated everything that it had heard, also other validators' votes. It then missed the planted bug
