@@ -28,7 +28,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [The baseline, and later versions against it](baseline.md)
 - [What a hundred validators on real hosts taught us](real-hosts.md)
 - [The three trade-offs, on real hosts](three-trade-offs-on-hosts.md)
-- [Two visits to a hundred hosts](holding-the-target.md)
+- [Three visits to a hundred hosts](holding-the-target.md)
 - [Slow hosts: snapshots, priorities and the leader](slow-hosts.md)
 - [Trying what an operator is given](running-it-for-real.md)
 - [Where a newcomer stumbled in the documents](a-newcomer-reads-the-docs.md)

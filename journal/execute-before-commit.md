@@ -20,7 +20,7 @@ but ordering would then depend on execution. So the number of messages did not f
 
 | | execute + sign, ms | p50 / p99 ms | cores |
 |---|--:|--:|--:|
-| before the commit, [three runs](../docs/performance.md#on-100-hosts) | 24, 14, 13 | 675 to 726 / 957 to 1,001 | 1.55 to 1.59 |
+| before the commit, three runs | 24, 14, 13 | 675 to 726 / 957 to 1,001 | 1.55 to 1.59 |
 | after the commit, [one run](../results/many-hosts/execute-after-commit.json) | 88 | 849 / 1,092 | 1.55 |
 
 The gain is about 75 ms, for no CPU that we can see. The rest of that gap is not the design's: in the loser's run, certificates waited 50 to 100 ms longer for a block.

@@ -1,10 +1,10 @@
-# Two visits to a hundred hosts
+# Three visits to a hundred hosts
 
-[Performance](../docs/performance.md) has the table of the second visit. This is how we got there.
+[Performance](../docs/performance.md) has the table of the third visit. This is how we got there.
 
 ## The first visit
 
-Commit 39da417, one run each, with 20 to 38 s of load. The reports are in [`39da417`](../results/many-hosts/39da417).
+Commit 39da417, one run each, with 20 to 38 s of load. Commit ace95a6 holds the reports of this visit and the second, in `results/many-hosts`.
 
 | run | p50 / p99 ms | |
 |---|--:|---|
@@ -20,6 +20,7 @@ The simulator had preferred the narrow window, and the hosts the wide one, which
 
 ## The second visit
 
+Commit 3a4ac21.
 We expected the even load to meet its target again, and it did not: 675 to 726 ms at the median. These hosts lost more to their neighbours, and 77cd891 was slow on them too.
 The validator's CPU also rose, from 1.44 to 1.55 cores. Epochs had been added in between, and we cannot say how much of the rise is theirs.
 
@@ -28,6 +29,26 @@ The leader sums and checks every certificate, so we suspect that it lands on a s
 
 The first run on freshly started hosts has the worst first seconds, in both visits. We guess that the virtual machines fetch their memory on first use.
 
+## The third visit
+
+Between the visits we read each validator's own figures, and [mended what slow hosts cost](slow-hosts.md): snapshots, the threads' priorities, and the leader.
+We also mended [uneven loads under faults](uneven-loads.md) and [the return of a third](a-third-returns.md).
+
+| p99, s | second visit | third, 25dc094 |
+|---|--:|--:|
+| 77cd891 at the even load, which shows how good the hosts were | 1.19 | 0.87 |
+| even load | 0.99 | 0.80 |
+| bursts | 2.5 | 1.5 |
+| the worst of the unequal banks | 2.4 | 0.97 |
+| 33 forge; 33 withhold and lead slowly | 2.0; 2.1 | 1.5; 1.6 |
+| 33 return | 3.2 | 1.6 |
+| 250,000 a second | 4.8 | 1.4 |
+
+**Much of that is the hosts.** Against 77cd891 on the same hosts, the even load's p99 was 0.83 on the second visit and only 0.92 on the third. Our changes were aimed at slow hosts, and these had few.
+What we can credit to them is that snapshots no longer show in the p99 of each second. The one slow second in each even run, at 860 to 930 ms, is now the leader handing over at the end of its tenure.
+
+This time we wrote to each machine's memory first, and began with the run that rotates keys. Its first seconds had a p99 of 1.1 s, where the first runs of the other visits had 1.5 and 2.5.
+
 ## Designs that we weighed and did not build
 
 - **CUBIC for votes.** Between two idle hosts 237 ms apart, each BBR connection stalled for 120 to 170 ms about every 10 s, when it measures the path. CUBIC had no such stalls.
@@ -35,8 +56,3 @@ The first run on freshly started hosts has the worst first seconds, in both visi
 - **Remembering the hash of each batch header** that a validator has signed itself would save about 0.03 core, and checking certificates with equal signers together about 0.06. Both are estimates.
 - **One signature for many batches.** If each validator signed a list of the batches that it has stored, once for each block, nearly all BLS work for batches would go: about 0.5 core.
   A batch would no longer have a certificate of its own, which changes every format and the audit. It is the only idea that we have for 1.3 cores at today's latency.
-
-## What was not run
-
-Three changes followed 3a4ac21: the SDK's timeout follows long intervals (cfab672), a leader spaces its blocks when a near quorum is slow (f4c780f), and
-[elections send less](three-hundred-validators.md) (d1f301f). The first two should not act at these distances and intervals. The third changes what candidates carry, so it can affect the rows in which a leader is replaced.
