@@ -75,3 +75,46 @@ Without the leader's wait (L2) the p99 was 804 ms against 403, so that rule is n
 
 Under the light load that wait costs 4 ms. But without it p50 was 29.3 ms against 27.6 (77cd891: 24.4), since there were more blocks and a quarter more CPU than the old code needs for as many.
 We suspect the signature on each proposal.
+
+On a Xeon with IFMA, 25dc094 [was level with 77cd891](../docs/performance.md#on-one-machine) at 350,000 a second. Under the light load it was still 4 to 6 ms slower, mostly in the wait for a block.
+
+## Fewer batches in a backlog: tried, and not kept
+
+We then looked for the waste, with 25dc094 on that Xeon (32 vCPUs). There is no single one. Under `leaders-equivocate`, an honest validator's CPU went to checks of certificates and votes (29%),
+control links (17%), checks of peers' batches (17%) and the core thread (11%). Most of that is a fixed cost for each batch or block. The lab's own process took another eighth of the machine.
+
+In most slow runs ordering took 1 to 2 s, and **certifying took 5 to 9 s**. Checks of peers' batches have the lowest priority, so they get what two blocks a second leave.
+We believe that this explains the one client that waits so long. Its own validator is faulty, so it first waits for the SDK's timeout of 3 s, and then for a probe to be certified. We did not trace such a client.
+
+The trial: an author with two unexecuted batches seals every 3 s, in place of every second, unless its batch is full. It is not in the history.
+
+**The machine was not quiet.** Simulators used up to 8 vCPUs, and runs marked † overlapped with compilers, which used more. The table has every run that ended. P1 to P7 held in all.
+"Frozen" is the code of 25dc094. Only the first row was built with link-time optimisation.
+
+| run | vCPUs | code | not acked | p50 s | gap s |
+|---|--:|---|--:|--:|--:|
+| `leaders-equivocate` | 32 | frozen †; 24 rounds failed | **26,657** | 23 | **16.7** |
+| | 32 | frozen | 0 | 8.7 | 8.2 |
+| | 32 | trial | 0 | 6.7 | 5.3 |
+| | 32 | trial, from three unexecuted batches | 0 | 7.3 | 8.2 |
+| | 32 | the same, and the leader's timeout 1.5 s longer | 0 | 4.4 | 6.4 |
+| | 24 | frozen † | **37,495** | 31 | **24.5** |
+| | 24 | trial, with a block interval of 1 s † | 186 | 18 | **13.6** |
+| `flood-within-cap` | 32 | frozen | 0 | 3.6 | 6.1 |
+| | 32 | trial | 0 | 3.7 | 8.1 |
+| | 32 | trial from three, and the longer timeout | 0 | 1.8 | 5.5 |
+| | 24 | frozen | 6 | 13 | **11.7** |
+| | 24 | trial | 0 | 3.6 | 6.0 |
+| `forge` | 32 | frozen, beside simulators | 0 | 15 | **13.1** |
+| | 32 | trial † | 102 | 21 | **16.3** |
+| | 32 | trial † | **45,825** | 40 | **20.5** |
+| | 24 | frozen | 0 | 3.0 | 6.9 |
+| | 24 | trial † | 0 | 14 | 7.6 |
+| | 24 | trial † | **47,353** | 32 | **15.3** |
+
+A fifth `forge` of the trial † had not ended after 115 s, and we stopped it. We stopped three other runs early, to free the machine. We did not run `replay`.
+
+The trial cut the batches by a quarter under `leaders-equivocate`, and helped there. Under `flood-within-cap` it won one pair and lost one.
+Under `forge` it was worse every time. But each of those runs met a compiler, and neither frozen run did, so we cannot tell harm from noise. We did not keep a change that we could not show to be safe.
+
+The next things to try, on a quiet machine, are this trial again, a longer timeout for the leader, and a higher priority for the checks of batches. A longer timeout must also be run against silent and stalling leaders.
