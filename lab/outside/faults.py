@@ -144,7 +144,6 @@ class Faults:
         await self.expect_receipts()
 
     async def all_lose_power(self):
-        self.network.strike(["power-loss"], self.everyone)
         for _ in range(3):
             await self.restart_all(in_lab=True)
 

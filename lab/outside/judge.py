@@ -12,11 +12,12 @@ from formats import address, key_of, outcome_code, u32, unhex
 from replay import Replay
 
 RECOVERY_LIMIT_US = 10_000_000
-# The refusals of which docs/api.md says that the bytes can never take effect, and the others.
+# The refusals of which docs/api.md says that the bytes can never take effect.
 FINAL_REFUSALS = set(
-    "malformed memo_too_long too_many_legs wrong_network zero_amount weak_key "
-    "bad_signature missing_signature surplus_signature".split()
+    "malformed memo_too_long too_many_legs wrong_network zero_amount weak_key".split()
 )
+# A co-signer could correct these. Our clients never do, so such an order must stay out of the log.
+SIGNATURE_REFUSALS = {"bad_signature", "missing_signature", "surplus_signature"}
 PASSING_REFUSALS = set(
     "busy over_limit behind deadline_passed deadline_too_far unknown_sender unknown_currency "
     "wrong_key".split()
@@ -232,7 +233,7 @@ class Judge:
             outcome = answer["receipt"]["inclusion"]["entry"]["outcome"]
             if (outcome == "applied") != (answer["status"] == "applied"):
                 yield f"{event['node']} said {answer['status']} with a receipt for {outcome}"
-        elif reason in FINAL_REFUSALS:
+        elif reason in FINAL_REFUSALS | SIGNATURE_REFUSALS:
             if sent["id"] in self.positions:
                 yield f"{event['node']} refused {sent['id']} as {reason}, and it is in the log"
             elif sent["is_valid"]:
@@ -269,6 +270,8 @@ class Judge:
             if transfer.kind == formats.PAY and len(transfer.action) > 1:
                 kind = "payments of several legs"
                 self.seen["payments undone at a later leg"] += code >= 32
+            elif transfer.kind == formats.CHANGE and transfer.action[3][0] != formats.CONSENT:
+                kind = "changes of a wallet's key"
             self.seen[
                 f"rejected: {formats.REJECTIONS[code % 32 - 1]}" if code else f"applied {kind}"
             ] += 1
@@ -407,6 +410,19 @@ class Judge:
             ):
                 yield f"{event['node']} gave a receipt that only a retired committee has signed"
 
+    def saved_proofs_stay_valid(self):
+        """A true receipt or "expired" still passes step 8 of docs/formats.md after its epoch."""
+        proofs = [(it["epoch"], entry["id"], it["timestamp"]) for _, entry, it in self.receipts[0]]
+        for event in self.honest("lookup"):
+            if event["body"]["status"] == "expired":
+                proofs.append((event["body"]["share"]["epoch"], event["id"], 0))
+        for epoch, name, time in (it for it in proofs if it[0] < len(self.chain)):
+            self.seen["proofs from ended epochs"] += 1
+            end = self.chain[epoch]["statement"]["last"]["timestamp"]
+            ahead_us = self.epochs[epoch]["parameters"]["max_deadline_ahead_ms"] * 1000
+            if time > end or int(name[:16], 16) > end + ahead_us:
+                yield f"the proof of epoch {epoch} for {name} is dated after that epoch"
+
     def nobody_honest_is_accused(self):
         """Evidence names only validators that were told to lie."""
         liars = {node for it in self.events["liars"] for node in it["nodes"]}
@@ -437,5 +453,6 @@ CHECKS = [
     Judge.statements_are_complete,
     Judge.catches_up_first,
     Judge.handovers,
+    Judge.saved_proofs_stay_valid,
     Judge.nobody_honest_is_accused,
 ]

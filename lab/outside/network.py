@@ -179,6 +179,10 @@ class Network:
         self.signal(nodes, signal.SIGKILL)
         for node in nodes:
             self.processes.pop(node).wait()
+            # Only a validator that ran in the lab leaves this count of writes that awaited a sync.
+            if (held := self.home(node) / "held-writes.json").exists():
+                self.record("effects", node=node, counts={"power-loss": int(held.read_text())})
+                held.unlink()
 
     def strike(self, kinds, victims):
         """Turns on faults inside validators that run in the lab, and ends the earlier ones."""

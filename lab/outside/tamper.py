@@ -96,6 +96,10 @@ def alter_a_handover(judge):
         event["body"]["handovers"][-1]["statement"]["configuration"]["version"] += 1
 
 
+def end_an_epoch_earlier(judge):
+    judge.chain[0]["statement"]["last"]["timestamp"] -= 5_000_000
+
+
 def accuse_the_honest(judge):
     judge.events["evidence"][0]["body"] += [{"signer": it} for it in range(7)]
 
@@ -118,5 +122,6 @@ TAMPERINGS = [
     (leave_out_of_a_statement, Judge.statements_are_complete),
     (answer_from_an_old_disk, Judge.catches_up_first),
     (alter_a_handover, Judge.handovers),
+    (end_an_epoch_earlier, Judge.saved_proofs_stay_valid),
     (accuse_the_honest, Judge.nobody_honest_is_accused),
 ]
