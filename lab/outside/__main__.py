@@ -25,6 +25,7 @@ MUST_BE_SEEN = [
     "receipts of basis commit_voted",
     "receipts signed in epoch 3",
     "false receipts from liars",
+    "proofs of lies",
     "payments undone at a later leg",
     "applied payments of several legs",
     "applied changes",

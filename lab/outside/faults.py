@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import json
 import shutil
 import signal
 
@@ -258,6 +259,12 @@ class Faults:
             self.record("log", entries=log)
         self.record("handovers", **await call(node, "/v1/handovers", timeout_s=30))
         self.record("evidence", **await call(node, "/evidence", door=ADMIN, timeout_s=30))
+        self.record_saved_evidence(node)
         random, sent = self.clients.random, self.clients.sent
         for number in random.sample(range(len(sent)), 60):
             await self.clients.look_up(node, number, is_due=True)
+
+    def record_saved_evidence(self, node):
+        """`/evidence` shows only the present epoch's. The data folder has the earlier ones too."""
+        files = self.network.home(node).glob("data/evidence-*.json")
+        self.record("evidence", node=node, body=[json.loads(it.read_text()) for it in files])

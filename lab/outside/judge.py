@@ -429,7 +429,7 @@ class Judge:
         for event in self.events["evidence"]:
             for proof in event["body"]:
                 self.seen["proofs of lies"] += 1
-                if not signers_in(proof) <= liars:
+                if not set() < signers_in(proof) <= liars:
                     yield f"{event['node']} holds evidence against {signers_in(proof)}"
 
 
