@@ -122,6 +122,17 @@ We could not show that the whole tail is gone, because it is too rare. In seeds 
 After the fix they took 1.75, 8.25 and 10.0 s. The two slow ones that we traced had waited for partitions to end. In 41 seeds with junk parcels and two newcomers forced in, neither version was stuck, and the new one
 was about 0.2 s slower on average. We do not know why. Several guests still share one serving budget, so enough of them under a full log would fall behind.
 
+**The tail was not gone.** At 3eb698f all 21,500 seeds with handovers held, but two of the other drawn seeds were stuck in the same way. Our first guess was the longer wait that we had just given to guests.
+Our second was that `join_lead_s`, which the simulator shrinks, made the newcomer restart too soon. We tried each once, to find the cause:
+
+| trial | 5 validators, 6822 | 7 validators, 20949 | 8980 | 13910 |
+|---|---|---|---|---|
+| none | stuck | stuck | holds | holds |
+| no longer wait for guests | stuck | stuck | holds | holds |
+| `join_lead_s` of 60 | stuck | holds | holds | stuck |
+
+So the first guess was wrong, and the second explains one seed. We kept neither change, and [the bug is open](../docs/bugs.md#open-a-newcomer-can-fail-to-catch-up).
+
 ## What we got wrong
 
 - **The first `replay-old-epoch` was too eager.** It repeated everything that it had heard, also other validators' votes. It then missed the planted bug
