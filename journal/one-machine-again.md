@@ -44,7 +44,7 @@ We first guessed that slots would be enough. With the narrow window they gave no
 **The last row is not in the code.** It is 00ed482, which 9b32e31 takes back.
 It failed `d2_copies_of_a_liars_key_change_do_not_use_up_an_authors_rate_cap`: a client waited 15.7 s, which is about the parcel timeout there. So its transfer probably went to a silent helper.
 It also drops the bound on what waits for checks on slow machines (D4). The next step is to widen only the queue and the window of unexecuted bytes, and to shorten that timeout.
-[The campaign's runs](../results/faults/100-validators-without-pooling.md) say which build each had.
+`git show 6e0b253:results/faults/100-validators-without-pooling.md` lists the campaign's runs, and says which build each had.
 `flood-within-cap` **failed** at f11a3f6, and held with slots alone. That is one run each, on different machines.
 
 ## A third returns
