@@ -117,4 +117,52 @@ In a fifth `forge` of the trial †, over **30,000** transfers failed. We stoppe
 The trial cut the batches by a quarter under `leaders-equivocate`, and helped there. Under `flood-within-cap` it won one pair and lost one.
 Under `forge` it was worse every time. But each of those runs met a compiler, and neither frozen run did, so we cannot tell harm from noise. We did not keep a change that we could not show to be safe.
 
-The next things to try, on a quiet machine, are this trial again, a longer timeout for the leader, and a higher priority for the checks of batches. A longer timeout must also be run against silent and stalling leaders.
+## On a quiet machine: who waits, and why
+
+We repeated that trial ("fewer batches"), and tried the checks of peers' batches at niceness 5 and 3 in place of 10. Each change acts only where the slowdown is over 1.
+"Unchanged" is the code of 3eb698f. All were built without link-time optimisation, and ran on the Xeon with IFMA. Nothing compiled meanwhile, and one simulator used one vCPU during the first runs.
+
+**On 32 vCPUs this machine is too quick for the unchanged code to fail.** So we also confined the runs to 24, where the lab chooses intervals a third longer.
+The table has all 16 runs, one for each row. P1 to P7 held in all. The two stages are means.
+
+| run | vCPUs | code | not acked | p50 s | certify s | order and commit s | gap s |
+|---|--:|---|--:|--:|--:|--:|--:|
+| `leaders-equivocate` | 32 | unchanged | 0 | 4.2 | 1.1 | 1.2 | 5.9 |
+| | 32 | fewer batches | 0 | 3.9 | 1.1 | 1.2 | 8.0 |
+| | 32 | niceness 5 | 0 | 6.1 | 0.7 | 1.7 | 8.6 |
+| `flood-within-cap` | 32 | unchanged | 0 | 1.2 | 0.3 | 0.4 | 5.2 |
+| | 32 | fewer batches | 0 | 1.4 | 0.3 | 0.4 | 5.1 |
+| | 32 | niceness 5 | 0 | 2.3 | 0.7 | 0.6 | 6.2 |
+| `forge` | 32 | unchanged | 0 | 1.9 | 0.5 | 0.8 | 4.8 |
+| | 32 | fewer batches | 0 | 2.2 | 0.7 | 0.7 | 5.3 |
+| | 32 | niceness 5 | 0 | 2.2 | 0.5 | 1.0 | 5.0 |
+| | 32 | niceness 3 | **7,487** | 19.7 | 0.6 | 11.2 | **14.3** |
+| `leaders-equivocate` | 24 | unchanged | 0 | 12.9 | 4.3 | 1.3 | **10.3** |
+| | 24 | fewer batches | 0 | 3.8 | 1.3 | 1.0 | 4.2 |
+| `flood-within-cap` | 24 | unchanged | 0 | 2.6 | 1.0 | 0.6 | **11.6** |
+| | 24 | fewer batches | 0 | 2.5 | 0.9 | 0.6 | 6.5 |
+| `forge` | 24 | unchanged | 0 | 2.8 | 1.0 | 0.9 | 4.5 |
+| | 24 | fewer batches | 0 | 2.5 | 0.7 | 0.9 | 5.5 |
+
+### Who waits
+
+For 14 runs we read each client's record of when it sent each transfer and got its receipt. The record does not say which validator served it. We lost the first two records, both of `forge` on 32 vCPUs.
+
+In 12 of the 14, **the client that waited longest sat beside a faulty validator.** The other two runs had fewer batches. We saw two kinds of wait.
+
+- **At the start of the fault**, in 13 runs. The wait of 10.3 s began 1.6 s after the fault. It ended with transfers that were sent 4 s into it, which is the SDK's timeout on 24 vCPUs, and they took 6 s.
+  That fits our earlier belief: one timeout, and then one trip through a saturated network. In that run the median client of a faulty validator waited 8.2 s, and that of an honest one 5.0 s. So it is not one unlucky client.
+- **After the load has ended**, in one run. The wait of 11.6 s was for a single transfer, sent at 32 s and acked at 55 s, long after the flood. No other client waited over 7.2 s.
+  We suspect the probes (F10). A client with one transfer left sends one probe in each timeout, and a third of the validators were flooders, which may still have been banned. We did not confirm this.
+
+### What we conclude
+
+- **A higher priority for checks loses.** At niceness 5 the gap was longer under all three faults. At 3, `forge` collapsed: certifying stayed quick, and the wait moved to ordering.
+  We had guessed that the checks starved. More likely their delay is what makes authors seal less often (D3), and so protects ordering.
+- **Fewer batches is the best candidate, and is not proven.** In the one pair where certifying took seconds, it cut the gap from 10.3 to 4.2 s. Where the machine kept up it gained little, or cost up to 2 s,
+  since a client may wait for the longer interval too. The earlier collapses under `forge` did not repeat, though its gap was 0.6 and 1.0 s longer.
+  Its win under `flood-within-cap` on 24 vCPUs may be luck: it does nothing for a last transfer, and at the start of the fault the gaps were 7.2 and 6.5 s.
+- **We kept neither, and the bug stays open.** One run for each row cannot separate small differences from noise.
+
+Next, run fewer batches several times on the EPYC, with `replay` and `junk-parcels` too. Reproduce the last transfer's wait in the SDK's tests, and try several probes of the same transfer in each timeout.
+A longer timeout for the leader is still open, and must also be run against silent and stalling leaders.
