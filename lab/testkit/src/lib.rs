@@ -4,6 +4,7 @@
 //! cost next to nothing. The shipped binary does not depend on this crate.
 
 mod chosen_key;
+mod expected_failure;
 mod governance;
 mod handovers;
 mod network;
@@ -12,6 +13,7 @@ mod ports;
 mod s3;
 pub mod stand_in;
 
+pub use expected_failure::{expect_failure, expect_failure_async};
 pub use network::{OPENING_BALANCE, START, TestNetwork};
 pub use ports::claim_ports;
 pub use s3::S3Server;
