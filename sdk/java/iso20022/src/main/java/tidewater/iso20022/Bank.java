@@ -33,21 +33,47 @@ record Bank(
   private static final Status UETR_IN_USE =
       Status.rejected("AM05", "this UETR was used for another payment");
 
-  Status settle(Instruction instruction) throws IOException, InterruptedException {
+  Status settle(Part transaction) throws InterruptedException {
+    try {
+      Instruction instruction;
+      try {
+        instruction = Instruction.of(transaction);
+      } catch (IllegalArgumentException error) {
+        return refuse(Instruction.uetrsOf(transaction), error.getMessage());
+      }
+      return settle(instruction);
+    } catch (IOException error) {
+      return Status.pending("the outbox cannot be used: " + error.getMessage());
+    }
+  }
+
+  /**
+   * An invalid transaction is not paid, but its UETR may have been: by a sound copy, or under other
+   * settings. "Rejected" would then tell the debtor to pay again.
+   */
+  private Status refuse(List<String> uetrs, String why) throws IOException, InterruptedException {
+    Status status = Status.rejected(Status.NARRATIVE, why);
+    for (String uetr : uetrs) {
+      Optional<Transfer> earlier = outbox.find(wallet.address(), Reference.of(uetr));
+      if (earlier.isPresent() && status.isRejected()) {
+        status = outcomeOf(earlier.get());
+      }
+    }
+    return status;
+  }
+
+  private Status settle(Instruction instruction) throws IOException, InterruptedException {
     Reference reference = Reference.of(instruction.uetr());
-    Bytes memo = instruction.hash(salt);
     Optional<Transfer> earlier = outbox.find(wallet.address(), reference);
-    if (earlier.isPresent() && !earlier.get().order().memo().equals(memo)) {
+    Bytes memo = earlier.map(it -> it.order().memo()).orElse(instruction.hash(salt));
+    if (!instruction.hasMemo(memo, salt)) {
       return UETR_IN_USE;
     }
     List<Leg> legs;
     try {
       legs = legs(instruction);
     } catch (IllegalArgumentException error) {
-      // The settings may have changed since an earlier run, whose payment may have gone through.
-      return earlier.isPresent()
-          ? outcomeOf(earlier.get())
-          : Status.rejected(Status.NARRATIVE, error.getMessage());
+      return refuse(List.of(instruction.uetr()), error.getMessage());
     }
     try {
       var order = client.draft(legs).withReference(reference).withMemo(memo);
@@ -55,8 +81,9 @@ record Bank(
       return Status.of(outbox.submit(order, this::collectSignatures));
     } catch (NoReceiptException.ReferenceInUse conflict) {
       // It is this payment at an earlier rate, unless another gateway has just taken the UETR.
-      Transfer stored = outbox.find(wallet.address(), reference).orElseThrow();
-      return stored.order().memo().equals(memo) ? outcomeOf(stored) : UETR_IN_USE;
+      Optional<Transfer> stored = outbox.find(wallet.address(), reference);
+      boolean isSame = stored.isPresent() && instruction.hasMemo(stored.get().order().memo(), salt);
+      return isSame ? outcomeOf(stored.get()) : UETR_IN_USE;
     } catch (NoReceiptException | UnavailableException | Provider.Declined doubt) {
       // A provider that declines holds our signature, and can still submit.
       return Status.pending(doubt.getMessage());

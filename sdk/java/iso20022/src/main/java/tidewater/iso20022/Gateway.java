@@ -1,9 +1,7 @@
 package tidewater.iso20022;
 
 import com.prowidesoftware.swift.model.mx.MxPacs00200110;
-import com.prowidesoftware.swift.model.mx.MxPacs00800108;
 import com.prowidesoftware.swift.model.mx.MxWriteConfiguration;
-import com.prowidesoftware.swift.model.mx.dic.CreditTransferTransaction39;
 import com.prowidesoftware.swift.model.mx.dic.FIToFIPaymentStatusReportV10;
 import com.prowidesoftware.swift.model.mx.dic.GroupHeader91;
 import com.prowidesoftware.swift.model.mx.dic.OriginalGroupHeader17;
@@ -14,7 +12,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import tidewater.Address;
@@ -32,8 +32,8 @@ import tidewater.Wallet;
 public final class Gateway {
   /** The same as the {@code tidewater} command's for an outcome that is not known yet. */
   static final int EXIT_PENDING = 6;
+  static final int EXIT_USAGE = 2;
 
-  private static final int EXIT_USAGE = 2;
   private static final String BANK_PREFIX = "bank.";
 
   private Gateway() {}
@@ -42,35 +42,41 @@ public final class Gateway {
     if (arguments.length != 2) {
       exit("usage: java -jar gateway.jar SETTINGS PACS008 > PACS002");
     }
-    var message = MxPacs00800108.parse(Files.readString(Path.of(arguments[1])));
-    var request = message == null ? null : message.getFIToFICstmrCdtTrf();
-    if (request == null || request.getGrpHdr() == null) {
-      exit(arguments[1] + " is not a pacs.008.001.08");
+    Message message;
+    try {
+      message = Message.read(Path.of(arguments[1]));
+    } catch (IllegalArgumentException error) {
+      exit(arguments[1] + " is not a valid pacs.008.001.08: " + error.getMessage());
+      return;
     }
-    Bank bank = open(Path.of(arguments[0]));
-    var report = report(request.getGrpHdr().getMsgId());
-    boolean isAnyPending = false;
-    for (var transaction : request.getCdtTrfTxInf()) {
-      Status status = settle(bank, transaction);
+    List<Status> statuses = settle(open(Path.of(arguments[0])), message.transactions());
+    var report = report(message.id());
+    for (int index = 0; index < statuses.size(); index++) {
+      Status status = statuses.get(index);
       System.err.println(status.code() + " " + status.detail());
-      report.addTxInfAndSts(status.about(transaction.getPmtId()));
-      isAnyPending |= status.isPending();
+      report.addTxInfAndSts(status.about(message.transactions().get(index)));
     }
     var style = new MxWriteConfiguration();
     style.documentPrefix = null;
     System.out.println(new MxPacs00200110().setFIToFIPmtStsRpt(report).message(style));
-    System.exit(isAnyPending ? EXIT_PENDING : 0);
+    // A report that could not be written, as on a full disk, must be asked for again too.
+    boolean isOpen = System.out.checkError() || statuses.stream().anyMatch(Status::isPending);
+    System.exit(isOpen ? EXIT_PENDING : 0);
   }
 
-  private static Status settle(Bank bank, CreditTransferTransaction39 transaction)
-      throws IOException, InterruptedException {
-    Instruction instruction;
-    try {
-      instruction = Instruction.of(transaction);
-    } catch (IllegalArgumentException error) {
-      return Status.rejected(Status.NARRATIVE, error.getMessage());
+  private static List<Status> settle(Bank bank, List<Part> transactions)
+      throws InterruptedException {
+    var statuses = new ArrayList<Status>();
+    for (Part transaction : transactions) {
+      statuses.add(bank.settle(transaction));
     }
-    return bank.settle(instruction);
+    // A later transaction may have paid the UETR of an invalid one.
+    for (int index = 0; index < statuses.size(); index++) {
+      if (statuses.get(index).isInvalid()) {
+        statuses.set(index, bank.settle(transactions.get(index)));
+      }
+    }
+    return statuses;
   }
 
   private static FIToFIPaymentStatusReportV10 report(String originalId) {

@@ -1,12 +1,13 @@
 package tidewater.iso20022;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static tidewater.iso20022.Part.check;
 
-import com.prowidesoftware.swift.model.mx.dic.CashAccount38;
-import com.prowidesoftware.swift.model.mx.dic.CreditTransferTransaction39;
 import java.math.BigDecimal;
 import java.security.GeneralSecurityException;
 import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import tidewater.Bytes;
@@ -14,6 +15,7 @@ import tidewater.Bytes;
 /**
  * What the gateway needs from one transaction of a pacs.008.
  *
+ * @param uetr in its one spelling: small letters, and no white space
  * @param people the names and the account numbers, which must stay off the ledger
  */
 record Instruction(
@@ -23,28 +25,69 @@ record Instruction(
     String creditorBic,
     String creditorCurrency,
     List<String> people) {
+  static final String UETR = "[0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}";
+  static final String END_TO_END_ID = "(?s).{1,35}";
 
-  /** Throws IllegalArgumentException if a field is missing. */
-  static Instruction of(CreditTransferTransaction39 it) {
-    var amount = required(it.getIntrBkSttlmAmt(), "IntrBkSttlmAmt");
-    var account = required(it.getCdtrAcct(), "CdtrAcct");
-    var bank = required(required(it.getCdtrAgt(), "CdtrAgt").getFinInstnId(), "FinInstnId");
+  private static final Pattern ANY_UUID = Pattern.compile("(\\p{XDigit}-?){31}\\p{XDigit}");
+  private static final String NAME = "(?s).{1,140}";
+  private static final String CURRENCY = "[A-Z]{3}";
+  private static final String BIC = "[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?";
+  /** The schema's CreditTransferTransaction39. */
+  private static final List<String> FIELDS =
+      List.of(
+          """
+          PmtId PmtTpInf IntrBkSttlmAmt IntrBkSttlmDt SttlmPrty SttlmTmIndctn SttlmTmReq AccptncDtTm
+          PoolgAdjstmntDt InstdAmt XchgRate ChrgBr ChrgsInf PrvsInstgAgt1 PrvsInstgAgt1Acct
+          PrvsInstgAgt2 PrvsInstgAgt2Acct PrvsInstgAgt3 PrvsInstgAgt3Acct InstgAgt InstdAgt
+          IntrmyAgt1 IntrmyAgt1Acct IntrmyAgt2 IntrmyAgt2Acct IntrmyAgt3 IntrmyAgt3Acct UltmtDbtr
+          InitgPty Dbtr DbtrAcct DbtrAgt DbtrAgtAcct CdtrAgt CdtrAgtAcct Cdtr CdtrAcct UltmtCdtr
+          InstrForCdtrAgt InstrForNxtAgt Purp RgltryRptg Tax RltdRmtInf RmtInf SplmtryData"""
+              .split("\\s+"));
+
+  /** Throws IllegalArgumentException if a field is missing, is there twice, or is malformed. */
+  static Instruction of(Part it) {
+    it.checkSequence(FIELDS);
+    it.text("PmtId/EndToEndId", END_TO_END_ID);
+    it.text("ChrgBr", "DEBT|CRED|SHAR|SLEV");
+    it.one("DbtrAgt/FinInstnId");
+    String uetr = spelling(it.text("PmtId/UETR", "(?s).*"));
+    check(uetr.matches(UETR), "PmtId/UETR is not a UUID of version 4");
+    String currency = it.one("IntrBkSttlmAmt").element().getAttribute("Ccy");
+    check(currency.matches(CURRENCY), "IntrBkSttlmAmt/@Ccy is malformed");
     return new Instruction(
-        required(required(it.getPmtId(), "PmtId").getUETR(), "UETR"),
-        required(amount.getValue(), "IntrBkSttlmAmt").stripTrailingZeros(),
-        required(amount.getCcy(), "IntrBkSttlmAmt/@Ccy"),
-        required(bank.getBICFI(), "CdtrAgt/BICFI"),
-        required(account.getCcy(), "CdtrAcct/Ccy"),
+        uetr,
+        it.decimal("IntrBkSttlmAmt", 5),
+        currency,
+        it.text("CdtrAgt/FinInstnId/BICFI", BIC),
+        it.text("CdtrAcct/Ccy", CURRENCY),
         List.of(
-            required(required(it.getDbtr(), "Dbtr").getNm(), "Dbtr/Nm"),
-            number(required(it.getDbtrAcct(), "DbtrAcct")),
-            required(required(it.getCdtr(), "Cdtr").getNm(), "Cdtr/Nm"),
-            number(account)));
+            it.text("Dbtr/Nm", NAME),
+            number(it, "DbtrAcct/Id/"),
+            it.text("Cdtr/Nm", NAME),
+            number(it, "CdtrAcct/Id/")));
+  }
+
+  /** Every UUID that a transaction gives as its UETR, however malformed the rest may be. */
+  static List<String> uetrsOf(Part transaction) {
+    return transaction.all("PmtId/UETR").stream()
+        .flatMap(it -> ANY_UUID.matcher(it.text()).results())
+        .map(it -> spelling(it.group()).replace("-", ""))
+        .map(it -> it.replaceFirst("(.{8})(.{4})(.{4})(.{4})", "$1-$2-$3-$4-"))
+        .toList();
   }
 
   /** The payment's memo. The ledger is public and is kept for ever, so it gets only a hash. */
   Bytes hash(String salt) {
-    var terms = List.of(uetr, amount.toPlainString(), currency, creditorBic, creditorCurrency);
+    return hash(salt, uetr);
+  }
+
+  /** Whether a stored memo is this payment's. An outbox may hold one made from a UETR in capitals. */
+  boolean hasMemo(Bytes memo, String salt) {
+    return memo.equals(hash(salt)) || memo.equals(hash(salt, uetr.toUpperCase(Locale.ROOT)));
+  }
+
+  private Bytes hash(String salt, String spelling) {
+    var terms = List.of(spelling, amount.toPlainString(), currency, creditorBic, creditorCurrency);
     try {
       var mac = Mac.getInstance("HmacSHA256");
       mac.init(new SecretKeySpec(salt.getBytes(UTF_8), mac.getAlgorithm()));
@@ -56,15 +99,14 @@ record Instruction(
     }
   }
 
-  private static String number(CashAccount38 account) {
-    var id = required(account.getId(), "an account's Id");
-    return required(id.getOthr() == null ? id.getIBAN() : id.getOthr().getId(), "an account's Id");
+  private static String spelling(String uetr) {
+    return uetr.strip().toLowerCase(Locale.ROOT);
   }
 
-  private static <T> T required(T value, String name) {
-    if (value == null) {
-      throw new IllegalArgumentException(name + " is missing");
-    }
-    return value;
+  private static String number(Part it, String id) {
+    check(it.has(id + "IBAN") != it.has(id + "Othr"), id + " must hold either IBAN or Othr");
+    return it.has(id + "IBAN")
+        ? it.text(id + "IBAN", "[A-Z]{2}[0-9]{2}[a-zA-Z0-9]{1,30}")
+        : it.text(id + "Othr/Id", "(?s).{1,34}");
   }
 }

@@ -1,6 +1,5 @@
 package tidewater.iso20022;
 
-import com.prowidesoftware.swift.model.mx.dic.PaymentIdentification7;
 import com.prowidesoftware.swift.model.mx.dic.PaymentTransaction110;
 import com.prowidesoftware.swift.model.mx.dic.StatusReason6Choice;
 import com.prowidesoftware.swift.model.mx.dic.StatusReasonInformation12;
@@ -36,12 +35,27 @@ record Status(String code, String reason, String detail) {
     return code.equals("PDNG");
   }
 
-  PaymentTransaction110 about(PaymentIdentification7 original) {
+  boolean isRejected() {
+    return code.equals("RJCT");
+  }
+
+  /** It says that nothing was ever signed for the UETR. */
+  boolean isInvalid() {
+    return isRejected() && reason.equals(NARRATIVE);
+  }
+
+  /** It repeats only those of the transaction's names that the schema of a pacs.002 allows. */
+  PaymentTransaction110 about(Part transaction) {
     var why = new StatusReasonInformation12().setRsn(new StatusReason6Choice().setCd(reason));
     why.addAddtlInf(detail.substring(0, Math.min(detail.length(), MAX_DETAIL)));
     var report = new PaymentTransaction110().setTxSts(code).addStsRsnInf(why);
-    return original == null
-        ? report
-        : report.setOrgnlEndToEndId(original.getEndToEndId()).setOrgnlUETR(original.getUETR());
+    transaction.all("PmtId/EndToEndId").stream()
+        .map(Part::text)
+        .filter(it -> it.matches(Instruction.END_TO_END_ID))
+        .forEach(report::setOrgnlEndToEndId);
+    Instruction.uetrsOf(transaction).stream()
+        .filter(it -> it.matches(Instruction.UETR))
+        .forEach(report::setOrgnlUETR);
+    return report;
   }
 }

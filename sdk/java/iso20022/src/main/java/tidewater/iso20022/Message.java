@@ -1,0 +1,74 @@
+package tidewater.iso20022;
+
+import static tidewater.iso20022.Part.check;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.List;
+import javax.xml.parsers.DocumentBuilderFactory;
+import javax.xml.parsers.ParserConfigurationException;
+import org.w3c.dom.Document;
+import org.w3c.dom.Element;
+import org.xml.sax.SAXException;
+import org.xml.sax.helpers.DefaultHandler;
+
+/** A pacs.008 that is sound as a whole. {@link Instruction} judges each of its transactions. */
+record Message(String id, List<Part> transactions) {
+  private static final String AMOUNT = "IntrBkSttlmAmt";
+  private static final String TOTAL = "TtlIntrBkSttlmAmt";
+
+  /** Throws IllegalArgumentException if none of it may be paid. */
+  static Message read(Path file) throws IOException {
+    // It may come in an envelope, with an application header.
+    var documents = parse(file).getElementsByTagNameNS("*", "Document");
+    check(documents.getLength() == 1, "it must hold one Document");
+    var document = new Part((Element) documents.item(0));
+    check(Part.NAMESPACE.equals(document.element().getNamespaceURI()), "it has another namespace");
+    document.checkSequence(List.of("FIToFICstmrCdtTrf"));
+    Part body = document.one("FIToFICstmrCdtTrf");
+    body.checkSequence(List.of("GrpHdr", "CdtTrfTxInf", "SplmtryData"));
+    Part header = body.one("GrpHdr");
+    header.one("CreDtTm");
+    header.text("SttlmInf/SttlmMtd", "INDA|INGA|COVE|CLRG");
+    var message = new Message(header.text("MsgId", "(?s).{1,35}"), body.all("CdtTrfTxInf"));
+    message.checkTotals(header);
+    return message;
+  }
+
+  /** They show whether a transaction was lost or added on the way. */
+  private void checkTotals(Part header) {
+    long count = Long.parseLong(header.text("NbOfTxs", "[0-9]{1,15}"));
+    check(
+        count > 0 && count == transactions.size(),
+        "NbOfTxs is " + count + ", and it holds " + transactions.size() + " transactions");
+    for (String total : List.of("CtrlSum", TOTAL)) {
+      if (header.has(total)) {
+        var amounts = transactions.stream().map(it -> it.decimal(AMOUNT, 5));
+        BigDecimal sum = amounts.reduce(BigDecimal.ZERO, BigDecimal::add);
+        check(header.decimal(total, 17).compareTo(sum) == 0, total + " is not the amounts' sum");
+      }
+    }
+    for (Part total : header.all(TOTAL)) {
+      String currency = total.element().getAttribute("Ccy");
+      var currencies = transactions.stream().map(it -> it.one(AMOUNT).element().getAttribute("Ccy"));
+      check(currencies.allMatch(currency::equals), TOTAL + " is in another currency");
+    }
+  }
+
+  private static Document parse(Path file) throws IOException {
+    try {
+      var factory = DocumentBuilderFactory.newDefaultNSInstance();
+      factory.setCoalescing(true);
+      factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
+      var parser = factory.newDocumentBuilder();
+      // The default handler would print each error as well.
+      parser.setErrorHandler(new DefaultHandler());
+      return parser.parse(file.toFile());
+    } catch (SAXException error) {
+      throw new IllegalArgumentException(error.getMessage());
+    } catch (ParserConfigurationException error) {
+      throw new AssertionError("every Java's own parser has this feature", error);
+    }
+  }
+}
