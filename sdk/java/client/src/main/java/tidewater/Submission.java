@@ -127,6 +127,8 @@ final class Submission {
   private Ended make(Call call, JsonNode body) {
     try {
       JsonNode answer = call.connection.post("transfers", body, Duration.ofMillis(call.waitMs));
+      // Refusals are not signed, so they too count only once the trusted handover is reached.
+      roster.reach(call.connection, 0);
       for (JsonNode each : answer.path("answers")) {
         if (each.has("receipt")) {
           roster.reach(call.connection, Receipt.epochOf(each.get("receipt")));
