@@ -3,14 +3,17 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use clap::Args;
 use tidewater_client::{Client, ClientConfig, Endpoint, Network, Trust};
-use tidewater_protocol::{Digest, Genesis, ValidatorIndex};
+use tidewater_protocol::{Digest, Genesis, PublicKey, ValidatorIndex};
 
 use crate::files;
 
 pub const OUTBOX: &str = "outbox";
+
+const TOKEN_WITH_INDEX: &str = "an index can pass to another firm, which would get your token; \
+    give --validator the member's governance key, which `tidewater governance status` shows";
 
 #[derive(Args)]
 #[command(next_help_heading = "Network")]
@@ -69,18 +72,32 @@ pub struct Connection {
     /// The address of any present validator, for when none that is known is still there.
     #[arg(long, env = "TIDEWATER_SEED", value_name = "URL", value_delimiter = ',')]
     seed: Vec<String>,
-    /// The validator to ask first, by its index in the newest epoch. The others are there to fail over to.
-    #[arg(long, env = "TIDEWATER_VALIDATOR", value_name = "INDEX")]
-    validator: Option<u16>,
+    /// The validator to ask first: its governance key, or its index in the newest epoch. The others
+    /// are there to fail over to.
+    #[arg(long, env = "TIDEWATER_VALIDATOR", value_name = "KEY|INDEX", value_parser = parse_member)]
+    validator: Option<Member>,
     /// That validator's address, if not the one that it publishes.
     #[arg(long, env = "TIDEWATER_URL", requires = "validator")]
     url: Option<String>,
-    /// A bearer token for that validator.
+    /// A bearer token for that validator. It needs the governance key, or --url.
     #[arg(long, env = "TIDEWATER_TOKEN", requires = "validator", hide_env_values = true)]
     token: Option<String>,
     /// A PEM certificate authority to trust for TLS, instead of the system's.
     #[arg(long, env = "TIDEWATER_AUTHORITY", value_name = "FILE")]
     authority: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy)]
+enum Member {
+    Key(PublicKey),
+    /// It passes to another firm when a member with a lower one leaves.
+    Index(ValidatorIndex),
+}
+
+fn parse_member(text: &str) -> Result<Member, String> {
+    let index = text.parse().map(|index| Member::Index(ValidatorIndex(index)));
+    let key = |_| text.parse().map(Member::Key);
+    index.or_else(key).map_err(|why| format!("it is no index, and as a governance key {why}"))
 }
 
 impl Connection {
@@ -103,9 +120,20 @@ impl Connection {
         };
         let client = Client::new(network.clone(), config.clone())?;
         client.refresh().await?;
-        let Some(index) = self.validator.map(ValidatorIndex) else { return Ok((genesis, client)) };
-        let missing = || format!("epoch {} has no validator {index}", network.committee().epoch());
-        let member = client.validator(index).with_context(missing)?.member();
+        let epoch = network.committee().epoch();
+        let member = match self.validator {
+            None => return Ok((genesis, client)),
+            Some(Member::Key(key)) => {
+                let is_member = network.committee().configuration().member(key).is_some();
+                ensure!(is_member, "epoch {epoch} has no member with the governance key {key}");
+                key
+            }
+            Some(Member::Index(index)) => {
+                ensure!(self.token.is_none() || self.url.is_some(), TOKEN_WITH_INDEX);
+                let missing = || format!("epoch {epoch} has no validator {index}");
+                client.validator(index).with_context(missing)?.member()
+            }
+        };
         let (url, token) = (self.url.clone(), self.token.clone());
         config.endpoints = vec![Endpoint { url, token, ..Endpoint::of(member) }];
         Ok((genesis, Client::new(network, config)?))

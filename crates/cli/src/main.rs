@@ -1,5 +1,8 @@
 //! The `tidewater` command: run a validator, found a network, pay, and verify.
 
+// These macros panic on a full disk. Use `Output` and `output::note`.
+#![deny(clippy::print_stderr, clippy::print_stdout)]
+
 mod ceremony;
 mod commands;
 mod connection;

@@ -77,11 +77,17 @@ impl Output {
         match error.downcast_ref::<io::Error>().map(io::Error::kind) {
             // Whoever was reading, such as `head`, has seen enough.
             Some(io::ErrorKind::BrokenPipe) => {}
-            _ if self.json => eprintln!("{}", json!({ "error": message })),
-            _ => eprintln!("error: {message}"),
+            _ if self.json => note(format_args!("{}\n", json!({ "error": message }))),
+            _ => note(format_args!("error: {message}\n")),
         }
         Ending::Error
     }
+}
+
+/// Writes to standard error, if it can. On a full disk `eprint!` would panic, and a script would take
+/// that exit code for a failed payment.
+pub fn note(text: impl Display) {
+    let _ = write!(io::stderr(), "{text}");
 }
 
 pub fn date(timestamp: Timestamp) -> impl Display {

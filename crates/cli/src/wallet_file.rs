@@ -43,6 +43,8 @@ pub fn read_or_create(path: &Path, wallet: Option<WalletId>) -> anyhow::Result<K
     let file = if path.exists() { read(path) } else { create(path, wallet) }?;
     let is_theirs = wallet.is_none_or(|wallet| wallet == file.wallet);
     ensure!(is_theirs, "{} is another wallet's key; name a new file", path.display());
+    // The command that made it may have been killed before it had synced it.
+    files::sync(path).with_context(|| format!("cannot sync {}", path.display()))?;
     Ok(file)
 }
 

@@ -18,7 +18,7 @@ pub enum ConfigError {
     #[error("the member {0} is listed twice")]
     ListedTwice(PublicKey),
     /// The file of saved handovers is damaged, forged, or from another network.
-    #[error("cannot use the handovers in {}: {}; remove the file to fetch them anew", .0.display(), .1)]
+    #[error("cannot use the handovers in {}: {}; name a new file to fetch them anew", .0.display(), .1)]
     Handovers(PathBuf, String),
 }
 

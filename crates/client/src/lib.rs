@@ -28,6 +28,7 @@ mod config;
 mod connection;
 pub mod dispatch;
 mod driver;
+mod durable;
 mod error;
 mod link;
 mod network;
@@ -43,6 +44,7 @@ mod validator;
 
 pub use client::Client;
 pub use config::{ClientConfig, Endpoint};
+pub use durable::sync_name;
 pub use error::{ConfigError, Failure, ReadError, SubmitError};
 pub use network::{Network, Trust};
 pub use orders::unsigned;

@@ -4,16 +4,17 @@
 //! takes its place only when f+1 validators have signed that it expired. Threads and processes may
 //! share a folder, also with the other SDKs and the command line (docs/formats.md).
 
-use std::fs::{self, File};
+use std::collections::BTreeSet;
+use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use tidewater_protocol::{
-    Order, Receipt, Timestamp, Transfer, TransferError, TransferId, Verified,
+    Action, Order, Receipt, Timestamp, Transfer, TransferError, TransferId, Verified,
 };
 
-use crate::{Client, Resolution, SubmitError, unsigned};
+use crate::{Client, Resolution, SubmitError, sync_name, unsigned};
 
 /// A folder of the orders that have been made, by reference.
 #[derive(Clone)]
@@ -101,18 +102,33 @@ impl Outbox {
         self.store_for(order, order.deadline.since(now())).await
     }
 
+    /// Files the order under each of its wallets. All writers go through those in the same order, so
+    /// an order that is found under one is under the earlier ones too, and can be taken up.
     async fn store_for(&self, order: &Order, lifetime: Duration) -> Result<Stored, OutboxError> {
+        let fresh = unsigned(&Order { deadline: now() + lifetime, ..order.clone() })?;
+        let mut chosen = fresh.clone();
+        for wallet in wallets_of(order) {
+            let name = format!("{}-{wallet}-{}", order.network, order.reference);
+            match self.store_under(&name, chosen).await? {
+                Stored::New(transfer) | Stored::Open(transfer) => chosen = transfer,
+                settled => return Ok(settled),
+            }
+        }
+        Ok(if chosen == fresh { Stored::New(chosen) } else { Stored::Open(chosen) })
+    }
+
+    async fn store_under(&self, name: &str, wanted: Transfer) -> Result<Stored, OutboxError> {
+        let path = |attempt: u32| self.folder.join(format!("{name}.{attempt}"));
         let mut attempt = 0;
         loop {
-            let fresh = unsigned(&Order { deadline: now() + lifetime, ..order.clone() })?;
-            while self.path(&fresh, attempt + 1).exists() {
+            while path(attempt + 1).exists() {
                 attempt += 1;
             }
-            let stored = self.store_if_absent(self.path(&fresh, attempt), fresh.clone()).await?;
-            if stored == fresh {
+            let stored = self.store_if_absent(path(attempt), wanted.clone()).await?;
+            if stored == wanted {
                 return Ok(Stored::New(stored));
             }
-            let is_same = stored.action() == fresh.action() && stored.memo() == fresh.memo();
+            let is_same = stored.action() == wanted.action() && stored.memo() == wanted.memo();
             match self.client.lookup(stored.id()).await {
                 Ok(Resolution::Expired(_)) => attempt += 1,
                 _ if !is_same => return Err(OutboxError::ReferenceInUse(stored.id())),
@@ -124,16 +140,18 @@ impl Outbox {
         }
     }
 
-    fn path(&self, transfer: &Transfer, attempt: u32) -> PathBuf {
-        let (network, wallet) = (transfer.network(), transfer.sender());
-        self.folder.join(format!("{network}-{wallet}-{}.{attempt}", transfer.reference()))
-    }
-
     async fn store_if_absent(&self, path: PathBuf, new: Transfer) -> Result<Transfer, OutboxError> {
         let writing = tokio::task::spawn_blocking(move || write_if_absent(&path, &new));
         let written = writing.await.unwrap_or_else(|error| Err(error.into()));
         written.map_err(|error| OutboxError::Disk(self.folder.clone(), error))
     }
+}
+
+/// The addresses for which the order uses up its reference: those debited, and the first signer.
+fn wallets_of(order: &Order) -> BTreeSet<String> {
+    let legs = if let Action::Pay { legs } = &order.action { &legs[..] } else { &[] };
+    let first = order.signers.first().map(|signer| signer.wallet);
+    legs.iter().map(|leg| leg.from).chain(first).map(|wallet| wallet.to_string()).collect()
 }
 
 /// The file appears whole or not at all, and never replaces one: the first writer wins.
@@ -149,14 +167,7 @@ fn write_if_absent(path: &Path, transfer: &Transfer) -> io::Result<Transfer> {
     {
         return Err(failure.error);
     }
-    File::open(folder)?.sync_all()?;
-    // The folders above may be new. One that we may not even read is not ours, and is not new.
-    for above in folder.ancestors().skip(1).map_while(|above| File::open(above).ok()) {
-        above.sync_all().or_else(|error| match error.kind() {
-            io::ErrorKind::InvalidInput | io::ErrorKind::ReadOnlyFilesystem => Ok(()),
-            _ => Err(error),
-        })?;
-    }
+    sync_name(&path)?;
     let bytes = hex::decode(fs::read_to_string(&path)?.trim()).map_err(io::Error::other)?;
     Transfer::parse(bytes.into()).map_err(io::Error::other)
 }

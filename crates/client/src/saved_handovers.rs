@@ -6,6 +6,8 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{CertifiedHandover, Epoch, Epochs, HandoverError};
 
+use crate::sync_name;
+
 /// Handovers that have not been verified yet.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SavedHandovers {
@@ -32,20 +34,37 @@ impl SavedHandovers {
     pub(crate) fn read(path: &Path) -> io::Result<Self> {
         match std::fs::read(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
-            text => Ok(serde_json::from_slice(&text?)?),
+            text => Self::parse(&text?),
         }
     }
 
-    /// Replaces the file at once, unless another process has saved a longer chain.
+    /// Replaces the file at once, unless another process has saved a longer chain. It never replaces
+    /// anything but a chain: a mistyped name must not cost somebody a key.
     pub(crate) fn write(&self, path: &Path) -> io::Result<()> {
-        if Self::read(path).is_ok_and(|saved| saved.handovers.len() >= self.handovers.len()) {
+        let old = match std::fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            text => text?,
+        };
+        if !old.is_empty() && Self::parse(&old)?.handovers.len() >= self.handovers.len() {
             return Ok(());
         }
         let path = std::path::absolute(path)?;
         let mut scratch = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
         scratch.write_all(&serde_json::to_vec(self)?)?;
         scratch.as_file().sync_all()?;
-        scratch.persist(path)?;
-        Ok(())
+        scratch.persist(&path)?;
+        sync_name(&path)
+    }
+
+    fn parse(text: &[u8]) -> io::Result<Self> {
+        /// A receipt may leave the field out, and has others. A file of handovers does neither.
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct File {
+            handovers: Vec<CertifiedHandover>,
+        }
+        // The parser's own message might quote a secret.
+        let other = |_| io::Error::other("it holds something else, or is damaged");
+        serde_json::from_slice(text).map(|File { handovers }| Self { handovers }).map_err(other)
     }
 }

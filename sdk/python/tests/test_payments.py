@@ -2,12 +2,14 @@
 
 import json
 import secrets
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 
 import pytest
-from conftest import Localnet, signed
+from conftest import ROOT, Localnet, signed
 
 from tidewater import (
     Consent,
@@ -126,3 +128,42 @@ def test_a_wallet_is_given_as_text_and_a_wrong_one_is_explained(localnet: Localn
         client.balance(bytes(32), "USD")  # type: ignore[arg-type]
     with pytest.raises(ValueError, match="no currency EUR"):
         client.balance(bob, "EUR")
+
+
+def test_a_reference_is_paid_once_whatever_the_order_of_its_legs(localnet: Localnet) -> None:
+    client, alice, carol = localnet.client(), localnet.alice, localnet.wallet("carol")
+    outbox, bob = Outbox(client, localnet.folder / "localnet/outbox"), localnet.bob.address
+    legs = [Leg(it.address, bob, "USD", 100) for it in (alice, carol)]
+
+    def pay(order: Order) -> Receipt:
+        named = replace(order, reference=reference("REMIT-1"))
+        return outbox.submit(named, lambda it: it.signed_by(alice, carol))
+
+    receipt = pay(order := client.draft(legs))
+    for others in (legs[::-1], legs[:1], legs[1:]):
+        with pytest.raises(ReferenceInUse):
+            pay(client.draft(others))
+    assert pay(replace(order, signers=order.signers[::-1])) == receipt
+    send = "send --from localnet/wallets/carol.key --amount 1 --reference REMIT-1 --to"
+    with pytest.raises(subprocess.CalledProcessError):
+        localnet.run(*send.split(), bob)
+    assert client.balance(bob, "USD").amount == 1_000_027_00
+    for spelling in (" REMIT-1", "REMIT-1\n", "\ufeffREMIT-1", "REMIT-1\xa0"):
+        with pytest.raises(ValueError, match="invisible"):
+            reference(spelling)
+
+
+def test_a_payout_run_succeeds_only_if_each_row_is_paid_once(localnet: Localnet) -> None:
+    def run(rows: str) -> int:
+        (localnet.folder / "payouts.csv").write_text(rows, encoding="utf-8")
+        arguments = ["localnet/genesis.json", "localnet/wallets/alice.key", "payouts.csv", "outbox"]
+        command = [sys.executable, f"{ROOT}/sdk/python/examples/payout.py", *arguments]
+        return subprocess.run(command, cwd=localnet.folder).returncode
+
+    bob, carol = localnet.bob.address, localnet.wallet("carol").address
+    assert run(f"PAYROLL-1,{bob},1.00\n") == 0
+    assert run(f"PAYROLL-1,{carol},900.00\n") == 1
+    assert run(f"\ufeffPAYROLL-1,{bob},1.00\r\n\r\n") == 0
+    for bad in (f"PAYROLL-2,{bob},1.00", f"PAYROLL-1 ,{bob},1.00", f"PAYROLL-3,{bob},1,50"):
+        assert run(f"PAYROLL-2,{bob},1.00\n{bad}\n") == 2
+    assert localnet.client().balance(bob, "USD").amount == 1_000_026_00

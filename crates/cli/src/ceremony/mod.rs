@@ -213,10 +213,10 @@ fn summarise(genesis: &Genesis, output: Output) -> anyhow::Result<()> {
     }));
     let (size, max_faulty) = (genesis.validators.len(), genesis.committee()?.max_faulty());
     if max_faulty == 0 {
-        eprintln!(
+        output::note(format_args!(
             "warning: with only {size} validators, f = 0: one that lies can forge receipts. \
-             It takes 4 to tolerate one fault."
-        );
+             It takes 4 to tolerate one fault.\n"
+        ));
     }
     let (name, hash) = (&genesis.name, genesis.hash());
     let (validators, currencies) = (output::table(&rows), output::table(&currencies));

@@ -63,11 +63,14 @@ impl Source {
     }
 
     pub fn read(&self) -> anyhow::Result<Transfer> {
-        let text = self.file().map_or(Ok(self.transfer.clone()), files::read)?;
-        let digits = serde_json::from_str(&text).map_or(text, |saved: json::Transfer| saved.bytes);
-        let bytes = hex::decode(digits.trim()).ok().context("it does not hold a transfer")?;
-        Ok(Transfer::parse(bytes.into())?)
+        parse(&self.file().map_or(Ok(self.transfer.clone()), files::read)?)
     }
+}
+
+fn parse(text: &str) -> anyhow::Result<Transfer> {
+    let digits = serde_json::from_str(text).map_or(text.into(), |it: json::Transfer| it.bytes);
+    let bytes = hex::decode(digits.trim()).ok().context("it does not hold a transfer")?;
+    Ok(Transfer::parse(bytes.into())?)
 }
 
 #[derive(Args)]
@@ -131,7 +134,7 @@ impl Sign {
         let is_needed = transfer.signers().any(|signer| signer.key == key.id());
         ensure!(is_needed, "the key in {} is not among its signers", self.key.display());
         if !self.yes && io::stdin().is_terminal() {
-            eprint!("{}\n\nSign it? [y/N] ", summary(&transfer, &client));
+            output::note(format_args!("{}\n\nSign it? [y/N] ", summary(&transfer, &client)));
             let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
             ensure!(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()), "not signed");
         }
@@ -148,22 +151,14 @@ fn pass_on(
 ) -> anyhow::Result<()> {
     let digits = hex::encode(transfer.bytes());
     match file {
-        Some(path) => replace(path, &digits)?,
+        Some(path) => files::replace(path, &format!("{digits}\n"), |it| parse(it).is_ok())?,
         None if output.json => {}
         None => {
-            eprintln!("{}\n", summary(transfer, client));
+            output::note(format_args!("{}\n\n", summary(transfer, client)));
             return output.say(digits);
         }
     }
     show(transfer, client, output)
-}
-
-/// A mistyped name must not cost somebody a key file.
-fn replace(path: &Path, digits: &str) -> anyhow::Result<()> {
-    let holds_transfer = || Source { transfer: path.display().to_string() }.read().is_ok();
-    ensure!(!path.exists() || holds_transfer(), "{} holds something else", path.display());
-    let written = std::fs::write(path, format!("{digits}\n"));
-    written.with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn show(transfer: &Transfer, client: &Client, output: Output) -> anyhow::Result<()> {

@@ -12,7 +12,7 @@ use tidewater_protocol::TransferId;
 use super::verdict::Verdict;
 use crate::connection::{Chain, Connection};
 use crate::files;
-use crate::output::{Ending, Output};
+use crate::output::{self, Ending, Output};
 
 #[derive(Subcommand)]
 pub enum Receipt {
@@ -106,8 +106,18 @@ async fn get(id: TransferId, wait: bool, client: &Client) -> anyhow::Result<Verd
 #[derive(Args)]
 pub struct Keep {
     /// Write the receipt to this file, with the handovers since genesis, for `receipt verify`.
-    #[arg(long, value_name = "FILE")]
+    /// It replaces no file but a receipt.
+    #[arg(long, value_name = "FILE", value_parser = parse_receipt_path)]
     receipt: Option<PathBuf>,
+}
+
+/// A wrong name is refused before anything is signed, since afterwards it could not be an error.
+fn parse_receipt_path(name: &str) -> anyhow::Result<PathBuf> {
+    files::check_replaceable(Path::new(name), is_receipt).map(|()| name.into())
+}
+
+fn is_receipt(text: &str) -> bool {
+    serde_json::from_str(text).is_ok_and(|saved: Saved<Verdict>| saved.verdict.is_final())
 }
 
 impl Keep {
@@ -121,10 +131,11 @@ impl Keep {
     ) -> anyhow::Result<Ending> {
         let saved =
             Saved { verdict: &verdict, chain: SavedHandovers::of(&client.network().epochs()) };
+        let text = serde_json::to_string_pretty(&saved)? + "\n";
         if let Some(path) = self.receipt.as_ref().filter(|_| verdict.is_final())
-            && let Err(error) = std::fs::write(path, serde_json::to_string_pretty(&saved)? + "\n")
+            && let Err(error) = files::replace(path, &text, is_receipt)
         {
-            eprintln!("warning: cannot write {}: {error}", path.display());
+            output::note(format_args!("warning: {error:#}\n"));
         }
         Ok(verdict.show(&client.network().committee(), output).unwrap_or(verdict.ending()))
     }

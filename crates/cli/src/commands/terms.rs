@@ -12,16 +12,18 @@ use tidewater_protocol::{
 
 use super::verdict::Verdict;
 use crate::connection::Connection;
+use crate::output;
 
 /// After this long without an answer, the user is told what is going on.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
+const BAD_REFERENCE: &str = "it is empty, or begins or ends with a space or an invisible character";
 
 #[derive(Args)]
 pub struct Terms {
     /// Your own name for the payment, such as INV-42 or a UETR. Each is paid at most once: run the
     /// same command again after any doubt [default: a random one].
     #[arg(long, value_name = "TEXT")]
-    #[arg(value_parser = |text: &str| Reference::from_text(text).ok_or("it is empty"))]
+    #[arg(value_parser = |text: &str| Reference::from_text(text).ok_or(BAD_REFERENCE))]
     reference: Option<Reference>,
     /// The folder that remembers which references are used [default: `outbox`, beside genesis].
     #[arg(long, env = "TIDEWATER_OUTBOX", value_name = "FOLDER")]
@@ -103,9 +105,9 @@ async fn explaining<T>(advice: String, waiting: impl Future<Output = T>) -> T {
     if let Ok(result) = tokio::time::timeout(QUIET_WAIT, &mut waiting).await {
         return result;
     }
-    eprintln!(
+    output::note(format_args!(
         "No answer yet; `tidewater status` shows whether the validators are up.\n\
-         If you stop waiting, {advice}."
-    );
+         If you stop waiting, {advice}.\n"
+    ));
     waiting.await
 }

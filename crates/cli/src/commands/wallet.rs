@@ -207,21 +207,43 @@ impl Open {
         let funder = wallet_file::read(&self.from)?;
         let owner = wallet_file::read_or_create(&self.file, None)?;
         let recovery_path = self.file.with_extension("recovery");
-        let recovery = wallet_file::read_or_create(&recovery_path, Some(owner.wallet))?;
+        let name = recovery_path.display();
+        ensure!(
+            recovery_path != self.file,
+            "{name} is the name for the recovery key; choose another"
+        );
+        let recovery = || wallet_file::read_or_create(&recovery_path, Some(owner.wallet));
+        let kept = recovery_path.exists().then(recovery).transpose()?;
 
+        // The exit code is the transfers', even if nothing can be printed.
+        let failed = |verdict: Verdict| {
+            Ok(verdict.show(&client.network().committee(), output).unwrap_or(verdict.ending()))
+        };
         let leg = Leg { from: funder.wallet, to: owner.wallet, currency, amount };
-        let mut verdict = self.fund(&client, &funder, leg).await?;
-        let named = client.confirmed_settings(owner.wallet, currency).await?.statement.recovery_key;
-        if verdict.ending() == Ending::Success && named != Some(recovery.key.id()) {
-            let setting = Setting::RecoveryKey(recovery.key.id());
-            verdict = change(&client, &owner, currency, setting, Some(&recovery)).await?;
-        }
+        let verdict = self.fund(&client, &funder, leg).await?;
         if verdict.ending() != Ending::Success {
-            return verdict.show(&client.network().committee(), output);
+            return failed(verdict);
         }
-        eprintln!("Move {} to a safe place, away from this machine.", recovery_path.display());
-        let value = json!({ "wallet": owner.wallet, "recovery_key": recovery.key.id() });
-        output.show(&value, owner.wallet)?;
+        // If one is named, its file may be in a safe by now. A new file would recover nothing.
+        let named = client.confirmed_settings(owner.wallet, currency).await?.statement.recovery_key;
+        let recovery_key = if let Some(named) = named {
+            let is_true = kept.is_none_or(|file| file.key.id() == named);
+            ensure!(is_true, "the wallet is open, but {name} is not its recovery key; {named} is");
+            named
+        } else {
+            let recovery = recovery()?;
+            let setting = Setting::RecoveryKey(recovery.key.id());
+            let verdict = change(&client, &owner, currency, setting, Some(&recovery)).await?;
+            if verdict.ending() != Ending::Success {
+                return failed(verdict);
+            }
+            recovery.key.id()
+        };
+        if recovery_path.exists() {
+            output::note(format_args!("Move {name} to a safe place, away from this machine.\n"));
+        }
+        let value = json!({ "wallet": owner.wallet, "recovery_key": recovery_key });
+        let _ = output.show(&value, owner.wallet);
         Ok(Ending::Success)
     }
 

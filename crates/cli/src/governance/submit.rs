@@ -17,7 +17,7 @@ use super::list;
 use super::proposal::Proposal;
 use crate::commands::terms;
 use crate::connection::Connection;
-use crate::output::{Ending, Output};
+use crate::output::{self, Ending, Output};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// After this many polls, `wait` says what it may be waiting for.
@@ -126,14 +126,19 @@ pub struct Submit {
 impl Submit {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let (proposal, client, governance) = self.signed.open().await?;
-        proposal.outsiders(governance.configuration()).for_each(|line| eprintln!("{line}"));
+        proposal
+            .outsiders(governance.configuration())
+            .for_each(|line| output::note(format_args!("{line}\n")));
         proposal.judge(&governance).context("not submitted, and nothing has changed")?;
         let lifetime = governance.configuration().parameters.max_deadline_ahead() / 2;
         let transfer = proposal.transfer(Timestamp::from(SystemTime::now()) + lifetime)?;
         let verdict = terms::submit(&client, transfer).await;
-        let ending = verdict.show(&client.network().committee(), output)?;
+        // The exit code is the entry's, even if nothing can be printed.
+        let ending = verdict.ending();
+        let _ = verdict.show(&client.network().committee(), output);
         if ending == Ending::Success {
-            output.say("\nAccepted. `tidewater governance status` shows who is ready for it.")?;
+            let _ =
+                output.say("\nAccepted. `tidewater governance status` shows who is ready for it.");
         }
         Ok(ending)
     }
@@ -164,9 +169,9 @@ impl Wait {
             }
             polls += 1;
             if polls == POLLS_BEFORE_HINT {
-                eprintln!(
+                output::note(
                     "Still waiting. `tidewater governance status` shows whether it has been \
-                     submitted, and who is not ready."
+                     submitted, and who is not ready.\n",
                 );
             }
             tokio::time::sleep(POLL_INTERVAL).await;

@@ -80,7 +80,9 @@ impl Localnet {
             let (process, status) = processes.next_exit().await?;
             let (program, config) = (program(), process.config.display());
             let exit_report = process.exit_report(status);
-            eprintln!("\n{exit_report}\nTo bring it back: {program} node --config {config}");
+            output::note(format_args!(
+                "\n{exit_report}\nTo bring it back: {program} node --config {config}\n"
+            ));
         }
     }
 

@@ -91,4 +91,4 @@ def untrusted(what: str) -> Iterator[None]:
     try:
         yield
     except (ArithmeticError, AttributeError, LookupError, TypeError, ValueError) as error:
-        raise InvalidProof(f"malformed {what}: {error!r}") from error
+        raise InvalidProof(f"malformed {what}: {type(error).__name__}: {error}") from error

@@ -131,10 +131,11 @@ class Epochs:
                 self.chain = chain
 
     def _saved(self) -> list[Json]:
+        """Raises if the file holds anything else, such as a key, so that is never replaced."""
         if not self._file or not self._file.exists():
             return []
         with untrusted(f"handovers in {self._file}"):
-            return list(json.loads(self._file.read_bytes())["handovers"])
+            return list(exactly(1, json.loads(self._file.read_bytes()))["handovers"])
 
     def _save(self, chain: Chain) -> None:
         """Replaces the file at once, unless another process has saved a longer chain."""

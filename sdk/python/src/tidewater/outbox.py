@@ -33,38 +33,50 @@ class Outbox:
 
         Raises as `Client.submit` does, or `ReferenceInUse` if the reference names other contents.
         """
-        lifetime_us, attempt = order.deadline_us - _now_us(), 0
-        while self._path(order, attempt + 1).exists():
-            attempt += 1
+        lifetime_us = order.deadline_us - _now_us()
         while True:
             fresh = replace(order, deadline_us=_now_us() + lifetime_us).signed_by()
-            stored = self._store_if_absent(self._path(order, attempt), fresh)
+            stored: Transfer | Receipt = fresh
+            # All writers go through the wallets in the same order. So an order that is found
+            # under one is under the earlier ones too, and can be taken up.
+            for wallet in _wallets_of(fresh.order):
+                if isinstance(stored, Transfer):
+                    stored = self._store_under(wallet, stored)
+            if isinstance(stored, Receipt):
+                return stored
             if stored.id == fresh.id:
                 return self._send(stored, sign)
+            # If a key was replaced meanwhile, the stored order cannot be signed, and must run out.
+            can_sign = stored.order.signers == fresh.order.signers
             with suppress(Expired):
-                return self._take_up(stored, order, sign)
+                return self._send(stored, sign) if can_sign else self._client.resolve(stored.id)
+
+    def _store_under(self, wallet: str, wanted: Transfer) -> Transfer | Receipt:
+        """The order that holds the reference for this wallet, or its receipt if it has one."""
+        order, attempt = wanted.order, 0
+        name = f"{order.network.hex()}-{wallet}-{order.reference.hex()}"
+        while (self._folder / f"{name}.{attempt + 1}").exists():
+            attempt += 1
+        while True:
+            stored = self._store_if_absent(self._folder / f"{name}.{attempt}", wanted)
+            if stored.id == wanted.id:
+                return stored
+            with suppress(Expired):
+                return self._take_up(stored, order)
             attempt += 1
 
-    def _take_up(self, stored: Transfer, wanted: Order, sign: Sign) -> Receipt:
+    def _take_up(self, stored: Transfer, wanted: Order) -> Transfer | Receipt:
         settled, first = None, stored.order
         with suppress(Unavailable):
             settled = self._client.lookup(stored.id)
         if (first.action, first.memo) != (wanted.action, wanted.memo):
             raise ReferenceInUse(stored.id)
-        if settled:
-            return settled.receipt
-        # If a key was replaced meanwhile, the stored order cannot be signed, and must run out.
-        can_sign = first.signers == wanted.signers
-        return self._send(stored, sign) if can_sign else self._client.resolve(stored.id)
+        return settled.receipt if settled else stored
 
     def _send(self, stored: Transfer, sign: Sign) -> Receipt:
         if (signed := sign(stored)).id != stored.id:
             raise ValueError("a signer returned another order than it was given")
         return self._client.submit(signed)
-
-    def _path(self, order: Order, attempt: int) -> Path:
-        wallet = order.signers[0].wallet
-        return self._folder / f"{order.network.hex()}-{wallet}-{order.reference.hex()}.{attempt}"
 
     def _store_if_absent(self, path: Path, transfer: Transfer) -> Transfer:
         """A hard link appears whole or not at all, and never replaces a file: the first wins."""
@@ -82,6 +94,11 @@ class Outbox:
             finally:
                 os.close(descriptor)
         return Transfer.parse(path.read_text())
+
+
+def _wallets_of(order: Order) -> list[str]:
+    """Those for which the order uses up its reference: the debited ones, and the first signer."""
+    return sorted({order.signers[0].wallet, *(leg.sender for leg in order.legs)})
 
 
 def _now_us() -> int:

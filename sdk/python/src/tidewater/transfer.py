@@ -19,6 +19,7 @@ MAX_MEMO_BYTES = 4096
 _PLAIN_TAG, _ORDER_TAG = b"\x11T", b"\x11O"
 _SIGNATURE_BYTES = 64
 _UUID = r"[0-9a-f]{32}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
+_INVISIBLE = r"[\x00-\x20\x7f-\xa0\u1680\u2000-\u200f\u2028-\u202f\u205f-\u206f\u3000\ufeff]"
 
 
 class Signer(Protocol):
@@ -127,6 +128,9 @@ def reference(text: str) -> bytes:
     """A reference from a UETR, an invoice number or any other text."""
     if not text:
         raise ValueError("a reference cannot be empty")
+    # A second spelling of a reference would be paid again.
+    if re.search(_INVISIBLE, text[0] + text[-1]):
+        raise ValueError(f"the reference {text!r} begins or ends with an invisible character")
     if re.fullmatch(_UUID, text, re.IGNORECASE):
         return uuid.UUID(text).bytes
     encoded = text.encode()

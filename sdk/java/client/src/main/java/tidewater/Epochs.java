@@ -106,11 +106,12 @@ public final class Epochs {
     }
   }
 
+  /** Throws if the file holds anything else, such as a key, so that is never replaced. */
   private JsonNode saved() throws IOException {
     if (file == null || !Files.exists(file)) {
       return Json.MAPPER.createArrayNode();
     }
-    return Json.parse(Files.readAllBytes(file)).path("handovers");
+    return Json.list(Json.exactly(1, Json.parse(Files.readAllBytes(file))).path("handovers"));
   }
 
   /** Replaces the file at once, unless another process has saved a longer chain. */

@@ -10,7 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
 /**
@@ -23,6 +26,9 @@ import java.util.function.UnaryOperator;
 public final class Outbox {
   private final Client client;
   private final Path folder;
+
+  /** The order that holds a reference for one wallet. */
+  private record Held(Transfer transfer, Optional<Receipt> receipt) {}
 
   public Outbox(Client client, Path folder) {
     this.client = client;
@@ -39,28 +45,65 @@ public final class Outbox {
   public Receipt submit(Order order, UnaryOperator<Transfer> sign)
       throws NoReceiptException, IOException, InterruptedException {
     Duration lifetime = Duration.between(Instant.now(), order.deadline());
-    Address wallet = order.signers().get(0).wallet();
-    for (int attempt = latestAttempt(wallet, order.reference()); ; attempt++) {
+    while (true) {
       Transfer fresh = order.withDeadline(Instant.now().plus(lifetime)).signedBy();
-      Transfer stored = storeIfAbsent(path(wallet, order.reference(), attempt), fresh);
+      Transfer stored = fresh;
+      // All writers go through the wallets in the same order. So an order that is found under one
+      // is under the earlier ones too, and can be taken up.
+      for (Address wallet : walletsOf(order)) {
+        Held held = storeUnder(wallet, stored);
+        if (held.receipt.isPresent()) {
+          return held.receipt.get();
+        }
+        stored = held.transfer;
+      }
       if (stored.id().equals(fresh.id())) {
         return send(stored, sign);
       }
       try {
-        return takeUp(stored, order, sign);
+        // If a key was replaced meanwhile, the stored order cannot be signed, and must run out.
+        boolean canSign = stored.order().signers().equals(order.signers());
+        return canSign ? send(stored, sign) : client.resolve(stored.id());
       } catch (NoReceiptException.Expired neverTookEffect) {
         // The next attempt takes its place.
       }
     }
   }
 
-  /** The latest order under a reference, without signatures. {@link Client#resolve} its id. */
-  public Optional<Transfer> find(Address firstSigner, Reference reference) throws IOException {
-    Path path = path(firstSigner, reference, latestAttempt(firstSigner, reference));
-    return Files.exists(path) ? Optional.of(read(path)) : Optional.empty();
+  /**
+   * The latest order under a reference, without signatures. {@link Client#resolve} its id.
+   *
+   * @param wallet any that the order debits, or its first signer
+   */
+  public Optional<Transfer> find(Address wallet, Reference reference) throws IOException {
+    Path path = path(wallet, reference, latestAttempt(wallet, reference));
+    // A file that cannot be read is an error, and not a sign that nothing was paid.
+    return Files.notExists(path) ? Optional.empty() : Optional.of(read(path));
   }
 
-  private Receipt takeUp(Transfer stored, Order wanted, UnaryOperator<Transfer> sign)
+  /** Those for which the order uses up its reference: the debited ones, and the first signer. */
+  private static Set<Address> walletsOf(Order order) {
+    var wallets = new TreeSet<>(Comparator.comparing(Address::toString));
+    wallets.add(order.signers().get(0).wallet());
+    order.action().legs().forEach(leg -> wallets.add(leg.from()));
+    return wallets;
+  }
+
+  private Held storeUnder(Address wallet, Transfer wanted)
+      throws NoReceiptException, IOException, InterruptedException {
+    Reference reference = wanted.order().reference();
+    for (int attempt = latestAttempt(wallet, reference); ; attempt++) {
+      Transfer stored = storeIfAbsent(path(wallet, reference, attempt), wanted);
+      try {
+        boolean isOurs = stored.id().equals(wanted.id());
+        return isOurs ? new Held(stored, Optional.empty()) : takeUp(stored, wanted.order());
+      } catch (NoReceiptException.Expired neverTookEffect) {
+        // The next attempt takes its place.
+      }
+    }
+  }
+
+  private Held takeUp(Transfer stored, Order wanted)
       throws NoReceiptException, InterruptedException {
     Optional<LogRecord> settled;
     try {
@@ -71,12 +114,8 @@ public final class Outbox {
     Order first = stored.order();
     if (!first.action().equals(wanted.action()) || !first.memo().equals(wanted.memo())) {
       throw new NoReceiptException.ReferenceInUse(stored.id());
-    } else if (settled.isPresent()) {
-      return settled.get().receipt();
     }
-    // If a key was replaced meanwhile, the stored order cannot be signed, and must run out.
-    boolean canSign = first.signers().equals(wanted.signers());
-    return canSign ? send(stored, sign) : client.resolve(stored.id());
+    return new Held(stored, settled.map(LogRecord::receipt));
   }
 
   private Receipt send(Transfer stored, UnaryOperator<Transfer> sign)

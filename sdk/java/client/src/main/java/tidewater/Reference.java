@@ -8,6 +8,8 @@ import java.security.SecureRandom;
 public record Reference(Bytes bytes) {
   static final int SIZE = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
+  private static final String INVISIBLE =
+      "[\\x00-\\x20\\x7f-\\xa0\\u1680\\u2000-\\u200f\\u2028-\\u202f\\u205f-\\u206f\\u3000\\ufeff]";
 
   public Reference {
     bytes.sized(SIZE);
@@ -17,6 +19,10 @@ public record Reference(Bytes bytes) {
   public static Reference of(String text) {
     if (text.isEmpty()) {
       throw new IllegalArgumentException("a reference cannot be empty");
+    }
+    // A second spelling of a reference would be paid again.
+    if (text.matches("(?s)" + INVISIBLE + ".*|.*" + INVISIBLE)) {
+      throw new IllegalArgumentException("a reference begins or ends with an invisible character");
     }
     if (text.matches("\\p{XDigit}{32}|\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}")) {
       return new Reference(Bytes.fromHex(text.replace("-", "")));

@@ -132,4 +132,29 @@ class PaymentsTest extends NetworkTest {
     assertFalse(payInvoice(7).id().equals(expired.id()));
     assertEquals(1, payInvoice(7).position());
   }
+
+  @Test
+  void aReferenceIsPaidOnceWhateverTheOrderOfItsLegs() throws Exception {
+    Wallet carol = network.wallet("carol");
+    var one = new Leg(alice.address(), bob.address(), cents(100));
+    var other = new Leg(carol.address(), bob.address(), cents(100));
+    var outbox = new Outbox(client, folder.resolve("outbox"));
+    UnaryOperator<Transfer> sign = it -> it.signedBy(alice.signer()).signedBy(carol.signer());
+    Reference reference = Reference.of("REMIT-1");
+    Order order = client.draft(List.of(one, other)).withReference(reference);
+    TransferId id = outbox.submit(order, sign).id();
+    for (var legs : List.of(List.of(other, one), List.of(one), List.of(other))) {
+      Order again = client.draft(legs).withReference(reference);
+      assertThrows(NoReceiptException.ReferenceInUse.class, () -> outbox.submit(again, sign));
+    }
+    var signers = List.of(carol.party(), alice.party());
+    var swapped =
+        new Order(order.network(), reference, order.deadline(), Bytes.EMPTY, signers, order.action());
+    assertEquals(id, outbox.submit(swapped, sign).id());
+    assertEquals(id, outbox.find(carol.address(), reference).orElseThrow().id());
+    assertEquals(BOBS_BALANCE + 200, balance(bob, "USD"));
+    for (String spelling : List.of(" REMIT-1", "REMIT-1\n", "\ufeffREMIT-1", "REMIT-1\u00a0")) {
+      assertThrows(IllegalArgumentException.class, () -> Reference.of(spelling));
+    }
+  }
 }
