@@ -74,6 +74,11 @@ enum Command {
     Evidence(evidence::Evidence),
     /// Run one validator.
     Node(node::Node),
+    /// Let a stopped validator sign again although its data folder is old or its mark is lost.
+    ///
+    /// This is the last resort when more than f validators have forgotten and the network stands
+    /// still. Acknowledged transfers that no member holds any more are lost, and the log can fork.
+    AcceptLoss(node::AcceptLoss),
     /// Found a network together with other firms.
     #[command(subcommand)]
     Genesis(ceremony::Ceremony),
@@ -106,6 +111,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<Ending> {
         Command::Audit(command) => command.run(output),
         Command::Evidence(command) => command.run(output),
         Command::Node(command) => command.run(),
+        Command::AcceptLoss(command) => command.run(output),
         Command::Genesis(command) => command.run(output),
         Command::Governance(command) => block_on(command.run(output)),
         Command::Credential(command) => command.run(output),

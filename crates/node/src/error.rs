@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use tidewater_protocol::Epoch;
+use tidewater_protocol::{Digest, Epoch};
 
 use crate::FileError;
 
@@ -74,6 +74,18 @@ pub enum NodeError {
         /// The newest that this build supports.
         supported: u32,
     },
+    /// [`accept_loss`](crate::accept_loss) was given another hash than the data folder's.
+    #[error(
+        "the data folder is in epoch {0}, whose hash is {1}. If any member or client knows a later \
+         handover, set trusted_handovers to a file that holds it"
+    )]
+    OtherHandover(Epoch, Digest),
+    /// [`accept_loss`](crate::accept_loss) would revive an epoch that has ended.
+    #[error(
+        "the data folder is in epoch {0}, but this validator has signed in a later one. Set \
+         trusted_handovers to a file that holds every handover"
+    )]
+    EndedEpoch(Epoch),
     /// One of our own invariants broke.
     #[error("the {0} thread panicked; this is a bug")]
     Panicked(&'static str),

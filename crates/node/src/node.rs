@@ -25,7 +25,7 @@ use crate::parts::{Parts, require_version};
 use crate::ports::Ports;
 use crate::queries::{Progress, Queries};
 use crate::roster::Rosters;
-use crate::setup::{Identity, store_trusted_handovers};
+use crate::setup::{Identity, MarkFile, store_trusted_handovers};
 use crate::threads::{self, Core, Decoder, Machines, Priority, ThreadGroup};
 use crate::{Hooks, MemoryPlan, NodeConfig, NodeError, admin};
 
@@ -67,7 +67,8 @@ impl Node {
         let runtime = client_runtime(cores).map_err(NodeError::System)?;
         let ports = runtime.block_on(Ports::bind(config, &memory.sizes))?;
 
-        let store = open_store(disk.clone(), &identity, config, &memory.sizes)?;
+        let store = open_store(disk.clone(), &identity, config, memory.sizes.cache_bytes)?;
+        let mark = Arc::new(MarkFile::open(&config.mark_path(), identity.keyring.first())?);
         let snapshot_interval_bytes = u64::from(config.snapshots.interval_mb.get()) * 1_000_000;
         let settings = tidewater_replica::Config { snapshot_interval_bytes };
         let Replica { restored, votes, writer, executor, reader, keeper } =
@@ -79,7 +80,7 @@ impl Node {
         let evidence = EvidenceLocker::open(disk, &committee).map_err(NodeError::System)?;
         let clock = Arc::new(Clock::new(hooks.wall_clock));
         let settings = validator_settings(config, &memory.sizes);
-        let mut machines = Machines { settings, wrap: hooks.machine };
+        let mut machines = Machines { settings, wrap: hooks.machine, mark: mark.clone() };
         let machine = machines.make(&seat, restored, clock.now());
 
         let made = runtime.block_on(async { before_joining() }).map_err(NodeError::System)?;
@@ -106,6 +107,7 @@ impl Node {
             links,
             admission,
             evidence,
+            mark,
             queries,
             store,
         });
@@ -210,14 +212,14 @@ fn client_runtime(cores: usize) -> std::io::Result<Runtime> {
         .build()
 }
 
-fn open_store(
+pub(crate) fn open_store(
     disk: Arc<dyn Disk>,
     identity: &Identity,
     config: &NodeConfig,
-    sizes: &Sizes,
+    cache_bytes: usize,
 ) -> Result<Store, NodeError> {
     let keys = identity.keyring.first();
-    let (cache_bytes, secret) = (sizes.cache_bytes, keys.storage_secret());
+    let secret = keys.storage_secret();
     let (network, owner) = (identity.founders.network(), keys.owner());
     let options = Options { cache_bytes, secret, ..config.archive.store_options()? };
     let store = Store::open(disk, tidewater_storage::Identity { network, owner }, options)?;

@@ -16,7 +16,7 @@ use crate::mailboxes::Mailboxes;
 use crate::metrics::Metrics;
 use crate::queries::Queries;
 use crate::roster::Rosters;
-use crate::setup::{Identity, Seat};
+use crate::setup::{Identity, MarkFile, Seat};
 use crate::{MemoryPlan, NodeError};
 
 /// None of the protocol's state is here: the core thread alone owns that.
@@ -37,6 +37,7 @@ pub(crate) struct Parts {
     pub(crate) links: Links,
     pub(crate) admission: Arc<AdmissionDriver>,
     pub(crate) evidence: EvidenceLocker,
+    pub(crate) mark: Arc<MarkFile>,
     pub(crate) queries: Queries,
     pub(crate) store: Store,
 }

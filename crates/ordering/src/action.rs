@@ -8,7 +8,7 @@ use tidewater_protocol::{
     ValidatorIndex, Verified,
 };
 
-use crate::{DoubleVote, Job, Message, VotingRecord};
+use crate::{DoubleVote, Job, Message, Past, VotingRecord};
 
 /// Something for the caller to do.
 #[derive(Clone, Debug)]
@@ -39,6 +39,9 @@ pub enum Action {
         /// The height that a quorum has proven final.
         proven: Height,
     },
+    /// A block of this height is proven final, and does not extend the last commit. More than f
+    /// validators are faulty, and this one must stop.
+    Forked(Height),
     /// This peer has sent a false signature, or voted twice.
     Liar(ValidatorIndex),
     /// A validator voted twice.
@@ -55,6 +58,8 @@ pub struct Restored {
     pub blocks: Vec<Arc<Block>>,
     /// The proof for the last of those blocks.
     pub proof: Option<CommitCertificate>,
+    /// What its mark says, which is kept apart from all this.
+    pub past: Past,
 }
 
 /// A view of ordering for operators.
@@ -70,6 +75,8 @@ pub struct Status {
     pub proven: Height,
     /// The height committed here.
     pub committed: Height,
+    /// Whether it keeps silent because it may know less than when it last signed (S7, S8).
+    pub has_forgotten: bool,
     /// How many rounds have timed out, not counting those given up at the start (S6).
     pub failed_rounds: u64,
     /// How many certificates wait here for a block.

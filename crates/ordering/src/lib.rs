@@ -52,6 +52,6 @@ pub use evidence::{DoubleProposal, DoubleVote, DoubleVoteError};
 pub use job::{Job, Outcome};
 pub use machine::Ordering;
 pub use message::{Fetch, Message, Pong, Proposal, Proposed};
-pub use safety::{Ground, Rules, Unsafe, VotingRecord};
+pub use safety::{Ground, Past, Reach, Rules, Unsafe, VotingRecord};
 pub use sync_info::SyncInfo;
 pub use timeout::{Timeout, TimeoutCertificate};

@@ -53,6 +53,9 @@ pub enum Message {
     Rival(Signed<Proposed>),
     /// Proof that the leader has equivocated.
     DoubleProposal(Box<DoubleProposal>),
+    /// "I sit out this round, and may not sign a timeout to say so" (S8). Binds the sender to
+    /// nothing, and only asks that the round be closed (L8).
+    Abstention(Round),
 }
 
 /// A block, and the proofs that entitle its sender to propose it.
@@ -177,6 +180,7 @@ impl Message {
             Self::Blocks(_) => "blocks",
             Self::Rival(_) => "rival",
             Self::DoubleProposal(_) => "double-proposal",
+            Self::Abstention(_) => "abstention",
         }
     }
 }

@@ -5,7 +5,7 @@ use tidewater_protocol::{
     CommitCertificate, Committee, QuorumCertificate, Rank, Round, SignatureError, Verified, Vote,
 };
 
-use crate::TimeoutCertificate;
+use crate::{Reach, TimeoutCertificate};
 
 /// How far ordering has provably come. Genesis needs no proof, so it has none to forge.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -23,6 +23,11 @@ impl SyncInfo {
     pub fn round(&self) -> Round {
         let by_votes = self.certified.as_ref().map_or(Round(1), |qc| qc.statement.next_round());
         self.timed_out.as_ref().map_or(by_votes, |tc| by_votes.max(tc.round.next()))
+    }
+
+    /// How far it proves that its holder has come.
+    pub fn reach(&self) -> Reach {
+        Reach { round: self.round(), certified: self.certified_rank() }
     }
 
     /// What the highest QC says.

@@ -102,6 +102,9 @@ impl Executor {
         if height != self.shared.executed_height().next() || is_beyond_last {
             return Ok(None);
         }
+        if block.header().parent != self.shared.ledger.read().head().block {
+            return Err(Error::Forked(height - 1));
+        }
         if self.tentative.front().is_none_or(|it| it.executed.results().block != block.digest()) {
             self.roll_back();
             if let Err(lost) = self.run(&block, prepared) {

@@ -125,6 +125,7 @@ pub(crate) fn restore(
         let ledger = shared.ledger.read();
         (*ledger.head(), ledger.head_handover())
     };
+    compare_with_next_handover(shared)?;
     let lasts = epochs.handovers_after(Epoch(0)).iter().map(|it| it.statement.last);
     let mut restored = Restored {
         executed_height: head.height,
@@ -137,6 +138,21 @@ pub(crate) fn restore(
     let newest = add_stored_blocks(store, &mut restored)?;
     shared.durable_height.store(newest.0, Ordering::Release);
     Ok(restored)
+}
+
+/// H10: the ledger must not have run past the end of its epoch, nor the disk hold another last block.
+/// A fork that ends below that block is found when the true blocks do not extend it.
+fn compare_with_next_handover(shared: &Shared) -> Result<(), Error> {
+    let (head, epoch) = {
+        let ledger = shared.ledger.read();
+        (*ledger.head(), ledger.governance().epoch())
+    };
+    let next = shared.epochs.read().handovers_after(epoch).first().map(|it| it.statement.last);
+    let Some(last) = next else { return Ok(()) };
+    let stored = unless_fatal(shared.store.block(last.height))?.flatten();
+    let is_forked =
+        head.height >= last.height || stored.is_some_and(|it| it.digest() != last.block);
+    if is_forked { Err(Error::Forked(last.height)) } else { Ok(()) }
 }
 
 /// The newest snapshot that loads, or else genesis.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tidewater_protocol::{Batch, CertifiedHandover, Height};
+use tidewater_protocol::{Batch, CertifiedHandover, Digest, Height};
 use tidewater_storage::Error;
 use tidewater_validator::{Write, Written};
 
@@ -48,6 +48,7 @@ impl LogWriter {
                 }
                 Write::Records(records) => {
                     for (height, bytes) in records {
+                        self.compare_with_own_past(height, &bytes)?;
                         if let Some(results) = Record::results_in(&bytes) {
                             unless_fatal(store.put_marks(&results))?;
                         }
@@ -71,6 +72,16 @@ impl LogWriter {
             answers.push(Written { synced, has_handovers: true, ..Written::default() });
         }
         Ok(answers)
+    }
+
+    /// H10: the records that a join jumped over must lead down to the last that was executed here.
+    fn compare_with_own_past(&self, height: Height, record: &[u8]) -> Result<(), Error> {
+        if height != self.shared.unfilled.lock().start {
+            return Ok(());
+        }
+        let own = unless_fatal(self.shared.store.execution(height - 1))?.flatten();
+        let is_forked = own.is_some_and(|own| !record.starts_with(&Digest::blake3(&own).0));
+        if is_forked { Err(Error::Forked(height - 1)) } else { Ok(()) }
     }
 
     /// A try that the disk cut short has written the first few.

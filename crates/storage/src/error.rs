@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use tidewater_protocol::NetworkId;
+use tidewater_protocol::{Height, NetworkId};
 
 /// A storage failure. The first three can be recovered from; see [`Error::is_fatal`].
 #[derive(Debug, thiserror::Error)]
@@ -80,6 +80,14 @@ pub enum Error {
          backup, or empty it and let the validator catch up"
     )]
     NoIdentity,
+
+    /// The folder holds another log than a quorum has signed, at this height or below.
+    #[error(
+        "the data folder forks the network's log at or below height {0}, so more than f validators \
+         have lied or been rolled back. Tell the other members, and keep a copy of the folder and \
+         its archive: they may hold receipts that are void. Then empty the folder, and start again"
+    )]
+    Forked(Height),
 }
 
 impl Error {

@@ -107,6 +107,7 @@ impl Story {
             Ordering::Fetch(Fetch { height: block.height, digest: block.digest, above: Height(0) }),
             Ordering::Blocks(vec![self.block.clone()]),
             Ordering::Rival(rival),
+            Ordering::Abstention(block.round),
             Ordering::DoubleProposal(
                 DoubleProposal { first: proposal.signed(), second: rival }.into(),
             ),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    BatchHeader, Block, CertifiedResults, Recipients, ValidatorIndex, Verified,
+    BatchHeader, Block, CertifiedResults, Height, Recipients, ValidatorIndex, Verified,
 };
 
 use crate::{Assignment, Carryover, Evidence, Job, Message, Read, Readiness, VotingRecord, Write};
@@ -22,7 +22,7 @@ pub enum Action {
     },
     /// Run a job on any thread.
     Run(Job),
-    /// Append to the voting log, and sync.
+    /// Append to the voting log, and sync. Then raise the [`Mark`](crate::Mark), and sync that.
     Persist(VotingRecord),
     /// Append to the main log, and sync.
     Write(Write),
@@ -35,6 +35,8 @@ pub enum Action {
     /// Stop, open the disk again and start a new validator from it: it now holds
     /// a peer's snapshot. Whatever is in flight may be dropped, as in a crash.
     Restart,
+    /// Stop for good: a quorum has signed another log than ours, at this height or below.
+    Forked(Height),
     /// A handover is synced, and this validator does nothing more. Drop the work that it has asked
     /// for and the answers to it, and start a new one in the newest epoch, with this carryover.
     EnterEpoch(Box<Carryover>),

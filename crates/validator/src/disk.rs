@@ -6,16 +6,17 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use tidewater_ordering::Reach;
 use tidewater_protocol::{
     Batch, BatchDigest, BatchHeader, Block, BlockDigest, BlockResults, Certificate,
     CertifiedHandover, CertifiedResults, Commit, Epoch, Handover, Height, Timestamp,
     ValidatorIndex, Verified,
 };
 
-use crate::{Carryover, HistoryReply, HistoryRequest, RecordsWanted, SnapshotWrite};
+use crate::{Carryover, HistoryReply, HistoryRequest, Mark, RecordsWanted, SnapshotWrite};
 
 /// Something to sync to the voting log before a signature may leave.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct VotingRecord {
     /// Outside this epoch it means nothing.
     pub epoch: Epoch,
@@ -23,6 +24,11 @@ pub struct VotingRecord {
     pub sequence: u64,
     /// Unless it is the newest, the record may go once a commit at this height is synced.
     pub keep_until: Height,
+    /// How far the validator has come, for its [`Mark`].
+    pub reach: Reach,
+    /// Whether it has executed a block above its fence. Then its epoch had not ended when it
+    /// started, and it cannot have signed in a later one. Only then may a lost mark be replaced.
+    pub is_current: bool,
     /// Meaningful only to ordering.
     pub body: Vec<u8>,
 }
@@ -230,6 +236,8 @@ pub enum Missing {
 pub struct Restored {
     /// The bodies of this epoch's voting records that are still kept, oldest first.
     pub voting_records: Vec<Vec<u8>>,
+    /// What its mark says. The driver fills this in, as the mark is not in the data folder.
+    pub mark: Mark,
     /// The height up to which the ledger has executed.
     pub executed_height: Height,
     /// The timestamp of the block at that height.

@@ -28,6 +28,7 @@ mod history;
 mod input;
 mod job;
 mod machine;
+mod mark;
 mod message;
 mod readiness;
 mod request_limiter;
@@ -49,6 +50,7 @@ pub use history::{
 pub use input::Input;
 pub use job::{Job, JobOutcome};
 pub use machine::{Config, Machine, Status};
+pub use mark::Mark;
 pub use message::Message;
 pub use readiness::Readiness;
 pub use results::{CheckedResults, ResultsAnswer, ResultsCheck, ResultsMessage, Signing};

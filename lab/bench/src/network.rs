@@ -98,7 +98,7 @@ fn opening_balances(layout: &Layout) -> Result<OpeningBalances> {
 }
 
 /// Writes the settings of a process that dials its peers through the relays. They are the
-/// validator's own, but for a twin's ports and disk.
+/// validator's own, but for a twin's ports, disk and mark.
 pub(crate) fn configure(layout: &Layout, instance: Instance) -> Result<()> {
     let mut config = NodeConfig::read(&layout.config_file(instance.validator.into()))?;
     let through_relay = |peer| relay_address(layout, Caller::Peer(instance), peer, Service::Peers);
@@ -111,6 +111,7 @@ pub(crate) fn configure(layout: &Layout, instance: Instance) -> Result<()> {
     config.api.listen.set_port(layout.port(instance, Service::Clients));
     config.admin.listen.set_port(layout.port(instance, Service::Admin));
     config.data = layout.data_folder(instance);
+    config.mark = instance.twin.then(|| config.data.with_extension("mark"));
     Ok(config.write(&layout.config_file(instance))?)
 }
 

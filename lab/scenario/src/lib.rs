@@ -15,7 +15,7 @@ mod workload;
 use std::path::{Path, PathBuf};
 
 pub use changes::{KEY_CHANGE_INTERVAL_MS, member_number, next_leavers};
-pub use faults::{Fault, FaultKind, FaultPlan};
+pub use faults::{Fault, FaultKind, FaultPlan, MarkFate};
 pub use shapes::{Banks, Burst, HotSpot, Waves};
 pub use trace::Trace;
 pub use wan::{Placement, Wan};

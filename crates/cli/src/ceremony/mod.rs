@@ -134,6 +134,8 @@ impl Firm {
         rows.extend(
             paths.iter().zip(notes).map(|(at, note)| [at.display().to_string(), note.into()]),
         );
+        let mark = self.dir.join(config.mark_path()).display().to_string();
+        rows.push([mark, "keep with the keys, and never back up".into()]);
         let value = json!({ "keys": keys_path, "config": config_path, "entry": entry_path });
         output.show(&value, output::table(&rows))
     }

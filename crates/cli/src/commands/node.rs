@@ -1,12 +1,14 @@
-//! `tidewater node`.
+//! `tidewater node` and `tidewater accept-loss`.
 
 use std::path::PathBuf;
 use std::{io, process, thread};
 
 use clap::Args;
+use serde_json::json;
 use tidewater_node::{Hooks, NodeConfig};
+use tidewater_protocol::Digest;
 
-use crate::output::Ending;
+use crate::output::{Ending, Output};
 
 #[derive(Args)]
 pub struct Node {
@@ -29,6 +31,29 @@ impl Node {
             });
         }
         tidewater_node::run(&config, Hooks::default())?;
+        Ok(Ending::Success)
+    }
+}
+
+#[derive(Args)]
+pub struct AcceptLoss {
+    /// The validator's settings.
+    #[arg(long, env = "TIDEWATER_CONFIG", default_value = "node.toml", value_name = "FILE")]
+    config: PathBuf,
+    /// The hash of the network's newest handover, or of genesis if there has been none. Confirm it
+    /// with the other members.
+    #[arg(long, value_name = "HASH")]
+    newest_handover: Digest,
+}
+
+impl AcceptLoss {
+    pub fn run(self, output: Output) -> anyhow::Result<Ending> {
+        let config = NodeConfig::read(&self.config)?;
+        let epoch = tidewater_node::accept_loss(&config, self.newest_handover)?;
+        let text = format!(
+            "From its next start, this validator signs in epoch {epoch} as if it had forgotten nothing."
+        );
+        output.show(&json!({ "epoch": epoch }), text)?;
         Ok(Ending::Success)
     }
 }

@@ -11,7 +11,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use prometheus_client::registry::Registry;
 use tidewater_api::{Backend, NodeStatus};
-use tidewater_validator::{Evidence, Readiness};
+use tidewater_validator::{Evidence, Mark, Readiness};
 
 pub(crate) use self::server::start;
 use crate::backend::NodeBackend;
@@ -65,8 +65,13 @@ async fn health(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
 /// Succeeds while clients should be sent here.
 async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
     let readiness = admin.parts.queries.progress.borrow().status.readiness;
+    let has_forgotten = admin.parts.queries.progress.borrow().status.ordering.has_forgotten;
     let obstacle = match readiness {
         _ if admin.is_stuck() => "stuck\n",
+        _ if has_forgotten && admin.parts.mark.get() == Mark::Lost => {
+            "forgot: its mark is lost, so it waits for a quorum of the other members\n"
+        }
+        _ if has_forgotten => "forgot: its data folder is behind its mark, so it waits for peers\n",
         Readiness::Starting => "starting\n",
         Readiness::Behind => "behind\n",
         Readiness::DiskFull => "disk full\n",

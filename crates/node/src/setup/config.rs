@@ -23,6 +23,9 @@ pub struct NodeConfig {
     pub keys: PathBuf,
     /// The folder for all that this validator stores.
     pub data: PathBuf,
+    /// The file that shows whether the data folder is old, if it is not beside the key file.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mark: Option<PathBuf>,
     /// A file of handovers that the operator has checked, to start from instead of from genesis.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub trusted_handovers: Option<PathBuf>,
@@ -113,6 +116,7 @@ impl Default for NodeConfig {
             opening_balances: "opening-balances.bin".into(),
             keys: "validator.key".into(),
             data: "data".into(),
+            mark: None,
             trusted_handovers: None,
             peers: PeersConfig::default(),
             api: ApiConfig::default(),
@@ -176,16 +180,20 @@ impl NodeConfig {
     pub fn read(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = parse_file(path, |text| toml::from_str(text))?;
         let folder = path.parent().unwrap_or(Path::new(""));
-        let Self { genesis, opening_balances, keys, data, trusted_handovers, api, .. } =
+        let Self { genesis, opening_balances, keys, data, mark, trusted_handovers, api, .. } =
             &mut config;
         let tls = api.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
-        for path in
-            [genesis, opening_balances, keys, data].into_iter().chain(trusted_handovers).chain(tls)
-        {
+        let optional = mark.iter_mut().chain(trusted_handovers).chain(tls);
+        for path in [genesis, opening_balances, keys, data].into_iter().chain(optional) {
             *path = folder.join(&path);
         }
         config.archive.resolve_paths(folder);
         Ok(config)
+    }
+
+    /// Where the validator's mark is.
+    pub fn mark_path(&self) -> PathBuf {
+        self.mark.clone().unwrap_or_else(|| super::mark::beside(&self.keys))
     }
 
     /// Writes a configuration file in which every setting is explained.
@@ -235,6 +243,7 @@ mod tests {
     fn the_shipped_example_is_the_defaults_with_its_data_under_var_lib() {
         let mut config =
             NodeConfig { data: "/var/lib/tidewater/data".into(), ..Default::default() };
+        config.mark = Some("/var/lib/tidewater-mark/validator.mark".into());
         config.archive.location = "/var/lib/tidewater/archive".into();
         let expected = explain(&toml::to_string(&config).unwrap());
         let shipped = include_str!("../../../../deploy/node.toml");

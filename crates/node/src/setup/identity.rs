@@ -44,6 +44,12 @@ impl Identity {
             return Err(FileError::new(&config.keys, problem));
         }
 
+        if config.mark_path().starts_with(&config.data) {
+            let problem = "it would be wiped and restored with the data folder; set `mark` to a \
+                           file outside that folder";
+            return Err(FileError::new(&config.mark_path(), problem));
+        }
+
         let path = &config.opening_balances;
         let opening = OpeningBalances::load(fs::read(path).in_file(path)?.into(), &genesis);
         Ok((Self { genesis, founders, keyring }, opening.in_file(path)?))

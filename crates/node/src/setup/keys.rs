@@ -9,8 +9,10 @@ use tidewater_protocol::{
     Applicant, Configuration, Digest, LinkKey, Member, NetworkId, ValidatorIndex, ValidatorKey,
     WalletKey,
 };
+use tidewater_validator::Mark;
 
 use super::files::{FileError, InFile, parse_file, write_secret};
+use super::mark::{self, MarkFile};
 
 const FORMAT: &str = "tidewater-validator-keys-1";
 
@@ -70,9 +72,14 @@ impl ValidatorKeys {
         })
     }
 
-    /// Writes a key file for its owner alone. It never replaces one.
+    /// Writes the file of keys that have just been made, for its owner alone. It never replaces
+    /// one. Beside a validator's first keys goes a mark which says that they have never signed (S7).
     pub fn write(&self, path: &Path) -> Result<(), FileError> {
-        write_secret(path, self)
+        write_secret(path, self)?;
+        if self.is_successor() {
+            return Ok(());
+        }
+        MarkFile::open(&mark::beside(path), self)?.reset(Mark::default())
     }
 
     /// The key that signs votes, batches and results.

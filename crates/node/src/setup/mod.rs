@@ -5,6 +5,7 @@ mod files;
 mod identity;
 mod keyring;
 mod keys;
+mod mark;
 mod network;
 mod trust;
 
@@ -14,5 +15,6 @@ pub use config::{
 pub use files::FileError;
 pub(crate) use identity::{Identity, Seat};
 pub use keys::ValidatorKeys;
+pub(crate) use mark::MarkFile;
 pub use network::{Network, NetworkPlan, Site};
 pub(crate) use trust::store_trusted_handovers;

@@ -3,7 +3,7 @@
 //!
 //! ```text
 //! genesis.json  opening-balances.bin
-//! validator-0/  node.toml  validator.key  governance.key  data/
+//! validator-0/  node.toml  validator.key  validator.mark  governance.key  data/
 //! validator-1/  ...
 //! ```
 

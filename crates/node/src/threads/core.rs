@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_protocol::{Block, Lane, Timestamp};
+use tidewater_replica::Error;
 use tidewater_validator::{
     Action, Carryover, Config, Event, Execution, Input, Machine, Restored, Validator, Write,
 };
@@ -15,7 +16,7 @@ use crate::mailboxes::{Arrival, Hold};
 use crate::metrics::{Stage, Tracer};
 use crate::parts::Parts;
 use crate::queries::Progress;
-use crate::setup::Seat;
+use crate::setup::{MarkFile, Seat};
 use crate::{NodeError, WrapMachine};
 
 /// How stale the published status may be.
@@ -27,6 +28,7 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 pub(crate) struct Machines {
     pub(crate) settings: Config,
     pub(crate) wrap: WrapMachine,
+    pub(crate) mark: Arc<MarkFile>,
 }
 
 impl Machines {
@@ -37,8 +39,15 @@ impl Machines {
         now: Timestamp,
     ) -> Box<dyn Machine> {
         let Seat { committee, signer, .. } = seat;
-        let settings = self.settings.clone();
+        let (settings, mark) = (self.settings.clone(), self.mark.get());
+        let restored = Restored { mark, ..restored };
         let validator = Validator::new(committee.clone(), signer.clone(), settings, restored, now);
+        if validator.status().ordering.has_forgotten {
+            tracing::warn!(
+                ?mark,
+                "the data folder is older than the mark, or the mark is lost; this validator signs no vote until its peers have shown it all that it may have forgotten"
+            );
+        }
         if !seat.is_member() {
             let epoch = committee.epoch();
             tracing::warn!(%epoch, "the committee does not name this validator's keys; it follows without a vote, if it is invited");
@@ -57,7 +66,8 @@ pub(crate) struct Core<'a> {
     actions: Vec<Action>,
     published_at: Timestamp,
     publish_at: Timestamp,
-    must_restart: bool,
+    /// Set once the machine has asked to be stopped.
+    ending: Option<NodeError>,
     /// Set once the machine has ended its epoch.
     carryover: Option<Box<Carryover>>,
 }
@@ -79,7 +89,7 @@ impl<'a> Core<'a> {
             actions: Vec::new(),
             published_at: Timestamp(0),
             publish_at: Timestamp(0),
-            must_restart: false,
+            ending: None,
             carryover: None,
         }
     }
@@ -87,7 +97,10 @@ impl<'a> Core<'a> {
     pub(crate) fn run(mut self) -> Result<(), Stop> {
         self.step(Input::Tick, None);
         let mut arrivals = Vec::new();
-        while !self.must_restart {
+        loop {
+            if let Some(ending) = self.ending.take() {
+                return Err(Stop::Failed(ending));
+            }
             let wake_at = self.machine.next_wake().min(self.publish_at);
             let deadline = Instant::now() + wake_at.since(self.parts.clock.now());
             self.parts.mailboxes.core.take_before(deadline, |inbox| {
@@ -109,7 +122,6 @@ impl<'a> Core<'a> {
                 self.publish(now);
             }
         }
-        Err(Stop::Failed(NodeError::Restart))
     }
 
     /// Replaces the machine. The ledger, the store, the links and the waiting clients all stay.
@@ -183,7 +195,8 @@ impl<'a> Core<'a> {
             Action::Read(read) => mailboxes.reads.put_quietly(|reads| reads.push(epoch, read)),
             Action::Execute(assignment) => mailboxes.executions.push((epoch, assignment)),
             Action::Report(event) => self.report(event),
-            Action::Restart => self.must_restart = true,
+            Action::Restart => _ = self.ending.get_or_insert(NodeError::Restart),
+            Action::Forked(height) => self.ending = Some(Error::Forked(height).into()),
             Action::EnterEpoch(carryover) => self.carryover = Some(carryover),
         }
     }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_protocol::Epoch;
 use tidewater_replica::{Error, Keeper, LogWriter, Prepared, VoteWriter};
-use tidewater_validator::{Execution, Input};
+use tidewater_validator::{Execution, Input, VotingRecord};
 
 use super::{Stop, gathering};
 use crate::parts::Parts;
@@ -15,8 +15,8 @@ const ARCHIVE_INTERVAL: Duration = Duration::from_secs(2);
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) fn persist_votes(parts: &Parts, mut writer: VoteWriter) -> Result<(), Stop> {
-    let Parts { mailboxes, metrics, .. } = parts;
-    let mut epoch = Epoch(0);
+    let Parts { mailboxes, metrics, mark, .. } = parts;
+    let mut newest = VotingRecord::default();
     loop {
         let (records, queued) = if writer.is_waiting() {
             let record = mailboxes.votes.pop_before(Instant::now() + FULL_DISK_RETRY)?;
@@ -24,11 +24,14 @@ pub(crate) fn persist_votes(parts: &Parts, mut writer: VoteWriter) -> Result<(),
         } else {
             mailboxes.votes.pop_all()?
         };
-        epoch = records.last().map_or(epoch, |newest| newest.epoch);
-        if let Some(sequence) =
-            metrics.time_work("sync-votes", queued, || writer.persist(records))?
-        {
-            mailboxes.answer_core(epoch, Input::Persisted(sequence), None);
+        newest = records.last().cloned().unwrap_or(newest);
+        let sync = || -> Result<_, Stop> {
+            let Some(sequence) = writer.persist(records)? else { return Ok(None) };
+            mark.raise(mark.get().after(&newest)).map_err(|error| Stop::Failed(error.into()))?;
+            Ok(Some(sequence))
+        };
+        if let Some(sequence) = metrics.time_work("sync-votes", queued, sync)? {
+            mailboxes.answer_core(newest.epoch, Input::Persisted(sequence), None);
         }
     }
 }

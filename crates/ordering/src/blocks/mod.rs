@@ -178,7 +178,8 @@ impl BlockStore {
                 Ok(()) => {}
                 Err(Gap::Missing(_)) => return false,
                 Err(Gap::OnAnotherBranch) => {
-                    panic!("{tip:?} is proven final but forks the log: over a third are faulty")
+                    out.push(Action::Forked(tip.height));
+                    return false;
                 }
             }
         }

@@ -162,6 +162,7 @@ impl Ordering {
                 self.timeouts.add(timeout, view.round);
                 self.on_sync_info(from, sync_info);
             }
+            Message::Abstention(round) => self.timeouts.on_abstention(round, view.round),
             Message::SyncInfo(sync_info) => self.on_sync_info(from, sync_info),
             Message::Certificates(certificates) => self.pool.on_passed(from, certificates),
             Message::Waiting(certificate) => self.pool.on_announced(from, certificate, view),
@@ -189,6 +190,10 @@ impl Ordering {
     }
 
     fn on_ping(&mut self, from: ValidatorIndex, pinged_at: Timestamp) {
+        // S7, S8: too low an answer could set another validator's fence too low.
+        if self.view.safety.has_forgotten() {
+            return;
+        }
         let claim = own_claim(&self.blocks, &self.view);
         let pong = Pong {
             pinged_at,

@@ -69,7 +69,7 @@ impl Ordering {
     ) -> Self {
         let me = signer.index();
         let newest = restored.records.iter().max_by_key(|record| record.sequence);
-        let mut safety = Safety::new(committee.clone(), signer, newest);
+        let mut safety = Safety::new(committee.clone(), signer, newest, restored.past);
         if let Some(proof) = restored.proof.clone() {
             safety.observe_committed(Verified::assume(proof));
         }
@@ -146,6 +146,7 @@ impl Ordering {
             certified: self.view.certified_height(),
             proven: self.view.proven_height(),
             committed: self.blocks.chain().committed().height,
+            has_forgotten: self.view.safety.has_forgotten(),
             failed_rounds: self.failed_rounds,
             waiting_certificates: self.pool.waiting_count(),
             quorum_round_trip: self.quorum_round_trip(),

@@ -10,7 +10,7 @@ use crate::handshake::HANDSHAKE_RETRY;
 use crate::job::Task;
 use crate::leader_watch::{Findings, LeaderWatch};
 use crate::proposer::{MAX_UNPROVEN, Proposer};
-use crate::{Action, Proposal, SyncInfo, VotingRecord};
+use crate::{Action, Message, Proposal, SyncInfo, VotingRecord};
 
 impl Ordering {
     /// Takes every step that is possible now, and works out when the next will be.
@@ -35,8 +35,8 @@ impl Ordering {
     /// Pings, and ends the handshake once a quorum has answered (S6).
     fn ping(&mut self) {
         let view = &mut self.view;
-        let interval =
-            if self.handshake.is_some() { HANDSHAKE_RETRY } else { view.peers.interval() };
+        let is_waiting = self.handshake.is_some() || view.safety.has_forgotten();
+        let interval = if is_waiting { HANDSHAKE_RETRY } else { view.peers.interval() };
         let has_pinged = view.peers.ping(view.now, interval, &mut self.out);
         let has_woken = self.handshake.take_if(|handshake| handshake.is_complete(view)).is_some();
         if (has_pinged || has_woken)
@@ -46,6 +46,10 @@ impl Ordering {
         }
         if has_woken {
             view.safety.wake();
+        }
+        let is_fenced = view.safety.fence().is_some_and(|fence| view.round <= fence);
+        if (has_pinged || has_woken) && is_fenced && view.safety.has_forgotten() {
+            self.out.send(Recipients::All, Message::Abstention(view.round));
         }
     }
 

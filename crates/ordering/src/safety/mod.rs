@@ -4,6 +4,7 @@
 //! holds the signature until that record is synced (S5). Nothing else in the
 //! crate can sign, so no bug elsewhere can make a validator contradict itself.
 
+mod memory;
 mod rules;
 
 use std::collections::VecDeque;
@@ -15,6 +16,7 @@ use tidewater_protocol::{
     Signed, Signer, Timestamp, Verified, Vote,
 };
 
+pub use memory::{Past, Reach};
 pub use rules::{Ground, Rules, Unsafe};
 
 use crate::{Proposal, SyncInfo, Ticket, Timeout, TimeoutCertificate};
@@ -65,6 +67,7 @@ pub(crate) struct Safety {
     sync_info: Arc<SyncInfo>,
     /// The last round sat out after the start. Nothing is pledged until it is known.
     fence: Option<Round>,
+    past: Past,
     sequence: u64,
     held: VecDeque<Held>,
 }
@@ -74,6 +77,7 @@ impl Safety {
         committee: Arc<Committee>,
         signer: Arc<dyn Signer>,
         newest: Option<&VotingRecord>,
+        past: Past,
     ) -> Self {
         Self {
             committee,
@@ -81,6 +85,7 @@ impl Safety {
             rules: newest.map(|record| record.rules).unwrap_or_default(),
             sync_info: newest.map(|record| record.sync_info.clone()).unwrap_or_default(),
             fence: None,
+            past,
             sequence: newest.map_or(0, |record| record.sequence),
             held: VecDeque::new(),
         }
@@ -110,7 +115,18 @@ impl Safety {
     }
 
     fn may_pledge(&self) -> bool {
-        self.fence.is_some() && self.held.len() < MAX_HELD
+        self.fence.is_some() && !self.has_forgotten() && self.held.len() < MAX_HELD
+    }
+
+    /// S7, S8: whether it may know less than when it last signed.
+    pub fn has_forgotten(&self) -> bool {
+        !self.past.is_regained(self.sync_info.reach(), self.fence)
+    }
+
+    /// Whether `answers` from others are enough to set the fence (S6).
+    pub fn may_wake(&self, answers: usize) -> bool {
+        let own = self.past.counts_itself(self.sync_info.reach());
+        (own || self.past == Past::Unknown) && usize::from(own) + answers >= self.committee.quorum()
     }
 
     /// S6. Call it once a quorum's sync info has been observed.

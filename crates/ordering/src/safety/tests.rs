@@ -12,7 +12,12 @@ struct Script {
 impl Script {
     fn new() -> Self {
         let keys = TestNetwork::new(4);
-        let safety = Safety::new(keys.committee.clone(), keys.signer(ValidatorIndex(0)), None);
+        let safety = Safety::new(
+            keys.committee.clone(),
+            keys.signer(ValidatorIndex(0)),
+            None,
+            Past::default(),
+        );
         Self { keys, safety }
     }
 
@@ -114,7 +119,7 @@ fn s0_a_certificate_that_got_no_commit_vote_is_reported_too_and_a_restart_forget
     assert_eq!(record.rules.highest_certified(), script.block(2).reference().rank());
 
     let (committee, signer) = (script.keys.committee, script.safety.signer);
-    let restarted = Safety::new(committee, signer, Some(&record));
+    let restarted = Safety::new(committee, signer, Some(&record), Past::default());
     assert_eq!((restarted.rules, restarted.sync_info), (record.rules, record.sync_info));
 }
 

@@ -26,6 +26,11 @@ impl TimeoutCollector {
         }
     }
 
+    /// It asks for the round to be closed as a timeout does, and counts towards nothing else.
+    pub fn on_abstention(&mut self, sat_out: Round, round: Round) {
+        self.has_anyone_given_up |= sat_out == round;
+    }
+
     pub fn on_new_round(&mut self, round: Round) {
         self.latest.retain(|_, timeout| timeout.statement.round >= round);
         self.has_anyone_given_up = self.count(round) > 0;

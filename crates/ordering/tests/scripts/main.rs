@@ -3,6 +3,7 @@
 
 mod equivocation;
 mod forgeries;
+mod forgetting;
 mod gaps;
 mod invalid_blocks;
 mod leaders;

@@ -73,6 +73,9 @@ fn read(
     record: &Record,
     block: &Block,
 ) -> Result<bool, Error> {
+    if block.digest() != record.results.block {
+        return Err(Error::Forked(block.height()));
+    }
     runs.begin_block(record);
     if block.height() >= lowest {
         runs.open_those_not_whole(shared, record)?;

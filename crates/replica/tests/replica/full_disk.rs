@@ -29,10 +29,10 @@ fn reads_and_execution_go_on_without_any_room_and_votes_wait() {
 
     assert!(!rig.store_block(Height(61)));
     let record = VotingRecord {
-        epoch: Default::default(),
         sequence: 7,
         keep_until: Height(99),
         body: vec![1; 100],
+        ..VotingRecord::default()
     };
     assert_eq!(rig.replica.votes.persist(vec![record]).unwrap(), None);
     assert!(rig.replica.votes.is_waiting());

@@ -108,7 +108,8 @@ fn h1_a_snapshot_of_the_last_block_remembers_batches_for_the_lifetime_of_their_o
 fn h2_a_synced_handover_takes_the_later_blocks_and_the_votes_of_its_epoch_away_for_good() {
     let history = history();
     let (mut rig, handover) = at_the_end(&history);
-    let vote = VotingRecord { epoch: Epoch(0), sequence: 7, keep_until: LAST + 2, body: vec![7] };
+    let vote =
+        VotingRecord { sequence: 7, keep_until: LAST + 2, body: vec![7], ..Default::default() };
     assert_eq!(rig.replica.votes.persist(vec![vote.clone()]).unwrap(), Some(7));
     enter(&mut rig, &handover);
     assert_eq!(rig.replica.votes.persist(vec![vote]).unwrap(), None, "a late one confirms nothing");

@@ -77,10 +77,10 @@ fn voting_records_last_until_their_height_is_committed() {
     let body = |sequence| vec![sequence as u8; 4_000];
     for sequence in 1..=20 {
         let record = VotingRecord {
-            epoch: Default::default(),
             sequence,
             keep_until: Height(sequence),
             body: body(sequence),
+            ..VotingRecord::default()
         };
         assert_eq!(rig.replica.votes.persist(vec![record]).unwrap(), Some(sequence));
     }

@@ -367,6 +367,9 @@ impl Collector {
     fn on_certified(&mut self, certified: Verified<CertifiedResults>, actions: &mut Vec<Action>) {
         let height = certified.statement.height;
         let Some(block) = self.uncertified.remove(&height) else { return };
+        if block.results.block != certified.statement.results.block {
+            return actions.push(Action::Forked(height));
+        }
         assert_eq!(
             block.results, certified.statement.results,
             "this validator's ledger has diverged from an honest validator's"

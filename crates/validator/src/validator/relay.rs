@@ -92,6 +92,8 @@ impl Validator {
                 epoch: self.committee.epoch(),
                 sequence: record.sequence,
                 keep_until: record.keep_until(),
+                reach: record.sync_info.reach(),
+                is_current: self.has_executed_above_fence(),
                 body: codec::encode(&record),
             })),
             Asked::Seen(block) => actions.push(Action::Report(Event::Proposed(block))),
@@ -104,6 +106,7 @@ impl Validator {
             }
             Asked::Commit(commit) => self.on_commit(now, commit, actions),
             Asked::Behind { proven } => self.catch_up.on_behind(now, proven),
+            Asked::Forked(height) => actions.push(Action::Forked(height)),
             Asked::Liar(liar) => {
                 self.dissemination.on_liar(now, liar, &mut self.from_dissemination)
             }
@@ -112,6 +115,11 @@ impl Validator {
                 actions.push(Action::Report(Event::Evidence(Box::new(evidence))));
             }
         }
+    }
+
+    fn has_executed_above_fence(&self) -> bool {
+        let first = self.ordering.as_ref().and_then(ordering::Ordering::rejoined_at);
+        first.is_some_and(|first| self.chain.executed().height >= first)
     }
 
     /// Takes a commit that catch-up has verified.

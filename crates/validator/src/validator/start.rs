@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_dissemination::{self as dissemination, Dissemination};
 use tidewater_ordering::{self as ordering, Ordering};
-use tidewater_protocol::{Committee, Signer, Timestamp, codec};
+use tidewater_protocol::{Committee, Epoch, Signer, Timestamp, codec};
 
 use super::Validator;
 use crate::chain::{Chain, EarlyCommits};
@@ -33,7 +33,7 @@ impl Validator {
             &mut from_dissemination,
         );
         let ordering = committee.contains(me).then(|| {
-            let restored = for_ordering(&restored);
+            let restored = for_ordering(&restored, committee.epoch());
             Ordering::new(committee.clone(), signer.clone(), config.ordering, restored, now)
         });
         let last_blocks = &restored.last_blocks;
@@ -96,7 +96,7 @@ fn for_dissemination(restored: &Restored) -> dissemination::Restored {
     }
 }
 
-fn for_ordering(restored: &Restored) -> ordering::Restored {
+fn for_ordering(restored: &Restored, epoch: Epoch) -> ordering::Restored {
     let decode = |body: &Vec<u8>| {
         codec::decode(body).expect("a voting record with a good checksum is one that we wrote")
     };
@@ -109,5 +109,6 @@ fn for_ordering(restored: &Restored) -> ordering::Restored {
         records,
         blocks: restored.commits.iter().flat_map(|commit| &commit.blocks).cloned().collect(),
         proof: restored.commits.last().map(|commit| commit.proof.clone()),
+        past: restored.mark.past_in(epoch),
     }
 }

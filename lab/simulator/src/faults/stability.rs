@@ -2,12 +2,14 @@
 //!
 //! It is stable while a quorum of sound validators can all talk to each other. A validator counts
 //! as sound from the very moment that it is started or thawed, however far behind it is. During a
-//! handover, it takes a quorum of both committees.
+//! handover, it takes a quorum of both committees. Only one that has lost its mark is not sound
+//! until it has a new one (S8).
 
 use std::collections::BTreeMap;
 
 use tidewater_checker::Outage;
 use tidewater_protocol::Timestamp;
+use tidewater_validator::Mark;
 
 use crate::event::HostId;
 use crate::host::Host;
@@ -63,6 +65,7 @@ fn is_sound(host: &Host, world: &Surroundings<'_>) -> bool {
     let most_skew = world.founders.parameters().max_clock_skew() / 2;
     host.awake().is_some_and(|process| process.clock_error(world.now()) <= most_skew)
         && world.watch.is_honest(host.id.validator)
+        && host.mark.get() != Mark::Lost
         && !condition.is_disk_limited
         && condition.loss <= MOST_LOSS
         && condition.extra_sync_us <= MOST_EXTRA_SYNC_US

@@ -68,8 +68,8 @@ impl Ballots {
         self.commit_votes.values().rev().any(|voted| *voted == block)
     }
 
-    /// A validator that no longer `remembers` may report less than it once knew.
-    pub fn on_send(&mut self, message: &Message, remembers: bool) -> Result<(), String> {
+    /// This holds even for a validator that has lost its disk (S7, S8).
+    pub fn on_send(&mut self, message: &Message) -> Result<(), String> {
         let needed = match message {
             Message::Vote(vote) => {
                 let block = vote.statement.block;
@@ -83,7 +83,7 @@ impl Ballots {
                 let block = vote.statement.0;
                 cast(&mut self.commit_votes, block, "commit votes")?;
                 let mut later = self.timeouts.range(block.round..);
-                if let Some(timeout) = later.find(|(_, said)| remembers && **said < block.rank()) {
+                if let Some(timeout) = later.find(|(_, said)| **said < block.rank()) {
                     return Err(format!("commit-voted for {block:?} despite timeout {timeout:?}"));
                 }
                 Memory { certified: block.rank(), ..Memory::default() }
@@ -93,7 +93,7 @@ impl Ballots {
                 self.timeouts.entry(round).or_insert(highest);
                 let next_round = Rank { round: round.next(), ..Rank::default() };
                 let voted = self.commit_votes.range(..next_round).next_back();
-                if let Some((rank, _)) = voted.filter(|(rank, _)| remembers && **rank > highest) {
+                if let Some((rank, _)) = voted.filter(|(rank, _)| **rank > highest) {
                     return Err(format!("hid its commit vote for {rank:?} in timeout {round}"));
                 }
                 Memory { given_up: round, ..Memory::default() }

@@ -104,7 +104,7 @@ impl Watch {
         self.liars.insert(validator);
     }
 
-    /// This validator's disk was wiped, rolled back or damaged. It must still never vote twice.
+    /// This validator's disk was wiped, rolled back or damaged. Its votes must still never conflict.
     pub fn excuse_memory(&mut self, validator: ValidatorIndex) {
         self.forgetful.insert(validator);
     }
@@ -186,7 +186,7 @@ impl Watch {
                 self.accuse(sender, Promise::OneLog, "voted for a block that ignores its TC");
             }
             Message::Ordering(message) if is_honest => {
-                let check = watch.ballots(sender).on_send(message, remembers);
+                let check = watch.ballots(sender).on_send(message);
                 self.require(sender, Promise::OneLog, check);
             }
             Message::Results(ResultsMessage::Shares(shares)) if is_honest => {

@@ -104,6 +104,7 @@ impl Network {
             }
             Action::Persist(record) => self.schedule(SYNC + slowness, index, Event::Synced(record)),
             Action::Commit(commit) => self.record_commit(index, commit),
+            Action::Forked(height) => panic!("P1: the log has forked at or below {height}"),
             Action::Behind { .. } => {
                 let committed = self.machine(index).status().committed;
                 let logs = self.nodes.iter().map(|node| &node.disk.commits);

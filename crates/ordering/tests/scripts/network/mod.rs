@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_ordering::{
-    Config, DoubleVote, Message, Ordering, Proposal, Restored, SyncInfo, VotingRecord,
+    Config, DoubleVote, Message, Ordering, Past, Proposal, Restored, SyncInfo, VotingRecord,
 };
 use tidewater_protocol::{
     BatchDigest, BatchHeader, Block, Certificate, Commit, Digest, Rank, Timestamp, ValidatorIndex,
@@ -42,6 +42,8 @@ pub struct Disk {
 pub struct Node {
     pub machine: Option<Ordering>,
     pub disk: Disk,
+    /// What its mark says at its next start. The default hides any loss of its disk from it.
+    pub past: Past,
     pub evidence: Vec<Verified<DoubleVote>>,
     /// Whom it has reported for a false signature.
     pub liars: Vec<u16>,
@@ -166,8 +168,8 @@ impl Network {
     pub fn start(&mut self, index: u16) {
         let Disk { records, commits } = self.node(index).disk.clone();
         let blocks = commits.iter().flat_map(|commit| commit.blocks.clone()).collect();
-        let restored =
-            Restored { records, blocks, proof: commits.last().map(|it| it.proof.clone()) };
+        let proof = commits.last().map(|it| it.proof.clone());
+        let restored = Restored { records, blocks, proof, past: self.node(index).past };
         let (committee, signer) =
             (self.keys.committee.clone(), self.keys.signer(ValidatorIndex(index)));
         let machine = Ordering::new(committee, signer, self.config, restored, self.now);

@@ -1,0 +1,33 @@
+//! The operator's way out when so many validators have forgotten that none can be told the truth.
+
+use std::sync::Arc;
+
+use tidewater_protocol::{Digest, Epoch};
+use tidewater_storage::Folder;
+use tidewater_validator::Mark;
+
+use crate::node::open_store;
+use crate::setup::{Identity, MarkFile};
+use crate::{NodeConfig, NodeError};
+
+/// Lets a stopped validator sign again from whatever its data folder holds, although it may have
+/// signed more. That can fork the log and undo acknowledged transfers.
+///
+/// `newest` is the hash of the network's newest handover, or of genesis if there has been none. The
+/// folder must be in that epoch, so that this can never revive one that has ended. Returns the epoch.
+pub fn accept_loss(config: &NodeConfig, newest: Digest) -> Result<Epoch, NodeError> {
+    let (identity, _) = Identity::read(config)?;
+    let store = open_store(Arc::new(Folder::open(&config.data)?), &identity, config, 0)?;
+    let mark = MarkFile::open(&config.mark_path(), identity.keyring.first())?;
+    let (epoch, founders) = (store.epoch(), &identity.founders);
+    let held = store.handovers().last().map(|it| it.statement.hash(founders.network()));
+    let held = held.unwrap_or(founders.genesis_hash());
+    if mark.get() >= Mark::entering(epoch.next()) {
+        return Err(NodeError::EndedEpoch(epoch));
+    }
+    if held != newest {
+        return Err(NodeError::OtherHandover(epoch, held));
+    }
+    mark.reset(Mark::entering(epoch))?;
+    Ok(epoch)
+}

@@ -1,0 +1,75 @@
+//! What an operator sees, and can do, when data folders are wiped or restored (S7, S8).
+
+use std::fs;
+use std::path::Path;
+
+use tidewater_node::{Hooks, Node, NodeError, accept_loss};
+use tidewater_protocol::{Digest, Epoch};
+
+use crate::harness::{Testnet, wait_until};
+
+pub const BEHIND_MARK: &str = "forgot: its data folder is behind its mark, so it waits for peers";
+const WITHOUT_MARK: &str =
+    "forgot: its mark is lost, so it waits for a quorum of the other members";
+
+pub fn copy_folder(from: &Path, to: &Path) {
+    fs::create_dir(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
+    }
+}
+
+#[test]
+fn s7_a_network_that_is_restored_as_a_whole_waits_until_its_operator_accepts_the_loss() {
+    let mut testnet = Testnet::running(1);
+    let (config, backup) = (testnet.configs[0].clone(), testnet.folder.path().join("backup"));
+    testnet.stop(0);
+    copy_folder(&config.data, &backup);
+    testnet.start_the_rest();
+    testnet.pay(0, &testnet.transfer()).unwrap();
+    testnet.stop(0);
+    fs::remove_dir_all(&config.data).unwrap();
+    fs::rename(&backup, &config.data).unwrap();
+
+    testnet.start(0, Hooks::default());
+    testnet.wait_for_readiness(0, BEHIND_MARK);
+    let genesis = testnet.genesis.hash();
+    assert!(accept_loss(&config, genesis).unwrap_err().to_string().contains("another process"));
+    testnet.stop(0);
+    let error = accept_loss(&config, Digest::default());
+    assert!(matches!(error, Err(NodeError::OtherHandover(Epoch(0), held)) if held == genesis));
+    assert_eq!(accept_loss(&config, genesis).unwrap(), Epoch(0));
+    testnet.start_the_rest();
+    testnet.pay(0, &testnet.transfer()).unwrap();
+}
+
+#[test]
+fn s8_a_validator_on_a_new_machine_waits_for_a_quorum_of_the_others_and_then_has_a_mark_again() {
+    let mut testnet = Testnet::running(4);
+    let config = testnet.configs[3].clone();
+    [2, 3].into_iter().for_each(|index| testnet.stop(index));
+    fs::remove_dir_all(&config.data).unwrap();
+    fs::remove_file(config.mark_path()).unwrap();
+    for _ in 0..2 {
+        testnet.start(3, Hooks::default());
+        testnet.wait_for_readiness(3, WITHOUT_MARK);
+        testnet.stop(3);
+    }
+    testnet.start_the_rest();
+    wait_until("it has a mark", || fs::read(config.mark_path()).unwrap().iter().any(|&it| it != 0));
+    [2, 3].into_iter().for_each(|index| testnet.stop(index));
+    testnet.start(3, Hooks::default());
+    testnet.wait_for_readiness(3, "ready");
+}
+
+#[test]
+fn s7_a_mark_that_would_go_with_the_data_folder_or_cannot_be_written_stops_the_start() {
+    let mut testnet = Testnet::write(1);
+    let config = &mut testnet.configs[0];
+    let places = [config.data.join("mark"), config.keys.join("mark")];
+    for (place, expected) in places.into_iter().zip(["outside that folder", "can be written"]) {
+        config.mark = Some(place);
+        let error = Node::start(config, Hooks::default()).err().unwrap().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}

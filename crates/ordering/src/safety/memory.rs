@@ -1,0 +1,61 @@
+//! What a validator may sign when its disk holds less than it has signed (S7, S8).
+//!
+//! A timeout reports the signer's highest QC, and a pong its round. Both would be lies from a
+//! validator that has forgotten. So it keeps silent until they would be true again, and thus never
+//! signs what a validator with its memory could not.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_protocol::{Rank, Round};
+
+/// How far a validator has come. Neither part ever falls while it keeps its disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Reach {
+    /// The round in progress.
+    pub round: Round,
+    /// The rank of the highest certified block.
+    pub certified: Rank,
+}
+
+impl Reach {
+    /// Whether it is at least as far as `other` in both parts.
+    pub fn covers(self, other: Self) -> bool {
+        self.round >= other.round && self.certified >= other.certified
+    }
+}
+
+/// What a validator knows of its own signatures, from a source other than its data folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Past {
+    /// It had come no further than this when it last signed.
+    Within(Reach),
+    /// It has signed in a later epoch, so this one is over.
+    Ended,
+    /// It may have signed anything.
+    Unknown,
+}
+
+impl Default for Past {
+    /// It has signed nothing.
+    fn default() -> Self {
+        Self::Within(Reach::default())
+    }
+}
+
+impl Past {
+    /// Whether a validator that holds proofs up to `reach` knows all that it once knew.
+    pub fn is_regained(self, reach: Reach, fence: Option<Round>) -> bool {
+        match self {
+            // S7
+            Self::Within(signed) => reach.covers(signed),
+            Self::Ended => false,
+            // S8: it signed nothing above the fence, so this QC outranks all that it has forgotten.
+            Self::Unknown => fence.is_some_and(|fence| reach.certified.round > fence),
+        }
+    }
+
+    /// Whether its own `reach` may stand for one answer in its handshake (S6).
+    pub fn counts_itself(self, reach: Reach) -> bool {
+        self.is_regained(reach, None)
+    }
+}

@@ -1,0 +1,36 @@
+# epochs-1, ordering-5, limits-6: validators that had forgotten signed as if they had not
+
+**How it showed.** Four founders grew to ten. Three founders were restored from old backups, or wiped, and started out of the others' reach. They were a
+quorum of the first epoch, so they went on with it, and gave a verified receipt for money that was already spent. After the heal they aborted at every start.
+Separately, the model check showed that one wipe and a later traitor could abandon a block that had a receipt. We had written that this had no fix.
+
+**The cause.** Only the data folder knew what a validator had signed. S6 assumed that the folder might be old, but counted the validator itself, and others that
+had forgotten as much, in its handshake. Its timeouts then reported a lower QC than it had commit-voted for.
+
+**The fix** is rules S7 and S8 in [ordering](../docs/ordering.md#safety), and H10 in [epochs](../docs/epochs.md).
+
+- A mark outside the folder holds the epoch, the round and the highest QC of the last signature. A validator that is behind its mark signs nothing and answers no ping.
+- Without a mark, it needs a quorum of the others, signs nothing until it holds a QC from above its fence, and asks for rounds to be closed with the unsigned `Abstention`.
+- `/ready` says `forgot`, and why. `tidewater accept-loss` is the way out when more than f have forgotten. A folder that forks the log gives an error in place of each abort.
+
+**What I first planned, and dropped.** The first design had a mark with three states, `new`, `sure` and `forgot`, and the last handover signed. It cannot see a backup
+from the same epoch, which would have left ordering-5 open for every restore. It also makes every wiped validator wait for a quorum of the others. A mark that says how far
+the validator had come needs no states, sees a backup of any age, and lets one peer's proofs end the wait. A mark that is written without a sync would have been free,
+but a power loss followed by a restore would slip through.
+
+**A trap.** A quorum of others can still answer in an epoch that has ended, because they go on ordering until they hold the handover. So a lost mark is replaced only
+once a block from above the fence has been *executed*.
+
+**Tests.** `lab/simulator/tests/forgetting.rs` runs the attack with kept and lost marks, and with a sleeper. `forgetting.rs` in ordering's scripts and in the node's tests
+has each rule and each state of `/ready`. The simulator now checks of *every* honest validator that its timeouts hide no commit vote; it used to excuse those that had lost a disk.
+The model has `traitor-and-wipe` and `traitor-and-lost-mark`, and four new flaws. There are three new planted bugs.
+
+**The cost.**
+
+- One more sync, of 4 KiB in place, after each sync of the voting log that follows a new QC or round. The simulator does not count its time.
+- A validator without a mark counts as down until a quorum of the others has gone on for two rounds. With f others down, the network waits. So does a wiped validator that alone had seen the highest QC.
+- A network that is wiped or restored as a whole stands still until its operators run `accept-loss`.
+- Installing the package has one more file to move. There is one new message, one new file and one new setting.
+
+**What remains.** A mark that is rolled back with the whole machine hides the loss, and a quorum of an old epoch can then still fork the log. No rule in the validator can
+close that: the restored validators hold the same bytes and hear the same messages as a quorum that has lost power while the others are down, which P6 obliges to go on.
