@@ -34,3 +34,4 @@ The model has `traitor-and-wipe` and `traitor-and-lost-mark`, and four new flaws
 
 **What remains.** A mark that is rolled back with the whole machine hides the loss, and a quorum of an old epoch can then still fork the log. No rule in the validator can
 close that: the restored validators hold the same bytes and hear the same messages as a quorum that has lost power while the others are down, which P6 obliges to go on.
+It is a known issue, with a test that is expected to fail.

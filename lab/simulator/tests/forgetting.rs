@@ -56,6 +56,14 @@ fn s8_nor_do_two_of_them_with_one_that_slept_through_the_handovers() {
     }
 }
 
+/// No rule can tell these three from a quorum that has lost power: see `docs/ordering.md`.
+#[test]
+fn a_quorum_of_founders_whose_whole_machines_are_rolled_back_does_not_revive_its_epoch() {
+    tidewater_testkit::expect_failure("epochs-1", "promise: OneLog", || {
+        assert_holds(old_quorum(restore(Some(MarkFate::RolledBack))));
+    });
+}
+
 #[test]
 fn disks_of_any_age_and_lost_marks_break_no_promise() {
     let has_losses = |scenario: &Scenario| {

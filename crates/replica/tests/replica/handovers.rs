@@ -8,13 +8,13 @@ use tidewater_protocol::{
     Basis, Block, BlockHeader, CertifiedHandover, Change, Commit, CommitVote, Document, Epoch,
     Governance, GovernanceEntry, Height, Parameters, Position, Ready, Verified,
 };
-use tidewater_replica::ReadError;
+use tidewater_replica::{Error, ReadError, Replica};
 use tidewater_storage::Disk;
 use tidewater_validator::{Carryover, Missing, SnapshotWrite, VotingRecord, Write};
 
-use crate::history::History;
-use crate::joining::snapshot_of;
-use crate::rig::Rig;
+use crate::history::{BLOCKS, History};
+use crate::joining::{join, snapshot_of};
+use crate::rig::{CONFIG, Rig};
 
 const LAST: Height = Height(45);
 
@@ -204,4 +204,45 @@ fn h5_a_joiner_takes_an_ended_epochs_snapshot_but_no_block_that_a_liar_has_added
     while rig.supply(&peer) {}
     assert_eq!(rig.replica.keeper.take_refill(), Some(0));
     assert!(!rig.asked.iter().any(|it| matches!(it, Missing::Commit(_) | Missing::Signatures(_))));
+}
+
+#[test]
+fn h10_a_folder_that_went_on_past_a_handover_is_refused_then_and_at_each_start() {
+    let (ended, went_on) = (history(), History::new());
+    let (_, handover) = at_the_end(&ended);
+    for height in [LAST.0, BLOCKS] {
+        let mut rig = Rig::at(&went_on, height);
+        assert!(rig.write([Write::Handovers(vec![handover.clone()])]));
+        let entered = rig.replica.executor.enter_epoch(Carryover::default());
+        assert!(matches!(entered, Err(Error::Forked(LAST))));
+        let (founders, opening) = (&went_on.network.committee, &went_on.network.opening_balances);
+        let opened = Replica::open(rig.store.clone(), founders.clone(), opening, CONFIG);
+        assert!(matches!(opened, Err(Error::Forked(LAST))));
+    }
+}
+
+/// The usual history, but for an empty block at height 33, which is its last.
+fn short_fork() -> History {
+    let mut fork = History::new();
+    fork.blocks.truncate(32);
+    let parent = fork.block(Height(32));
+    let timestamp = parent.timestamp() + Duration::from_millis(1);
+    fork.blocks.push(fork.network.block(parent.reference(), timestamp, &[]));
+    fork
+}
+
+#[test]
+fn h10_a_block_that_does_not_extend_the_ledger_is_an_error() {
+    let (fork, history) = (short_fork(), History::new());
+    let executed = Rig::at(&fork, 33).replica.executor.execute(history.block(Height(34)));
+    assert!(matches!(executed, Err(Error::Forked(Height(33)))));
+}
+
+#[test]
+#[should_panic(expected = "Forked")]
+fn h10_a_snapshot_whose_history_does_not_lead_to_our_own_is_an_error() {
+    let (fork, history) = (short_fork(), History::new());
+    let peer = Rig::at(&history, BLOCKS);
+    let mut rig = join(Rig { history: &history, ..Rig::at(&fork, 33) }, &peer);
+    (0..20).for_each(|_| _ = rig.supply(&peer));
 }

@@ -245,6 +245,18 @@ fn a_validator_whose_ledger_has_diverged_stops() {
 }
 
 #[test]
+fn h10_signatures_on_another_block_than_was_executed_show_a_fork() {
+    let mut script = Script::new();
+    script.executes();
+    let other = script.network.certify(ABANDONED.vote(Basis::Committed, Epoch(0))).into_inner();
+    let mut actions = Vec::new();
+    script.collector.on_certificates(ValidatorIndex(1), vec![other], &mut actions);
+    let Some(Action::Run(Job::Results(check))) = actions.pop() else { panic!("it is checked") };
+    script.collector.on_checked(START, check.run(&script.network.committee), &mut actions);
+    assert!(matches!(actions[..], [Action::Forked(Height(1))]), "{actions:?}");
+}
+
+#[test]
 fn r1_results_are_signed_early_only_with_a_commit_vote_for_the_same_block() {
     let mut script = Script::new();
     script.executes_tentatively(ABANDONED);
