@@ -18,7 +18,7 @@ use tidewater_protocol::{
 use crate::blocks::{BlockStore, Gap};
 use crate::context::{Outbox, View};
 use crate::job::Task;
-use crate::pool::Pool;
+use crate::pool::{Pool, earliest_child_of};
 use crate::votes::VoteCollector;
 use crate::{Message, Proposal};
 
@@ -89,7 +89,8 @@ impl Election {
         }
         let draw = parent.draw_in(view.round);
         let ticket = view.safety.ticket(draw);
-        let (timestamp, mut certificates) = pool.fill_block(&parent, view);
+        // A candidate is never dated ahead, or a validator with a slow clock would pass it over.
+        let (timestamp, mut certificates) = pool.fill_at(view.now, &parent, view);
         if !is_likely_to_win(&ticket, view.committee.size()) {
             certificates.clear();
         }
@@ -171,13 +172,15 @@ fn is_likely_to_win(ticket: &Signature, size: usize) -> bool {
     usize::from(u16::from_be_bytes([high, low])) * size < FULL_CANDIDATES << u16::BITS
 }
 
-/// V1 and V2 for a candidate.
+/// V1 and V2 for a candidate. The earliest date that it could have is never too far ahead: a quorum
+/// has accepted the parent's, which a lying leader may have put beyond the reach of a slow clock.
 fn is_in_place(Proposal { block, sync_info, .. }: &Proposal, view: &View) -> bool {
     let parent = sync_info.certified_vote(&view.committee);
     block.is_child_of(&parent.block)
         && block.header().successor.is_none()
         && block.header().draw == parent.draw_in(view.round)
         && block.timestamp() > parent.timestamp
-        && view.earliest_vote_for(block) <= view.now
+        && (view.earliest_vote_for(block) <= view.now
+            || block.timestamp() == earliest_child_of(&parent))
         && !view.suspects.banned().contains(block.header().proposer)
 }

@@ -7,6 +7,8 @@ use tidewater_protocol::Timestamp;
 
 /// A new sample counts for 1/`WEIGHT` of the average. See also [`Lag::cap_by`].
 const WEIGHT: u32 = 8;
+/// No sample counts for more than this plus twice the average. So only lasting slowness takes the
+/// average beyond it, and from there one quick sample brings it back.
 const LONGEST_SAMPLE: Duration = Duration::from_millis(1_500);
 /// A sample this long may be a pause of the process, and one pause is counted only once. Shorter
 /// samples cannot lengthen a timeout much, however many there are.
@@ -42,7 +44,9 @@ impl Lag {
             }
             self.paused_until = now;
         }
-        self.average = (self.average * (WEIGHT - 1) + took.min(LONGEST_SAMPLE)) / WEIGHT;
+        let sample = took.min(LONGEST_SAMPLE + self.average * 2);
+        self.average = (self.average * (WEIGHT - 1) + sample) / WEIGHT;
+        self.average = self.average.min(LONGEST_SAMPLE.max(took * 2));
         if was_stale {
             self.cap_by(took);
         }

@@ -1,14 +1,15 @@
 //! Deciding when to give up on a round: its leader is dead, is slow, censors or equivocates (L4).
 //!
 //! A timeout cannot be taken back, and with f validators down a single hasty one would stop the
-//! round. So a validator first complains, which binds it to nothing, and times out only once f+1
-//! validators have complained or timed out.
+//! round. So whatever a validator holds against the leader, it only complains, which binds it to
+//! nothing. As in Bracha's broadcast, it joins in when f+1 complain, and times out when a quorum
+//! does. By then f+1 honest validators have complained to everyone, so none times out alone.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Block, Certificate, Height, Recipients, SignerSet, Timestamp, ValidatorIndex, Verified,
+    Block, Certificate, Height, Recipients, Round, SignerSet, Timestamp, ValidatorIndex, Verified,
 };
 
 use crate::context::{Outbox, View};
@@ -37,17 +38,20 @@ pub(crate) struct Findings<'a> {
     pub has_seen_invalid_block: bool,
 }
 
-/// Watches one round.
+/// Watches the rounds from one election to the next.
 #[derive(Debug, Default)]
 pub(crate) struct LeaderWatch {
+    /// The first of them, and the draw that their blocks carry.
+    first_round: Round,
+    draw: u64,
     /// When the leader last showed a sign of life.
     progressed_at: Timestamp,
     /// When the leader became known.
     led_since: Option<Timestamp>,
     /// The heights voted for and not yet proven final, and when.
     awaiting_commit: VecDeque<(Height, Timestamp)>,
-    /// When each validator last complained.
-    complaints: BTreeMap<ValidatorIndex, Timestamp>,
+    /// Of which round each validator last complained, and when.
+    complaints: BTreeMap<ValidatorIndex, (Round, Timestamp)>,
     /// Since when the leader should have known that someone gave up the round.
     closing_owed_since: Option<Timestamp>,
     /// Whose proofs against the leader have been or are being checked.
@@ -60,6 +64,25 @@ pub(crate) struct LeaderWatch {
 impl LeaderWatch {
     pub fn new(now: Timestamp) -> Self {
         Self { progressed_at: now, ..Self::default() }
+    }
+
+    /// The next round has begun. Closing a round must not rid a leader of the complaints against
+    /// it, nor of blocks that are not final, nor of the duty to keep block time moving.
+    pub fn on_new_round(&mut self, view: &View) {
+        let Self { first_round, draw, awaiting_commit, complaints, .. } = std::mem::take(self);
+        *self = Self { first_round, draw, awaiting_commit, complaints, ..Self::default() };
+        let certified = view.safety.certified();
+        self.on_progress(certified.timestamp + view.timing.step(), view);
+        if certified.draw != draw {
+            self.on_election(certified.draw, view);
+        }
+    }
+
+    /// An election has begun, or has passed this validator by. Its winner owes nothing yet.
+    pub fn on_election(&mut self, draw: u64, view: &View) {
+        (self.first_round, self.draw, self.progressed_at) = (view.round, draw, view.now);
+        self.complaints.retain(|_, (round, _)| *round >= view.round);
+        self.awaiting_commit.clear();
     }
 
     pub fn on_voted(&mut self, block: &Block, view: &View) {
@@ -77,8 +100,10 @@ impl LeaderWatch {
         self.awaiting_commit.retain(|(voted, _)| *voted > height);
     }
 
-    pub fn on_complaint(&mut self, from: ValidatorIndex, now: Timestamp) {
-        self.complaints.insert(from, now);
+    pub fn on_complaint(&mut self, from: ValidatorIndex, round: Round, now: Timestamp) {
+        if round >= self.first_round {
+            self.complaints.insert(from, (round, now));
+        }
     }
 
     /// Checks one proof from each peer that the leader has signed two blocks of one rank.
@@ -94,7 +119,7 @@ impl LeaderWatch {
         }
     }
 
-    /// Everyone passes a true proof on, or liars could make one validator time out alone.
+    /// Everyone passes a true proof on, so that everyone complains.
     pub fn on_equivocation(
         &mut self,
         proof: Verified<DoubleProposal>,
@@ -136,34 +161,56 @@ impl LeaderWatch {
             self.progress_deadline(timeout, view)
         });
         let overdue = overdue_certificate(timeout, findings, pool, view, out).cloned();
-        if is_stalled || overdue.is_some() || self.is_round_held_open(findings, view, out) {
-            self.complain(overdue, pool, view, out);
-        }
         let has_resigned =
             view.leader.is_some_and(|it| findings.timeouts.has_given_up(it, view.round));
-        // In an election there is no working leader to protect, and no time to lose.
-        (is_stalled && view.is_electing())
+        // A complaint is joined for longer than it counts towards a timeout, so whoever hears
+        // it later than the first to time out still joins.
+        let recently = view.timing.leader_timeout();
+        let is_rejected =
+            self.complainers(recently * 3 / 2, view).count() >= view.committee.one_honest();
+        if is_stalled
+            || overdue.is_some()
+            || self.is_round_held_open(findings, view, out)
             || has_resigned
             || self.has_equivocated
-            || self.is_leader_rejected(findings.timeouts, view)
+            || is_rejected
+        {
+            self.complain(overdue, pool, view, out);
+        }
+        // Whoever has just started gives up the round whatever its leader has done. So timeouts are
+        // not added to complaints to make f+1, or after f restarts one complaint would do.
+        let given_up = findings.timeouts.count(view.round);
+        let is_undecided = |&it: &_| !findings.timeouts.has_given_up(it, view.round);
+        let complaining = self.complainers(recently, view).filter(is_undecided).count();
+        given_up >= view.committee.one_honest() || given_up + complaining >= view.committee.quorum()
+    }
+
+    /// Who has complained within this time. Of a round still to come it counts only once that has.
+    fn complainers(&self, within: Duration, view: &View) -> impl Iterator<Item = ValidatorIndex> {
+        let counts = move |round, at| round <= view.round && view.now.since(at) < within;
+        self.complaints
+            .iter()
+            .filter(move |(_, (round, at))| counts(*round, *at))
+            .map(|(it, _)| *it)
     }
 
     /// The one timeout rule. A late commit gets the long timeout, because it is the voters' doing:
     /// every honest validator gets a block that f+1 have voted for (L7), and a leader that splits
     /// the vote convicts itself. Deposing the leader would not make a slow voter quicker.
-    ///
-    /// But a voter that has timed out will never vote, and a leader can make one do that alone.
     fn timeout(&self, findings: Findings<'_>, view: &View, out: &mut Outbox) -> Duration {
         let (usual, long) = (view.timing.leader_timeout(), view.timing.long_timeout());
         if usual > long {
             // Our own slowness, which may be the memory of a pause, does not explain a dead leader.
             let is_gone = |leader| leader != view.me && view.peers.is_gone(leader, view.now);
-            let is_dead = view.leader.is_some_and(is_gone) && out.is_due(self.progressed_at + long);
+            // One that has closed its round has nothing more to do.
+            let is_awaited = view.tip().next_round() <= view.round;
+            let is_dead = is_awaited
+                && view.leader.is_some_and(is_gone)
+                && out.is_due(self.progressed_at + long);
             return if is_dead { long } else { usual };
         }
         let is_commit_late = self.oldest_vote_at().is_some_and(|at| out.is_due(at + usual));
-        let may_be_hopeless =
-            findings.has_seen_invalid_block || findings.timeouts.has_anyone_given_up();
+        let may_be_hopeless = findings.has_seen_invalid_block || lacks_quorum(findings, view);
         if is_commit_late && !may_be_hopeless { long } else { usual }
     }
 
@@ -182,13 +229,14 @@ impl LeaderWatch {
     fn election_deadline(&self, findings: Findings<'_>, view: &View) -> Timestamp {
         let timeout = view.timing.leader_timeout();
         let closes_at = view.election_began_at.unwrap_or(view.now) + view.timing.election_window();
-        let voted_at = self.oldest_vote_at().unwrap_or(closes_at);
+        // Liars can make one validator vote before its window ends. The others will not have.
+        let voted_at = self.oldest_vote_at().unwrap_or(closes_at).max(closes_at);
         // A split vote shows early, so the QC gets less time than the commit.
         let for_qc = timeout * 3 / 5;
-        if is_unanimous(findings, view) {
+        if is_worth_waiting_for(findings, view) {
             self.led_since.unwrap_or(voted_at) + for_qc.max(view.timing.long_timeout())
         } else if view.leader.is_some() {
-            voted_at.max(closes_at) + timeout
+            voted_at + timeout
         } else {
             voted_at + for_qc
         }
@@ -219,23 +267,12 @@ impl LeaderWatch {
         out: &mut Outbox,
     ) {
         let interval = view.timing.leader_timeout() / 2;
-        if self.complaints.get(&view.me).is_none_or(|&last| out.is_due(last + interval)) {
-            self.complaints.insert(view.me, view.now);
+        if self.complaints.get(&view.me).is_none_or(|&(_, last)| out.is_due(last + interval)) {
+            self.on_complaint(view.me, view.round, view.now);
             out.wake_after(interval);
             overdue.iter().for_each(|certificate| pool.on_own_complaint(certificate, view.now));
             out.send(Recipients::All, Message::Complaint { round: view.round, overdue });
         }
-    }
-
-    /// Whether f+1 validators have given up on this round, or f+1 have complained recently.
-    ///
-    /// The two are not added up. Whoever has just started gives up the round whatever its leader
-    /// has done, so after f restarts one complaint would do. If f or fewer have given up and the
-    /// round is stuck, f+1 honest validators are left to complain.
-    fn is_leader_rejected(&self, timeouts: &TimeoutCollector, view: &View) -> bool {
-        let timeout = view.timing.leader_timeout();
-        let complaints = self.complaints.values().filter(|&&at| view.now.since(at) < timeout);
-        complaints.count().max(timeouts.count(view.round)) >= view.committee.one_honest()
     }
 }
 
@@ -247,12 +284,24 @@ fn is_against_leader(proof: &DoubleProposal, view: &View) -> bool {
         .all(|it| it.statement.0.round == view.round && Some(it.share.signer) == view.leader)
 }
 
-/// Whether an election will succeed if only it is given more time. If the honest all vote alike and
-/// none gives up, they need nobody else, and otherwise everyone hears of it. Any liar can make this
-/// false.
-fn is_unanimous(findings: Findings<'_>, view: &View) -> bool {
-    !findings.timeouts.has_anyone_given_up()
-        && (view.leader.is_some() || findings.votes.is_unanimous(view.round))
+/// Whether some have given up the round, and too few of the others answer pings to make a quorum.
+/// Liars are too few to make it so by themselves.
+fn lacks_quorum(findings: Findings<'_>, view: &View) -> bool {
+    let may_vote = |&it: &ValidatorIndex| {
+        !findings.timeouts.has_given_up(it, view.round)
+            && (it == view.me || view.peers.round_trip(it, view.now).is_some())
+    };
+    findings.timeouts.has_anyone_given_up()
+        && view.committee.members().filter(may_vote).count() < view.committee.quorum()
+}
+
+/// Whether an election may only need more time. If the honest all vote alike and none gives up, they
+/// need nobody else, and otherwise everyone hears of it. But any liar can feign dissent, so a patient
+/// election pays no heed to that.
+fn is_worth_waiting_for(findings: Findings<'_>, view: &View) -> bool {
+    let is_unanimous = !findings.timeouts.has_anyone_given_up()
+        && (view.leader.is_some() || findings.votes.is_unanimous(view.round));
+    is_unanimous || (view.timing.is_patient() && !lacks_quorum(findings, view))
 }
 
 /// A certificate that the leader should have proposed by now.
@@ -266,12 +315,15 @@ fn overdue_certificate<'a>(
     if findings.is_lagging {
         return None;
     }
+    if let Some(owed) = pool.owed_after_decoy(view) {
+        return Some(owed);
+    }
     let can_judge_winner = findings.has_followed && view.leader.is_some_and(|it| it != view.me);
     if let Some(owed) = pool.owed_by_winner(view).filter(|_| can_judge_winner) {
         return Some(owed);
     }
     // A candidate can propose nothing more until its slowest voter has voted.
-    if view.is_electing() && is_unanimous(findings, view) {
+    if view.is_electing() && is_worth_waiting_for(findings, view) {
         return None;
     }
     let (since, certificate) = pool.longest_waiting(view)?;

@@ -2,7 +2,10 @@
 //!
 //! Waits stretch with what this validator measures for itself: its round trip to
 //! a quorum, its signature checks and its syncs. An overloaded network so gives
-//! its leader more time, while a leader that drags on purpose earns none.
+//! its leader more time, while a leader that drags on purpose earns none. They have no
+//! upper limit, and are worked out afresh at every step, so they shrink as soon as the machine recovers.
+//!
+//! What it cannot measure is left to the backoff, which must not outlast an outage either.
 
 use std::time::Duration;
 
@@ -11,15 +14,10 @@ use tidewater_protocol::{Committee, Timestamp};
 use crate::Config;
 use crate::lag::Lag;
 
-/// No wait grows beyond this many times its configured length. Waits are worked out afresh at
-/// every step, so one that was long for a starved machine shrinks as the machine recovers.
-const MAX_STRETCH: u32 = 12;
-/// Each further failed round adds half a wait, this many times, so that P6 holds after any outage.
-const MAX_BACKOFF: u32 = 8;
-/// How many rounds must fail in a row before the backoff begins. Liars can spoil a few, so only a
-/// longer run suggests that waits are too short. Those that failed while the network was unstable
-/// count too, and longer waits help the liars.
-const ROUNDS_BEFORE_BACKOFF: u32 = 12;
+/// Of the elections that fail in a row, every one of this many is *patient*. Liars can spoil a few,
+/// and can make any number fail during an outage. If all were patient from then on, two or three
+/// that liars won after the outage would break P6.
+const ROUNDS_PER_PATIENT_ELECTION: u32 = 8;
 /// Empty blocks are most of what an idle validator does, and cost more in a larger committee.
 const IDLE_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(20);
 /// The most by which the idle interval is multiplied. An idle network must still replace a dead
@@ -27,7 +25,7 @@ const IDLE_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(20);
 const MAX_IDLE_STRETCH: u32 = 2;
 /// The most blocks in the time that one takes to be certified. More would gain very little.
 const BLOCKS_PER_STEP: u32 = 6;
-/// The long timeout is this many times the configured one.
+/// The long timeout is this many times the configured one, and a patient window the usual one.
 const LONG_TIMEOUT_FACTOR: u32 = 3;
 
 #[derive(Debug)]
@@ -37,6 +35,8 @@ pub(crate) struct Timing {
     least_block_interval: Duration,
     idle_interval: Duration,
     quorum_round_trip: Duration,
+    /// Whether a quorum answers pings soon enough for its round trip to be measured.
+    is_quorum_in_reach: bool,
     job_lag: Lag,
     sync_lag: Lag,
     rounds_without_commit: u32,
@@ -52,6 +52,7 @@ impl Timing {
             least_block_interval: committee.parameters().block_interval(),
             idle_interval,
             quorum_round_trip: Duration::ZERO,
+            is_quorum_in_reach: true,
             job_lag: Lag::default(),
             sync_lag: Lag::default(),
             rounds_without_commit: 0,
@@ -66,8 +67,14 @@ impl Timing {
         self.quorum_round_trip
     }
 
-    pub fn set_quorum_round_trip(&mut self, measured: Duration) {
-        self.quorum_round_trip = measured;
+    pub fn is_quorum_in_reach(&self) -> bool {
+        self.is_quorum_in_reach
+    }
+
+    /// Takes the round trip to a quorum, which there is none of unless a quorum answers in time.
+    pub fn on_measured(&mut self, quorum_round_trip: Option<Duration>) {
+        self.is_quorum_in_reach = quorum_round_trip.is_some();
+        self.quorum_round_trip = quorum_round_trip.unwrap_or(self.quorum_round_trip);
     }
 
     pub fn on_job_done(&mut self, issued_at: Timestamp, now: Timestamp) {
@@ -78,6 +85,12 @@ impl Timing {
     pub fn probe_at(&self) -> Timestamp {
         let is_stretching = self.job_lag.average() * 4 > self.config.leader_timeout;
         if is_stretching { self.job_lag.stale_at() } else { Timestamp::NEVER }
+    }
+
+    /// The same for a sync.
+    pub fn sync_probe_at(&self) -> Timestamp {
+        let is_stretching = self.sync_lag.average() > self.config.leader_timeout;
+        if is_stretching { self.sync_lag.stale_at() } else { Timestamp::NEVER }
     }
 
     /// One quick sync shows that a stall is over. An election has only one sync to learn
@@ -110,7 +123,7 @@ impl Timing {
 
     /// How long a leader has to propose a certificate, and then again to get it committed.
     pub fn leader_timeout(&self) -> Duration {
-        self.stretch(self.config.leader_timeout, (self.step() + self.block_interval()) * 2)
+        self.back_off(self.config.leader_timeout.max((self.step() + self.block_interval()) * 2))
     }
 
     /// How long a slow voter is waited for. It does not stretch with our own slowness.
@@ -123,13 +136,22 @@ impl Timing {
     /// A candidate holds about one certificate of each author, and pings do not show how long it
     /// takes to send that to everyone. But any machine that can lead does so in a batch interval.
     pub fn election_window(&self) -> Duration {
-        self.stretch(self.config.election_window, self.step().max(self.batch_interval))
+        let least = self.config.election_window.max(self.batch_interval);
+        let patient = least * if self.is_patient() { LONG_TIMEOUT_FACTOR } else { 1 };
+        self.back_off(least.max(self.step())).max(patient)
     }
 
-    fn stretch(&self, least: Duration, measured: Duration) -> Duration {
-        let backoff = self.rounds_without_commit.saturating_sub(ROUNDS_BEFORE_BACKOFF);
-        let wait = least.max(measured);
-        (wait + wait / 2 * backoff.min(MAX_BACKOFF)).min(least * MAX_STRETCH)
+    /// Whether this election waits for slow candidates and voters, whatever anyone says of it.
+    pub fn is_patient(&self) -> bool {
+        let count = self.rounds_without_commit;
+        count > 0 && count.is_multiple_of(ROUNDS_PER_PATIENT_ELECTION)
+    }
+
+    /// If rounds go on failing while no quorum answers pings in time, messages do arrive, but take
+    /// too long to measure. Then each round adds half a wait, until a quorum answers.
+    fn back_off(&self, wait: Duration) -> Duration {
+        let rounds = if self.is_quorum_in_reach { 0 } else { self.rounds_without_commit };
+        wait + wait / 2 * rounds.saturating_sub(1)
     }
 }
 

@@ -176,3 +176,14 @@ fn leaders_that_stretch_the_patience_drag_only_for_a_while() {
     assert!(run.latencies(0.0..9.0).all(|latency| latency.as_millis() < 3_000));
     assert!(run.latencies(9.0..45.0).all(|latency| latency.as_millis() < 1_500));
 }
+
+/// Each of these once broke P6 in some of these seeds.
+#[test]
+fn no_attack_on_elections_and_no_outage_makes_recovery_slow() {
+    let cases =
+        [("leaders-hurry-one", 7), ("leaders-post-date", 16), ("backoff", 7), ("restart-loop", 7)];
+    for (name, validators) in cases {
+        let situation = Situation::named(name).unwrap();
+        passing(0..6, |seed| situation.simulate(&situation.scenario(validators, seed), None));
+    }
+}

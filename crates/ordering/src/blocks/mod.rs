@@ -104,7 +104,7 @@ impl BlockStore {
                 self.fetcher.want(*block, &signers.unwrap_or_default(), view);
             }
         })?;
-        moved.left.iter().for_each(|block| pool.on_left(block));
+        moved.left.iter().for_each(|block| pool.on_left(block, view));
         moved.joined.iter().for_each(|block| pool.on_joined(block, view));
         Ok(())
     }

@@ -153,9 +153,7 @@ impl Ordering {
             }
             Message::DoubleProposal(proof) => self.watch.on_accusation(from, *proof, view, out),
             Message::Complaint { round, overdue } => {
-                if round == view.round {
-                    self.watch.on_complaint(from, view.now);
-                }
+                self.watch.on_complaint(from, round, view.now);
                 overdue.into_iter().for_each(|overdue| self.pool.on_overdue(from, overdue, view));
             }
             Message::Timeout { timeout, sync_info } => {
@@ -229,6 +227,7 @@ impl Ordering {
                 out.send(Recipients::All, Message::CommitVote(vote));
                 self.votes.on_commit_vote(vote, view, out);
             }
+            Pledge::Nothing => {}
             Pledge::Timeout(timeout) => {
                 self.timeouts.add(timeout, view.round);
                 self.send_timeout();
@@ -301,7 +300,8 @@ impl Ordering {
             return self.view.safety.observe_certified(qc);
         }
         self.slots.on_certified(block, &self.view, &mut self.out);
-        let election = self.election.as_ref().filter(|_| self.view.leader.is_none());
+        let is_open = self.view.leader.is_none();
+        let election = self.election.as_ref().filter(|_| is_open);
         if let Some(winner) = election.and_then(|election| election.block(&block)) {
             self.blocks.insert(winner);
         }
@@ -311,7 +311,10 @@ impl Ordering {
         if block.round == self.view.round {
             self.watch.on_progress(timestamp, &self.view);
         }
-        if block.rank() > tip.rank() {
+        // L7: after a split vote, a candidate's QC may rest on votes that liars showed only to us.
+        let is_disputed =
+            is_open && block.round == self.view.round && !self.votes.is_unanimous(block.round);
+        if block.rank() > tip.rank() || is_disputed {
             self.relay_in_place_of_vote(block.round);
         }
     }
@@ -331,9 +334,7 @@ impl Ordering {
             return false;
         }
         self.blocks.add_proof(CommitCertificate::clone(&proof));
-        if block.round == self.view.round {
-            self.watch.on_final(block.height);
-        }
+        self.watch.on_final(block.height);
         self.view.safety.observe_committed(proof);
         self.view.timing.set_rounds_without_commit(0);
         self.votes.forget_settled(&self.view);

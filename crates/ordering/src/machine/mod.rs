@@ -51,10 +51,10 @@ pub struct Ordering {
     sync_inbox: SyncInbox,
     succession: Succession,
     failed_rounds: u64,
-
-    // These three start afresh in each round.
-    proposer: Proposer,
     watch: LeaderWatch,
+
+    // These two start afresh in each round.
+    proposer: Proposer,
     election: Option<Election>,
 }
 

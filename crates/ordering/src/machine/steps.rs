@@ -8,7 +8,7 @@ use super::{Ordering, contenders};
 use crate::election::Election;
 use crate::handshake::HANDSHAKE_RETRY;
 use crate::job::Task;
-use crate::leader_watch::{Findings, LeaderWatch};
+use crate::leader_watch::Findings;
 use crate::proposer::{MAX_UNPROVEN, Proposer};
 use crate::{Action, Message, Proposal, SyncInfo, VotingRecord};
 
@@ -39,10 +39,8 @@ impl Ordering {
         let interval = if is_waiting { HANDSHAKE_RETRY } else { view.peers.interval() };
         let has_pinged = view.peers.ping(view.now, interval, &mut self.out);
         let has_woken = self.handshake.take_if(|handshake| handshake.is_complete(view)).is_some();
-        if (has_pinged || has_woken)
-            && let Some(measured) = view.peers.measure(view.now)
-        {
-            view.timing.set_quorum_round_trip(measured.usual);
+        if has_pinged || has_woken || !view.timing.is_quorum_in_reach() {
+            view.timing.on_measured(view.peers.measure(view.now).map(|it| it.usual));
         }
         if has_woken {
             view.safety.wake();
@@ -77,7 +75,8 @@ impl Ordering {
     fn start_round(&mut self) {
         (self.election, self.view.election_began_at) = (None, None);
         let view = &self.view;
-        (self.proposer, self.watch) = (Proposer::new(view.now), LeaderWatch::new(view.now));
+        self.proposer = Proposer::new(view.now);
+        self.watch.on_new_round(view);
         self.slots.on_new_round(&mut self.blocks, view);
         self.blocks.on_new_round();
         self.timeouts.on_new_round(view.round);
@@ -91,6 +90,7 @@ impl Ordering {
         view.election_began_at = Some(view.now);
         self.succession.on_election(blamed, view.now);
         self.pool.on_election();
+        self.watch.on_election(view.safety.certified().draw_in(view.round), view);
         // L5: the leader that has failed sits out this one election. Validators can differ on who
         // that is, and a longer bar would split every vote for as long as it lasted.
         self.election = Some(Election::new(blamed.filter(|_| view.committee.max_faulty() > 0)));
@@ -199,10 +199,14 @@ impl Ordering {
     }
 
     /// With the leader silent there is nothing to check, and so nothing to show that the machine
-    /// is no longer slow. Verifying our own certificates again does.
+    /// is no longer slow. Verifying our own certificates again does, and so does one more sync.
     fn probe(&mut self) {
         if !self.out.has_running_jobs() && self.out.is_due(self.view.timing.probe_at()) {
             self.out.run(Task::Probe(SyncInfo::clone(self.view.sync_info())));
+        }
+        if !self.view.safety.is_syncing() && self.out.is_due(self.view.timing.sync_probe_at()) {
+            let record = self.view.safety.probe(self.view.now);
+            record.into_iter().for_each(|record| self.out.push(Action::Persist(record)));
         }
     }
 

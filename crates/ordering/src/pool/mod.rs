@@ -31,6 +31,10 @@ const ANNOUNCEMENT_SPACING: Duration = Duration::from_millis(50);
 /// as much alone as in a group, and checking each as it comes would take a whole core.
 const CHECKS_PER_BLOCK: u32 = 8;
 
+/// For how long a leader gets no time at all after a decoy. By then the time that the decoy gained
+/// it has run out too.
+const DISTRUST_FOR: Duration = Duration::from_secs(5);
+
 /// A new leader has verified what we announced, and needs only three message delays to propose it.
 /// So it gets this part of the timeout less, which shortens what a liar gains by winning an election.
 const HEAD_START_DIVISOR: u32 = 5;
@@ -45,6 +49,8 @@ pub(crate) struct Pool {
     next_proposer: Option<ValidatorIndex>,
     /// When anyone last said that a certificate was overdue.
     overdue_at: Option<Timestamp>,
+    /// When a decoy last left the branch, if one has since the last election.
+    decoyed_at: Option<Timestamp>,
     /// When this validator last had a new certificate of its own, and last announced one at once.
     offered_at: Timestamp,
     announced_at: Timestamp,
@@ -62,6 +68,7 @@ impl Pool {
             checked_at: Timestamp(0),
             next_proposer: None,
             overdue_at: None,
+            decoyed_at: None,
             offered_at: Timestamp(0),
             announced_at: Timestamp(0),
             taken_at: BTreeMap::new(),
@@ -89,8 +96,18 @@ impl Pool {
     pub fn fill_block(&self, parent: &Vote, view: &View) -> (Timestamp, Vec<Certificate>) {
         // Batches need not wait for a leader whose clock is a little behind their authors'.
         let horizon = view.now + view.committee.parameters().max_clock_skew() / 2;
-        let timestamp = (view.now.max(parent.timestamp + Duration::from_micros(1)))
-            .max(self.queues.latest_start(horizon).unwrap_or_default());
+        let timestamp = self.queues.latest_start(horizon).unwrap_or_default().max(view.now);
+        self.fill_at(timestamp, parent, view)
+    }
+
+    /// The same for a block that is dated `time`, or just after its parent if that is later.
+    pub fn fill_at(
+        &self,
+        time: Timestamp,
+        parent: &Vote,
+        view: &View,
+    ) -> (Timestamp, Vec<Certificate>) {
+        let timestamp = time.max(earliest_child_of(parent));
         (timestamp, self.queues.select(timestamp, view.block_capacity()))
     }
 
@@ -216,12 +233,21 @@ impl Pool {
 
     /// L5: a certificate that every honest candidate of this round has had from us, and so would
     /// have carried. One window is enough for its way there, and for the candidate's head start.
+    /// It must have been in force by then on the slowest clock too.
     pub fn owed_by_winner(&self, view: &View) -> Option<&Certificate> {
         let announced_by = view.election_began_at? - view.timing.election_window();
-        self.queues.announced_by(announced_by, view.now + expiry_margin(view))
+        let in_force_from = announced_by - view.committee.parameters().max_clock_skew();
+        self.queues.announced_by(announced_by, in_force_from..view.now + expiry_margin(view))
+    }
+
+    /// L4: a certificate that is not final, if a leader has lately been caught with a decoy.
+    pub fn owed_after_decoy(&self, view: &View) -> Option<&Certificate> {
+        self.decoyed_at.filter(|&at| view.now.since(at) < DISTRUST_FOR)?;
+        self.queues.next_to_announce(view.me)
     }
 
     pub fn on_election(&mut self) {
+        self.decoyed_at = None;
         self.queues.start_over();
     }
 
@@ -234,13 +260,23 @@ impl Pool {
         }
     }
 
-    pub fn on_left(&mut self, block: &Block) {
+    /// The block has left the branch. Unless an election replaced it, it was a *decoy*: only a liar
+    /// drops its own block. A leader's credit for a block holds only if that becomes final.
+    pub fn on_left(&mut self, block: &Block, view: &View) {
+        if !view.is_electing() && block.header().draw == view.safety.certified().draw {
+            self.decoyed_at = Some(view.now);
+        }
         self.queues.on_left(block);
     }
 
     pub fn on_committed(&mut self, block: &Block) {
         self.queues.on_committed(block);
     }
+}
+
+/// V2: the earliest date that a child of `parent` can have.
+pub(crate) fn earliest_child_of(parent: &Vote) -> Timestamp {
+    parent.timestamp + Duration::from_micros(1)
 }
 
 /// A certificate that is this close to its expiry is not held against a leader.

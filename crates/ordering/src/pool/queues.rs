@@ -5,6 +5,7 @@
 //! leader takes to propose it (L4).
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use tidewater_protocol::{Block, Certificate, Timestamp, ValidatorIndex, Verified};
@@ -245,14 +246,16 @@ impl Queues {
         let key = BatchKey::of(header);
         let waiting = self.waiting.get_mut(&header.author).and_then(|queue| queue.get_mut(&key));
         if let Some(entry) = waiting.or_else(|| self.proposed.get_mut(&key)) {
-            entry.announced_at.get_or_insert(now.max(header.not_before));
+            entry.announced_at.get_or_insert(now);
         }
     }
 
-    /// A certificate that we had announced by `time`, and that stays in force beyond `until`.
-    pub fn announced_by(&self, time: Timestamp, until: Timestamp) -> Option<&Certificate> {
+    /// A certificate that we had announced by `time`, and that is in force for all of `period`.
+    pub fn announced_by(&self, time: Timestamp, period: Range<Timestamp>) -> Option<&Certificate> {
         let announced = self.entries().filter(|it| it.announced_at.is_some_and(|at| at <= time));
-        announced.map(|entry| &entry.certificate).find(|it| it.statement.expiry > until)
+        let mut certificates = announced.map(|entry| &entry.certificate);
+        certificates
+            .find(|it| it.statement.not_before <= period.start && it.statement.expiry > period.end)
     }
 
     fn entries(&self) -> impl Iterator<Item = &Entry> {

@@ -50,6 +50,8 @@ pub(crate) enum Pledge {
     Vote(Signed<Vote>),
     CommitVote(Signed<CommitVote>),
     Timeout(Signed<Timeout>),
+    /// The record is written only to time the disk.
+    Nothing,
 }
 
 /// A pledge that waits for its record to be synced.
@@ -213,6 +215,16 @@ impl Safety {
         self.may_pledge().then_some(())?;
         let timeout = self.rules.time_out(self.sync_info.round());
         Some(self.hold(Pledge::Timeout(self.signer.sign(&self.committee, timeout)), None, now))
+    }
+
+    /// Writes the same state down again.
+    pub fn probe(&mut self, now: Timestamp) -> Option<VotingRecord> {
+        self.may_pledge().then(|| self.hold(Pledge::Nothing, None, now))
+    }
+
+    /// Whether a record waits to be synced.
+    pub fn is_syncing(&self) -> bool {
+        !self.held.is_empty()
     }
 
     /// Signs a block of our own. That needs no record: nothing in S1 to S4 rests on it, and a

@@ -112,23 +112,33 @@ fn l4_a_false_accusation_deposes_nobody() {
     }
 }
 
-/// The leader shows its timeout to one voter alone, and its block to all. Returns that voter.
-fn strand_one(network: &mut Network, proposal: &Proposal) -> u16 {
+/// The leader shows its timeout to one voter alone, and its block to all.
+fn resign_to_one(network: &mut Network, proposal: &Proposal) {
     let (BlockHeader { round, proposer, .. }, voter) =
         (*proposal.block.header(), network.running()[0]);
     let timeout = Timeout { round, highest: Rank::default() };
     let timeout = network.keys.signer(proposer).sign(&network.keys.committee, timeout);
     network.inject(proposer.0, voter, Message::Timeout { timeout, sync_info: Arc::default() });
     network.inject_everywhere(proposer.0, Message::Proposal(proposal.clone()));
-    voter
+}
+
+/// One voter gives the round up alone, and all get the leader's block. Returns that voter.
+/// A leader cannot bring that about: it takes another voter's complaint, which the third never hears.
+fn strand_one(network: &mut Network, proposal: &Proposal) -> u16 {
+    let (BlockHeader { round, proposer, .. }, voters) =
+        (*proposal.block.header(), network.running());
+    for from in [proposer.0, voters[1]] {
+        network.inject(from, voters[0], Message::Complaint { round, overdue: None });
+    }
+    network.inject_everywhere(proposer.0, Message::Proposal(proposal.clone()));
+    voters[0]
 }
 
 #[test]
-fn l4_a_leader_that_makes_one_voter_time_out_alone_earns_no_long_timeout() {
+fn l4_a_leader_that_shows_its_timeout_to_one_voter_costs_its_block_no_vote() {
     let (mut network, _, proposal) = taken_over();
-    let failed_rounds = network.failed_rounds();
-    strand_one(&mut network, &proposal);
-    network.within(ms(850), |network| network.failed_rounds() > failed_rounds);
+    resign_to_one(&mut network, &proposal);
+    network.within(ms(50), |network| network.log.last() == Some(&proposal.block));
 }
 
 /// Otherwise the next winner would owe nothing, and could play the same again.

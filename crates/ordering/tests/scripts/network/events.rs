@@ -77,8 +77,8 @@ impl Network {
         let (now, mut actions) = (self.now, Vec::new());
         let node = self.node_mut(index);
         let Some(machine) = &mut node.machine else { return };
-        input(machine, now, &mut actions);
-        let wake = machine.next_wake().max(now);
+        input(machine, now - node.clock_lag, &mut actions);
+        let wake = (machine.next_wake() + node.clock_lag).max(now);
         if node.tick_at.is_none_or(|at| wake < at) {
             node.tick_at = Some(wake);
             self.schedule(wake.since(now), index, Event::Tick);

@@ -51,6 +51,8 @@ pub struct Node {
     pub signature_checks: usize,
     /// Added to the time of every sync, and of every job that checks anything.
     pub slowness: Duration,
+    /// How far its clock is behind. Set it only while the validator is stopped.
+    pub clock_lag: Duration,
     life: u32,
     tick_at: Option<Timestamp>,
     votes: BTreeMap<Rank, Vote>,
@@ -172,7 +174,8 @@ impl Network {
         let restored = Restored { records, blocks, proof, past: self.node(index).past };
         let (committee, signer) =
             (self.keys.committee.clone(), self.keys.signer(ValidatorIndex(index)));
-        let machine = Ordering::new(committee, signer, self.config, restored, self.now);
+        let now = self.now - self.node(index).clock_lag;
+        let machine = Ordering::new(committee, signer, self.config, restored, now);
         self.node_mut(index).machine = Some(machine);
         self.schedule(Duration::ZERO, index, Event::Tick);
         for peer in self.running().into_iter().filter(|&peer| peer != index) {

@@ -1,0 +1,232 @@
+//! Nobody gives up a round alone, and no trick earns a leader time for what does not become final.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_ordering::{Message, SyncInfo, Timeout};
+use tidewater_protocol::{Block, BlockHeader, Certificate, Rank, Timestamp, ValidatorIndex, Vote};
+use tidewater_testkit::TestNetwork;
+
+use crate::network::{Letter, Network, ms};
+
+/// Whether any message since this call has been of the kind that `is_wanted` looks for.
+fn watch_for(
+    network: &mut Network,
+    is_wanted: impl Fn(&Letter) -> bool + 'static,
+) -> Rc<Cell<bool>> {
+    let seen = Rc::new(Cell::new(false));
+    let noted = seen.clone();
+    network.meddle(move |letter| noted.set(noted.get() || is_wanted(letter)));
+    seen
+}
+
+fn highest_qc(network: &Network) -> Vote {
+    network.sync_info(network.running()[0]).certified.as_ref().unwrap().statement
+}
+
+/// The next block of whoever leads after `parent`. If it closes the round, the leader stays.
+fn child(
+    parent: Vote,
+    timestamp: Timestamp,
+    closes: bool,
+    contents: Vec<Certificate>,
+) -> Arc<Block> {
+    let header = BlockHeader {
+        round: parent.next_round(),
+        height: parent.block.height.next(),
+        parent: parent.block.digest,
+        timestamp,
+        proposer: parent.next_proposer,
+        successor: closes.then_some(parent.next_proposer),
+        draw: parent.draw,
+    };
+    Arc::new(Block::new(header, contents))
+}
+
+fn propose(network: &mut Network, block: &Arc<Block>, to: &[u16]) {
+    let proposal = network.proposal(block.clone(), network.sync_info(network.running()[0]));
+    for &voter in to {
+        network.inject(block.header().proposer.0, voter, Message::Proposal(proposal.clone()));
+    }
+}
+
+/// Has the stopped leader close a round every 50 ms until it is deposed, which must be within `limit`.
+fn close_rounds_until_deposed(
+    network: &mut Network,
+    limit: Duration,
+    date: fn(&Network) -> Timestamp,
+) {
+    let (failed_rounds, began) = (network.failed_rounds(), network.now);
+    while network.failed_rounds() == failed_rounds {
+        assert!(network.now.since(began) < limit, "it is still the leader");
+        let block = child(highest_qc(network), date(network), true, Vec::new());
+        propose(network, &block, &network.running());
+        network.run(ms(50));
+    }
+}
+
+fn bare_timeout(network: &Network, liar: u16) -> Message {
+    let round = network.machine(network.running()[0]).status().round;
+    let timeout = Timeout { round, highest: Rank::default() };
+    let timeout = network.keys.signer(ValidatorIndex(liar)).sign(&network.keys.committee, timeout);
+    Message::Timeout { timeout, sync_info: Arc::default() }
+}
+
+#[test]
+fn l4_nothing_that_is_shown_to_one_validator_makes_it_time_out_alone() {
+    let mut network = Network::local(7);
+    let (leader, followers) = (network.leader(), network.followers());
+    let (victim, round) = (followers[0], network.machine(0).status().round);
+    let has_timed_out = watch_for(&mut network, |it| matches!(it.message, Message::Timeout { .. }));
+    network.inject(leader, victim, bare_timeout(&network, leader));
+    for liar in [leader, followers[1]] {
+        network.inject(liar, victim, Message::Complaint { round, overdue: None });
+    }
+    network.load(&followers, ms(3_000));
+    assert!(!has_timed_out.get());
+}
+
+#[test]
+fn l4_a_leader_gets_no_time_for_a_block_that_it_drops() {
+    let (mut network, leader) = Network::with_leader_taken_over();
+    let (victim, parent) = (network.running()[2], highest_qc(&network));
+    let certificate = network.certificate(victim);
+    network.offer_to(victim, certificate.clone());
+    network.run(ms(600));
+    let decoy = child(parent, network.now, false, vec![certificate.into_inner()]);
+    let closing = child(parent, network.now, true, Vec::new());
+    propose(&mut network, &decoy, &[victim]);
+    network.run(ms(20));
+
+    let has_announced = watch_for(&mut network, |it| {
+        matches!(it.message, Message::Complaint { overdue: Some(_), .. })
+    });
+    let certified = Some(network.keys.certify(closing.vote()).into_inner());
+    let proof = Arc::new(SyncInfo { certified, ..SyncInfo::default() });
+    network.inject(leader, victim, Message::SyncInfo(proof));
+    network.run(ms(5));
+    network.inject(leader, victim, Message::Blocks(vec![closing]));
+    network.within(ms(130), |_| has_announced.get());
+}
+
+#[test]
+fn l4_closing_rounds_does_not_excuse_blocks_that_are_not_final() {
+    let (mut network, _) = Network::with_leader_taken_over();
+    network.meddle(|letter| letter.is_lost = matches!(letter.message, Message::CommitVote(_)));
+    close_rounds_until_deposed(&mut network, ms(2_500), |network| network.now);
+}
+
+#[test]
+fn l4_closing_rounds_does_not_excuse_block_time_that_stands_still() {
+    let (mut network, _) = Network::with_leader_taken_over();
+    let just_after_parent =
+        |network: &Network| highest_qc(network).timestamp + Duration::from_micros(1);
+    close_rounds_until_deposed(&mut network, ms(4_000), just_after_parent);
+}
+
+#[test]
+fn l4_a_leader_cannot_outrun_complaints_by_closing_rounds() {
+    let (mut network, _) = Network::with_leader_taken_over();
+    network.meddle(|letter| {
+        if matches!(letter.message, Message::Complaint { .. }) {
+            letter.delay = ms(150);
+        }
+    });
+    network.running().into_iter().for_each(|author| _ = network.offer(author));
+    close_rounds_until_deposed(&mut network, ms(2_000), |network| network.now);
+}
+
+#[test]
+fn l4_a_liars_timeout_does_not_depose_a_leader_that_waits_for_a_slow_voter() {
+    let mut network = Network::local(4);
+    let (liar, slow) = (network.followers()[0], network.followers()[1]);
+    network.node_mut(slow).slowness = ms(300);
+    network.load(&network.everyone(), ms(5_000));
+    let failed_rounds = network.failed_rounds();
+    network.meddle(move |letter| {
+        let is_vote = matches!(letter.message, Message::Vote(_) | Message::CommitVote(_));
+        letter.is_lost = [letter.from, letter.to].contains(&liar) && is_vote;
+    });
+    for _ in 0..100 {
+        network.inject_everywhere(liar, bare_timeout(&network, liar));
+        network.load(&network.everyone(), ms(100));
+    }
+    assert_eq!(network.failed_rounds(), failed_rounds);
+}
+
+/// Seven validators, of which the leader and one more are down.
+fn bare_quorum_with_a_slow_clock() -> (Network, u16) {
+    let mut network = Network::unstarted(TestNetwork::new(7));
+    network.node_mut(6).clock_lag = ms(950);
+    let mut network = network.started();
+    network.run(ms(2_000));
+    let leader = network.leader();
+    assert_ne!(leader, 6);
+    network.order_within(ms(100), leader);
+    network.run(ms(50));
+    network.crash(leader);
+    network.crash(network.running()[0]);
+    (network, leader)
+}
+
+/// Has the leader resign, and requires that the first election succeeds without waiting for a clock.
+fn assert_elects_at_once(network: &mut Network, leader: u16) {
+    let round = network.machine(6).status().round;
+    network.inject_everywhere(leader, bare_timeout(network, leader));
+    network.within(ms(450), |network| network.log.last().unwrap().header().round > round);
+    assert_eq!(network.log.last().unwrap().header().round, round.next());
+}
+
+#[test]
+fn l5_a_batch_that_is_dated_ahead_does_not_hide_candidates_from_a_slow_clock() {
+    let (mut network, leader) = bare_quorum_with_a_slow_clock();
+    let mut header = network.certificate(leader).statement;
+    header.not_before = header.not_before + ms(500);
+    let post_dated = network.keys.certify(header);
+    network.running().into_iter().for_each(|it| network.offer_to(it, post_dated.clone()));
+    assert_elects_at_once(&mut network, leader);
+}
+
+#[test]
+fn l5_nor_does_a_parent_that_is_dated_ahead() {
+    let (mut network, leader) = bare_quorum_with_a_slow_clock();
+    let parent = child(highest_qc(&network), network.now + ms(1_000), false, Vec::new());
+    let everyone = network.running();
+    propose(&mut network, &parent, &everyone);
+    network.run(ms(20));
+    let certified = Some(network.keys.certify(parent.vote()).into_inner());
+    let proof = Arc::new(SyncInfo { certified, ..SyncInfo::default() });
+    network.inject_everywhere(leader, Message::SyncInfo(proof));
+    network.run(ms(20));
+    assert_elects_at_once(&mut network, leader);
+}
+
+/// The liars' candidates close its window early, and with their complaints its own would be enough.
+#[test]
+fn l5_a_validator_that_votes_early_waits_for_the_others() {
+    let mut network = Network::local(7);
+    let (followers, round) = (network.followers(), network.machine(0).status().round);
+    let (liar, victim) = (followers[0], followers[1]);
+    let has_complained = Rc::new(Cell::new(false));
+    let noted = has_complained.clone();
+    network.meddle(move |letter| match &letter.message {
+        Message::Proposal(it) if it.ticket.is_some() => {
+            letter.is_lost = letter.from == liar && letter.to != victim;
+        }
+        Message::Timeout { .. } => {}
+        _ if letter.to == victim => letter.delay = ms(175),
+        Message::Complaint { round: of, .. } if letter.from == victim => {
+            noted.set(noted.get() || *of > round)
+        }
+        _ => {}
+    });
+    for &from in &followers {
+        network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+    }
+    network.within(ms(1_000), |network| network.machine(victim).status().round > round);
+    network.inject(liar, victim, bare_timeout(&network, liar));
+    network.run(ms(750));
+    assert!(!has_complained.get());
+}
