@@ -1,0 +1,27 @@
+# ordering-2: liars spoiled the elections that honest validators won
+
+**How it showed.** With `hurry-one`, 13 of 20 seeds with seven validators broke P6, and some never recovered.
+
+**Cause.** Liars showed their candidates to one validator, which voted early. Its time for the QC ran from its own vote, and in an election it timed out on its own clock alone.
+
+**Fix.** Two rules.
+
+- Every time in an election runs from the end of the window, or from the vote if that is later.
+- Nobody times out on its own judgement any more. A late leader, a failed election, the leader's own timeout and a proof of equivocation all lead only to a complaint.
+  A validator joins in when f+1 complain, and times out when a quorum does, as in Bracha's broadcast. If one honest validator times out, all will.
+
+The second alone would not do, because f liars and one hasty validator are f+1. So the attack now complains too.
+
+**Tests.** `l5_a_validator_that_votes_early_waits_for_the_others`, `l4_nothing_that_is_shown_to_one_validator_makes_it_time_out_alone`, and `leaders-hurry-one`. All failed before.
+`l4_a_leader_that_makes_one_voter_time_out_alone_earns_no_long_timeout` asked for a leader to be deposed after a trick that no longer works.
+`l4_a_leader_that_shows_its_timeout_to_one_voter_costs_its_block_no_vote` replaces it, and asks that the block be final.
+
+**Cost.** One more message delay for each round that fails. With ten validators and 100 seeds, the longest gap in a run, in seconds:
+
+| the next leaders | p50 before | after | p99 before | after |
+|---|--:|--:|--:|--:|
+| `crash` | 2.20 | 2.32 | 2.83 | 2.82 |
+| `stall-closely` | 1.29 | 1.45 | 2.98 | 3.43 |
+| `split-votes` | 1.47 | 1.50 | 3.28 | 3.52 |
+| `spoil-elections` | 1.47 | 1.53 | 2.89 | 1.88 |
+| `strand-one` | 1.89 | 0.85 | 3.93 | 1.49 |
