@@ -30,6 +30,8 @@ pub struct Deed {
 struct Shared {
     /// Rises with each change of orders, so that an adversary need not lock to see none.
     edition: AtomicU64,
+    /// The newest edition that an adversary has read.
+    edition_read: AtomicU64,
     orders: Mutex<Orders>,
     deeds: Mutex<BTreeMap<(FaultKind, &'static str), u64>>,
     /// The newest messages of each epoch. Only the plot outlasts an epoch.
@@ -73,6 +75,11 @@ impl Plot {
         self.edition() > 0 && self.0.orders.lock().kinds.contains(&kind)
     }
 
+    /// Whether the adversary has read its present orders. It reads them with its next input.
+    pub fn is_heeded(&self) -> bool {
+        self.0.edition_read.load(Ordering::Acquire) == self.edition()
+    }
+
     /// All that the adversary has done so far.
     pub fn deeds(&self) -> Vec<Deed> {
         let deeds = self.0.deeds.lock();
@@ -100,7 +107,10 @@ impl Plot {
     }
 
     pub(crate) fn orders(&self) -> Orders {
-        self.0.orders.lock().clone()
+        let edition = self.edition();
+        let orders = self.0.orders.lock().clone();
+        self.0.edition_read.fetch_max(edition, Ordering::Release);
+        orders
     }
 
     fn revise(&self, change: impl FnOnce(&mut Orders)) {

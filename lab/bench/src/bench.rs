@@ -82,7 +82,7 @@ async fn run(bench: &Bench, layout: &Layout) -> Result<Report> {
         network::start(layout, Shard::WHOLE, &launcher)?;
         network::await_ready(layout, Shard::WHOLE).await?;
         crate::load(layout, Shard::WHOLE, &bench.load, &launcher).await?;
-        Report::new(&crate::check(layout, Shard::WHOLE).await?)
+        Report::new(&crate::check(layout, Shard::WHOLE, false).await?)
     };
     tokio::select! {
         report = steps => report,

@@ -87,6 +87,8 @@ pub(crate) struct Injector<'a> {
     effects: Effects,
     /// The wipes in turn that are under way, by their strike.
     turns: BTreeMap<usize, Turns>,
+    /// The power losses that have been announced and not yet ended, by their strike.
+    power_losses: BTreeSet<usize>,
 }
 
 impl<'a> Injector<'a> {
@@ -96,8 +98,8 @@ impl<'a> Injector<'a> {
         local: &'a [u16],
         start_us: u64,
     ) -> Self {
-        let (strikes, effects, turns) = Default::default();
-        Self { layout, launcher, local, start_us, strikes, effects, turns }
+        let (strikes, effects, turns, power_losses) = Default::default();
+        Self { layout, launcher, local, start_us, strikes, effects, turns, power_losses }
     }
 
     /// Refuses a plan that this network could not really suffer.
@@ -206,11 +208,24 @@ impl<'a> Injector<'a> {
         };
         let strike = Strike { from_outside, ..Strike::new(index, fault, victims, self.start_us) };
         self.strikes.push(strike.clone());
-        Strike::publish(self.layout, &self.strikes)?;
+        if fault.kind == FaultKind::PowerLoss && !from_outside {
+            self.power_losses.insert(index);
+        }
+        self.publish()?;
         if fault.kind == FaultKind::Rollback && !from_outside {
             self.copy_disks(&strike, |validator| self.old_disk(index, validator)).await?;
         }
         Ok(())
+    }
+
+    /// A power loss is published without its end until that has come. So the relays are silent
+    /// when the victims die, however late that is.
+    fn publish(&self) -> Result<()> {
+        let mut strikes = self.strikes.clone();
+        for strike in strikes.iter_mut().filter(|it| self.power_losses.contains(&it.index)) {
+            strike.until_us = None;
+        }
+        Strike::publish(self.layout, &strikes)
     }
 
     async fn begin(&mut self, strike: &Strike) -> Result<()> {
@@ -284,6 +299,9 @@ impl<'a> Injector<'a> {
     }
 
     async fn end(&mut self, strike: &Strike, now_us: u64) -> Result<()> {
+        if self.power_losses.remove(&strike.index) {
+            self.publish()?;
+        }
         if strike.kind() == FaultKind::Equivocate {
             process::kill(&self.homes(strike, true)).await?;
         }

@@ -120,11 +120,15 @@ pub struct Check {
     /// Where the summary goes. It is a few hundred kilobytes
     #[arg(long, value_name = "FILE")]
     summary: PathBuf,
+    /// Also wait for the final outcome of every transfer that got no receipt in time
+    #[arg(long)]
+    resolve: bool,
 }
 
 impl Check {
     pub async fn run(self) -> Result<Verdict> {
-        let summary = tidewater_bench::check(&self.part.layout()?, self.part.shard).await?;
+        let summary =
+            tidewater_bench::check(&self.part.layout()?, self.part.shard, self.resolve).await?;
         files::write_json(&self.summary, &summary)?;
         summary.violations().iter().for_each(|violation| println!("{violation}"));
         Ok(if summary.violations().is_empty() { Verdict::Held } else { Verdict::Broken })

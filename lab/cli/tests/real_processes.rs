@@ -352,8 +352,16 @@ fn hosts_that_send_a_trace_agree_on_the_next_leaders() {
     assert_eq!(report.workload.rate_per_s.round(), 10.0);
 }
 
+/// A wiped validator also replays the log, and rightly drops the snapshot if that is done first.
+/// Such a run must keep every promise too, but has not shown a join, so another follows.
 #[test]
 fn a_wiped_validator_joins_from_a_snapshot_and_ends_with_the_whole_log() {
+    let mut logs = std::iter::repeat_with(assert_whole_after_a_wipe).take(4);
+    assert!(logs.any(|log| log.contains("starting again from a snapshot")), "it never joined");
+}
+
+/// Returns what the wiped validator has logged.
+fn assert_whole_after_a_wipe() -> String {
     let hosts = Hosts(Lab::new());
     let (lab, fine) = (&hosts.0, [Some(0); 2]);
     lab.write("faults.toml", "[[fault]]\nkind = 'wipe'\nwho = [3]\nat_s = 12\nfor_s = 0.5");
@@ -371,11 +379,13 @@ fn a_wiped_validator_joins_from_a_snapshot_and_ends_with_the_whole_log() {
     let start = (SystemTime::now() + Duration::from_secs(4)).duration_since(UNIX_EPOCH).unwrap();
     let load = "--rate 2000 --seconds 16 --deadline-s 8 --faults faults.toml";
     assert_eq!(hosts.step("load", &format!("--start-at {} {load}", start.as_secs())), fine);
-    assert_eq!(hosts.step("check", "--summary #.json"), fine);
+    assert_eq!(hosts.step("check", "--resolve --summary #.json"), fine);
 
     lab.expect(0, "merge 0.json 1.json --json report.json");
     let report: Report = files::read_json(&lab.path("report.json")).unwrap();
-    assert_eq!((report.log_length, report.logs_compared), (report.acked, 4), "{report}");
-    let log = std::fs::read_to_string(lab.path("host1/validator-3/log")).unwrap();
-    assert!(log.contains("starting again from a snapshot"), "{log}");
+    // With so short a deadline, the pipeline of a starved client gives up on some that get in.
+    let receipts = report.acked + report.clients["late_receipts"];
+    assert_eq!((report.log_length, report.logs_compared), (receipts, 4), "{report}");
+    assert_eq!(receipts + report.clients["proven_expiries"], report.offered, "{report}");
+    std::fs::read_to_string(lab.path("host1/validator-3/log")).unwrap()
 }

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use tidewater_checker::{Ending, Record, Submission};
-use tidewater_client::{Client, Resolution};
+use tidewater_client::{Client, Resolution, SubmitError};
 use tokio::time::timeout;
 
 use crate::consequences::is_malicious;
@@ -15,6 +16,8 @@ use crate::{Layout, Strike, network};
 
 /// Each question may cost f+1 signatures, so there are few.
 const QUESTIONS: usize = 24;
+
+const RESOLVED_AT_ONCE: usize = 64;
 
 /// No answer is no wrong answer, and a fault that lasts may have left no f+1 to agree.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -39,6 +42,22 @@ pub(super) async fn canvass(
         record.balances.extend(answers.balances);
     }
     Ok(accepted)
+}
+
+/// Waits for the final outcome of each transfer that has no receipt, as its client should.
+/// Gives up at the first that stays unknown, since each of the others might take as long.
+pub(super) async fn resolve(client: &Client, sent: &[Submission]) -> Vec<Submission> {
+    let resolve = async |sent: &Submission| {
+        let ending = match client.resolve(sent.id).await {
+            Ok(receipt) => Ending::from(receipt.entry()),
+            Err(SubmitError::Expired(_)) => Ending::Expired,
+            Err(_) => Ending::Unanswered,
+        };
+        Submission { ending, ..*sent }
+    };
+    let open = sent.iter().filter(|sent| sent.position().is_none());
+    let outcomes = stream::iter(open).map(resolve).buffer_unordered(RESOLVED_AT_ONCE);
+    outcomes.take_while(|it| std::future::ready(it.ending != Ending::Unanswered)).collect().await
 }
 
 async fn ask(client: &Client, sent: &Submission) -> Record {

@@ -37,7 +37,10 @@ const ACKED_LOOKUPS: usize = 200;
 const OTHER_LOOKUPS: usize = 100;
 
 /// Judges this host's record, once the load has ended on every host.
-pub async fn check(layout: &Layout, shard: Shard) -> Result<Summary> {
+///
+/// If it `resolves`, it also asks for the final outcome of every transfer that got no receipt in
+/// time, and counts those among the clients' `late_receipts` and `proven_expiries`.
+pub async fn check(layout: &Layout, shard: Shard, resolves: bool) -> Result<Summary> {
     let (run, submissions) = load::saved(layout)?;
     let strikes = Strike::published(layout)?;
     let genesis = network::genesis(layout)?;
@@ -65,7 +68,12 @@ pub async fn check(layout: &Layout, shard: Shard) -> Result<Summary> {
     let expected =
         summary.traffic.acked_length * shard.validators(layout.validators()).len() as u64;
     let work = async {
+        let resolved = match resolves {
+            true => resolve(&mut summary, &client, &record).await,
+            false => Vec::new(),
+        };
         let witnesses = question(&mut summary, &client, shard, &mut record).await?;
+        record.submissions.extend(resolved);
         let judge = block_in_place(|| judge(layout, &genesis, &committee, &record, shard))?;
         let handovers = epochs.handovers_after(Epoch(0)).iter().map(|it| it.statement.clone());
         let judge = judge.with_handovers(&handovers.collect::<Vec<_>>());
@@ -86,6 +94,16 @@ fn gaps(start: Timestamp, submissions: &[Submission], outages: &[Outage]) -> (Pr
     let mut all = Progress::default();
     each.iter().for_each(|one| all.merge(one));
     (all, each.iter().map(|one| one.longest_gap().0).max().unwrap_or_default())
+}
+
+async fn resolve(summary: &mut Summary, client: &Client, record: &Record) -> Vec<Submission> {
+    let resolved = canvass::resolve(client, &record.submissions).await;
+    let settled = resolved.iter().filter(|it| it.position().is_some()).count();
+    if let Some(run) = &mut summary.run {
+        run.clients.insert("late_receipts".into(), settled as u64);
+        run.clients.insert("proven_expiries".into(), (resolved.len() - settled) as u64);
+    }
+    resolved
 }
 
 /// Waits for the shard's honest members to catch up and asks them their questions. Returns

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Shared;
 use super::route::{Caller, Direction, Route};
+use crate::clock;
 use crate::layout::{Instance, Service};
 
 /// What may be in flight one way, as with a well-tuned TCP window: 100 MB/s over the longest link.
@@ -25,7 +26,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Carries one connection until either end closes it.
 pub(super) async fn connect(shared: Arc<Shared>, caller: TcpStream, route: Route, door: Service) {
     let delay = shared.layout.placement.one_way(route.caller.home(), route.callee);
-    let pipe = Pipe { shared, route, delay, held_close: Once::new() };
+    let pipe = Pipe { shared, route, delay, called_us: clock::now_us(), held_close: Once::new() };
     // Whatever goes wrong, the right answer is to close both ends.
     let _ = pipe.run(&caller, door).await;
 }
@@ -34,6 +35,7 @@ struct Pipe {
     shared: Arc<Shared>,
     route: Route,
     delay: Duration,
+    called_us: u64,
     held_close: Once,
 }
 
@@ -111,11 +113,13 @@ impl Pipe {
     }
 
     /// A power loss is announced before it kills, but its closes can come sooner than the relay's
-    /// next look at the announcements.
+    /// next look at the announcements. A relay that was itself held up sees them only afterwards.
     fn note_close(&self) {
         // If they cannot be read, the next regular look ends the relay.
         let _ = self.shared.read_announcements();
-        if let Some(strike) = self.held_by(&Direction::BOTH) {
+        let since_call = self.called_us..clock::now_us();
+        let outlived = || self.route.power_loss_during(since_call, &self.shared.announced.lock());
+        if let Some(strike) = self.held_by(&Direction::BOTH).or_else(outlived) {
             self.held_close.call_once(|| self.shared.count(strike, "closes_held", 1));
         }
     }

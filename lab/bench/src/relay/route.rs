@@ -1,6 +1,7 @@
 //! Who is calling whom, and what the faults in force do to that connection.
 
 use std::net::{IpAddr, Ipv4Addr};
+use std::ops::Range;
 
 use tidewater_scenario::FaultKind;
 
@@ -80,6 +81,12 @@ impl Route {
             _ => false,
         };
         strikes.iter().find(holds).map(|strike| strike.index)
+    }
+
+    /// A power loss at either end that began during `period_us`. No connection outlives one.
+    pub fn power_loss_during(self, period_us: Range<u64>, strikes: &[Strike]) -> Option<usize> {
+        let mut losses = strikes.iter().filter(|strike| strike.kind() == FaultKind::PowerLoss);
+        losses.find(|it| period_us.contains(&it.from_us) && self.touches(it)).map(|it| it.index)
     }
 
     /// The strike that loses packets on this route, and which percentage of them.

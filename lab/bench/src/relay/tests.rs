@@ -89,3 +89,14 @@ async fn a_close_that_waits_behind_held_bytes_is_counted_once() {
     }
     assert_eq!(call.shared.effects().of(0)["closes_held"], 1);
 }
+
+#[tokio::test]
+async fn a_relay_that_sleeps_through_a_power_loss_has_held_its_closes() {
+    let mut call = Call::new().await;
+    let fault = Fault::new(FaultKind::PowerLoss, Who::All, 0.0, Some(0.0));
+    let over = Strike::new(0, &fault, vec![0, 1], clock::now_us());
+    Strike::publish(&call.shared.layout, &[over]).unwrap();
+    drop(call.callee);
+    assert!(timeout(PATIENCE, call.caller.read_u8()).await.unwrap().is_err());
+    assert_eq!(call.shared.effects().of(0).get("closes_held"), Some(&1));
+}

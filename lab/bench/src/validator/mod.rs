@@ -5,6 +5,7 @@
 //! parts. Until a strike names it, those change nothing.
 
 mod lying;
+mod schedule;
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -20,6 +21,7 @@ use tidewater_node::{Hooks, NodeConfig};
 use tidewater_scenario::FaultKind;
 
 use self::lying::LyingBackend;
+use self::schedule::Schedule;
 use crate::strike::{Effects, POLL_INTERVAL};
 use crate::{Instance, Layout, Strike, clock, files};
 
@@ -44,7 +46,7 @@ pub fn run(layout: Layout, instance: Instance) -> Result<()> {
         layout,
         instance,
         switches,
-        in_force: Vec::new(),
+        schedule: Schedule::new(clock::now_us()),
         published: Effects::default(),
         held_writes_due_us: 0,
     };
@@ -136,7 +138,7 @@ struct Follower {
     layout: Layout,
     instance: Instance,
     switches: Switches,
-    in_force: Vec<Strike>,
+    schedule: Schedule,
     published: Effects,
     held_writes_due_us: u64,
 }
@@ -156,19 +158,11 @@ impl Follower {
         let now_us = clock::now_us();
         let mut ours = Strike::published(&self.layout)?;
         ours.retain(|strike| strike.hits(self.instance.validator) && !strike.from_outside);
-        let in_force: Vec<Strike> = ours.iter().filter(|one| one.is_on(now_us)).cloned().collect();
-        for ended in self.in_force.iter().filter(|strike| !in_force.contains(strike)) {
-            self.switches.turn(ended, false);
-        }
-        for begun in in_force.iter().filter(|strike| !self.in_force.contains(strike)) {
-            self.switches.turn(begun, true);
-        }
-        self.in_force = in_force;
-
+        self.schedule.follow(&ours, now_us, &self.switches);
         self.report_held_writes(now_us)?;
 
         let mut effects = self.published.clone();
-        for strike in ours.iter().filter(|one| one.until_us.is_none_or(|until| now_us < until)) {
+        for strike in self.schedule.credited() {
             for (name, count) in self.switches.counts(strike.kind()) {
                 let same_kind = ours.iter().filter(|other| other.kind() == strike.kind());
                 let known = same_kind.filter_map(|other| effects.of(other.index).remove(&name));

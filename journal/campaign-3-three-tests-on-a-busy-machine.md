@@ -1,0 +1,46 @@
+# campaign-3: three tests of real processes failed on a busy machine
+
+All three are in `lab/cli/tests/real_processes.rs`. In two the lab was wrong, and in one the test. In none was a validator wrong.
+
+## A flood with no effect, and a power loss that held no close
+
+**How it showed.** `one_lie_after_another_costs_no_answer` reported that its flood had no effect.
+`acks_survive_a_power_loss_everywhere_and_disks_that_forget` found no `closes_held`. Both faults last 1 s.
+
+**Cause.** A strike was a window of wall-clock time, announced in a file 200 ms ahead. Whoever was held up for the whole window missed it.
+The liar then never flooded. The victims of the power loss were killed after the relays' silence had ended, which is a plain crash.
+So the tests were right to complain. A flood that was counted after its window was not reported either.
+
+Our first guess was a lack of CPU, but four runs of each on one shared core all passed. Holding up the lab's own file writes for 1.4 s gave
+both symptoms exactly, at the first try. We do not know that a slow disk was what struck the first time. The fix does not depend on who is held up.
+
+**Fix,** in the lab only. The two tests are unchanged.
+
+- A process that sees a strike late still turns it on, for at least half of its length. A lie is not called off before the liar has read its orders.
+  What is counted afterwards goes to the latest strike of its kind.
+- A power loss is published without its end until the injector ends it, which is after the victims have gone. A relay that was itself held up counts
+  the closes that waited for it. The checker still excuses only the planned times.
+
+**Tests.** Those in `lab/bench/src/validator/schedule.rs`, and `a_relay_that_sleeps_through_a_power_loss_has_held_its_closes`.
+
+## A log that was longer than the number of receipts
+
+**How it showed.** `a_wiped_validator_joins_from_a_snapshot_and_ends_with_the_whole_log` requires the two to be equal. With four copies on one core
+all four failed, one with 13,962 entries and 10,707 receipts. The checker found no broken promise.
+
+**Cause.** The test's deadlines are 8 s, and the SDK's pipeline gives up 5 s after a deadline. It documents that this is not final, and that
+`Client::resolve` finds out. The lab never called that. So the test demanded every receipt within 13 s, which is a speed.
+That so little gets done on a starved machine is another bug, campaign-1.
+
+**Fix.** `check --resolve` asks for the final outcome of each transfer without a receipt, and the checker holds each answer against the log.
+The test keeps its load, faults and deadlines. It still requires exactly one verified receipt for each entry of the log, but accepts one that came late.
+It now also requires a proof of expiry for every other transfer, which it did not before.
+
+Three copies on one core then passed, with 1,130 to 2,912 late receipts each.
+
+**A second cause,** which we met once in 13 runs. The wiped validator replayed the whole log in 0.9 s, and so dropped the snapshot, as `Joiner::observe` means it to.
+The test then missed the line "starting again from a snapshot". Nothing outside the shipped program can decide that race. So the test now makes up to four runs, holds each to
+all its other assertions, and requires a join in one. That is weaker in one way: a join that only usually works would pass.
+`a_validator_that_joined_from_a_snapshot_is_ready_but_not_whole_until_it_has_refilled` holds the replay back, and requires the join every time.
+
+**Cost.** None to the product.
