@@ -24,6 +24,11 @@ pub enum Action<C> {
     /// Run this at the client's expense, where it may wait for the disk, and pass the result to
     /// [`Admission::on_looked_up`].
     LookUp(C, LookUp),
+    /// The same at our own expense. Skip it if the last of these is still running.
+    LookUpAgain(LookUp),
+    /// Have the validator confirm that it is current, and call [`Admission::on_current`]. If it is
+    /// known not to be, call [`Admission::on_behind`].
+    ConfirmCurrent,
     /// Submit these to the validator, and pass its verdicts to [`Admission::on_verdicts`].
     Submit {
         /// Names this submission in the validator's answer.

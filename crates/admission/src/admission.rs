@@ -4,13 +4,15 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use tidewater_protocol::{
-    Block, Parameters, Receipt, Timestamp, Transfer, TransferError, TransferId, ValidatorIndex,
+    Block, Epoch, Parameters, Receipt, Timestamp, Transfer, TransferError, TransferId,
+    ValidatorIndex,
 };
 use tidewater_replica::Screening;
 use tidewater_rpc::{Answer, Reason, Refusal};
 use tidewater_validator::{self as validator, ClientId};
 
-use crate::job::{Finding, Sound};
+use crate::held::{Doubt, Held};
+use crate::job::{Clue, Finding, Sound};
 use crate::queue::{Origin, Queue, Submission};
 use crate::spare_room::SpareRoom;
 use crate::triage::Triage;
@@ -21,6 +23,10 @@ use crate::{Action, Check, Checked, LookUp, LookedUp, Screen, Screened};
 pub const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// A block dated just before a transfer's deadline gets its receipts some time after it.
 const WAIT_PAST_DEADLINE: Duration = Duration::from_secs(3);
+/// How long a refusal waits for the validator to confirm that it is current.
+const LONGEST_HOLD: Duration = Duration::from_secs(1);
+/// The most waiters that one sweep has looked up again.
+const MAX_LOOKED_UP_AGAIN: usize = 1_024;
 
 const RETRY_WHEN_BUSY: Duration = Duration::from_millis(250);
 const RETRY_WHEN_BEHIND: Duration = Duration::from_secs(1);
@@ -53,6 +59,7 @@ pub struct Admission<C> {
     spare_room: SpareRoom,
     triage: Triage,
     waiters: Waiters<C>,
+    held: Held<C>,
     /// By ticket, what the validator has yet to give its verdict on. Never iterated.
     submitted: HashMap<u64, (Origin<C>, Vec<TransferId>)>,
     kept_apart_until: Timestamp,
@@ -69,6 +76,7 @@ impl<C: Clone> Admission<C> {
             spare_room: SpareRoom::new(parameters),
             triage: Triage::default(),
             waiters: Waiters::new(limits.waiting_transfers),
+            held: Held::new(),
             submitted: HashMap::new(),
             kept_apart_until: Timestamp(0),
             actions: Vec::new(),
@@ -83,6 +91,11 @@ impl<C: Clone> Admission<C> {
     /// Whether anybody waits for this transfer's receipt.
     pub fn is_awaited(&self, id: &TransferId) -> bool {
         self.waiters.contains(id)
+    }
+
+    /// Whether any refusal waits for [`Self::on_current`].
+    pub fn holds_refusals(&self) -> bool {
+        !self.held.is_empty()
     }
 
     /// A client has sent transfers, which are given here each with its id. If they are
@@ -123,77 +136,108 @@ impl<C: Clone> Admission<C> {
 
     /// Signatures have been checked.
     pub fn on_checked(&mut self, now: Timestamp, checked: Checked<C>) {
-        let Checked { submissions, verdicts, deadline_limit } = checked;
+        let Checked { submissions, verdicts, epoch, deadline_limit } = checked;
         if verdicts.iter().any(|verdict| matches!(verdict, Err(TransferError::BadSignature))) {
             self.kept_apart_until = now + KEPT_APART_FOR;
         }
         let mut verdicts = verdicts.into_iter();
-        for Submission { origin, transfers } in submissions {
-            let mut sound = Vec::with_capacity(transfers.len());
+        for Submission { mut origin, transfers } in submissions {
+            let (mut sound, mut faults) = (Vec::with_capacity(transfers.len()), Vec::new());
             for ((id, _), verdict) in transfers.into_iter().zip(&mut verdicts) {
-                match verdict {
-                    Err(error) => self.refuse(id, &origin.connection, error.into()),
+                match verdict.map_err(|error| Refusal::from(error).reason) {
+                    Err(reason) if reason.is_permanent() || reason == Reason::BadSignature => {
+                        self.refuse(id, &origin.connection, reason.into());
+                    }
+                    Err(reason) => faults.push((id, reason)),
                     Ok(_) if id.deadline() > deadline_limit => {
-                        self.refuse(id, &origin.connection, Reason::DeadlineTooFar.into());
+                        faults.push((id, Reason::DeadlineTooFar));
                     }
                     Ok(transfer) => sound.push((id, transfer)),
                 }
             }
-            self.start_waiting(origin, sound);
+            if !faults.is_empty()
+                && let Some(ticket) = self.start_waiting(&origin, &faults)
+            {
+                self.hold(now, Doubt::Unfit { epoch, ticket, origin: origin.split_off(0), faults });
+            }
+            self.screen(origin, sound, false);
         }
     }
 
     /// The ledger has been asked. Those that could still enter the log go to the validator.
-    pub fn on_screened(&mut self, now: Timestamp, is_caught_up: bool, screened: Screened<C>) {
-        let Screened { screen: Screen { ticket, origin, transfers: sound }, screenings } = screened;
-        // A validator that lags cannot tell what the ledger lacks.
-        let unless_behind = |reason: Reason| {
-            if is_caught_up { reason.into() } else { Refusal::behind(RETRY_WHEN_BEHIND) }
-        };
-        let (mut ids, mut transfers, mut repeats) = (Vec::new(), Vec::new(), Vec::new());
+    pub fn on_screened(&mut self, now: Timestamp, Screened { screen, screenings }: Screened<C>) {
+        let Screen { ticket, mut origin, transfers: sound, is_current } = screen;
+        let (mut new, mut repeats, mut doubted) = (Vec::new(), Vec::new(), Vec::new());
         for ((id, transfer), screening) in sound.into_iter().zip(screenings) {
-            match screening {
-                Screening::Logged(position) => repeats.push((id, Some(position))),
-                Screening::Late => repeats.push((id, None)),
-                _ if id.deadline() < now => {
-                    self.withdraw(id, ticket, unless_behind(Reason::DeadlinePassed));
-                }
-                Screening::NoWallet => {
-                    self.withdraw(id, ticket, unless_behind(Reason::UnknownSender));
-                }
-                Screening::WrongKey => self.withdraw(id, ticket, unless_behind(Reason::WrongKey)),
-                Screening::WouldBeRejected => {
-                    self.withdraw(id, ticket, unless_behind(Reason::WouldBeRejected));
-                }
-                Screening::New => {
-                    ids.push(id);
-                    transfers.push(transfer);
-                }
+            match (screening, objection(screening, id.deadline() < now)) {
+                (Screening::Logged(position), _) => repeats.push((id, Clue::Logged(position))),
+                (Screening::Late, _) => repeats.push((id, Clue::None)),
+                (_, Some(reason)) if is_current => self.withdraw(id, ticket, reason.into()),
+                (_, Some(_)) => doubted.push((id, transfer)),
+                (_, None) => new.push((id, transfer)),
             }
         }
         if !repeats.is_empty() {
-            self.actions
-                .push(Action::LookUp(origin.connection.clone(), LookUp { ticket, repeats }));
+            let look_up = LookUp { ticket: Some(ticket), repeats };
+            self.actions.push(Action::LookUp(origin.connection.clone(), look_up));
         }
-        if ids.is_empty() {
+        if !doubted.is_empty() {
+            let origin = origin.split_off(doubted.iter().map(|(_, it)| it.bytes().len()).sum());
+            let screen = Screen { ticket, origin, transfers: doubted, is_current };
+            self.hold(now, Doubt::Screened(screen));
+        }
+        if new.is_empty() {
             return self.queue.release(&origin);
         }
         let Origin { client, arrived_at, .. } = origin;
+        let (ids, transfers) = new.into_iter().unzip();
         self.submitted.insert(ticket, (origin, ids));
         self.actions.push(Action::Submit { ticket, client, arrived_at, transfers });
+    }
+
+    /// The validator, which is in `epoch`, has executed all that had been acked by `as_of`.
+    pub fn on_current(&mut self, as_of: Timestamp, epoch: Epoch) {
+        while let Some(doubt) = self.held.pop_since(as_of) {
+            match doubt {
+                Doubt::Screened(Screen { ticket, origin, mut transfers, .. }) => {
+                    // They need a ticket of their own: the validator may still have the old one.
+                    transfers.retain(|(id, _)| self.waiters.withdraw(*id, ticket).is_some());
+                    self.screen(origin, transfers, true);
+                }
+                Doubt::Unfit { epoch: checked_in, ticket, origin, faults }
+                    if checked_in == epoch =>
+                {
+                    let repeats =
+                        faults.into_iter().map(|(id, it)| (id, Clue::Unfit(it))).collect();
+                    let look_up = LookUp { ticket: Some(ticket), repeats };
+                    self.actions.push(Action::LookUp(origin.connection, look_up));
+                }
+                Doubt::Unfit { .. } => self.give_up(doubt),
+            }
+        }
+    }
+
+    /// The validator cannot confirm that it is current.
+    pub fn on_behind(&mut self) {
+        self.give_up_held_since(Timestamp::NEVER);
     }
 
     /// Repeats have been looked up.
     pub fn on_looked_up(&mut self, LookedUp { ticket, findings }: LookedUp) {
         for (id, finding) in findings {
-            match finding {
-                Finding::Receipt(receipt) => self.settle(*receipt),
-                Finding::NotYet => {} // It waits, like a new one.
-                Finding::Expired => self.withdraw(id, ticket, Reason::DeadlinePassed.into()),
-                Finding::Unreadable => {
-                    self.withdraw(id, ticket, Refusal::behind(RETRY_WHEN_BEHIND))
+            match (finding, ticket) {
+                (Finding::Receipt(receipt), _) => self.settle(*receipt),
+                (_, None) => {}
+                (Finding::NotYet, Some(ticket)) => self.waiters.mark_as_repeat(id, ticket),
+                (Finding::Refused(reason), Some(ticket)) => {
+                    self.withdraw(id, ticket, reason.into())
                 }
-                Finding::NotLookedUp => self.withdraw(id, ticket, Refusal::busy(RETRY_WHEN_BUSY)),
+                (Finding::Unreadable, Some(ticket)) => {
+                    self.withdraw(id, ticket, Refusal::behind(RETRY_WHEN_BEHIND));
+                }
+                (Finding::NotLookedUp, Some(ticket)) => {
+                    self.withdraw(id, ticket, Refusal::busy(RETRY_WHEN_BUSY));
+                }
             }
         }
     }
@@ -242,11 +286,48 @@ impl<C: Clone> Admission<C> {
         self.actions.extend(connections.zip(answers).map(|(to, it)| Action::Answer(to, it)));
     }
 
+    /// The validator has left the committee, and has dropped what it had taken. Nobody waits on.
+    pub fn leave_committee(&mut self) {
+        for (id, connection) in self.waiters.take_all() {
+            self.refuse(id, &connection, Refusal::behind(RETRY_WHEN_BEHIND));
+        }
+    }
+
     /// Ends the waits that are well past their deadlines, and those of clients that have left.
+    /// Looks for the receipts of some that remain: not every block's signatures come unasked.
     pub fn sweep(&mut self, now: Timestamp, is_closed: impl Fn(&C) -> bool) {
-        let overdue = self.waiters.sweep(now - WAIT_PAST_DEADLINE, is_closed);
-        let answers = overdue.into_iter().map(|(id, to)| Action::Answer(to, Answer::Pending(id)));
-        self.actions.extend(answers);
+        self.give_up_held_since(now - LONGEST_HOLD);
+        for (id, waiter) in self.waiters.sweep(now - WAIT_PAST_DEADLINE, is_closed) {
+            if waiter.is_repeat {
+                self.refuse(id, &waiter.connection, Refusal::behind(RETRY_WHEN_BEHIND));
+            } else {
+                self.actions.push(Action::Answer(waiter.connection, Answer::Pending(id)));
+            }
+        }
+        let waiting = self.waiters.next_long_waiting(MAX_LOOKED_UP_AGAIN);
+        if !waiting.is_empty() {
+            let repeats = waiting.into_iter().map(|id| (id, Clue::None)).collect();
+            self.actions.push(Action::LookUpAgain(LookUp { ticket: None, repeats }));
+        }
+    }
+
+    fn hold(&mut self, now: Timestamp, doubt: Doubt<C>) {
+        self.held.push(now, doubt);
+        self.actions.push(Action::ConfirmCurrent);
+    }
+
+    fn give_up_held_since(&mut self, time: Timestamp) {
+        while let Some(doubt) = self.held.pop_since(time) {
+            self.give_up(doubt);
+        }
+    }
+
+    fn give_up(&mut self, doubt: Doubt<C>) {
+        let (ticket, origin, ids) = doubt.into_parts();
+        self.queue.release(&origin);
+        for id in ids {
+            self.withdraw(id, ticket, Refusal::behind(RETRY_WHEN_BEHIND));
+        }
     }
 
     /// Refuses what is not worth its check, and returns the rest.
@@ -277,15 +358,22 @@ impl<C: Clone> Admission<C> {
         }
     }
 
-    fn start_waiting(&mut self, origin: Origin<C>, transfers: Vec<Sound>) {
-        if let Some(ticket) = self.waiters.add(transfers.iter().map(|it| it.0), &origin.connection)
-        {
-            return self.actions.push(Action::Screen(Screen { ticket, origin, transfers }));
+    fn screen(&mut self, origin: Origin<C>, transfers: Vec<Sound>, is_current: bool) {
+        match self.start_waiting(&origin, &transfers) {
+            Some(ticket) => {
+                self.actions.push(Action::Screen(Screen { ticket, origin, transfers, is_current }));
+            }
+            None => self.queue.release(&origin),
         }
-        self.queue.release(&origin);
-        for (id, _) in transfers {
-            self.refuse(id, &origin.connection, Refusal::busy(RETRY_WHEN_BUSY));
+    }
+
+    /// Returns their ticket, or refuses them all for lack of room.
+    fn start_waiting<T>(&mut self, origin: &Origin<C>, all: &[(TransferId, T)]) -> Option<u64> {
+        let ticket = self.waiters.add(all.iter().map(|(id, _)| *id), &origin.connection);
+        for (id, _) in all.iter().filter(|_| ticket.is_none()) {
+            self.refuse(*id, &origin.connection, Refusal::busy(RETRY_WHEN_BUSY));
         }
+        ticket
     }
 
     /// Refuses a transfer that has begun to wait, unless it has been answered since.
@@ -313,6 +401,17 @@ impl<C: Clone> Admission<C> {
     }
 }
 
+/// Why the ledger would not take a transfer, if it is not in the log.
+fn objection(screening: Screening, is_past_deadline: bool) -> Option<Reason> {
+    match screening {
+        _ if is_past_deadline => Some(Reason::DeadlinePassed),
+        Screening::NoWallet => Some(Reason::UnknownSender),
+        Screening::WrongKey => Some(Reason::WrongKey),
+        Screening::WouldBeRejected => Some(Reason::WouldBeRejected),
+        Screening::New | Screening::Logged(_) | Screening::Late => None,
+    }
+}
+
 fn explain(refusal: validator::Refusal) -> Refusal {
     match refusal {
         validator::Refusal::Busy { retry_after } => Refusal::busy(retry_after),
@@ -326,6 +425,21 @@ mod tests {
     use tidewater_testkit::{START, TestNetwork};
 
     use super::*;
+
+    #[test]
+    fn a_validator_that_leaves_the_committee_answers_all_who_wait() {
+        let (network, limits) = (TestNetwork::new(1), Limits::default());
+        let mut admission =
+            Admission::new(ValidatorIndex(0), network.committee.parameters(), limits);
+        let transfer = network.transfer(0, 1, 5);
+        admission.submit(START, ClientId(1), (), vec![(transfer.id(), transfer.clone())], false);
+        let checked = admission.next_check(START).run(&network.committee, START);
+        admission.on_checked(START, checked);
+        admission.leave_committee();
+        let behind = Answer::refused(transfer.id(), Refusal::behind(RETRY_WHEN_BEHIND));
+        assert!(matches!(admission.actions.last(), Some(Action::Answer((), it)) if *it == behind));
+        assert_eq!(admission.waiting(), 0);
+    }
 
     #[test]
     fn sheddable_transfers_get_only_the_room_that_others_leave() {

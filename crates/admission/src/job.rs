@@ -1,9 +1,10 @@
 //! The slow steps of admission. They need none of its state, so other threads can run them.
 
 use tidewater_protocol::{
-    Committee, Position, Receipt, Timestamp, Transfer, TransferError, TransferId, Verified,
+    Committee, Epoch, Position, Receipt, Timestamp, Transfer, TransferError, TransferId, Verified,
 };
 use tidewater_replica::{Lookup, ReadError, Reader, Screening};
+use tidewater_rpc::Reason;
 
 use crate::queue::{Origin, Submission};
 
@@ -22,6 +23,7 @@ pub struct Checked<C> {
     pub(crate) submissions: Vec<Submission<C>>,
     /// One for each transfer, in order.
     pub(crate) verdicts: Vec<Result<Verified<Transfer>, TransferError>>,
+    pub(crate) epoch: Epoch,
     pub(crate) deadline_limit: Timestamp,
 }
 
@@ -41,7 +43,12 @@ impl<C> Check<C> {
         };
         let verdicts = self.groups().flat_map(verify).collect();
         let deadline_limit = now + committee.parameters().max_deadline_ahead();
-        Checked { submissions: self.submissions, verdicts, deadline_limit }
+        Checked {
+            submissions: self.submissions,
+            verdicts,
+            epoch: committee.epoch(),
+            deadline_limit,
+        }
     }
 
     fn groups(&self) -> impl Iterator<Item = &[Submission<C>]> {
@@ -55,6 +62,8 @@ pub struct Screen<C> {
     pub(crate) ticket: u64,
     pub(crate) origin: Origin<C>,
     pub(crate) transfers: Vec<Sound>,
+    /// Whether the ledger is known to hold all that was acked before they came.
+    pub(crate) is_current: bool,
 }
 
 /// The result of a [`Screen`].
@@ -74,20 +83,29 @@ impl<C> Screen<C> {
 /// Finds the first receipts of transfers that were submitted again. It may read the disk.
 #[derive(Clone)]
 pub struct LookUp {
-    pub(crate) ticket: u64,
-    /// Each with its position in the log, if that is known.
-    pub(crate) repeats: Vec<(TransferId, Option<Position>)>,
+    /// Whom to refuse, if anybody. Without it, only receipts count.
+    pub(crate) ticket: Option<u64>,
+    pub(crate) repeats: Vec<(TransferId, Clue)>,
+}
+
+/// What is known of a transfer that is to be looked up.
+#[derive(Clone, Copy)]
+pub(crate) enum Clue {
+    None,
+    Logged(Position),
+    /// It is to be refused, unless it is in the log.
+    Unfit(Reason),
 }
 
 /// The result of a [`LookUp`].
 pub struct LookedUp {
-    pub(crate) ticket: u64,
+    pub(crate) ticket: Option<u64>,
     pub(crate) findings: Vec<(TransferId, Finding)>,
 }
 
 pub(crate) enum Finding {
     Receipt(Box<Receipt>),
-    Expired,
+    Refused(Reason),
     /// Its receipt is not signed yet, or its fate is still open.
     NotYet,
     Unreadable,
@@ -97,7 +115,7 @@ pub(crate) enum Finding {
 impl LookUp {
     /// Does the work.
     pub fn run(self, reader: &Reader) -> LookedUp {
-        self.conclude(|id, position| match find(reader, id, position) {
+        self.conclude(|id, clue| match find(reader, id, clue) {
             Ok(finding) => finding,
             Err(ReadError::Uncertified) => Finding::NotYet,
             Err(_) => Finding::Unreadable,
@@ -114,19 +132,20 @@ impl LookUp {
         self.conclude(|_, _| Finding::NotLookedUp)
     }
 
-    fn conclude(self, find: impl Fn(TransferId, Option<Position>) -> Finding) -> LookedUp {
-        let findings = self.repeats.into_iter().map(|(id, position)| (id, find(id, position)));
+    fn conclude(self, find: impl Fn(TransferId, Clue) -> Finding) -> LookedUp {
+        let findings = self.repeats.into_iter().map(|(id, clue)| (id, find(id, clue)));
         LookedUp { ticket: self.ticket, findings: findings.collect() }
     }
 }
 
-fn find(reader: &Reader, id: TransferId, position: Option<Position>) -> Result<Finding, ReadError> {
-    if let Some(position) = position {
+fn find(reader: &Reader, id: TransferId, clue: Clue) -> Result<Finding, ReadError> {
+    if let Clue::Logged(position) = clue {
         return Ok(Finding::Receipt(reader.receipt(position)?.into()));
     }
     Ok(match reader.transfer(id)? {
         Lookup::Settled(entry) => Finding::Receipt(entry.receipt.into()),
-        Lookup::Expired(_) => Finding::Expired,
+        _ if let Clue::Unfit(reason) = clue => Finding::Refused(reason),
+        Lookup::Expired(_) => Finding::Refused(Reason::DeadlinePassed),
         Lookup::Pending => Finding::NotYet,
     })
 }

@@ -10,10 +10,12 @@
 //! out. The server and the simulator both drive this very code.
 //!
 //! Each submitted transfer gets exactly one answer. A transfer starts to wait *before* the ledger
-//! is asked about it, so a block that is certified in between cannot miss it.
+//! is asked about it, so a block that is certified in between cannot miss it. It is refused for the
+//! ledger's state only once the validator has confirmed that this state is current.
 
 mod action;
 mod admission;
+mod held;
 mod job;
 mod queue;
 mod spare_room;

@@ -35,6 +35,14 @@ pub(crate) struct Origin<C> {
     size_bytes: usize,
 }
 
+impl<C: Clone> Origin<C> {
+    /// The same origin, for some of the transfers. It takes `size_bytes` of the room with it.
+    pub fn split_off(&mut self, size_bytes: usize) -> Self {
+        self.size_bytes -= size_bytes;
+        Self { connection: self.connection.clone(), size_bytes, ..*self }
+    }
+}
+
 /// Submissions that are being gathered for one check.
 pub(crate) struct Group<C> {
     submissions: Vec<Submission<C>>,

@@ -50,6 +50,9 @@ pub trait Backend: Send + Sync + 'static {
     /// What is in force and what is pending, after the last block that it has executed.
     fn governance(&self) -> Arc<Governance>;
 
+    /// Resolves once it has executed all that had been acked, anywhere, when this was called.
+    async fn confirm_current(&self) -> Result<(), Unavailable>;
+
     /// Every handover that it has synced.
     fn epochs(&self) -> Epochs;
 

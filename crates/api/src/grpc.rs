@@ -123,7 +123,7 @@ impl Tidewater for Grpc {
         &self,
         request: Request<proto::GetGovernanceRequest>,
     ) -> Reply<proto::GetGovernanceResponse> {
-        Ok(Response::new(open(request).0.governance()?.as_ref().into()))
+        Ok(Response::new(open(request).0.governance().await?.as_ref().into()))
     }
 
     async fn get_status(

@@ -33,6 +33,8 @@ const RAW_PAGE_READS: usize = 128;
 const TEXT_BYTES_PER_OVERHEAD: usize = 2_048;
 /// An entry is in the log a moment before its proof is ready.
 const PROOF_WAIT: Duration = Duration::from_millis(20);
+/// A stream that has had nothing to give for this long ends, unless the log has nothing more.
+const STREAM_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The API as one call sees it.
 #[derive(Clone)]
@@ -76,15 +78,11 @@ impl Service {
         Ok(self.backend.status())
     }
 
-    pub fn governance(&self) -> Result<Arc<Governance>, CallError> {
-        let governance = self.backend.governance();
-        self.call
-            .pay_for_reads(1 + codec::encoded_size(&governance) / GOVERNANCE_BYTES_PER_READ)?;
-        if self.backend.status().caught_up {
-            Ok(governance)
-        } else {
-            Err(Unavailable::Behind.into())
-        }
+    pub async fn governance(&self) -> Result<Arc<Governance>, CallError> {
+        let size_bytes = codec::encoded_size(&self.backend.governance());
+        self.call.pay_for_reads(1 + size_bytes / GOVERNANCE_BYTES_PER_READ)?;
+        self.backend.confirm_current().await?;
+        Ok(self.backend.governance())
     }
 
     pub async fn transfer(&self, id: TransferId) -> Result<Lookup, CallError> {
@@ -94,7 +92,7 @@ impl Service {
 
     pub async fn balance(&self, query: BalanceQuery) -> Result<BalanceAnswer, CallError> {
         self.call.pay_for_reads(1)?;
-        self.check_currency(query.currency)?;
+        self.check_currency(query.currency).await?;
         if query.next.is_some() && query.height.is_none() {
             return Err(CallError::Malformed("`next` needs a height".into()));
         }
@@ -103,21 +101,23 @@ impl Service {
 
     pub async fn settings(&self, query: SettingsQuery) -> Result<SettingsAnswer, CallError> {
         self.call.pay_for_reads(1)?;
-        self.check_currency(query.currency)?;
+        self.check_currency(query.currency).await?;
         Ok(self.backend.settings(&self.caller, query).await?)
     }
 
-    /// A signed 0 in a mistyped currency would look like an empty account.
-    fn check_currency(&self, currency: Currency) -> Result<(), CallError> {
-        let governance = self.backend.governance();
-        let is_carried =
-            governance.configuration().currencies.iter().any(|it| it.currency == currency);
+    /// A signed 0 in a mistyped currency would look like an empty account. But a validator that
+    /// lags may not know of one that has been added.
+    async fn check_currency(&self, currency: Currency) -> Result<(), CallError> {
+        let carries = |governance: Arc<Governance>| {
+            governance.configuration().currencies.iter().any(|it| it.currency == currency)
+        };
+        let is_carried = carries(self.backend.governance()) || carries(self.governance().await?);
         if is_carried { Ok(()) } else { Err(CallError::UnknownCurrency(currency)) }
     }
 
     pub async fn statement(&self, query: StatementQuery) -> Result<StatementPage, CallError> {
         let limit = page_limit(query.limit, MAX_STATEMENT_RECORDS);
-        self.check_currency(query.currency)?;
+        self.check_currency(query.currency).await?;
         let page = self.backend.statement(&self.caller, StatementQuery { limit, ..query });
         let mut page = self.paid_in_advance(limit, page, |page| page.records.len()).await?;
         keep_period(&mut page, &query);
@@ -183,7 +183,28 @@ impl Service {
         })
     }
 
+    /// A client must be able to tell a validator that cannot follow from an idle network.
     async fn next_page(&self, from: Position, proofs: bool) -> Result<Vec<LogRecord>, CallError> {
+        let mut page = std::pin::pin!(self.wait_for_page(from, proofs));
+        let mut was_at_end = true;
+        loop {
+            if let Ok(page) = tokio::time::timeout(STREAM_PATIENCE, &mut page).await {
+                return page;
+            }
+            // An entry that has only just come gets its time too.
+            let status = self.backend.status();
+            if !status.caught_up || !was_at_end {
+                return Err(Unavailable::Behind.into());
+            }
+            was_at_end = status.log_length <= from;
+        }
+    }
+
+    async fn wait_for_page(
+        &self,
+        from: Position,
+        proofs: bool,
+    ) -> Result<Vec<LogRecord>, CallError> {
         loop {
             self.backend.wait_for_position(from).await;
             let wait = match self.log(LogQuery { from, limit: MAX_PAGE_RECORDS, proofs }).await {

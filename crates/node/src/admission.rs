@@ -10,9 +10,10 @@ use parking_lot::Mutex;
 use tidewater_admission::{Action, Admission, LookUp, SWEEP_INTERVAL};
 use tidewater_api::{Answer, Answers, Caller};
 use tidewater_protocol::{
-    Block, CertifiedResults, Committee, Receipt, Timestamp, Transfer, Verified,
+    Block, CertifiedResults, Committee, Epoch, Receipt, Timestamp, Transfer, Verified,
 };
-use tidewater_validator::{ClientId, Refusal};
+use tidewater_validator::{ClientId, Input, Refusal};
+use tokio::sync::Semaphore;
 
 use crate::clock::Clock;
 use crate::mailboxes::{Arrival, Mailboxes};
@@ -30,6 +31,8 @@ pub(crate) struct AdmissionDriver {
     queries: Queries,
     mailboxes: Arc<Mailboxes>,
     metrics: Arc<Metrics>,
+    /// One look-up at a time is at our own expense.
+    own_look_ups: Arc<Semaphore>,
 }
 
 impl AdmissionDriver {
@@ -46,6 +49,7 @@ impl AdmissionDriver {
             queries: queries.clone(),
             mailboxes: mailboxes.clone(),
             metrics: metrics.clone(),
+            own_look_ups: Arc::new(Semaphore::new(1)),
         })
     }
 
@@ -77,8 +81,21 @@ impl AdmissionDriver {
         self.step(|machine, now| machine.on_verdicts(now, ticket, verdicts));
     }
 
-    pub(crate) fn enter_epoch(&self, seat: &Seat) {
-        self.machine.lock().enter_epoch(seat.me(), seat.committee.parameters());
+    /// Screening may wait for the ledger's lock, which the core must not.
+    pub(crate) fn on_current(self: &Arc<Self>, as_of: Timestamp, epoch: Epoch) {
+        if self.machine.lock().holds_refusals() {
+            let this = self.clone();
+            self.queries.run_blocking(move || this.step(|it, _| it.on_current(as_of, epoch)));
+        }
+    }
+
+    pub(crate) fn enter_epoch(self: &Arc<Self>, seat: &Seat) {
+        self.step(|machine, _| {
+            machine.enter_epoch(seat.me(), seat.committee.parameters());
+            if !seat.is_member() {
+                machine.leave_committee();
+            }
+        });
     }
 
     pub(crate) fn on_committed(self: &Arc<Self>, block: &Block) {
@@ -126,6 +143,15 @@ impl AdmissionDriver {
         self.step(|machine, _| machine.on_looked_up(looked_up));
     }
 
+    fn look_up_again(self: &Arc<Self>, look_up: LookUp) {
+        let Ok(turn) = self.own_look_ups.clone().try_acquire_owned() else { return };
+        let this = self.clone();
+        self.queries.run_blocking(move || {
+            let (_until_done, looked_up) = (turn, look_up.run(&this.queries.reader));
+            this.step(|machine, _| machine.on_looked_up(looked_up));
+        });
+    }
+
     fn step<T>(self: &Arc<Self>, event: impl FnOnce(&mut Admission<Answers>, Timestamp) -> T) -> T {
         let mut machine = self.machine.lock();
         let result = event(&mut machine, self.clock.now());
@@ -152,13 +178,17 @@ impl AdmissionDriver {
                 self.queries.after(delay, move || mailboxes.workers.push_admission());
             }
             Action::Screen(screen) => {
-                let is_caught_up = self.queries.is_caught_up();
                 let screened = screen.run(&self.queries.reader);
-                self.step(|machine, now| machine.on_screened(now, is_caught_up, screened));
+                self.step(|machine, now| machine.on_screened(now, screened));
             }
             Action::LookUp(answers, look_up) => {
                 self.queries.spawn(self.clone().look_up(answers.caller().clone(), look_up));
             }
+            Action::LookUpAgain(look_up) => self.look_up_again(look_up),
+            Action::ConfirmCurrent if self.queries.seems_current() => {
+                self.mailboxes.tell_core(Input::ConfirmCurrent);
+            }
+            Action::ConfirmCurrent => self.step(|machine, _| machine.on_behind()),
             Action::Submit { ticket, client, arrived_at, transfers } => {
                 let arrival = Arrival::Transfers { ticket, client, arrived_at, transfers };
                 self.mailboxes.core.put(|inbox| inbox.push(arrival));

@@ -1,7 +1,7 @@
 //! The validator as the client API sees it.
 //!
 //! What is in the log is true for ever, so it is told even by a validator that lags. What is
-//! *not* there, and what is the latest, only one that has caught up may say.
+//! *not* there, and what is the latest, it says only once it has confirmed that it is current (C8).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +16,7 @@ use tidewater_protocol::{
     Transfer, TransferId,
 };
 use tidewater_replica::{self as replica, Entry, ReadError, Reader};
+use tidewater_validator::Input;
 
 use crate::history;
 use crate::parts::Parts;
@@ -24,6 +25,8 @@ use crate::setup::Seat;
 /// Two seconds in all: several of the validator's requests for signatures.
 const SIGNATURE_POLLS: usize = 100;
 const SIGNATURE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Several round trips to a quorum, or a handover.
+const CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
 
 pub(crate) struct NodeBackend(pub(crate) Arc<Parts>);
 
@@ -37,6 +40,19 @@ impl Backend for NodeBackend {
         self.0.queries.reader.governance()
     }
 
+    async fn confirm_current(&self) -> Result<(), Unavailable> {
+        if !self.0.queries.seems_current() {
+            return Err(Unavailable::Behind);
+        }
+        let (asked_at, mut as_of) = (self.0.clock.now(), self.0.current_as_of.subscribe());
+        self.0.mailboxes.tell_core(Input::ConfirmCurrent);
+        let confirmed = as_of.wait_for(|as_of| *as_of >= asked_at);
+        match tokio::time::timeout(CONFIRMATION_WAIT, confirmed).await {
+            Ok(Ok(_)) => Ok(()),
+            _ => Err(Unavailable::Behind),
+        }
+    }
+
     fn epochs(&self) -> Epochs {
         self.0.queries.reader.epochs()
     }
@@ -46,7 +62,13 @@ impl Backend for NodeBackend {
     }
 
     async fn transfer(&self, caller: &Caller, id: TransferId) -> Result<Lookup, Unavailable> {
-        Ok(once_signed(|| self.look_up(caller, id)).await?.unwrap_or(Lookup::Behind))
+        let look_up =
+            async || Ok(once_signed(|| self.look_up(caller, id)).await?.unwrap_or(Lookup::Behind));
+        match look_up().await? {
+            Lookup::Pending if self.confirm_current().await.is_err() => Ok(Lookup::Behind),
+            Lookup::Pending => look_up().await,
+            lookup => Ok(lookup),
+        }
     }
 
     async fn balance(
@@ -54,7 +76,9 @@ impl Backend for NodeBackend {
         caller: &Caller,
         query: BalanceQuery,
     ) -> Result<BalanceAnswer, Unavailable> {
-        self.require_caught_up(query.height.is_none())?;
+        if query.height.is_none() {
+            self.confirm_current().await?;
+        }
         self.read(caller, move |reader, seat| {
             let BalanceQuery { wallet, currency, height, next, .. } = query;
             let (balance, cursor) = match height.zip(next) {
@@ -72,7 +96,9 @@ impl Backend for NodeBackend {
         caller: &Caller,
         query: SettingsQuery,
     ) -> Result<SettingsAnswer, Unavailable> {
-        self.require_caught_up(query.height.is_none())?;
+        if query.height.is_none() {
+            self.confirm_current().await?;
+        }
         self.read(caller, move |reader, seat| {
             let settings = reader.settings(query.wallet, query.currency, query.height)?;
             let share = query.signed.then(|| sign(seat, &settings)).transpose()?;
@@ -87,7 +113,11 @@ impl Backend for NodeBackend {
             entries => Ok(Some(records(entries?, query.proofs))),
         };
         let page = once_signed(|| self.read(caller, read)).await?.ok_or(Unavailable::Behind)?;
-        self.require_caught_up(page.is_empty()).map(|()| page)
+        if !page.is_empty() {
+            return Ok(page);
+        }
+        self.confirm_current().await?;
+        once_signed(|| self.read(caller, read)).await?.ok_or(Unavailable::Behind)
     }
 
     async fn wait_for_position(&self, position: Position) {
@@ -104,8 +134,16 @@ impl Backend for NodeBackend {
         caller: &Caller,
         query: StatementQuery,
     ) -> Result<StatementPage, Unavailable> {
-        self.require_caught_up(query.cursor.is_none())?;
-        let StatementQuery { wallet, currency, cursor, limit, proofs, .. } = query;
+        let StatementQuery { wallet, currency, mut cursor, limit, proofs, .. } = query;
+        if cursor.is_none() {
+            self.confirm_current().await?;
+            // Fixed once, or a busy wallet would have a newer, unsigned entry at every poll.
+            let latest = move |reader: &Reader, _: &_| reader.balance(wallet, currency, None);
+            (_, cursor) = self.read(caller, latest).await?;
+        }
+        if cursor.is_none() {
+            return Ok(StatementPage { records: Vec::new(), next_cursor: None });
+        }
         let read = |limit| {
             self.read(caller, move |reader, _| {
                 match reader.statement(wallet, currency, cursor, limit) {
@@ -125,7 +163,8 @@ impl Backend for NodeBackend {
 
     async fn blocks(&self, caller: &Caller, from: Height) -> Result<BlockPage, Unavailable> {
         let store = self.0.store.clone();
-        self.read(caller, move |_, _| Ok(history::blocks(&store, from))).await?
+        self.read(caller, move |reader, _| Ok(history::blocks(&store, from, reader.head().height)))
+            .await?
     }
 
     async fn batches(
@@ -138,6 +177,7 @@ impl Backend for NodeBackend {
     }
 
     fn status(&self) -> NodeStatus {
+        let caught_up = self.0.queries.seems_current();
         let connected = self.0.links.statistics().filter(|(_, peer)| peer.is_connected()).count();
         let status = self.0.queries.progress.borrow().status.clone();
         let (head, history) = (self.0.queries.reader.head(), self.0.history());
@@ -146,7 +186,7 @@ impl Backend for NodeBackend {
             network: seat.committee.network(),
             epoch: seat.committee.epoch(),
             validator: seat.me(),
-            caught_up: status.readiness.is_caught_up() && seat.is_member(),
+            caught_up,
             round: status.ordering.round,
             committed_height: status.committed.height.max(head.height),
             executed_height: head.height,
@@ -168,7 +208,6 @@ impl NodeBackend {
         caller: &Caller,
         id: TransferId,
     ) -> Result<Option<Lookup>, Unavailable> {
-        let is_caught_up = self.0.queries.is_caught_up();
         self.read(caller, move |reader, seat| {
             Ok(Some(match reader.transfer(id) {
                 Ok(replica::Lookup::Settled(entry)) => {
@@ -177,7 +216,7 @@ impl NodeBackend {
                 Ok(replica::Lookup::Expired(it)) if seat.is_member() => {
                     Lookup::Expired(sign(seat, &it)?)
                 }
-                Ok(replica::Lookup::Pending) if is_caught_up => Lookup::Pending,
+                Ok(replica::Lookup::Pending) => Lookup::Pending,
                 Err(ReadError::Uncertified) => return Ok(None),
                 _ => Lookup::Behind,
             }))
@@ -193,11 +232,6 @@ impl NodeBackend {
     ) -> Result<T, Unavailable> {
         let parts = self.0.clone();
         caller.read(move || read(&parts.queries.reader, &parts.seat())).await?.map_err(explain)
-    }
-
-    fn require_caught_up(&self, is_about_the_present: bool) -> Result<(), Unavailable> {
-        let is_stale = is_about_the_present && !self.0.queries.is_caught_up();
-        if is_stale { Err(Unavailable::Behind) } else { Ok(()) }
     }
 }
 

@@ -8,8 +8,25 @@ use tidewater_storage::{Error, Store};
 const BLOCK_PAGE_BYTES: usize = 64 << 10;
 const BATCH_PAGE_BYTES: usize = 1 << 20;
 
-pub(crate) fn blocks(store: &Store, from: Height) -> Result<BlockPage, Unavailable> {
-    let (blocks, proof) = store.final_blocks_from(from, BLOCK_PAGE_BYTES).map_err(unreadable)?;
+/// Ends at or below `executed`. A block that is only committed may lie beyond its epoch's last
+/// (H1), and another block would then take its height.
+pub(crate) fn blocks(
+    store: &Store,
+    from: Height,
+    executed: Height,
+) -> Result<BlockPage, Unavailable> {
+    let (mut blocks, mut proof) =
+        store.final_blocks_from(from, BLOCK_PAGE_BYTES).map_err(unreadable)?;
+    if proof.is_some() && blocks.last().is_some_and(|last| last.height() > executed) {
+        blocks.retain(|block| block.height() <= executed);
+        while let Some(last) = blocks.last() {
+            proof = store.commit_proof(last.height()).map_err(unreadable)?;
+            if proof.is_some() {
+                break;
+            }
+            blocks.pop();
+        }
+    }
     if blocks.is_empty() {
         return Err(Unavailable::Behind);
     }

@@ -85,8 +85,8 @@ impl Node {
 
         let made = runtime.block_on(async { before_joining() }).map_err(NodeError::System)?;
         let (mailboxes, metrics) = <(Arc<Mailboxes>, Arc<Metrics>)>::default();
-        let (publisher, progress) = watch::channel(Progress::new(Status::default()));
-        let queries = Queries::new(reader, progress, runtime.handle().clone());
+        let (publisher, progress) = watch::channel(Progress::new(Status::default(), false));
+        let queries = Queries::new(reader, progress, &clock, runtime.handle().clone());
         let admission = Admission::new(seat.me(), committee.parameters(), memory.sizes.admission);
         let admission = AdmissionDriver::new(admission, &clock, &queries, &mailboxes, &metrics);
         let decoder = Decoder { mailboxes: mailboxes.clone(), metrics: metrics.clone() };
@@ -101,6 +101,7 @@ impl Node {
             roster: Mutex::new((committee.epoch(), Vec::new())),
             executor: Mutex::new(executor),
             memory,
+            current_as_of: watch::Sender::default(),
             clock,
             mailboxes,
             metrics,

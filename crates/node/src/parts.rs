@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_links::Links;
-use tidewater_protocol::{Committee, Epoch, Member};
+use tidewater_protocol::{Committee, Epoch, Member, Timestamp};
 use tidewater_replica::Executor;
 use tidewater_storage::Store;
 use tidewater_validator::HistoryStatus;
+use tokio::sync::watch;
 
 use crate::admission::AdmissionDriver;
 use crate::clock::Clock;
@@ -31,6 +32,8 @@ pub(crate) struct Parts {
     /// Held by its thread for each block, and by the core between two epochs.
     pub(crate) executor: Mutex<Executor>,
     pub(crate) memory: MemoryPlan,
+    /// All that had been acked by this time has been executed here (C8).
+    pub(crate) current_as_of: watch::Sender<Timestamp>,
     pub(crate) clock: Arc<Clock>,
     pub(crate) mailboxes: Arc<Mailboxes>,
     pub(crate) metrics: Arc<Metrics>,

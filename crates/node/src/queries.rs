@@ -1,5 +1,6 @@
 //! What the client side of the node can ask of the validator side, without ever delaying it.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_replica::Reader;
@@ -7,18 +8,21 @@ use tidewater_validator::Status;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+use crate::clock::Clock;
+
 /// The core reports at least once a second, so this long without a report means that it hangs.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
 
 /// The status that the core last published.
 pub(crate) struct Progress {
     pub(crate) status: Status,
+    is_member: bool,
     published: Instant,
 }
 
 impl Progress {
-    pub(crate) fn new(status: Status) -> Self {
-        Self { status, published: Instant::now() }
+    pub(crate) fn new(status: Status, is_member: bool) -> Self {
+        Self { status, is_member, published: Instant::now() }
     }
 
     pub(crate) fn is_stuck(&self) -> bool {
@@ -30,6 +34,7 @@ impl Progress {
 pub(crate) struct Queries {
     pub(crate) reader: Reader,
     pub(crate) progress: watch::Receiver<Progress>,
+    clock: Arc<Clock>,
     runtime: Handle,
 }
 
@@ -37,13 +42,21 @@ impl Queries {
     pub(crate) fn new(
         reader: Reader,
         progress: watch::Receiver<Progress>,
+        clock: &Arc<Clock>,
         runtime: Handle,
     ) -> Self {
-        Self { reader, progress, runtime }
+        Self { reader, progress, clock: clock.clone(), runtime }
     }
 
+    /// The status runs out by itself, so that a core that has paused or hangs vouches for nothing.
     pub(crate) fn is_caught_up(&self) -> bool {
-        self.progress.borrow().status.readiness.is_caught_up()
+        let (now, Progress { status, .. }) = (self.clock.now(), &*self.progress.borrow());
+        status.readiness.is_caught_up() && now < status.silent_from
+    }
+
+    /// Whether it has caught up as a member. A guest only polls for commits, and is always late.
+    pub(crate) fn seems_current(&self) -> bool {
+        self.is_caught_up() && self.progress.borrow().is_member
     }
 
     /// Does something brief after `delay`, with no thread waiting meanwhile.
@@ -52,6 +65,11 @@ impl Queries {
             tokio::time::sleep(delay).await;
             act();
         });
+    }
+
+    /// Does something that may wait for a lock or the disk, on a thread of its own.
+    pub(crate) fn run_blocking(&self, work: impl FnOnce() + Send + 'static) {
+        self.runtime.spawn_blocking(work);
     }
 
     /// Runs a task beside the client API.

@@ -14,7 +14,7 @@ use tidewater_protocol::{
 use tidewater_testkit::{START, TestNetwork};
 use tidewater_validator::{
     CatchUpMessage, Description, HandoverMessage, HistoryMessage, HistoryReply, HistoryRequest,
-    Manifest, Message, RecordPiece, ResultsMessage,
+    Manifest, Message, ReadIndexMessage, RecordPiece, ResultsMessage,
 };
 
 struct Story {
@@ -158,6 +158,8 @@ impl Story {
             ResultsMessage::Certificates(vec![certified]).into(),
             HandoverMessage::Share(self.signed(handover).share.signature).into(),
             HandoverMessage::Declaration(declaration).into(),
+            ReadIndexMessage::Request(START).into(),
+            ReadIndexMessage::Reply(START, height).into(),
         ]
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    BatchHeader, Block, CertifiedResults, Height, Recipients, ValidatorIndex, Verified,
+    BatchHeader, Block, CertifiedResults, Height, Recipients, Timestamp, ValidatorIndex, Verified,
 };
 
 use crate::{Assignment, Carryover, Evidence, Job, Message, Read, Readiness, VotingRecord, Write};
@@ -72,6 +72,8 @@ pub enum Event {
     ResultsCertified(Verified<CertifiedResults>),
     /// The validator's readiness changed.
     Readiness(Readiness),
+    /// All that had been acked anywhere by this time, on its own clock, is executed here (C8).
+    Current(Timestamp),
     /// A peer sends too much, and its batch lane is not to be read for this long.
     Flood(ValidatorIndex, Duration),
     /// A validator was caught in a lie that anyone can check.

@@ -37,6 +37,8 @@ pub enum Input {
     Epochs(Epochs),
     /// Our own signed declaration that we are ready for a pending change, to be put in the log.
     Declare(Transfer),
+    /// Somebody waits for an [`Event::Current`](crate::Event) as of now, or later.
+    ConfirmCurrent,
     /// A job finished.
     Done(JobOutcome),
     /// The voting records up to this sequence number are synced.

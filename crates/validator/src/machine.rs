@@ -48,6 +48,8 @@ impl Default for Config {
 pub struct Status {
     /// Whether it takes transfers.
     pub readiness: Readiness,
+    /// From this time on it is behind, unless it has seen another commit.
+    pub silent_from: Timestamp,
     /// The newest final block.
     pub committed: Tip,
     /// The newest executed block.

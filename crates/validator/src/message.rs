@@ -5,7 +5,9 @@ use tidewater_dissemination as dissemination;
 use tidewater_ordering as ordering;
 use tidewater_protocol::{BatchHeader, Lane, codec};
 
-use crate::{CatchUpMessage, HandoverMessage, HistoryMessage, HistoryReply, ResultsMessage};
+use crate::{
+    CatchUpMessage, HandoverMessage, HistoryMessage, HistoryReply, ReadIndexMessage, ResultsMessage,
+};
 
 /// How the encoding of a push begins: it is the first kind of message of the first group.
 const PUSH_TAGS: [u8; 2] = [0, 0];
@@ -25,6 +27,8 @@ pub enum Message {
     History(HistoryMessage),
     /// About the end of the epoch.
     Handover(HandoverMessage),
+    /// About whether a validator is current.
+    ReadIndex(ReadIndexMessage),
 }
 
 impl Message {
@@ -37,6 +41,7 @@ impl Message {
             | Self::History(HistoryMessage::Reply(_)) => Lane::Repair,
             Self::CatchUp(CatchUpMessage::Request(_) | CatchUpMessage::AncestorsRequest(_))
             | Self::Handover(_)
+            | Self::ReadIndex(_)
             | Self::Results(_)
             | Self::History(HistoryMessage::Request(_) | HistoryMessage::Whole(_)) => Lane::Control,
         }
@@ -71,6 +76,8 @@ impl Message {
             Self::CatchUp(CatchUpMessage::Ancestors(_)) => "ancestors",
             Self::Handover(HandoverMessage::Share(_)) => "handover-share",
             Self::Handover(HandoverMessage::Declaration(_)) => "declaration",
+            Self::ReadIndex(ReadIndexMessage::Request(_)) => "read-index-request",
+            Self::ReadIndex(ReadIndexMessage::Reply(..)) => "read-index",
             Self::Results(ResultsMessage::Shares(_)) => "result-shares",
             Self::Results(ResultsMessage::Request(_)) => "results-request",
             Self::Results(ResultsMessage::Certificates(_)) => "results",
@@ -99,6 +106,12 @@ impl From<HandoverMessage> for Message {
 impl From<HistoryMessage> for Message {
     fn from(message: HistoryMessage) -> Self {
         Self::History(message)
+    }
+}
+
+impl From<ReadIndexMessage> for Message {
+    fn from(message: ReadIndexMessage) -> Self {
+        Self::ReadIndex(message)
     }
 }
 

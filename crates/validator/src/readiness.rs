@@ -47,12 +47,14 @@ impl Readiness {
     }
 }
 
-/// What readiness is judged by. A member compares no clock of its own with a peer's.
+/// What readiness is judged by.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ReadinessTracker {
     /// The first committed block known to be newer than our start.
     rejoined_at: Option<Height>,
     silent_from: Timestamp,
+    /// The last silence ends with the execution of a block that is dated no earlier.
+    resumes_at: Timestamp,
     disk_full_until: Timestamp,
     readiness: Readiness,
 }
@@ -67,15 +69,25 @@ impl ReadinessTracker {
         self.rejoined_at.is_some()
     }
 
-    pub fn on_committed(&mut self, now: Timestamp) {
-        self.silent_from = now + MAX_SILENCE;
+    pub fn silent_from(&self) -> Timestamp {
+        self.silent_from
+    }
+
+    /// A commit may have waited in a socket, or come by catch-up. So it counts from its block's
+    /// date, give or take what two clocks can differ by, and only a fresh one ends a silence.
+    pub fn on_committed(&mut self, now: Timestamp, committed: Tip, skew: Duration) {
+        let fresh_until = committed.timestamp + skew * 2;
+        if now >= self.silent_from {
+            self.resumes_at = if now <= fresh_until { committed.timestamp } else { now };
+        }
+        self.silent_from = now.min(fresh_until) + MAX_SILENCE;
     }
 
     /// A follower hears no votes. All that shows it to be current is the date of a new commit.
     pub fn on_followed(&mut self, now: Timestamp, committed: Tip) {
         if now.since(committed.timestamp) < MAX_SILENCE {
             self.on_rejoined(committed.height);
-            self.on_committed(now);
+            self.silent_from = now + MAX_SILENCE;
         }
     }
 
@@ -102,6 +114,7 @@ impl ReadinessTracker {
         let readiness = if self.rejoined_at.is_none_or(|height| executed.height < height) {
             Readiness::Starting
         } else if now >= self.silent_from
+            || executed.timestamp < self.resumes_at
             || lag > MAX_EXECUTION_LAG
             || proven > committed.height + MAX_BLOCKS_MISSED
         {
@@ -120,5 +133,38 @@ impl ReadinessTracker {
             Readiness::DiskFull => self.disk_full_until,
             Readiness::Ready => self.silent_from,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_testkit::START;
+
+    use super::*;
+    use crate::Restored;
+
+    /// Commits and executes blocks, each given as its date and its arrival in seconds, and tells
+    /// after which of them the validator calls itself caught up.
+    fn caught_up_after<const N: usize>(commits: [(u64, u64); N]) -> [bool; N] {
+        let (mut tracker, at) = (ReadinessTracker::default(), |s| START + Duration::from_secs(s));
+        tracker.on_rejoined(Height(0));
+        commits.map(|(dated, arrived)| {
+            let chain =
+                Chain::new(&Restored { executed_timestamp: at(dated), ..Restored::default() });
+            tracker.on_committed(at(arrived), chain.committed(), Duration::from_secs(1));
+            tracker.review(at(arrived), &chain, Height(0));
+            tracker.readiness().is_caught_up()
+        })
+    }
+
+    #[test]
+    fn c5_commits_that_waited_during_a_pause_do_not_end_it() {
+        let commits = [(0, 0), (2, 30), (26, 30), (29, 30), (31, 31)];
+        assert_eq!(caught_up_after(commits), [true, false, false, false, true]);
+    }
+
+    #[test]
+    fn c5_the_first_commit_after_an_outage_of_the_network_does() {
+        assert_eq!(caught_up_after([(0, 0), (29, 30)]), [true, true]);
     }
 }

@@ -54,6 +54,22 @@ impl Caller {
             reads.take(started.elapsed().div_duration_f64(TIME_PER_READ) as usize);
             outcome
         });
-        running.await.map_err(|error| Unavailable::Storage(error.to_string()))
+        running.await.map_err(|error| match error.is_cancelled() {
+            true => Unavailable::Behind, // The validator is stopping, and its disk is not at fault.
+            false => Unavailable::Storage(error.to_string()),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_that_a_stop_cancels_is_not_blamed_on_the_disk() {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let handle = runtime.handle().clone();
+        drop(runtime);
+        assert_eq!(handle.block_on(Caller::local().read(|| ())), Err(Unavailable::Behind));
     }
 }

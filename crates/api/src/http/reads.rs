@@ -253,7 +253,7 @@ pub(super) async fn status(Extension(service): Extension<Service>) -> Reply<Node
 pub(super) async fn governance(
     Extension(service): Extension<Service>,
 ) -> Result<Response, CallError> {
-    Ok(Json(&*service.governance()?).into_response())
+    Ok(Json(&*service.governance().await?).into_response())
 }
 
 /// Read the genesis file.

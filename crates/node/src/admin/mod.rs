@@ -75,6 +75,7 @@ async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
         Readiness::Starting => "starting\n",
         Readiness::Behind => "behind\n",
         Readiness::DiskFull => "disk full\n",
+        Readiness::Ready if !admin.parts.queries.is_caught_up() => "behind\n",
         Readiness::Ready if !admin.parts.seat().is_member() => "following\n",
         Readiness::Ready => return (StatusCode::OK, "ready\n"),
     };

@@ -39,6 +39,8 @@ pub(crate) struct Inbox {
     connected: BTreeSet<ValidatorIndex>,
     /// The newest that the links have verified.
     epochs: Option<Epochs>,
+    /// However many readers wait, the core is told once.
+    is_confirmation_wanted: bool,
     lanes: [Turns<ValidatorIndex, Arrival>; 3],
     transfers: VecDeque<Arrival>,
     /// How many have been pushed since the core last looked.
@@ -49,6 +51,7 @@ impl Inbox {
     pub(crate) fn push(&mut self, arrival: Arrival) {
         self.unseen += 1;
         match arrival {
+            Arrival::Local(Input::ConfirmCurrent) => self.is_confirmation_wanted = true,
             Arrival::Local(..) | Arrival::Answer(..) => self.local.push_back(arrival),
             Arrival::Message { from, lane, .. } => self.lanes[lane as usize].push(from, arrival),
             Arrival::Transfers { .. } => self.transfers.push_back(arrival),
@@ -78,6 +81,8 @@ impl Inbox {
         taken.extend(self.epochs.take().map(Input::Epochs).map(Arrival::Local));
         // All of them, so that none is overtaken by a batch that came on the new connection (D6).
         taken.extend(std::mem::take(&mut self.connected).into_iter().map(connected));
+        let is_wanted = std::mem::take(&mut self.is_confirmation_wanted);
+        taken.extend(is_wanted.then_some(Arrival::Local(Input::ConfirmCurrent)));
         take_turn(taken, || self.local.pop_front());
         for lane in &mut self.lanes {
             take_turn(taken, || lane.pop());

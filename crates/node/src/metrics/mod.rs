@@ -57,6 +57,7 @@ impl Traffic {
             Message::Results(_) => "results",
             Message::History(_) => "history",
             Message::Handover(_) => "handover",
+            Message::ReadIndex(_) => "read-index",
         };
         let labels = [("part", part), ("kind", message.kind())];
         self.messages.get_or_create(&labels).inc_by(copies as u64);

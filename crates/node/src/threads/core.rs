@@ -212,6 +212,10 @@ impl<'a> Core<'a> {
                 tracing::info!(?readiness, "readiness changed");
                 self.publish_at = Timestamp(0);
             }
+            Event::Current(as_of) => {
+                self.parts.current_as_of.send_replace(as_of);
+                self.parts.admission.on_current(as_of, self.seat.committee.epoch());
+            }
             Event::Evidence(evidence) => self.parts.evidence.add(*evidence),
             Event::Flood(peer, time) => {
                 tracing::debug!(%peer, ?time, "not reading a peer that sends too many batches");
@@ -234,7 +238,7 @@ impl<'a> Core<'a> {
         {
             tracing::info!(%round, leader = %new, "a new leader");
         }
-        self.progress.send_replace(Progress::new(status));
+        self.progress.send_replace(Progress::new(status, self.seat.is_member()));
         (self.published_at, self.publish_at) = (now, now + LONGEST_SLEEP);
     }
 }

@@ -128,6 +128,11 @@ impl Ordering {
         self.blocks.rejoined_at()
     }
 
+    /// The height of the highest block that is known to be certified.
+    pub fn certified_height(&self) -> Height {
+        self.view.certified_height()
+    }
+
     /// The usual round trip to a peer, if it has answered recently.
     pub fn round_trip_to(&self, peer: ValidatorIndex) -> Option<Duration> {
         self.view.peers.round_trip(peer, self.view.now)

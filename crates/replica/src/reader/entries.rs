@@ -84,7 +84,7 @@ impl Reader {
     }
 
     /// Up to `limit` transfers that moved the wallet's money, going back in time from `cursor`,
-    /// or from the latest (E12).
+    /// or from the latest (E12). None is skipped: others may have acked what we cannot prove yet.
     pub fn statement(
         &self,
         wallet: WalletId,
@@ -94,22 +94,15 @@ impl Reader {
     ) -> Result<Statement, ReadError> {
         let next = cursor.or_else(|| self.shared.ledger.read().latest_movement(&wallet, currency));
         let mut page = Statement { entries: Vec::new(), next };
-        let mut may_skip = cursor.is_none();
         while page.entries.len() < limit
             && let Some(position) = page.next
         {
             let previous =
                 self.link(position, wallet, currency).map(|link| link.previous(position));
             match previous.map(|previous| (previous, self.entry(position))) {
-                // The very latest have no receipts yet, and a busy wallet always has some.
-                Ok((previous, Err(ReadError::Uncertified)))
-                    if may_skip && self.shared.fresh.read().holding(position).is_some() =>
-                {
-                    page.next = previous;
-                }
                 Ok((previous, Ok(entry))) => {
                     page.entries.push(entry);
-                    (page.next, may_skip) = (previous, false);
+                    page.next = previous;
                 }
                 Err(error) | Ok((_, Err(error))) => {
                     if error == ReadError::Uncertified {

@@ -87,8 +87,10 @@ fn a_block_without_signatures_is_uncertified_and_ends_the_log() {
     assert_eq!(reader.transfer(waiting.id()), Err(ReadError::Uncertified));
     assert_eq!(rig.whole_log().len(), 4);
     assert_eq!(reader.log(Position(4), 9), Err(ReadError::Uncertified), "that is not its end");
-    let page = reader.statement(history.network.wallet(4), Currency::USD, None, 9).unwrap();
-    assert!(page.entries.iter().map(|entry| &entry.transfer).eq([&history.logged[0]]));
+    let statement = |cursor| reader.statement(history.network.wallet(4), Currency::USD, cursor, 9);
+    assert_eq!(statement(None), Err(ReadError::Uncertified), "others may have acked the latest");
+    let older = statement(Some(Position(0))).unwrap();
+    assert!(older.entries.iter().map(|entry| &entry.transfer).eq([&history.logged[0]]));
     let (peer, heights) = (ValidatorIndex(1), (0..4).map(Height).collect());
     let Loaded::Results { certified, uncertified, .. } =
         reader.read(Read::Results { peer, heights })

@@ -5,7 +5,8 @@ use tidewater_protocol::{Timestamp, ValidatorIndex};
 
 use super::Validator;
 use crate::{
-    Action, CatchUpMessage, HandoverMessage, HistoryMessage, HistoryReply, Message, ResultsMessage,
+    Action, CatchUpMessage, HandoverMessage, HistoryMessage, HistoryReply, Message,
+    ReadIndexMessage, ResultsMessage,
 };
 
 impl Validator {
@@ -96,6 +97,14 @@ impl Validator {
             }
             Message::History(HistoryMessage::Reply(reply)) => {
                 self.joiner.on_reply(now, peer, reply, actions);
+            }
+            // Until we have rejoined, our disk may hide what we have voted for.
+            Message::ReadIndex(ReadIndexMessage::Request(poll)) if self.vitals.has_rejoined() => {
+                let reply = ReadIndexMessage::Reply(poll, self.certified_height());
+                actions.push(Action::send_to(peer, reply));
+            }
+            Message::ReadIndex(ReadIndexMessage::Reply(poll, height)) => {
+                self.read_index.on_reply(peer, poll, height);
             }
             Message::Handover(HandoverMessage::Share(share)) => self.handover.on_share(peer, share),
             _ => {}

@@ -14,6 +14,7 @@ use tidewater_protocol::{
 };
 
 use crate::chain::{Chain, EarlyCommits};
+use crate::read_index::ReadIndex;
 use crate::readiness::ReadinessTracker;
 use crate::{
     Action, ClientId, Event, Execution, HandoverMessage, Input, JobOutcome, Loaded, Machine,
@@ -39,6 +40,7 @@ pub struct Validator {
     history_server: history::Server,
     wholeness: history::Wholeness,
     vitals: ReadinessTracker,
+    read_index: ReadIndex,
     handover: handover::Collector,
     declarations: handover::Declarations,
     /// Set once the epoch is known to have ended.
@@ -82,6 +84,7 @@ impl Machine for Validator {
             .min(self.history_server.next_wake())
             .min(self.wholeness.next_wake())
             .min(self.vitals.next_wake())
+            .min(self.read_index.next_wake())
             .min(self.handover.next_wake())
     }
 
@@ -89,6 +92,7 @@ impl Machine for Validator {
         let ordering = self.ordering.as_ref();
         Status {
             readiness: self.vitals.readiness(),
+            silent_from: self.vitals.silent_from(),
             committed: self.chain.committed(),
             executed: self.chain.executed(),
             history: self.wholeness.status(),
@@ -122,6 +126,7 @@ impl Validator {
                 self.depart(now, epochs.handovers_after(self.committee.epoch()))
             }
             Input::Declare(declaration) => self.declare(now, declaration, actions),
+            Input::ConfirmCurrent => self.read_index.request(),
             Input::Done(outcome) => self.on_done(now, outcome, actions),
             Input::Persisted(sequence) => {
                 self.order(|ordering, out| ordering.on_persisted(now, sequence, out));
@@ -155,6 +160,12 @@ impl Validator {
     fn committed_height(&self) -> Height {
         let in_chain = self.chain.committed().height.max(self.committee.root().height);
         self.early_commits.newest().unwrap_or(in_chain)
+    }
+
+    /// The highest block that we may have helped to commit.
+    fn certified_height(&self) -> Height {
+        let certified = self.ordering.as_ref().map_or(Height(0), Ordering::certified_height);
+        certified.max(self.committed_height())
     }
 
     fn declare(&mut self, now: Timestamp, declaration: Transfer, actions: &mut Vec<Action>) {

@@ -32,6 +32,8 @@ impl Validator {
         self.joiner.observe(self.chain.executed(), is_caught_up);
         self.wholeness.review(now, is_caught_up, actions);
         self.handover.advance(now, self.chain.synced(), actions);
+        let heights = (self.certified_height(), self.chain.executed().height);
+        self.read_index.advance(now, heights, actions);
     }
 
     pub(super) fn review_readiness(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
@@ -148,7 +150,8 @@ impl Validator {
         let Some(ordering) = &self.ordering else {
             return self.vitals.on_followed(now, self.chain.committed());
         };
-        self.vitals.on_committed(now);
+        let skew = self.committee.parameters().max_clock_skew();
+        self.vitals.on_committed(now, self.chain.committed(), skew);
         if let Some(own) = ordering.quorum_round_trip() {
             self.dissemination.set_quorum_round_trip(own);
         }

@@ -8,6 +8,7 @@ use tidewater_protocol::{Committee, Epoch, Signer, Timestamp, codec};
 
 use super::Validator;
 use crate::chain::{Chain, EarlyCommits};
+use crate::read_index::ReadIndex;
 use crate::{Config, Restored, catch_up, handover, history, results};
 
 impl Validator {
@@ -53,6 +54,7 @@ impl Validator {
             results_server: results::Server::new(),
             wholeness: history::Wholeness::new(restored.carryover.refill_blocks),
             vitals: restored.carryover.vitals.clone(),
+            read_index: ReadIndex::new(&committee, me),
             handover: handover::Collector::new(committee.clone(), signer),
             declarations: handover::Declarations::new(committee.clone()),
             departure: None,
@@ -72,6 +74,9 @@ impl Validator {
         }
         restored.handover.into_iter().for_each(|handover| self.handover.on_last_block(handover));
         self.vitals.enter_epoch(self.committee.root().height);
+        if self.vitals.has_rejoined() {
+            self.read_index.request(); // Readers may still wait for a poll of the last epoch.
+        }
         self.results.take_over(now, &restored.just_executed, &mut self.from_start);
         let transfers = restored.carryover.transfers;
         // After a restart no client waits for them here. And an old disk may hide what we have just

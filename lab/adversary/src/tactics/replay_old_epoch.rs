@@ -36,6 +36,7 @@ impl Tactic for ReplayOldEpoch {
         if let Message::Dissemination(Push(_))
         | Message::Results(_)
         | Message::Handover(_)
+        | Message::ReadIndex(_)
         | Message::Ordering(Vote(_) | CommitVote(_)) = &outgoing.message
         {
             liar.plot.keep(liar.committee().epoch(), outgoing.message.clone());

@@ -53,6 +53,10 @@ impl Backend for LyingBackend {
         self.honest.governance()
     }
 
+    async fn confirm_current(&self) -> Result<(), Unavailable> {
+        self.honest.confirm_current().await
+    }
+
     /// The transfers still go into the log, so that a client who believed the lie would be wrong.
     fn submit(&self, client: ClientId, transfers: Vec<Transfer>, mut answers: Answers) {
         if self.lies.lock().is_engaged() {

@@ -25,6 +25,9 @@ impl Door {
 
     pub(super) fn enter_epoch(&mut self, kit: &Kit) {
         self.admission.enter_epoch(kit.signer.index(), kit.committee.parameters());
+        if !kit.committee.contains(kit.signer.index()) {
+            self.admission.leave_committee();
+        }
         self.lies.enter_epoch(kit.clone());
     }
 
@@ -55,6 +58,10 @@ impl Door {
 
     pub(super) fn on_verdicts(&mut self, now: Timestamp, ticket: u64, all: &[Result<(), Refusal>]) {
         self.admission.on_verdicts(now, ticket, all);
+    }
+
+    pub(super) fn on_current(&mut self, as_of: Timestamp, epoch: Epoch) {
+        self.admission.on_current(as_of, epoch);
     }
 
     pub(super) fn on_committed(&mut self, now: Timestamp, block: &Block) {
@@ -96,9 +103,16 @@ impl Door {
                         world.assign(world.now() + delay, self.host, Task::CallWorker);
                     }
                     Action::Screen(screen) => {
-                        self.admission.on_screened(now, is_caught_up, screen.run(reader));
+                        self.admission.on_screened(now, screen.run(reader));
                     }
-                    Action::LookUp(_, look_up) => self.admission.on_looked_up(look_up.run(reader)),
+                    Action::LookUp(_, look_up) | Action::LookUpAgain(look_up) => {
+                        self.admission.on_looked_up(look_up.run(reader));
+                    }
+                    Action::ConfirmCurrent if is_caught_up => {
+                        let confirm = Task::Tell(epoch, Input::ConfirmCurrent.into());
+                        world.assign(world.now(), self.host, confirm);
+                    }
+                    Action::ConfirmCurrent => self.admission.on_behind(),
                     Action::Submit { ticket, client, arrived_at, transfers } => {
                         world.profile.on_admitted(now.since(arrived_at));
                         let submit = Input::Submit { ticket, client, transfers };

@@ -1,0 +1,149 @@
+//! A validator speaks of the present, or of absence, only while it knows that it is current (C8).
+
+use std::io::Read;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread;
+use std::time::Duration;
+
+use tidewater_client::{Lookup, Reason};
+use tidewater_node::Hooks;
+use tidewater_protocol::{Height, Timestamp, TransferOrder, WalletKey};
+use tidewater_validator::{Action, Event, Input, Machine, Message, Status};
+
+use crate::harness::{Testnet, get, payer, request, wait_until};
+
+/// What is wrong with a machine, once it is switched on.
+#[derive(Clone, Copy)]
+enum Defect {
+    Ignores(fn(&Input) -> bool),
+    Omits(fn(&Action) -> bool),
+    Hangs,
+}
+
+struct Defective {
+    honest: Box<dyn Machine>,
+    defect: Defect,
+    is_on: Arc<AtomicBool>,
+}
+
+impl Machine for Defective {
+    fn handle(&mut self, now: Timestamp, input: Input, actions: &mut Vec<Action>) {
+        match self.is_on.load(SeqCst).then_some(self.defect) {
+            Some(Defect::Ignores(is_lost)) if is_lost(&input) => {}
+            Some(Defect::Omits(is_lost)) => {
+                self.honest.handle(now, input, actions);
+                actions.retain(|action| !is_lost(action));
+            }
+            Some(Defect::Hangs) => {
+                while self.is_on.load(SeqCst) {
+                    thread::sleep(Duration::from_millis(10));
+                }
+                self.honest.handle(now, input, actions);
+            }
+            _ => self.honest.handle(now, input, actions),
+        }
+    }
+
+    fn next_wake(&self) -> Timestamp {
+        self.honest.next_wake()
+    }
+
+    fn status(&self) -> Status {
+        self.honest.status()
+    }
+}
+
+/// A running network whose last validator has just got the defect, and the switch for that.
+fn with_defect(size: usize, defect: Defect) -> (Testnet, Arc<AtomicBool>) {
+    let (mut testnet, switch) = (Testnet::write(size), Arc::new(AtomicBool::new(false)));
+    let is_on = switch.clone();
+    let machine = Box::new(move |honest, _: &_, _: &_| {
+        Box::new(Defective { honest, defect, is_on: is_on.clone() }) as _
+    });
+    testnet.start(size - 1, Hooks { machine, ..Hooks::default() });
+    testnet.start_the_rest();
+    wait_until("a first receipt", || testnet.pay(size - 1, &testnet.transfer()).is_ok());
+    switch.store(true, SeqCst);
+    (testnet, switch)
+}
+
+#[test]
+fn c8_a_validator_that_has_yet_to_notice_its_lag_denies_nothing_that_was_acked() {
+    let is_about_blocks = |input: &Input| {
+        matches!(input, Input::Message { message: Message::Ordering(_) | Message::CatchUp(_), .. })
+    };
+    let (testnet, _) = with_defect(4, Defect::Ignores(is_about_blocks));
+    let newcomer = WalletKey::from_seed(&[7; 32]);
+    let funding = TransferOrder { payee: newcomer.id(), amount: 10, ..testnet.order() };
+    let (funding, acked) =
+        (payer().sign(&funding).unwrap(), newcomer.sign(&testnet.order()).unwrap());
+    wait_until("it is funded", || testnet.pay(0, &funding).is_ok());
+    wait_until("it has paid", || testnet.pay(0, &acked).is_ok());
+
+    let (testnet, api) = (&testnet, testnet.configs[3].api.listen);
+    let account = |part| format!("wallets/{}/USD/{part}", newcomer.id());
+    let others = ["log?from=2".into(), "governance".into()];
+    thread::scope(|scope| {
+        for path in ["balance", "settings", "statement"].map(account).into_iter().chain(others) {
+            scope.spawn(move || assert_eq!(get(api, &format!("/v1/{path}")).0, 503, "{path}"));
+        }
+        scope.spawn(|| assert_eq!(testnet.pay(3, &acked).err(), Some(Reason::Behind)));
+        let lookup = testnet.ask(3, async |it| it.transfer(acked.id()).await.unwrap());
+        assert_eq!(lookup, Lookup::Behind);
+    });
+}
+
+#[test]
+fn c8_a_validator_that_lags_does_not_deny_a_currency() {
+    let mut testnet = Testnet::write(4);
+    testnet.start(0, Hooks::default());
+    let order = TransferOrder { currency: "EUR".parse().unwrap(), ..testnet.order() };
+    let (transfer, api) = (payer().sign(&order).unwrap(), testnet.configs[0].api.listen);
+    let read = |part| get(api, &format!("/v1/wallets/{}/EUR/{part}", payer().id())).0;
+    assert_eq!(["balance", "settings", "statement"].map(read), [503; 3]);
+    assert_eq!(testnet.pay(0, &transfer), Err(Reason::Behind));
+
+    testnet.start_the_rest();
+    wait_until("it denies it", || ["balance", "settings", "statement"].map(read) == [400; 3]);
+    wait_until("it refuses it", || testnet.pay(0, &transfer) == Err(Reason::UnknownCurrency));
+}
+
+#[test]
+fn c5_a_validator_whose_core_hangs_stops_calling_itself_caught_up() {
+    let (testnet, switch) = with_defect(1, Defect::Hangs);
+    let is_caught_up = || testnet.ask(0, async |it| it.status().await.unwrap()).caught_up;
+    wait_until("it is called stuck", || testnet.admin(0, "/health").0 == 503);
+    let was_caught_up = is_caught_up();
+    switch.store(false, SeqCst);
+    assert!(!was_caught_up);
+    wait_until("it has caught up again", is_caught_up);
+}
+
+#[test]
+fn a_block_that_has_not_been_executed_is_not_served_since_its_epoch_may_end_before_it() {
+    let (testnet, _) = with_defect(1, Defect::Omits(|it| matches!(it, Action::Execute(_))));
+    let status = || testnet.ask(0, async |it| it.status().await.unwrap());
+    wait_until("more is committed", || status().committed_height > status().executed_height + 2);
+    let page = testnet.ask(0, async |it| it.blocks(Height(1)).await.unwrap());
+    let (last, executed) = (page.blocks.last().unwrap(), status().executed_height);
+    assert!(last.height() <= executed);
+    assert_eq!(page.proof.unwrap().statement.0, last.reference());
+    assert!(testnet.ask(0, async |it| it.blocks(executed.next()).await).is_err());
+}
+
+#[test]
+fn a_client_that_waits_gets_its_receipt_even_if_the_signatures_are_never_announced() {
+    let is_announcement = |it: &Action| matches!(it, Action::Report(Event::ResultsCertified(_)));
+    let (testnet, _) = with_defect(1, Defect::Omits(is_announcement));
+    wait_until("a receipt", || testnet.pay(0, &testnet.transfer()).is_ok());
+}
+
+#[test]
+fn a_stream_of_the_log_breaks_at_a_validator_that_cannot_follow() {
+    let mut testnet = Testnet::write(4);
+    testnet.start(0, Hooks::default());
+    let mut stream = request(testnet.configs[0].api.listen, "GET /v1/log/stream?from=0", "", "");
+    let ending = stream.read_to_end(&mut Vec::new()).map_err(|error| error.kind());
+    assert!(matches!(ending, Ok(_) | Err(std::io::ErrorKind::ConnectionReset)), "{ending:?}");
+}

@@ -1,0 +1,148 @@
+//! Confirming that this validator has executed everything that has been acked (C8).
+//!
+//! No clock can show that, so it asks a quorum how far they have come. An acked block has the
+//! commit votes of a quorum, which shares an honest member with any other. That member had seen
+//! the block certified before the ack, and names no lower height afterwards. The answers need no
+//! proof: a liar that names too great a height only leaves itself out.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_protocol::{Committee, Height, Recipients, Timestamp, ValidatorIndex};
+
+use crate::{Action, Event};
+
+/// The least time between two polls, for each member. So readers cannot make a validator send more
+/// than 1,000 requests a second, whatever the size of the committee.
+const GAP_PER_MEMBER: Duration = Duration::from_millis(1);
+/// How long before those that have not answered are asked again.
+const REPEAT_AFTER: Duration = Duration::from_millis(500);
+
+/// A question about the present, and its answer. The time is the asker's, and names its poll.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ReadIndexMessage {
+    /// How far have you come?
+    Request(Timestamp),
+    /// I know of no certified block above this height.
+    Reply(Timestamp, Height),
+}
+
+struct Poll {
+    began_at: Timestamp,
+    /// By member.
+    heights: Vec<Option<Height>>,
+}
+
+/// Runs one poll at a time. All who ask while it is open share the next.
+pub(crate) struct ReadIndex {
+    me: ValidatorIndex,
+    size: usize,
+    quorum: usize,
+    is_wanted: bool,
+    poll: Option<Poll>,
+    /// When the open poll is repeated, or else the next may begin.
+    next_attempt: Timestamp,
+}
+
+impl ReadIndex {
+    pub fn new(committee: &Committee, me: ValidatorIndex) -> Self {
+        let (size, quorum) = (committee.size(), committee.quorum());
+        Self { me, size, quorum, is_wanted: false, poll: None, next_attempt: Timestamp(0) }
+    }
+
+    /// Asks for a poll that begins no sooner than now. A guest is never answered (H6).
+    pub fn request(&mut self) {
+        self.is_wanted = self.me.as_usize() < self.size;
+    }
+
+    pub fn on_reply(&mut self, member: ValidatorIndex, began_at: Timestamp, height: Height) {
+        if let Some(poll) = self.poll.as_mut().filter(|poll| poll.began_at == began_at) {
+            poll.heights[member.as_usize()].get_or_insert(height);
+        }
+    }
+
+    /// Takes our own highest certified block, and the last that we have executed.
+    pub fn advance(
+        &mut self,
+        now: Timestamp,
+        (certified, executed): (Height, Height),
+        actions: &mut Vec<Action>,
+    ) {
+        if self.next_wake() <= now {
+            self.ask(now, certified, actions);
+        }
+        let is_complete = |poll: &mut Poll| {
+            poll.heights.iter().flatten().filter(|&&it| it <= executed).count() >= self.quorum
+        };
+        if let Some(Poll { began_at, .. }) = self.poll.take_if(is_complete) {
+            self.next_attempt = began_at + GAP_PER_MEMBER * self.size as u32;
+            actions.push(Action::Report(Event::Current(began_at)));
+        }
+    }
+
+    fn ask(&mut self, now: Timestamp, certified: Height, actions: &mut Vec<Action>) {
+        let poll = self.poll.get_or_insert_with(|| {
+            self.is_wanted = false;
+            Poll { began_at: now, heights: vec![None; self.size] }
+        });
+        poll.heights[self.me.as_usize()].get_or_insert(certified);
+        let members = (0..).map(ValidatorIndex).zip(&poll.heights);
+        let silent = members.filter_map(|(member, height)| height.is_none().then_some(member));
+        let request = ReadIndexMessage::Request(poll.began_at);
+        actions.push(Action::send(Recipients::Some(silent.collect()), request));
+        self.next_attempt = now + REPEAT_AFTER;
+    }
+
+    pub fn next_wake(&self) -> Timestamp {
+        if self.is_wanted || self.poll.is_some() { self.next_attempt } else { Timestamp::NEVER }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_testkit::{START, TestNetwork};
+
+    use super::*;
+
+    /// Validator 0 of four, which has come to block 5 and began a poll at `START`.
+    fn polling() -> ReadIndex {
+        let mut index = ReadIndex::new(&TestNetwork::new(4).committee, ValidatorIndex(0));
+        index.request();
+        assert_eq!(confirmed(&mut index, START, 5), None);
+        index
+    }
+
+    fn confirmed(index: &mut ReadIndex, now: Timestamp, executed: u64) -> Option<Timestamp> {
+        let mut actions = Vec::new();
+        index.advance(now, (Height(5), Height(executed)), &mut actions);
+        actions.into_iter().find_map(|action| match action {
+            Action::Report(Event::Current(as_of)) => Some(as_of),
+            _ => None,
+        })
+    }
+
+    #[test]
+    fn c8_it_is_current_once_it_has_executed_as_far_as_a_quorum_had_come() {
+        let mut index = polling();
+        for (member, height) in [(1, 0), (1, 0), (2, 7), (3, u64::MAX)] {
+            index.on_reply(ValidatorIndex(member), START, Height(height));
+            assert_eq!(confirmed(&mut index, START, 6), None);
+        }
+        assert_eq!(confirmed(&mut index, START, 7), Some(START));
+        assert_eq!(index.next_wake(), Timestamp::NEVER);
+    }
+
+    #[test]
+    fn c8_answers_from_before_a_question_do_not_count_for_it() {
+        let (mut index, later) = (polling(), START + Duration::from_secs(1));
+        let answer = |index: &mut ReadIndex, poll| {
+            (1..4).for_each(|it| index.on_reply(ValidatorIndex(it), poll, Height(5)));
+            confirmed(index, later, 5)
+        };
+        index.request();
+        assert_eq!(answer(&mut index, START), Some(START));
+        assert_eq!(confirmed(&mut index, later, 5), None);
+        assert_eq!(answer(&mut index, START), None);
+        assert_eq!(answer(&mut index, later), Some(later));
+    }
+}
