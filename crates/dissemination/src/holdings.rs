@@ -49,6 +49,8 @@ pub(crate) struct Holding {
     /// The timestamp of the block that committed it, if we have seen that since our start.
     pub committed_at: Timestamp,
     stage: Stage,
+    /// Whether it takes room in its author's window.
+    is_counted: bool,
 }
 
 impl Holding {
@@ -141,20 +143,28 @@ impl Holdings {
             usage.add(header);
             let (payload, share) = (Payload::Absent, OwnShare::Unsigned);
             let (committed_at, stage) = (Timestamp(0), Stage::Uncertified);
-            Holding { header: *header, payload, share, committed_at, stage }
+            Holding { header: *header, payload, share, committed_at, stage, is_counted: true }
         });
-        if holding.stage < Stage::Committed && stage >= Stage::Committed {
+        if stage >= Stage::Committed && std::mem::take(&mut holding.is_counted) {
             usage.subtract(header);
         }
         holding.stage = holding.stage.max(stage);
         holding
     }
 
+    /// Keeps a batch, but gives its room in the window back.
+    pub fn stop_counting(&mut self, header: &BatchHeader) {
+        let holding = self.batches.get_mut(&header.digest());
+        if holding.is_some_and(|holding| std::mem::take(&mut holding.is_counted)) {
+            self.usage.entry((header.epoch, header.author)).or_default().subtract(header);
+        }
+    }
+
     /// Drops a batch, as if it had never been heard of.
     pub fn remove(&mut self, digest: &BatchDigest) -> Option<Holding> {
         let holding = self.batches.remove(digest)?;
         self.by_expiry.remove(&(holding.header.expiry, *digest));
-        if holding.stage < Stage::Committed {
+        if holding.is_counted {
             let header = &holding.header;
             self.usage.entry((header.epoch, header.author)).or_default().subtract(header);
         }

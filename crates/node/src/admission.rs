@@ -189,6 +189,9 @@ impl AdmissionDriver {
                 self.mailboxes.tell_core(Input::ConfirmCurrent);
             }
             Action::ConfirmCurrent => self.step(|machine, _| machine.on_behind()),
+            Action::Submit { ticket, transfers, .. } if self.clock.fault().is_some() => {
+                self.on_verdicts(ticket, &vec![Err(Refusal::Behind); transfers.len()]);
+            }
             Action::Submit { ticket, client, arrived_at, transfers } => {
                 let arrival = Arrival::Transfers { ticket, client, arrived_at, transfers };
                 self.mailboxes.core.put(|inbox| inbox.push(arrival));

@@ -1,60 +1,60 @@
-//! The time that the validator is told.
+//! The machine's clocks, as the validator's [`Timekeeper`] reads them.
 
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
-use parking_lot::Mutex;
-use tidewater_protocol::Timestamp;
+use parking_lot::{Mutex, MutexGuard};
+use rustix::time::{ClockId, clock_gettime};
+use tidewater_protocol::{Committee, Timestamp};
+use tidewater_validator::{ClockFault, ClockReading, Restored, Timekeeper};
 
 /// A source of calendar time, which may jump either way.
 pub type WallClock = Arc<dyn Fn() -> SystemTime + Send + Sync>;
 
-/// Follows the wall clock, but never goes back and never stands still.
-///
-/// After the wall clock is set back, this one runs at half speed until they meet again. Simply
-/// waiting for it would freeze every timeout meanwhile.
+/// A source of the time since some fixed moment, which never jumps.
+pub type SteadyClock = Arc<dyn Fn() -> Duration + Send + Sync>;
+
+/// Unlike `Instant`, this goes on while the machine is suspended.
+pub(crate) fn time_since_boot() -> Duration {
+    #[cfg(target_os = "linux")]
+    let time = clock_gettime(ClockId::Boottime);
+    #[cfg(not(target_os = "linux"))]
+    let time = clock_gettime(ClockId::Monotonic);
+    time.try_into().expect("the machine has booted")
+}
+
 pub(crate) struct Clock {
-    wall: WallClock,
-    /// The last reading at which the two agreed.
-    anchor: Mutex<(Timestamp, Instant)>,
+    sources: (SteadyClock, WallClock),
+    timekeeper: Mutex<Timekeeper>,
 }
 
 impl Clock {
-    pub(crate) fn new(wall: WallClock) -> Self {
-        Self { anchor: Mutex::new((wall().into(), Instant::now())), wall }
+    pub(crate) fn new(
+        sources: (SteadyClock, WallClock),
+        restored: &Restored,
+        committee: &Committee,
+        confirmed: Option<Timestamp>,
+    ) -> Self {
+        let timekeeper = Timekeeper::new(read(&sources), restored, committee, confirmed);
+        Self { sources, timekeeper: Mutex::new(timekeeper) }
     }
 
     pub(crate) fn now(&self) -> Timestamp {
-        let mut anchor = self.anchor.lock();
-        let (wall, instant) = (Timestamp::from((self.wall)()), Instant::now());
-        let slowest = anchor.0 + (instant - anchor.1) / 2;
-        if wall >= slowest {
-            *anchor = (wall, instant);
-        }
-        wall.max(slowest)
+        let mut timekeeper = self.timekeeper();
+        timekeeper.read(read(&self.sources))
+    }
+
+    pub(crate) fn fault(&self) -> Option<ClockFault> {
+        let mut timekeeper = self.timekeeper();
+        timekeeper.read(read(&self.sources));
+        timekeeper.fault()
+    }
+
+    pub(crate) fn timekeeper(&self) -> MutexGuard<'_, Timekeeper> {
+        self.timekeeper.lock()
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use super::*;
-
-    #[test]
-    fn it_keeps_running_when_the_wall_clock_is_set_back_and_follows_it_forward() {
-        let hour = Duration::from_secs(3600);
-        let start = SystemTime::now();
-        let wall = Arc::new(Mutex::new(start));
-        let source = wall.clone();
-        let clock = Clock::new(Arc::new(move || *source.lock()));
-
-        let before = clock.now();
-        *wall.lock() = start - hour;
-        std::thread::sleep(Duration::from_millis(10));
-        assert!(clock.now().since(before) >= Duration::from_millis(4));
-
-        *wall.lock() = start + hour;
-        assert_eq!(clock.now(), Timestamp::from(start + hour));
-    }
+fn read((steady, wall): &(SteadyClock, WallClock)) -> ClockReading {
+    ClockReading { elapsed: steady(), wall: wall().into() }
 }

@@ -56,9 +56,9 @@ pub enum NodeError {
     /// The system refused a thread, a timer or a signal handler.
     #[error("the system refused a resource: {0}")]
     System(io::Error),
-    /// A peer's snapshot is on the disk. [`run`](crate::run) starts again by itself; whoever
-    /// embeds a [`Node`](crate::Node) must start a new one.
-    #[error("the validator must start again, from the snapshot that it has fetched")]
+    /// A peer's snapshot is on the disk, or the system clock has been set back.
+    /// [`run`](crate::run) starts again by itself; whoever embeds a [`Node`](crate::Node) must start a new one.
+    #[error("the validator must start again, from a snapshot or with a corrected clock")]
     Restart,
     /// The network has moved on to a protocol version that this build lacks.
     #[error(

@@ -8,7 +8,8 @@ use tidewater_protocol::{Committee, NEWEST_VERSION, Signer};
 use tidewater_storage::Disk;
 use tidewater_validator::Machine;
 
-use crate::WallClock;
+use crate::clock::time_since_boot;
+use crate::{SteadyClock, WallClock};
 
 /// Gets a part as the node made it, with the validator's committee and key, and returns the part
 /// to use instead.
@@ -29,6 +30,8 @@ pub struct Hooks {
     pub backend: Wrap<Arc<dyn Backend>>,
     /// Tells the calendar time.
     pub wall_clock: WallClock,
+    /// Tells how much time has truly passed.
+    pub steady_clock: SteadyClock,
     /// The newest protocol version to declare support for, and to run.
     pub newest_version: u32,
 }
@@ -40,6 +43,7 @@ impl Default for Hooks {
             disk: Box::new(|disk, _, _| disk),
             backend: Box::new(|backend, _, _| backend),
             wall_clock: Arc::new(SystemTime::now),
+            steady_clock: Arc::new(time_since_boot),
             newest_version: NEWEST_VERSION,
         }
     }

@@ -34,7 +34,7 @@ mod roster;
 mod setup;
 mod threads;
 
-pub use clock::WallClock;
+pub use clock::{SteadyClock, WallClock};
 pub use error::NodeError;
 pub use hooks::{Hooks, Wrap, WrapMachine};
 pub use loss::accept_loss;
@@ -42,6 +42,6 @@ pub use memory::MemoryPlan;
 pub use node::Node;
 pub use process::{allow_huge_pages, run};
 pub use setup::{
-    AdminConfig, FileError, LogConfig, LogFormat, Network, NetworkPlan, NodeConfig, PeersConfig,
-    Resources, Site, SnapshotsConfig, ValidatorKeys,
+    AdminConfig, Date, FileError, LogConfig, LogFormat, Network, NetworkPlan, NodeConfig,
+    PeersConfig, Resources, Site, SnapshotsConfig, ValidatorKeys,
 };

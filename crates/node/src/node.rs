@@ -27,7 +27,7 @@ use crate::queries::{Progress, Queries};
 use crate::roster::Rosters;
 use crate::setup::{Identity, MarkFile, store_trusted_handovers};
 use crate::threads::{self, Core, Decoder, Machines, Priority, ThreadGroup};
-use crate::{Hooks, MemoryPlan, NodeConfig, NodeError, admin};
+use crate::{Date, Hooks, MemoryPlan, NodeConfig, NodeError, admin};
 
 /// The most threads in each pool. More would check signatures faster than the one executor can use
 /// them.
@@ -78,7 +78,8 @@ impl Node {
         require_version(&committee, hooks.newest_version)?;
         let memory = MemoryPlan::fit(config, &as_amended(&identity.genesis, &committee), accounts)?;
         let evidence = EvidenceLocker::open(disk, &committee).map_err(NodeError::System)?;
-        let clock = Arc::new(Clock::new(hooks.wall_clock));
+        let (clocks, confirmed) = ((hooks.steady_clock, hooks.wall_clock), config.confirmed_date);
+        let clock = Arc::new(Clock::new(clocks, &restored, &committee, confirmed.map(Date::end)));
         let settings = validator_settings(config, &memory.sizes);
         let mut machines = Machines { settings, wrap: hooks.machine, mark: mark.clone() };
         let machine = machines.make(&seat, restored, clock.now());

@@ -35,7 +35,9 @@ pub fn run(config: &NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
         tracing::info!("stopping");
     });
     if let Err(NodeError::Restart) = ending {
-        tracing::info!("starting again from a snapshot that peers vouch for");
+        tracing::info!(
+            "starting again, from a snapshot that peers vouch for or with a corrected clock"
+        );
         return Err(NodeError::System(start_again()));
     }
     ending

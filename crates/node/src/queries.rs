@@ -50,8 +50,9 @@ impl Queries {
 
     /// The status runs out by itself, so that a core that has paused or hangs vouches for nothing.
     pub(crate) fn is_caught_up(&self) -> bool {
-        let (now, Progress { status, .. }) = (self.clock.now(), &*self.progress.borrow());
-        status.readiness.is_caught_up() && now < status.silent_from
+        let (now, fault) = (self.clock.now(), self.clock.fault());
+        let status = &self.progress.borrow().status;
+        status.readiness.is_caught_up() && now < status.silent_from && fault.is_none()
     }
 
     /// Whether it has caught up as a member. A guest only polls for commits, and is always late.

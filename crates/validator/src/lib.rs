@@ -34,6 +34,7 @@ mod read_index;
 mod readiness;
 mod request_limiter;
 mod results;
+mod timekeeper;
 mod validator;
 
 pub use action::{Action, Event, Refusal};
@@ -57,4 +58,5 @@ pub use read_index::ReadIndexMessage;
 pub use readiness::Readiness;
 pub use results::{CheckedResults, ResultsAnswer, ResultsCheck, ResultsMessage, Signing};
 pub use tidewater_dissemination::{ClientId, Config as DisseminationConfig};
+pub use timekeeper::{ClockFault, ClockReading, Timekeeper};
 pub use validator::Validator;

@@ -1,11 +1,12 @@
 //! `tidewater node` and `tidewater accept-loss`.
 
 use std::path::PathBuf;
+use std::time::SystemTime;
 use std::{io, process, thread};
 
 use clap::Args;
 use serde_json::json;
-use tidewater_node::{Hooks, NodeConfig};
+use tidewater_node::{Date, Hooks, NodeConfig};
 use tidewater_protocol::Digest;
 
 use crate::output::{Ending, Output};
@@ -18,11 +19,17 @@ pub struct Node {
     /// Exit when standard input closes, so as not to outlive the program that started it.
     #[arg(long)]
     exit_with_stdin: bool,
+    /// Believe the system's date, even if it is over a day after the newest block.
+    #[arg(long)]
+    confirm_date: bool,
 }
 
 impl Node {
     pub fn run(self) -> anyhow::Result<Ending> {
-        let config = NodeConfig::read(&self.config)?;
+        let mut config = NodeConfig::read(&self.config)?;
+        if self.confirm_date {
+            config.confirmed_date = Some(Date::of(SystemTime::now()));
+        }
         if self.exit_with_stdin {
             thread::spawn(|| {
                 let _ = io::copy(&mut io::stdin(), &mut io::sink());

@@ -55,7 +55,7 @@ impl Process {
         let file = OpenOptions::new().create(true).append(true).open(&log);
         let file = file.with_context(|| format!("cannot open {}", log.display()))?;
         let mut child = Command::new(std::env::current_exe()?)
-            .args(["node", "--exit-with-stdin", "--config"])
+            .args(["node", "--exit-with-stdin", "--confirm-date", "--config"])
             .arg(&config)
             .stdin(Stdio::piped())
             .stdout(file.try_clone()?)

@@ -26,7 +26,8 @@ fn start(folder: &Folder) -> (Process, String) {
         settings = settings.replace(&old.to_string(), &format!("localhost:{new}"));
     }
     folder.write(CONFIG, settings.replace("localhost:", "127.0.0.1:"));
-    let mut command = folder.command(&format!("node --exit-with-stdin --config {CONFIG}"));
+    let mut command =
+        folder.command(&format!("node --exit-with-stdin --confirm-date --config {CONFIG}"));
     let log = fs::File::create(folder.path("node.log")).unwrap();
     let mut node = Process(command.stdin(Stdio::piped()).stderr(log).spawn().unwrap());
     eventually("the validator is ready", || {

@@ -102,9 +102,13 @@ impl Dissemination {
         // No peer has taken what we sealed by a clock that was far ahead, or noted its date (D6).
         // What is less far ahead may be real, and our clock behind.
         let latest = now + limits.batch_lifetime;
-        for own in restored.unexecuted.iter().filter(is_ours).filter(|it| it.not_before <= latest) {
-            author.recall(own);
-            out.push(Action::Load(own.digest()));
+        for own in restored.unexecuted.iter().filter(is_ours) {
+            if own.not_before <= latest {
+                author.recall(own);
+                out.push(Action::Load(own.digest()));
+            } else {
+                holdings.stop_counting(own);
+            }
         }
         Self {
             author,

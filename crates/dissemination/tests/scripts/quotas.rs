@@ -283,6 +283,29 @@ fn d6_an_author_whose_clock_was_far_ahead_seals_again_once_it_is_mended() {
 }
 
 #[test]
+fn d6_batches_that_a_wrong_clock_dated_far_ahead_never_fill_their_authors_window() {
+    let mut cluster = Cluster::new(4);
+    let right_time = cluster.now;
+    cluster.lose(|_| true);
+    for days in (1..=4).rev() {
+        cluster.now = right_time + ms(days * 86_400_000);
+        cluster.restart(1);
+        for _ in 0..1_000 {
+            let transfers = cluster.transfers(1, 500);
+            cluster.submit(1, 0, &transfers);
+            cluster.wait(ms(25));
+        }
+    }
+
+    cluster.now = right_time;
+    cluster.heal();
+    (0..4).for_each(|at| cluster.restart(at));
+    let id = cluster.submit_one(1);
+    cluster.run(ms(200));
+    assert!(cluster.nodes.iter().all(|node| node.log == [id]));
+}
+
+#[test]
 fn d10_a_clock_that_is_seconds_behind_at_a_restart_loses_no_batch() {
     let mut cluster = Cluster::new(4);
     cluster.wait(ms(5_000));

@@ -63,7 +63,10 @@ async fn health(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
 }
 
 /// Succeeds while clients should be sent here.
-async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
+async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
+    if let Some(fault) = admin.parts.clock.fault() {
+        return (StatusCode::SERVICE_UNAVAILABLE, format!("clock: {fault}\n"));
+    }
     let readiness = admin.parts.queries.progress.borrow().status.readiness;
     let has_forgotten = admin.parts.queries.progress.borrow().status.ordering.has_forgotten;
     let obstacle = match readiness {
@@ -77,9 +80,9 @@ async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
         Readiness::DiskFull => "disk full\n",
         Readiness::Ready if !admin.parts.queries.is_caught_up() => "behind\n",
         Readiness::Ready if !admin.parts.seat().is_member() => "following\n",
-        Readiness::Ready => return (StatusCode::OK, "ready\n"),
+        Readiness::Ready => return (StatusCode::OK, "ready\n".into()),
     };
-    (StatusCode::SERVICE_UNAVAILABLE, obstacle)
+    (StatusCode::SERVICE_UNAVAILABLE, obstacle.into())
 }
 
 /// Succeeds while this validator is a complete copy of the log. A ready one may not be.

@@ -47,7 +47,8 @@ impl Readings {
         let Status { readiness, committed, executed, ordering, .. } = status;
         let age = |timestamp: Timestamp| self.0.clock.now().since(timestamp).as_secs_f64();
         let log_length = self.0.queries.reader.head().next_position().0;
-        page.gauge("ready", "1 while transfers are taken.", *readiness == Readiness::Ready)?;
+        let is_ready = *readiness == Readiness::Ready && self.0.queries.is_caught_up();
+        page.gauge("ready", "1 while transfers are taken.", is_ready)?;
         page.gauge("round", "The round in progress.", ordering.round.0 as f64)?;
         let leader = ordering.leader.map_or(-1, |leader| i32::from(leader.0));
         page.gauge("leader", "Who leads it, or -1.", leader)?;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_api::ApiConfig;
 use tidewater_archive::ArchiveConfig;
 
+use super::Date;
 use super::files::{FileError, InFile, parse_file, write_file};
 
 /// One validator's settings. Each has a default, and `comments.toml` explains each.
@@ -29,6 +30,9 @@ pub struct NodeConfig {
     /// A file of handovers that the operator has checked, to start from instead of from genesis.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub trusted_handovers: Option<PathBuf>,
+    /// Today, after the whole network was down for more than a day (T4).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub confirmed_date: Option<Date>,
     /// The links to other validators.
     pub peers: PeersConfig,
     /// The client API.
@@ -118,6 +122,7 @@ impl Default for NodeConfig {
             data: "data".into(),
             mark: None,
             trusted_handovers: None,
+            confirmed_date: None,
             peers: PeersConfig::default(),
             api: ApiConfig::default(),
             admin: AdminConfig::default(),

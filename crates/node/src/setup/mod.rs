@@ -1,6 +1,7 @@
 //! The files that a validator starts from: its configuration, its keys, and genesis.
 
 mod config;
+mod date;
 mod files;
 mod identity;
 mod keyring;
@@ -12,6 +13,7 @@ mod trust;
 pub use config::{
     AdminConfig, LogConfig, LogFormat, NodeConfig, PeersConfig, Resources, SnapshotsConfig,
 };
+pub use date::Date;
 pub use files::FileError;
 pub(crate) use identity::{Identity, Seat};
 pub use keys::ValidatorKeys;

@@ -68,6 +68,7 @@ pub(crate) struct Core<'a> {
     publish_at: Timestamp,
     /// Set once the machine has asked to be stopped.
     ending: Option<NodeError>,
+    is_clock_wrong: bool,
     /// Set once the machine has ended its epoch.
     carryover: Option<Box<Carryover>>,
 }
@@ -90,6 +91,7 @@ impl<'a> Core<'a> {
             published_at: Timestamp(0),
             publish_at: Timestamp(0),
             ending: None,
+            is_clock_wrong: false,
             carryover: None,
         }
     }
@@ -120,6 +122,7 @@ impl<'a> Core<'a> {
             }
             if self.publish_at <= now {
                 self.publish(now);
+                self.watch_clock();
             }
         }
     }
@@ -173,6 +176,7 @@ impl<'a> Core<'a> {
     }
 
     fn step(&mut self, input: Input, hold: Hold) {
+        self.parts.clock.timekeeper().hear(&input, &self.seat.committee);
         let now = self.parts.clock.now();
         let mut actions = std::mem::take(&mut self.actions);
         self.machine.handle(now, input, &mut actions);
@@ -228,6 +232,20 @@ impl<'a> Core<'a> {
     fn on_committed(&self, block: &Block) {
         self.parts.metrics.count_committed(block, self.parts.clock.now());
         self.parts.admission.on_committed(block);
+        self.parts.clock.timekeeper().on_committed(block.timestamp(), &self.seat.committee);
+    }
+
+    fn watch_clock(&mut self) {
+        let fault = self.parts.clock.fault();
+        match (std::mem::replace(&mut self.is_clock_wrong, fault.is_some()), fault) {
+            (false, Some(fault)) => tracing::error!("not serving clients: {fault}"),
+            (true, None) => tracing::info!("the system clock agrees with the ledger's time again"),
+            _ => {}
+        }
+        if self.parts.clock.timekeeper().must_restart() {
+            tracing::warn!("the system clock has been set back, which takes a restart");
+            self.ending.get_or_insert(NodeError::Restart);
+        }
     }
 
     fn publish(&mut self, now: Timestamp) {

@@ -1,48 +1,60 @@
 //! A process's own idea of the time.
 
-use tidewater_protocol::Timestamp;
+use std::cell::RefCell;
 
-/// Behaves as the node's clock does: it follows a wall clock that may be wrong, and when that is
-/// set back it runs at half speed until the two meet again.
+use tidewater_protocol::{Committee, Timestamp};
+use tidewater_validator::{ClockReading, Restored, Timekeeper};
+
+/// The node's own [`Timekeeper`], with a system clock that may be wrong.
 pub struct Clock {
     skew_us: i64,
-    /// The true time and our reading when the skew last changed.
-    anchor: (Timestamp, Timestamp),
+    pub timekeeper: RefCell<Timekeeper>,
+}
+
+fn reading(now: Timestamp, skew_us: i64) -> ClockReading {
+    let wall = Timestamp(now.0.saturating_add_signed(skew_us));
+    ClockReading { elapsed: now.since(Timestamp(0)), wall }
 }
 
 impl Clock {
-    pub fn new(now: Timestamp, skew_us: i64) -> Self {
-        Self { skew_us, anchor: (now, Timestamp(now.0.saturating_add_signed(skew_us))) }
+    pub fn new(now: Timestamp, skew_us: i64, restored: &Restored, committee: &Committee) -> Self {
+        let timekeeper = Timekeeper::new(reading(now, skew_us), restored, committee, None);
+        Self { skew_us, timekeeper: timekeeper.into() }
     }
 
     pub fn set_skew(&mut self, now: Timestamp, skew_us: i64) {
-        (self.anchor, self.skew_us) = ((now, self.read(now)), skew_us);
+        self.read(now);
+        self.skew_us = skew_us;
     }
 
     pub fn read(&self, now: Timestamp) -> Timestamp {
-        let slowest = self.anchor.1.0 + (now.0 - self.anchor.0.0) / 2;
-        Timestamp(now.0.saturating_add_signed(self.skew_us).max(slowest))
+        self.timekeeper.borrow_mut().read(reading(now, self.skew_us))
     }
 
-    /// The true time at which the clock first shows `reading`.
-    pub fn when(&self, reading: Timestamp) -> Timestamp {
-        let at_half_speed = reading.0.saturating_sub(self.anchor.1.0).saturating_mul(2);
-        let by_wall = reading.0.saturating_add_signed(-self.skew_us);
-        Timestamp(by_wall.min(self.anchor.0.0.saturating_add(at_half_speed)))
+    /// The true time at which the clock shows `time`, unless it steps meanwhile.
+    pub fn when(&self, now: Timestamp, time: Timestamp) -> Timestamp {
+        let wait = time.since(self.read(now));
+        let by_wall = time.since(reading(now, self.skew_us).wall);
+        now + by_wall.clamp(wait, wait * 2)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tidewater_testkit::TestNetwork;
+
     use super::*;
 
     #[test]
     fn a_clock_that_is_set_back_runs_at_half_speed_until_it_is_right() {
-        let mut clock = Clock::new(Timestamp(1000), 100);
+        let committee = TestNetwork::new(1).committee;
+        let mut clock = Clock::new(Timestamp(1000), 100, &Restored::default(), &committee);
         clock.set_skew(Timestamp(2000), 0);
-        for (now, reading) in [(2000, 2100), (2100, 2150), (2200, 2200), (2300, 2300)] {
-            assert_eq!(clock.read(Timestamp(now)), Timestamp(reading));
-            assert_eq!(clock.when(Timestamp(reading)), Timestamp(now));
+        let mut before = Timestamp(2000);
+        for (now, time) in [(2000, 2100), (2100, 2150), (2200, 2200), (2300, 2300)] {
+            assert_eq!(clock.when(before, Timestamp(time)), Timestamp(now));
+            assert_eq!(clock.read(Timestamp(now)), Timestamp(time));
+            before = Timestamp(now);
         }
     }
 }

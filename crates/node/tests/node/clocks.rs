@@ -1,0 +1,167 @@
+//! System clocks that are wrong for a while (T1 to T5).
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::{Duration, Instant, SystemTime};
+
+use tidewater_client::Reason;
+use tidewater_node::{Date, Hooks, NodeError};
+use tidewater_protocol::TransferOrder;
+use tidewater_testkit::expect_failure;
+
+use crate::harness::{Testnet, now, payer, wait_until};
+
+const HOUR: Duration = Duration::from_secs(3600);
+const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// A time server, which is right at first.
+#[derive(Clone, Default)]
+struct TimeServer(Arc<AtomicU64>);
+
+impl TimeServer {
+    fn set_ahead(&self, error: Duration) {
+        self.0.store(error.as_secs(), SeqCst);
+    }
+
+    fn error(&self) -> Duration {
+        Duration::from_secs(self.0.load(SeqCst))
+    }
+
+    fn hooks(&self) -> Hooks {
+        let server = self.clone();
+        Hooks {
+            wall_clock: Arc::new(move || SystemTime::now() + server.error()),
+            ..Hooks::default()
+        }
+    }
+}
+
+/// Waits until a validator serves a client whose clock is `ahead`.
+fn wait_for_service(testnet: &Testnet, index: usize, ahead: Duration) {
+    testnet.wait_for_readiness(index, "ready");
+    wait_until("a receipt", || {
+        let deadline = now() + ahead + Duration::from_secs(30);
+        let transfer = payer().sign(&TransferOrder { deadline, ..testnet.order() }).unwrap();
+        testnet.pay(index, &transfer).is_ok()
+    });
+}
+
+fn wait_for_complaint(testnet: &Testnet, index: usize) {
+    wait_until("it blames its clock", || {
+        let (code, reason) = testnet.admin(index, "/ready");
+        code == 503 && reason.starts_with("clock: ")
+    });
+}
+
+fn wait_for_more_blocks(testnet: &Testnet, index: usize) {
+    let height = || testnet.metric(index, "tidewater_committed_height").unwrap();
+    let enough = height() + 2.0;
+    wait_until("more blocks", || height() >= enough);
+}
+
+#[test]
+fn t2_every_validator_serves_again_after_all_clocks_were_a_year_ahead() {
+    let (mut testnet, server) = (Testnet::write(4), TimeServer::default());
+    (0..4).for_each(|index| testnet.start(index, server.hooks()));
+    testnet.start_the_rest();
+
+    server.set_ahead(YEAR);
+    wait_for_more_blocks(&testnet, 0);
+    wait_for_complaint(&testnet, 0);
+    assert_eq!(testnet.pay(0, &testnet.transfer()), Err(Reason::Behind));
+    server.set_ahead(Duration::ZERO);
+    (0..4).for_each(|index| wait_for_service(&testnet, index, Duration::ZERO));
+}
+
+#[test]
+fn t2_validators_whose_slow_clocks_are_corrected_follow_their_peers() {
+    let (mut testnet, right, slow) =
+        (Testnet::write(4), TimeServer::default(), TimeServer::default());
+    right.set_ahead(HOUR);
+    (0..2).for_each(|index| testnet.start(index, right.hooks()));
+    (2..4).for_each(|index| testnet.start(index, slow.hooks()));
+    slow.set_ahead(HOUR);
+    (0..4).for_each(|index| wait_for_service(&testnet, index, HOUR));
+}
+
+#[test]
+fn t2_a_network_goes_on_at_once_after_a_month_of_suspension() {
+    let (mut testnet, server) = (Testnet::write(4), TimeServer::default());
+    for index in 0..4 {
+        let (booted, suspended) = (Instant::now(), server.clone());
+        let steady_clock = Arc::new(move || booted.elapsed() + suspended.error());
+        testnet.start(index, Hooks { steady_clock, ..server.hooks() });
+    }
+    testnet.start_the_rest();
+    server.set_ahead(YEAR / 12);
+    wait_for_service(&testnet, 0, YEAR / 12);
+}
+
+#[test]
+fn t4_a_start_a_year_later_dates_no_block_until_the_operator_confirms_it() {
+    let (mut testnet, server) = (Testnet::running(1), TimeServer::default());
+    wait_for_service(&testnet, 0, Duration::ZERO);
+    testnet.stop(0);
+    server.set_ahead(YEAR);
+    testnet.start(0, server.hooks());
+    wait_for_more_blocks(&testnet, 0);
+    wait_for_complaint(&testnet, 0);
+    server.set_ahead(Duration::ZERO);
+    wait_for_service(&testnet, 0, Duration::ZERO);
+
+    testnet.stop(0);
+    server.set_ahead(YEAR);
+    testnet.configs[0].confirmed_date = Some(Date::of(SystemTime::now() + YEAR));
+    testnet.start(0, server.hooks());
+    wait_for_service(&testnet, 0, YEAR);
+}
+
+#[test]
+fn t5_a_validator_that_started_in_the_future_restarts_once_its_clock_is_right() {
+    let (mut testnet, server) = (Testnet::running(4), TimeServer::default());
+    testnet.stop(0);
+    server.set_ahead(HOUR);
+    testnet.start(0, server.hooks());
+    wait_for_more_blocks(&testnet, 0);
+    assert_eq!(testnet.admin(0, "/ready").0, 503);
+
+    server.set_ahead(Duration::ZERO);
+    let patience = async { tokio::time::sleep(Duration::from_secs(60)).await };
+    let ending = testnet.nodes[0].take().unwrap().run_until(patience);
+    assert!(matches!(ending, Err(NodeError::Restart)));
+    testnet.start(0, server.hooks());
+    wait_for_service(&testnet, 0, Duration::ZERO);
+}
+
+fn assert_ready_within_ten_seconds(testnet: &Testnet) {
+    let (began, answer) = (Instant::now(), || testnet.admin(0, "/ready"));
+    wait_until("10 s", || answer().0 == 200 || began.elapsed() > Duration::from_secs(10));
+    let (code, reason) = answer();
+    assert_eq!(code, 200, "{reason}");
+}
+
+#[test]
+fn p6_receipts_resume_after_blocks_were_dated_an_hour_ahead() {
+    let (mut testnet, server) = (Testnet::write(1), TimeServer::default());
+    server.set_ahead(HOUR);
+    testnet.start(0, server.hooks());
+    wait_for_service(&testnet, 0, HOUR);
+    server.set_ahead(Duration::ZERO);
+    expect_failure("outages-1", "behind the ledger's time", || {
+        assert_ready_within_ten_seconds(&testnet);
+        wait_for_service(&testnet, 0, Duration::ZERO);
+    });
+}
+
+#[test]
+fn p6_receipts_resume_unattended_after_an_outage_of_two_days() {
+    let (mut testnet, server) = (Testnet::running(1), TimeServer::default());
+    wait_for_service(&testnet, 0, Duration::ZERO);
+    testnet.stop(0);
+    server.set_ahead(48 * HOUR);
+    testnet.start(0, server.hooks());
+    expect_failure("limits-1", "ahead of the ledger's time", || {
+        assert_ready_within_ten_seconds(&testnet);
+        wait_for_service(&testnet, 0, 48 * HOUR);
+    });
+}

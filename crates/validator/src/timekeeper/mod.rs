@@ -1,0 +1,169 @@
+//! The time that a validator is told, made from a system clock that may jump either way (T1 to T5).
+//!
+//! It never goes back and never stands still. Block time cannot go back either, so a false step
+//! forward that a quorum follows cannot be undone. That is why such a step must earn its belief.
+
+use std::time::Duration;
+
+use tidewater_ordering as ordering;
+use tidewater_protocol::{Committee, Timestamp};
+
+use crate::{Input, Message, Restored};
+
+/// A step forward of this size is followed at once.
+const FREE_STEP: Duration = Duration::from_secs(2);
+/// A larger step is followed once it has lasted for its own size divided by this.
+const STEP_PER_WAIT: u32 = 4;
+/// How old the time in a peer's last ping may be.
+const PING_AGE: Duration = Duration::from_secs(3);
+/// A start believes a date this long after the newest block, or after the operator's confirmation.
+const LONGEST_OUTAGE: Duration = Duration::from_secs(24 * 3600);
+/// At half speed a lead of this size is gone within the 10 s of P6.
+const MAX_LEAD: Duration = Duration::from_secs(4);
+/// How long a greater lead must last before a restart: a brief step back must stay harmless.
+const LEAD_PATIENCE: Duration = Duration::from_secs(3);
+/// After a suspension of this length, the validator's last commit no longer counts (C5).
+const FAULT_AHEAD: Duration = Duration::from_secs(5);
+/// Half of the time that clients usually give a transfer.
+const FAULT_BEHIND: Duration = Duration::from_secs(15);
+
+/// The system clock and the validator's time are too far apart for it to serve clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClockFault {
+    /// The system clock has stepped forward, and is not believed yet.
+    #[error(
+        "the system clock is {} s ahead of the ledger's time; correct it, or if it is right, set confirmed_date and restart",
+        .0.as_secs()
+    )]
+    Ahead(Duration),
+    /// The system clock has stepped back, or blocks are dated in its future.
+    #[error(
+        "the system clock is {} s behind the ledger's time; correct it, or if it is right, wait until they meet",
+        .0.as_secs()
+    )]
+    Behind(Duration),
+}
+
+/// What the machine's two clocks show at one moment.
+#[derive(Clone, Copy, Debug)]
+pub struct ClockReading {
+    /// Since any fixed moment. It never jumps, and counts time spent suspended if it can.
+    pub elapsed: Duration,
+    /// The system clock.
+    pub wall: Timestamp,
+}
+
+/// Keeps the time of one process.
+#[derive(Clone, Debug)]
+pub struct Timekeeper {
+    last: ClockReading,
+    now: Timestamp,
+    /// Where the system clock would be by now, had it not been set back. It may return there.
+    believed: Timestamp,
+    /// The time in each member's last ping.
+    peers: Vec<Timestamp>,
+    /// The latest time that f+1 of those have reached.
+    vouched: Timestamp,
+    committed_at: Timestamp,
+    /// Since when the system clock has been ahead, and not believed.
+    ahead_since: Option<Duration>,
+    /// Since when a restart would help.
+    leading_since: Option<Duration>,
+}
+
+impl Timekeeper {
+    /// T4: a validator cannot tell a long outage from a wrong date. So it goes on from its newest
+    /// block, unless the operator has `confirmed` a later time.
+    pub fn new(
+        first: ClockReading,
+        restored: &Restored,
+        committee: &Committee,
+        confirmed: Option<Timestamp>,
+    ) -> Self {
+        let dates = restored.blocks().map(|block| block.timestamp());
+        let newest = dates.fold(restored.executed_timestamp, Timestamp::max);
+        let limit = newest.max(confirmed.unwrap_or_default()) + LONGEST_OUTAGE;
+        let is_believed = newest == Timestamp(0) || first.wall <= limit;
+        let mut timekeeper = Self {
+            last: first,
+            now: if is_believed { first.wall } else { newest },
+            believed: if is_believed { first.wall } else { limit },
+            peers: Vec::new(),
+            vouched: Timestamp(0),
+            committed_at: Timestamp(0),
+            ahead_since: None,
+            leading_since: None,
+        };
+        timekeeper.on_committed(newest, committee);
+        timekeeper
+    }
+
+    /// The time. T1: after a step back it runs at half speed, since waiting would freeze every
+    /// timeout. T2: it ignores a step forward until that has lasted, or others bear it out.
+    pub fn read(&mut self, reading: ClockReading) -> Timestamp {
+        let ClockReading { elapsed, wall } = reading;
+        let passed = elapsed.saturating_sub(std::mem::replace(&mut self.last, reading).elapsed);
+        let steady = self.now + passed;
+        self.believed = self.believed + passed;
+        let limit = steady.max(self.believed).max(self.vouched + PING_AGE) + FREE_STEP;
+        let lasted = lasted(&mut self.ahead_since, wall > limit, elapsed);
+        if lasted.is_some_and(|lasted| lasted < wall.since(steady) / STEP_PER_WAIT) {
+            self.now = steady;
+        } else {
+            self.now = wall.max(self.now + passed / 2);
+            self.believed = if self.now == wall { wall } else { self.believed.max(wall) };
+        }
+        self.now
+    }
+
+    /// T3: an honest voter's clock has shown a block's date, less the skew. So the time is at least
+    /// that, and no liar gains by it.
+    pub fn on_committed(&mut self, timestamp: Timestamp, committee: &Committee) {
+        self.committed_at = self.committed_at.max(timestamp);
+        self.now = self.now.max(timestamp - committee.parameters().max_clock_skew());
+    }
+
+    /// Notes members' clocks, while there is a step that they could bear out (T2).
+    pub fn hear(&mut self, input: &Input, committee: &Committee) {
+        let Input::Message { from, message: Message::Ordering(ordering::Message::Ping(time)) } =
+            input
+        else {
+            return;
+        };
+        if self.ahead_since.is_none() {
+            (self.peers, self.vouched) = (Vec::new(), Timestamp(0));
+        } else if committee.contains(*from) {
+            self.peers.resize(committee.size(), Timestamp(0));
+            self.peers[from.as_usize()] = *time;
+            let mut times = self.peers.clone();
+            times.sort_unstable();
+            self.vouched = times[committee.size() - committee.one_honest()];
+        }
+    }
+
+    /// T5: whether the system clock has been set back, and has left us alone in the future. Timers
+    /// lie there too, so only a restart brings the validator back. Ask at least once a second.
+    pub fn must_restart(&mut self) -> bool {
+        let ClockReading { elapsed, wall } = self.last;
+        let lead = self.now.min(self.believed).since(wall).min(self.now.since(self.committed_at));
+        lasted(&mut self.leading_since, lead > MAX_LEAD, elapsed) >= Some(LEAD_PATIENCE)
+    }
+
+    /// What is wrong, as of the last reading.
+    pub fn fault(&self) -> Option<ClockFault> {
+        match (self.last.wall.since(self.now), self.now.since(self.last.wall)) {
+            (ahead, _) if ahead > FAULT_AHEAD => Some(ClockFault::Ahead(ahead)),
+            (_, behind) if behind > FAULT_BEHIND => Some(ClockFault::Behind(behind)),
+            _ => None,
+        }
+    }
+}
+
+/// For how long something has held without a break, if it holds now.
+fn lasted(since: &mut Option<Duration>, holds: bool, elapsed: Duration) -> Option<Duration> {
+    *since = holds.then(|| since.unwrap_or(elapsed));
+    since.map(|since| elapsed.saturating_sub(since))
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,120 @@
+use std::sync::Arc;
+
+use tidewater_protocol::ValidatorIndex;
+use tidewater_testkit::{START, TestNetwork};
+
+use super::*;
+
+const HOUR: i64 = 3600;
+const YEAR: i64 = 365 * 24 * HOUR;
+
+/// All times are in seconds, and the true time is `START` at first.
+struct Rig {
+    timekeeper: Timekeeper,
+    committee: Arc<Committee>,
+    elapsed: i64,
+}
+
+fn at(seconds: i64) -> Timestamp {
+    Timestamp(START.0.saturating_add_signed(seconds * 1_000_000))
+}
+
+impl Rig {
+    /// The newest block is dated `START`.
+    fn started(error: i64, confirmed: Option<Timestamp>) -> Self {
+        let committee = TestNetwork::new(4).committee;
+        let first = ClockReading { elapsed: Duration::ZERO, wall: at(error) };
+        let restored = Restored { executed_timestamp: START, ..Restored::default() };
+        let timekeeper = Timekeeper::new(first, &restored, &committee, confirmed);
+        Self { timekeeper, committee, elapsed: 0 }
+    }
+
+    /// Lets time pass with this error in the system clock, and returns the validator's own error.
+    fn run(&mut self, seconds: i64, error: i64) -> i64 {
+        self.elapsed += seconds;
+        let elapsed = Duration::from_secs(self.elapsed as u64);
+        let now = self.timekeeper.read(ClockReading { elapsed, wall: at(self.elapsed + error) });
+        (now.0 as i64 - at(self.elapsed).0 as i64) / 1_000_000
+    }
+
+    fn ping(&mut self, from: u16, error: i64) {
+        let message = Message::Ordering(ordering::Message::Ping(at(self.elapsed + error)));
+        let input = Input::Message { from: ValidatorIndex(from), message };
+        self.timekeeper.hear(&input, &self.committee);
+    }
+
+    fn commit(&mut self, error: i64) {
+        self.timekeeper.on_committed(at(self.elapsed + error), &self.committee);
+    }
+}
+
+#[test]
+fn t1_it_runs_at_half_speed_while_the_clock_is_set_back_and_returns_with_it() {
+    let mut rig = Rig::started(0, None);
+    assert_eq!([rig.run(600, -HOUR), rig.run(1, 0)], [-300, 0]);
+}
+
+#[test]
+fn t2_a_step_forward_is_ignored_until_it_has_lasted_a_quarter_of_its_size() {
+    let mut rig = Rig::started(0, None);
+    assert_eq!([rig.run(1, YEAR), rig.run(24 * HOUR, YEAR)], [0, 0]);
+    assert!(matches!(rig.timekeeper.fault(), Some(ClockFault::Ahead(_))));
+    assert_eq!((rig.run(1, 0), rig.timekeeper.fault()), (0, None));
+    assert_eq!([rig.run(1, 60), rig.run(14, 60), rig.run(1, 60)], [0, 0, 60]);
+}
+
+#[test]
+fn t2_a_suspension_that_the_machine_has_counted_is_no_step() {
+    assert_eq!(Rig::started(0, None).run(YEAR, 0), 0);
+}
+
+#[test]
+fn t2_a_step_is_followed_once_more_than_f_members_have_made_it() {
+    let mut rig = Rig::started(0, None);
+    for (member, error, own_error) in [(1, HOUR, 0), (9, HOUR, 0), (2, 0, 0), (3, HOUR, HOUR)] {
+        rig.run(0, HOUR);
+        rig.ping(member, error);
+        assert_eq!(rig.run(0, HOUR), own_error);
+    }
+}
+
+#[test]
+fn t3_the_time_is_never_further_behind_a_committed_block_than_the_skew() {
+    let mut rig = Rig::started(-20, None);
+    assert_eq!(rig.run(0, -20), -1);
+    rig.commit(HOUR);
+    assert_eq!(rig.run(0, 0), HOUR - 1);
+    assert!(matches!(rig.timekeeper.fault(), Some(ClockFault::Behind(_))));
+}
+
+#[test]
+fn t4_a_start_long_after_the_newest_block_needs_the_operators_word() {
+    assert_eq!(Rig::started(23 * HOUR, None).run(1, 23 * HOUR), 23 * HOUR);
+    assert_eq!(Rig::started(YEAR, Some(at(YEAR))).run(1, YEAR), YEAR);
+    let mut rig = Rig::started(YEAR, Some(at(YEAR / 2)));
+    assert_eq!([rig.run(1, YEAR), rig.run(1, HOUR)], [0, HOUR]);
+}
+
+#[test]
+fn t5_only_a_validator_that_is_alone_in_the_future_restarts() {
+    // The system clock's error at the start and afterwards, and that of the blocks, if any come.
+    for (first, later, blocks, restarts) in [
+        (HOUR, 0, Some(0), true),
+        (HOUR, 0, None, true),
+        (HOUR, 0, Some(HOUR), false),
+        (0, -HOUR, Some(0), false),
+        (-HOUR, -HOUR, None, false),
+    ] {
+        let mut rig = Rig::started(first, None);
+        let mut step = |_| {
+            rig.run(1, later);
+            blocks.into_iter().for_each(|error| rig.commit(error));
+            rig.timekeeper.must_restart()
+        };
+        assert_eq!(
+            (0..30).position(&mut step),
+            restarts.then_some(3),
+            "{first} {later} {blocks:?}"
+        );
+    }
+}
