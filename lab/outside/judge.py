@@ -13,11 +13,9 @@ from replay import Replay
 
 RECOVERY_LIMIT_US = 10_000_000
 # The refusals of which docs/api.md says that the bytes can never take effect.
-FINAL_REFUSALS = set(
-    "malformed memo_too_long too_many_legs wrong_network zero_amount weak_key".split()
-)
+FINAL_REFUSALS = set("memo_too_long too_many_legs wrong_network zero_amount weak_key".split())
 # A co-signer could correct these. Our clients never do, so such an order must stay out of the log.
-SIGNATURE_REFUSALS = {"bad_signature", "missing_signature", "surplus_signature"}
+SIGNATURE_REFUSALS = {"malformed", "bad_signature", "missing_signature", "surplus_signature"}
 PASSING_REFUSALS = set(
     "busy over_limit behind deadline_passed deadline_too_far unknown_sender unknown_currency "
     "wrong_key".split()

@@ -90,7 +90,7 @@ pub enum TransferError {
     /// A signer has not signed yet, or the action needs one that is not listed.
     #[error("a signature is missing")]
     MissingSignature,
-    /// There is a signature or a signer that the action has no place for.
+    /// There is a signer that the action has no place for, or anything after the last signature.
     #[error("a signature or a signer is surplus")]
     SurplusSignature,
 }
@@ -143,13 +143,11 @@ impl Transfer {
     /// The size of the largest other: a payment with the most legs and signers, and the longest memo.
     pub const MAX_BYTES: usize = order::MAX_BYTES_WITHOUT_MEMO + Self::MAX_MEMO_BYTES;
 
-    /// Reads a transfer that fills `bytes` exactly.
+    /// Reads a transfer that fills `bytes` exactly. A fault after the signed bytes is one of the
+    /// signatures: whoever holds the transfer can mend it, and its id stays the same.
     pub fn parse(bytes: Bytes) -> Result<Self, TransferError> {
-        match bytes.len() - Self::measure(&bytes)? {
-            0 => Ok(Self(bytes)),
-            extra if extra % SIGNATURE_BYTES == 0 => Err(TransferError::SurplusSignature),
-            _ => Err(TransferError::Malformed("bytes follow the signature")),
-        }
+        let is_exact = Self::measure(&bytes)? == bytes.len();
+        is_exact.then_some(Self(bytes)).ok_or(TransferError::SurplusSignature)
     }
 
     /// Joins [`TransferOrder::signed_bytes`] and the signature made over them.
@@ -182,7 +180,7 @@ impl Transfer {
         if bytes.starts_with(&order::TAG) {
             return Layout::measure(bytes);
         }
-        if bytes.len() < Self::MIN_BYTES {
+        if bytes.len() < MEMO_AT {
             return Err(TransferError::Malformed("too short"));
         }
         if !bytes.starts_with(&TAG) {
@@ -195,8 +193,11 @@ impl Transfer {
         if size > Self::MIN_BYTES + Self::MAX_MEMO_BYTES {
             return Err(TransferError::MemoTooLong);
         }
-        if size > bytes.len() {
+        if size - SIGNATURE_BYTES > bytes.len() {
             return Err(TransferError::Malformed("shorter than its memo size says"));
+        }
+        if size > bytes.len() {
+            return Err(TransferError::MissingSignature);
         }
         Ok(size)
     }

@@ -156,7 +156,7 @@ fn the_largest_transfers_parse_and_none_that_is_larger_or_cut_short() {
         assert!((0..bytes.len()).all(|size| Transfer::parse(bytes.slice(..size)).is_err()));
 
         let mut longer = [&bytes[..], &[0]].concat();
-        assert!(matches!(Transfer::parse(longer.clone().into()), Err(TransferError::Malformed(_))));
+        assert_eq!(Transfer::parse(longer.clone().into()), Err(TransferError::SurplusSignature));
         longer[memo_size_at] += 1;
         assert_eq!(Transfer::parse(longer.into()), Err(TransferError::MemoTooLong));
     }

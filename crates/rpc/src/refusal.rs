@@ -44,7 +44,9 @@ pub enum Reason {
     OverLimit,
     #[error("the validator is catching up; send the same bytes to another")]
     Behind,
-    #[error("these bytes are not a transfer; see docs/formats.md")]
+    #[error(
+        "these bytes are not a transfer that the network takes now; see docs/formats.md. They may be a damaged copy of one, so wait until what you signed has expired before signing anew"
+    )]
     Malformed,
     #[error("the memo is over 4,096 bytes; shorten it and sign again")]
     MemoTooLong,
@@ -70,9 +72,13 @@ pub enum Reason {
     DeadlineTooFar,
     #[error("a payment has at most eight legs; split it and sign again")]
     TooManyLegs,
-    #[error("a signature is missing; every signer that the action needs must be listed, and sign")]
+    #[error(
+        "a signature is missing; every signer that the action needs must be listed, and sign. A co-signer can still add its own, so wait until the transfer has expired before signing anew"
+    )]
     MissingSignature,
-    #[error("a signature or a signer is surplus; list each party to the action at most once")]
+    #[error(
+        "a signer is surplus, or bytes follow the last signature; list each party at most once. Anybody can cut such bytes off, so wait until the transfer has expired before signing anew"
+    )]
     SurplusSignature,
     #[error(
         "a signer's key may not do this for its wallet; keys can change, so wait until the transfer has expired before signing anew"
@@ -88,15 +94,16 @@ impl Reason {
         matches!(self, Self::Busy | Self::OverLimit | Self::Behind)
     }
 
-    /// Whether these bytes can never take effect, so that it is safe to sign anew once f+1
-    /// validators have said this. Any other fault can heal: a wallet can be opened or get another
-    /// key, an amendment can add a currency or change a limit, and a co-signer can replace its bad
-    /// signature with a good one.
+    /// Whether the signed bytes alone are at fault, in every epoch, so that the transfer with this
+    /// id can never take effect. Once f+1 validators have said this of the id that you signed, it is
+    /// safe to sign anew.
+    ///
+    /// Any other fault can heal: a wallet can be opened or get another key, an amendment can add a
+    /// currency, a kind of action or a larger batch, and a co-signer can mend what it has spoilt.
     pub fn is_permanent(self) -> bool {
         matches!(
             self,
-            Self::Malformed
-                | Self::MemoTooLong
+            Self::MemoTooLong
                 | Self::WrongNetwork
                 | Self::ZeroAmount
                 | Self::WeakKey

@@ -58,6 +58,10 @@ def test_a_co_signers_bad_signature_is_no_reason_to_sign_anew(localnet: Localnet
     assert not refused.value.is_permanent
 
 
+def test_bytes_that_cannot_be_read_are_no_reason_to_sign_anew() -> None:
+    assert not Refused(bytes(32), "malformed").is_permanent
+
+
 def test_keys_consent_and_a_freeze(localnet: Localnet) -> None:
     client, alice, bob = localnet.client(), localnet.alice, localnet.bob
     recovery, fresh = (Wallet(secrets.token_bytes(32), bob.address) for _ in range(2))

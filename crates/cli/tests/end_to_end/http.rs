@@ -29,7 +29,8 @@ async fn each_bad_transfer_gets_its_own_reason_and_harms_no_other() {
     let cases = [
         ("applied", good.clone()),
         ("malformed", Vec::new()),
-        ("malformed", altered(|bytes| bytes.push(0))),
+        ("surplus_signature", altered(|bytes| bytes.push(0))),
+        ("missing_signature", altered(|bytes| bytes.truncate(bytes.len() - 1))),
         ("memo_too_long", altered(|bytes| bytes[117..119].fill(0xff))),
         ("bad_signature", altered(|bytes| bytes[85] += 1)),
         ("wrong_network", signed(|order| order.network = NetworkId([0; 16]))),

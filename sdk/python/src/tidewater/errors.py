@@ -3,7 +3,6 @@
 from collections.abc import Mapping
 
 _PERMANENT = {
-    "malformed",
     "memo_too_long",
     "too_many_legs",
     "wrong_network",
@@ -45,8 +44,9 @@ class Expired(NoReceipt):
 class Refused(NoReceipt):
     """An honest validator finds it invalid.
 
-    Sign anew only if `is_permanent`. Any other fault can heal, as when an amendment adds the
-    currency or a co-signer corrects its signature, and is final only once it has expired.
+    Sign anew only if `is_permanent`, and `id` is that of what you signed. Any other fault can heal,
+    as when an amendment adds the currency or a co-signer corrects its signature, and is final only
+    once the transfer has expired.
     """
 
     def __init__(self, id: bytes, reason: str) -> None:
