@@ -62,8 +62,9 @@ impl<C> Group<C> {
     }
 }
 
+/// The queue is used under a lock that the core takes too, so it decodes no governance entry.
 fn weight(transfers: &[(TransferId, Transfer)]) -> usize {
-    transfers.iter().map(|(_, transfer)| transfer.weight()).sum()
+    transfers.iter().map(|(_, transfer)| transfer.weight_bound()).sum()
 }
 
 /// As many as weigh one group. A client's turn is then as long whatever it sends.
@@ -72,7 +73,7 @@ fn first_group(transfers: &[(TransferId, Transfer)]) -> &[(TransferId, Transfer)
     let fits = |(_, transfer): &&(TransferId, Transfer)| {
         // An amendment can weigh more than a group, and then has one to itself.
         let is_first = total == 0;
-        total += transfer.weight();
+        total += transfer.weight_bound();
         is_first || total <= GROUP_TRANSFERS
     };
     &transfers[..transfers.iter().take_while(fits).count()]

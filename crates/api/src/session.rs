@@ -5,6 +5,7 @@
 //! so the backend can always put an answer down without waiting.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_protocol::{Transfer, TransferId};
@@ -108,8 +109,7 @@ impl Session {
         }
         self.submitted += submissions.len() as u64;
 
-        let weights: Vec<_> = transfers.iter().map(Transfer::weight).collect();
-        let (granted, retry_after) = self.call.take_transfers(&weights);
+        let (granted, retry_after) = self.take_quota(&transfers);
         let over_limit = Refusal { reason: Reason::OverLimit, retry_after };
         refusals.extend(transfers.drain(granted..).map(|t| Answer::refused(t.id(), over_limit)));
         let size_bytes: usize = submissions.iter().map(|bytes| bytes.as_ref().len()).sum();
@@ -125,6 +125,21 @@ impl Session {
             );
         }
         Ok(refusals)
+    }
+
+    /// How many of these may enter, and when to try the others. To weigh a governance entry is to
+    /// decode it, so each is weighed only once all before it have been paid for.
+    fn take_quota(&self, transfers: &[Transfer]) -> (usize, Duration) {
+        let mut granted = 0;
+        for run in transfers.chunk_by(|_, next| !next.governs()) {
+            let weights: Vec<_> = run.iter().map(Transfer::weight).collect();
+            let (count, retry_after) = self.call.take_transfers(&weights);
+            granted += count;
+            if count < run.len() {
+                return (granted, retry_after);
+            }
+        }
+        (granted, Duration::ZERO)
     }
 
     /// Resolves once the client has paid for what was refused, so that its next request may be read.

@@ -9,7 +9,7 @@ use tidewater_protocol::{
 };
 
 use crate::Parcel;
-use crate::queue::Pending;
+use crate::queue::{Pending, counted_bytes};
 
 /// Work for any thread. Jobs may finish in any order, but each must finish.
 pub struct Job(pub(crate) Work);
@@ -31,8 +31,9 @@ pub(crate) enum Work {
     Sign { header: BatchHeader, signer: Arc<dyn Signer> },
     /// Turn full tallies into certificates.
     Assemble(Vec<Tally<BatchHeader>>),
-    /// Check transfers that a peer handed to us.
-    CheckParcel { from: ValidatorIndex, parcel: Parcel },
+    /// Check transfers that a peer handed to us. Together they may count as `reserved_bytes`, and
+    /// each as `largest_bytes`.
+    CheckParcel { from: ValidatorIndex, parcel: Parcel, reserved_bytes: u64, largest_bytes: u64 },
     /// Name the transfers in a batch that may hold some that we handed off.
     List(Batch),
 }
@@ -42,8 +43,17 @@ pub(crate) enum Finding {
     Checked { header: BatchHeader, verdict: Option<Result<Signature, BatchError>> },
     Signed { digest: BatchDigest, signature: Signature },
     Assembled(Assembled),
-    ParcelChecked { from: ValidatorIndex, size_bytes: u64, transfers: Option<Vec<Pending>> },
+    ParcelChecked { from: ValidatorIndex, reserved_bytes: u64, verdict: ParcelVerdict },
     Listed { digest: BatchDigest, ids: Vec<TransferId> },
+}
+
+pub(crate) type ParcelVerdict = Result<Vec<Pending>, ParcelFault>;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ParcelFault {
+    /// The parcel with this number weighs more than a helper takes (D18).
+    TooHeavy(u64),
+    Invalid,
 }
 
 /// What became of some full tallies.
@@ -72,11 +82,14 @@ impl Job {
                 signature: signer.share(committee, &header).signature,
             },
             Work::Assemble(tallies) => Finding::Assembled(assemble(tallies, committee)),
-            Work::CheckParcel { from, parcel } => Finding::ParcelChecked {
-                from,
-                size_bytes: parcel.counted_bytes(),
-                transfers: check_parcel(parcel.transfers, committee),
-            },
+            Work::CheckParcel { from, parcel, reserved_bytes, largest_bytes } => {
+                let verdict = if fits(&parcel, reserved_bytes, largest_bytes) {
+                    check_parcel(parcel.transfers, committee).ok_or(ParcelFault::Invalid)
+                } else {
+                    Err(ParcelFault::TooHeavy(parcel.number))
+                };
+                Finding::ParcelChecked { from, reserved_bytes, verdict }
+            }
             Work::List(batch) => Finding::Listed {
                 digest: batch.digest(),
                 ids: batch.transfers().map(|transfer| transfer.id()).collect(),
@@ -115,6 +128,12 @@ impl fmt::Debug for Job {
 fn check(batch: &Batch, committee: &Committee, with_signatures: bool) -> Result<(), BatchError> {
     batch.check_fields(committee)?;
     if with_signatures { batch.check_signatures(committee) } else { Ok(()) }
+}
+
+/// Weighs no further than the first transfer that does not fit.
+fn fits(parcel: &Parcel, room_bytes: u64, largest_bytes: u64) -> bool {
+    let take = |left: u64, size| left.checked_sub(size).filter(|_| size <= largest_bytes);
+    parcel.transfers.iter().map(counted_bytes).try_fold(room_bytes, take).is_some()
 }
 
 /// An honest forwarder has checked every transfer, so one bad transfer is reason to drop the whole

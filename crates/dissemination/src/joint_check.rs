@@ -40,7 +40,8 @@ impl Job {
         let has_signatures = self.unchecked_signatures() > 0;
         match &mut self.0 {
             Work::Check { batch, is_well_signed, .. } if has_signatures => {
-                Some((batch.upgrade()?, is_well_signed))
+                // The weight of governance entries is only claimed until the fields are checked.
+                Some((batch.upgrade().filter(|batch| !batch.governs())?, is_well_signed))
             }
             _ => None,
         }

@@ -79,7 +79,9 @@ impl Parcel {
         self.transfers.iter().map(|transfer| transfer.bytes().len() as u64).sum()
     }
 
-    pub(crate) fn counted_bytes(&self) -> u64 {
-        self.transfers.iter().map(crate::queue::counted_bytes).sum()
+    /// At least what its transfers count as (D2), found without decoding any.
+    pub(crate) fn most_counted_bytes(&self) -> u64 {
+        let bound = |it: &Transfer| it.bytes().len().max(it.weight_bound() * Transfer::MIN_BYTES);
+        self.transfers.iter().map(bound).sum::<usize>() as u64
     }
 }

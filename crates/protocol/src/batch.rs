@@ -163,6 +163,8 @@ pub enum BatchError {
 ///
 /// Every way of making one, decoding included, checks that the payload is
 /// well laid out and is the one that the header describes. Cloning shares it.
+/// Only the weight of governance entries is left to [`Self::check_fields`]: they must be decoded
+/// to be weighed, and by then their author has been charged.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Batch {
     header: BatchHeader,
@@ -211,7 +213,7 @@ impl Batch {
     pub fn from_parts(header: BatchHeader, payload: Bytes) -> Result<Self, BatchError> {
         let matches = payload.len() == header.size_bytes as usize
             && Digest::blake3(&payload) == header.payload_digest
-            && count_transfers(&payload)? == (header.transfer_count, header.weight);
+            && has_counts_of(&header, &payload)?;
         if !matches {
             return Err(BatchError::PayloadMismatch);
         }
@@ -245,9 +247,19 @@ impl Batch {
             .map(move |_| Transfer::split_from(&mut rest).expect("checked when the batch was made"))
     }
 
+    /// Whether any of its transfers [governs](Transfer::governs).
+    pub fn governs(&self) -> bool {
+        self.transfers().any(|transfer| transfer.governs())
+    }
+
     /// Checks everything but the senders' signatures.
     pub fn check_fields(&self, committee: &Committee) -> Result<(), BatchError> {
         self.header.check_limits(committee)?;
+        if self.governs()
+            && self.transfers().map(|it| it.weight()).sum::<usize>() != self.header.weight as usize
+        {
+            return Err(BatchError::PayloadMismatch);
+        }
         let latest_deadline = self.header.not_before + committee.parameters().max_deadline_ahead();
         self.transfers().try_for_each(|transfer| {
             transfer.check_fields(committee)?;
@@ -269,14 +281,19 @@ impl Batch {
     }
 }
 
-/// How many there are, and their weight.
-fn count_transfers(mut payload: &[u8]) -> Result<(u32, u32), TransferError> {
-    let (mut count, mut weight) = (0, 0);
+/// Whether the number of transfers is the header's, and their weight too unless one governs.
+fn has_counts_of(header: &BatchHeader, mut payload: &[u8]) -> Result<bool, TransferError> {
+    let (mut count, mut weight, mut governs) = (0, 0, false);
     while !payload.is_empty() {
         let (transfer, rest) = payload.split_at(Transfer::measure(payload)?);
-        (count, weight, payload) = (count + 1, weight + Transfer::weigh(transfer) as u32, rest);
+        if Transfer::is_governing(transfer) {
+            governs = true;
+        } else {
+            weight += Transfer::weigh(transfer) as u32;
+        }
+        (count, payload) = (count + 1, rest);
     }
-    Ok((count, weight))
+    Ok(count == header.transfer_count && (governs || weight == header.weight))
 }
 
 impl BorshSerialize for Batch {
@@ -287,8 +304,8 @@ impl BorshSerialize for Batch {
 
 impl BorshDeserialize for Batch {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-        let (header, payload) = <(BatchHeader, Vec<u8>)>::deserialize_reader(reader)?;
-        Self::from_parts(header, payload.into()).map_err(codec::invalid)
+        let header = BatchHeader::deserialize_reader(reader)?;
+        Self::from_parts(header, codec::read_bytes(reader)?.into()).map_err(codec::invalid)
     }
 }
 

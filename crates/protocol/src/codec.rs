@@ -1,12 +1,19 @@
 //! The one byte encoding, [Borsh](https://borsh.io), used on the wire, on disk
 //! and under signatures. Every value has exactly one encoding.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The most that is allocated for a byte string before any of it has been read.
+const FIRST_PIECE_BYTES: usize = 1_024;
+/// After that, so many times what has been read. Honest payloads are then hardly copied twice.
+const GROWTH: usize = 16;
 
 /// Bytes that are not the encoding of the expected type.
 #[derive(Debug, thiserror::Error)]
 #[error("malformed bytes: {0}")]
-pub struct DecodeError(#[from] std::io::Error);
+pub struct DecodeError(#[from] io::Error);
 
 /// Encodes a value.
 pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
@@ -30,9 +37,28 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
     Ok(borsh::from_slice(bytes)?)
 }
 
+/// Reads a byte string, at a cost that follows the bytes that are there. Whatever a peer or a client
+/// can send is read this way: Borsh itself zeroes up to 1 MiB for a length that is only claimed.
+pub fn read_bytes(reader: &mut impl Read) -> io::Result<Vec<u8>> {
+    let (size_bytes, mut bytes) = (u32::deserialize_reader(reader)? as usize, Vec::new());
+    while bytes.len() < size_bytes {
+        let read_bytes = bytes.len();
+        let end = size_bytes.min(FIRST_PIECE_BYTES.max(read_bytes * GROWTH));
+        bytes.reserve_exact(end - read_bytes);
+        bytes.resize(end, 0);
+        reader.read_exact(&mut bytes[read_bytes..])?;
+    }
+    Ok(bytes)
+}
+
+/// Like [`read_bytes`], for text.
+pub fn read_text(reader: &mut impl Read) -> io::Result<String> {
+    String::from_utf8(read_bytes(reader)?).map_err(invalid)
+}
+
 /// Lets a hand-written decoder reject bytes for a reason of its own.
-pub fn invalid(reason: impl std::error::Error + Send + Sync + 'static) -> std::io::Error {
-    std::io::Error::new(std::io::ErrorKind::InvalidData, reason)
+pub fn invalid(reason: impl std::error::Error + Send + Sync + 'static) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, reason)
 }
 
 /// Declares a fixed-length byte string that people and JSON see as hexadecimal.

@@ -98,8 +98,10 @@ impl CurrencyRules {
 #[serde(deny_unknown_fields)]
 pub struct Member {
     /// The firm that runs it.
+    #[borsh(deserialize_with = "codec::read_text")]
     pub name: String,
     /// Where it is, so that clients can prefer one nearby.
+    #[borsh(deserialize_with = "codec::read_text")]
     pub region: String,
     /// Its BLS key.
     pub public_key: ValidatorPublicKey,
@@ -109,8 +111,10 @@ pub struct Member {
     /// Its TLS key for peer links.
     pub link_key: LinkKey,
     /// The host and port on which it listens for peers.
+    #[borsh(deserialize_with = "codec::read_text")]
     pub peer_address: String,
     /// The URL of its client API.
+    #[borsh(deserialize_with = "codec::read_text")]
     pub client_url: String,
     /// The key, kept offline, with which the firm signs changes to the network. It is what
     /// identifies a member from one epoch to the next.

@@ -119,7 +119,7 @@ impl Layout {
         if self.governs(bytes) { Transfer::MAX_GOVERNANCE_BYTES } else { Transfer::MAX_BYTES }
     }
 
-    fn governs(&self, bytes: &[u8]) -> bool {
+    pub fn governs(&self, bytes: &[u8]) -> bool {
         bytes[self.action.clone()].first() == Some(&GOVERN)
     }
 
@@ -129,7 +129,13 @@ impl Layout {
     }
 
     pub fn weight(&self, bytes: &[u8]) -> usize {
-        let inside = self.governance_entry(bytes).map_or(self.legs(bytes).len(), |it| it.weight());
+        let inside = if self.governs(bytes) {
+            // An entry that is malformed at its very end has cost all of its decoding.
+            let by_size = self.action.len().div_ceil(Transfer::MIN_BYTES);
+            self.governance_entry(bytes).map_or(by_size, |it| it.weight())
+        } else {
+            self.legs(bytes).len()
+        };
         self.signer_count().max(inside)
     }
 

@@ -35,6 +35,8 @@ const DEADLINE_AT: usize = 109;
 const MEMO_SIZE_AT: usize = 117;
 const MEMO_AT: usize = 119;
 pub(crate) const SIGNATURE_BYTES: usize = 64;
+/// Nothing weighs more for its size than an applicant with empty names, which takes a little more.
+const LEAST_BYTES_PER_WEIGHT: usize = 2;
 
 byte_string! {
     /// Chosen by the sender to tell its transfers apart. An ISO 20022 UETR fits.
@@ -271,9 +273,24 @@ impl Transfer {
         self.legs().any(|leg| leg.touches(wallet, currency))
     }
 
-    /// How many plain transfers it counts as in quotas and limits.
+    /// Whether its action is of the kind that holds a governance entry, well formed or not.
+    pub fn governs(&self) -> bool {
+        Self::is_governing(&self.0)
+    }
+
+    pub(crate) fn is_governing(bytes: &[u8]) -> bool {
+        layout_of(bytes).is_some_and(|order| order.governs(bytes))
+    }
+
+    /// How many plain transfers it counts as in quotas and limits. If it [governs](Self::governs),
+    /// this decodes the entry, so its bytes must have been charged to their sender first.
     pub fn weight(&self) -> usize {
         Self::weigh(&self.0)
+    }
+
+    /// At least its weight, found without decoding anything. It is exact unless it governs.
+    pub fn weight_bound(&self) -> usize {
+        if self.governs() { self.0.len() / LEAST_BYTES_PER_WEIGHT } else { self.weight() }
     }
 
     /// The weight of the transfer that `bytes` begins with, whose layout has been checked.
@@ -376,7 +393,7 @@ impl BorshSerialize for Transfer {
 
 impl BorshDeserialize for Transfer {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-        Self::parse(Vec::deserialize_reader(reader)?.into()).map_err(codec::invalid)
+        Self::parse(codec::read_bytes(reader)?.into()).map_err(codec::invalid)
     }
 }
 

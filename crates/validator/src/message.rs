@@ -11,6 +11,9 @@ use crate::{
 
 /// How the encoding of a push begins: it is the first kind of message of the first group.
 const PUSH_TAGS: [u8; 2] = [0, 0];
+/// How the messages that carry transfers in bulk begin, and their lanes.
+const BULK_TAGS: [([u8; 2], Lane); 3] =
+    [(PUSH_TAGS, Lane::Batches), ([0, 5], Lane::Repair), ([0, 6], Lane::Batches)];
 
 /// One message between validators. Its sender is known from the link that it came by.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,6 +48,15 @@ impl Message {
             | Self::Results(_)
             | Self::History(HistoryMessage::Request(_) | HistoryMessage::Whole(_)) => Lane::Control,
         }
+    }
+
+    /// Decodes what came by `lane`. A message on the wrong lane would dodge the limits of its own, so
+    /// it counts as malformed, and a bulky one is not even read.
+    pub fn decode(lane: Lane, bytes: &[u8]) -> Option<Self> {
+        if BULK_TAGS.iter().any(|(tags, own)| bytes.starts_with(tags) && lane != *own) {
+            return None;
+        }
+        codec::decode::<Self>(bytes).ok().filter(|message| message.lane() == lane)
     }
 
     /// The header of the batch, if these are the first bytes of a push.
@@ -123,9 +135,60 @@ impl From<ResultsMessage> for Message {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_testkit::{START, TestNetwork};
+    use tidewater_testkit::{START, TestNetwork, largest_buffer_for_a_false_length};
 
     use super::*;
+
+    fn bulky_messages(network: &TestNetwork) -> [Message; 3] {
+        let transfers = vec![network.transfer(0, 1, 1)];
+        let batch = network.batch(1, START, &transfers);
+        [
+            dissemination::Message::Push(batch.clone()),
+            dissemination::Message::Served { batches: vec![batch], lacking: Vec::new() },
+            dissemination::Message::HandOff(dissemination::Parcel { number: 0, transfers }),
+        ]
+        .map(Message::Dissemination)
+    }
+
+    #[test]
+    fn bulk_is_known_by_its_tags_and_decoded_only_on_its_own_lane() {
+        for (message, (tags, own)) in bulky_messages(&TestNetwork::new(4)).iter().zip(BULK_TAGS) {
+            let bytes = codec::encode(message);
+            assert!(bytes.starts_with(&tags));
+            for lane in Lane::ALL {
+                assert_eq!(
+                    Message::decode(lane, &bytes).as_ref(),
+                    (lane == own).then_some(message)
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn no_length_in_a_message_is_believed() {
+        let network = TestNetwork::new(4);
+        let block = network.block(network.committee.root(), START, &[]);
+        let chain = CatchUpMessage::Reply(vec![network.commit(&[block]).into_inner()]);
+        let piece = crate::RecordPiece { index: 0, hashes: Vec::new(), bytes: vec![1; 8] };
+        let history = [
+            HistoryReply::Piece(Default::default(), 0, vec![1; 8]),
+            HistoryReply::Records(vec![vec![1; 8]]),
+            HistoryReply::RecordPiece(piece),
+        ];
+        let history = history.map(|it| HistoryMessage::Reply(it).into());
+        for message in bulky_messages(&network).into_iter().chain(history).chain([chain.into()]) {
+            assert!(largest_buffer_for_a_false_length(&message) <= 16 << 10, "{}", message.kind());
+        }
+    }
+
+    #[test]
+    fn a_reply_of_countless_empty_records_is_malformed() {
+        for (count, is_sound) in [(HistoryReply::MAX_RECORDS, true), (1 << 20, false)] {
+            let reply = HistoryMessage::Reply(HistoryReply::Records(vec![Vec::new(); count]));
+            let bytes = codec::encode(&Message::from(reply));
+            assert_eq!(Message::decode(Lane::Repair, &bytes).is_some(), is_sound);
+        }
+    }
 
     #[test]
     fn only_the_opening_of_a_push_gives_a_header() {

@@ -5,6 +5,7 @@
 
 mod chosen_key;
 mod expected_failure;
+mod false_lengths;
 mod governance;
 mod handovers;
 mod network;
@@ -14,6 +15,7 @@ mod s3;
 pub mod stand_in;
 
 pub use expected_failure::{expect_failure, expect_failure_async};
+pub use false_lengths::largest_buffer_for_a_false_length;
 pub use network::{OPENING_BALANCE, START, TestNetwork};
 pub use ports::claim_ports;
 pub use s3::S3Server;

@@ -19,11 +19,11 @@ use crate::collector::Collector;
 use crate::fetch::{Fetcher, Server};
 use crate::holdings::{Holding, Holdings, Payload, Stage, Usage};
 use crate::intake::Intake;
-use crate::job::{Finding, Work};
+use crate::job::{Finding, ParcelFault, ParcelVerdict, Work};
 use crate::leader_shares::{EarlyShares, LeaderShares};
 use crate::limits::Limits;
 use crate::presence::Presence;
-use crate::queue::{Pending, counted_bytes};
+use crate::queue::Pending;
 use crate::throttle::Throttle;
 use crate::writes::Writes;
 use crate::{Action, Admission, ClientId, Config, Message, Outcome, Parcel};
@@ -220,15 +220,8 @@ impl Dissemination {
             Finding::Signed { digest, signature } => this.on_signed(step, digest, signature),
             Finding::Assembled(assembled) => this.on_assembled(step, assembled),
             Finding::Listed { digest, ids } => this.on_listed(now, digest, ids),
-            Finding::ParcelChecked { from, size_bytes, transfers } => {
-                if transfers.is_none() {
-                    this.ban(now, from);
-                }
-                // The forwarder's clock may be ahead of ours. It will try elsewhere.
-                let latest = now + this.committee.parameters().max_deadline_ahead();
-                let mut transfers = transfers.unwrap_or_default();
-                transfers.retain(|pending| pending.id.deadline() <= latest);
-                this.author.take_parcel(now, from, size_bytes, transfers);
+            Finding::ParcelChecked { from, reserved_bytes, verdict } => {
+                this.on_parcel_checked(step, from, reserved_bytes, verdict);
             }
         });
     }
@@ -296,19 +289,38 @@ impl Dissemination {
         self.presence.forget(peer);
     }
 
+    /// Nothing in a parcel is decoded until it has its room and its sender's turn at a worker (D18).
     fn on_parcel(&mut self, step: &mut Step, from: ValidatorIndex, parcel: Parcel) {
-        let size_bytes = parcel.counted_bytes();
-        let most_bytes = self.limits.largest_handed_off_bytes();
-        let is_welcome = (1..=self.limits.max_batch_bytes).contains(&size_bytes)
-            && parcel.transfers.iter().all(|it| counted_bytes(it) <= most_bytes)
+        let reserved_bytes = parcel.most_counted_bytes().min(self.limits.max_batch_bytes);
+        let is_welcome = (1..=self.limits.max_batch_bytes).contains(&parcel.size_bytes())
             && self.writes.has_room()
             && !self.intake.is_banned(step.now, from)
-            && self.author.reserve_for_parcel(step, from, size_bytes);
+            && self.author.reserve_for_parcel(step, from, reserved_bytes);
         if is_welcome {
-            step.run(Work::CheckParcel { from, parcel });
+            let largest_bytes = self.limits.largest_handed_off_bytes();
+            step.run(Work::CheckParcel { from, parcel, reserved_bytes, largest_bytes });
         } else {
             step.send(from, Message::Decline(parcel.number));
         }
+    }
+
+    fn on_parcel_checked(
+        &mut self,
+        step: &mut Step,
+        from: ValidatorIndex,
+        reserved_bytes: u64,
+        verdict: ParcelVerdict,
+    ) {
+        match verdict {
+            Err(ParcelFault::TooHeavy(number)) => step.send(from, Message::Decline(number)),
+            Err(ParcelFault::Invalid) => self.ban(step.now, from),
+            Ok(_) => {}
+        }
+        // The forwarder's clock may be ahead of ours. It will try elsewhere.
+        let latest = step.now + self.committee.parameters().max_deadline_ahead();
+        let mut transfers = verdict.unwrap_or_default();
+        transfers.retain(|pending| pending.id.deadline() <= latest);
+        self.author.take_parcel(step.now, from, reserved_bytes, transfers);
     }
 
     /// Our own batch goes to our peers and to our disk at the same time. A push asks for a share, so

@@ -100,6 +100,21 @@ fn d18_a_helper_declines_an_entry_that_would_not_fit_in_half_a_batch() {
     assert_eq!(cluster.sent_of("decline").count(), 1);
 }
 
+/// To weigh an entry is to decode it, which must not hold up the thread that votes.
+#[test]
+fn d18_a_parcel_is_weighed_by_a_worker_and_only_once_it_has_been_given_room() {
+    let (mut cluster, governance) = three_and_a_liar();
+    let transfers = copies(&cluster, &unapproved_admissions(&cluster, &governance), 20);
+    cluster.waiting_jobs = Some(VecDeque::new());
+    for number in 0..10 {
+        cluster.deliver(3, 0, Message::HandOff(Parcel { number, transfers: transfers.clone() }));
+    }
+    assert_eq!(cluster.waiting_jobs.as_ref().unwrap().len(), 1);
+    assert_eq!(cluster.sent_of("decline").count(), 9);
+    cluster.run_one_job();
+    assert_eq!((cluster.sent_of("decline").count(), cluster.status(0).queued_bytes), (10, 0));
+}
+
 /// Its disk was rolled back, or it crashed before the batch was synced. A peer that is slow may
 /// read that batch only after the new connection has come up.
 #[test]

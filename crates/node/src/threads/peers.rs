@@ -60,8 +60,7 @@ pub(crate) struct Decoder {
 
 impl Receiver for Decoder {
     fn on_delivery(&self, Delivery { epoch, from, lane, bytes, credit }: Delivery) {
-        // A message on the wrong lane would dodge the limits of its own.
-        match codec::decode::<Message>(&bytes).ok().filter(|message| message.lane() == lane) {
+        match Message::decode(lane, &bytes) {
             Some(message) => {
                 self.metrics.received.count(&message, 1, bytes.len());
                 if let Message::Ordering(message) = &message

@@ -114,7 +114,7 @@ impl From<SignerSet> for Vec<ValidatorIndex> {
 
 impl BorshDeserialize for SignerSet {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-        Self::from_bitmap(Vec::deserialize_reader(reader)?).ok_or_else(|| codec::invalid(BadBitmap))
+        Self::from_bitmap(codec::read_bytes(reader)?).ok_or_else(|| codec::invalid(BadBitmap))
     }
 }
 

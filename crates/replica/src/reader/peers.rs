@@ -14,7 +14,7 @@ use crate::{Prepared, snapshot};
 
 /// The limits on a reply of records, which holds at least one all the same.
 const RECORDS_REPLY_BYTES: usize = 1 << 20;
-const RECORDS_PER_REPLY: usize = 1_024;
+const RECORDS_PER_REPLY: usize = HistoryReply::MAX_RECORDS;
 
 type HasTime<'a> = &'a dyn Fn() -> bool;
 

@@ -28,10 +28,13 @@ impl Declarations {
         declaration: Transfer,
     ) -> Option<Verified<Transfer>> {
         let open_at = self.open_at.entry(guest).or_default();
-        if now < *open_at || declaration.weight() > 1 {
+        if now < *open_at {
             return None;
         }
         *open_at = now + MIN_GAP;
+        if declaration.weight() > 1 {
+            return None;
+        }
         self.committee.verify_transfers(vec![declaration]).pop()?.ok()
     }
 }

@@ -18,10 +18,11 @@ mod server;
 mod tests;
 mod wholeness;
 
+use std::io;
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{BlockResults, Commit, Digest, Height, Timestamp};
+use tidewater_protocol::{BlockResults, Commit, Digest, Height, Timestamp, codec};
 
 pub(crate) use joiner::Joiner;
 pub use record_piece::RecordPiece;
@@ -66,11 +67,24 @@ pub enum HistoryReply {
     /// One snapshot's contents.
     Description(Box<Description>),
     /// The snapshot's height, and the piece's number and bytes.
-    Piece(Height, u32, Vec<u8>),
-    /// From the newest asked for downwards, as many as I choose to send.
-    Records(Vec<Vec<u8>>),
+    Piece(Height, u32, #[borsh(deserialize_with = "codec::read_bytes")] Vec<u8>),
+    /// From the newest asked for downwards, as many as I choose to send, up to [`Self::MAX_RECORDS`].
+    Records(#[borsh(deserialize_with = "read_records")] Vec<Vec<u8>>),
     /// Its first piece also answers a request for records, if the newest of them is too large.
     RecordPiece(RecordPiece),
+}
+
+impl HistoryReply {
+    /// The most records in one reply. An empty one takes six times its encoding in memory.
+    pub const MAX_RECORDS: usize = 1_024;
+}
+
+fn read_records(reader: &mut impl io::Read) -> io::Result<Vec<Vec<u8>>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    if count > HistoryReply::MAX_RECORDS {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    (0..count).map(|_| codec::read_bytes(reader)).collect()
 }
 
 /// "I hold this snapshot, and it is the state that the log leads to."

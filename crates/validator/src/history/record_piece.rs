@@ -6,7 +6,7 @@
 
 use blake3::hazmat::{HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root};
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::Digest;
+use tidewater_protocol::{Digest, codec};
 
 /// A record's size is 32 bits on the disk.
 const MAX_PIECES: usize = (u32::MAX as usize).div_ceil(RecordPiece::BYTES);
@@ -19,6 +19,7 @@ pub struct RecordPiece {
     /// The subtree hash of every piece.
     pub hashes: Vec<[u8; 32]>,
     /// The piece itself.
+    #[borsh(deserialize_with = "codec::read_bytes")]
     pub bytes: Vec<u8>,
 }
 
