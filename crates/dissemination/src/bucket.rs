@@ -31,6 +31,11 @@ impl Bucket {
         self.paid_at = self.paid_at.max(now - self.burst) + self.cost(tokens);
     }
 
+    /// Gives back what was spent on something that did not happen.
+    pub fn refund(&mut self, tokens: u64) {
+        self.paid_at = self.paid_at - self.cost(tokens);
+    }
+
     /// Takes on the most debt that can be left of spending `tokens` while it was open at `time`.
     pub fn recall(&mut self, time: Timestamp, tokens: u64) {
         self.empty(time + self.cost(tokens));

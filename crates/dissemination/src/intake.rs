@@ -20,6 +20,8 @@ const MAX_WINDOWS: u64 = 40;
 pub(crate) struct Intake {
     authors: Vec<Account>,
     waiting: FairQueue<ValidatorIndex, BatchDigest>,
+    /// What each author may have waiting, however much the others have.
+    own_room_bytes: u64,
     checking_bytes: u64,
     /// How many windows each author gets. While we catch up, batches that the
     /// others have long committed still look uncommitted to us. Refusing new
@@ -49,9 +51,11 @@ impl Intake {
             connected_at: never,
             banned_until: never,
         };
+        let own_rooms_bytes = limits.config.intake_bytes / 4;
         Self {
             authors: vec![account; limits.size],
-            waiting: FairQueue::new(limits.config.intake_bytes),
+            waiting: FairQueue::new(limits.config.intake_bytes - own_rooms_bytes),
+            own_room_bytes: own_rooms_bytes / limits.size as u64,
             checking_bytes: 0,
             windows: 1,
         }
@@ -106,10 +110,11 @@ impl Intake {
     /// Whether an author that has `used` so much of its window may send this batch now.
     pub fn has_room(&self, step: &Step, header: &BatchHeader, mut used: Usage) -> bool {
         used.add(header);
+        let own_bytes = self.waiting.bytes_of(header.author) + u64::from(header.size_bytes);
         used.batches <= step.limits.window_batches * self.windows
             && used.bytes <= step.limits.window_bytes * self.windows
             && self.authors[header.author.as_usize()].rate.opens_at() <= step.now
-            && self.waiting.has_room_for(header.author)
+            && (own_bytes <= self.own_room_bytes || self.waiting.has_room_for(header.author))
             && !self.is_banned(step.now, header.author)
     }
 

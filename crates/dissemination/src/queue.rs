@@ -2,8 +2,9 @@
 //!
 //! Taking is start-time fair queueing: a source that has just arrived goes
 //! ahead of those that have already been served. Admission uses a dynamic
-//! threshold: no source may hold more than the space that is still free, so a
-//! newcomer always finds room and nothing that was admitted is ever evicted.
+//! threshold: no source may hold more than the space that is still free. A dozen
+//! sources in a row can still leave a newcomer nothing until the next item is taken,
+//! so where the sources are peers, each also has some room of its own.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -78,8 +79,11 @@ impl<Source: Copy + Ord, Item> FairQueue<Source, Item> {
     }
 
     pub fn has_room_for(&self, source: Source) -> bool {
-        let own_bytes = self.lines.get(&source).map_or(0, |line| line.bytes);
-        self.bytes + own_bytes < self.capacity_bytes
+        self.bytes + self.bytes_of(source) < self.capacity_bytes
+    }
+
+    pub fn bytes_of(&self, source: Source) -> u64 {
+        self.lines.get(&source).map_or(0, |line| line.bytes)
     }
 
     /// How long the source's oldest item has been waiting.
@@ -116,10 +120,21 @@ impl<Source: Copy + Ord, Item> FairQueue<Source, Item> {
         self.lines.keys().any(|&source| is_eligible(source))
     }
 
-    /// Takes the item whose turn it is, among the sources that are eligible.
+    /// Among the sources that are eligible, takes the item whose turn would end first. So a small
+    /// item does not wait for a round of large ones.
     pub fn pop_of(&mut self, is_eligible: impl Fn(Source) -> bool) -> Option<Item> {
-        let turn = *self.turns.iter().find(|&&(_, source)| is_eligible(source))?;
+        let end = |&&(turn, source): &&(u64, Source)| turn + self.lines[&source].entries[0].bytes;
+        let turn = *self.turns.iter().filter(|it| is_eligible(it.1)).min_by_key(end)?;
         self.take_turn(turn, u64::MAX)
+    }
+
+    /// Throws a source's oldest item away, unless it is the only one. That uses up no turn.
+    pub fn evict_oldest(&mut self, source: Source) -> Option<Item> {
+        let line = self.lines.get_mut(&source).filter(|line| line.entries.len() > 1)?;
+        let entry = line.entries.pop_front()?;
+        line.bytes -= entry.bytes;
+        self.bytes -= entry.bytes;
+        Some(entry.item)
     }
 
     /// Takes the item whose turn it is, unless it is larger than `limit_bytes`.

@@ -1,4 +1,5 @@
-//! Asks for missing batches: one peer at a time, oldest first, within a budget (D12, D13).
+//! Asks for missing batches: oldest first, within a budget, and one peer at a time unless that
+//! keeps failing (D12, D13).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -7,6 +8,7 @@ use tidewater_protocol::{
     BatchDigest, BatchHeader, Certificate, SignerSet, Timestamp, ValidatorIndex,
 };
 
+use super::MAX_ASKED;
 use super::pushes::Pushes;
 use super::sources::{Choice, Sources};
 use crate::Message;
@@ -18,7 +20,12 @@ use crate::presence::Presence;
 const ASK_INTERVAL: Duration = Duration::from_millis(5);
 const WATCH_INTERVAL: Duration = Duration::from_millis(25);
 const PAUSE_AFTER_ASKING_EVERYONE: Duration = Duration::from_millis(500);
-const MAX_ASKED: usize = 2_048;
+
+/// After this many peers have failed, a batch is asked of twice as many as have been tried. The
+/// attempts then reach 1, 2, 6, 18 and 54 peers, so liars can hold it up for four timeouts at most.
+const FAILURES_BEFORE_HEDGING: usize = 2;
+/// Hedged requests multiply the bytes, and under overload every request fails.
+const MAX_HEDGED: usize = 4;
 
 /// Whoever lacks more batches than this has been away, and cannot blame their authors.
 const MAX_WITHHELD: usize = 256;
@@ -63,7 +70,7 @@ pub(crate) struct Fetcher {
     wants: BTreeMap<BatchDigest, Want>,
     waiting: BTreeSet<(Timestamp, BatchDigest)>,
     ready: BTreeMap<Rank, BatchDigest>,
-    asked: BTreeMap<BatchDigest, Asked>,
+    asked: BTreeMap<BatchDigest, Vec<Asked>>,
     sources: Sources,
     pushes: Pushes,
     wants_made: u64,
@@ -135,7 +142,7 @@ impl Fetcher {
 
     /// Stops wanting a batch, because it is here or has expired.
     pub fn forget(&mut self, digest: &BatchDigest) {
-        self.withdraw(digest);
+        self.withdraw(digest, |_| true);
         if let Some(want) = self.wants.remove(digest) {
             self.waiting.remove(&(want.due_at, *digest));
             self.ready.remove(&want.rank);
@@ -160,7 +167,7 @@ impl Fetcher {
     pub fn lacking(&mut self, now: Timestamp, peer: ValidatorIndex, digest: &BatchDigest) {
         if self.when_asked_of(peer, digest).is_some() {
             self.sources.picker.failed(now, peer);
-            self.ask_another(digest);
+            self.ask_another(digest, |asked| asked == peer);
         }
     }
 
@@ -209,27 +216,28 @@ impl Fetcher {
     fn give_up_on_stalls(&mut self, step: &Step, presence: &Presence) {
         self.sources.review(step.now);
         let mut stalled = SignerSet::default();
-        for &Asked { peer, asked_at, turn_at } in self.asked.values() {
+        for &Asked { peer, asked_at, turn_at } in self.asked.values().flatten() {
             if self.sources.is_overdue(step, presence, peer, turn_at) && stalled.insert(peer) {
                 self.sources.timed_out(step.now, peer, asked_at);
             }
         }
-        let is_stalled =
-            |(&digest, asked): (_, &Asked)| stalled.contains(asked.peer).then_some(digest);
-        let digests: Vec<_> = self.asked.iter().filter_map(is_stalled).collect();
-        digests.iter().for_each(|digest| self.ask_another(digest));
+        if !stalled.is_empty() {
+            for digest in self.asked.keys().copied().collect::<Vec<_>>() {
+                self.ask_another(&digest, |peer| stalled.contains(peer));
+            }
+        }
     }
 
     fn ask(&mut self, step: &mut Step, presence: &Presence) {
         let mut requests: BTreeMap<ValidatorIndex, Vec<BatchHeader>> = BTreeMap::new();
         let mut passed_over = Vec::new();
+        let mut hedged = self.asked.values().filter(|asked| asked.len() > 1).count();
         while self.sources.asked_bytes() < step.limits.fetch_bytes()
             && self.asked.len() < MAX_ASKED
             && passed_over.len() < MAX_PASSED_OVER
             && let Some((rank, digest)) = self.ready.pop_first()
         {
             let want = self.wants.get_mut(&digest).expect("what is ready is wanted");
-            let header = want.certificate.statement;
             match self.sources.choose(
                 step,
                 (presence, &self.pushes),
@@ -237,11 +245,12 @@ impl Fetcher {
                 &want.tried,
             ) {
                 Choice::Ask(peer) => {
-                    want.tried.insert(peer);
-                    self.sources.asked(peer, header.size_bytes.into());
-                    let turn_at = self.sources.turn_at(step, peer, want.is_backlog);
-                    self.asked.insert(digest, Asked { peer, asked_at: step.now, turn_at });
-                    requests.entry(peer).or_default().push(header);
+                    let asked = want.ask(step, &mut self.sources, peer, hedged < MAX_HEDGED);
+                    for Asked { peer, .. } in &asked {
+                        requests.entry(*peer).or_default().push(want.certificate.statement);
+                    }
+                    hedged += usize::from(asked.len() > 1);
+                    self.asked.insert(digest, asked);
                 }
                 Choice::AllBusy => passed_over.push((rank, digest)),
                 Choice::AllTried => {
@@ -258,19 +267,52 @@ impl Fetcher {
     }
 
     fn when_asked_of(&self, peer: ValidatorIndex, digest: &BatchDigest) -> Option<Timestamp> {
-        self.asked.get(digest).filter(|asked| asked.peer == peer).map(|asked| asked.asked_at)
+        self.asked.get(digest)?.iter().find(|asked| asked.peer == peer).map(|asked| asked.asked_at)
     }
 
-    fn ask_another(&mut self, digest: &BatchDigest) {
-        self.withdraw(digest);
-        self.ready.insert(self.wants[digest].rank, *digest);
-    }
-
-    fn withdraw(&mut self, digest: &BatchDigest) {
-        if let Some(Asked { peer, .. }) = self.asked.remove(digest) {
-            self.sources
-                .withdrawn(peer, self.wants[digest].certificate.statement.size_bytes.into());
+    /// Gives up on these peers. The next attempt begins once nobody is left to wait for.
+    fn ask_another(&mut self, digest: &BatchDigest, has_failed: impl Fn(ValidatorIndex) -> bool) {
+        self.withdraw(digest, has_failed);
+        if !self.is_asked(digest) {
+            self.ready.insert(self.wants[digest].rank, *digest);
         }
+    }
+
+    fn withdraw(&mut self, digest: &BatchDigest, is_meant: impl Fn(ValidatorIndex) -> bool) {
+        let Some(asked) = self.asked.get_mut(digest) else { return };
+        let size_bytes = self.wants[digest].certificate.statement.size_bytes.into();
+        for Asked { peer, .. } in asked.extract_if(.., |asked| is_meant(asked.peer)) {
+            self.sources.withdrawn(peer, size_bytes);
+        }
+        if asked.is_empty() {
+            self.asked.remove(digest);
+        }
+    }
+}
+
+impl Want {
+    /// Makes one attempt. `first` has the best record. Liars can arrange the records, so any
+    /// others are drawn evenly from the signers.
+    fn ask(
+        &mut self,
+        step: &Step,
+        sources: &mut Sources,
+        first: ValidatorIndex,
+        may_hedge: bool,
+    ) -> Vec<Asked> {
+        let failures = self.tried.len();
+        let is_hedged = may_hedge && failures >= FAILURES_BEFORE_HEDGING;
+        let count = if is_hedged && self.rank.0 != Urgency::Seen { 2 * failures } else { 1 };
+        let (mut asked, mut next) = (Vec::with_capacity(count), Some(first));
+        while let Some(peer) = next {
+            self.tried.insert(peer);
+            sources.asked(peer, self.certificate.statement.size_bytes.into());
+            let turn_at = sources.turn_at(step, peer, self.is_backlog);
+            asked.push(Asked { peer, asked_at: step.now, turn_at });
+            let has_room = asked.len() < count && sources.asked_bytes() < step.limits.fetch_bytes();
+            next = has_room.then(|| sources.draw_signer(&self.certificate, &self.tried)).flatten();
+        }
+        asked
     }
 }
 

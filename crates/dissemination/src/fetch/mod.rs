@@ -15,6 +15,9 @@ pub(crate) use server::Server;
 /// An older batch is part of a backlog: only a validator that has been away still lacks it.
 const BACKLOG_AFTER: Duration = Duration::from_secs(3);
 
+/// A fetcher waits for at most this many batches at once.
+const MAX_ASKED: usize = 2_048;
+
 /// One request names at most this many batches.
 const MAX_IN_A_REQUEST: usize = 64;
 

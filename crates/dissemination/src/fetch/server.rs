@@ -2,22 +2,22 @@
 //!
 //! A backlog is guaranteed half of the budget, and gets what fresh batches leave of the rest. While
 //! our own batches are slow to reach a quorum, it gets a floor and no more.
+//!
+//! A request is charged the sizes that it claims, and what was not there is given back after the
+//! read. No peer's requests take room from another's, so a holder never denies a batch for lack of it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_protocol::{BatchDigest, BatchHeader, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Timestamp, ValidatorIndex};
 
+use crate::Action;
 use crate::action::Step;
 use crate::bucket::Bucket;
 use crate::holdings::Holdings;
 use crate::limits::Limits;
 use crate::presence::Presence;
 use crate::queue::FairQueue;
-use crate::{Action, Message};
-
-/// The payload that waiting requests of each kind may name. They hold only digests.
-const MAX_REQUESTED_BYTES: u64 = 256 << 20;
 
 const BURST: Duration = Duration::from_millis(100);
 /// A limit for all peers together would let one whose reads are slow use it up.
@@ -40,25 +40,38 @@ struct Request {
     asked_at: Timestamp,
 }
 
+/// A read that is under way, and what has been charged for it.
+struct Read {
+    digests: Vec<BatchDigest>,
+    cost_bytes: u64,
+    cost_to_floor_bytes: u64,
+}
+
+/// The waiting requests of one kind.
+struct Requests {
+    queue: FairQueue<ValidatorIndex, Request>,
+    /// How many batches each peer's requests name.
+    named: BTreeMap<ValidatorIndex, usize>,
+}
+
 pub(crate) struct Server {
     /// For batches that the execution of an up-to-date validator may be waiting for.
-    fresh: FairQueue<ValidatorIndex, Request>,
-    backlog: FairQueue<ValidatorIndex, Request>,
+    fresh: Requests,
+    backlog: Requests,
     budget: Bucket,
     /// The part of the budget that the backlog is guaranteed.
     floor: Bucket,
     /// The most of it that those who get no pushes (D9) may have, all together.
     liars_budget: Bucket,
     yields_until: Timestamp,
-    /// How many reads are under way for each peer.
-    reads: BTreeMap<ValidatorIndex, usize>,
+    reads: BTreeMap<ValidatorIndex, Vec<Read>>,
 }
 
 impl Server {
     pub fn new(limits: &Limits) -> Self {
         Self {
-            fresh: FairQueue::new(MAX_REQUESTED_BYTES),
-            backlog: FairQueue::new(MAX_REQUESTED_BYTES),
+            fresh: Requests::new(),
+            backlog: Requests::new(),
             budget: Bucket::new(limits.serve_bytes_per_s(), BURST),
             floor: Bucket::new(limits.backlog_floor_bytes_per_s(), BURST),
             liars_budget: Bucket::new(limits.rate_bytes_per_s, BURST),
@@ -69,7 +82,7 @@ impl Server {
 
     pub fn on_fetch(
         &mut self,
-        step: &mut Step,
+        step: &Step,
         holdings: &Holdings,
         presence: &mut Presence,
         peer: ValidatorIndex,
@@ -87,8 +100,8 @@ impl Server {
         if !backlog.is_empty() {
             presence.asked_for_backlog(step.now, peer);
         }
-        enqueue(&mut self.fresh, step, peer, &fresh);
-        enqueue(&mut self.backlog, step, peer, &backlog);
+        self.fresh.push(step, peer, &fresh);
+        self.backlog.push(step, peer, &backlog);
     }
 
     /// Pays for a proven liar's request, if it can. One rate cap from every server is enough for one
@@ -109,13 +122,29 @@ impl Server {
         }
     }
 
-    pub fn read_finished(&mut self, peer: ValidatorIndex) {
-        self.reads.entry(peer).and_modify(|reads| *reads = reads.saturating_sub(1));
+    /// Ends a read, and gives back what was charged for payload that was not found.
+    pub fn read_finished(
+        &mut self,
+        step: &Step,
+        peer: ValidatorIndex,
+        digests: &[BatchDigest],
+        found: &[Batch],
+    ) {
+        let Some(reads) = self.reads.get_mut(&peer) else { return };
+        let Some(read) = reads.extract_if(.., |read| read.digests == digests).next() else {
+            return;
+        };
+        let lacking = digests.len().saturating_sub(found.len()) as u64;
+        let found_bytes: u64 = found.iter().map(|batch| cost_bytes(step, batch.header())).sum();
+        let used_bytes = found_bytes + lacking * step.limits.config.least_read_bytes;
+        let unused_bytes = read.cost_bytes.saturating_sub(used_bytes);
+        self.budget.refund(unused_bytes);
+        self.floor.refund(read.cost_to_floor_bytes * unused_bytes / read.cost_bytes.max(1));
     }
 
     /// Whether a fresh request, and one of the backlog, wait for a peer that may have another read.
     fn waiting(&self) -> [bool; 2] {
-        [&self.fresh, &self.backlog].map(|queue| queue.has_any_of(has_room(&self.reads)))
+        [&self.fresh, &self.backlog].map(|it| it.queue.has_any_of(has_room(&self.reads)))
     }
 
     pub fn next_wake(&self) -> Timestamp {
@@ -132,13 +161,14 @@ impl Server {
             let is_owed = has_backlog && self.floor.opens_at() <= step.now;
             let queue = if is_owed || !has_fresh { &mut self.backlog } else { &mut self.fresh };
             let Request { peer, digests, cost_bytes, asked_at } =
-                queue.pop_of(has_room(&self.reads)).expect("nothing is due unless a request waits");
+                queue.pop(has_room(&self.reads)).expect("nothing is due unless a request waits");
             if step.now.since(asked_at) < STALE_AFTER {
-                *self.reads.entry(peer).or_default() += 1;
+                let cost_to_floor_bytes =
+                    if is_owed { self.cost_to_floor(step, cost_bytes) } else { 0 };
                 self.budget.spend(step.now, cost_bytes);
-                if is_owed {
-                    self.floor.spend(step.now, self.cost_to_floor(step, cost_bytes));
-                }
+                self.floor.spend(step.now, cost_to_floor_bytes);
+                let read = Read { digests: digests.clone(), cost_bytes, cost_to_floor_bytes };
+                self.reads.entry(peer).or_default().push(read);
                 step.out.push(Action::Serve { peer, digests });
             }
         }
@@ -155,29 +185,41 @@ impl Server {
     }
 }
 
-fn has_room(reads: &BTreeMap<ValidatorIndex, usize>) -> impl Fn(ValidatorIndex) -> bool {
-    |peer| reads.get(&peer).is_none_or(|&reads| reads < MAX_READS_PER_PEER)
+impl Requests {
+    fn new() -> Self {
+        Self { queue: FairQueue::new(u64::MAX), named: BTreeMap::new() }
+    }
+
+    /// A peer that asks for more than any fetcher waits for has given up on its oldest requests.
+    fn push(&mut self, step: &Step, peer: ValidatorIndex, named: &[(BatchDigest, &BatchHeader)]) {
+        if named.is_empty() {
+            return;
+        }
+        let digests = named.iter().map(|&(digest, _)| digest).collect();
+        let cost_bytes = named.iter().map(|(_, header)| cost_bytes(step, header)).sum();
+        let request = Request { peer, digests, cost_bytes, asked_at: step.now };
+        self.queue.push(step.now, peer, request, cost_bytes);
+        let count = self.named.entry(peer).or_default();
+        *count += named.len();
+        while *count > super::MAX_ASKED
+            && let Some(oldest) = self.queue.evict_oldest(peer)
+        {
+            *count -= oldest.digests.len();
+        }
+    }
+
+    fn pop(&mut self, is_eligible: impl Fn(ValidatorIndex) -> bool) -> Option<Request> {
+        let request = self.queue.pop_of(is_eligible)?;
+        self.named.entry(request.peer).and_modify(|count| *count -= request.digests.len());
+        Some(request)
+    }
 }
 
-fn enqueue(
-    queue: &mut FairQueue<ValidatorIndex, Request>,
-    step: &mut Step,
-    peer: ValidatorIndex,
-    named: &[(BatchDigest, &BatchHeader)],
-) {
-    if named.is_empty() {
-        return;
-    }
-    let digests = named.iter().map(|&(digest, _)| digest).collect();
-    if !queue.has_room_for(peer) {
-        return step.send(peer, Message::Served { batches: Vec::new(), lacking: digests });
-    }
-    let cost_bytes = named.iter().map(|(_, header)| cost_bytes(step, header)).sum();
-    let request = Request { peer, digests, cost_bytes, asked_at: step.now };
-    queue.push(step.now, peer, request, cost_bytes);
+fn has_room(reads: &BTreeMap<ValidatorIndex, Vec<Read>>) -> impl Fn(ValidatorIndex) -> bool {
+    |peer| reads.get(&peer).is_none_or(|reads| reads.len() < MAX_READS_PER_PEER)
 }
 
-/// A made-up size must not spend the budget that others are waiting for.
+/// No batch is larger than genesis allows, whatever its header is said to be.
 fn cost_bytes(step: &Step, header: &BatchHeader) -> u64 {
     let size_bytes = u64::from(header.size_bytes).min(step.limits.max_batch_bytes);
     size_bytes.max(step.limits.config.least_read_bytes)

@@ -151,6 +151,17 @@ impl Sources {
         longest.min(round_trip * 2 + margin + sending.max(receiving))
     }
 
+    /// Draws one of the signers that have not been tried, whatever its record.
+    pub fn draw_signer(
+        &mut self,
+        certificate: &Certificate,
+        tried: &SignerSet,
+    ) -> Option<ValidatorIndex> {
+        let is_left = |peer| certificate.signers.contains(peer) && !tried.contains(peer);
+        // Nobody is backing off at the end of time.
+        self.picker.pick(Timestamp::NEVER, |peer| is_left(peer).then_some(()))
+    }
+
     /// Draws one of the peers that are most likely to serve a batch soon.
     pub fn choose(
         &mut self,

@@ -39,18 +39,13 @@ impl Dissemination {
         out: &mut Vec<Action>,
     ) {
         self.step(now, out, |this, step| {
-            this.server.read_finished(peer);
+            this.server.read_finished(step, peer, &digests, &batches);
             digests.retain(|&digest| batches.iter().all(|batch| batch.digest() != digest));
             step.send(peer, Message::Served { batches, lacking: digests });
         });
     }
 
-    pub(super) fn on_fetch(
-        &mut self,
-        step: &mut Step,
-        from: ValidatorIndex,
-        headers: &[BatchHeader],
-    ) {
+    pub(super) fn on_fetch(&mut self, step: &Step, from: ValidatorIndex, headers: &[BatchHeader]) {
         if !self.collector.liars().contains(from) || self.server.has_room_for_liar(step, headers) {
             self.server.on_fetch(step, &self.holdings, &mut self.presence, from, headers);
         }
