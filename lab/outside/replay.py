@@ -67,7 +67,9 @@ class Replay:
         for reset in resets:
             issuer = self.currencies[reset["currency"]][0]
             keys = {f"{role}_key": key_of(reset[role]) for role in ["signing", "recovery"]}
-            self.put(issuer, replace(self.get(issuer), **keys))
+            count = self.get(issuer).sequence + 1
+            counts = {"sequence": count, "recovery_sequence": count}
+            self.put(issuer, replace(self.get(issuer), **keys, **counts))
 
     def execute(self, position, height, transfer):
         self.height = height
@@ -123,7 +125,10 @@ class Replay:
             return failures
         field = ["signing_key", "recovery_key", "consent"][setting[0]]
         value = bool(setting[1]) if setting[0] == CONSENT else setting[1:]
-        self.put(name, replace(wallet, has_settings=True, **{field: value, counter: sequence + 1}))
+        counts = {counter: sequence + 1, "sequence": wallet.sequence + 1}
+        if setting[0] == RECOVERY_KEY and (wallet.sequence > 0 or value == name):
+            counts["recovery_sequence"] = counts["sequence"]
+        self.put(name, replace(wallet, has_settings=True, **{field: value}, **counts))
         self.put((name, currency), replace(account, locked=account.locked + reserve))
 
     def freeze(self, _, signers, action):

@@ -16,6 +16,7 @@ pub(crate) struct Control {
     pub signing_key: PublicKey,
     pub recovery_key: Option<PublicKey>,
     pub consent: bool,
+    /// How many changes there have been, by either role. It is never below `recovery_sequence`.
     pub sequence: u64,
     pub recovery_sequence: u64,
     /// The account in which the wallet's first change locked a reserve.
@@ -63,6 +64,40 @@ impl Control {
         let replaces_recovery_key =
             matches!(setting, Setting::RecoveryKey(_)) && self.recovery_key.is_some();
         (self.signing_key == key && !replaces_recovery_key).then_some(Role::Signing)
+    }
+
+    /// The number that the role's next change must carry.
+    pub fn next_sequence(&self, role: Role) -> u64 {
+        match role {
+            Role::Signing => self.sequence,
+            Role::Recovery => self.recovery_sequence,
+        }
+    }
+
+    /// Makes a change, and so voids the orders that it must not be undone by (E17). An order does not
+    /// say in which role it was signed, so no key may meet one of its numbers again in the other.
+    pub fn change(&mut self, role: Role, setting: Setting) {
+        let is_first = self.sequence == 0;
+        self.sequence += 1;
+        self.recovery_sequence += u64::from(role == Role::Recovery);
+        match setting {
+            Setting::SigningKey(key) => self.signing_key = key,
+            Setting::Consent(consent) => self.consent = consent,
+            Setting::RecoveryKey(key) => {
+                self.recovery_key = Some(key);
+                // Until the first change, only the wallet's first key can have been the signing key.
+                if !is_first || key == self.wallet {
+                    self.recovery_sequence = self.sequence;
+                }
+            }
+        }
+    }
+
+    /// Replaces both keys by an amendment, and voids the orders of both roles (E17).
+    pub fn reset(&mut self, signing_key: PublicKey, recovery_key: PublicKey) {
+        (self.signing_key, self.recovery_key) = (signing_key, Some(recovery_key));
+        self.sequence += 1;
+        self.recovery_sequence = self.sequence;
     }
 
     /// Whether its owner, or genesis, has ever given it a setting. A freeze is not one.

@@ -56,13 +56,11 @@ impl Ledger {
                     self.accounts.open(rules.issuer, rules.currency);
                     if !issuers.contains(&rules.issuer) {
                         issuers.push(rules.issuer);
-                        let control = self.controls.get(&rules.issuer);
-                        let signing_key = control.map_or(rules.issuer, |it| it.signing_key);
-                        self.set_keys(rules.issuer, signing_key, rules.recovery_key);
+                        self.amend(rules.issuer, |it| it.recovery_key = Some(rules.recovery_key));
                     }
                 }
                 Change::ResetIssuer { issuer, signing_key, recovery_key } => {
-                    self.set_keys(issuer, signing_key, recovery_key);
+                    self.amend(issuer, |it| it.reset(signing_key, recovery_key));
                 }
                 _ => {}
             }
@@ -70,9 +68,10 @@ impl Ledger {
     }
 
     /// Only an entry can make an amendment ready, so this block has a position to record it under.
-    fn set_keys(&mut self, wallet: WalletId, signing_key: PublicKey, recovery_key: PublicKey) {
-        let before = self.controls.get(&wallet).cloned().unwrap_or_else(|| Control::new(wallet));
-        let control = Control { signing_key, recovery_key: Some(recovery_key), ..before };
+    fn amend(&mut self, wallet: WalletId, change: impl FnOnce(&mut Control)) {
+        let mut control =
+            self.controls.get(&wallet).cloned().unwrap_or_else(|| Control::new(wallet));
+        change(&mut control);
         let block = self.recent.newest().expect("a block has begun");
         block.undo_log.put_control(&mut self.controls, control);
     }
@@ -100,4 +99,16 @@ pub(crate) fn check_new_issuers(
         }
     }
     Ok(())
+}
+
+/// Drops the pending amendment if it would make an issuer of a wallet that has just made its first
+/// change (G7). To reject the change instead would keep the owner from defending the wallet.
+pub(crate) fn withdraw_consent_to_issue(wallet: WalletId, governance: &mut Arc<Governance>) {
+    let names_wallet = |change: &Change| matches!(change, Change::AddCurrency { rules, .. } if rules.issuer == wallet);
+    if governance
+        .pending_amendment()
+        .is_some_and(|it| it.amendment.changes.iter().any(names_wallet))
+    {
+        Arc::make_mut(governance).drop_amendment();
+    }
 }

@@ -11,8 +11,8 @@ use tidewater_protocol::{
 };
 
 use crate::accounts::{AccountNumber, Accounts};
-use crate::controls::{Control, Controls, Freeze, Role};
-use crate::epochs::check_new_issuers;
+use crate::controls::{Control, Controls, Freeze};
+use crate::epochs::{check_new_issuers, withdraw_consent_to_issue};
 use crate::undo_log::UndoLog;
 
 /// The state that one position may change, and the undo log in which that position has begun.
@@ -108,20 +108,17 @@ impl Entry<'_> {
     ) -> Result<(), Rejection> {
         let mut control = self.control_of(wallet);
         let is_first = !control.has_settings();
-        match control.role_of(key, setting).ok_or(Rejection::WrongKey)? {
-            Role::Signing => advance(&mut control.sequence, sequence)?,
-            Role::Recovery => advance(&mut control.recovery_sequence, sequence)?,
+        let role = control.role_of(key, setting).ok_or(Rejection::WrongKey)?;
+        if sequence != control.next_sequence(role) {
+            return Err(Rejection::WrongSequence);
         }
         if is_first {
             let reserve = self.accounts.reserve(currency).ok_or(Rejection::InsufficientFunds)?;
             self.check_funds(&wallet, currency, reserve, None)?;
             control.reserve_currency = Some(currency);
+            withdraw_consent_to_issue(wallet, self.governance);
         }
-        match setting {
-            Setting::SigningKey(key) => control.signing_key = key,
-            Setting::RecoveryKey(key) => control.recovery_key = Some(key),
-            Setting::Consent(consent) => control.consent = consent,
-        }
+        control.change(role, setting);
         self.undo_log.put_control(self.controls, control);
         Ok(())
     }

@@ -64,7 +64,7 @@ pub enum Action {
         wallet: WalletId,
         /// In what the wallet's first change locks its reserve.
         currency: Currency,
-        /// How many changes the signer's role has made before.
+        /// The next number of the signer's role, from the wallet's settings.
         sequence: u64,
         /// What changes.
         setting: Setting,

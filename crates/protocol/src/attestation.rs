@@ -98,9 +98,9 @@ pub struct Settings {
     pub recovery_key: Option<PublicKey>,
     /// Whether it must sign the payments that credit it.
     pub consent: bool,
-    /// How many changes its signing keys have made.
+    /// The number that the next change by its signing key must carry.
     pub sequence: u64,
-    /// How many changes its recovery keys have made.
+    /// The number that the next change by its recovery key must carry.
     pub recovery_sequence: u64,
     /// The part of the balance that is reserves, and cannot be spent.
     #[serde(with = "amount")]

@@ -114,11 +114,11 @@ impl Replay {
                     before.currencies.push(rules);
                 }
                 Change::ResetIssuer { issuer, signing_key, recovery_key } => {
-                    let recovery_key = Some(recovery_key);
-                    self.wallets.insert(
-                        issuer,
-                        Wallet { signing_key, recovery_key, ..self.wallet(issuer) },
-                    );
+                    let mut wallet = self.wallet(issuer);
+                    (wallet.signing_key, wallet.recovery_key) = (signing_key, Some(recovery_key));
+                    wallet.sequence += 1;
+                    wallet.recovery_sequence = wallet.sequence;
+                    self.wallets.insert(issuer, wallet);
                 }
                 _ => {}
             }
@@ -282,20 +282,25 @@ impl Replay {
         let needs_recovery_key =
             matches!(setting, Setting::RecoveryKey(_)) && wallet.recovery_key.is_some();
         let may_sign = by_recovery_key || (wallet.signing_key == signer.key && !needs_recovery_key);
-        let count =
-            if by_recovery_key { &mut wallet.recovery_sequence } else { &mut wallet.sequence };
+        let count = if by_recovery_key { wallet.recovery_sequence } else { wallet.sequence };
         let account = self.account(id);
         let is_short = is_first && account.balance - account.locked < rules.reserve;
         unless_any(
             0,
             [
                 (!may_sign, WrongKey),
-                (*count != sequence, WrongSequence),
+                (count != sequence, WrongSequence),
                 (is_short, InsufficientFunds),
             ],
         )?;
 
-        *count += 1;
+        wallet.sequence += 1;
+        if matches!(setting, Setting::RecoveryKey(key) if wallet.sequence > 1 || key == signer.wallet)
+        {
+            wallet.recovery_sequence = wallet.sequence;
+        } else if by_recovery_key {
+            wallet.recovery_sequence += 1;
+        }
         match setting {
             Setting::SigningKey(key) => wallet.signing_key = key,
             Setting::RecoveryKey(key) => wallet.recovery_key = Some(key),
@@ -303,6 +308,10 @@ impl Replay {
         }
         if is_first {
             self.accounts.insert(id, Account { locked: account.locked + rules.reserve, ..account });
+            let pending = self.governance.pending_amendment();
+            if pending.is_some_and(|it| it.next.is_issuer(signer.wallet)) {
+                self.governance.drop_amendment();
+            }
         }
         self.wallets.insert(signer.wallet, wallet);
         Ok(())

@@ -141,9 +141,9 @@ pub struct SignedSettings {
     recovery_key: Option<String>,
     /// Whether it must sign the payments that credit it.
     consent: bool,
-    /// How many changes its signing keys have made.
+    /// The number that the next change by its signing key must carry.
     sequence: u64,
-    /// How many changes its recovery keys have made.
+    /// The number that the next change by its recovery key must carry.
     recovery_sequence: u64,
     /// The part of the balance that is reserves, in minor units.
     locked: String,
