@@ -134,7 +134,7 @@ impl Ledger {
             Body::Order { signers, action } => entry.perform(signers, action),
             Body::Unreadable => unreachable!("it was skipped"),
         };
-        let link = |&Movement { account, balance, statement_end }| Link {
+        let link = |&Movement { account, balance, statement_end, .. }| Link {
             gap: position.0 - statement_end.0,
             opening: (statement_end <= undo_log.first_position).then(|| Opening {
                 amount: self.accounts.shown(account, balance),

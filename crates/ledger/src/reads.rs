@@ -128,7 +128,7 @@ impl Ledger {
     pub(crate) fn control(&self, row: RowNumber, height: Height) -> &Control {
         let now = &self.controls.table[row];
         let undo_logs = self.recent.undo_logs_above(height, now.changes_end);
-        undo_logs.fold(now, |control, undo_log| undo_log.control_before(control))
+        undo_logs.fold(now, |control, undo_log| undo_log.control_before(row).unwrap_or(control))
     }
 
     fn control_of(&self, wallet: &WalletId, height: Height) -> Option<&Control> {

@@ -1,8 +1,13 @@
 //! What one block has overwritten, so that it can be read again or put back.
 //!
 //! An account names the position of its latest movement, and the undo log says for that position
-//! how the account stood before. Controls are chained in the same way. This one record serves reads
-//! at earlier heights (E11), snapshots (E13), rolling back (E15) and failed payments (E16).
+//! how the account stood before. Of a control it keeps how the block found it. This one record serves
+//! reads at earlier heights (E11), snapshots (E13), rolling back (E15) and failed payments (E16).
+//!
+//! Readers hold the ledger's lock, so winding a row back takes one step for each block, however
+//! often the block changed it.
+
+use std::collections::BTreeMap;
 
 use tidewater_protocol::Position;
 
@@ -16,6 +21,9 @@ pub(crate) struct Movement {
     pub account: AccountNumber,
     pub balance: u64,
     pub statement_end: Position,
+    /// In the account's first movement in the block, the low bits of its count before. In any
+    /// later one, the index of that first movement.
+    shortcut: u32,
 }
 
 impl Movement {
@@ -42,8 +50,8 @@ pub(crate) struct UndoLog {
     /// For each position, where its movements begin.
     starts: Vec<u32>,
     movements: Vec<Movement>,
-    /// Each as it was before a change, with one past that change's position. Ascending.
-    controls: Vec<(Position, RowNumber, Control)>,
+    /// Each that the block has changed, as it was before the block.
+    controls: BTreeMap<RowNumber, Box<Control>>,
 }
 
 impl UndoLog {
@@ -51,7 +59,7 @@ impl UndoLog {
     pub fn new(first_position: Position, lengths_before: Lengths, transfers: usize) -> Self {
         let (starts, movements) =
             (Vec::with_capacity(transfers), Vec::with_capacity(2 * transfers));
-        Self { first_position, lengths_before, starts, movements, controls: Vec::new() }
+        Self { first_position, lengths_before, starts, movements, controls: BTreeMap::new() }
     }
 
     pub fn next_position(&self) -> Position {
@@ -81,8 +89,9 @@ impl UndoLog {
     ) -> &'a mut u64 {
         let standing = &mut accounts.table[account].standing;
         if standing.statement_end != self.next_position() {
-            let Standing { balance, statement_end, .. } = *standing;
-            self.movements.push(Movement { account, balance, statement_end });
+            let Standing { balance, statement_end, count } = *standing;
+            let shortcut = self.first_movement(account, statement_end).unwrap_or(count as u32);
+            self.movements.push(Movement { account, balance, statement_end, shortcut });
             standing.statement_end = self.next_position();
             standing.count += 1;
         }
@@ -94,7 +103,7 @@ impl UndoLog {
         let (row, changes_end) = (controls.find_or_add(control.wallet), self.next_position());
         let before =
             std::mem::replace(&mut controls.table[row], Control { changes_end, ..control });
-        self.controls.push((changes_end, row, before));
+        self.controls.entry(row).or_insert_with(|| Box::new(before));
     }
 
     /// Takes back what the latest position has moved. The position stays taken.
@@ -105,7 +114,7 @@ impl UndoLog {
     /// Takes back the whole block.
     pub fn undo(mut self, accounts: &mut Accounts, controls: &mut Controls) {
         self.undo_movements(0, accounts, self.lengths_before.accounts);
-        self.controls.into_iter().rev().for_each(|(_, row, before)| controls.table[row] = before);
+        self.controls.into_iter().for_each(|(row, before)| controls.table[row] = *before);
         controls.table.pop_while(|row, _| row >= self.lengths_before.controls);
     }
 
@@ -117,25 +126,53 @@ impl UndoLog {
         accounts.table.pop_while(|number, _| number >= count);
     }
 
-    /// How `account` stood before this block, given how it stood after it.
-    pub fn standing_before(&self, account: AccountNumber, mut standing: Standing) -> Standing {
-        while standing.statement_end > self.first_position {
-            let offset = standing.statement_end.0 - 1 - self.first_position.0;
-            let mut movements = self.movements[self.starts[offset as usize] as usize..].iter();
-            let movement = movements.find(|it| it.account == account).expect("it was recorded");
-            standing = movement.undo(standing);
-        }
-        standing
+    /// The index of the account's first movement in this block, given where its latest is.
+    fn first_movement(&self, account: AccountNumber, statement_end: Position) -> Option<u32> {
+        let offset = statement_end.0.checked_sub(self.first_position.0 + 1)?;
+        let start = self.starts[offset as usize];
+        let mut movements = (start..).zip(&self.movements[start as usize..]);
+        let (index, latest) =
+            movements.find(|it| it.1.account == account).expect("it was recorded");
+        Some(if latest.statement_end > self.first_position { latest.shortcut } else { index })
     }
 
-    /// How a control stood before this block, given how it stood after it.
-    pub fn control_before<'a>(&'a self, mut control: &'a Control) -> &'a Control {
-        while control.changes_end > self.first_position {
-            let index = self.controls.partition_point(|(end, ..)| *end < control.changes_end);
-            // A handover can change several controls as of one position.
-            let mut earlier = self.controls[index..].iter().map(|(.., it)| it);
-            control = earlier.find(|it| it.wallet == control.wallet).expect("it was recorded");
+    /// How `account` stood before this block, given how it stood after it.
+    pub fn standing_before(&self, account: AccountNumber, after: Standing) -> Standing {
+        let Some(first) = self.first_movement(account, after.statement_end) else { return after };
+        let Movement { balance, statement_end, shortcut, .. } = self.movements[first as usize];
+        let moves = (after.count as u32).wrapping_sub(shortcut);
+        Standing { balance, statement_end, count: after.count - u64::from(moves) }
+    }
+
+    /// How a control stood before this block, if the block changed it.
+    pub fn control_before(&self, row: RowNumber) -> Option<&Control> {
+        self.controls.get(&row).map(|before| &**before)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_testkit::TestNetwork;
+
+    use super::*;
+
+    /// The movements in between are spoilt, so a walk through them would go wrong.
+    #[test]
+    fn e11_an_account_is_wound_back_through_a_block_in_one_step() {
+        let network = TestNetwork::new(1);
+        let mut accounts = Accounts::new(network.committee.currencies(), &network.opening_balances);
+        let (busy, lengths) = (3, Lengths { accounts: accounts.table.len(), controls: 0 });
+        let count = u64::from(u32::MAX) - 5;
+        let before = Standing { balance: 7, statement_end: Position(40), count };
+        accounts.table[busy].standing = before;
+        let mut log = UndoLog::new(Position(40), lengths, 0);
+        for _ in 0..1_000 {
+            log.begin_entry();
+            *log.balance_mut(&mut accounts, busy) += 1;
         }
-        control
+        log.movements[1..999].iter_mut().for_each(|movement| movement.account = 0);
+        log.starts[1..999].fill(u32::MAX);
+        assert_eq!(log.standing_before(busy, accounts.table[busy].standing), before);
+        assert_eq!(size_of::<Movement>(), 24, "the memory plan counts on this");
     }
 }
