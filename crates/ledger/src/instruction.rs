@@ -1,5 +1,7 @@
 //! The part of a transfer that execution reads.
 
+use std::borrow::Cow;
+
 use tidewater_protocol::{Action, Batch, Leg, Signatory, Transfer, TransferId, WalletId, codec};
 
 /// A transfer without its memo and signatures, and with its id worked out.
@@ -18,6 +20,11 @@ pub(crate) enum Body {
         signers: Box<[Signatory]>,
         action: Box<Action>,
     },
+    /// A governance entry stays encoded until it is executed. Decoded, it can be 50 times as large.
+    Govern {
+        signers: Box<[Signatory]>,
+        action: Box<[u8]>,
+    },
     /// No honest validator signs a batch that holds one, so it is never in a block.
     Unreadable,
 }
@@ -30,8 +37,15 @@ impl Instruction {
 
     /// The memory that it takes.
     pub fn size_bytes(&self) -> usize {
-        let Body::Order { signers, action } = &self.body else { return size_of::<Self>() };
-        size_of::<(Self, Action)>() + size_of_val(&**signers) + codec::encoded_size(action)
+        let parts = match &self.body {
+            Body::Plain(_) | Body::Unreadable => return size_of::<Self>(),
+            Body::Order { signers, .. } => {
+                [size_of_val(&**signers), size_of::<Action>(), size_of_val(self.legs())]
+            }
+            Body::Govern { signers, action } => [size_of_val(&**signers), action.len(), 0],
+        };
+        // An allocator rounds each part up, by a quarter at most.
+        size_of::<Self>() + parts.iter().sum::<usize>() * 5 / 4
     }
 
     /// The wallets that it debits or credits.
@@ -48,6 +62,15 @@ impl Instruction {
     }
 }
 
+impl Body {
+    /// The same, with a governance entry decoded.
+    pub fn decoded(&self) -> Cow<'_, Self> {
+        let Self::Govern { signers, action } = self else { return Cow::Borrowed(self) };
+        let order = |action| Self::Order { signers: signers.clone(), action };
+        Cow::Owned(codec::decode(action).map_or(Self::Unreadable, order))
+    }
+}
+
 impl From<&Transfer> for Instruction {
     fn from(transfer: &Transfer) -> Self {
         let order = |action: Action| Body::Order {
@@ -56,8 +79,33 @@ impl From<&Transfer> for Instruction {
         };
         let body = match transfer.plain_leg() {
             Some(leg) => Body::Plain(leg),
+            None if transfer.governs() => Body::Govern {
+                signers: transfer.signers().collect(),
+                action: transfer.action_bytes().into(),
+            },
             None => transfer.action().map_or(Body::Unreadable, order),
         };
         Self { id: transfer.id(), body }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::{Approved, Change, Governance, GovernanceEntry};
+    use tidewater_testkit::{START, TestNetwork};
+
+    use super::*;
+
+    #[test]
+    fn an_amendment_that_waits_for_execution_takes_no_more_memory_than_is_counted() {
+        let network = TestNetwork::new(4);
+        let changes = vec![Change::RaiseVersion(0); 12_700];
+        let amendment = Governance::new(&network.committee).draft(changes, START);
+        let transfer = network.submission(GovernanceEntry::Amend(Approved::new(amendment)), START);
+        let instruction = Instruction::from(&transfer);
+        let Body::Govern { action, .. } = &instruction.body else { panic!("it was decoded") };
+        assert!((action.len()..2 * action.len()).contains(&instruction.size_bytes()));
+        let Body::Order { action, .. } = instruction.body.decoded().into_owned() else { panic!() };
+        assert_eq!(Ok(*action), transfer.action());
     }
 }

@@ -113,8 +113,8 @@ impl Ledger {
         let RecentBlock { timestamp, undo_log, .. } =
             self.recent.newest().expect("a block has begun");
         let position = undo_log.next_position();
-        let is_void =
-            instruction.id.deadline() < *timestamp || matches!(instruction.body, Body::Unreadable);
+        let body = instruction.body.decoded();
+        let is_void = instruction.id.deadline() < *timestamp || matches!(*body, Body::Unreadable);
         // The id is used up before the rules are looked at, so a rejection is final (E4).
         if is_void || !self.seen.claim(&instruction.id, position) {
             return Line::Skipped;
@@ -127,12 +127,12 @@ impl Ledger {
             undo_log,
             timestamp: *timestamp,
         };
-        let outcome = match &instruction.body {
+        let outcome = match &*body {
             Body::Plain(leg) => {
                 entry.pay(&[Signatory::first_key_of(leg.from)], std::slice::from_ref(leg))
             }
             Body::Order { signers, action } => entry.perform(signers, action),
-            Body::Unreadable => unreachable!("it was skipped"),
+            Body::Govern { .. } | Body::Unreadable => unreachable!("it was decoded, or skipped"),
         };
         let link = |&Movement { account, balance, statement_end, .. }| Link {
             gap: position.0 - statement_end.0,

@@ -247,6 +247,11 @@ impl Transfer {
             .map_err(|_| TransferError::Malformed("unknown or malformed action"))
     }
 
+    /// The bytes of its action. A plain transfer has none.
+    pub fn action_bytes(&self) -> &[u8] {
+        self.order().map_or(&[], |order| &self.0[order.action])
+    }
+
     /// The governance entry that it carries, if it does.
     pub fn governance_entry(&self) -> Option<GovernanceEntry> {
         self.order()?.governance_entry(&self.0)

@@ -13,6 +13,8 @@ use crate::shared::Shared;
 /// The most that is prepared of one block, by weight: about 30 MB. The executor reads the rest of a
 /// larger block by itself.
 const MAX_INSTRUCTIONS: usize = 250_000;
+/// The same by memory, which one batch may overstep. An order takes far more than a plain transfer.
+const MAX_BYTES: usize = 32 << 20;
 
 /// A block, with the instructions of as many of its first batches as were at hand.
 pub struct Prepared {
@@ -26,13 +28,14 @@ impl Prepared {
             Assignment::Final(block) | Assignment::Tentative(block) => block.certificates(),
             Assignment::Confirm(_) => &[],
         };
-        let (mut batches, mut count) = (Vec::new(), 0);
+        let (mut batches, mut count, mut size_bytes) = (Vec::new(), 0, 0);
         for certificate in unread {
             count += certificate.statement.weight as usize;
-            if count > MAX_INSTRUCTIONS {
+            if count > MAX_INSTRUCTIONS || size_bytes > MAX_BYTES {
                 break;
             }
             let Some(instructions) = shared.instructions(certificate) else { break };
+            size_bytes += instructions.iter().map(Instruction::size_bytes).sum::<usize>();
             batches.push(instructions);
         }
         Self { assignment, batches }
