@@ -137,7 +137,8 @@ impl Story {
         ];
         let requests = requests.into_iter().map(HistoryMessage::Request);
         let messages = requests.chain(replies.map(HistoryMessage::Reply));
-        messages.chain([HistoryMessage::Whole(true)]).map(Message::History).collect()
+        let turn = [HistoryMessage::TurnWanted(START), HistoryMessage::Staying(START)];
+        messages.chain([HistoryMessage::Whole(true)]).chain(turn).map(Message::History).collect()
     }
 
     fn rest(&self) -> Vec<Message> {

@@ -39,6 +39,8 @@ pub enum Input {
     Declare(Transfer),
     /// Somebody waits for an [`Event::Current`](crate::Event) as of now, or later.
     ConfirmCurrent,
+    /// The operator wants to stop this validator, and asks for a turn at maintenance (C10).
+    TurnWanted,
     /// A job finished.
     Done(JobOutcome),
     /// The voting records up to this sequence number are synced.

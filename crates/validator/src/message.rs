@@ -46,7 +46,10 @@ impl Message {
             | Self::Handover(_)
             | Self::ReadIndex(_)
             | Self::Results(_)
-            | Self::History(HistoryMessage::Request(_) | HistoryMessage::Whole(_)) => Lane::Control,
+            | Self::History(HistoryMessage::Request(_) | HistoryMessage::Whole(_))
+            | Self::History(HistoryMessage::TurnWanted(_) | HistoryMessage::Staying(_)) => {
+                Lane::Control
+            }
         }
     }
 
@@ -95,6 +98,8 @@ impl Message {
             Self::Results(ResultsMessage::Certificates(_)) => "results",
             Self::History(HistoryMessage::Request(_)) => "history-request",
             Self::History(HistoryMessage::Whole(_)) => "history-whole",
+            Self::History(HistoryMessage::TurnWanted(_)) => "turn-wanted",
+            Self::History(HistoryMessage::Staying(_)) => "staying",
             Self::History(HistoryMessage::Reply(
                 HistoryReply::Records(_) | HistoryReply::RecordPiece(_),
             )) => "records",

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 
 use crate::Layout;
 use crate::layout::Service;
-use crate::usage::admin_page;
+use crate::usage::ask_admin;
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A run fails if one validator keeps the operator waiting for this long.
@@ -45,13 +45,14 @@ impl Turns {
     pub fn next_move(&mut self, layout: &Layout) -> Result<Move> {
         let Some(&victim) = self.victims.front() else { return Ok(Move::Finish) };
         let address = layout.address(victim.into(), Service::Admin);
-        let says = |path, word| admin_page(&address, path).is_some_and(|it| it.starts_with(word));
+        let says =
+            |request, word| ask_admin(&address, request).is_some_and(|it| it.starts_with(word));
         let (stage, next) = match self.stage {
-            Stage::WaitingUntilSafeToStop if says("/safe-to-stop", "safe") => {
+            Stage::WaitingUntilSafeToStop if says("POST /safe-to-stop", "safe") => {
                 (Stage::Down, Move::Wipe(victim))
             }
             Stage::Down => (Stage::WaitingUntilWhole, Move::Start(victim)),
-            Stage::WaitingUntilWhole if says("/whole", "whole") => {
+            Stage::WaitingUntilWhole if says("GET /whole", "whole") => {
                 self.victims.pop_front();
                 (Stage::WaitingUntilSafeToStop, Move::Wait)
             }

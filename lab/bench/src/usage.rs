@@ -195,12 +195,16 @@ fn threads(process: &Process) -> BTreeMap<String, f64> {
     by_name
 }
 
-/// HTTP/1.0 needs no client: the body is all that comes before the connection closes.
 pub(crate) fn admin_page(address: &str, path: &str) -> Option<String> {
+    ask_admin(address, &format!("GET {path}"))
+}
+
+/// HTTP/1.0 needs no client: the body is all that comes before the connection closes.
+pub(crate) fn ask_admin(address: &str, request: &str) -> Option<String> {
     let address = address.to_socket_addrs().ok()?.next()?;
     let mut stream = TcpStream::connect_timeout(&address, METRICS_TIMEOUT).ok()?;
     stream.set_read_timeout(Some(METRICS_TIMEOUT)).ok()?;
-    stream.write_all(format!("GET {path} HTTP/1.0\r\nHost: localhost\r\n\r\n").as_bytes()).ok()?;
+    stream.write_all(format!("{request} HTTP/1.0\r\nHost: localhost\r\n\r\n").as_bytes()).ok()?;
     let mut response = String::new();
     stream.read_to_string(&mut response).ok()?;
     Some(response.split_once("\r\n\r\n")?.1.into())

@@ -1,4 +1,5 @@
-//! The operator's endpoints, on a port of their own. All are read-only.
+//! The operator's endpoints, on a port of their own. All only read, except that one can take a
+//! turn at maintenance.
 
 mod server;
 
@@ -11,7 +12,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use prometheus_client::registry::Registry;
 use tidewater_api::{Backend, NodeStatus};
-use tidewater_validator::{Evidence, Mark, Readiness};
+use tidewater_validator::{Evidence, Input, LONGEST_ATTEMPT, Mark, Readiness, TIME_TO_STOP};
 
 pub(crate) use self::server::start;
 use crate::backend::NodeBackend;
@@ -33,7 +34,7 @@ fn routes(parts: Arc<Parts>) -> Router {
         .route("/health", get(health))
         .route("/ready", get(ready))
         .route("/whole", get(whole))
-        .route("/safe-to-stop", get(safe_to_stop))
+        .route("/safe-to-stop", get(safe_to_stop).post(take_turn))
         .route("/status", get(status))
         .route("/evidence", get(evidence))
         .with_state(Arc::new(Admin { parts: parts.clone(), registry }))
@@ -97,14 +98,42 @@ async fn whole(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
 }
 
 /// Succeeds while a quorum of other members is whole. Even if f of them lie, f+1 copies remain.
+/// It promises nothing, as another operator may be told the same: see [`take_turn`].
 async fn safe_to_stop(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
     let whole = admin.parts.history().whole_peers.len();
     let quorum = admin.parts.seat().committee.quorum();
-    let (code, verdict) = match whole >= quorum {
-        true => (StatusCode::OK, "safe"),
-        false => (StatusCode::SERVICE_UNAVAILABLE, "not safe"),
+    let count = format!("{whole} other members are whole, and {quorum} are needed");
+    match whole >= quorum {
+        true => (StatusCode::OK, format!("safe for now: {count}. POST here to take the turn\n")),
+        false => (StatusCode::SERVICE_UNAVAILABLE, format!("not safe: {count}\n")),
+    }
+}
+
+/// Succeeds if a quorum of other members is whole, and none of those has been given a turn (C10).
+async fn take_turn(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
+    let mut progress = admin.parts.queries.progress.clone();
+    progress.mark_unchanged();
+    admin.parts.mailboxes.tell_core(Input::TurnWanted);
+    // What was published before may be stale, as after a freeze.
+    let offered = async {
+        progress.changed().await?;
+        progress.wait_for(|it| it.status.history.has_turn).await.map(drop)
     };
-    (code, format!("{verdict}: {whole} other members are whole, and {quorum} are needed\n"))
+    let has_turn = matches!(tokio::time::timeout(LONGEST_ATTEMPT, offered).await, Ok(Ok(())));
+    match safe_to_stop(State(admin)).await {
+        (StatusCode::OK, _) if has_turn => {
+            let seconds = TIME_TO_STOP.as_secs();
+            (
+                StatusCode::OK,
+                format!("safe: it is this validator's turn; stop it within {seconds} s\n"),
+            )
+        }
+        (StatusCode::OK, _) => {
+            let reason = "not safe: too few members have answered that they stay\n";
+            (StatusCode::SERVICE_UNAVAILABLE, reason.into())
+        }
+        refusal => refusal,
+    }
 }
 
 async fn status(State(admin): State<Arc<Admin>>) -> Json<NodeStatus> {

@@ -10,7 +10,7 @@ use tidewater_protocol::{Committee, Height, Recipients, Signer};
 use tidewater_validator::{Action, HistoryMessage, HistoryRequest, Message};
 
 use crate::faults::editing;
-use crate::harness::{Testnet, wait_until};
+use crate::harness::{Testnet, request, response_on, wait_until};
 
 static MAY_REFILL: AtomicBool = AtomicBool::new(false);
 
@@ -122,4 +122,33 @@ fn e20_a_wiped_validator_takes_up_its_archive_and_needs_no_peer_for_it() {
     (0..3).for_each(|index| testnet.stop(index));
     let lookup = testnet.ask(3, async |it| it.transfer(early.id()).await.unwrap());
     assert!(matches!(lookup, Lookup::Settled(..)), "{lookup:?}");
+}
+
+#[test]
+fn c10_of_operators_who_ask_at_once_only_as_many_get_a_turn_as_leave_a_whole_quorum() {
+    let mut testnet = Testnet::running(4);
+    let ask_all = |testnet: &Testnet, nodes: &[usize]| -> Vec<usize> {
+        let post = |&node: &usize| {
+            (node, request(testnet.configs[node].admin.listen, "POST /safe-to-stop", "", ""))
+        };
+        let calls: Vec<_> = nodes.iter().map(post).collect();
+        let answers = calls.into_iter().map(|(node, call)| (node, response_on(call).0));
+        answers.filter(|&(_, code)| code == 200).map(|(node, _)| node).collect()
+    };
+    wait_until("both see it safe", || (0..2).all(|it| testnet.admin(it, "/safe-to-stop").0 == 200));
+    let mut told = Vec::new();
+    wait_until("one has the turn", || {
+        told = ask_all(&testnet, &[0, 1]);
+        !told.is_empty()
+    });
+    let [first] = told[..] else { panic!("both were told that it is safe") };
+    let others: Vec<_> = (0..4).filter(|&node| node != first).collect();
+    assert_eq!(ask_all(&testnet, &others), [0; 0]);
+    wait_until("the others see it", || testnet.admin(others[0], "/safe-to-stop").0 == 503);
+
+    testnet.stop(first);
+    fs::remove_dir_all(&testnet.configs[first].data).unwrap();
+    testnet.start_the_rest();
+    wait_until("it is the next one's turn", || ask_all(&testnet, &others).len() == 1);
+    assert_eq!(testnet.admin(first, "/whole").0, 200);
 }

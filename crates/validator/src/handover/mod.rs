@@ -22,6 +22,7 @@ pub(crate) use self::collector::Collector;
 pub use self::collector::{CheckedHandover, HandoverCheck};
 pub(crate) use self::declarations::Declarations;
 pub(crate) use self::departure::Departure;
+use crate::history::Turn;
 use crate::readiness::ReadinessTracker;
 
 /// What validators say about the end of their epoch.
@@ -33,7 +34,7 @@ pub enum HandoverMessage {
     Declaration(Transfer),
 }
 
-/// What one epoch's validator leaves to the next. Losing it costs only time and disk space.
+/// What one epoch's validator leaves to the next. It ends with the process.
 #[derive(Clone, Debug, Default)]
 pub struct Carryover {
     /// Accepted, and not seen executed. They are batched again (H4).
@@ -44,6 +45,7 @@ pub struct Carryover {
     pub(crate) blocks: Vec<Arc<Block>>,
     pub(crate) vitals: ReadinessTracker,
     pub(crate) refill_blocks: Option<u64>,
+    pub(crate) turn: Turn,
 }
 
 #[cfg(test)]

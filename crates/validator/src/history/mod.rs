@@ -16,6 +16,7 @@ mod records;
 mod server;
 #[cfg(test)]
 mod tests;
+mod turn;
 mod wholeness;
 
 use std::io;
@@ -28,6 +29,8 @@ pub(crate) use joiner::Joiner;
 pub use record_piece::RecordPiece;
 pub(crate) use records::RecordFetcher;
 pub(crate) use server::Server;
+pub(crate) use turn::Turn;
+pub use turn::{LONGEST_ATTEMPT, TIME_TO_STOP};
 pub use wholeness::HistoryStatus;
 pub(crate) use wholeness::Wholeness;
 
@@ -38,8 +41,12 @@ pub enum HistoryMessage {
     Request(HistoryRequest),
     /// An answer.
     Reply(HistoryReply),
-    /// Whether I hold the whole history.
+    /// Whether I hold the whole history, and am not about to be stopped.
     Whole(bool),
+    /// My operator has wanted to stop me since this time. Will you stay?
+    TurnWanted(Timestamp),
+    /// Answers that, and repeats the time: I am whole, and neither have a turn nor ask for one.
+    Staying(Timestamp),
 }
 
 /// A question about a validator's past.

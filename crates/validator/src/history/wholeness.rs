@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidewater_protocol::{Recipients, SignerSet, Timestamp, ValidatorIndex};
 
-use super::HistoryMessage;
+use super::{HistoryMessage, Turn};
 use crate::Action;
 
 /// Messages can be lost, so a validator repeats its state this often.
@@ -25,6 +25,8 @@ pub struct HistoryStatus {
     pub refill_blocks: u64,
     /// The peers that have lately said that their history is whole. Up to f of them may lie.
     pub whole_peers: SignerSet,
+    /// Whether it is this validator's turn to be stopped (C10).
+    pub has_turn: bool,
 }
 
 impl HistoryStatus {
@@ -39,14 +41,17 @@ pub(crate) struct Wholeness {
     /// `None` until the disk has been heard from.
     refill_blocks: Option<u64>,
     is_whole: bool,
+    pub turn: Turn,
+    /// What the peers were last told.
+    announced: bool,
     next_announcement: Timestamp,
     /// When each peer's claim lapses.
     claims: BTreeMap<ValidatorIndex, Timestamp>,
 }
 
 impl Wholeness {
-    pub fn new(refill_blocks: Option<u64>) -> Self {
-        Self { refill_blocks, ..Self::default() }
+    pub fn new(refill_blocks: Option<u64>, turn: Turn) -> Self {
+        Self { refill_blocks, turn, ..Self::default() }
     }
 
     pub fn refill_blocks(&self) -> Option<u64> {
@@ -71,21 +76,34 @@ impl Wholeness {
 
     /// The peer may remember what we said before our disk was wiped.
     pub fn on_connected(&self, peer: ValidatorIndex, actions: &mut Vec<Action>) {
-        actions.push(Action::send_to(peer, HistoryMessage::Whole(self.is_whole)));
+        actions.push(Action::send_to(peer, HistoryMessage::Whole(self.announced)));
+    }
+
+    /// C10: a peer's operator wants to stop it. Silence means no.
+    pub fn on_turn_wanted(
+        &self,
+        peer: ValidatorIndex,
+        since: Timestamp,
+        actions: &mut Vec<Action>,
+    ) {
+        if self.is_whole && self.turn.is_staying() {
+            actions.push(Action::send_to(peer, HistoryMessage::Staying(since)));
+        }
     }
 
     /// Judges anew, and tells the peers of a change or when it is time to repeat.
     pub fn review(&mut self, now: Timestamp, is_caught_up: bool, actions: &mut Vec<Action>) {
-        let is_whole = is_caught_up && self.refill_blocks == Some(0);
-        if is_whole != self.is_whole || self.next_announcement <= now {
-            (self.is_whole, self.next_announcement) = (is_whole, now + ANNOUNCEMENT_INTERVAL);
+        self.is_whole = is_caught_up && self.refill_blocks == Some(0);
+        let counts = self.is_whole && !self.turn.is_held();
+        if counts != self.announced || self.next_announcement <= now {
+            (self.announced, self.next_announcement) = (counts, now + ANNOUNCEMENT_INTERVAL);
             self.claims.retain(|_, lapses_at| now < *lapses_at);
-            actions.push(Action::send(Recipients::All, HistoryMessage::Whole(is_whole)));
+            actions.push(Action::send(Recipients::All, HistoryMessage::Whole(counts)));
         }
     }
 
     pub fn next_wake(&self) -> Timestamp {
-        self.next_announcement
+        self.next_announcement.min(self.turn.next_wake())
     }
 
     pub fn status(&self) -> HistoryStatus {
@@ -93,6 +111,7 @@ impl Wholeness {
             is_whole: self.is_whole(),
             refill_blocks: self.refill_blocks.unwrap_or(0),
             whole_peers: self.claims.keys().copied().collect(),
+            has_turn: self.turn.is_offered(),
         }
     }
 }

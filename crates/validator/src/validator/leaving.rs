@@ -21,6 +21,7 @@ impl Validator {
     pub(super) fn depart(&mut self, now: Timestamp, handovers: &[Arc<CertifiedHandover>]) {
         if !handovers.is_empty() {
             self.departure = Some(Departure::new(now, handovers.to_vec()));
+            self.wholeness.turn.end_epoch();
         }
     }
 
@@ -74,6 +75,7 @@ impl Validator {
             blocks: self.chain.unexecuted().cloned().collect(),
             vitals: self.vitals.clone(),
             refill_blocks: self.wholeness.refill_blocks(),
+            turn: self.wholeness.turn.clone(),
         }
     }
 }

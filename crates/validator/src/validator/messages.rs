@@ -89,6 +89,12 @@ impl Validator {
             Message::History(HistoryMessage::Whole(is_whole)) => {
                 self.wholeness.on_claim(now, peer, is_whole);
             }
+            Message::History(HistoryMessage::TurnWanted(since)) => {
+                self.wholeness.on_turn_wanted(peer, since, actions);
+            }
+            Message::History(HistoryMessage::Staying(since)) => {
+                self.wholeness.turn.on_staying(peer, since);
+            }
             Message::History(HistoryMessage::Reply(HistoryReply::Records(records))) => {
                 self.records.on_reply(now, peer, records, actions);
             }

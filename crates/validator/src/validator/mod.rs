@@ -127,6 +127,7 @@ impl Validator {
             }
             Input::Declare(declaration) => self.declare(now, declaration, actions),
             Input::ConfirmCurrent => self.read_index.request(),
+            Input::TurnWanted => self.wholeness.turn.on_wanted(now),
             Input::Done(outcome) => self.on_done(now, outcome, actions),
             Input::Persisted(sequence) => {
                 self.order(|ordering, out| ordering.on_persisted(now, sequence, out));

@@ -30,6 +30,7 @@ impl Validator {
         self.review_readiness(now, actions);
         let is_caught_up = self.vitals.readiness().is_caught_up();
         self.joiner.observe(self.chain.executed(), is_caught_up);
+        self.wholeness.turn.advance(now, self.committee.quorum(), actions);
         self.wholeness.review(now, is_caught_up, actions);
         self.handover.advance(now, self.chain.synced(), actions);
         let heights = (self.certified_height(), self.chain.executed().height);

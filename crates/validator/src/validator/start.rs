@@ -52,7 +52,10 @@ impl Validator {
             history_server: history::Server::new(&committee),
             results: results::Collector::new(committee.clone(), signer.clone(), executed.height),
             results_server: results::Server::new(),
-            wholeness: history::Wholeness::new(restored.carryover.refill_blocks),
+            wholeness: history::Wholeness::new(
+                restored.carryover.refill_blocks,
+                restored.carryover.turn.clone(),
+            ),
             vitals: restored.carryover.vitals.clone(),
             read_index: ReadIndex::new(&committee, me),
             handover: handover::Collector::new(committee.clone(), signer),

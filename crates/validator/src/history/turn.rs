@@ -1,0 +1,139 @@
+//! Taking turns at maintenance (C10).
+//!
+//! A validator whose operator wants to stop it first ceases to vouch for its copy of the history.
+//! Only then does it ask the others whether they vouch for theirs. So of any validators that have a
+//! turn together, the last to ask has heard from a whole quorum that includes none of them.
+
+use std::time::Duration;
+
+use tidewater_protocol::{Recipients, SignerSet, Timestamp, ValidatorIndex};
+
+use super::HistoryMessage;
+use crate::Action;
+
+/// How long the operator has to stop the validator, after being told that it is its turn. That is
+/// told for as long again, so a turn that is not used ends after twice this time.
+pub const TIME_TO_STOP: Duration = Duration::from_secs(120);
+/// An attempt lasts from half of this to all of it, by chance, so that of two that block each other
+/// one ends first.
+pub const LONGEST_ATTEMPT: Duration = Duration::from_secs(2);
+const ASKING_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Debug)]
+struct Attempt {
+    /// Answers repeat it, so that none from before the attempt counts.
+    began_at: Timestamp,
+    ends_at: Timestamp,
+    ask_at: Timestamp,
+    staying: SignerSet,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Turn {
+    attempt: Option<Attempt>,
+    /// Until when the operator is told that it may stop this validator.
+    offered_until: Option<Timestamp>,
+    held_until: Option<Timestamp>,
+}
+
+impl Turn {
+    /// The answers of one epoch offer nothing in the next. But an operator may have been told already.
+    pub fn end_epoch(&mut self) {
+        (self.attempt, self.offered_until) = (None, None);
+    }
+
+    pub fn is_offered(&self) -> bool {
+        self.offered_until.is_some()
+    }
+
+    /// Whether its operator may stop this validator at any moment.
+    pub fn is_held(&self) -> bool {
+        self.held_until.is_some()
+    }
+
+    /// Whether it may tell a peer that it stays.
+    pub fn is_staying(&self) -> bool {
+        self.attempt.is_none() && !self.is_held()
+    }
+
+    pub fn on_wanted(&mut self, now: Timestamp) {
+        if self.attempt.is_none() && !self.is_offered() {
+            let least = LONGEST_ATTEMPT / 2;
+            let ends_at = now + least + least * (now.0 % 1_000) as u32 / 1_000;
+            let staying = SignerSet::default();
+            self.attempt = Some(Attempt { began_at: now, ends_at, ask_at: now, staying });
+        }
+    }
+
+    pub fn on_staying(&mut self, peer: ValidatorIndex, asked_at: Timestamp) {
+        if let Some(attempt) = self.attempt.as_mut().filter(|it| it.began_at == asked_at) {
+            attempt.staying.insert(peer);
+        }
+    }
+
+    pub fn advance(&mut self, now: Timestamp, quorum: usize, actions: &mut Vec<Action>) {
+        self.offered_until.take_if(|end| *end <= now);
+        self.held_until.take_if(|end| *end <= now);
+        self.attempt.take_if(|attempt| attempt.ends_at <= now);
+        if self.attempt.take_if(|attempt| attempt.staying.len() >= quorum).is_some() {
+            self.offered_until = Some(now + TIME_TO_STOP);
+            self.held_until = Some(now + 2 * TIME_TO_STOP);
+        }
+        if let Some(attempt) = self.attempt.as_mut().filter(|it| it.ask_at <= now) {
+            attempt.ask_at = now + ASKING_INTERVAL;
+            let question = HistoryMessage::TurnWanted(attempt.began_at);
+            actions.push(Action::send(Recipients::All, question));
+        }
+    }
+
+    pub fn next_wake(&self) -> Timestamp {
+        let attempt = self.attempt.as_ref().map(|it| it.ask_at.min(it.ends_at));
+        let times = [attempt, self.offered_until, self.held_until];
+        times.into_iter().flatten().min().unwrap_or(Timestamp::NEVER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_testkit::START;
+
+    use super::*;
+
+    fn hear(turn: &mut Turn, peers: [u16; 3], asked_at: Timestamp, now: Timestamp) {
+        peers.into_iter().for_each(|peer| turn.on_staying(ValidatorIndex(peer), asked_at));
+        turn.advance(now, 3, &mut Vec::new());
+    }
+
+    #[test]
+    fn c10_a_turn_takes_a_quorums_answers_to_this_very_attempt() {
+        let mut turn = Turn::default();
+        turn.on_wanted(START);
+        assert!(!turn.is_staying(), "it must not vouch for itself while it asks");
+        hear(&mut turn, [1, 2, 2], START, START);
+        hear(&mut turn, [3, 3, 3], START - ASKING_INTERVAL, START);
+        assert!(!turn.is_offered());
+        let later = START + LONGEST_ATTEMPT;
+        hear(&mut turn, [1, 2, 3], START, later);
+        assert!(turn.is_staying() && !turn.is_offered());
+
+        turn.on_wanted(later);
+        hear(&mut turn, [1, 2, 3], later, later);
+        assert!(turn.is_offered() && !turn.is_staying());
+    }
+
+    #[test]
+    fn c10_a_turn_outlasts_its_offer_and_a_handover_and_then_ends() {
+        let mut turn = Turn::default();
+        turn.on_wanted(START);
+        hear(&mut turn, [1, 2, 3], START, START);
+        let mut carried_over = turn.clone();
+        carried_over.end_epoch();
+        for mut turn in [carried_over, turn] {
+            turn.advance(START + TIME_TO_STOP, 3, &mut Vec::new());
+            assert!(!turn.is_offered() && !turn.is_staying());
+            assert_eq!(turn.next_wake(), START + 2 * TIME_TO_STOP);
+            turn.advance(turn.next_wake(), 3, &mut Vec::new());
+            assert!(turn.is_staying());
+        }
+    }
+}
