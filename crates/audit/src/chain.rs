@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use tidewater_protocol::{
-    Block, BlockResults, CertifiedResults, Commit, CommitCertificate, Committee, Digest, Epochs,
-    Handover, Height, SignatureError,
+    Block, BlockDigest, BlockResults, CertifiedResults, Commit, CommitCertificate, Committee,
+    Digest, Epoch, Epochs, Handover, Height, SignatureError,
 };
 
 use crate::{Finding, Source, Stretch};
@@ -38,9 +38,7 @@ impl Chain {
         let Stretch { blocks, proof, results } = stretch.ok_or(Finding::MissingBlock)?;
         // The source may have begun another epoch since we last asked.
         self.follow(source)?;
-        if self.trusted.take().is_some_and(|hash| !self.epochs.includes(hash)) {
-            return Err(Finding::MissingTrustedHandover);
-        }
+        self.trusted_epoch()?;
         Ok((self.proven(blocks, proof)?, self.check_results(&results)))
     }
 
@@ -59,28 +57,35 @@ impl Chain {
         }
     }
 
-    /// For an audit that stops at `head` inside an ended epoch: follows the hashes alone from there
-    /// to the handover.
-    pub fn prove(&self, source: &mut dyn Source, head: &BlockResults) -> Result<(), Finding> {
-        let Some(ending) = self.ending().filter(|_| head.height > self.committee.root().height)
-        else {
-            return Ok(());
-        };
-        let (mut height, mut digest) = (head.height, head.block);
-        while height < ending.last.height {
-            let stretch = source.stretch(height.next()).map_err(Finding::Unreadable)?;
-            let blocks = stretch.map(|it| it.blocks).filter(|blocks| !blocks.is_empty());
-            for block in blocks.ok_or(Finding::MissingBlock)? {
-                if (block.header().parent, block.height()) != (digest, height.next()) {
-                    return Err(Finding::Fork);
-                }
-                (height, digest) = (block.height(), block.digest());
-                if height == ending.last.height {
-                    break;
-                }
+    /// For an audit that stops at `head`: follows the hashes alone from there to the handover, if
+    /// its epoch has ended, and on through every epoch up to the trusted handover.
+    ///
+    /// A handover does not name the one before it. So retired keys could sign another end to their
+    /// own epoch, and only the blocks tie that end to what is trusted.
+    pub fn prove(&mut self, source: &mut dyn Source, head: &BlockResults) -> Result<(), Finding> {
+        if self.trusted.is_some() {
+            self.follow(source)?;
+        }
+        let (epoch, has_begun) =
+            (self.committee.epoch(), head.height > self.committee.root().height);
+        let last = self.trusted_epoch()?.max(if has_begun { epoch.next() } else { epoch });
+        let endings = self.epochs.handovers_after(epoch).iter().map(|it| &it.statement);
+        let mut tip = (head.height, head.block);
+        for ending in endings.take_while(|ending| ending.epoch <= last) {
+            tip = descendant_at(source, tip, ending.last.height)?;
+            if tip != (ending.last.height, ending.last.block) {
+                return Err(Finding::Handover(ending.epoch));
             }
         }
-        if digest == ending.last.block { Ok(()) } else { Err(Finding::Handover(ending.epoch)) }
+        Ok(())
+    }
+
+    /// The epoch that the trusted handover begins. Without one, only genesis is trusted.
+    fn trusted_epoch(&self) -> Result<Epoch, Finding> {
+        let Some(hash) = self.trusted else { return Ok(Epoch(0)) };
+        let all = self.epochs.handovers_after(Epoch(0)).iter().map(|it| &it.statement);
+        let mut trusted = all.rev().filter(|it| it.hash(self.committee.network()) == hash);
+        trusted.next().map(|it| it.epoch).ok_or(Finding::MissingTrustedHandover)
     }
 
     /// Verifies whatever handovers the source has that are new to us.
@@ -128,4 +133,23 @@ impl Chain {
         };
         results.par_iter().map(|signed| (signed.statement.height, check(signed))).collect()
     }
+}
+
+/// The source's block at `last`, if the hashes lead there from `tip`.
+fn descendant_at(
+    source: &mut dyn Source,
+    mut tip: (Height, BlockDigest),
+    last: Height,
+) -> Result<(Height, BlockDigest), Finding> {
+    while tip.0 < last {
+        let stretch = source.stretch(tip.0.next()).map_err(Finding::Unreadable)?;
+        let blocks = stretch.map(|it| it.blocks).filter(|blocks| !blocks.is_empty());
+        for block in blocks.ok_or(Finding::MissingBlock)?.iter().take((last.0 - tip.0.0) as usize) {
+            if (block.height(), block.header().parent) != (tip.0.next(), tip.1) {
+                return Err(Finding::Fork);
+            }
+            tip = (block.height(), block.digest());
+        }
+    }
+    Ok(tip)
 }
