@@ -4,6 +4,7 @@
 //! from a certificate or from a child, so a liar's blocks lie here unused.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use tidewater_protocol::{
@@ -138,10 +139,9 @@ impl Chain {
         self.blocks.remove(&key_of(block));
     }
 
-    pub fn forget_below(&mut self, height: Height) {
-        while self.blocks.first_key_value().is_some_and(|(key, _)| key.0 < height) {
-            self.blocks.pop_first();
-        }
+    pub fn forget(&mut self, heights: Range<Height>) {
+        let keys = first_key_at(heights.start.min(heights.end))..first_key_at(heights.end);
+        self.blocks.extract_if(keys, |_, _| true).for_each(drop);
     }
 
     /// A block and those of its ancestors that are here, newest first.
@@ -192,7 +192,7 @@ impl Chain {
         if let Some(last) = blocks.last() {
             (self.committed, self.time) = (last.reference(), last.timestamp());
             self.ordered = self.ordered.split_off(&BatchKey::first_at(self.time));
-            self.forget_below(height - KEPT_BLOCKS);
+            self.forget(Height(0)..height - KEPT_BLOCKS);
         }
         blocks
     }

@@ -34,16 +34,23 @@ pub(crate) struct BlockStore {
     proofs: BTreeMap<Height, CommitCertificate>,
     ask_for_help_at: Option<Timestamp>,
     rejoined_at: Option<Height>,
+    /// The highest block in the voting log at the start. A disk that is nearly full refuses commits
+    /// and still takes votes. So the blocks up to here may be in nobody's log, where catch-up looks,
+    /// and only in the voting logs, each of which has gaps.
+    restored_up_to: Height,
 }
 
 impl BlockStore {
     pub fn new(restored: &Restored, view: &View) -> Self {
         let mut chain = Chain::new(view.committee.root(), &restored.blocks);
         restored.records.iter().flat_map(|it| &it.block).for_each(|block| chain.insert(block));
+        let proofs = restored.records.iter().flat_map(|it| &it.sync_info.committed);
+        let heights = restored.records.iter().map(|record| record.keep_until());
         let mut store = Self {
             chain,
             fetcher: BlockFetcher::new(&view.committee, view.me),
-            proofs: BTreeMap::new(),
+            proofs: proofs.map(|proof| (proof.statement.0.height, proof.clone())).collect(),
+            restored_up_to: heights.max().unwrap_or_default(),
             ask_for_help_at: None,
             rejoined_at: None,
         };
@@ -117,9 +124,10 @@ impl BlockStore {
         self.fetcher.forget_wants();
     }
 
-    /// Asks for the wanted blocks, unless this validator is so far behind that peers have dropped them.
+    /// Asks for the wanted blocks, unless this validator is so far behind that peers have dropped
+    /// them. They keep those of their voting logs until they have committed them.
     pub fn fetch(&mut self, view: &View, out: &mut Outbox) {
-        if self.lag(view) > KEPT_BLOCKS {
+        if self.lag(view) > KEPT_BLOCKS && self.chain.committed().height >= self.restored_up_to {
             self.fetcher.forget_wants();
         }
         self.fetcher.fetch(&self.chain, view, out);
@@ -138,8 +146,9 @@ impl BlockStore {
     /// Takes a verified proof that is higher than any before.
     pub fn add_proof(&mut self, proof: CommitCertificate) {
         self.proofs.insert(proof.statement.0.height, proof);
-        if self.proofs.len() > KEPT_BLOCKS as usize {
-            self.proofs.pop_first();
+        let newer = self.proofs.range(self.restored_up_to.next()..).map(|(height, _)| *height);
+        if let Some(oldest) = newer.rev().nth(KEPT_BLOCKS as usize) {
+            self.proofs.remove(&oldest);
         }
     }
 
@@ -195,7 +204,9 @@ impl BlockStore {
 
     fn ask_for_help(&mut self, view: &View, out: &mut Outbox) {
         let proven = view.sync_info().committed_rank().height;
-        self.chain.forget_below(proven - KEPT_WHILE_BEHIND);
+        let is_restoring = self.chain.committed().height < self.restored_up_to;
+        let first = if is_restoring { self.restored_up_to.next() } else { Height(0) };
+        self.chain.forget(first..proven - KEPT_WHILE_BEHIND);
         let grace = if self.lag(view) > KEPT_BLOCKS { Duration::ZERO } else { BEHIND_INTERVAL };
         if out.is_due(*self.ask_for_help_at.get_or_insert(view.now + grace)) {
             out.push(Action::Behind { proven });

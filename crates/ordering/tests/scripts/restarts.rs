@@ -261,3 +261,26 @@ fn l5_a_failed_leader_sits_out_one_election_and_no_more() {
     network.load(&network.everyone(), ms(20_000));
     assert_eq!(stood_in.get(), Some(led.next().next()));
 }
+
+/// A disk that is nearly full refuses commits, and still takes votes.
+#[test]
+fn p6_blocks_that_are_only_in_the_voting_logs_are_committed_after_a_restart_of_all() {
+    for blocks in [100, 1_000] {
+        let mut network = Network::local(4);
+        while network.log.len() < blocks {
+            network.load(&network.everyone(), ms(500));
+        }
+        for index in network.everyone() {
+            network.crash(index);
+            let disk = &mut network.node_mut(index).disk;
+            disk.commits.truncate(2);
+            // Each has missed every fortieth block, and no two the same.
+            disk.records.retain(|it| it.keep_until().0 % 40 != 10 + 7 * u64::from(index));
+        }
+        network.everyone().into_iter().for_each(|index| network.start(index));
+        network.within(ms(10_000), Network::have_all_rejoined);
+        network.order_within(ms(2_000), 0);
+        let commits = network.nodes.iter().flat_map(|node| &node.disk.commits);
+        assert!(commits.into_iter().all(|it| it.blocks.len() < 64), "a reply can hold any of them");
+    }
+}

@@ -48,6 +48,6 @@ fn s4_the_branch_moves_to_a_rival_but_never_off_the_last_commit() {
 
     assert_eq!(chain.commit(Height(2)), [first, rival]);
     assert_eq!(chain.follow(third.reference()).err(), Some(Gap::OnAnotherBranch));
-    chain.forget_below(Height(3));
+    chain.forget(Height(0)..Height(3));
     assert_eq!([2, 3, 4].map(|height| chain.has_any_at(Height(height))), [false, true, false]);
 }
