@@ -11,6 +11,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
 use tidewater_storage::Options;
+use tidewater_storage::disk::create_folder;
 
 use crate::objects::{ObjectArchive, SEGMENT_TIMEOUT};
 
@@ -85,6 +86,12 @@ impl ArchiveConfig {
         })
     }
 
+    /// The same for a store that is only read. A folder that is not there is not made.
+    pub fn options_to_read(&self) -> Result<Options, ConfigError> {
+        let is_absent = self.is_folder() && !Path::new(&self.location).exists();
+        if is_absent { Ok(Options::default()) } else { self.store_options() }
+    }
+
     fn is_folder(&self) -> bool {
         !self.location.is_empty() && !self.location.contains("://")
     }
@@ -92,7 +99,7 @@ impl ArchiveConfig {
     fn objects(&self) -> Result<Arc<dyn ObjectStore>, ConfigError> {
         if self.is_folder() {
             let path = Path::new(&self.location);
-            fs::create_dir_all(path)
+            create_folder(path)
                 .map_err(|source| ConfigError::File { path: path.into(), source })?;
             return Ok(Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)));
         }

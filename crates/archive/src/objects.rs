@@ -101,8 +101,13 @@ impl Archive for ObjectArchive {
 
     fn get_range(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
         let (objects, path) = (self.objects.clone(), Path::from(name));
-        self.wait_for(RECORD_TIMEOUT, async move { objects.get_range(&path, range).await })
-            .map(Vec::from)
+        self.wait_for(RECORD_TIMEOUT, async move {
+            match objects.get_range(&path, range.clone()).await {
+                // Stores refuse a range that starts at or beyond the end, each in its own words.
+                Err(_) if objects.head(&path).await?.size <= range.start => Ok(Vec::new()),
+                outcome => outcome.map(Vec::from),
+            }
+        })
     }
 
     fn close(&self) {

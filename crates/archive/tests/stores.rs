@@ -1,6 +1,7 @@
 //! A real store on a real disk, archiving to a folder and to a real S3 server process.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -97,6 +98,8 @@ fn assert_damage_is_noticed(validator: &Validator, object: &Path) {
     bytes[500] ^= 1;
     fs::write(object, bytes).unwrap();
     assert!(matches!(validator.read_all(), Err(Error::Damaged { .. })));
+    fs::write(object, []).unwrap();
+    assert!(matches!(validator.read_all(), Err(Error::Damaged { .. })));
     fs::remove_file(object).unwrap();
     assert!(matches!(validator.read_all(), Err(Error::Damaged { .. })));
 }
@@ -141,6 +144,10 @@ fn a_range_that_runs_past_an_object_s_end_is_cut_short() {
         let archive = config.store_options().unwrap().archive.unwrap();
         archive.put("object", b"abcdef".to_vec()).unwrap();
         assert_eq!(archive.get_range("object", 2..1 << 20).unwrap(), b"cdef");
+        for start in [6, 1 << 20] {
+            assert_eq!(archive.get_range("object", start..2 << 20).unwrap(), b"");
+        }
+        assert_eq!(archive.get_range("absent", 0..1).unwrap_err().kind(), ErrorKind::NotFound);
     }
 }
 

@@ -18,7 +18,8 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 
 use crate::commands::{
-    account, audit, credential, evidence, node, pay, payment, read, receipt, wallet,
+    account, audit, credential, evidence, node, pay, payment, read, receipt, replace_archive,
+    wallet,
 };
 use crate::output::{Ending, Output};
 
@@ -79,6 +80,8 @@ enum Command {
     /// This is the last resort when more than f validators have forgotten and the network stands
     /// still. Acknowledged transfers that no member holds any more are lost, and the log can fork.
     AcceptLoss(node::AcceptLoss),
+    /// Tell a stopped validator that its archive is lost for good, so that it starts a new one.
+    ReplaceArchive(replace_archive::ReplaceArchive),
     /// Found a network together with other firms.
     #[command(subcommand)]
     Genesis(ceremony::Ceremony),
@@ -112,6 +115,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<Ending> {
         Command::Evidence(command) => command.run(output),
         Command::Node(command) => command.run(),
         Command::AcceptLoss(command) => command.run(output),
+        Command::ReplaceArchive(command) => command.run(output),
         Command::Genesis(command) => command.run(output),
         Command::Governance(command) => block_on(command.run(output)),
         Command::Credential(command) => command.run(output),

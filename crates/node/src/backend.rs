@@ -163,8 +163,7 @@ impl Backend for NodeBackend {
 
     async fn blocks(&self, caller: &Caller, from: Height) -> Result<BlockPage, Unavailable> {
         let store = self.0.store.clone();
-        self.read(caller, move |reader, _| Ok(history::blocks(&store, from, reader.head().height)))
-            .await?
+        self.read(caller, move |reader, _| Ok(history::blocks(&store, reader, from))).await?
     }
 
     async fn batches(

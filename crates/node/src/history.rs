@@ -2,25 +2,31 @@
 
 use tidewater_api::{BlockPage, Unavailable};
 use tidewater_protocol::{Batch, BatchDigest, Height};
+use tidewater_replica::Reader;
 use tidewater_storage::{Error, Store};
 
 /// Small, because a page of empty blocks is a thousand reads even so.
 const BLOCK_PAGE_BYTES: usize = 64 << 10;
 const BATCH_PAGE_BYTES: usize = 1 << 20;
 
-/// Ends at or below `executed`. A block that is only committed may lie beyond its epoch's last
+/// Ends at or below the executed block. A block that is only committed may lie beyond its epoch's last
 /// (H1), and another block would then take its height.
 pub(crate) fn blocks(
     store: &Store,
+    reader: &Reader,
     from: Height,
-    executed: Height,
 ) -> Result<BlockPage, Unavailable> {
+    let executed = reader.head().height;
     let (mut blocks, mut proof) =
         store.final_blocks_from(from, BLOCK_PAGE_BYTES).map_err(unreadable)?;
     if proof.is_some() && blocks.last().is_some_and(|last| last.height() > executed) {
         blocks.retain(|block| block.height() <= executed);
         while let Some(last) = blocks.last() {
-            proof = store.commit_proof(last.height()).map_err(unreadable)?;
+            proof = match store.commit_proof(last.height()) {
+                // No scrub repairs a proof, since another serves as well.
+                Err(Error::Damaged { .. }) => None,
+                read => read.map_err(unreadable)?,
+            };
             if proof.is_some() {
                 break;
             }
@@ -30,7 +36,7 @@ pub(crate) fn blocks(
     if blocks.is_empty() {
         return Err(Unavailable::Behind);
     }
-    Ok(BlockPage { results: store.results_of(&blocks).map_err(unreadable)?, blocks, proof })
+    Ok(BlockPage { results: reader.results_of(&blocks).map_err(unreadable)?, blocks, proof })
 }
 
 pub(crate) fn batches(store: &Store, digests: &[BatchDigest]) -> Result<Vec<Batch>, Unavailable> {

@@ -183,6 +183,8 @@ fn spawn_disk_threads(
     let (prepared, ready) = std::sync::mpsc::sync_channel(1);
     group.spawn("prepare", |parts| threads::prepare(parts, prepared))?;
     group.spawn("executor", |parts| threads::execute(parts, ready))?;
+    let patrol = keeper.patrol()?;
+    group.spawn_at(Priority::Background, "archive", |parts| threads::patrol(parts, patrol))?;
     group.spawn_at(Priority::Background, "keeper", |parts| threads::keep(parts, keeper))?;
     for _ in 0..tidewater_archive::PARALLEL_SEGMENTS {
         group.spawn_at(Priority::Background, "archive", threads::archive_segments)?;

@@ -10,6 +10,8 @@
 use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Instruction};
 use tidewater_protocol::{Block, BlockResults, Certificate, Digest, Epoch, Handover, codec};
@@ -53,6 +55,12 @@ impl Executor {
         self.epoch = self.shared.store.epoch();
         let just_executed = self.shared.fresh.read().results();
         Ok(Restored { carryover, just_executed, ..recovery::restore(&self.shared, None)? })
+    }
+
+    /// Says how long [`Self::execute`] has just taken. A start would have to repeat that work, so
+    /// after much of it a snapshot is taken (P6).
+    pub fn count_time(&mut self, spent: Duration) {
+        self.schedule.count_time(spent);
     }
 
     fn ends_our_epoch(&self, handover: Option<Handover>) -> bool {
@@ -183,7 +191,13 @@ impl Executor {
     fn finalize(&mut self, block: Arc<Block>) -> Executed {
         let executed = self.tentative.pop_front().expect("the block has been executed").executed;
         let (results, is_snapshot_due) = (*executed.results(), self.schedule.count(&block));
-        let certified = self.shared.found(self.shared.store.results(results.height));
+        let local = || {
+            self.schedule.local(results.timestamp, self.shared.store.is_waiting_for_a_snapshot())
+        };
+        // A new one would replace the snapshot that is being written.
+        let is_free = !is_snapshot_due && !self.shared.is_taking.load(Ordering::Acquire);
+        let progress = is_free.then(local).flatten();
+        let certified = self.shared.found(self.shared.stored_signatures(results.height));
         {
             let mut fresh = self.shared.fresh.write();
             fresh.push(block, executed);
@@ -199,14 +213,15 @@ impl Executor {
         let mut ledger = self.shared.ledger.write();
         ledger.finalize();
         // A snapshot needs a commit of the newest epoch, for ordering to start from.
-        if is_snapshot_due
+        if (is_snapshot_due || progress.is_some())
             && results.height > self.shared.store.root_height()
             && let Some(capture) = ledger.pin()
         {
+            self.schedule.on_taken(results.timestamp);
             let (_, record) = *self.shared.last_record.lock();
             // After an epoch's last block, the ledger has the next epoch's parameters already.
             let lifetime = self.shared.epochs.read().newest().parameters().max_batch_lifetime();
-            *self.shared.pinned.lock() = Some(Pinned { capture, record, lifetime });
+            *self.shared.pinned.lock() = Some(Pinned { capture, record, lifetime, progress });
         }
         let handover = ledger.head_handover().inspect(|it| self.compare_with_certified(it));
         let is_certified = certified.is_some_and(|it| it.statement.epoch == self.epoch);

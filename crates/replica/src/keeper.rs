@@ -1,21 +1,21 @@
 //! Work that nobody waits for: snapshots, repairing history, and the store's own upkeep.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tidewater_protocol::Height;
-use tidewater_storage::{Checkpoint, Error};
+use tidewater_storage::{Checkpoint, Error, Store};
 use tidewater_validator::Missing;
 
+use crate::Patrol;
 use crate::shared::{Shared, unless_fatal};
-use crate::snapshot::{Step, Taking};
+use crate::snapshot::{self, Step, Taking};
 use crate::sweep::Sweep;
 
 /// The newest, and one to fall back on.
 const SNAPSHOTS_KEPT: usize = 2;
-/// The refill waits while execution is this many blocks behind the present.
-const MAX_LAG_WHILE_REFILLING: u64 = 40;
-/// Damage seldom comes alone, so this many blocks on either side of it are read: about an hour's.
-const SCRUBBED_BLOCKS: u64 = 72_000;
+/// Sweeps over old history wait while execution is this many blocks behind the present.
+const MAX_LAG_WHILE_SWEEPING: u64 = 40;
 
 /// Does background work in short steps.
 pub struct Keeper {
@@ -25,8 +25,10 @@ pub struct Keeper {
     refill: Option<Sweep>,
     /// From a block whose id run a reader is waiting for.
     rebuild: Option<Sweep>,
-    /// Over blocks that nobody has asked for yet.
+    /// Over blocks that are noted as damaged.
     scrub: Option<Sweep>,
+    /// Over all history, for as long as the archive is missing (W11). It stays when it is done.
+    salvage: Option<Sweep>,
     /// What [`Self::take_refill`] last said.
     reported_refill: Option<u64>,
 }
@@ -34,7 +36,8 @@ pub struct Keeper {
 impl Keeper {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         let refill = Some(Sweep::over(shared.unfilled.lock().clone())).filter(|it| !it.is_done());
-        Self { shared, taking: None, refill, rebuild: None, scrub: None, reported_refill: None }
+        let (taking, rebuild, scrub, salvage, reported_refill) = Default::default();
+        Self { shared, taking, refill, rebuild, scrub, salvage, reported_refill }
     }
 
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
@@ -45,12 +48,14 @@ impl Keeper {
         unless_fatal(self.take_up_archive())?;
         let is_busy = unless_fatal(self.step_snapshot())? == Some(true)
             || advance(&mut self.rebuild, &self.shared)?
-            || self.step_refill()?;
-        if !is_busy {
-            // Never a reason to be called again at once, which is what keeps it slow.
-            self.step_scrub()?;
-        }
+            || (self.may_sweep() && self.step_sweeps()?);
+        self.shared.is_taking.store(self.taking.is_some(), Ordering::Release);
         Ok(unless_fatal(self.shared.store.maintain())? == Some(true) || is_busy)
+    }
+
+    /// The worker that searches all history for damage, which this one then has repaired.
+    pub fn patrol(&self) -> Result<Patrol, Error> {
+        Patrol::new(self.shared.clone())
     }
 
     /// What any worker has found damaged or missing since the last call. The validator must be
@@ -67,21 +72,25 @@ impl Keeper {
     }
 
     fn blocks_to_refill(&self) -> u64 {
-        let left = [&self.refill, &self.scrub].into_iter().flatten().map(Sweep::remaining);
-        let blocks: u64 = left.map(|heights| heights.end.0.saturating_sub(heights.start.0)).sum();
-        // Damage that no scrub has begun to look for counts too.
-        let is_damaged = self.shared.trouble.lock().is_damaged;
-        blocks.max((is_damaged || !self.shared.store.damage().is_empty()).into())
+        let Shared { store, .. } = &*self.shared;
+        let left = |sweep: &Option<Sweep>| sweep.as_ref().map(Sweep::blocks_left);
+        // The part that is being checked stays noted until the check ends.
+        let noted = store.damage().blocks_below(self.shared.executed_height().next());
+        let passed = self.scrub.as_ref().map_or(0, Sweep::blocks_passed);
+        let unchecked = noted.saturating_sub(passed).max((!store.damage().is_empty()).into());
+        let unsalvaged = left(&self.salvage).unwrap_or(store.is_archive_missing().into());
+        left(&self.refill).unwrap_or(0) + unchecked + unsalvaged
     }
 
-    /// After a wipe, the refill stops where this validator's earlier archive ends (E20).
+    /// After a wipe, the refill fetches nothing that this validator's earlier archive has (E20). It
+    /// still reads all of that, since objects may have been lost meanwhile.
     ///
     /// The archive is believed only once the refill has come down to it, and the chain of execution
     /// records from the peers' snapshot leads to the very record that the archive ends with.
-    fn take_up_archive(&mut self) -> Result<(), Error> {
-        let Some(refill) = &mut self.refill else { return Ok(()) };
+    fn take_up_archive(&self) -> Result<(), Error> {
         let store = &self.shared.store;
-        if let Some(Checkpoint { height, .. }) = store.earlier_archive()
+        if self.refill.is_some()
+            && let Some(Checkpoint { height, .. }) = store.earlier_archive()
             && let Some(above) = self.shared.stored_record(height.next())
         {
             if store.take_up_archive(Checkpoint { height, record: above.previous })? {
@@ -90,56 +99,58 @@ impl Keeper {
                 tracing::error!("the archive holds another history than the network; ignoring it");
             }
         }
-        if let Some(inherited) = store.inherited() {
-            refill.skip_up_to(inherited.height);
-        }
         Ok(())
     }
 
     fn start_sweeps(&mut self) {
         let shared = &self.shared;
-        let (lost_run, is_damaged) = {
-            let mut trouble = shared.trouble.lock();
-            (trouble.lost_run.take(), std::mem::take(&mut trouble.is_damaged))
-        };
+        let lost_run = shared.trouble.lock().lost_run.take();
         let unfilled = shared.unfilled.lock().clone();
         if let Some(sealer) = lost_run.filter(|sealer| !unfilled.contains(sealer)) {
             self.rebuild.get_or_insert_with(|| Sweep::over(sealer..sealer.next()));
         }
         let newest = shared.executed_height().min(shared.durable_height());
-        if is_damaged {
-            shared.store.damage().add(newest);
+        if !shared.store.is_archive_missing() {
+            self.salvage = None;
+        } else if self.salvage.is_none() {
+            self.salvage = Some(Sweep::over(Height(1)..newest.next()));
         }
         // The damage may lie below the blocks that a join jumped over, so those come first.
-        if self.scrub.is_none()
-            && self.refill.is_none()
-            && let Some(noted) = shared.store.damage().begin_check()
-        {
-            let first = (noted.start.min(newest) - SCRUBBED_BLOCKS).max(Height(1));
-            let last = (noted.end.min(newest) + SCRUBBED_BLOCKS).min(newest);
-            self.scrub = Some(Sweep::over(first..last.next()));
+        if self.scrub.is_none() && self.refill.is_none() {
+            self.scrub = shared.store.damage().begin_check(newest).map(Sweep::over);
         }
     }
 
+    /// Without its archive a validator can pass nothing on, so old history must not fill the disk.
+    fn may_sweep(&self) -> bool {
+        let Shared { store, .. } = &*self.shared;
+        self.shared.executed_height() + MAX_LAG_WHILE_SWEEPING >= self.shared.durable_height()
+            && !(self.salvage.is_some() && store.is_short_of_space())
+    }
+
+    fn step_sweeps(&mut self) -> Result<bool, Error> {
+        if self.refill.is_some() {
+            return self.step_refill();
+        }
+        let salvage = self.salvage.as_mut().filter(|salvage| !salvage.is_done());
+        let salvaged = salvage.map(|it| unless_fatal(it.step(&self.shared))).transpose()?;
+        Ok(self.step_scrub()? || salvaged == Some(Some(true)))
+    }
+
     /// The note of the damage stays on the disk until the repairs are there too (W10).
-    fn step_scrub(&mut self) -> Result<(), Error> {
-        let Some(scrub) = &mut self.scrub else { return Ok(()) };
-        let Shared { store, trouble, .. } = &*self.shared;
-        unless_fatal(scrub.step(&self.shared))?;
-        if scrub.is_done() && !trouble.lock().is_damaged && unless_fatal(store.sync())?.is_some() {
+    fn step_scrub(&mut self) -> Result<bool, Error> {
+        let Some(scrub) = &mut self.scrub else { return Ok(false) };
+        let Shared { store, .. } = &*self.shared;
+        let has_advanced = unless_fatal(scrub.step(&self.shared))? == Some(true);
+        if scrub.is_done() && unless_fatal(store.sync())?.is_some() {
             unless_fatal(store.damage().end_check())?;
             self.scrub = None;
         }
-        Ok(())
+        Ok(has_advanced)
     }
 
     fn step_refill(&mut self) -> Result<bool, Error> {
         let shared = &self.shared;
-        if self.refill.is_none()
-            || shared.executed_height() + MAX_LAG_WHILE_REFILLING < shared.durable_height()
-        {
-            return Ok(false);
-        }
         let has_advanced = advance(&mut self.refill, shared)?;
         *shared.unfilled.lock() = self.refill.as_ref().map(Sweep::remaining).unwrap_or_default();
         if self.refill.is_none() {
@@ -157,14 +168,10 @@ impl Keeper {
         let Some(mut taking) = self.taking.take() else { return Ok(false) };
         let step = taking.step(&self.shared)?;
         if step == Step::Complete {
-            let checkpoint = taking.publish()?;
+            let checkpoint = taking.publish(&self.shared)?;
             tracing::info!(height = checkpoint.height.0, "took a snapshot");
             let store = &self.shared.store;
-            // A later one did not load at the start, and must not push out those that would.
-            let mut old = store.snapshots()?;
-            old.retain(|&height| height <= checkpoint.height);
-            let mut old = old.into_iter().rev().skip(SNAPSHOTS_KEPT);
-            old.try_for_each(|height| store.remove_snapshot(height))?;
+            remove_old_snapshots(store, checkpoint.height)?;
             if self.blocks_to_refill() == 0 {
                 store.put_checkpoint(checkpoint)?;
             }
@@ -173,6 +180,21 @@ impl Keeper {
         }
         Ok(step != Step::Waiting)
     }
+}
+
+/// Keeps the last few shared snapshots, and the last few of either kind. One beyond `newest` did not
+/// load at the start, and must not push out those that would.
+fn remove_old_snapshots(store: &Store, newest: Height) -> Result<(), Error> {
+    let mut shared_count = 0;
+    let heights = store.snapshots()?.into_iter().rev().filter(|&height| height <= newest);
+    for (age, height) in heights.enumerate() {
+        let is_kept_for_peers = shared_count < SNAPSHOTS_KEPT && snapshot::is_shared(store, height);
+        shared_count += usize::from(is_kept_for_peers);
+        if age >= SNAPSHOTS_KEPT && !is_kept_for_peers {
+            store.remove_snapshot(height)?;
+        }
+    }
+    Ok(())
 }
 
 /// Steps a sweep if there is one, ends it when it is done, and says whether it moved.

@@ -9,18 +9,23 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_ledger::Ledger;
-use tidewater_protocol::{Commit, Committee, Epoch, Epochs, Height, OpeningBalances, Verified};
+use tidewater_protocol::{
+    Block, Commit, Committee, Epoch, Epochs, Height, OpeningBalances, Timestamp, Verified, codec,
+};
 use tidewater_storage::{Error, Store};
 use tidewater_validator::Restored;
 
+use crate::record::Record;
 use crate::shared::{Shared, unless_fatal};
-use crate::snapshot::{Schedule, State};
+use crate::snapshot::{Progress, Schedule, State};
 use crate::upcoming::Upcoming;
 use crate::{Executor, Keeper, LogWriter, Reader, VoteWriter, snapshot};
 
 /// The most blocks and certificates to load. There are far fewer after a snapshot, unless the
-/// snapshots are lost; the rest then comes by catch-up, as execution makes room for it.
+/// snapshots are lost; the rest is then read as execution makes room for it.
 const MAX_RESTORED_WEIGHT: usize = 200_000;
+/// The most blocks that a join stores under one proof: a quarter of what a reply may hold.
+const MAX_UNPROVEN_BYTES: usize = 4 << 20;
 
 /// How a replica works.
 #[derive(Clone, Copy, Debug)]
@@ -68,23 +73,28 @@ impl Replica {
             epochs.extend(handover).expect("it was verified before it was stored");
         }
         let at_genesis = || Ledger::new(&founders, opening);
-        let State { ledger, record, blocks, proof, unfilled } =
+        let State { ledger, record, blocks, proof, unfilled, progress } =
             newest_state(&store, epochs.newest(), at_genesis)?;
         let head = *ledger.head();
         let commit = proof.map(|proof| Verified::assume(Commit { blocks: blocks.clone(), proof }));
-        // The blocks in a peer's snapshot are nowhere else on the disk yet.
         if unfilled.contains(&head.height) {
-            unless_fatal(
-                commit
-                    .as_ref()
-                    .map_or_else(|| store.put_blocks(&blocks), |it| store.put_commit(it)),
-            )?;
+            unless_fatal(store_blocks_of_a_peer(&store, &blocks, commit.as_deref()))?;
+        } else if head.height > Height(0) && matches!(store.has_executed(head.height), Ok(false)) {
+            // All below a snapshot was synced before it (E13). So the log has lost its end, and
+            // that may have held repairs and refills of any age.
+            tracing::error!(snapshot = head.height.0, "the log ends below its snapshot");
+            unless_fatal(store.damage().add_everywhere())?;
         }
 
-        let lifetime = epochs.newest().parameters().max_batch_lifetime();
-        let unexecuted = unless_fatal(store.uncommitted_batches(head.height, lifetime))?;
+        let recent = &blocks[..blocks.partition_point(|block| block.height() <= head.height)];
+        store.keep_for_replay(&head, recent);
+        // Without a snapshot, all history is unexecuted. Only its end is listed, to bound memory.
+        let listed_from = if recent.is_empty() { end_of_the_log(&store) } else { head.timestamp };
+        let unexecuted = unless_fatal(store.uncommitted_batches(recent, listed_from))?;
+        let lacks_batches = unexecuted.is_none() || listed_from > head.timestamp;
         let unexecuted_batches = unexecuted.unwrap_or_default();
-        let schedule = Schedule::new(config.snapshot_interval_bytes, head.timestamp);
+        let progress = progress.unwrap_or(Progress::since(head.timestamp));
+        let schedule = Schedule::new(config.snapshot_interval_bytes, progress);
         let shared = Arc::new(Shared {
             epochs: RwLock::new(epochs),
             upcoming: Upcoming::new(store.options().cache_bytes / 4),
@@ -95,6 +105,7 @@ impl Replica {
             durable_height: AtomicU64::default(),
             turn: Mutex::default(),
             pinned: Mutex::default(),
+            is_taking: false.into(),
             unfilled: Mutex::new(unfilled),
             installing: Mutex::default(),
             loans: Mutex::default(),
@@ -103,8 +114,10 @@ impl Replica {
         let votes =
             voting_history.entries.into_iter().filter(|it| it.epoch == shared.store.epoch());
         let voting_records = votes.map(|entry| entry.body).collect();
+        let restored = restore(&shared, commit)?;
+        let is_partial = restored.is_partial || lacks_batches;
         Ok(Self {
-            restored: Restored { voting_records, unexecuted_batches, ..restore(&shared, commit)? },
+            restored: Restored { voting_records, unexecuted_batches, is_partial, ..restored },
             votes: VoteWriter::new(shared.clone(), voting_log),
             writer: LogWriter::new(shared.clone()),
             executor: Executor::new(shared.clone(), schedule),
@@ -112,6 +125,34 @@ impl Replica {
             keeper: Keeper::new(shared),
         })
     }
+}
+
+/// The time of the last block that was executed before the start, if that is known.
+fn end_of_the_log(store: &Store) -> Timestamp {
+    let results = || {
+        let height = store.last_execution_height(Height(u64::MAX)).ok()??;
+        Record::results_in(&store.execution(height).ok()??)
+    };
+    results().map_or(Timestamp(0), |results| results.timestamp)
+}
+
+/// The blocks in a peer's snapshot are nowhere else on the disk yet. They share one proof, and no
+/// reply could end between two proofs. So only the newest are stored, and the refill brings the
+/// rest with proofs among them. Blocks of an ended epoch need none.
+fn store_blocks_of_a_peer(
+    store: &Store,
+    blocks: &[Arc<Block>],
+    commit: Option<&Commit>,
+) -> Result<(), Error> {
+    let Some(commit) = commit else { return store.put_blocks(blocks) };
+    let mut size_bytes = 0;
+    let fitting = blocks.iter().rev().take_while(|block| {
+        let had_room = size_bytes < MAX_UNPROVEN_BYTES;
+        size_bytes += codec::encoded_size(block);
+        had_room
+    });
+    let blocks = blocks[blocks.len() - fitting.count()..].to_vec();
+    store.put_commit(&Commit { blocks, proof: commit.proof.clone() })
 }
 
 /// What a validator of the newest epoch starts from, but for its votes and batches. `snapshots_commit`
@@ -178,19 +219,19 @@ fn add_stored_blocks(store: &Store, restored: &mut Restored) -> Result<Height, E
     let mut newest = restored.commits.last().map_or(restored.executed_height, |it| it.tip().height);
     let mut weight = 0;
     while weight < MAX_RESTORED_WEIGHT {
-        let blocks = if newest < store.root_height() {
-            let Some(block) = unless_fatal(store.block(newest.next()))?.flatten() else { break };
-            restored.ended.push(block.clone());
-            vec![block]
-        } else {
-            let Some(commit) = unless_fatal(store.commit_from(newest.next(), 0))?.flatten() else {
-                break;
-            };
-            restored.commits.push(Verified::assume(commit.clone()));
-            commit.blocks
+        let Some((blocks, proof)) = unless_fatal(store.final_blocks_from(newest.next(), 0))? else {
+            break;
         };
+        if blocks.is_empty() {
+            return Ok(newest);
+        }
         weight += blocks.iter().map(|block| 1 + block.certificates().len()).sum::<usize>();
         newest = newest + blocks.len() as u64;
+        match proof {
+            Some(proof) => restored.commits.push(Verified::assume(Commit { blocks, proof })),
+            None => restored.ended.extend(blocks),
+        }
     }
+    restored.is_partial = true;
     Ok(newest)
 }

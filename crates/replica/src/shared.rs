@@ -1,8 +1,8 @@
 //! What the workers share, and the reads that report what they fail to find.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_ledger::{Instruction, Ledger};
@@ -19,7 +19,7 @@ use crate::upcoming::Upcoming;
 
 /// The most missing things to remember. Others are reported by the next reader that meets them.
 const MAX_MISSING: usize = 4_096;
-/// How far to look above a lost record or block for one that is intact.
+/// How far to look above a block for the damaged one that keeps its commit from being read.
 const MAX_DAMAGED_STRETCH: u64 = 1_024;
 
 /// Each part has one writer, named beside it.
@@ -49,6 +49,8 @@ pub(crate) struct Shared {
     pub loans: Mutex<Loans>,
     /// Our own next snapshot, on its way from the executor to the keeper.
     pub pinned: Mutex<Option<Pinned>>,
+    /// Whether the keeper is writing it.
+    pub is_taking: AtomicBool,
     /// On its way from any worker to the keeper.
     pub trouble: Mutex<Trouble>,
 }
@@ -60,8 +62,6 @@ pub(crate) struct Trouble {
     pub missing: Vec<Missing>,
     /// A block that sealed an id run which is no longer whole.
     pub lost_run: Option<Height>,
-    /// Whether anything failed its checksum.
-    pub is_damaged: bool,
 }
 
 impl Shared {
@@ -85,14 +85,9 @@ impl Shared {
         self.trouble.lock().missing.len() < MAX_MISSING / 4
     }
 
-    /// What a read found, taking note if it met damage.
+    /// What a read found. The store itself takes note of damage to history.
     pub fn found<T>(&self, read: Result<Option<T>, Error>) -> Option<T> {
-        if let Err(error @ Error::Damaged { .. }) = &read
-            && !std::mem::replace(&mut self.trouble.lock().is_damaged, true)
-        {
-            tracing::warn!(%error, "found damage on the disk");
-        }
-        read.ok().flatten()
+        read.inspect_err(|error| tracing::debug!(%error, "a read failed")).ok().flatten()
     }
 
     /// A committed batch.
@@ -131,16 +126,32 @@ impl Shared {
 
     /// The newest committee's signatures on a block's results, if they are stored.
     pub fn signatures(&self, height: Height) -> Option<CertifiedResults> {
-        let stored = self.found(self.store.results(height)).map(|it| it.into_inner());
-        stored.filter(|certified| self.is_current(certified))
+        self.found(self.stored_signatures(height)).filter(|certified| self.is_current(certified))
     }
 
-    /// Whether a block has all the signatures that a whole history needs. That is none if it has no
-    /// entries, or if its epoch has ended: then they are made when a client asks.
+    /// Any committee's. They can be made again, so damaged ones count as absent. That is noted only
+    /// where a scrub would make them, or every audit would start one in vain.
+    pub fn stored_signatures(&self, height: Height) -> Result<Option<CertifiedResults>, Error> {
+        match self.store.results(height) {
+            Err(Error::Damaged { .. }) => {
+                if self.stored_record(height).is_some_and(|it| self.needs_signatures(&it.results)) {
+                    self.store.damage().add(height);
+                }
+                Ok(None)
+            }
+            read => Ok(read?.map(|certified| certified.into_inner())),
+        }
+    }
+
+    /// A whole history needs none for a block that has no entries, or whose epoch has ended: then
+    /// they are made when a client asks.
+    pub fn needs_signatures(&self, results: &BlockResults) -> bool {
+        results.entry_count > 0 && results.height > self.store.root_height()
+    }
+
+    /// Whether a block has all the signatures that a whole history needs.
     pub fn has_signatures(&self, results: &BlockResults) -> bool {
-        results.entry_count == 0
-            || results.height <= self.store.root_height()
-            || self.signatures(results.height).is_some()
+        !self.needs_signatures(results) || self.signatures(results.height).is_some()
     }
 
     /// Reports the block that keeps a commit from being read, starting at `from`.
@@ -149,11 +160,11 @@ impl Shared {
         (from.0..=last.0).find(|&height| self.block(Height(height)).is_none());
     }
 
-    /// The record of an executed block.
+    /// The record of an executed block. One that a join jumped over is left to the refill.
     pub fn record(&self, height: Height) -> Option<Record> {
         let record = self.stored_record(height);
-        if record.is_none() {
-            self.report_lost_records(height);
+        if record.is_none() && !self.unfilled.lock().contains(&height) {
+            self.report_lost_records(height..=height);
         }
         record
     }
@@ -163,20 +174,24 @@ impl Shared {
         codec::decode(&self.found(self.store.execution(height))?).ok()
     }
 
+    /// Asks for these records, and for the lost ones above them.
+    ///
     /// A peer's copy can be checked only against an intact record above it, or else against the
-    /// hash of the last record, which is in memory.
-    fn report_lost_records(&self, height: Height) {
-        let unfilled = self.unfilled.lock().clone();
-        let is_unfilled = unfilled.contains(&height);
-        // The records that a join jumped over come in order, so searching among them finds nothing.
-        let reach = if is_unfilled { 1 } else { MAX_DAMAGED_STRETCH };
-        let last = *self.last_record.lock();
-        let above = height.next().0..=last.0.min(height + reach).0;
-        let intact = above.map(Height).find_map(|above| self.stored_record(above));
-        let known = intact.map(|intact| (intact.results.height - 1, intact.previous));
-        let is_last_near = (height..=height + reach).contains(&last.0);
-        if let Some((newest_height, newest)) = known.or(is_last_near.then_some(last)) {
-            let heights = if is_unfilled { unfilled.start } else { height }..=newest_height;
+    /// hash of the last record, which is in memory. However far up that is, a few reads find one:
+    /// in steps that double, and then by bisection.
+    pub fn report_lost_records(&self, heights: RangeInclusive<Height>) {
+        let (last, last_hash) = *self.last_record.lock();
+        let (mut lost, mut step) = (*heights.end(), 1);
+        let (mut intact, mut newest) = (last.next(), last_hash);
+        while lost.next() < intact {
+            let probe = lost + step.min((intact.0 - lost.0) / 2);
+            match self.stored_record(probe) {
+                Some(record) => (intact, newest) = (probe, record.previous),
+                None => (lost, step) = (probe, 2 * step),
+            }
+        }
+        if lost <= last {
+            let heights = *heights.start()..=lost;
             self.report(Missing::Records(RecordsWanted { heights, newest }));
         }
     }

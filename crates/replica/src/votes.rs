@@ -11,7 +11,7 @@ use crate::shared::{Shared, unless_fatal};
 pub struct VoteWriter {
     shared: Arc<Shared>,
     log: VotingLog,
-    /// What a full disk refused. Commits are refused sooner, and that holds ordering back.
+    /// What a full disk refused. No vote leaves meanwhile, so there are few.
     unsynced: Vec<VotingRecord>,
 }
 

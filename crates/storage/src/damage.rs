@@ -2,10 +2,9 @@
 //!
 //! A record with an unreadable header is left out of the index, and from then on looks as if it had
 //! never been written. So the knowledge that something is lost must outlive the process. A note is
-//! an empty file named after a height, which leaves nothing in it to be damaged.
+//! an empty file named after a range of heights, which leaves nothing in it to be damaged.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use parking_lot::Mutex;
 use tidewater_protocol::Height;
@@ -14,66 +13,137 @@ use crate::Error;
 use crate::volume::Volume;
 
 const FILE_PREFIX: &str = "damage-";
-/// One note stands for this many heights, which bounds the number of files.
-const HEIGHTS_PER_NOTE: u64 = 1 << 14;
+const CURSOR_PREFIX: &str = "scrubbed-";
+/// Damage seldom comes alone, so a note reaches at least this far beyond it on either side. Its
+/// ends are multiples of this too, which bounds the number of files.
+const MARGIN_BLOCKS: u64 = 4_096;
+/// A wider note is checked in parts of this size, so that a restart loses little work.
+const BLOCKS_PER_CHECK: u64 = 1 << 16;
 
-fn file_name(first: u64) -> String {
-    format!("{FILE_PREFIX}{first:020}")
+pub(crate) const ALL_HEIGHTS: RangeInclusive<Height> = Height(0)..=Height(u64::MAX);
+
+fn file_name(note: &Range<u64>) -> String {
+    format!("{FILE_PREFIX}{:020}-{:020}", note.start, note.end)
 }
 
-/// Where a store has been found damaged.
+fn parse_file_name(name: &str) -> Option<Range<u64>> {
+    let (start, end) = name.strip_prefix(FILE_PREFIX)?.split_once('-')?;
+    Some(start.parse().ok()?..end.parse().ok()?)
+}
+
+/// Where a store has been found damaged, and how far the search for more has got.
 pub struct DamageNotes {
     volume: Volume,
-    /// By the first height that each stands for.
-    notes: Mutex<BTreeMap<u64, Note>>,
+    notes: Mutex<Notes>,
+    /// Those that have files. Locked before `notes`, and alone held across a write.
+    saved: Mutex<Vec<Range<u64>>>,
 }
 
 #[derive(Default)]
-struct Note {
-    is_saved: bool,
-    /// Whether a check has begun since damage was last found here.
-    is_being_checked: bool,
+struct Notes {
+    /// In order, and apart.
+    ranges: Vec<Range<u64>>,
+    /// Where the check that is under way starts, unless damage has been found there since.
+    checked_from: Option<u64>,
+}
+
+impl Notes {
+    fn add(&mut self, mut new: Range<u64>) {
+        self.checked_from.take_if(|from| *from < new.end);
+        let touches = |old: &Range<u64>| old.start <= new.end && new.start <= old.end;
+        for old in Vec::from_iter(self.ranges.extract_if(.., |old| touches(old))) {
+            new = old.start.min(new.start)..old.end.max(new.end);
+        }
+        self.ranges.insert(self.ranges.partition_point(|old| old.start < new.start), new);
+    }
 }
 
 impl DamageNotes {
     pub(crate) fn load(volume: Volume) -> Result<Self, Error> {
-        let saved = |first| (first, Note { is_saved: true, is_being_checked: false });
-        let notes = volume.list_numbered(FILE_PREFIX)?.into_iter().map(saved).collect();
-        Ok(Self { volume, notes: Mutex::new(notes) })
+        let saved = Vec::from_iter(volume.list()?.iter().filter_map(|name| parse_file_name(name)));
+        let mut notes = Notes::default();
+        saved.iter().for_each(|note| notes.add(note.clone()));
+        Ok(Self { volume, notes: Mutex::new(notes), saved: Mutex::new(saved) })
     }
 
     /// Notes damage near the block at `height`. The store's next step of upkeep makes that durable.
     pub fn add(&self, height: Height) {
-        let first = height.0 - height.0 % HEIGHTS_PER_NOTE;
-        self.notes.lock().entry(first).or_default().is_being_checked = false;
+        self.add_between(height..=height);
+    }
+
+    /// Notes, durably, that any part of history may be lacking.
+    pub fn add_everywhere(&self) -> Result<(), Error> {
+        self.add_between(ALL_HEIGHTS);
+        self.save()
+    }
+
+    pub(crate) fn add_between(&self, heights: RangeInclusive<Height>) {
+        let [first, last] = [heights.start(), heights.end()].map(|it| it.0 / MARGIN_BLOCKS);
+        let [start, end] = [first.saturating_sub(1), last + 2];
+        self.notes.lock().add(start * MARGIN_BLOCKS..end.saturating_mul(MARGIN_BLOCKS));
     }
 
     /// Whether all known damage has been checked.
     pub fn is_empty(&self) -> bool {
-        self.notes.lock().is_empty()
+        self.notes.lock().ranges.is_empty()
     }
 
-    /// The heights of the highest note. They may lie beyond the end of the log.
-    pub fn begin_check(&self) -> Option<Range<Height>> {
+    /// How many blocks below `end` are noted.
+    pub fn blocks_below(&self, end: Height) -> u64 {
+        let notes = self.notes.lock();
+        notes.ranges.iter().map(|note| note.end.min(end.0).saturating_sub(note.start.max(1))).sum()
+    }
+
+    /// The highest blocks that are noted. Those beyond `newest` are left out, and count as checked
+    /// with the rest: execution has yet to read them.
+    pub fn begin_check(&self, newest: Height) -> Option<Range<Height>> {
         let mut notes = self.notes.lock();
-        let (&first, note) = notes.iter_mut().next_back()?;
-        note.is_being_checked = true;
-        Some(Height(first)..Height(first.saturating_add(HEIGHTS_PER_NOTE)))
+        let note = notes.ranges.last()?;
+        let end = note.end.min(newest.next().0);
+        let start = note.start.max(end.saturating_sub(BLOCKS_PER_CHECK));
+        notes.checked_from = Some(start);
+        Some(Height(start.max(1))..Height(end))
     }
 
-    /// Removes the note that was being checked. Sync the repairs first. The note stays if more
-    /// damage was found meanwhile, since that may lie in what the check had already passed.
+    /// Removes what was being checked from the notes. Sync the repairs first. It stays if more
+    /// damage was found there meanwhile, since that may lie in what the check had already passed.
     pub fn end_check(&self) -> Result<(), Error> {
         let mut notes = self.notes.lock();
-        let mut checked = notes.extract_if(.., |_, note| note.is_being_checked);
-        checked.try_for_each(|(first, _)| self.volume.remove(&file_name(first)))
+        if let Some(from) = notes.checked_from.take() {
+            notes.ranges.retain_mut(|note| {
+                note.end = note.end.min(from);
+                !note.is_empty()
+            });
+        }
+        drop(notes);
+        self.save()
     }
 
+    /// Brings the files up to date. The new ones are durable before any old one goes.
     pub(crate) fn save(&self) -> Result<(), Error> {
-        for (&first, note) in self.notes.lock().iter_mut().filter(|(_, note)| !note.is_saved) {
-            self.volume.create(&file_name(first))?;
-            note.is_saved = true;
+        let mut saved = self.saved.lock();
+        let wanted = self.notes.lock().ranges.clone();
+        for note in &wanted {
+            if !saved.contains(note) {
+                self.volume.create(&file_name(note))?;
+                saved.push(note.clone());
+            }
         }
-        Ok(())
+        let mut stale = saved.extract_if(.., |note| !wanted.contains(note));
+        stale.try_for_each(|note| self.volume.remove(&file_name(&note)))
+    }
+
+    /// The block up to which the slow scrub of all history had read when it last said so.
+    pub fn scrubbed_up_to(&self) -> Result<Height, Error> {
+        Ok(Height(self.volume.list_numbered(CURSOR_PREFIX)?.first().copied().unwrap_or(0)))
+    }
+
+    /// Remembers that through restarts.
+    pub fn set_scrubbed_up_to(&self, height: Height) -> Result<(), Error> {
+        let name = |number: u64| format!("{CURSOR_PREFIX}{number:020}");
+        self.volume.create(&name(height.0))?;
+        let mut old = self.volume.list_numbered(CURSOR_PREFIX)?;
+        old.retain(|&number| number != height.0);
+        old.into_iter().try_for_each(|number| self.volume.remove(&name(number)))
     }
 }

@@ -9,13 +9,16 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Error;
 use crate::disk::{Disk, WriteMode};
 use crate::record::FolderKey;
+use crate::record_file::SECTOR_BYTES;
 use crate::volume::draft_name;
 
 const FILE: &str = "identity";
 const MAGIC: [u8; 8] = *b"TIDEWATR";
 const FORMAT: u32 = 4;
-/// The file holds two copies, a sector apart, because nothing can rebuild it.
+/// The file holds two copies, each in a sector of its own, because nothing can rebuild it.
 const COPY_BYTES: usize = 512;
+/// Where a copy may start. Older folders have their second right after the first.
+const COPY_OFFSETS: [usize; 3] = [0, SECTOR_BYTES, COPY_BYTES];
 
 /// The validator that a data folder belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -75,7 +78,7 @@ fn read_label(disk: &dyn Disk) -> Result<Option<Label>, Error> {
         let label = Label::deserialize(&mut &*fields).ok()?;
         (xxh3_64(fields).to_le_bytes() == *checksum && label.magic == MAGIC).then_some(label)
     };
-    match read_copy(0).or_else(|| read_copy(COPY_BYTES)).ok_or(Error::NoIdentity)? {
+    match COPY_OFFSETS.into_iter().find_map(read_copy).ok_or(Error::NoIdentity)? {
         label if label.format == FORMAT => Ok(Some(label)),
         label => Err(Error::WrongFormat { found: label.format, expected: FORMAT }),
     }
@@ -94,7 +97,7 @@ fn write_label(disk: &dyn Disk, label: &Label) -> io::Result<()> {
     copy.resize(COPY_BYTES - 8, 0);
     copy.extend(xxh3_64(&copy).to_le_bytes());
     let file = disk.create(&draft_name(FILE), WriteMode::Buffered)?;
-    file.append(&copy.repeat(2))?;
+    file.append(&[&copy[..], &[0; SECTOR_BYTES - COPY_BYTES], &copy].concat())?;
     file.sync()?;
     disk.rename(&draft_name(FILE), FILE)?;
     disk.sync_names()

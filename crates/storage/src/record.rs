@@ -70,6 +70,16 @@ impl Key {
         Self::numbered_with(kind, height.0, &epoch.0.to_be_bytes())
     }
 
+    /// The key of a mark, which says that `number` belongs to the block at `height`.
+    pub fn mark(kind: Kind, number: u64, height: Height) -> Self {
+        Self::numbered_with(kind, number, &height.0.to_be_bytes())
+    }
+
+    /// The greatest key of its kind.
+    pub fn last_of(kind: Kind) -> Self {
+        Self { kind, name: [u8::MAX; 40] }
+    }
+
     /// The epoch of a key that was made by [`Self::in_epoch`].
     pub fn epoch(&self) -> Epoch {
         Epoch(u32::from_be_bytes(std::array::from_fn(|index| self.name[8 + index])))
@@ -180,6 +190,13 @@ impl Seal {
             return None;
         }
         Header::try_from_slice(fields).ok()
+    }
+
+    /// Whether `file`, which is all of this file's bytes, has an unchanged record at `extent`.
+    pub fn is_intact(self, file: &[u8], extent: Extent) -> bool {
+        let bytes = file.get(extent.offset as usize..extent.end() as usize).unwrap_or_default();
+        let header = self.decode_header(bytes, extent.offset);
+        header.is_some_and(|header| self.checked_body(&header, bytes).is_some())
     }
 
     /// The body that follows `header` at the start of `bytes`, if it is whole and unchanged.

@@ -8,9 +8,10 @@ use crate::Error;
 use crate::disk::File;
 use crate::fuse::Fuse;
 use crate::record::{Extent, HEADER_BYTES, Header, Kind, Record, Seal};
+use crate::scan::Scan;
 
 /// What one bad sector makes unreadable.
-const SECTOR_BYTES: usize = 4096;
+pub const SECTOR_BYTES: usize = 4096;
 
 /// An open file of records. Cheap to clone.
 #[derive(Clone)]
@@ -52,25 +53,39 @@ impl RecordFile {
         outcome.map(|()| bytes).map_err(|error| Error::reading(&self.name, offset, &error))
     }
 
-    pub fn read_all(&self) -> Result<Vec<u8>, Error> {
-        self.read_bytes(0, self.size_bytes()?)
-    }
-
     /// The whole file, with zeros in place of the sectors that fail a second read too.
     pub fn read_all_but_bad_sectors(&self) -> Result<Vec<u8>, Error> {
-        match self.read_all() {
+        self.read_around_bad_sectors().map(|(bytes, _)| bytes)
+    }
+
+    /// Also says where the last bad sector ends, or 0.
+    fn read_around_bad_sectors(&self) -> Result<(Vec<u8>, u64), Error> {
+        let size_bytes = self.size_bytes()?;
+        match self.read_bytes(0, size_bytes) {
             Err(Error::Damaged { .. }) => {}
-            outcome => return outcome,
+            outcome => return Ok((outcome?, 0)),
         }
-        let mut bytes = vec![0; self.size_bytes()? as usize];
+        let (mut bytes, mut bad_until) = (vec![0; size_bytes as usize], 0);
         for (offset, sector) in (0..).step_by(SECTOR_BYTES).zip(bytes.chunks_mut(SECTOR_BYTES)) {
             match self.read_bytes(offset, sector.len() as u64) {
                 Ok(read) => sector.copy_from_slice(&read),
-                Err(Error::Damaged { .. }) => {}
+                Err(Error::Damaged { .. }) => bad_until = offset + sector.len() as u64,
                 Err(error) => return Err(error),
             }
         }
-        Ok(bytes)
+        Ok((bytes, bad_until))
+    }
+
+    /// For the file that was last written to: cuts a torn write off, and returns what is left.
+    ///
+    /// A sector that cannot be read looks like a tear, but may hold what was synced, and may be
+    /// readable again. So it is left in place, as damage.
+    pub fn cut_torn_tail(&self) -> Result<Vec<u8>, Error> {
+        let (mut bytes, bad_until) = self.read_around_bad_sectors()?;
+        let tear = Scan::of(self.seal, &bytes).tear.filter(|&tear| tear >= bad_until);
+        bytes.truncate(tear.map_or(bytes.len(), |tear| tear as usize));
+        // Even an untorn file is synced: after a kill it may be in the page cache alone.
+        self.cut(bytes.len() as u64).map(|()| bytes)
     }
 
     /// The file's last record, which must be of `kind` and end with its own offset.
@@ -87,7 +102,7 @@ impl RecordFile {
     }
 
     /// Cuts the file to `size_bytes` and makes what is left durable.
-    pub fn cut(&self, size_bytes: u64) -> Result<(), Error> {
+    fn cut(&self, size_bytes: u64) -> Result<(), Error> {
         self.fuse.insist("truncate", &self.name, || self.file.truncate(size_bytes))?;
         self.sync()
     }
@@ -133,7 +148,16 @@ impl RecordWriter {
     /// The write is padded to the disk's alignment, so no later one touches its blocks: a torn
     /// write cannot harm what was synced before it.
     pub fn append(&mut self, records: &[&Record]) -> Result<Vec<Extent>, Error> {
-        let (start, extents) = self.encode(records);
+        self.append_aligned(records, self.file.file.alignment_bytes())
+    }
+
+    /// The same, but padded to a multiple of `alignment_bytes`.
+    pub fn append_aligned(
+        &mut self,
+        records: &[&Record],
+        alignment_bytes: usize,
+    ) -> Result<Vec<Extent>, Error> {
+        let (start, extents) = self.encode(records, alignment_bytes);
         let bytes = &self.buffer[start..];
         let RecordFile { name, file, fuse, .. } = &self.file;
         match fuse.write("append to", name, || file.append(bytes)) {
@@ -154,8 +178,7 @@ impl RecordWriter {
 
     /// Lays `records` out as they will lie at the end of the file, and says where in the buffer
     /// they start. That is on the disk's alignment, so that it can take them without a copy.
-    fn encode(&mut self, records: &[&Record]) -> (usize, Vec<Extent>) {
-        let alignment_bytes = self.file.file.alignment_bytes();
+    fn encode(&mut self, records: &[&Record], alignment_bytes: usize) -> (usize, Vec<Extent>) {
         let unpadded: usize = records.iter().map(|record| record.size_bytes()).sum();
         let padded = unpadded.next_multiple_of(alignment_bytes);
         self.buffer.clear();

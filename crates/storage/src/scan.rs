@@ -25,7 +25,7 @@ pub struct Scan<'a> {
     /// Where each stretch starts in which not even a header could be read.
     pub gaps: Vec<u64>,
     /// Where the first flaw is that may be a torn write.
-    tear: Option<u64>,
+    pub tear: Option<u64>,
 }
 
 impl<'a> Scan<'a> {
@@ -58,13 +58,5 @@ impl<'a> Scan<'a> {
             self.tear.get_or_insert(found.extent.offset);
         }
         self.records.push(found);
-    }
-
-    /// For the file that was last written to: forgets a torn tail, and says where it starts.
-    pub fn take_torn_tail(&mut self) -> Option<u64> {
-        let tear = self.tear.take()?;
-        self.records.retain(|found| found.extent.offset < tear);
-        self.gaps.retain(|&gap| gap < tear);
-        Some(tear)
     }
 }

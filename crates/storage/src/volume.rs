@@ -10,7 +10,7 @@ use crate::Error;
 use crate::disk::{Disk, File, WriteMode};
 use crate::fuse::Fuse;
 use crate::record::{FolderKey, Record};
-use crate::record_file::{RecordFile, RecordWriter};
+use crate::record_file::{RecordFile, RecordWriter, SECTOR_BYTES};
 use crate::scan::Scan;
 
 /// The ending of a file that is still being written, and means nothing after a restart.
@@ -85,7 +85,8 @@ impl Volume {
     /// Writes a small file that holds `record` twice, so that one bad sector does not lose it.
     pub fn save_twice(&self, name: &str, record: &Record) -> Result<(), Error> {
         let mut draft = self.draft(name, WriteMode::Buffered)?;
-        draft.writer.append(&[record, record])?;
+        draft.writer.append_aligned(&[record], SECTOR_BYTES)?;
+        draft.writer.append(&[record])?;
         draft.publish().map(drop)
     }
 

@@ -117,12 +117,8 @@ impl VotingLog {
 
 impl VotingHistory {
     fn read(&mut self, file: &RecordFile, is_last: bool) -> Result<(), Error> {
-        let bytes = file.read_all()?;
-        let mut scan = Scan::of(file.seal(), &bytes);
-        if is_last {
-            // Even an untorn file is synced: after a kill it may be in the page cache alone.
-            file.cut(scan.take_torn_tail().unwrap_or(bytes.len() as u64))?;
-        }
+        let bytes = if is_last { file.cut_torn_tail() } else { file.read_all_but_bad_sectors() }?;
+        let scan = Scan::of(file.seal(), &bytes);
         self.damaged += scan.gaps.len();
         for found in scan.records {
             let (keep_until, epoch) = (Height(found.header.key.number()), found.header.key.epoch());

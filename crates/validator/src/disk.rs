@@ -9,8 +9,8 @@ use std::sync::Arc;
 use tidewater_ordering::Reach;
 use tidewater_protocol::{
     Batch, BatchDigest, BatchHeader, Block, BlockDigest, BlockResults, Certificate,
-    CertifiedHandover, CertifiedResults, Commit, Epoch, Handover, Height, Timestamp,
-    ValidatorIndex, Verified,
+    CertifiedHandover, CertifiedResults, Commit, CommitCertificate, Epoch, Handover, Height,
+    Timestamp, ValidatorIndex, Verified,
 };
 
 use crate::{Carryover, HistoryReply, HistoryRequest, Mark, RecordsWanted, SnapshotWrite};
@@ -76,6 +76,8 @@ pub struct Written {
 pub enum Read {
     /// One of our own batches, to send again.
     OwnBatch(BatchDigest),
+    /// Our own log from this height on, if the start was not given [all of it](Restored::is_partial).
+    OwnLog(Height),
     /// Batches that a peer is fetching.
     Batches {
         /// Who asked.
@@ -124,6 +126,8 @@ pub enum Read {
 pub enum Loaded {
     /// Answers [`Read::OwnBatch`].
     OwnBatch(BatchDigest, Option<Batch>),
+    /// Answers [`Read::OwnLog`], unless the disk cannot read that just now.
+    OwnLog(Option<Box<OwnLog>>),
     /// Answers [`Read::Batches`].
     Batches {
         /// Who asked.
@@ -163,6 +167,17 @@ pub enum Loaded {
         /// What was found.
         reply: Option<HistoryReply>,
     },
+}
+
+/// A stretch of this validator's own log.
+#[derive(Clone, Debug, Default)]
+pub struct OwnLog {
+    /// Consecutive final blocks. There are none at the log's end, or at a gap.
+    pub blocks: Vec<Arc<Block>>,
+    /// For the last of them, unless their epoch has ended.
+    pub proof: Option<CommitCertificate>,
+    /// Those of their batches that are stored.
+    pub batches: Vec<BatchDigest>,
 }
 
 /// A block for the executor.
@@ -253,6 +268,9 @@ pub struct Restored {
     pub commits: Vec<Verified<Commit>>,
     /// The stored batches that no block up to `executed_height` names, unless `carryover` has them.
     pub unexecuted_batches: Vec<BatchHeader>,
+    /// Whether the disk may hold more blocks or batches than these: there were too many, or the
+    /// archive was out of reach.
+    pub is_partial: bool,
     /// The blocks that were executed just before this epoch was entered. Clients may still be
     /// waiting for their receipts.
     pub just_executed: Vec<BlockResults>,

@@ -72,7 +72,7 @@ impl Audit {
         if let Some(path) = &self.config {
             let config = NodeConfig::read(path)?;
             let genesis = Genesis::from_json(&files::read(&config.genesis)?)?;
-            let store = open_store(&config.data, &genesis, config.archive.store_options()?)?;
+            let store = open_store(&config.data, &genesis, config.archive.options_to_read()?)?;
             return Ok((genesis, config.opening_balances, Box::new(store)));
         }
         let beside_genesis =
@@ -91,14 +91,13 @@ impl Audit {
 }
 
 fn open_store(path: &Path, genesis: &Genesis, options: Options) -> anyhow::Result<Store> {
-    // Opening would otherwise make a data folder out of a mistyped path.
     ensure!(path.is_dir(), "there is no folder {}", path.display());
-    let folder = Folder::open(path)?;
+    let folder = Folder::open_to_read(path)?;
     let owner = Identity::of(&folder)?
         .with_context(|| format!("{} is not a data folder", path.display()))?;
     let identity = Identity { network: genesis.network(), ..owner };
     let store = Store::open(Arc::new(folder), identity, Options { cache_bytes: 0, ..options })?;
-    // If the index of archived segments is lost, this rebuilds it. If it fails, reads say why.
+    // If the index of archived segments is lost, this rebuilds it in memory. If it fails, reads say why.
     while store.maintain().unwrap_or(false) {}
     Ok(store)
 }

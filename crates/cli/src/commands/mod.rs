@@ -9,6 +9,7 @@ pub mod pay;
 pub mod payment;
 pub mod read;
 pub mod receipt;
+pub mod replace_archive;
 pub mod terms;
 pub mod verdict;
 pub mod wallet;

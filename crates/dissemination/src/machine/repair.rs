@@ -29,6 +29,20 @@ impl Dissemination {
         });
     }
 
+    /// Ends the search for committed batches that the disk turns out to have.
+    pub fn on_found(&mut self, now: Timestamp, digests: &[BatchDigest], out: &mut Vec<Action>) {
+        self.step(now, out, |this, _| {
+            for digest in digests {
+                if this.is_wanted(digest)
+                    && let Some(held) = this.holdings.get_mut(digest)
+                {
+                    held.payload = Payload::Stored;
+                    this.fetcher.forget(digest);
+                }
+            }
+        });
+    }
+
     /// Answers a peer with what came of an [`Action::Serve`] for `digests`.
     pub fn on_served(
         &mut self,

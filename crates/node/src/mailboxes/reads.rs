@@ -12,7 +12,7 @@ const BURST: Duration = Duration::from_secs(1);
 /// Reads that are done one at a time, and share one allowance of time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Line {
-    /// This validator's own batches.
+    /// This validator's own batches and blocks.
     Own,
     /// Batches, for which a peer's execution may be waiting.
     Batches(ValidatorIndex),
@@ -23,7 +23,7 @@ pub(crate) enum Line {
 impl Line {
     fn of(read: &Read) -> Self {
         match *read {
-            Read::OwnBatch(_) => Self::Own,
+            Read::OwnBatch(_) | Read::OwnLog(_) => Self::Own,
             Read::Batches { peer, .. } => Self::Batches(peer),
             Read::Chain { peer, .. }
             | Read::Ancestors { peer, .. }

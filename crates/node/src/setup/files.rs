@@ -7,6 +7,8 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+use tidewater_storage::disk::create_folder;
+
 /// A file or folder cannot be used.
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {problem}", path.display())]
@@ -44,15 +46,25 @@ pub(crate) fn parse_file<T, E: Display>(
 
 /// Writes a file, and the folders above it. It is synced, since a validator cannot start without it.
 pub(crate) fn write_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<(), FileError> {
-    path.parent().map_or(Ok(()), fs::create_dir_all).in_file(path)?;
-    let mut file = fs::File::create(path).in_file(path)?;
-    file.write_all(contents.as_ref()).and_then(|()| file.sync_all()).in_file(path)
+    let mut options = OpenOptions::new();
+    write_durably(path, options.write(true).create(true).truncate(true), contents.as_ref())
 }
 
 /// Writes a JSON file for its owner alone. It never replaces one.
 pub(crate) fn write_secret(path: &Path, secret: &impl serde::Serialize) -> Result<(), FileError> {
     let text = serde_json::to_string_pretty(secret).expect("keys are plain data") + "\n";
-    let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
-    let mut file = file.in_file(path)?;
-    file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).in_file(path)
+    write_durably(path, OpenOptions::new().write(true).create_new(true).mode(0o600), text.as_ref())
+}
+
+/// Once this returns, a power loss takes away neither the bytes nor any name that leads to them.
+fn write_durably(path: &Path, options: &OpenOptions, bytes: &[u8]) -> Result<(), FileError> {
+    let folder = path.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."));
+    let write = || {
+        fs::create_dir_all(folder)?;
+        let mut file = options.open(path)?;
+        file.write_all(bytes)?;
+        file.sync_all()?;
+        create_folder(folder)
+    };
+    write().in_file(path)
 }

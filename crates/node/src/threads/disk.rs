@@ -4,7 +4,7 @@ use std::sync::mpsc::{Receiver, SyncSender};
 use std::time::{Duration, Instant};
 
 use tidewater_protocol::Epoch;
-use tidewater_replica::{Error, Keeper, LogWriter, Prepared, VoteWriter};
+use tidewater_replica::{Error, Keeper, LogWriter, Patrol, Prepared, VoteWriter};
 use tidewater_validator::{Execution, Input, VotingRecord};
 
 use super::{Stop, gathering};
@@ -13,6 +13,10 @@ use crate::parts::Parts;
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
 const ARCHIVE_INTERVAL: Duration = Duration::from_secs(2);
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
+/// The slow scrub's pace: 8 MiB a second at most, once a start is over, and a round an hour at most.
+const PATROL_DELAY: Duration = Duration::from_secs(60);
+const PATROL_STEP_INTERVAL: Duration = Duration::from_secs(1);
+const PATROL_ROUND_INTERVAL: Duration = Duration::from_secs(3_600);
 
 pub(crate) fn persist_votes(parts: &Parts, mut writer: VoteWriter) -> Result<(), Stop> {
     let Parts { mailboxes, metrics, mark, .. } = parts;
@@ -66,11 +70,12 @@ pub(crate) fn execute(parts: &Parts, ready: Receiver<Ready>) -> Result<(), Stop>
     let Parts { mailboxes, metrics, .. } = parts;
     loop {
         let (epoch, block, queued) = ready.recv().map_err(|_| Stop::Asked)?;
-        let mut executor = parts.executor.lock();
+        let (mut executor, started) = (parts.executor.lock(), Instant::now());
         if epoch == executor.epoch()
             && let Some(execution) =
                 metrics.time_work("execute", queued, || executor.execute(block))?
         {
+            executor.count_time(started.elapsed());
             if let Execution::Done(executed) = &execution {
                 metrics.count_executed(&executed.results, parts.clock.now());
             }
@@ -92,6 +97,14 @@ pub(crate) fn keep(parts: &Parts, mut keeper: Keeper) -> Result<(), Stop> {
         }
         evidence.save();
         mailboxes.rest(if has_more { Duration::ZERO } else { UPKEEP_INTERVAL })?;
+    }
+}
+
+pub(crate) fn patrol(parts: &Parts, mut patrol: Patrol) -> Result<(), Stop> {
+    let mut pause = PATROL_DELAY;
+    loop {
+        parts.mailboxes.rest(pause)?;
+        pause = if patrol.step()? { PATROL_ROUND_INTERVAL } else { PATROL_STEP_INTERVAL };
     }
 }
 

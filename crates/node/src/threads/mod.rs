@@ -24,7 +24,7 @@ mod workers;
 
 pub(crate) use self::core::{Core, Machines};
 pub(crate) use self::disk::{
-    archive_index, archive_segments, execute, keep, persist_votes, prepare, write_log,
+    archive_index, archive_segments, execute, keep, patrol, persist_votes, prepare, write_log,
 };
 pub(crate) use self::group::{Stop, ThreadGroup};
 pub(crate) use self::membership::tend_membership;

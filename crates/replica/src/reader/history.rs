@@ -12,7 +12,6 @@ use tidewater_protocol::{
     Block, BlockResults, CertifiedResults, Height, Inclusion, MerkleTree, Position, Timestamp,
     Transfer,
 };
-use tidewater_storage::Error;
 use tidewater_validator::Missing;
 
 use super::ReadError;
@@ -189,12 +188,8 @@ impl History {
             Some(_) if is_of_newest_epoch => return Err(ReadError::Uncertified),
             _ => {}
         }
-        let read = shared.store.results(height);
-        // They are not lost, so nobody should wait while they are gathered again.
-        if let Err(Error::Unavailable(_)) = read {
-            return Err(ReadError::Behind);
-        }
-        let stored = shared.found(read).map(|certified| certified.into_inner());
+        // If they are only out of reach, nobody should wait while they are gathered again.
+        let stored = shared.stored_signatures(height).map_err(|_| ReadError::Behind)?;
         stored.filter(|certified| shared.is_current(certified)).ok_or_else(|| {
             // Signing an old block again takes work from the whole committee.
             let ahead = if is_of_newest_epoch || is_reading_on { UNSIGNED_LOOK_AHEAD } else { 0 };

@@ -2,7 +2,7 @@
 
 use tidewater_ledger::{Bucket, Sighting, fingerprint};
 use tidewater_protocol::{Expired, Position, TransferId};
-use tidewater_storage::IdLookup;
+use tidewater_storage::{Error, IdLookup};
 
 use super::{Entry, ReadError, Reader};
 
@@ -42,15 +42,19 @@ impl Reader {
         bucket: Bucket,
         id: &TransferId,
     ) -> Result<Option<Position>, ReadError> {
-        match self.shared.found(self.shared.store.find_id(bucket.0, &fingerprint(id)).map(Some)) {
-            Some(IdLookup::Found(position)) => return Ok(Some(position)),
-            Some(IdLookup::Absent) => return Ok(None),
-            Some(IdLookup::NoRun) | None => {}
+        let lookup = self.shared.store.find_id(bucket.0, &fingerprint(id));
+        match lookup {
+            Ok(IdLookup::Found(position)) => return Ok(Some(position)),
+            Ok(IdLookup::Absent) => return Ok(None),
+            Ok(IdLookup::NoRun) | Err(_) => {}
         }
         // Either the bucket was empty or its run is lost. The block that sealed it knows which.
         let sealer = self.history.first_block_from(bucket.end())?;
         if self.history.record(sealer)?.sealed.iter().all(|run| run.bucket != bucket) {
             return Ok(None);
+        }
+        if let Err(Error::Damaged { .. }) = lookup {
+            self.shared.store.damage().add(sealer);
         }
         self.shared.trouble.lock().lost_run = Some(sealer);
         Err(ReadError::Behind)

@@ -3,6 +3,7 @@
 //! Answers come from the last block that has been executed to its end. Whether that block is
 //! recent enough to be worth telling is for the caller to judge: an old answer is still true.
 
+mod auditors;
 mod balances;
 mod entries;
 mod guests;

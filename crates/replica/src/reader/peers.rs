@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidewater_protocol::{Batch, BatchDigest, Block, Commit, Height, ValidatorIndex, codec};
 use tidewater_storage::{Error, SnapshotReader};
 use tidewater_validator::{
-    Assignment, Description, HistoryReply, HistoryRequest, Loaded, Read, RecordPiece,
+    Assignment, Description, HistoryReply, HistoryRequest, Loaded, OwnLog, Read, RecordPiece,
 };
 
 use super::Reader;
@@ -15,6 +15,8 @@ use crate::{Prepared, snapshot};
 /// The limits on a reply of records, which holds at least one all the same.
 const RECORDS_REPLY_BYTES: usize = 1 << 20;
 const RECORDS_PER_REPLY: usize = HistoryReply::MAX_RECORDS;
+/// How much of its own log a validator is given at a time.
+const OWN_LOG_BYTES: usize = 64 << 10;
 
 type HasTime<'a> = &'a dyn Fn() -> bool;
 
@@ -29,6 +31,7 @@ impl Reader {
     pub fn read_while(&self, read: Read, has_time: HasTime) -> Loaded {
         match read {
             Read::OwnBatch(digest) => Loaded::OwnBatch(digest, self.batch(digest)),
+            Read::OwnLog(from) => Loaded::OwnLog(self.own_log(from).ok().map(Box::new)),
             Read::Batches { peer, digests, budget_bytes } => Loaded::Batches {
                 peer,
                 batches: self.batches(&digests, budget_bytes, has_time),
@@ -51,6 +54,17 @@ impl Reader {
     /// Reads a block's batches ahead of the executor, which does without if this is not called.
     pub fn prepare(&self, assignment: Assignment) -> Prepared {
         Prepared::read(&self.shared, assignment)
+    }
+
+    fn own_log(&self, from: Height) -> Result<OwnLog, Error> {
+        let store = &self.shared.store;
+        let (blocks, proof) = store.final_blocks_from(from, OWN_LOG_BYTES)?;
+        let mut batches = Vec::new();
+        for certificate in blocks.iter().flat_map(|block| block.certificates()) {
+            let digest = certificate.statement.digest();
+            batches.extend(store.has_batch(digest)?.then_some(digest));
+        }
+        Ok(OwnLog { blocks, proof, batches })
     }
 
     fn batch(&self, digest: BatchDigest) -> Option<Batch> {
@@ -169,7 +183,7 @@ impl Reader {
 
     fn description(&self, height: Height) -> Option<Description> {
         let file = self.shared.found(self.shared.store.snapshot(height))?;
-        Some(snapshot::read_trailer(&file).ok()?.description)
+        snapshot::shared_description(&file)
     }
 
     fn records(&self, heights: RangeInclusive<Height>, has_time: HasTime) -> Vec<Vec<u8>> {

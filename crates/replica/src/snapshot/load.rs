@@ -7,9 +7,9 @@ use borsh::BorshDeserialize;
 use tidewater_ledger::{Chunk, ChunkError, Ledger};
 use tidewater_protocol::{Block, CommitCertificate, Committee, Digest, Height, codec};
 use tidewater_storage::{Error, SnapshotReader, Store};
-use tidewater_validator::Description;
+use tidewater_validator::{Description, Manifest};
 
-use super::{Item, Trailer};
+use super::{Item, Progress, Trailer};
 
 /// What a replica starts from.
 pub(crate) struct State {
@@ -21,12 +21,14 @@ pub(crate) struct State {
     /// For the last of them, unless their epoch has ended.
     pub proof: Option<CommitCertificate>,
     pub unfilled: Range<Height>,
+    /// If it comes from a local snapshot.
+    pub progress: Option<Progress>,
 }
 
 impl State {
     pub fn at_genesis(ledger: Ledger) -> Self {
-        let (record, blocks, proof, unfilled) = Default::default();
-        Self { ledger, record, blocks, proof, unfilled }
+        let (record, blocks, proof, unfilled, progress) = Default::default();
+        Self { ledger, record, blocks, proof, unfilled, progress }
     }
 }
 
@@ -77,10 +79,25 @@ pub(crate) fn load(
         blocks.extend(anchor.blocks);
         Some(anchor.proof)
     };
-    Ok(State { ledger, record: manifest.record, blocks, proof, unfilled })
+    let progress = is_local(&file, &manifest).then(|| read(&file, manifest.pieces.len()));
+    let progress = progress.transpose()?;
+    Ok(State { ledger, record: manifest.record, blocks, proof, unfilled, progress })
 }
 
-pub(crate) fn read_trailer(file: &SnapshotReader) -> Result<Trailer, LoadError> {
+/// What peers may be told of a snapshot. No other validator could vouch for a local one.
+pub(crate) fn shared_description(file: &SnapshotReader) -> Option<Description> {
+    Some(read_trailer(file).ok()?.description).filter(|it| !is_local(file, &it.manifest))
+}
+
+pub(crate) fn is_shared(store: &Store, height: Height) -> bool {
+    matches!(store.snapshot(height), Ok(Some(file)) if shared_description(&file).is_some())
+}
+
+fn is_local(file: &SnapshotReader, manifest: &Manifest) -> bool {
+    file.chunk_count() > manifest.pieces.len() + 1
+}
+
+fn read_trailer(file: &SnapshotReader) -> Result<Trailer, LoadError> {
     read(file, file.chunk_count().saturating_sub(1))
 }
 

@@ -5,6 +5,8 @@
 //! share the work of sending them. Beside the ledger, the items hold the blocks of the last batch
 //! lifetime, from which ordering knows which batches are committed already. A start therefore
 //! depends on nothing below the snapshot.
+//!
+//! A local snapshot has one more chunk before its trailer, with its [`Progress`].
 
 mod install;
 mod load;
@@ -22,9 +24,9 @@ use tidewater_protocol::{Block, Digest, Height};
 use tidewater_validator::Description;
 
 pub(crate) use self::install::{Installing, install};
-pub(crate) use self::load::{State, load, read_trailer};
+pub(crate) use self::load::{State, is_shared, load, shared_description};
 pub(crate) use self::loans::Loans;
-pub(crate) use self::schedule::Schedule;
+pub(crate) use self::schedule::{Progress, Schedule};
 pub(crate) use self::take::{Step, Taking};
 
 /// A height that the ledger has been pinned at, so that a snapshot can be taken.
@@ -34,6 +36,8 @@ pub(crate) struct Pinned {
     pub record: Digest,
     /// The longest life of a batch, as of that height.
     pub lifetime: Duration,
+    /// For a local snapshot: how near the next shared one is.
+    pub progress: Option<Progress>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -1,13 +1,14 @@
 //! Writing a snapshot, a little at a time, while execution goes on.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_ledger::Capture;
-use tidewater_protocol::{Digest, Height, codec};
+use tidewater_protocol::{Block, Digest, Height, codec};
 use tidewater_storage::{Checkpoint, Error, SnapshotWriter};
 use tidewater_validator::{Description, Manifest};
 
-use super::{Item, Pinned, Trailer};
+use super::{Item, Pinned, Progress, Trailer};
 use crate::shared::Shared;
 
 /// A piece ends with the item that takes it to this size. It travels in one message.
@@ -23,6 +24,9 @@ pub(crate) struct Taking {
     writer: SnapshotWriter,
     manifest: Manifest,
     lifetime: Duration,
+    progress: Option<Progress>,
+    /// Those of the last batch lifetime that have been read so far.
+    recent: Vec<Arc<Block>>,
     stage: Stage,
     piece: Vec<Item>,
     piece_bytes: usize,
@@ -48,7 +52,7 @@ pub(crate) enum Step {
 
 impl Taking {
     pub fn begin(shared: &Shared, pinned: Pinned) -> Result<Self, Error> {
-        let Pinned { capture, record, lifetime } = pinned;
+        let Pinned { capture, record, lifetime, progress } = pinned;
         let head = *capture.head();
         // We have got there by ourselves, so a peer's copy is of no more use.
         shared.installing.lock().take_if(|installing| installing.height <= head.height);
@@ -57,6 +61,8 @@ impl Taking {
             writer: writer.inspect_err(|_| shared.ledger.write().unpin(&capture))?,
             manifest: Manifest { head, record, pieces: Vec::new() },
             lifetime,
+            progress,
+            recent: Vec::new(),
             stage: Stage::Ledger(capture),
             piece: Vec::new(),
             piece_bytes: 0,
@@ -100,6 +106,7 @@ impl Taking {
                 };
                 let is_last = block.timestamp() + self.lifetime < head.timestamp;
                 self.stage = if is_last { Stage::Trailer } else { Stage::Blocks(height - 1) };
+                self.recent.push(block.clone());
                 return self.push(Item::Block(block));
             }
             Stage::Trailer => return self.write_trailer(shared),
@@ -138,7 +145,9 @@ impl Taking {
             shared.report_damaged_commit(height);
             return Ok(Step::Waiting);
         };
+        self.recent.extend(anchor.blocks.first().cloned());
         self.write_piece()?;
+        self.progress.iter().try_for_each(|it| self.writer.write_chunk(codec::encode(it)))?;
         let description = Description { manifest: self.manifest.clone(), anchor };
         let unfilled = shared.unfilled.lock().clone();
         self.writer.write_chunk(codec::encode(&Trailer { description, unfilled }))?;
@@ -146,8 +155,10 @@ impl Taking {
     }
 
     /// Makes the snapshot visible, after syncing the records and runs that lie below it.
-    pub fn publish(self) -> Result<Checkpoint, Error> {
+    pub fn publish(self, shared: &Shared) -> Result<Checkpoint, Error> {
         let Manifest { head, record, .. } = self.manifest;
-        self.writer.finish().map(|()| Checkpoint { height: head.height, record })
+        self.writer.finish()?;
+        shared.store.keep_for_replay(&head, &self.recent);
+        Ok(Checkpoint { height: head.height, record })
     }
 }

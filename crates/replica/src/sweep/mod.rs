@@ -23,13 +23,20 @@ const STEP_BYTES: u64 = 8 << 20;
 pub(crate) struct Sweep {
     /// Still to be passed. The sweep goes on below these while any run is open.
     heights: Range<Height>,
+    /// Where `heights` ended at first.
+    top: Height,
     window: Window,
     runs: OpenRuns,
 }
 
 impl Sweep {
     pub fn over(heights: Range<Height>) -> Self {
-        Self { window: Window::below(heights.end), heights, runs: OpenRuns::default() }
+        Self {
+            window: Window::below(heights.end),
+            top: heights.end,
+            heights,
+            runs: OpenRuns::default(),
+        }
     }
 
     /// What a sweep would have to cover, in order to finish this one's work.
@@ -38,9 +45,13 @@ impl Sweep {
             ..self.runs.sealers().map(Height::next).fold(self.heights.end, Height::max)
     }
 
-    /// Leaves out the blocks up to `height`, which have been made whole in another way.
-    pub fn skip_up_to(&mut self, height: Height) {
-        self.heights.start = self.heights.start.max(height.next());
+    pub fn blocks_left(&self) -> u64 {
+        let remaining = self.remaining();
+        remaining.end.0.saturating_sub(remaining.start.0)
+    }
+
+    pub fn blocks_passed(&self) -> u64 {
+        self.top.0 - self.remaining().end.0
     }
 
     pub fn is_done(&self) -> bool {
@@ -55,6 +66,7 @@ impl Sweep {
         while read_bytes < STEP_BYTES && !self.is_done() {
             let Some((record, block)) = self.window.first_if_stored(shared) else { break };
             if !read(shared, &mut self.runs, self.heights.start, record, &block)? {
+                self.window.report_unreadable(shared);
                 return Ok(false);
             }
             self.window.pass();

@@ -33,6 +33,8 @@ pub(super) struct Window {
     /// The payload's size for each of the first records, whose batches have been asked for.
     wanted_bytes: VecDeque<u64>,
     steps_at_first: u32,
+    /// The lowest block whose batches have been read ahead, after damage.
+    probed: Height,
 }
 
 pub(super) fn payload_bytes(block: &Block) -> u64 {
@@ -45,7 +47,13 @@ fn is_stored(shared: &Shared, certificate: &Certificate) -> bool {
 
 impl Window {
     pub fn below(end: Height) -> Self {
-        Self { records: VecDeque::new(), end, wanted_bytes: VecDeque::new(), steps_at_first: 0 }
+        Self {
+            records: VecDeque::new(),
+            end,
+            wanted_bytes: VecDeque::new(),
+            steps_at_first: 0,
+            probed: end,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -70,7 +78,13 @@ impl Window {
             if weight >= MAX_ENTRIES {
                 break;
             }
-            let Some(record) = shared.record(height) else { break };
+            let Some(record) = shared.stored_record(height) else {
+                let unfilled = shared.unfilled.lock().clone();
+                let lowest = if unfilled.contains(&height) { unfilled.start } else { lowest };
+                // Two in a row are probably a stretch, and one reply can bring a thousand.
+                let is_alone = height == lowest || shared.stored_record(height - 1).is_some();
+                return shared.report_lost_records(if is_alone { height } else { lowest }..=height);
+            };
             if !shared.has_signatures(&record.results) {
                 shared.report(Missing::Signatures(record.results));
             }
@@ -94,6 +108,20 @@ impl Window {
             lacking.for_each(|certificate| shared.report(Missing::Batch(certificate.clone())));
             self.wanted_bytes.push_back(payload_bytes(&block));
             (bytes, batches) = (bytes + payload_bytes(&block), batches + record.batches.len());
+        }
+    }
+
+    /// The index lists a batch that has been lost since. Where one is, more may be, and finding
+    /// each in its turn would cost a round trip. So this reads all that have been asked for.
+    pub fn report_unreadable(&mut self, shared: &Shared) {
+        let asked = self.records.range(..self.wanted_bytes.len()).map(|it| it.results.height);
+        for height in asked.take_while(|_| shared.has_room_to_report()) {
+            if height < self.probed
+                && let Some(block) = shared.block(height)
+            {
+                block.certificates().iter().for_each(|it| drop(shared.batch(it)));
+                self.probed = height;
+            }
         }
     }
 

@@ -136,12 +136,15 @@ fn wiped_with_archive<'a>(peer: &Rig<'a>, height: u64, finish: impl Fn(&Rig)) ->
     let mut rig = Rig::open_with(peer.history, MemoryDisk::new(0), options.clone());
     rig.run_to(height);
     finish(&rig);
+    let head = rig.reader().head();
     // Two more segments, so that all before them can leave.
     for _ in 0..2 {
         rig.store.put_ids(u64::MAX, &[]).unwrap();
         rig.store.sync().unwrap();
         rig = rig.after_power_loss(0);
     }
+    // As if it had a snapshot of its head, so that no segment stays for a replay (W12).
+    rig.store.keep_for_replay(&head, &peer.history.blocks[..height as usize]);
     while rig.store.archive_one_segment().unwrap() | rig.store.archive_index().unwrap() {}
 
     let rig = join(Rig::open_with(peer.history, MemoryDisk::new(1), options), peer);

@@ -1,9 +1,13 @@
 //! Starting again after a power loss.
 
-use tidewater_lab_disk::MemoryDisk;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_lab_disk::{Health, MemoryArchive, MemoryDisk};
 use tidewater_protocol::Height;
 use tidewater_replica::Replica;
-use tidewater_validator::{HistoryRequest, VotingRecord, Write};
+use tidewater_storage::Options;
+use tidewater_validator::{HistoryRequest, Loaded, Read, VotingRecord, Write};
 
 use crate::history::{BLOCKS, History};
 use crate::rig::{CONFIG, Rig};
@@ -100,4 +104,68 @@ fn a_stretch_of_lost_signatures_is_asked_for_all_at_once() {
     assert_eq!(rig.whole_log().len(), 3 * 4);
     rig.supply(&peer);
     assert_eq!(rig.whole_log(), peer.whole_log());
+}
+
+fn archiving(history: &History) -> (Arc<MemoryArchive>, Rig<'_>) {
+    let archive = Arc::new(MemoryArchive::default());
+    let options = Options { archive: Some(archive.clone()), local_segments: 1, ..Options::tiny() };
+    (archive, Rig::open_with(history, MemoryDisk::new(0), options))
+}
+
+#[test]
+fn w12_a_start_needs_no_archive_however_little_stays_in_the_data_folder() {
+    let history = History::new();
+    for height in (10..BLOCKS).step_by(9) {
+        let (archive, mut rig) = archiving(&history);
+        for reached in 1..=height {
+            rig.run_to(reached);
+            while rig.store.archive_one_segment().unwrap() {}
+        }
+        assert!(height < 20 || archive.objects.lock().len() > 1, "segments do leave");
+        *archive.health.lock() = Health::Unreachable;
+        let mut rig = rig.after_power_loss(0);
+        let restored = rig.replica.restored.clone();
+        let unexecuted = restored.blocks().filter(|it| it.height() > restored.executed_height);
+        let batch_count: usize = unexecuted.map(|block| block.certificates().len()).sum();
+        assert_eq!(restored.unexecuted_batches.len(), batch_count);
+        for replayed in restored.executed_height.0 + 1..=height {
+            assert!(restored.blocks().any(|block| block.height().0 == replayed));
+            rig.execute_and_certify(Height(replayed));
+        }
+    }
+}
+
+#[test]
+fn w5_a_start_without_a_snapshot_lists_only_the_newest_batches_and_reads_the_rest_later() {
+    let history = History::new();
+    let rig = Rig::at(&history, BLOCKS);
+    rig.store.snapshots().unwrap().iter().for_each(|&it| rig.store.remove_snapshot(it).unwrap());
+    rig.store.write_snapshot(Height(1)).unwrap().finish().unwrap();
+    let rig = rig.after_power_loss(0);
+    let (restored, end) = (&rig.replica.restored, history.block(Height(BLOCKS)).timestamp());
+    assert!(restored.is_partial && restored.executed_height == Height(0));
+    let in_force = history.batches.values().filter(|batch| batch.header().expiry >= end).count();
+    assert!(restored.unexecuted_batches.len() == in_force && in_force < history.batches.len());
+
+    let Loaded::OwnLog(Some(log)) = rig.reader().read(Read::OwnLog(Height(1))) else { panic!() };
+    let named = log.blocks.iter().flat_map(|block| history.batches_of(block));
+    assert!(!log.batches.is_empty() && named.map(|batch| batch.digest()).eq(log.batches.clone()));
+}
+
+#[test]
+fn p6_a_slow_executor_takes_local_snapshots_that_do_not_move_the_shared_ones() {
+    let history = History::new();
+    let (peer, mut rig) = (Rig::at(&history, BLOCKS), Rig::at(&history, 0));
+    for height in 1..=BLOCKS {
+        // It needs two thirds of the time between blocks.
+        rig.replica.executor.count_time(Duration::from_millis(333));
+        rig.run_to(height);
+        let newest = rig.store.snapshots().unwrap().last().map_or(0, |it| it.0);
+        assert!(height - newest <= 15, "a start at {height} would replay from {newest}");
+        if newest == height {
+            rig = rig.after_power_loss(0);
+        }
+    }
+    assert_eq!(rig.ask(HistoryRequest::Offers), peer.ask(HistoryRequest::Offers), "E13");
+    assert!(rig.store.snapshots().unwrap().len() <= 4 && rig.answers_like(&peer));
 }

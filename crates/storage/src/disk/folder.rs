@@ -1,5 +1,6 @@
 //! The real disk: a folder that one process at a time may use.
 
+use std::collections::BTreeSet;
 use std::fs::{self, OpenOptions, TryLockError};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
@@ -10,7 +11,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::{Disk, File, WriteMode};
+use super::{Disk, File, Overlay, WriteMode};
 use crate::Error;
 
 /// Direct writes must be aligned to the device's block, and no common device has a larger one.
@@ -19,23 +20,39 @@ const BLOCK_BYTES: usize = 4096;
 /// The most that one direct write carries, which bounds the aligned copy of it.
 const DIRECT_WRITE_BYTES: usize = 4 << 20;
 
+const NOT_OURS: [io::ErrorKind; 3] = [
+    io::ErrorKind::PermissionDenied,
+    io::ErrorKind::InvalidInput,
+    io::ErrorKind::ReadOnlyFilesystem,
+];
+
 /// A folder on a real filesystem, locked against other processes for as long as this lives.
 #[derive(Debug)]
 pub struct Folder {
     path: PathBuf,
     /// Holds the lock, and is what gets synced to make names durable.
     handle: fs::File,
+    is_writable: bool,
 }
 
 impl Folder {
     /// Opens and locks the folder at `path`, making it first if need be.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, Error> {
-        let path = path.as_ref().to_owned();
+        let path = path.as_ref();
+        create_folder(path).map_err(|source| Error::io("open", &path.to_string_lossy(), source))?;
+        Self::lock(path.to_owned(), true)
+    }
+
+    /// Opens and locks a folder that exists. Nothing in it changes, so it may be a read-only copy.
+    pub fn open_to_read(path: impl AsRef<Path>) -> Result<Overlay, Error> {
+        Ok(Overlay::new(Arc::new(Self::lock(path.as_ref().to_owned(), false)?)))
+    }
+
+    fn lock(path: PathBuf, is_writable: bool) -> Result<Self, Error> {
         let failed = |source| Error::io("open", &path.display().to_string(), source);
-        create_durably(&path).map_err(failed)?;
         let handle = fs::File::open(&path).map_err(failed)?;
         match handle.try_lock() {
-            Ok(()) => Ok(Self { path, handle }),
+            Ok(()) => Ok(Self { path, handle, is_writable }),
             Err(TryLockError::WouldBlock) => Err(Error::Locked { path }),
             Err(TryLockError::Error(source)) => Err(failed(source)),
         }
@@ -49,12 +66,22 @@ impl Drop for Folder {
     }
 }
 
-/// Makes a folder and its missing ancestors such that a power loss cannot undo it.
-fn create_durably(path: &Path) -> io::Result<()> {
+/// Makes a folder if need be, such that a power loss cannot take it or any name in it away.
+///
+/// A folder that exists is synced all the same: whoever made it may not have.
+pub fn create_folder(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
-    let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
     fs::create_dir_all(&path)?;
-    path.ancestors().skip(1).take(missing).try_for_each(|parent| fs::File::open(parent)?.sync_all())
+    // Behind a symbolic link there are two chains of names, and the folder needs both.
+    let (real, mut synced) = (path.canonicalize()?, BTreeSet::new());
+    for folder in path.ancestors().chain(real.ancestors()).filter(|it| synced.insert(*it)) {
+        match fs::File::open(folder).and_then(|folder| folder.sync_all()) {
+            // One that we may not read or change is not ours, and is not new.
+            Err(error) if NOT_OURS.contains(&error.kind()) => {}
+            outcome => outcome?,
+        }
+    }
+    Ok(())
 }
 
 impl Disk for Folder {
@@ -70,7 +97,8 @@ impl Disk for Folder {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let file = OpenOptions::new().read(true).append(true).open(self.path.join(name))?;
+        let file =
+            OpenOptions::new().read(true).append(self.is_writable).open(self.path.join(name))?;
         Ok(Arc::new(RealFile { file, direct: None }))
     }
 

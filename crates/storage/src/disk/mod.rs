@@ -6,12 +6,14 @@
 //! and the simulated disk takes every liberty that this leaves.
 
 mod folder;
+mod overlay;
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-pub use folder::Folder;
+pub use folder::{Folder, create_folder};
+pub use overlay::Overlay;
 
 /// How a new file will be written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -24,7 +24,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::archived::ArchivedRuns;
 pub use self::merge::merge;
-use self::ranges::KeyRanges;
+pub use self::ranges::KeyRanges;
 use self::run::Contents;
 pub use self::run::{Run, RunSummary, RunWriter};
 use self::search::Goal;
@@ -148,8 +148,8 @@ impl Index {
         Search::begin(Goal::All, keys, self, None)
     }
 
-    pub fn has_run_for(&self, segment: u64) -> bool {
-        self.closed.iter().any(|layer| layer.run().is_some() && layer.segments().contains(&segment))
+    pub fn run_for(&self, segment: u64) -> Option<&Arc<Run>> {
+        self.closed.iter().find(|layer| layer.segments().contains(&segment))?.run()
     }
 
     pub fn oldest_table(&self) -> Option<(u64, Arc<Table>)> {

@@ -23,6 +23,18 @@ struct KeyRange {
 }
 
 impl KeyRanges {
+    /// Of keys that come in order.
+    pub fn of<'a>(keys: impl IntoIterator<Item = &'a Key>) -> Self {
+        let mut ranges = Self::default();
+        keys.into_iter().for_each(|key| ranges.push(key));
+        ranges
+    }
+
+    /// Each range's kind, and its first and last number.
+    pub fn iter(&self) -> impl Iterator<Item = (Kind, u64, u64)> {
+        self.0.iter().map(|range| (range.kind, range.first, range.last))
+    }
+
     pub fn union<'a>(parts: impl Iterator<Item = &'a Self>) -> Self {
         let mut ranges: Vec<KeyRange> = parts.flat_map(|part| &part.0).copied().collect();
         ranges.sort_unstable();

@@ -150,12 +150,7 @@ impl Run {
 
     /// Whether `bytes` has every page of this run intact, and at least one copy of its contents.
     pub fn is_usable_copy(&self, bytes: &[u8]) -> bool {
-        let is_intact = |extent: &Extent| {
-            let record = bytes.get(extent.offset as usize..extent.end() as usize);
-            record.is_some_and(|it| {
-                Record::decode(self.file.seal(), extent.offset, it.into()).is_some()
-            })
-        };
+        let is_intact = |extent: &Extent| self.file.seal().is_intact(bytes, *extent);
         self.summary.contents.iter().any(is_intact) && self.page_extents().all(is_intact)
     }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use super::{ArchivedRuns, Contents, Entry, Layer, Run, RunSummary, Table};
+use super::{ArchivedRuns, Contents, Entry, KeyRanges, Layer, Run, RunSummary, Table};
 use crate::Error;
 use crate::catalog::Inheritance;
 use crate::record::{Extent, FolderKey, Key};
@@ -43,6 +43,8 @@ pub struct Outcome {
     hits: BTreeMap<Key, Hit>,
     /// Why a part that may hold a wanted key could not be searched.
     gap: Option<Error>,
+    /// The keys of the smallest run in which the search ended or met a gap.
+    run_keys: Option<KeyRanges>,
 }
 
 impl Search {
@@ -54,7 +56,8 @@ impl Search {
         inheritance: Option<Arc<Inheritance>>,
     ) -> Self {
         let (keys, folder, hits) = (keys.clone(), index.folder, BTreeMap::new());
-        let mut outcome = Outcome { goal, keys, folder, segment_count: u64::MAX, hits, gap: None };
+        let (segment_count, gap, run_keys) = (u64::MAX, None, None);
+        let mut outcome = Outcome { goal, keys, folder, segment_count, hits, gap, run_keys };
         outcome.search_table(&index.open);
         Self { closed: index.closed.clone(), inheritance, outcome }
     }
@@ -96,6 +99,11 @@ impl Outcome {
         }
     }
 
+    /// The keys that lie near the wanted one in the log, as far as a run tells.
+    pub fn take_neighbours(&mut self) -> KeyRanges {
+        self.run_keys.take().unwrap_or_default()
+    }
+
     /// The newest entry under each key, in order.
     pub fn all(self) -> Result<Vec<Entry>, Error> {
         self.gap.map_or_else(|| Ok(self.hits.values().map(|hit| hit.entry).collect()), Err)
@@ -129,11 +137,18 @@ impl Outcome {
 
     fn search_local(&mut self, run: &Run, archived: &ArchivedRuns) -> Result<(), Error> {
         match &run.contents {
-            _ if !self.wants(&run.summary) => {}
+            _ if !self.wants(&run.summary) => return Ok(()),
             Contents::Leaf(pages) => self.search_pages(pages, |it| run.page(it))?,
             Contents::Branch(children) => self.search_archived(children, archived),
         }
+        self.leave(&run.summary, false);
         Ok(())
+    }
+
+    fn leave(&mut self, run: &RunSummary, has_gap: bool) {
+        if has_gap || self.is_final() {
+            self.run_keys.get_or_insert_with(|| run.keys.clone());
+        }
     }
 
     fn search_archived(&mut self, runs: &[RunSummary], archived: &ArchivedRuns) {
@@ -151,6 +166,7 @@ impl Outcome {
                     Ok(())
                 }
             });
+            self.leave(run, searched.is_err());
             // What may pass outranks what is lost, so that the caller tries again.
             if let Err(error) = searched
                 && !matches!(self.gap, Some(Error::Unavailable(_)))

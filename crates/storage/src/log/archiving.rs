@@ -1,15 +1,13 @@
-//! Moving old segments and their index to the archive, and taking an archive up again.
+//! Moving the index of old segments to the archive, and taking an archive up again.
 //!
 //! All of this waits for the archive, so none of it is part of a start or of ordinary upkeep.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 
 use super::Log;
 use super::segments::FILE_PREFIX;
-use crate::archive::put_and_compare;
 use crate::catalog::{ArchivedFolder, Catalog, Checkpoint, Inheritance};
 use crate::index::{Run, RunSummary};
 use crate::record::{Key, Kind, Record};
@@ -17,8 +15,6 @@ use crate::{Archive, Error};
 
 #[derive(Default)]
 pub struct Archiving {
-    /// The segments that are on their way to the archive now.
-    moving: Mutex<BTreeSet<u64>>,
     /// `None` until the archive has been asked for its catalog.
     known: Mutex<Option<Known>>,
     /// The archive of an earlier data folder, which has been found and not taken up yet.
@@ -37,32 +33,10 @@ struct Known {
 }
 
 impl Log {
-    pub fn is_short_of_space(&self) -> bool {
-        self.volume.require_space(4 * self.options.reserve_bytes).is_err()
-    }
-
-    /// Moves the oldest local segment that is due and that no other thread is moving.
-    ///
-    /// When the disk is nearly full, every segment but the newest is due.
-    pub fn archive_one_segment(&self) -> Result<bool, Error> {
-        let Some(archive) = &self.options.archive else { return Ok(false) };
-        let keep = if self.is_short_of_space() { 1 } else { self.options.local_segments.max(1) };
-        let mut moving = self.archiving.moving.lock();
-        let local = self.volume.list_numbered(FILE_PREFIX)?;
-        let due = &local[..local.len().saturating_sub(keep as usize)];
-        let has_run = |segment: u64| self.state.read().index.has_run_for(segment);
-        let Some(&segment) = due.iter().find(|&&it| has_run(it) && moving.insert(it)) else {
-            return Ok(false);
-        };
-        drop(moving);
-        let moved = self.segments.move_to(archive.as_ref(), segment);
-        self.archiving.moving.lock().remove(&segment);
-        moved.map(|()| true)
-    }
-
     /// Does one step of keeping the archive's part of the index and its catalog up to date.
     pub fn archive_index(&self) -> Result<bool, Error> {
         let Some(archive) = self.options.archive.as_deref() else { return Ok(false) };
+        self.stamp.check_or_make(archive)?;
         let mut known = self.archiving.known.lock();
         let known = match &mut *known {
             Some(known) => known,
@@ -142,7 +116,7 @@ impl Log {
         if !run.is_usable_copy(&bytes) {
             return self.drop_run(&mut self.upkeep.lock(), run.name());
         }
-        put_and_compare(archive, &self.volume.key().object_name(run.name()), bytes)?;
+        self.stamp.put(archive, &self.volume.key().object_name(run.name()), bytes)?;
         known.copied.push(run.summary.clone());
         Ok(())
     }
@@ -172,6 +146,7 @@ impl Log {
             folders.extend(inheritance.iter().flat_map(|it| it.folders.clone()));
             let catalog = Catalog { folders, checkpoint };
             catalog.publish(archive, folder)?;
+            self.stamp.check()?;
             known.catalog = Some(catalog);
         }
         known.settled = state;
@@ -198,6 +173,15 @@ impl Log {
             }
         }
         Ok(None)
+    }
+
+    /// Whether the archive is not the one that holds this folder's old history.
+    pub fn is_history_stranded(&self) -> bool {
+        let has_archived = || {
+            let local = self.volume.list_numbered(FILE_PREFIX).unwrap_or_default();
+            local.last().is_some_and(|&last| local.len() as u64 <= last)
+        };
+        self.stamp.is_missing() && (self.inherited().is_some() || has_archived())
     }
 
     pub fn offered(&self) -> Option<Checkpoint> {

@@ -7,10 +7,13 @@
 //! Readers take no lock that is ever held across a write to the disk.
 
 mod archiving;
+mod moving;
+mod noting;
 mod read_ahead;
 mod reading;
 mod recovery;
 mod segments;
+mod stamp;
 mod upkeep;
 
 use std::sync::Arc;
@@ -19,9 +22,12 @@ use borsh::BorshDeserialize;
 use parking_lot::{Mutex, RwLock};
 
 use self::archiving::Archiving;
+use self::moving::Moving;
+use self::noting::Noted;
 pub use self::recovery::Recovery;
 pub(crate) use self::segments::FILE_PREFIX;
 use self::segments::Segments;
+pub use self::stamp::Stamp;
 use self::upkeep::Upkeep;
 use crate::index::{ArchivedRuns, Entry, Index};
 use crate::record::{Extent, Kind, Location, Record};
@@ -39,11 +45,14 @@ pub struct Log {
     segments: Segments,
     archived_runs: ArchivedRuns,
     archiving: Archiving,
+    moving: Mutex<Moving>,
+    stamp: Stamp,
     /// Writes the open segment, which is only created when there is something to write.
     writer: Mutex<Option<RecordWriter>>,
     state: RwLock<State>,
     upkeep: Mutex<Upkeep>,
     damage: DamageNotes,
+    noted: Noted,
 }
 
 /// What readers see. A record passes from `staged` to `index` in one step.

@@ -3,10 +3,13 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use super::Log;
+use tidewater_protocol::Height;
+
+use super::noting::Loss;
+use super::{Log, segments};
 use crate::Error;
 use crate::index::{Entry, Hit, Outcome, Search};
-use crate::record::{HEADER_BYTES, Key, Location, Record};
+use crate::record::{HEADER_BYTES, Key, Kind, Location, Record};
 
 /// How many segments a reader that meets a damaged index run scans itself. Any more are left
 /// to upkeep, and the reader is told to come back.
@@ -18,21 +21,45 @@ impl Log {
         self.last_in(key..=key)
     }
 
-    /// The newest record under the greatest key in `keys`.
+    /// The newest record under the greatest key in `keys`. Damage that it meets is noted.
     pub fn last_in(&self, keys: RangeInclusive<Key>) -> Result<Option<Arc<Record>>, Error> {
-        let staged = self.last_staged(&keys);
-        if staged.as_ref().is_some_and(|record| record.key == *keys.end()) {
-            return Ok(staged);
-        }
-        match self.last_entry(&keys)? {
-            Some(Hit { entry, folder })
-                if staged.as_ref().is_none_or(|record| record.key < entry.key) =>
-            {
-                let read = |location| self.segments.read(folder, entry.key, location);
-                Ok(entry.location.map(read).transpose()?.map(Arc::new))
+        let mut failed_at: Option<(Location, Error, bool)> = None;
+        loop {
+            let staged = self.last_staged(&keys);
+            if staged.as_ref().is_some_and(|record| record.key == *keys.end()) {
+                return Ok(staged);
             }
-            _ => Ok(staged),
+            let mut outcome = self.search(|| self.state.read().index.search_last(&keys))?;
+            let neighbours = outcome.take_neighbours();
+            let hit = outcome.last().inspect_err(|error| {
+                self.note(error, Loss::in_the_index(*keys.end(), neighbours.clone()));
+            })?;
+            let is_newer = |hit: &Hit| staged.as_ref().is_none_or(|it| it.key < hit.entry.key);
+            let Some(Hit { entry, folder }) = hit.filter(is_newer) else { return Ok(staged) };
+            let Some(location) = entry.location else { return Ok(None) };
+            // A batch may have been released since the look-up, so a failure counts only if the
+            // index still points to the same place.
+            if let Some((_, error, is_wide)) = failed_at.take_if(|(at, ..)| *at == location) {
+                let is_archived = !self.segments.is_local(folder, location.segment);
+                let neighbours = Some(neighbours).filter(|_| is_wide);
+                self.note(&error, Loss { key: entry.key, is_archived, neighbours });
+                return Err(error);
+            }
+            failed_at = Some(match self.segments.read(folder, entry.key, location) {
+                Ok(Some(record)) => return Ok(Some(Arc::new(record))),
+                Ok(None) => (location, segments::damaged_at(location), false),
+                Err(error @ Error::Damaged { .. }) => (location, error, true),
+                Err(error) => return Err(error),
+            });
         }
+    }
+
+    /// The block of the last mark of `kind` between two numbers.
+    pub fn last_mark(&self, kind: Kind, first: u64, last: u64) -> Result<Option<Height>, Error> {
+        let marks = Key::mark(kind, first, Height(0))..=Key::mark(kind, last, Height(u64::MAX));
+        let height =
+            |key: Key| Height(u64::from_be_bytes(std::array::from_fn(|at| key.name[8 + at])));
+        Ok(self.last_key(marks)?.map(height))
     }
 
     /// The greatest key in `keys` that has a record, be it damaged or not.

@@ -5,10 +5,9 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 
 use super::segments::{FILE_PREFIX, Segments};
-use super::{Archiving, Log, State};
+use super::{Archiving, Log, Noted, Stamp, State};
 use crate::catalog::Inheritance;
 use crate::index::{ArchivedRuns, Index};
-use crate::scan::Scan;
 use crate::volume::Volume;
 use crate::{DamageNotes, Error, Options};
 
@@ -29,12 +28,15 @@ impl Log {
         let local = volume.list_numbered(FILE_PREFIX)?;
         let mut index = Index::load(&volume, local.last().map_or(0, |last| last + 1))?;
         index.inheritance = Inheritance::load(&volume)?.map(Arc::new);
-        let unindexed_tail = local.last().copied().filter(|last| !index.has_run_for(*last));
+        let unindexed_tail = local.last().copied().filter(|last| index.run_for(*last).is_none());
         let state = State { staged: Vec::new(), staged_bytes: 0, index, released: Vec::new() };
         let log = Self {
             segments: Segments::new(volume.clone(), &options),
             archived_runs: ArchivedRuns::new(options.archive.clone()),
             archiving: Archiving::default(),
+            moving: Mutex::default(),
+            stamp: Stamp::load(volume.clone(), options.archive.clone())?,
+            noted: Noted::default(),
             damage: DamageNotes::load(volume.clone())?,
             volume,
             options,
@@ -43,26 +45,22 @@ impl Log {
             upkeep: Mutex::default(),
         };
         let torn_bytes = unindexed_tail.map_or(Ok(0), |last| log.cut_torn_tail(last))?;
-        let scanned_segments = log.index_local_segments(local.first().copied().unwrap_or(0))?;
+        let scanned_segments = log.index_local_segments(&local)?;
         Ok((log, Recovery { torn_bytes, scanned_segments }))
     }
 
     fn cut_torn_tail(&self, segment: u64) -> Result<u64, Error> {
         let Some(file) = self.segments.local(segment)? else { return Ok(0) };
-        let bytes = file.read_all()?;
-        let size_bytes = bytes.len() as u64;
-        let sound_bytes = Scan::of(file.seal(), &bytes).take_torn_tail().unwrap_or(size_bytes);
-        // Even an untorn file is synced: after a kill it may be in the page cache alone.
-        file.cut(sound_bytes)?;
-        Ok(size_bytes - sound_bytes)
+        let size_bytes = file.size_bytes()?;
+        Ok(size_bytes - file.cut_torn_tail()?.len() as u64)
     }
 
     /// Archived segments are left to upkeep, so that a start never waits for the archive.
-    fn index_local_segments(&self, first_local: u64) -> Result<u64, Error> {
+    fn index_local_segments(&self, local: &[u64]) -> Result<u64, Error> {
         let mut upkeep = self.upkeep.lock();
-        let first = if self.options.archive.is_some() { first_local } else { 0 };
+        let is_at_hand = |segment| local.contains(&segment) || !self.stamp.may_have_archived();
         let mut scanned = 0;
-        while self.newest_unindexed().is_some_and(|segment| segment >= first) {
+        while self.newest_unindexed().is_some_and(is_at_hand) {
             self.rebuild_one_segment(&mut upkeep)?;
             scanned += 1;
             // A full disk must not keep a validator from starting: the table stays in memory.

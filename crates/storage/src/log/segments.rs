@@ -7,7 +7,6 @@ use lru::LruCache;
 use parking_lot::Mutex;
 
 use super::read_ahead::ReadAhead;
-use crate::archive::put_and_compare;
 use crate::record::{FolderKey, Key, Location, Record};
 use crate::record_file::RecordFile;
 use crate::volume::Volume;
@@ -19,6 +18,10 @@ const MAX_OPEN_FILES: NonZeroUsize = NonZeroUsize::new(32).unwrap();
 
 pub fn file_name(segment: u64) -> String {
     format!("{FILE_PREFIX}{segment:010}")
+}
+
+pub fn damaged_at(location: Location) -> Error {
+    Error::damaged(&file_name(location.segment), location.extent.offset)
 }
 
 pub struct Segments {
@@ -48,16 +51,30 @@ impl Segments {
         Ok(file.inspect(|file| drop(open_files.put(segment, file.clone()))))
     }
 
+    /// Whether reads of this segment of `folder` are served by the data folder.
+    pub fn is_local(&self, folder: FolderKey, segment: u64) -> bool {
+        folder.salt == self.volume.key().salt && matches!(self.local(segment), Ok(Some(_)))
+    }
+
     /// The record under `key` at `location`, checked. `folder` is the data folder that wrote it.
-    pub fn read(&self, folder: FolderKey, key: Key, location: Location) -> Result<Record, Error> {
+    /// `None` if the record is there and only its body has changed.
+    pub fn read(
+        &self,
+        folder: FolderKey,
+        key: Key,
+        location: Location,
+    ) -> Result<Option<Record>, Error> {
         let Location { segment, extent } = location;
-        let name = file_name(segment);
+        let seal = folder.seal(&file_name(segment));
         let bytes = self.read_bytes(folder, segment, extent.offset, extent.size_bytes.into())?;
-        Record::decode(folder.seal(&name), extent.offset, bytes)
-            // A data folder that was restored from a backup writes its later segments anew.
-            .filter(|record| record.key == key)
-            .ok_or_else(|| Error::damaged(&name, extent.offset))
-            .inspect_err(|_| self.read_ahead.forget())
+        // A data folder that was restored from a backup writes its later segments anew.
+        let is_there = seal.decode_header(&bytes, extent.offset).is_some_and(|it| it.key == key)
+            && bytes.len() == extent.size_bytes as usize;
+        let record = Record::decode(seal, extent.offset, bytes).filter(|_| is_there);
+        if record.is_none() {
+            self.read_ahead.forget();
+        }
+        if is_there { Ok(record) } else { Err(damaged_at(location)) }
     }
 
     /// A part of a segment, unchecked.
@@ -91,20 +108,14 @@ impl Segments {
             (None, None) => Err(Error::damaged(&name, 0)),
         };
         match outcome {
-            Err(error @ Error::Damaged { .. }) => {
-                tracing::error!(%error, "a whole segment is lost");
-                Ok(None)
-            }
+            Err(Error::Damaged { .. }) => Ok(None),
             outcome => outcome.map(Some),
         }
     }
 
-    /// Copies a closed segment to the archive, reads it back, and only then removes the file.
-    pub fn move_to(&self, archive: &dyn Archive, segment: u64) -> Result<(), Error> {
-        let Some(file) = self.local(segment)? else { return Ok(()) };
-        let object = self.volume.key().object_name(file.name());
-        put_and_compare(archive, &object, file.read_all_but_bad_sectors()?)?;
-        self.volume.remove(file.name())?;
+    /// Removes a segment that is in the archive.
+    pub fn remove(&self, segment: u64) -> Result<(), Error> {
+        self.volume.remove(&file_name(segment))?;
         self.open_files.lock().pop(&segment);
         Ok(())
     }

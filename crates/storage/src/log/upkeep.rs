@@ -3,11 +3,14 @@
 //! Every step is bounded by about one segment's size, and a crash after any of them, or in the
 //! middle of one, costs only that work.
 
+use std::ops::RangeInclusive;
+
 use tidewater_protocol::Height;
 
 use super::segments::file_name;
 use super::{Log, released_location};
 use crate::Error;
+use crate::damage::ALL_HEIGHTS;
 use crate::index::{Entry, Run, RunWriter, Table, merge};
 use crate::record::{Kind, Location};
 use crate::scan::Scan;
@@ -97,12 +100,17 @@ impl Log {
         let Some(segment) = self.newest_unindexed() else { return Ok(false) };
         let name = file_name(segment);
         let bytes = self.segments.read_all(segment)?;
+        if bytes.is_none() {
+            // An empty run would hide for good what is only out of reach (W11).
+            self.stamp.check()?;
+            tracing::error!(file = name, "a whole segment is lost");
+        }
         let scan = Scan::of(self.volume.key().seal(&name), bytes.as_deref().unwrap_or_default());
         for offset in &scan.gaps {
             tracing::error!(file = name, offset, "records are lost to damage");
         }
         if bytes.is_none() || !scan.gaps.is_empty() {
-            heights_around(&scan).into_iter().for_each(|height| self.damage.add(height));
+            heights_around(&scan).into_iter().for_each(|heights| self.damage.add_between(heights));
         }
         let mut table = Table::new();
         let mut released = Vec::new();
@@ -122,10 +130,10 @@ impl Log {
 }
 
 /// The lowest and the highest block that a segment names. A refill puts old blocks among new ones,
-/// so these can be far apart. If it names none, the newest blocks are the best guess.
-fn heights_around(scan: &Scan<'_>) -> [Height; 2] {
+/// so these can be far apart. If it names none, what it has lost may be of any age.
+fn heights_around(scan: &Scan<'_>) -> [RangeInclusive<Height>; 2] {
     let keys = scan.records.iter().map(|found| found.header.key);
     let heights = keys.filter(|key| matches!(key.kind, Kind::Block | Kind::Execution));
-    let heights = heights.map(|key| key.number());
-    [heights.clone().min(), heights.max()].map(|height| Height(height.unwrap_or(u64::MAX)))
+    let heights = heights.map(|key| Height(key.number()));
+    [heights.clone().min(), heights.max()].map(|it| it.map_or(ALL_HEIGHTS, |it| it..=it))
 }

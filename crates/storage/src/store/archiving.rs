@@ -1,7 +1,15 @@
 //! The archive: filling it, and taking it up again after a wipe.
 
-use super::Store;
-use crate::{Checkpoint, Error};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidewater_protocol::{Block, BlockResults};
+
+use super::{Store, batches};
+use crate::log::Stamp;
+use crate::record::FolderKey;
+use crate::volume::Volume;
+use crate::{Checkpoint, DamageNotes, Disk, Error};
 
 impl Store {
     /// Moves one old segment to the archive if one is due, and says whether one was.
@@ -19,6 +27,34 @@ impl Store {
     /// archive too.
     pub fn archive_index(&self) -> Result<bool, Error> {
         self.log.archive_index()
+    }
+
+    /// Keeps in the data folder what a start from the snapshot after `head` would replay, so that
+    /// it needs no archive (W12). `recent` are the blocks of the batch lifetime up to there.
+    pub fn keep_for_replay(&self, head: &BlockResults, recent: &[Arc<Block>]) {
+        let spent: BTreeSet<_> = recent.iter().flat_map(|block| batches::keys_in(block)).collect();
+        self.log.keep_for_replay((head.height, head.timestamp), |key| spent.contains(key));
+    }
+
+    /// Whether a newer snapshot would let segments go that are due for the archive.
+    pub fn is_waiting_for_a_snapshot(&self) -> bool {
+        self.log.is_held_for_replay()
+    }
+
+    /// Whether the archive was last seen to be another than the one that holds the old history,
+    /// as when its mount is missing (W11).
+    pub fn is_archive_missing(&self) -> bool {
+        self.log.is_history_stranded()
+    }
+
+    /// Gives up an archive that is lost for good, so that the next start uses whichever it is
+    /// given. All history is then checked, and fetched from peers where it is lacking.
+    ///
+    /// This makes only an empty file that nobody opens, so any user may do it.
+    pub fn replace_archive(disk: Arc<dyn Disk>) -> Result<(), Error> {
+        let volume = Volume::new(disk, FolderKey { secret: [0; 32], salt: 0 });
+        DamageNotes::load(volume.clone())?.add_everywhere()?;
+        Stamp::forget(&volume)
     }
 
     /// Frees every thread that is waiting for the archive, permanently, so that a validator can

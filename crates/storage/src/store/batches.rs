@@ -1,10 +1,10 @@
 //! Batches, by digest.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Height, Timestamp};
+use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Block, Height, Timestamp};
 
 use super::chain::intact;
 use super::{Store, decode};
@@ -17,6 +17,10 @@ const HEADER_PREFIX_BYTES: u32 = 128;
 
 fn key(digest: BatchDigest) -> Key {
     Key::numbered_with(Kind::Batch, digest.expiry().0, &digest.0)
+}
+
+pub(super) fn keys_in(block: &Block) -> impl Iterator<Item = Key> {
+    block.certificates().iter().map(|certificate| key(certificate.statement.digest()))
 }
 
 impl Store {
@@ -60,53 +64,30 @@ impl Store {
         self.log.stage(Record::encoding(Key { kind: Kind::Release, ..key(digest) }, &location))
     }
 
-    /// The stored batches that no block up to `height` names, in the order of their expiry,
-    /// but for those that expired over `max_lifetime` before that block.
+    /// The stored batches that are in force at `time` or later and that `recent` does not name, in
+    /// the order of their expiry. `recent` are the last executed blocks, oldest first.
     ///
-    /// A batch that a missing or damaged block could have named is left out: to forget an
-    /// uncommitted batch only wastes its space, while to release a committed one loses data.
+    /// A batch that an earlier block could have named is left out: to forget an uncommitted batch
+    /// only wastes its space, while to release a committed one loses data.
     pub fn uncommitted_batches(
         &self,
-        height: Height,
-        max_lifetime: Duration,
+        recent: &[Arc<Block>],
+        time: Timestamp,
     ) -> Result<Vec<BatchHeader>, Error> {
-        let Some(recent) = self.recently_committed(height, max_lifetime)? else {
-            return Ok(Vec::new());
-        };
-        let first = Key::numbered(Kind::Batch, (recent.newest - max_lifetime).0);
-        let last = Key { kind: Kind::Batch, name: [u8::MAX; 40] };
+        let committed: BTreeSet<Key> = recent.iter().flat_map(|block| keys_in(block)).collect();
+        let oldest = recent.first().filter(|block| block.height() > Height(1));
+        let complete_from = oldest.map_or(Timestamp(0), |block| block.timestamp());
+        let in_force = Key::numbered(Kind::Batch, time.0)..=Key::last_of(Kind::Batch);
         let mut headers = Vec::new();
-        for entry in self.log.own_entries(first..=last)? {
-            if !recent.batches.contains(&entry.key)
+        for entry in self.log.own_entries(in_force)? {
+            if !committed.contains(&entry.key)
                 && let Some(header) = self.header_behind(entry)?
-                && header.not_before >= recent.complete_from
+                && header.not_before >= complete_from
             {
                 headers.push(header);
             }
         }
         Ok(headers)
-    }
-
-    /// Walks back from `height` over every block that could name a batch of interest.
-    fn recently_committed(
-        &self,
-        height: Height,
-        max_lifetime: Duration,
-    ) -> Result<Option<RecentlyCommitted>, Error> {
-        let mut recent = RecentlyCommitted::default();
-        for walked in (1..=height.0).rev().map(Height) {
-            let Some(block) = intact(self.block(walked))? else {
-                return Ok((walked < height).then_some(recent));
-            };
-            let named = block.certificates().iter();
-            recent.batches.extend(named.map(|certificate| key(certificate.statement.digest())));
-            recent.newest = recent.newest.max(block.timestamp());
-            recent.complete_from = block.timestamp();
-            if block.timestamp() < recent.newest - 2 * max_lifetime {
-                return Ok(Some(recent));
-            }
-        }
-        Ok(Some(RecentlyCommitted { complete_from: Timestamp(0), ..recent }))
     }
 
     /// Reads a batch's header without its payload. The digest in the key stands in for the
@@ -118,12 +99,4 @@ impl Store {
         let header = prefix.and_then(|bytes| BatchHeader::deserialize(&mut &*bytes).ok());
         Ok(header.filter(|header| key(header.digest()) == entry.key))
     }
-}
-
-#[derive(Default)]
-struct RecentlyCommitted {
-    /// Every batch named by a block from `complete_from` to `newest`.
-    batches: BTreeSet<Key>,
-    complete_from: Timestamp,
-    newest: Timestamp,
 }

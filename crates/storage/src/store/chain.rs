@@ -132,10 +132,11 @@ impl Store {
         Ok(self.at(Key::numbered(Kind::Results, height.0))?.map(Verified::assume))
     }
 
-    /// The signed results of those of `blocks` that have any.
+    /// The signed results of those of `blocks` that have any. They can be signed again, so damaged
+    /// ones count as absent.
     pub fn results_of(&self, blocks: &[Arc<Block>]) -> Result<Vec<CertifiedResults>, Error> {
         let results = blocks.iter().map(|it| self.at(Key::numbered(Kind::Results, it.height().0)));
-        results.filter_map(Result::transpose).collect()
+        results.map(intact).filter_map(Result::transpose).collect()
     }
 
     /// Stages the ledger's own record of executing the block at `height`.
@@ -147,6 +148,13 @@ impl Store {
     pub fn execution(&self, height: Height) -> Result<Option<Vec<u8>>, Error> {
         let record = self.log.get(Key::numbered(Kind::Execution, height.0))?;
         Ok(record.map(|record| Arc::unwrap_or_clone(record).body))
+    }
+
+    /// Whether the block at `height` and the ledger's record for it were stored. Neither is read.
+    pub fn has_executed(&self, height: Height) -> Result<bool, Error> {
+        let has = |key| self.log.last_key(key..=key).map(|found| found.is_some());
+        Ok(has(self.key_in_log(Kind::Block, height))?
+            && has(Key::numbered(Kind::Execution, height.0))?)
     }
 
     /// The greatest height up to `at_most` for which the ledger has a record.

@@ -16,15 +16,12 @@ use crate::record::{Key, Kind, Record};
 const REACH_POSITIONS: u64 = 1 << 20;
 const REACH_TIME: Duration = Duration::from_secs(60);
 
-fn key(kind: Kind, number: u64, height: Height) -> Key {
-    Key::numbered_with(kind, number, &height.0.to_be_bytes())
-}
-
 impl Store {
     /// Stages the marks of an executed block.
     pub fn put_marks(&self, results: &BlockResults) -> Result<(), Error> {
-        let put =
-            |kind, number| self.log.stage(Record::new(key(kind, number, results.height), vec![]));
+        let put = |kind, number| {
+            self.log.stage(Record::new(Key::mark(kind, number, results.height), vec![]))
+        };
         if results.entry_count > 0 {
             put(Kind::PositionMark, results.first_position.0)?;
         }
@@ -33,17 +30,15 @@ impl Store {
 
     /// The block that probably holds the entry at `position`.
     pub fn block_holding(&self, position: Position) -> Result<Option<Height>, Error> {
-        self.last_mark(Kind::PositionMark, position.0.saturating_sub(REACH_POSITIONS), position.0)
+        self.log.last_mark(
+            Kind::PositionMark,
+            position.0.saturating_sub(REACH_POSITIONS),
+            position.0,
+        )
     }
 
     /// The block that is probably the last before `time`.
     pub fn block_before(&self, time: Timestamp) -> Result<Option<Height>, Error> {
-        self.last_mark(Kind::TimeMark, (time - REACH_TIME).0, time.0.saturating_sub(1))
-    }
-
-    fn last_mark(&self, kind: Kind, first: u64, last: u64) -> Result<Option<Height>, Error> {
-        let found =
-            self.log.last_key(key(kind, first, Height(0))..=key(kind, last, Height(u64::MAX)))?;
-        Ok(found.map(|key| Height(u64::from_be_bytes(std::array::from_fn(|at| key.name[8 + at])))))
+        self.log.last_mark(Kind::TimeMark, (time - REACH_TIME).0, time.0.saturating_sub(1))
     }
 }

@@ -63,8 +63,8 @@ impl Store {
         self.recovery
     }
 
-    /// The damage that is still to be checked. The store itself notes only the records that
-    /// indexing has had to step over, since no read will ever call those damaged.
+    /// The damage that is still to be checked. The store itself notes every block, execution record
+    /// and batch that a read finds damaged, and what indexing has had to step over.
     pub fn damage(&self) -> &DamageNotes {
         self.log.damage()
     }

@@ -102,23 +102,19 @@ fn an_id_is_absent_only_where_an_intact_page_says_so() {
 
 #[test]
 fn uncommitted_batches_leave_out_the_committed_the_released_and_the_doubtful() {
-    let lifetime = NETWORK.committee.parameters().max_batch_lifetime();
     let late = batch_with(3, START + Duration::from_secs(2), 10);
     let [committed, released, waiting] = [0, 1, 2].map(batch);
     let blocks = chain(&[&[], std::slice::from_ref(&committed), &[]]);
-    let uncommitted = |blocks: &[Arc<Block>], height| {
-        let store = open(&MemoryDisk::new(0));
-        store.write_batches(&[&committed, &released, &waiting, &late].map(Batch::clone)).unwrap();
-        store.put_commit(&NETWORK.commit(blocks)).unwrap();
-        store.release(released.digest()).unwrap();
-        store.sync().unwrap();
-        store.uncommitted_batches(Height(height), lifetime).unwrap()
-    };
-    assert_eq!(uncommitted(&blocks, 3), [*waiting.header(), *late.header()]);
-    assert_eq!(uncommitted(&blocks, 1).len(), 3);
-    assert_eq!(uncommitted(&blocks, 0).len(), 3);
-    assert_eq!(uncommitted(&blocks[2..], 3), [*late.header()], "a missing block may name the rest");
-    assert_eq!(uncommitted(&blocks[..1], 3), []);
+    let store = open(&MemoryDisk::new(0));
+    store.write_batches(&[&committed, &released, &waiting, &late].map(Batch::clone)).unwrap();
+    store.release(released.digest()).unwrap();
+    store.sync().unwrap();
+    let uncommitted = |recent: &[Arc<Block>]| store.uncommitted_batches(recent, START).unwrap();
+    assert_eq!(uncommitted(&blocks), [*waiting.header(), *late.header()]);
+    assert_eq!(uncommitted(&blocks[..1]).len(), 3);
+    assert_eq!(uncommitted(&[]).len(), 3);
+    assert_eq!(uncommitted(&blocks[2..]), [*late.header()], "an earlier block may name the rest");
+    assert_eq!(store.uncommitted_batches(&[], late.header().expiry).unwrap(), [*late.header()]);
 }
 
 #[test]

@@ -115,3 +115,27 @@ fn readers_miss_nothing_while_other_threads_write_and_merge() {
         }
     });
 }
+
+#[test]
+fn a_folder_that_is_opened_to_read_is_recovered_in_memory_and_not_changed() {
+    let folder = folder();
+    let path = folder.path();
+    let batches = fill(&open_as(path, IDENTITY).unwrap(), 80);
+    let names = || files(&Folder::open(path).unwrap(), "");
+    let runs = names().into_iter().filter(|name| name.starts_with("index-"));
+    runs.for_each(|run| std::fs::remove_file(path.join(run)).unwrap());
+    std::fs::write(path.join("snapshot-1.draft"), "unfinished").unwrap();
+    let newest = path.join(names().iter().rfind(|name| name.starts_with("segment-")).unwrap());
+    std::fs::write(&newest, [std::fs::read(&newest).unwrap(), b"torn".into()].concat()).unwrap();
+
+    let contents =
+        || Vec::from_iter(names().iter().map(|it| std::fs::read(path.join(it)).unwrap()));
+    let before = contents();
+    let disk = Arc::new(Folder::open_to_read(path).unwrap());
+    let store = Store::open(disk, IDENTITY, options()).unwrap();
+    settle(&store);
+    assert_eq!(store.recovery().torn_bytes, 4);
+    assert_holds(&store, &batches);
+    drop(store);
+    assert!(contents() == before);
+}

@@ -8,6 +8,7 @@
 //! are taken only if their hashes lead to the block that a handover names (H5).
 
 mod ancestors;
+mod own_log;
 mod requester;
 mod server;
 
@@ -19,6 +20,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{Block, Commit, Committee, Height, ValidatorIndex, Verified};
 
 pub(crate) use ancestors::AncestorFetcher;
+pub(crate) use own_log::OwnLogReader;
 pub(crate) use requester::Requester;
 pub(crate) use server::Server;
 

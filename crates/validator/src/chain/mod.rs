@@ -83,6 +83,8 @@ pub(crate) struct Chain {
     synced: Height,
     /// How many at the front of `unwritten` the disk has been given.
     writing: usize,
+    /// Whether the last write of a commit failed.
+    is_refused: bool,
     /// After a failure, nothing is started until this time.
     paused_until: Option<Timestamp>,
     /// The weight of `unexecuted` and `unwritten` together.
@@ -110,6 +112,7 @@ impl Chain {
             unwritten: VecDeque::new(),
             synced: executed.height,
             writing: 0,
+            is_refused: false,
             paused_until: None,
             backlog: 0,
         };
@@ -134,6 +137,10 @@ impl Chain {
 
     pub fn is_synced(&self) -> bool {
         self.unwritten.is_empty()
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.is_refused
     }
 
     pub fn unexecuted(&self) -> impl Iterator<Item = &Arc<Block>> {
@@ -217,6 +224,7 @@ impl Chain {
             if oldest.is_none_or(|oldest| oldest.height != height) {
                 continue; // A repair of an older commit, or one that followed a failure.
             }
+            self.is_refused = !written.synced;
             if written.synced {
                 self.backlog -= self.unwritten.pop_front().expect("it was just looked at").weight;
                 self.synced = height;

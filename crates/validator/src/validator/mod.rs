@@ -32,6 +32,7 @@ pub struct Validator {
     early_commits: EarlyCommits,
     catch_up: catch_up::Requester,
     ancestors: catch_up::AncestorFetcher,
+    own_log: catch_up::OwnLogReader,
     chain_server: catch_up::Server,
     results: results::Collector,
     results_server: results::Server,
@@ -75,6 +76,7 @@ impl Machine for Validator {
         let ordering = self.ordering.as_ref().map_or(Timestamp::NEVER, Ordering::next_wake);
         if_room(self.has_room(), ordering.min(self.catch_up.next_wake()))
             .min(if_room(self.chain.has_room(), self.ancestors.next_wake()))
+            .min(if_room(self.chain.has_room(), self.own_log.next_wake()))
             .min(self.dissemination.next_wake())
             .min(self.chain.next_wake())
             .min(self.chain_server.next_wake())
@@ -245,6 +247,10 @@ impl Validator {
             Loaded::OwnBatch(_, Some(batch)) => {
                 self.dissemination.on_loaded(now, batch, &mut self.from_dissemination);
             }
+            Loaded::OwnLog(log) => {
+                self.own_log.on_loaded(now, log.as_deref());
+                log.into_iter().for_each(|log| self.on_own_log(now, *log, actions));
+            }
             Loaded::Batches { peer, digests, batches } => {
                 self.dissemination.on_served(
                     now,
@@ -293,6 +299,8 @@ impl Validator {
 
     fn on_missing(&mut self, now: Timestamp, missing: Missing, actions: &mut Vec<Action>) {
         match missing {
+            // There is nobody to ask. The executor tries again, in case the error passes.
+            Missing::Batch(_) if self.ordering.is_some() && self.committee.size() == 1 => {}
             Missing::Batch(certificate) => {
                 self.dissemination.on_lost(now, &certificate, &mut self.from_dissemination);
             }
@@ -319,6 +327,7 @@ impl Validator {
         }
         if self.chain.has_room() {
             self.ancestors.tick(now, self.chain.committed().height, actions);
+            self.own_log.tick(now, self.chain.executed().height, actions);
         }
         self.chain_server.tick(now, actions);
         self.results.tick(now, actions);

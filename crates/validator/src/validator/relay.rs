@@ -7,7 +7,7 @@ use tidewater_ordering as ordering;
 use tidewater_protocol::{Block, Commit, Lane, Timestamp, Verified, codec};
 
 use super::Validator;
-use crate::{Action, Event, Evidence, Job, Message, Read, VotingRecord, Write};
+use crate::{Action, Event, Evidence, Job, Message, OwnLog, Read, VotingRecord, Write};
 
 impl Validator {
     /// Passes work from part to part until only the outside world has any left.
@@ -31,7 +31,8 @@ impl Validator {
         let is_caught_up = self.vitals.readiness().is_caught_up();
         self.joiner.observe(self.chain.executed(), is_caught_up);
         self.wholeness.turn.advance(now, self.committee.quorum(), actions);
-        self.wholeness.review(now, is_caught_up, actions);
+        // Final blocks that the disk has refused are lost with this process, so they are no copy.
+        self.wholeness.review(now, is_caught_up && !self.chain.is_refused(), actions);
         self.handover.advance(now, self.chain.synced(), actions);
         let heights = (self.certified_height(), self.chain.executed().height);
         self.read_index.advance(now, heights, actions);
@@ -140,6 +141,19 @@ impl Validator {
         if commit.blocks.first().is_some_and(|first| first.height() == next) {
             self.on_commit(now, Verified::assume(commit), actions);
         }
+    }
+
+    /// Takes what is new in a stretch of our own log, and spares its batches a fetch.
+    pub(super) fn on_own_log(&mut self, now: Timestamp, log: OwnLog, actions: &mut Vec<Action>) {
+        let OwnLog { mut blocks, proof, batches } = log;
+        if let Some(proof) = proof {
+            self.adopt(now, Verified::assume(Commit { blocks, proof }), actions);
+        } else {
+            blocks.retain(|block| block.height() > self.chain.committed().height);
+            self.on_ended_blocks(now, &blocks, actions);
+        }
+        self.settle(now, actions);
+        self.dissemination.on_found(now, &batches, &mut self.from_dissemination);
     }
 
     fn on_commit(&mut self, now: Timestamp, commit: Verified<Commit>, actions: &mut Vec<Action>) {

@@ -46,6 +46,7 @@ impl Validator {
             early_commits: EarlyCommits::default(),
             catch_up: catch_up::Requester::new(&committee, me),
             ancestors: catch_up::AncestorFetcher::new(&committee, me, last_blocks, committed),
+            own_log: catch_up::OwnLogReader::new(restored.is_partial),
             chain_server: catch_up::Server::new(),
             joiner: history::Joiner::new(committee.clone(), me, config.join_lead, executed, now),
             records: history::RecordFetcher::new(&committee, me),

@@ -1,0 +1,33 @@
+//! `tidewater replace-archive`.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use serde_json::json;
+use tidewater_node::NodeConfig;
+use tidewater_storage::{Folder, Identity, Store};
+
+use crate::output::{Ending, Output};
+
+#[derive(Args)]
+pub struct ReplaceArchive {
+    /// The settings of the validator, which must be stopped.
+    #[arg(long, env = "TIDEWATER_CONFIG", default_value = "node.toml", value_name = "FILE")]
+    config: PathBuf,
+}
+
+impl ReplaceArchive {
+    pub fn run(self, output: Output) -> anyhow::Result<Ending> {
+        let data = NodeConfig::read(&self.config)?.data;
+        ensure!(data.is_dir(), "there is no folder {}", data.display());
+        let folder = Folder::open(&data)?;
+        Identity::of(&folder)?
+            .with_context(|| format!("{} is not a data folder", data.display()))?;
+        Store::replace_archive(Arc::new(folder))?;
+        let text = "At its next start the validator uses the archive that it finds. It checks all \
+                    history, and fetches from its peers what is lacking.";
+        output.show(&json!({ "status": "replaced" }), text).map(|()| Ending::Success)
+    }
+}

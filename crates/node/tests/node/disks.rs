@@ -1,0 +1,128 @@
+//! Disks and archives that fail, and what a validator then says of its history.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tidewater_client::Lookup;
+use tidewater_lab_disk::{Controls, FaultyDisk};
+use tidewater_node::Hooks;
+use tidewater_protocol::Transfer;
+
+use crate::harness::{Testnet, wait_until};
+
+fn hooks(controls: &Controls) -> Hooks {
+    let switches = controls.clone();
+    let disk = Box::new(move |disk, _: &_, _: &_| Arc::new(FaultyDisk::new(disk, &switches)) as _);
+    Hooks { disk, ..Hooks::default() }
+}
+
+/// Those in `folder` whose names begin with `prefix`, in order.
+fn files(folder: &Path, prefix: &str) -> Vec<PathBuf> {
+    let all = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap());
+    let wanted = all.filter(|entry| entry.file_name().to_string_lossy().starts_with(prefix));
+    let mut paths = Vec::from_iter(wanted.map(|entry| entry.path()));
+    paths.sort();
+    paths
+}
+
+fn is_settled(testnet: &Testnet, index: usize, transfer: &Transfer) -> bool {
+    let lookup = testnet.ask(index, async |it| it.transfer(transfer.id()).await);
+    matches!(lookup, Ok(Lookup::Settled(..)))
+}
+
+#[test]
+fn c7_a_validator_whose_disk_refuses_commits_is_no_copy() {
+    let (mut testnet, controls) = (Testnet::write(4), Controls::default());
+    testnet.start(3, hooks(&controls));
+    testnet.start_the_rest();
+    wait_until("all are whole", || testnet.admin(0, "/safe-to-stop").0 == 200);
+    // Under half of the reserve, so commits are refused and votes are not.
+    controls.set_space_left(Some(100 << 20));
+    wait_until("nobody counts on it", || testnet.admin(0, "/safe-to-stop").0 == 503);
+    controls.set_space_left(None);
+    wait_until("it counts again", || testnet.admin(0, "/safe-to-stop").0 == 200);
+}
+
+#[test]
+fn w10_damage_that_an_auditor_meets_is_repaired() {
+    let mut testnet = Testnet::write(4);
+    testnet.configs[3].snapshots.interval_mb = std::num::NonZeroU32::MIN;
+    testnet.start_the_rest();
+    let early = testnet.transfer();
+    let paid_at = testnet.pay(3, &early).unwrap().results.statement.results.height;
+    let data = testnet.configs[3].data.clone();
+    let passed = data.join(format!("snapshot-{:020}", paid_at.0));
+    wait_until("no start would read it", || {
+        _ = testnet.pay(3, &testnet.transfer());
+        let snapshots = files(&data, "snapshot-");
+        snapshots.len() > 1 && snapshots[0] > passed
+    });
+    let page = testnet.ask(3, async |it| it.blocks(paid_at).await.unwrap());
+    let named = page.blocks[0].certificates().iter();
+    let digests = Vec::from_iter(named.map(|it| it.statement.digest()));
+
+    testnet.stop(3);
+    let segment = files(&data, "segment-").remove(0);
+    let (mut bytes, wanted) = (fs::read(&segment).unwrap(), early.bytes());
+    let at = bytes.windows(wanted.len()).position(|it| it == &wanted[..]).unwrap();
+    bytes[at + 20] ^= 1;
+    fs::write(&segment, bytes).unwrap();
+    testnet.start_the_rest();
+    let read = || testnet.ask(3, async |it| it.batches(&digests).await);
+    assert!(read().unwrap_err().to_string().contains("damaged"));
+    wait_until("it is repaired", || read().is_ok());
+}
+
+/// A validator without peers, which has archived the segment with this transfer and has stopped.
+fn alone_with_an_archive() -> (Testnet, Transfer, PathBuf) {
+    let mut testnet = Testnet::write(1);
+    (testnet.configs[0].archive.segment_kib, testnet.configs[0].archive.local_segments) = (4, 1);
+    testnet.start_the_rest();
+    let (early, data) = (testnet.transfer(), testnet.configs[0].data.clone());
+    testnet.pay(0, &early).unwrap();
+    let newest = files(&data, "segment-").pop().unwrap();
+    wait_until("it is archived", || {
+        testnet.pay(0, &testnet.transfer()).is_ok() && !newest.exists()
+    });
+    testnet.stop(0);
+    let archive = PathBuf::from(&testnet.configs[0].archive.location);
+    (testnet, early, archive)
+}
+
+fn mount(archive: &Path) {
+    fs::remove_dir(archive).expect("nothing lies under the mount point");
+    fs::rename(archive.with_extension("volume"), archive).unwrap();
+}
+
+#[test]
+fn w11_a_validator_that_starts_before_its_archive_is_mounted_works_and_hides_nothing() {
+    let (mut testnet, early, archive) = alone_with_an_archive();
+    fs::rename(&archive, archive.with_extension("volume")).unwrap();
+    testnet.start_the_rest();
+    wait_until("it has tried to archive", || {
+        testnet.pay(0, &testnet.transfer()).unwrap();
+        testnet.metric(0, "tidewater_archive_failures_total") > Some(7.0)
+    });
+    wait_until("it says that it is not whole", || testnet.admin(0, "/whole").0 == 503);
+
+    mount(&archive);
+    wait_until("it is whole", || testnet.admin(0, "/whole").0 == 200);
+    assert!(is_settled(&testnet, 0, &early));
+}
+
+#[test]
+fn w5_a_lone_validator_without_a_snapshot_replays_its_archive_once_that_is_there() {
+    let (mut testnet, early, archive) = alone_with_an_archive();
+    files(&testnet.configs[0].data, "snapshot-").iter().for_each(|it| fs::remove_file(it).unwrap());
+    fs::rename(&archive, archive.with_extension("volume")).unwrap();
+    testnet.start(0, Hooks::default());
+    wait_until("it has missed it", || {
+        testnet.metric(0, "tidewater_archive_failures_total") > Some(0.0)
+    });
+
+    mount(&archive);
+    testnet.wait_for_readiness(0, "ready");
+    testnet.pay(0, &testnet.transfer()).unwrap();
+    wait_until("it can be read", || is_settled(&testnet, 0, &early));
+}

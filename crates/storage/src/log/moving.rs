@@ -1,0 +1,167 @@
+//! Moving segments to the archive. None leaves before a true copy of it is there (W6).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_protocol::{Height, Timestamp};
+
+use super::Log;
+use super::segments::FILE_PREFIX;
+use crate::index::{KeyRanges, Run};
+use crate::record::{Key, Kind, Location};
+use crate::record_file::RecordFile;
+use crate::{Archive, Error};
+
+#[derive(Default)]
+pub struct Moving {
+    /// The segments that are on their way now.
+    under_way: BTreeSet<u64>,
+    /// Those that wait for a scrub, each with the records that could not be read.
+    held: BTreeMap<u64, BTreeSet<Key>>,
+    /// The oldest segment that a start would replay.
+    replayed_from: Option<u64>,
+    /// Whether any segment has stayed for that reason alone, since the last snapshot.
+    is_held_for_replay: bool,
+}
+
+impl Log {
+    pub fn is_short_of_space(&self) -> bool {
+        self.volume.require_space(4 * self.options.reserve_bytes).is_err()
+    }
+
+    /// Keeps the segments with the blocks above `height`, and with every batch that such a block
+    /// could name, but for those that `is_spent`.
+    pub fn keep_for_replay(
+        &self,
+        (height, timestamp): (Height, Timestamp),
+        is_spent: impl Fn(&Key) -> bool,
+    ) {
+        let from = |kind, number| Key::numbered(kind, number)..=Key::last_of(kind);
+        let oldest = || {
+            let mut oldest = self.state.read().index.open_segment();
+            for keys in [from(Kind::Block, height.next().0), from(Kind::Batch, timestamp.0)] {
+                let needed = self.own_entries(keys)?.into_iter().filter(|it| !is_spent(&it.key));
+                oldest = needed.filter_map(|it| it.location).fold(oldest, |a, b| a.min(b.segment));
+            }
+            Ok::<_, Error>(oldest)
+        };
+        // Without a snapshot a start replays everything, and there is no need to list that.
+        let oldest = if height == Height(0) { 0 } else { oldest().unwrap_or(0) };
+        let mut moving = self.moving.lock();
+        (moving.replayed_from, moving.is_held_for_replay) = (Some(oldest), false);
+    }
+
+    pub fn is_held_for_replay(&self) -> bool {
+        self.moving.lock().is_held_for_replay
+    }
+
+    /// Moves the oldest local segment that is due and that no other thread is moving.
+    pub fn archive_one_segment(&self) -> Result<bool, Error> {
+        let Some(archive) = &self.options.archive else { return Ok(false) };
+        let mut moving = self.moving.lock();
+        let due = self.due_segments(&mut moving)?;
+        let is_free = |segment: &u64| {
+            self.state.read().index.run_for(*segment).is_some()
+                && !moving.under_way.contains(segment)
+                && (!moving.held.contains_key(segment) || self.damage.is_empty())
+        };
+        let Some(segment) = due.into_iter().find(is_free) else { return Ok(false) };
+        moving.under_way.insert(segment);
+        drop(moving);
+        let moved = self.move_segment(archive.as_ref(), segment);
+        self.moving.lock().under_way.remove(&segment);
+        moved.map(|()| true)
+    }
+
+    /// When the disk is nearly full, every segment but the newest is due. Those that a start would
+    /// replay stay, unless they are what keeps the disk too full for the next snapshot (W12).
+    fn due_segments(&self, moving: &mut Moving) -> Result<Vec<u64>, Error> {
+        let keep = if self.is_short_of_space() { 1 } else { self.options.local_segments.max(1) };
+        let mut due = self.volume.list_numbered(FILE_PREFIX)?;
+        due.truncate(due.len().saturating_sub(keep as usize));
+        let first_replayed =
+            due.partition_point(|&it| it < moving.replayed_from.unwrap_or(u64::MAX));
+        moving.is_held_for_replay = first_replayed < due.len();
+        if first_replayed > 0 || !self.would_end_a_full_disk(&due)? {
+            due.truncate(first_replayed);
+        }
+        Ok(due)
+    }
+
+    fn would_end_a_full_disk(&self, segments: &[u64]) -> Result<bool, Error> {
+        let mut lacking = self.options.reserve_bytes.saturating_sub(self.volume.available_bytes()?);
+        let mut segments = segments.iter();
+        while lacking > 0
+            && let Some(&segment) = segments.next()
+        {
+            let file = self.segments.local(segment)?;
+            lacking = lacking.saturating_sub(file.map_or(Ok(0), |file| file.size_bytes())?);
+            if lacking == 0 {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn move_segment(&self, archive: &dyn Archive, segment: u64) -> Result<(), Error> {
+        let Some(file) = self.segments.local(segment)? else { return Ok(()) };
+        let run = self.state.read().index.run_for(segment).cloned();
+        let run = run.ok_or_else(|| Error::Unavailable("the index is being rebuilt".into()))?;
+        let bytes = file.read_all_but_bad_sectors()?;
+        let unreadable = self.unreadable_in(segment, &run, &file, &bytes)?;
+        if let Some((_, offset)) = unreadable.first() {
+            let keys = unreadable.iter().map(|(key, _)| *key).collect();
+            if self.must_hold(segment, &run, keys)? {
+                return Err(Error::damaged(file.name(), *offset));
+            }
+        }
+        self.stamp.put(archive, &self.volume.key().object_name(file.name()), bytes)?;
+        self.moving.lock().held.remove(&segment);
+        self.segments.remove(segment)
+    }
+
+    /// The records that the index expects of a segment and that `bytes` lacks, with their offsets.
+    fn unreadable_in(
+        &self,
+        segment: u64,
+        run: &Run,
+        file: &RecordFile,
+        bytes: &[u8],
+    ) -> Result<Vec<(Key, u64)>, Error> {
+        let mut unreadable = Vec::new();
+        for page in run.pages() {
+            if let Err(Error::Damaged { .. }) = page {
+                self.drop_run(&mut self.upkeep.lock(), run.name())?;
+            }
+            for entry in page? {
+                let Some(location) = entry.location.filter(|it| it.segment == segment) else {
+                    continue;
+                };
+                let Location { extent, .. } = location;
+                // A record that has been released or written again is no loss.
+                if !file.seal().is_intact(bytes, extent)
+                    && self.locate_own(entry.key)? == Some(location)
+                {
+                    unreadable.push((entry.key, extent.offset));
+                }
+            }
+        }
+        Ok(unreadable)
+    }
+
+    /// Notes the damage, and says whether the segment must stay until a scrub has ended.
+    ///
+    /// The error may pass, and otherwise the scrub repairs all that history needs. What is still
+    /// unreadable after that is of no use, such as an uncommitted batch. An execution record is
+    /// always of use, so it shows that the disk has failed once more.
+    fn must_hold(&self, segment: u64, run: &Run, keys: BTreeSet<Key>) -> Result<bool, Error> {
+        if !self.note_keys(&KeyRanges::of(&keys)) {
+            self.note_keys(&run.summary.keys);
+        }
+        self.damage.save()?;
+        let held = &mut self.moving.lock().held;
+        let is_left_over = held.get(&segment).is_some_and(|before| keys.is_subset(before))
+            && keys.iter().all(|key| key.kind != Kind::Execution);
+        held.insert(segment, keys);
+        Ok(!is_left_over)
+    }
+}

@@ -1,0 +1,98 @@
+//! Turning damage that a read has met into a note of the blocks that it may have harmed (W10).
+//!
+//! Blocks, execution records and batches are noted here, whoever reads them. The other records can
+//! be made again, and only the replica knows whether they have to be.
+
+use std::num::NonZeroUsize;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use lru::LruCache;
+use parking_lot::Mutex;
+use tidewater_protocol::{Height, Timestamp};
+
+use super::Log;
+use crate::Error;
+use crate::index::KeyRanges;
+use crate::record::{Key, Kind};
+
+/// No epoch lets a batch live longer, so its block is at most this much older than its expiry.
+const LONGEST_LIFETIME: Duration = Duration::from_secs(300);
+/// No more blocks than this come in that time.
+const MOST_BLOCKS_IN_A_LIFETIME: u64 = 300_000;
+const REMEMBERED: NonZeroUsize = NonZeroUsize::new(1_024).unwrap();
+
+/// The damage that was noted lately: a file, and an offset unless the loss may be wider.
+///
+/// No scrub repairs a batch that was never committed, nor a lost index page for a batch that never
+/// existed. A peer that keeps asking for one must not keep this validator from being whole.
+pub struct Noted(Mutex<LruCache<(String, Option<u64>), ()>>);
+
+impl Default for Noted {
+    fn default() -> Self {
+        Self(Mutex::new(LruCache::sparse(REMEMBERED)))
+    }
+}
+
+impl Noted {
+    fn is_new(&self, file: &str, offset: Option<u64>) -> bool {
+        self.0.lock().put((file.into(), offset), ()).is_none()
+    }
+}
+
+/// What a read has run into.
+pub(super) struct Loss {
+    pub key: Key,
+    pub is_archived: bool,
+    /// Unless only the record's body is harmed: all the keys that may have gone with it.
+    pub neighbours: Option<KeyRanges>,
+}
+
+impl Loss {
+    /// A local run is rebuilt, so only one in the archive can be lost.
+    pub fn in_the_index(key: Key, neighbours: KeyRanges) -> Self {
+        Self { key, is_archived: true, neighbours: Some(neighbours) }
+    }
+}
+
+impl Log {
+    pub(super) fn note(&self, error: &Error, Loss { key, is_archived, neighbours }: Loss) {
+        let &Error::Damaged { ref file, offset } = error else { return };
+        if !matches!(key.kind, Kind::Block | Kind::Execution | Kind::Batch) {
+            return;
+        }
+        // What a mount that is late seems to lack is not lost.
+        if is_archived && neighbours.is_some() && self.stamp.turns_out_missing() {
+            return;
+        }
+        if self.damage.is_empty() {
+            tracing::warn!(%error, "found damage on the disk");
+        }
+        if let Some(neighbours) = neighbours.filter(|_| self.noted.is_new(file, None)) {
+            self.note_keys(&neighbours);
+        }
+        if key.kind != Kind::Batch || self.noted.is_new(file, Some(offset)) {
+            self.note_keys(&KeyRanges::of([&key]));
+        }
+    }
+
+    /// Notes the blocks that these records belong to, and says whether any of them tells.
+    pub(super) fn note_keys(&self, keys: &KeyRanges) -> bool {
+        let heights = keys.iter().filter_map(|(kind, first, last)| match kind {
+            Kind::Block | Kind::Execution | Kind::Results => Some(Height(first)..=Height(last)),
+            Kind::Batch => Some(self.blocks_of_batches(Timestamp(first), Timestamp(last))),
+            _ => None,
+        });
+        heights.map(|heights| self.damage.add_between(heights)).count() > 0
+    }
+
+    /// The blocks that may name batches with these expiries. If no mark says, any may.
+    fn blocks_of_batches(&self, first: Timestamp, last: Timestamp) -> RangeInclusive<Height> {
+        let block_at = |time: Timestamp| {
+            self.last_mark(Kind::TimeMark, (time - LONGEST_LIFETIME).0, time.0).ok().flatten()
+        };
+        let lowest = block_at(first - LONGEST_LIFETIME)
+            .or_else(|| block_at(first).map(|height| height - MOST_BLOCKS_IN_A_LIFETIME));
+        lowest.unwrap_or(Height(0))..=block_at(last).unwrap_or(Height(u64::MAX))
+    }
+}

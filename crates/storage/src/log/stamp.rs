@@ -1,0 +1,99 @@
+//! Telling the archive that this data folder has used from any other (W11).
+//!
+//! An empty mount point, or a mistyped bucket, takes objects and gives them back like the real
+//! archive. So the first use puts a small object there, the *stamp*, and the data folder remembers
+//! that it did. Where the stamp is missing, nothing is written and nothing is taken to be lost.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use crate::archive::put_and_compare;
+use crate::volume::Volume;
+use crate::{Archive, Error};
+
+const OBJECT: &str = "stamp";
+/// An empty file in the data folder.
+const FILE: &str = "stamped";
+const MISSING: &str = "the archive is not the one that this data folder has used: mount it, or \
+     correct its location; if it is lost for good, run `tidewater replace-archive`";
+
+pub struct Stamp {
+    volume: Volume,
+    archive: Option<Arc<dyn Archive>>,
+    is_made: AtomicBool,
+    /// What the archive said when it last answered.
+    is_missing: AtomicBool,
+}
+
+impl Stamp {
+    pub fn load(volume: Volume, archive: Option<Arc<dyn Archive>>) -> Result<Self, Error> {
+        let is_made = volume.open(FILE)?.is_some().into();
+        Ok(Self { volume, archive, is_made, is_missing: false.into() })
+    }
+
+    /// Whether a segment that is not in the data folder may be elsewhere.
+    pub fn may_have_archived(&self) -> bool {
+        self.archive.is_some() || self.is_made.load(Ordering::Acquire)
+    }
+
+    pub fn is_missing(&self) -> bool {
+        self.is_missing.load(Ordering::Acquire)
+    }
+
+    /// The same, but unless the stamp is known to be missing, the archive is asked.
+    pub fn turns_out_missing(&self) -> bool {
+        // A reader is waiting, and the archive gives up on a range much sooner.
+        let look = || self.look(|archive, object| archive.get_range(object, 0..1));
+        self.is_missing() || (look().is_err() && self.is_missing())
+    }
+
+    /// Fails unless the archive is the right one, or none has been used yet.
+    pub fn check(&self) -> Result<(), Error> {
+        self.look(|archive, object| archive.get(object))
+    }
+
+    fn look(&self, get: impl Fn(&dyn Archive, &str) -> io::Result<Vec<u8>>) -> Result<(), Error> {
+        if !self.is_made.load(Ordering::Acquire) {
+            return Ok(());
+        }
+        let is_there = match self.archive.as_deref().map(|archive| get(archive, &self.object())) {
+            Some(Ok(_)) => true,
+            Some(Err(error)) if error.kind() != io::ErrorKind::NotFound => {
+                return Err(Error::Unavailable(format!("cannot reach the archive: {error}")));
+            }
+            _ => false,
+        };
+        self.is_missing.store(!is_there, Ordering::Release);
+        if is_there { Ok(()) } else { Err(Error::Unavailable(MISSING.into())) }
+    }
+
+    /// Like [`Self::check`], but at the first use it stamps the archive.
+    pub fn check_or_make(&self, archive: &dyn Archive) -> Result<(), Error> {
+        if self.is_made.load(Ordering::Acquire) {
+            return self.check();
+        }
+        put_and_compare(archive, &self.object(), b"tidewater".into())?;
+        self.volume.create(FILE)?;
+        self.is_made.store(true, Ordering::Release);
+        Ok(())
+    }
+
+    /// Stores an object in the right archive. A mount may come or go at any moment, so the stamp is
+    /// looked for again once the object has read back.
+    pub fn put(&self, archive: &dyn Archive, object: &str, bytes: Vec<u8>) -> Result<(), Error> {
+        self.check_or_make(archive)?;
+        put_and_compare(archive, object, bytes)?;
+        self.check()
+    }
+
+    /// Lets the next use stamp whatever archive it finds.
+    pub fn forget(volume: &Volume) -> Result<(), Error> {
+        volume.remove(FILE)?;
+        volume.sync_names()
+    }
+
+    fn object(&self) -> String {
+        self.volume.key().object_name(OBJECT)
+    }
+}

@@ -1,0 +1,19 @@
+# outages-2, limits-2: a start needed the object store, if the disk had been short of space
+
+**Seen** with 900 MiB free and then a restart of all while the bucket was down: no receipt until it was back. A lone validator never came back.
+
+**Cause.** When space was short every segment but the newest moved, also those that a start replays. A start then took "unavailable" for the end of the log, and
+never looked again. It also read two batch lifetimes of blocks below the snapshot, to tell which batches were committed.
+
+**Fix (W12).**
+
+- A segment stays while it has a block above the newest snapshot, or a batch that such a block could name. If that holds one back, the validator takes a local snapshot (limits-9).
+- Which batches are committed now comes from the snapshot's own blocks.
+- A start that could not load all its blocks reads them from its own log later, until it reaches the end.
+
+Below the reserve those segments go anyway, but only if that gives room for snapshots again. A start after that may still have to wait for the store.
+
+**Tests:** `w12_a_start_needs_no_archive_however_little_stays_in_the_data_folder`, `w5_a_lone_validator_without_a_snapshot_replays_its_archive_once_that_is_there`.
+
+**Cost:** with a small `local_segments`, or little space, a snapshot as often as every 3 s. An uncommitted batch that expired before the snapshot, and
+whose release was lost, now keeps its space.

@@ -1,0 +1,24 @@
+# storage-3, limits-11: old damage was not repaired, and the validator called itself whole again
+
+**Seen** with one changed bit 90,000 blocks back, with a lost object, after a wipe, and when an auditor met the damage.
+
+**Cause.** A reader only set a flag, and the keeper scrubbed the newest 72,000 blocks. Auditors' reads did not even set the flag. A wipe took up
+the archive unread, and nothing else ever read old data.
+
+**Fix (W10).**
+
+- The store notes a damaged block, execution record or batch itself, whoever reads it, and at its own place. For a lost header, object or index page it
+  notes all that the run over it names, since a refill puts old blocks among new ones.
+- A note is now a range of heights. It shrinks as the scrub passes, so a restart loses little.
+- The refill reads an inherited archive before the history is whole.
+- A slow scrub reads all history, on a thread of its own, and saves its place. An archive that is out of reach only delays it.
+
+Noting every failed read had a trap. A scrub never repairs an uncommitted batch, so a peer could keep a validator from being whole by asking for a damaged one.
+The same damage to a batch is therefore noted once.
+
+**Tests:** the replica's `old_damage`, `w10_a_lost_object_is_noted_at_every_height_that_it_held`, `w10_damage_that_an_auditor_meets_is_repaired`.
+
+**Cost:** the files are now `damage-A-B` and `scrubbed-H`. A wiped validator is whole only after reading its whole archive. The slow scrub reads up to 8 MiB a second,
+and a scrub after damage runs at full speed.
+
+**Left:** at the target rate history grows ten times as fast as the slow scrub reads. No validator can know of damage before something has read it.
