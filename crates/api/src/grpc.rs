@@ -36,7 +36,8 @@ impl Tidewater for Grpc {
         request: Request<Streaming<proto::SubmitRequest>>,
     ) -> Reply<Self::SubmitStream> {
         let (service, requests) = open(request);
-        let exchange = Exchange { session: service.session(true), requests, is_open: true };
+        let session = service.session(true).telling_copies_apart();
+        let exchange = Exchange { session, requests, is_open: true };
         let responses = stream::try_unfold(exchange, |mut exchange| async move {
             Ok(exchange.next().await?.map(|response| (response, exchange)))
         });

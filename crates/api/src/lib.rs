@@ -8,6 +8,7 @@ mod access;
 mod backend;
 mod config;
 mod connections;
+mod copies;
 mod error;
 mod grpc;
 mod http;

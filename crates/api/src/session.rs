@@ -13,6 +13,7 @@ use tidewater_rpc::{Answer, MAX_TRANSFERS_PER_REQUEST, Reason, Refusal, Subject}
 use tokio::sync::mpsc;
 
 use crate::access::Call;
+use crate::copies::Copies;
 use crate::error::CallError;
 use crate::{Backend, Caller};
 
@@ -74,6 +75,7 @@ pub(crate) struct Session {
     queue: mpsc::Receiver<Answer>,
     submitted: u64,
     in_flight: usize,
+    copies: Option<Copies>,
 }
 
 impl Session {
@@ -81,7 +83,13 @@ impl Session {
         // Without waiting, an acceptance may come on top of each answer.
         let (answers, queue) = Answers::channel(call.caller(), 2 * call.max_in_flight());
         let answers = Answers { waits_for_receipts, ..answers };
-        Self { backend, call, answers, queue, submitted: 0, in_flight: 0 }
+        Self { backend, call, answers, queue, submitted: 0, in_flight: 0, copies: None }
+    }
+
+    /// For a stream, whose client can match answers to transfers only by their ids.
+    pub fn telling_copies_apart(mut self) -> Self {
+        self.copies = Some(Copies::default());
+        self
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -109,6 +117,9 @@ impl Session {
         }
         self.submitted += submissions.len() as u64;
 
+        if let Some(copies) = &mut self.copies {
+            transfers.iter().for_each(|transfer| copies.add(transfer.id()));
+        }
         let (granted, retry_after) = self.take_quota(&transfers);
         let over_limit = Refusal { reason: Reason::OverLimit, retry_after };
         refusals.extend(transfers.drain(granted..).map(|t| Answer::refused(t.id(), over_limit)));
@@ -124,7 +135,7 @@ impl Session {
                 Answers { is_sheddable, ..self.answers.clone() },
             );
         }
-        Ok(refusals)
+        Ok(self.unambiguous(refusals))
     }
 
     /// How many of these may enter, and when to try the others. To weigh a governance entry is to
@@ -154,6 +165,13 @@ impl Session {
         let mut answers = Vec::new();
         self.queue.recv_many(&mut answers, MAX_ANSWERS_PER_MESSAGE).await;
         self.release(answers.len().min(self.in_flight));
+        self.unambiguous(answers)
+    }
+
+    fn unambiguous(&mut self, mut answers: Vec<Answer>) -> Vec<Answer> {
+        if let Some(copies) = &mut self.copies {
+            answers.iter_mut().for_each(|answer| copies.answer(answer));
+        }
         answers
     }
 

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_client::{
-    Client, ClientConfig, Endpoint, Network, Reason, Resolution, Route, Submission, SubmitError,
+    Answer, Client, ClientConfig, Endpoint, Network, Reason, Resolution, Route, Submission,
+    SubmitError,
 };
 use tidewater_protocol::{Currency, Leg, Outcome, Position, ValidatorIndex};
 
@@ -103,4 +104,24 @@ async fn nothing_that_an_impostor_says_is_believed() {
         panic!("it has expired");
     };
     assert!(!proof.signers.contains(FIRST) && proof.check(&client.network().committee()).is_ok());
+}
+
+#[tokio::test]
+async fn on_a_stream_a_sound_transfer_never_gets_the_bad_signature_of_its_copy() {
+    let folder = Folder::new();
+    let network = folder.localnet(1);
+    let client = preferring_first(&folder, network.api(), 1);
+    let (alice, bob) = (folder.wallet(ALICE), folder.wallet(BOB).id());
+    for soundness in [[true, false], [false, true], [false, false]] {
+        let sound = alice.sign(&client.order(bob, Currency::USD, 1)).unwrap();
+        let spoiled = sound.with_signature(alice.id(), &[1; 64]).unwrap();
+        let copies = soundness.map(|is_sound| if is_sound { &sound } else { &spoiled }.clone());
+        let answers = client.validators()[0].submit(&copies).await.unwrap();
+        let is_bad =
+            |it: &_| matches!(it, Answer::Refused(_, it) if it.reason == Reason::BadSignature);
+        let is_settled = |it: &_| matches!(it, Answer::Settled(_));
+        let has_sound = soundness.contains(&true);
+        assert_eq!(answers.iter().any(is_bad), !has_sound, "{answers:?}");
+        assert_eq!(answers.iter().any(is_settled), has_sound, "{answers:?}");
+    }
 }
