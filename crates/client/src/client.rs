@@ -41,6 +41,7 @@ impl Client {
     /// [`Self::validators`] and the deadlines of new orders up to date before the first call.
     pub async fn refresh(&self) -> Result<(), ReadError> {
         self.directory().refresh().await;
+        self.network().check_no_forgery()?;
         self.network().has_trusted_handover().then_some(()).ok_or(ReadError::UnknownHandover)
     }
 

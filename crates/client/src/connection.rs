@@ -79,6 +79,7 @@ impl Connection {
     async fn fetch(&self, epoch: Epoch) -> Result<(), ReadError> {
         let mut epochs = self.network.epochs();
         while !self.network.has_reached(epoch) {
+            self.network.check_no_forgery()?;
             let after = epochs.newest().epoch();
             let page = with_retries(|| self.handovers(after)).await?;
             if page.is_empty() && !self.network.has_trusted_handover() {

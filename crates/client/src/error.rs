@@ -4,9 +4,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Confirmed, Currency, Expired, PublicKey, ReceiptError, TransferId, Verified,
+    Confirmed, Currency, Epoch, Expired, PublicKey, ReceiptError, TransferId, Verified,
 };
 use tidewater_rpc::{Malformed, Refusal};
+
+const FORGERY_ADVICE: &str = "one is forged. Tell the members, and start again from a trusted \
+    handover, with a new file for the handovers";
 
 /// Why a client cannot be made.
 #[derive(Debug, thiserror::Error)]
@@ -20,6 +23,9 @@ pub enum ConfigError {
     /// The file of saved handovers is damaged, forged, or from another network.
     #[error("cannot use the handovers in {}: {}; name a new file to fetch them anew", .0.display(), .1)]
     Handovers(PathBuf, String),
+    /// An earlier run has met a [`Forgery`](crate::Forgery), and has left the evidence in this file.
+    #[error("{} holds two valid handovers for one epoch; {FORGERY_ADVICE}", .0.display())]
+    Forgery(PathBuf),
 }
 
 /// How a transfer in a pipeline ended without a receipt. Neither way is final:
@@ -70,6 +76,9 @@ pub enum ReadError {
         "no validator has shown the trusted handover; check its hash, and give the address of a present validator"
     )]
     UnknownHandover,
+    /// The client has met a [`Forgery`](crate::Forgery), and believes nothing any more.
+    #[error("two valid handovers begin epoch {0}; {FORGERY_ADVICE}")]
+    Forgery(Epoch),
     /// Fewer than f+1 validators would sign the same answer.
     #[error("too few validators could confirm the answer; try again shortly")]
     Unconfirmed,

@@ -34,6 +34,7 @@ mod link;
 mod network;
 mod orders;
 mod outbox;
+mod owed;
 mod pipeline;
 mod reads;
 mod refresh;
@@ -51,7 +52,7 @@ pub use orders::unsigned;
 pub use outbox::{Outbox, OutboxError, Stored};
 pub use pipeline::{Completion, Completions, Counters, Route, Submission, Submitter};
 pub use reads::{Checkpoint, Follower, Resolution, WalletFollower};
-pub use saved_handovers::SavedHandovers;
+pub use saved_handovers::{Forgery, SavedHandovers};
 pub use statement::{AccountStatement, StatementLine};
 pub use tidewater_rpc::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
 use tidewater_protocol::{Receipt, ReceiptError, Transfer, TransferId, Verified};
 use tidewater_rpc::{MAX_REQUEST_BYTES, Refusal, Replies, Subject, proto};
 use tokio::sync::mpsc;
@@ -13,11 +14,14 @@ use tokio_stream::wrappers::ReceiverStream;
 use crate::connection::Connection;
 use crate::dispatch::{CheckResult, Outgoing};
 use crate::network::include;
+use crate::owed::Owed;
 use crate::roster::Directory;
 use crate::{Network, ReadError};
 
 /// As many of the largest transfers as fit in a request, with their framing.
 pub(crate) const TRANSFERS_PER_MESSAGE: usize = MAX_REQUEST_BYTES / (Transfer::MAX_BYTES + 8);
+/// An honest validator has answered by this long after a transfer's deadline.
+const LATEST_ANSWER: Duration = Duration::from_secs(60);
 
 /// What a link or a health check tells the driver. `Closed` is the last word of each link.
 pub(crate) enum News {
@@ -75,16 +79,21 @@ async fn converse(
     outgoing: mpsc::Receiver<Outgoing>,
     news: &NewsSender,
 ) -> Result<(), ReadError> {
+    let longest = connection.network.committee().parameters().max_deadline_ahead();
+    let owed = Arc::new(Mutex::new(Owed::new(longest + LATEST_ANSWER)));
+    let sent = owed.clone();
     let requests = ReceiverStream::new(outgoing)
         .ready_chunks(TRANSFERS_PER_MESSAGE)
+        .inspect(move |gathered| sent.lock().add(gathered.iter().map(|it| it.id)))
         .flat_map(|gathered| stream::iter(requests_for(gathered)));
     let mut responses = connection.open_submissions(requests).await?;
     while let Some(message) = responses.message().await? {
         let replies = Replies::try_from(message)?;
+        owed.lock().settle(&replies)?;
         directory.stay_current().await;
         let epochs = replies.receipts.iter().map(|(results, _)| results.statement.epoch);
         connection.reach(epochs.max().unwrap_or_default()).await?;
-        let answers = verify(&connection.network, replies)?;
+        let answers = verify(&connection.network, replies).await?;
         let _ = news.send((connection.clone(), News::Answers(answers))).await;
     }
     Ok(())
@@ -99,10 +108,14 @@ fn requests_for(gathered: Vec<Outgoing>) -> impl Iterator<Item = proto::SubmitRe
     requests.into_iter().filter(|request| !request.transfers.is_empty())
 }
 
-fn verify(network: &Network, replies: Replies) -> Result<Answers, ReadError> {
+async fn verify(network: &Network, replies: Replies) -> Result<Answers, ReadError> {
     let Replies { receipts: blocks, mut refused, pending } = replies;
     let mut receipts = Vec::with_capacity(blocks.iter().map(|(_, each)| each.len()).sum());
-    for (results, inclusions) in blocks {
+    for (place, (results, inclusions)) in blocks.into_iter().enumerate() {
+        if place > 0 {
+            // The dispatcher and its timers may share this thread.
+            tokio::task::yield_now().await;
+        }
         let results = match network.verify_results(results) {
             // An honest validator may be a moment behind us. Another will have the receipts.
             Err(ReceiptError::EndedEpoch(_)) => {

@@ -3,9 +3,10 @@
 //! Only the newest known committee is believed (K1 in docs/api.md). The keys of earlier ones are no
 //! longer under the fault assumption: with four validators, one retired key and one liar are f+1.
 
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 use tidewater_protocol::{
@@ -14,7 +15,7 @@ use tidewater_protocol::{
 };
 
 use crate::refresh::Refreshes;
-use crate::{ConfigError, SavedHandovers};
+use crate::{ConfigError, Forgery, ReadError, SavedHandovers};
 
 const REMEMBERED_BLOCKS: u64 = 512;
 
@@ -38,6 +39,7 @@ pub struct Network {
     /// By height, modulo the length. Only verified results enter.
     verified: Vec<Mutex<Option<CertifiedResults>>>,
     newest_height: AtomicU64,
+    forgery: OnceLock<Forgery>,
     pub(crate) refreshes: Refreshes,
 }
 
@@ -62,6 +64,9 @@ impl Network {
     pub fn trusting(committee: Arc<Committee>, trust: Trust) -> Result<Arc<Self>, ConfigError> {
         let mut epochs = Epochs::new(committee);
         if let Some(path) = &trust.file {
+            if Forgery::path_beside(path).exists() {
+                return Err(ConfigError::Forgery(Forgery::path_beside(path)));
+            }
             let unusable = |why: String| ConfigError::Handovers(path.clone(), why);
             let saved = SavedHandovers::read(path).map_err(|it| unusable(it.to_string()))?;
             saved.add_to(&mut epochs).map_err(|it| unusable(it.to_string()))?;
@@ -75,6 +80,7 @@ impl Network {
             trust,
             verified: (0..REMEMBERED_BLOCKS).map(|_| Mutex::default()).collect(),
             newest_height: AtomicU64::default(),
+            forgery: OnceLock::new(),
             refreshes: Refreshes::default(),
         })
     }
@@ -91,10 +97,30 @@ impl Network {
 
     /// Verifies handovers from any source, oldest first, and moves on to the newest epoch.
     pub fn extend(&self, handovers: Vec<CertifiedHandover>) -> Result<(), HandoverError> {
-        let mut epochs = self.epochs();
-        SavedHandovers { handovers }.add_to(&mut epochs)?;
+        let (ours, mut offered) = (self.epochs(), SavedHandovers { handovers });
+        // Where they part from ours, they are verified as a chain of their own.
+        let mut epochs = match offered.parts_from(&SavedHandovers::of(&ours)) {
+            Some(epoch) => {
+                let mut shared = SavedHandovers::of(&ours).handovers;
+                shared.retain(|it| it.statement.epoch < epoch);
+                offered.handovers.retain(|it| it.statement.epoch >= epoch);
+                offered.handovers.splice(..0, shared);
+                Epochs::new(ours.first().clone())
+            }
+            None => ours,
+        };
+        offered.add_to(&mut epochs)?;
         self.adopt(&epochs);
-        Ok(())
+        self.forgery().map_or(Ok(()), |forgery| Err(HandoverError::Rival(forgery.epoch)))
+    }
+
+    /// The evidence, if this client has met two valid handovers for one epoch. It then believes nothing.
+    pub fn forgery(&self) -> Option<&Forgery> {
+        self.forgery.get()
+    }
+
+    pub(crate) fn check_no_forgery(&self) -> Result<(), ReadError> {
+        self.forgery().map_or(Ok(()), |forgery| Err(ReadError::Forgery(forgery.epoch)))
     }
 
     /// Checks that `receipt` is the final outcome of the transfer `id`, and that the newest
@@ -118,7 +144,8 @@ impl Network {
     /// Whether an answer that names `epoch` can be judged without fetching handovers.
     pub(crate) fn has_reached(&self, epoch: Epoch) -> bool {
         let known = self.known.read();
-        known.has_trusted_handover && known.epochs.newest().epoch() >= epoch
+        let is_sound = known.has_trusted_handover && self.forgery().is_none();
+        is_sound && known.epochs.newest().epoch() >= epoch
     }
 
     /// The committee that judges an answer which names `epoch`.
@@ -138,13 +165,13 @@ impl Network {
         }
         // This keeps out other writers, and lets readers in.
         let known = self.known.upgradable_read();
-        let [ours, theirs] = [&known.epochs, epochs].map(|it| it.handovers_after(Epoch(0)));
-        let agrees = ours.iter().zip(theirs).all(|(one, other)| one.statement == other.statement);
-        if !agrees || theirs.len() <= ours.len() {
+        if self.stop_if_rivals(&known.epochs, epochs)
+            || epochs.newest().epoch() <= known.epochs.newest().epoch()
+        {
             return;
         }
         if let Some(path) = &self.trust.file
-            && let Err(error) = SavedHandovers::of(epochs).write(path)
+            && let Err(error) = self.save(epochs, path)
         {
             tracing::warn!(%error, path = %path.display(), "cannot save the handovers");
         }
@@ -154,9 +181,46 @@ impl Network {
         tracing::info!(epoch = %epochs.newest().epoch(), "following a new epoch");
     }
 
+    /// Another process may have saved a longer chain, or a rival one. Neither is replaced.
+    fn save(&self, epochs: &Epochs, path: &Path) -> io::Result<()> {
+        let (ours, saved) = (SavedHandovers::of(epochs), SavedHandovers::read_to_replace(path)?);
+        if saved.parts_from(&ours).is_some() {
+            let mut rival = Epochs::new(epochs.first().clone());
+            saved.add_to(&mut rival).map_err(io::Error::other)?;
+            self.stop_if_rivals(&rival, epochs);
+            return Err(io::Error::other("it holds another chain"));
+        }
+        if saved.handovers.len() < ours.handovers.len() { ours.write(path) } else { Ok(()) }
+    }
+
+    /// Says whether two verified chains disagree. That is the end, unless the trusted handover shows
+    /// which of them is false (K6).
+    fn stop_if_rivals(&self, one: &Epochs, other: &Epochs) -> bool {
+        let chains = [one, other].map(SavedHandovers::of);
+        let Some(epoch) = chains[0].parts_from(&chains[1]) else { return false };
+        tracing::error!(%epoch, "two valid handovers begin one epoch, so one of them is forged");
+        if self.trust.is_met_by(one) && self.trust.is_met_by(other) {
+            let forgery = self.forgery.get_or_init(|| Forgery { epoch, chains });
+            if let Some(Err(error)) = self.trust.file.as_ref().map(|it| forgery.save_beside(it)) {
+                tracing::error!(%error, "cannot save the evidence");
+            }
+        }
+        true
+    }
+
     /// The greatest height in any receipt that has been verified.
     pub(crate) fn newest_height(&self) -> Height {
         Height(self.newest_height.load(Ordering::Relaxed))
+    }
+
+    /// Whether [`Self::verify_results`] would be quick.
+    pub(crate) fn has_verified(&self, results: &CertifiedResults) -> bool {
+        let slot = self.slot_of(results).try_lock();
+        slot.is_some_and(|it| it.as_ref().is_some_and(|known| known.statement == results.statement))
+    }
+
+    fn slot_of(&self, results: &CertifiedResults) -> &Mutex<Option<CertifiedResults>> {
+        &self.verified[(results.statement.height.0 % REMEMBERED_BLOCKS) as usize]
     }
 
     /// Gives back the signature that was really checked, which need not be the
@@ -168,8 +232,7 @@ impl Network {
     ) -> Result<Verified<CertifiedResults>, ReceiptError> {
         let committee = self.committee_of(results.statement.epoch)?;
         // Held while verifying, so that others with the same block wait for the answer.
-        let slot = results.statement.height.0 % REMEMBERED_BLOCKS;
-        let mut slot = self.verified[slot as usize].lock();
+        let mut slot = self.slot_of(&results).lock();
         if let Some(known) = slot.as_ref().filter(|known| known.statement == results.statement) {
             return Ok(Verified::assume(known.clone()));
         }

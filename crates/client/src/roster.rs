@@ -36,6 +36,8 @@ pub(crate) struct Directory {
     pub network: Arc<Network>,
     pub config: ClientConfig,
     pub seeds: Vec<Arc<Connection>>,
+    /// The member that last gave a long read first.
+    pub last_winner: Mutex<Option<PublicKey>>,
     /// Orders the members that are not listed, differently for each client.
     shuffle: RandomState,
     newest: Mutex<Option<Arc<Roster>>>,
@@ -59,7 +61,14 @@ impl Directory {
         let connect = |address| Connection::new(network.clone(), address, config.read_timeout);
         let seeds = seeds.into_iter().map(connect).collect();
         let (shuffle, newest) = (RandomState::new(), Mutex::default());
-        Ok(Arc::new(Self { network, config, seeds, shuffle, newest }))
+        Ok(Arc::new(Self {
+            network,
+            config,
+            seeds,
+            last_winner: Mutex::default(),
+            shuffle,
+            newest,
+        }))
     }
 
     /// The roster of the newest epoch that is known.

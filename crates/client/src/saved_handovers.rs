@@ -1,10 +1,11 @@
 //! The chain of handovers as a file. All SDKs and the command line share the form (docs/formats.md).
 
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{CertifiedHandover, Epoch, Epochs, HandoverError};
+use tempfile::NamedTempFile;
+use tidewater_protocol::{CertifiedHandover, Epoch, Epochs, Handover, HandoverError};
 
 use crate::sync_name;
 
@@ -38,22 +39,28 @@ impl SavedHandovers {
         }
     }
 
-    /// Replaces the file at once, unless another process has saved a longer chain. It never replaces
-    /// anything but a chain: a mistyped name must not cost somebody a key.
-    pub(crate) fn write(&self, path: &Path) -> io::Result<()> {
-        let old = match std::fs::read(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            text => text?,
-        };
-        if !old.is_empty() && Self::parse(&old)?.handovers.len() >= self.handovers.len() {
-            return Ok(());
+    /// Fails for anything but a chain or an empty file: a mistyped name must not cost somebody a key.
+    pub(crate) fn read_to_replace(path: &Path) -> io::Result<Self> {
+        match std::fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
+            Ok(text) if text.is_empty() => Ok(Self::default()),
+            text => Self::parse(&text?),
         }
-        let path = std::path::absolute(path)?;
-        let mut scratch = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
-        scratch.write_all(&serde_json::to_vec(self)?)?;
-        scratch.as_file().sync_all()?;
-        scratch.persist(&path)?;
-        sync_name(&path)
+    }
+
+    /// Replaces the file at once.
+    pub(crate) fn write(&self, path: &Path) -> io::Result<()> {
+        scratch_beside(path, self)?.persist(path)?;
+        sync_name(path)
+    }
+
+    /// The first epoch for which the two have different handovers.
+    pub(crate) fn parts_from(&self, other: &Self) -> Option<Epoch> {
+        let is_disputed = |ours: &&Handover| {
+            let mut theirs = other.handovers.iter().map(|it| &it.statement);
+            theirs.any(|it| it.epoch == ours.epoch && it != *ours)
+        };
+        self.handovers.iter().map(|it| &it.statement).find(is_disputed).map(|it| it.epoch)
     }
 
     fn parse(text: &[u8]) -> io::Result<Self> {
@@ -67,4 +74,39 @@ impl SavedHandovers {
         let other = |_| io::Error::other("it holds something else, or is damaged");
         serde_json::from_slice(text).map(|File { handovers }| Self { handovers }).map_err(other)
     }
+}
+
+/// Two valid chains that disagree. Honest validators sign one handover for each epoch, so this proves
+/// that more than f keys of the epoch before `epoch` are in wrong hands.
+#[derive(Clone, Debug, Serialize)]
+pub struct Forgery {
+    /// The first epoch that has two handovers.
+    pub epoch: Epoch,
+    /// Both chains, from genesis on.
+    pub chains: [SavedHandovers; 2],
+}
+
+impl Forgery {
+    pub(crate) fn path_beside(handovers: &Path) -> PathBuf {
+        let mut name = handovers.as_os_str().to_owned();
+        name.push(".forgery");
+        name.into()
+    }
+
+    /// Earlier evidence is kept.
+    pub(crate) fn save_beside(&self, handovers: &Path) -> io::Result<()> {
+        let path = Self::path_beside(handovers);
+        if !path.exists() {
+            scratch_beside(&path, self)?.persist_noclobber(&path)?;
+        }
+        sync_name(&path)
+    }
+}
+
+fn scratch_beside(path: &Path, contents: &impl Serialize) -> io::Result<NamedTempFile> {
+    let path = std::path::absolute(path)?;
+    let mut scratch = NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
+    scratch.write_all(&serde_json::to_vec(contents)?)?;
+    scratch.as_file().sync_all()?;
+    Ok(scratch)
 }

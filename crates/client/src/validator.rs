@@ -5,6 +5,7 @@
 //! validator's word. Nobody else is asked, so call [`Client::refresh`](crate::Client::refresh) first.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
 use tidewater_protocol::{
@@ -21,9 +22,12 @@ use crate::ReadError;
 use crate::connection::Connection;
 use crate::error::{bad, expect};
 use crate::link::TRANSFERS_PER_MESSAGE;
+use crate::owed::Owed;
 
 /// A page of blocks must reach a proof, and those can lie far apart.
 const MAX_BLOCK_PAGE_BYTES: usize = 64 << 20;
+
+pub(crate) type Pages = Streaming<proto::LogPage>;
 
 /// One validator. It is connected to when it is first used.
 pub struct Validator {
@@ -69,10 +73,12 @@ impl Validator {
         };
         let requests: Vec<_> = transfers.chunks(TRANSFERS_PER_MESSAGE).map(request).collect();
         let mut responses = self.connection.open_submissions(stream::iter(requests)).await?;
-        let mut answers = Vec::new();
+        let (mut answers, mut owed) = (Vec::new(), Owed::new(Duration::MAX));
+        owed.add(transfers.iter().map(Transfer::id));
         while answers.len() < transfers.len() {
             let message = responses.message().await?;
             let replies = Replies::try_from(message.ok_or_else(|| bad("answers are missing"))?)?;
+            owed.settle(&replies)?;
             for (results, inclusions) in replies.receipts {
                 for inclusion in inclusions {
                     let receipt = Receipt { inclusion, results: results.clone() };
@@ -135,7 +141,8 @@ impl Validator {
         let connection = &self.connection;
         let page =
             connection.call(connection.stub()?.get_log(connection.request(query.into()))).await?;
-        self.log_page(page, query.from, query.proofs).await
+        check_length(page.records.len(), query.limit)?;
+        self.check_log(page.try_into()?, query.from, query.proofs).await
     }
 
     /// Its log from `from` on, page by page, without end.
@@ -145,12 +152,11 @@ impl Validator {
         proofs: bool,
     ) -> Result<impl Stream<Item = Result<Vec<LogRecord>, ReadError>> + Send + Unpin, ReadError>
     {
-        let connection = &self.connection;
-        let request = connection.request(proto::FollowLogRequest { from_position: from.0, proofs });
-        let pages = connection.call(connection.stub()?.follow_log(request)).await?;
-        let next = move |(validator, mut pages, from): (Arc<Self>, Streaming<_>, Position)| async move {
+        let pages = self.open_log(from, proofs).await?;
+        let next = move |(validator, mut pages, from): (Arc<Self>, Pages, Position)| async move {
             let Some(page) = pages.message().await? else { return Ok(None) };
-            let records = validator.log_page(page, from, proofs).await?;
+            let page = Vec::<LogRecord>::try_from(page)?;
+            let records = validator.check_log(page, from, proofs).await?;
             let next = from + records.len() as u64;
             Ok(Some((records, (validator, pages, next))))
         };
@@ -165,6 +171,7 @@ impl Validator {
             .call(connection.stub()?.get_statement(connection.request(query.into())))
             .await?;
         let mut page = StatementPage::try_from(message)?;
+        check_length(page.records.len(), query.limit)?;
         let concerns_wallet =
             |LogRecord { transfer, .. }: &LogRecord| transfer.touches(query.wallet, query.currency);
         expect(page.records.iter().all(concerns_wallet), "a record is another wallet's")?;
@@ -200,13 +207,19 @@ impl Validator {
             .try_into()?)
     }
 
-    async fn log_page(
+    /// Pages for [`Self::check_log`].
+    pub(crate) async fn open_log(&self, from: Position, proofs: bool) -> Result<Pages, ReadError> {
+        let connection = &self.connection;
+        let request = connection.request(proto::FollowLogRequest { from_position: from.0, proofs });
+        connection.call(connection.stub()?.follow_log(request)).await
+    }
+
+    pub(crate) async fn check_log(
         &self,
-        page: proto::LogPage,
+        mut records: Vec<LogRecord>,
         from: Position,
         proofs: bool,
     ) -> Result<Vec<LogRecord>, ReadError> {
-        let mut records = Vec::<LogRecord>::try_from(page)?;
         let in_place = (0..).zip(&records).all(|(step, record)| record.position == from + step);
         expect(in_place, "the positions are not the ones asked for")?;
         self.verify_records(&mut records, proofs).await?;
@@ -229,6 +242,10 @@ impl Validator {
 
     async fn verified(&self, id: TransferId, receipt: Receipt) -> Result<Receipt, ReadError> {
         self.connection.reach(receipt.results.statement.epoch).await?;
+        // A signature takes a millisecond, and other calls and their timers may share this thread.
+        if !self.connection.network.has_verified(&receipt.results) {
+            tokio::task::yield_now().await;
+        }
         Ok(self.connection.network.verify(id, receipt)?.into_inner())
     }
 
@@ -245,4 +262,9 @@ impl Validator {
         let is_good = is_own && Signed { statement, share }.check(&committee).is_ok();
         expect(is_good, "the signature is not its own")
     }
+}
+
+/// A limit of 0 leaves the length to the validator.
+fn check_length(length: usize, limit: usize) -> Result<(), ReadError> {
+    expect(limit == 0 || length <= limit, "the page is longer than was asked")
 }

@@ -54,6 +54,9 @@ pub enum HandoverError {
     /// It names keys that cannot be used.
     #[error(transparent)]
     Configuration(#[from] GenesisError),
+    /// Another valid handover begins the same epoch.
+    #[error("two valid handovers begin epoch {0}, so one of them is forged")]
+    Rival(Epoch),
 }
 
 /// Every epoch from a trusted one to the newest that is known. Each handover has been verified.
@@ -68,6 +71,11 @@ impl Epochs {
     /// Starts from the committee of genesis, or from a later one that is trusted.
     pub fn new(first: Arc<Committee>) -> Self {
         Self { newest: first.clone(), first, handovers: Vec::new() }
+    }
+
+    /// The committee that it starts from.
+    pub fn first(&self) -> &Arc<Committee> {
+        &self.first
     }
 
     /// Verifies the next handover, and moves on to the epoch that it begins.

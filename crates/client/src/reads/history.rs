@@ -10,6 +10,7 @@ use tidewater_protocol::{Balance, Currency, Height, Timestamp, WalletId};
 use tidewater_rpc::{BalanceQuery, LogRecord, StatementQuery};
 
 use super::accounts::confirm_balance;
+use super::race::race;
 use crate::connection::with_retries;
 use crate::error::expect;
 use crate::roster::Roster;
@@ -70,17 +71,11 @@ impl Client {
         Ok(WalletFollower { client: self.clone(), wallet, currency, checkpoint })
     }
 
-    /// Oldest first. One validator is asked at a time, since a long statement takes long.
+    /// Oldest first.
     async fn history(&self, start: Start, closing: Balance) -> Result<Vec<LogRecord>, ReadError> {
         let read = |roster: Arc<Roster>| async move {
-            let mut result = Err(ReadError::Unconfirmed);
-            for validator in &roster.validators {
-                result = history_from(&roster, validator, start, closing).await;
-                if result.is_ok() || self.directory().has_ended(&roster) {
-                    break;
-                }
-            }
-            result
+            let walk = |validator| history_from(&roster, validator, start, closing);
+            race(self.directory(), &roster, walk).await
         };
         self.in_newest_epoch(read).await
     }

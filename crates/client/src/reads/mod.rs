@@ -6,6 +6,7 @@ mod follower;
 mod governance;
 mod hedged;
 mod history;
+mod race;
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -61,13 +62,11 @@ impl Client {
         outcome.unwrap_or(Err(SubmitError::Unknown(id)))
     }
 
-    /// A page of the log with verified receipts, from the first validator to answer.
+    /// A page of the log with verified receipts, from the first validator that has any. An empty
+    /// page comes with no proof, so it takes a quorum to say that the log ends before `from`.
     pub async fn log(&self, from: Position, limit: usize) -> Result<Vec<LogRecord>, ReadError> {
-        let query = LogQuery { from, limit, proofs: true };
-        let read = |roster: Arc<Roster>| async move {
-            HedgedRead::new(&roster.validators, |validator| validator.log(query)).next(1).await
-        };
-        self.in_newest_epoch(read).await
+        self.in_newest_epoch(|roster| read_log(roster, LogQuery { from, limit, proofs: true }))
+            .await
     }
 
     /// Follows the log from `position` on.
@@ -89,11 +88,25 @@ impl Client {
             directory.stay_current().await;
             let roster = directory.roster();
             let result = read(roster.clone()).await;
+            directory.network.check_no_forgery()?;
             if !directory.has_ended(&roster) {
                 return result;
             }
         }
     }
+}
+
+async fn read_log(roster: Arc<Roster>, query: LogQuery) -> Result<Vec<LogRecord>, ReadError> {
+    let mut read = HedgedRead::new(&roster.validators, |validator| validator.log(query));
+    let enough = roster.committee.quorum().min(roster.validators.len());
+    for ends in 0..enough {
+        match read.next(if ends == 0 { 1 } else { enough - ends }).await {
+            Ok(records) if records.is_empty() => {}
+            Err(_) if ends > 0 => return Err(ReadError::Unconfirmed),
+            answer => return answer,
+        }
+    }
+    Ok(Vec::new())
 }
 
 async fn look_up(roster: Arc<Roster>, id: TransferId) -> Result<Resolution, ReadError> {

@@ -22,7 +22,7 @@ fn balance_at(keys: &TestNetwork, height: u64, now: Timestamp) -> Balance {
 }
 
 /// A validator that says it is at `height`, and signs each balance after `change` has seen it.
-fn validator(
+pub fn validator(
     keys: &TestNetwork,
     (index, height): (u16, u64),
     now: Timestamp,

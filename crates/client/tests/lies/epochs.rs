@@ -1,4 +1,4 @@
-//! Committees that change, and keys that have retired (K1 to K5).
+//! Committees that change, and keys that have retired (K1 to K6).
 //!
 //! In epoch 1 member 4 has taken the place of member 0, whose key is now the liars'. Member 1 lies.
 
@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tidewater_client::{
-    Answer, Client, ClientConfig, LogRecord, Lookup, Network, NodeStatus, ReadError, Resolution,
-    Route, Submission, Trust,
+    Answer, Client, ClientConfig, ConfigError, LogRecord, Lookup, Network, NodeStatus, ReadError,
+    Resolution, Route, SavedHandovers, Submission, Trust,
 };
 use tidewater_protocol::{
     CertifiedHandover, Committee, Epoch, EpochShare, Epochs, Expired, Height, Outcome, Receipt,
@@ -254,4 +254,38 @@ async fn a_client_that_a_liar_serves_well_still_learns_of_the_handover() {
         }
     };
     tokio::time::timeout(Duration::from_secs(60), learning).await.unwrap();
+}
+
+#[tokio::test]
+async fn two_valid_handovers_for_one_epoch_stop_the_client_and_are_kept() {
+    let (story, fork) = (Story::new().then(&[4, 1, 2, 3]), Story::new().then(&[0, 1, 2, 9]));
+    let chain = |story: &Story| SavedHandovers::of(&story.epochs).handovers;
+    let folder = tempfile::tempdir().unwrap();
+    let trust = |name| Trust { file: Some(folder.path().join(name)), handover: None };
+
+    let network = story.network(trust("one"));
+    let config = config_of(&story.keys, [(); 4].map(|()| story.honest())).await;
+    let client = Client::new(network.clone(), config).unwrap();
+    let mut unsigned = chain(&fork);
+    unsigned[0].signature = chain(&story)[0].signature;
+    assert_eq!(story.outcome(&client).await.unwrap(), REJECTED);
+    assert!(network.extend(unsigned).is_err() && network.extend(chain(&story)).is_ok());
+    assert_eq!(story.outcome(&client).await.unwrap(), REJECTED, "those prove nothing");
+    assert!(network.extend(chain(&fork)).is_err());
+    assert!(matches!(story.outcome(&client).await, Err(ReadError::Forgery(Epoch(1)))));
+    let kept = network.forgery().unwrap().chains.clone().map(|it| it.handovers);
+    assert_eq!(kept, [chain(&story), chain(&fork)]);
+
+    // Two processes share a file, and each has been shown another chain.
+    let [first, second] = [(); 2].map(|()| story.network(trust("two")));
+    assert!(first.extend(chain(&story)).is_ok() && second.extend(chain(&fork)).is_err());
+    for name in ["one", "two"] {
+        let reopened = Network::trusting(story.keys.committee.clone(), trust(name));
+        assert!(matches!(reopened, Err(ConfigError::Forgery(_))));
+    }
+
+    let handover = Some(chain(&story)[0].statement.hash(story.keys.genesis.network()));
+    let sure = story.network(Trust { file: None, handover });
+    assert!(sure.extend(chain(&story)).is_ok() && sure.extend(chain(&fork)).is_ok());
+    assert!(sure.verify(story.transfer.id(), story.truth().receipt.unwrap()).is_ok());
 }

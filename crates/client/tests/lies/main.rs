@@ -3,5 +3,6 @@
 
 mod accounts;
 mod epochs;
+mod pace;
 mod receipts;
 mod script;

@@ -32,10 +32,30 @@ impl Script {
         Question: Message + Default + 'static,
         Reply: Message + 'static,
     {
+        self.slowly(method, Duration::ZERO, answer)
+    }
+
+    /// The same, with a pause before each message.
+    pub fn slowly<Question, Reply>(
+        self,
+        method: &str,
+        pause: Duration,
+        answer: impl Fn(Question) -> Vec<Reply> + Clone + Send + Sync + 'static,
+    ) -> Self
+    where
+        Question: Message + Default + 'static,
+        Reply: Message + 'static,
+    {
         let service = tower::service_fn(move |request: tonic::Request<Streaming<Question>>| {
             let answer = answer.clone();
+            let send = move |reply| async move {
+                if !pause.is_zero() {
+                    tokio::time::sleep(pause).await;
+                }
+                Ok(reply)
+            };
             let reply = move |question: Result<_, _>| {
-                stream::iter(question.map(&answer).unwrap_or_default()).map(Ok)
+                stream::iter(question.map(&answer).unwrap_or_default()).then(send)
             };
             ready(Ok(tonic::Response::new(request.into_inner().flat_map(reply))))
         });

@@ -57,6 +57,15 @@ fn chain(founders: &std::sync::Arc<Committee>, length: usize) -> Epochs {
     epochs
 }
 
+/// A second valid handover to epoch 1, as a quorum of the founders' leaked keys could make it.
+fn rival_handover(founders: &std::sync::Arc<Committee>) -> CertifiedHandover {
+    let mut statement = handover(founders);
+    statement.configuration.validators[0] = member(6);
+    let rival = signed(founders, statement, &first(3, 0));
+    Epochs::new(founders.clone()).extend(rival.clone()).unwrap();
+    rival
+}
+
 /// None of these may follow the first handover.
 fn forged_handovers(founders: &std::sync::Arc<Committee>) -> Vec<Value> {
     let epochs = chain(founders, 1);
@@ -132,6 +141,7 @@ pub fn vectors(founders: &std::sync::Arc<Committee>, model: &Receipt) -> Value {
     json!({
         "handovers": epochs.handovers_after(Epoch(0)).iter().map(|it| explain(it)).collect::<Vec<_>>(),
         "forged_second_handovers": forged_handovers(founders),
+        "rival_handovers": [rival_handover(founders)],
         "id": id,
         "saved_receipts": saved,
         "forged_receipts": forged,

@@ -1,0 +1,58 @@
+//! A long read, such as a statement, of which no validator can set the pace.
+//!
+//! An honest validator may need long, so there is no deadline. But while the client does more waiting
+//! than verifying, one more validator is started beside the others every so often, up to f+1.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::time::{Duration, Instant};
+
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+
+use crate::roster::{Directory, Roster};
+use crate::{ReadError, Validator};
+
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// The first good answer. Whoever gave it is asked first the next time.
+pub(super) async fn race<'a, T, Asking>(
+    directory: &Directory,
+    roster: &'a Roster,
+    ask: impl Fn(&'a Validator) -> Asking,
+) -> Result<T, ReadError>
+where
+    Asking: Future<Output = Result<T, ReadError>>,
+{
+    let (winner, mut line) = (*directory.last_winner.lock(), Vec::from_iter(&roster.validators));
+    line.sort_by_key(|it| Some(it.member) != winner);
+    let mut unasked = line.into_iter().map(|it| ask(it).map(|answer| (it.member, answer)));
+    let (mut asking, mut wanted) = (FuturesUnordered::new(), 1);
+    let mut last_error = ReadError::Unconfirmed;
+    while !directory.has_ended(roster) {
+        asking.extend(unasked.by_ref().take(wanted - asking.len()));
+        match with_busy_time(tokio::time::timeout(PATIENCE, asking.next())).await {
+            (Ok(Some((member, Ok(answer)))), _) => {
+                *directory.last_winner.lock() = Some(member);
+                return Ok(answer);
+            }
+            (Ok(Some((_, Err(error)))), _) => last_error = error,
+            (Ok(None), _) => break,
+            (Err(_), busy) if busy > PATIENCE / 2 => {}
+            (Err(_), _) => wanted = roster.committee.one_honest().min(wanted + 1),
+        }
+    }
+    Err(last_error)
+}
+
+/// Also gives how long the future was running, as against waiting.
+async fn with_busy_time<T>(future: impl Future<Output = T>) -> (T, Duration) {
+    let (mut future, mut busy) = (pin!(future), Duration::ZERO);
+    let timed = poll_fn(|context| {
+        let began = Instant::now();
+        let poll = future.as_mut().poll(context);
+        busy += began.elapsed();
+        poll
+    });
+    (timed.await, busy)
+}

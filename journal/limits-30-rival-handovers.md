@@ -1,0 +1,13 @@
+# limits-30: a client that met two valid handovers for one epoch kept the first, and said nothing
+
+**How it showed.** By reading: [following-epochs.md](following-epochs.md) left it open.
+
+**Cause.** A chain that disagreed with the known one was dropped like a shorter one. A longer one could also replace a rival in a shared file.
+
+**Fix.** Rule K6, in all three SDKs. When two verified chains disagree, and the trusted handover rules out neither, the client believes nothing more and says why. It writes both chains beside its file of handovers,
+and does not start while that evidence is there. A payment under way ends as unknown. `vectors.json` has a rival handover.
+
+**Tests.** `two_valid_handovers_for_one_epoch_stop_the_client_and_are_kept`, and its namesakes in Java and Python.
+
+**Cost and limits.** Whoever holds a retired quorum's keys can stop a client that is just fetching that epoch, where before it could deceive it. A client does not search for a rival: it meets one when it fetches from several validators at once,
+shares its file, or is given a chain. Nor does it take old epochs' handovers from validators, or leaked keys could stop every client at any time. A trusted handover is still the defence against a forged chain.
