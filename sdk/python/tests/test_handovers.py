@@ -3,6 +3,7 @@
 import copy
 import json
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 from unittest import mock
 
@@ -16,6 +17,7 @@ from tidewater import (
     Client,
     Endpoint,
     Epochs,
+    Forgery,
     InvalidProof,
     Leg,
     Order,
@@ -59,6 +61,36 @@ def test_a_liar_can_add_nothing_to_a_handover_that_will_be_saved() -> None:
             with pytest.raises(InvalidProof):
                 Chain(GENESIS.committee).extended([handover])
             del holder["padding"]
+
+
+def test_a_handover_that_java_could_not_read_is_not_saved() -> None:
+    handover = copy.deepcopy(HANDOVERS[0])
+    rules = handover["statement"]["configuration"]["currencies"][0]
+    rules["reserve"] = rules["reserve"].zfill(20)
+    assert Chain(GENESIS.committee).extended([handover]).newest.epoch == 1
+    rules["reserve"] = rules["reserve"].zfill(21)
+    with pytest.raises(InvalidProof):
+        Chain(GENESIS.committee).extended([handover])
+
+
+def test_two_valid_handovers_for_one_epoch_stop_the_client_and_are_kept(tmp_path: Path) -> None:
+    chains = [HANDOVERS, CHAIN["rival_handovers"]]
+    truth, fork = (Chain(GENESIS.committee).extended(it) for it in chains)
+    sure = Epochs(GENESIS, trusted_handover=truth.hashes[1])
+    sure.adopt(truth)
+    sure.adopt(fork)
+    assert sure.judge_of(2) is truth.newest
+    for is_one_process in (True, False):
+        first = Epochs(GENESIS, file := tmp_path / f"handovers-{is_one_process}")
+        second = first if is_one_process else Epochs(GENESIS, file)
+        first.adopt(truth)
+        with pytest.raises(Forgery):
+            second.adopt(fork)
+        with pytest.raises(Forgery):
+            second.judge_of(second.newest.epoch)
+        with pytest.raises(Forgery) as kept:
+            Epochs(GENESIS, file)
+        assert [it["handovers"] for it in kept.value.evidence["chains"]] == chains
 
 
 def test_a_saved_receipt_needs_its_handovers() -> None:

@@ -12,6 +12,7 @@ from .endpoint import Endpoint
 from .epochs import Epochs
 from .errors import (
     Expired,
+    Forgery,
     InvalidProof,
     NoReceipt,
     ReferenceInUse,
@@ -36,6 +37,7 @@ __all__ = [
     "Endpoint",
     "Epochs",
     "Expired",
+    "Forgery",
     "Freeze",
     "Genesis",
     "InvalidProof",

@@ -10,7 +10,7 @@ from ._codec import uint
 from ._roster import Roster
 from .committee import Committee
 from .endpoint import Connection
-from .errors import Unavailable
+from .errors import InvalidProof, Unavailable
 from .proofs import Balance, Settings
 
 T = TypeVar("T", Balance, Settings)
@@ -28,19 +28,23 @@ class Accounts:
     def recent(self, kind: type[T], wallet: str, currency: str) -> T:
         wallet, currency = canonical(wallet), self.roster.currency(currency).code
         height = self.roster.in_newest_epoch(self._recent_height)
-        answer = self.confirm(kind, wallet, currency, f"height={height}")
+        answer = self.confirm(kind, wallet, currency, height)
         # Validators that are cut off can still sign what was true long ago.
         if (age_s := time.time() - answer.timestamp_us / 1e6) > _MAX_AGE_S:
             why = "the network has stalled, or this machine's clock is wrong"
             raise Unavailable(f"the newest answer is {age_s:.0f} s old: {why}")
         return answer
 
-    def confirm(self, kind: type[T], wallet: str, currency: str, query: str) -> T:
+    def confirm(self, kind: type[T], wallet: str, currency: str, height: int, more: str = "") -> T:
+        query = f"height={height}{more}"
         path = f"{self.path(wallet, currency)}{kind.__name__.lower()}?{query}&signed=true"
 
         def signed(connection: Connection) -> T:
             answer = connection.call_patiently(path)
             value = kind.read(wallet, currency, answer)
+            # Whoever is on the path can play back an older answer, with its true signature.
+            if value.height != height:
+                raise InvalidProof("the answer is for another height")
             self.roster.share(connection, value.statement(), answer["share"])
             return value
 

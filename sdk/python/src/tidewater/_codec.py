@@ -9,6 +9,10 @@ from .errors import InvalidProof
 
 Json = Any
 
+# As many as 2^64 - 1 has. A liar may put zeros in front, and other SDKs read what this one saves.
+_AMOUNT_DIGITS = 20
+_MALFORMED = ArithmeticError, AttributeError, LookupError, RecursionError, TypeError, ValueError
+
 
 def uint(value: int, size: int) -> bytes:
     if type(value) is not int or not 0 <= value < 1 << (8 * size):
@@ -52,7 +56,7 @@ def currency(code: str) -> bytes:
 
 def amount(digits: str) -> int:
     """JSON has amounts as strings, so that JavaScript does not round them."""
-    if not (digits.isascii() and digits.isdigit()):
+    if not (digits.isascii() and digits.isdigit() and len(digits) <= _AMOUNT_DIGITS):
         raise ValueError("not an amount")
     return int(digits)
 
@@ -90,5 +94,5 @@ def untrusted(what: str) -> Iterator[None]:
     """Turns whatever a stranger's JSON makes Python raise into `InvalidProof`."""
     try:
         yield
-    except (ArithmeticError, AttributeError, LookupError, TypeError, ValueError) as error:
-        raise InvalidProof(f"malformed {what}: {type(error).__name__}: {error}") from error
+    except _MALFORMED as error:
+        raise InvalidProof(f"malformed {what}: {type(error).__name__}: {error!s:.200}") from error

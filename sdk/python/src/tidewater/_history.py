@@ -7,9 +7,9 @@ its receipt, must be all of them (docs/api.md).
 from collections.abc import Callable
 
 from ._accounts import Accounts
-from ._codec import untrusted
+from ._pace import Race
 from .endpoint import Connection
-from .errors import InvalidProof, TidewaterError, Unavailable
+from .errors import InvalidProof
 from .proofs import Balance, Receipt, Record
 
 
@@ -21,38 +21,30 @@ class History:
     def since(self, since_us: int) -> list[Record]:
         """Those from a time on, oldest first."""
 
-        def ask(connection: Connection) -> list[Record]:
-            records, older = self._walk(connection, lambda it: it.timestamp_us < since_us)
+        def ask(connection: Connection, race: Race) -> list[Record]:
+            records, older = self._walk(connection, race, lambda it: it.timestamp_us < since_us)
             if older is None:
                 return self._complete(records, 0, 0)
-            query = f"height={older.height}"
-            query += f"&next={records[-1].receipt.position}" if records else ""
-            opening = self._accounts.confirm(Balance, *self._account, query)
+            more = f"&next={records[-1].receipt.position}" if records else ""
+            opening = self._accounts.confirm(Balance, *self._account, older.height, more)
             if opening.timestamp_us >= since_us:
                 raise InvalidProof("the opening balance is too new")
             return self._complete(records, opening.height, opening.count)
 
-        return self._accounts.roster.in_newest_epoch(lambda _: self._from_anyone(ask))
+        return self._from_anyone(ask)
 
     def after(self, height: int, count: int) -> list[Record]:
         """Those after an earlier confirmed balance, oldest first."""
 
-        def ask(connection: Connection) -> list[Record]:
-            records, _ = self._walk(connection, lambda it: it.height <= height)
+        def ask(connection: Connection, race: Race) -> list[Record]:
+            records, _ = self._walk(connection, race, lambda it: it.height <= height)
             return self._complete(records, height, count)
 
-        return self._accounts.roster.in_newest_epoch(lambda _: self._from_anyone(ask))
+        return self._from_anyone(ask)
 
-    def _from_anyone(self, ask: Callable[[Connection], list[Record]]) -> list[Record]:
-        """One at a time, since an honest validator may need long for a long statement."""
-        for connection in self._accounts.roster.line():
-            try:
-                with untrusted("statement"):
-                    return ask(connection)
-            except TidewaterError as error:
-                self._accounts.roster.demote(connection)
-                failure = str(error)
-        raise Unavailable(f"no validator gave a complete statement: {failure}")
+    def _from_anyone(self, ask: Callable[[Connection, Race], list[Record]]) -> list[Record]:
+        roster = self._accounts.roster
+        return roster.in_newest_epoch(lambda _: Race(roster).run(ask))
 
     def _complete(self, records: list[Record], height: int, count: int) -> list[Record]:
         are_after = all(record.receipt.height > height for record in records)
@@ -61,7 +53,7 @@ class History:
         return records[::-1]
 
     def _walk(
-        self, connection: Connection, is_too_old: Callable[[Receipt], bool]
+        self, connection: Connection, race: Race, is_too_old: Callable[[Receipt], bool]
     ) -> tuple[list[Record], Receipt | None]:
         """Newest first, and the receipt of the next older one, if there is any."""
         path = self._accounts.path(*self._account) + "statement?proofs=true"
@@ -70,7 +62,8 @@ class History:
         while True:
             page = connection.call_patiently(path + cursor)
             for line in page["records"]:
-                record = self._accounts.roster.record(connection, line)
+                with race.verifying():
+                    record = self._accounts.roster.record(connection, line)
                 receipt, legs = record.receipt, record.transfer.order.legs
                 is_ours = any(leg.touches(*self._account) for leg in legs)
                 if not (is_ours and receipt.applied and receipt.position < newer):

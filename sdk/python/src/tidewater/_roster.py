@@ -79,7 +79,7 @@ class Roster:
         try:
             while unasked or asking:
                 while unasked and len(asking) < at_once:
-                    asking.add(threads.submit(self._ask, ask, unasked.pop(0)))
+                    asking.add(threads.submit(self.ask, ask, unasked.pop(0)))
                 done, asking = wait(asking, _PATIENCE_S, FIRST_COMPLETED)
                 at_once = at_once if done else 2 * len(asking)
                 for answer in done:
@@ -99,9 +99,11 @@ class Roster:
             try:
                 result = read(committee)
             except Unavailable:
+                self.epochs.check_no_forgery()
                 if self.epochs.newest is committee:
                     raise
             else:
+                self.epochs.check_no_forgery()
                 if self.epochs.newest is committee:
                     return result
 
@@ -192,7 +194,8 @@ class Roster:
 
         return [connect(member) for member in members]
 
-    def _ask(self, ask: Callable[[Connection], T], connection: Connection) -> T:
+    def ask(self, ask: Callable[[Connection], T], connection: Connection) -> T:
+        """One validator's answer. If it has none, or a false one, it goes to the back."""
         try:
             with untrusted("answer"):
                 return ask(connection)

@@ -10,6 +10,7 @@ from functools import partial
 from ._accounts import Accounts
 from ._codec import sized, untrusted
 from ._history import History
+from ._pace import Pace
 from ._roster import Roster
 from ._submission import GROUP_SIZE, Submission
 from .actions import Action, Change, Freeze, Leg, Pay, RecoveryKey, Setting, SigningKey
@@ -19,6 +20,7 @@ from .endpoint import Connection, Endpoint
 from .epochs import Epochs
 from .errors import (
     Expired,
+    Forgery,
     InvalidProof,
     NoReceipt,
     Refused,
@@ -187,13 +189,20 @@ class Client:
             self._roster.stay_current()
             for connection in self._roster.line():
                 with suppress(TidewaterError), untrusted("stream"):
+                    pace, began = Pace(), time.monotonic()
                     for line in connection.lines(f"log/stream?from={position}&proofs=true"):
+                        waited_s = time.monotonic() - began
                         self._roster.stay_current()
                         record = self._roster.record(connection, line)
                         if record.receipt.position != position:
                             break
+                        keeps_up = pace.keeps_up(record.receipt.timestamp_us / 1e6, waited_s)
                         position += 1
                         yield record
+                        if not keeps_up:
+                            break
+                        began = time.monotonic()
+                self.epochs.check_no_forgery()
                 time.sleep(_POLL_S)
 
     def _order(self, signers: list[Party], action: Action) -> Order:
@@ -227,6 +236,8 @@ class Client:
                     return record.receipt
             except Expired as expired:
                 return expired
+            except Forgery:
+                break
             except Unavailable:
                 pass
             time.sleep(_POLL_S)

@@ -16,6 +16,7 @@ _CONNECT_TIMEOUT_S = 2.0
 _READ_TIMEOUT_S = 3.0
 _MOST_WAITS = 4
 _MAX_ANSWER_BYTES = 16 << 20
+_MAX_MESSAGE_CHARACTERS = 500
 _CHUNK_BYTES = 64 << 10
 # The pool does not block when it is full; it only keeps this many for reuse.
 _KEPT_CONNECTIONS = 4
@@ -95,12 +96,17 @@ class Connection:
             )
             with response:
                 if response.status != 200:
-                    problem = _read_json(response)
-                    wait_ms = problem.get("retry_after_ms")
-                    raise CallFailed(problem["message"], wait_ms and wait_ms / 1000)
+                    raise _failure(_read_json(response))
                 yield response
         except (urllib3.exceptions.HTTPError, OSError, RecursionError) as error:
             raise CallFailed(f"{self.endpoint.url}: {error}") from error
+
+
+def _failure(problem: Json) -> CallFailed:
+    """It keeps only a short text and a number, which are safe to handle on any thread."""
+    message, wait_ms = problem["message"], problem.get("retry_after_ms")
+    why = message[:_MAX_MESSAGE_CHARACTERS] if isinstance(message, str) else "a malformed error"
+    return CallFailed(why, wait_ms / 1000 if type(wait_ms) is int else None)
 
 
 def _read_json(response: urllib3.BaseHTTPResponse) -> Json:

@@ -13,10 +13,11 @@ from pathlib import Path
 from ._codec import Json, exactly, text, uint, untrusted
 from .committee import Committee
 from .configuration import encode_members, encode_results, encode_rules
-from .errors import InvalidProof
+from .errors import Forgery, InvalidProof
 from .genesis import Genesis
 
 _HANDOVER = b"\x0b"
+_LOG = logging.getLogger(__package__)
 
 
 class Chain:
@@ -97,6 +98,10 @@ class Epochs:
         """Held while handovers are fetched, since they are large."""
         self.newest_height = 0
         """The greatest height in any answer that has been verified."""
+        self._evidence: Json = None
+        if self._file and (kept := _evidence_beside(self._file)).exists():
+            with untrusted(f"evidence in {kept}"):
+                raise Forgery(json.loads(kept.read_bytes()))
         self.chain = Chain(genesis.committee).extended(self._saved())
 
     @property
@@ -106,7 +111,13 @@ class Epochs:
     def is_trusted(self, chain: Chain) -> bool:
         return self._trusted is None or self._trusted in chain.hashes
 
+    def check_no_forgery(self) -> None:
+        if self._evidence:
+            raise Forgery(self._evidence)
+
     def has_reached(self, epoch: int) -> bool:
+        """Every answer passes through here, so this is where a `Forgery` stops the client."""
+        self.check_no_forgery()
         return self.is_trusted(self.chain) and self.newest.epoch >= epoch
 
     def judge_of(self, epoch: int) -> Committee:
@@ -120,15 +131,34 @@ class Epochs:
     def adopt(self, chain: Chain) -> None:
         """Takes `chain` if it carries ours further, and includes the trusted handover."""
         with self._lock:
-            ours = self.chain.hashes
-            carries_on = len(chain.hashes) > len(ours) and chain.hashes[: len(ours)] == ours
-            if carries_on and self.is_trusted(chain):
+            is_news = self.is_trusted(chain) and not self._stop_if_rivals(self.chain, chain)
+            if is_news and len(chain.hashes) > len(self.chain.hashes):
                 try:
                     self._save(chain)
                 except (OSError, InvalidProof) as error:
-                    logging.getLogger(__package__).warning("cannot save the handovers: %s", error)
+                    _LOG.warning("cannot save the handovers: %s", error)
                 # Only now: another thread's call may return as soon as it sees the new chain.
                 self.chain = chain
+        self.check_no_forgery()
+
+    def _stop_if_rivals(self, one: Chain, other: Chain) -> bool:
+        """Whether they disagree. That is the end, unless the trusted handover rules one out."""
+        agreements = [
+            ours == theirs for ours, theirs in zip(one.hashes, other.hashes, strict=False)
+        ]
+        if all(agreements):
+            return False
+        epoch = agreements.index(False) + 1
+        _LOG.error("two valid handovers begin epoch %d, so one of them is forged", epoch)
+        if self.is_trusted(one) and self.is_trusted(other) and not self._evidence:
+            chains = [{"handovers": it.handovers} for it in (one, other)]
+            self._evidence = {"epoch": epoch, "chains": chains}
+            try:
+                if self._file and not _evidence_beside(self._file).exists():
+                    _write(_evidence_beside(self._file), self._evidence)
+            except OSError as error:
+                _LOG.error("cannot save the evidence: %s", error)
+        return True
 
     def _saved(self) -> list[Json]:
         """Raises if the file holds anything else, such as a key, so that is never replaced."""
@@ -138,14 +168,30 @@ class Epochs:
             return list(exactly(1, json.loads(self._file.read_bytes()))["handovers"])
 
     def _save(self, chain: Chain) -> None:
-        """Replaces the file at once, unless another process has saved a longer chain."""
-        if not self._file or len(self._saved()) >= len(chain.handovers):
-            return
-        with tempfile.NamedTemporaryFile("w", dir=self._file.parent, delete=False) as scratch:
-            json.dump({"handovers": chain.handovers}, scratch)
-            scratch.flush()
-            os.fsync(scratch.fileno())
-        os.replace(scratch.name, self._file)
+        """Another process may have saved a longer chain, or a rival one. Neither is replaced."""
+        saved = self._saved()
+        with untrusted(f"handovers in {self._file}"):
+            pairs = zip(saved, chain.handovers, strict=False)
+            agrees = all(
+                len({handover_statement(it["statement"]) for it in two}) == 1 for two in pairs
+            )
+        if not agrees:
+            self._stop_if_rivals(Chain(self.genesis.committee).extended(saved), chain)
+        elif self._file and len(saved) < len(chain.handovers):
+            _write(self._file, {"handovers": chain.handovers})
+
+
+def _evidence_beside(file: Path) -> Path:
+    return file.with_name(file.name + ".forgery")
+
+
+def _write(file: Path, contents: Json) -> None:
+    """Replaces the file at once."""
+    with tempfile.NamedTemporaryFile("w", dir=file.parent, delete=False) as scratch:
+        json.dump(contents, scratch)
+        scratch.flush()
+        os.fsync(scratch.fileno())
+    os.replace(scratch.name, file)
 
 
 def handover_statement(handover: Json) -> bytes:

@@ -1,6 +1,7 @@
 """What can go wrong, and whether it is safe to sign anew."""
 
 from collections.abc import Mapping
+from typing import Any
 
 _PERMANENT = {
     "memo_too_long",
@@ -21,6 +22,16 @@ class InvalidProof(TidewaterError):
 
 class Unavailable(TidewaterError):
     """No validator, or too few, gave an answer that could be verified."""
+
+
+class Forgery(TidewaterError):
+    """Two valid handovers begin one epoch, so one is forged. The client believes nothing more."""
+
+    def __init__(self, evidence: Any) -> None:
+        advice = "tell the members, and start again from a trusted handover, with a new file"
+        super().__init__(f"two valid handovers begin epoch {evidence['epoch']}: {advice}")
+        self.evidence = evidence
+        """Both chains, as JSON (docs/formats.md)."""
 
 
 class NoReceipt(TidewaterError):

@@ -17,6 +17,7 @@ from .transfer import Transfer
 _RESULTS, _EXPIRED, _BALANCE, _SETTINGS = b"\x06", b"\x07", b"\x08", b"\x10"
 _LEAF, _INNER = b"\x00", b"\x01"
 _BASES = {"committed": b"\x00", "commit_voted": b"\x01"}
+_RESULTS_FIELDS = "height block timestamp first_position entry_count root basis epoch"
 _MAX_SIBLINGS = 64
 _CODES_PER_LEG = 32
 
@@ -101,7 +102,7 @@ class Receipt:
         if not in_block or root != unhex(results["root"], 32):
             raise InvalidProof("the entry is not among the signed results")
         committee.check_results(results_statement(results), certified)
-        proof = {"inclusion": inclusion, "results": certified, "handovers": chain.handovers}
+        proof = _verified_part(inclusion, certified) | {"handovers": chain.handovers}
         height, timestamp_us = results["height"], results["timestamp"]
         return cls(id, position, outcome, leg, height, timestamp_us, committee.epoch, proof)
 
@@ -217,6 +218,28 @@ def _outcome(value: Json) -> tuple[Outcome, int]:
         return Outcome.APPLIED, 0
     rejections = {it.name.lower(): it for it in Outcome if it is not Outcome.APPLIED}
     return rejections[value["rejected"]], value["leg"]
+
+
+def _verified_part(inclusion: Json, certified: Json) -> Json:
+    """A liar can pad a genuine receipt with other fields, or with one signer a million times."""
+    entry, path, results = inclusion["entry"], inclusion["path"], certified["statement"]
+    outcome, leg = _outcome(entry["outcome"])
+    rejection = {"rejected": outcome.name.lower(), "leg": int(leg)}
+    return {
+        "inclusion": {
+            "entry": {
+                "id": entry["id"],
+                "position": entry["position"],
+                "outcome": "applied" if outcome is Outcome.APPLIED else rejection,
+            },
+            "path": {"siblings": list(path["siblings"]), "left_sides": int(path["left_sides"])},
+        },
+        "results": {
+            "statement": {name: results[name] for name in _RESULTS_FIELDS.split()},
+            "signers": sorted(set(certified["signers"])),
+            "signature": certified["signature"],
+        },
+    }
 
 
 def _root(node: bytes, path: Json) -> bytes:

@@ -187,7 +187,7 @@ public final class Client implements AutoCloseable {
     return new Order(network, Reference.random(), deadline, Bytes.EMPTY, signers, action);
   }
 
-  private static Thread daemon(Runnable task) {
+  static Thread daemon(Runnable task) {
     var thread = new Thread(task, "tidewater");
     thread.setDaemon(true);
     return thread;

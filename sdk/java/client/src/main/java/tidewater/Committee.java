@@ -4,11 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.bouncycastle.crypto.bls.BLS12_381G2Point;
@@ -21,6 +21,9 @@ final class Committee {
   static final int SIGNATURE_SIZE = 96;
   static final int KEY_SIZE = 96;
 
+  private static final String[] RESULTS_FIELDS = {
+    "height", "block", "timestamp", "first_position", "entry_count", "root", "basis", "epoch"
+  };
   private static final int REMEMBERED_RESULTS = 1024;
   private static final int REMEMBERED_KEYS = 4096;
   /** Decoding a key takes milliseconds, and most keys last for many epochs. */
@@ -107,27 +110,32 @@ final class Committee {
   }
 
   /** Checks the {@code signers} and the {@code signature} that come with a statement. */
-  void checkCertificate(Bytes statement, JsonNode certified, int requiredSigners) {
-    Set<Long> signers = new HashSet<>();
+  Set<Long> checkCertificate(Bytes statement, JsonNode certified, int requiredSigners) {
+    Set<Long> signers = new TreeSet<>();
     Json.list(certified.path("signers")).forEach(signer -> signers.add(Json.number(signer)));
     InvalidProofException.unless(signers.size() >= requiredSigners, "too few validators signed");
     check(statement, signers, Json.bytes(certified.path("signature"), SIGNATURE_SIZE));
+    return signers;
   }
 
   /**
    * Checks a block's results once, for all of its receipts: that takes tens of milliseconds.
    *
    * <p>Returns the certificate that was really checked. A true statement may come again with a
-   * forged signature, and a receipt must convince whoever sees it next.
+   * forged signature, and a receipt must convince whoever sees it next. It holds each signer
+   * once, and nothing else that a liar has added.
    */
   JsonNode checkResults(Bytes statement, long height, boolean isCommitted, JsonNode certified) {
     Slot slot = verified.get(Math.floorMod(2 * height + (isCommitted ? 0 : 1), verified.size()));
     synchronized (slot) {
       if (!statement.equals(slot.statement)) {
         // One honest validator can say that a block is final, but it takes a quorum to make it so.
-        checkCertificate(statement, certified, isCommitted ? oneHonest() : quorum());
+        var signers = checkCertificate(statement, certified, isCommitted ? oneHonest() : quorum());
+        var kept = Json.only(certified, "signature");
+        kept.set("statement", Json.only(certified.path("statement"), RESULTS_FIELDS));
+        signers.forEach(kept.putArray("signers")::add);
         slot.statement = statement;
-        slot.certified = certified.deepCopy();
+        slot.certified = kept;
       }
       return slot.certified;
     }

@@ -1,35 +1,61 @@
 package tidewater;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.ProxySelector;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
-import java.util.concurrent.ExecutionException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
+import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
+import org.apache.hc.client5.http.config.ConnectionConfig;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.impl.routing.SystemDefaultRoutePlanner;
+import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.config.Http1Config;
+import org.apache.hc.core5.http.io.entity.StringEntity;
+import org.apache.hc.core5.util.TimeValue;
+import org.apache.hc.core5.util.Timeout;
 
 /**
  * HTTP calls to one validator, which may be dead, slow or hostile. A call ends in bounded time and
- * memory, however its answer trickles in.
+ * memory, however its answer trickles in, and a call that fails leaves no socket open.
+ *
+ * <p>The JDK's own client is not used, since it never closes a socket whose answer is not HTTP.
  */
 final class Connection {
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Timeout CONNECT_TIMEOUT = Timeout.ofSeconds(2);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
   private static final int MAX_ANSWER_BYTES = 16 << 20;
-  /** Each HttpClient has a thread, and a network has a hundred validators. */
-  private static final HttpClient SHARED = http(null);
+  private static final int MAX_MESSAGE_CHARACTERS = 500;
+  private static final Http1Config HEAD_LIMITS =
+      Http1Config.custom().setMaxLineLength(8192).setMaxHeaderCount(100).build();
+  /** A socket that has lain idle for this long is tested before it is used again. */
+  private static final TimeValue TEST_AFTER = TimeValue.ofMilliseconds(200);
+  /** Closes the socket of a call whose time has run out. */
+  private static final ScheduledThreadPoolExecutor WATCHDOG = watchdog();
+  /** One for each trust store, since each has a thread, and a network has a hundred validators. */
+  private static final Map<Optional<SSLContext>, CloseableHttpClient> CLIENTS =
+      new ConcurrentHashMap<>();
 
   final Endpoint endpoint;
-  private final HttpClient http;
+  private final CloseableHttpClient http;
+
+  private record Reply(int status, byte[] body) {}
 
   /** The URL is null if the member has published one that cannot be used. */
   Connection(Endpoint endpoint) {
     this.endpoint = endpoint;
-    this.http = endpoint.tls() == null ? SHARED : http(endpoint.tls());
+    this.http = CLIENTS.computeIfAbsent(Optional.ofNullable(endpoint.tls()), Connection::http);
   }
 
   Address member() {
@@ -37,7 +63,7 @@ final class Connection {
   }
 
   JsonNode get(String path) throws InterruptedException {
-    return call(request(path).GET(), Duration.ZERO);
+    return call(request("GET", path), Duration.ZERO);
   }
 
   /** As {@link #get}, but it waits, a few times, when the validator asks for that. */
@@ -56,53 +82,93 @@ final class Connection {
 
   /** The validator may take {@code wait} longer than usual. */
   JsonNode post(String path, JsonNode body, Duration wait) throws InterruptedException {
-    return call(request(path).POST(HttpRequest.BodyPublishers.ofString(body.toString())), wait);
+    var request = request("POST", path);
+    request.setEntity(new StringEntity(body.toString(), ContentType.APPLICATION_JSON));
+    return call(request, wait);
   }
 
-  private HttpRequest.Builder request(String path) {
+  private HttpUriRequestBase request(String method, String path) {
     try {
       String base = String.valueOf(endpoint.url()).replaceAll("/$", "");
-      var request = HttpRequest.newBuilder(URI.create(base + "/v1/" + path));
-      String token = endpoint.token();
-      return token == null ? request : request.header("authorization", "Bearer " + token);
+      var request = new HttpUriRequestBase(method, URI.create(base + "/v1/" + path));
+      if (endpoint.token() != null) {
+        request.setHeader("authorization", "Bearer " + endpoint.token());
+      }
+      return request;
     } catch (IllegalArgumentException error) {
-      throw new UnavailableException(endpoint + ": its address or its token is unusable");
+      throw new UnavailableException(endpoint + ": its address is unusable");
     }
   }
 
-  private JsonNode call(HttpRequest.Builder request, Duration wait) throws InterruptedException {
-    var body = new ByteArrayOutputStream();
-    var handler = BodyHandlers.ofByteArrayConsumer(it -> it.ifPresent(chunk -> keep(chunk, body)));
-    var response = http.sendAsync(request.build(), handler);
-    int status;
-    try {
-      status = response.get(wait.plus(READ_TIMEOUT).toMillis(), TimeUnit.MILLISECONDS).statusCode();
-    } catch (ExecutionException error) {
-      throw new UnavailableException(endpoint + ": " + error.getCause());
-    } catch (TimeoutException error) {
-      throw new UnavailableException(endpoint + " did not answer in time");
-    } finally {
-      response.cancel(true);
+  private JsonNode call(HttpUriRequestBase request, Duration wait) throws InterruptedException {
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
     }
-    JsonNode answer = Json.parse(body.toByteArray());
-    if (status != 200) {
+    long limitMs = wait.plus(READ_TIMEOUT).toMillis();
+    var alarm = WATCHDOG.schedule(request::cancel, limitMs, TimeUnit.MILLISECONDS);
+    Reply reply;
+    try {
+      reply = http.execute(request, response -> read(request, response));
+    } catch (IOException | RuntimeException error) {
+      String why = alarm.getDelay(TimeUnit.MILLISECONDS) > 0 ? error.toString() : "it is too slow";
+      throw new UnavailableException(endpoint + ": " + shortened(why));
+    } finally {
+      alarm.cancel(false);
+    }
+    JsonNode answer = Json.parse(reply.body);
+    if (reply.status != 200) {
       JsonNode ms = answer.path("retry_after_ms");
       Duration retryAfter = ms.isNumber() ? Duration.ofMillis(Json.number(ms)) : null;
-      throw new UnavailableException(endpoint + ": " + answer.path("message").asText(), retryAfter);
+      String why = shortened(answer.path("message").asText());
+      throw new UnavailableException(endpoint + ": " + why, retryAfter);
     }
     return answer;
   }
 
-  private static void keep(byte[] chunk, ByteArrayOutputStream body) {
-    if (body.size() + chunk.length > MAX_ANSWER_BYTES) {
-      throw new UnavailableException("the answer is too long");
+  private static Reply read(HttpUriRequestBase request, ClassicHttpResponse response)
+      throws IOException {
+    var entity = response.getEntity();
+    byte[] body = entity == null ? new byte[0] : entity.getContent().readNBytes(MAX_ANSWER_BYTES + 1);
+    if (body.length > MAX_ANSWER_BYTES) {
+      // Or the rest would be read, to keep the socket.
+      request.cancel();
+      throw new IOException("the answer is too long");
     }
-    body.writeBytes(chunk);
+    return new Reply(response.getCode(), body);
   }
 
-  private static HttpClient http(SSLContext tls) {
-    var builder =
-        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
-    return (tls == null ? builder : builder.sslContext(tls)).build();
+  private static String shortened(String message) {
+    return message.substring(0, Math.min(message.length(), MAX_MESSAGE_CHARACTERS));
+  }
+
+  private static ScheduledThreadPoolExecutor watchdog() {
+    var watchdog = new ScheduledThreadPoolExecutor(1, Client::daemon);
+    watchdog.setRemoveOnCancelPolicy(true);
+    return watchdog;
+  }
+
+  private static CloseableHttpClient http(Optional<SSLContext> tls) {
+    var timing = ConnectionConfig.custom().setConnectTimeout(CONNECT_TIMEOUT);
+    var sockets =
+        PoolingHttpClientConnectionManagerBuilder.create()
+            .setConnectionFactory(new ManagedHttpClientConnectionFactory(HEAD_LIMITS, null, null))
+            .setDefaultConnectionConfig(timing.setValidateAfterInactivity(TEST_AFTER).build())
+            .setTlsSocketStrategy(
+                tls.map(DefaultClientTlsStrategy::new)
+                    .orElseGet(DefaultClientTlsStrategy::createSystemDefault))
+            // The callers' threads are the bound. A pool that is full would let liars starve others.
+            .setMaxConnTotal(Integer.MAX_VALUE)
+            .setMaxConnPerRoute(Integer.MAX_VALUE);
+    return HttpClients.custom()
+        .setConnectionManager(sockets.build())
+        .setRoutePlanner(new SystemDefaultRoutePlanner(ProxySelector.getDefault()))
+        .evictIdleConnections(TimeValue.ofSeconds(30))
+        .disableRedirectHandling()
+        .disableAutomaticRetries()
+        .disableContentCompression()
+        .disableCookieManagement()
+        .disableAuthCaching()
+        .disableConnectionState()
+        .build();
   }
 }

@@ -7,9 +7,10 @@ import static tidewater.InvalidProofException.unless;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -22,6 +23,8 @@ import java.util.concurrent.locks.ReentrantLock;
  * validators, one retired key and one liar are f+1.
  */
 public final class Epochs {
+  private static final System.Logger LOG = System.getLogger("tidewater");
+
   /** Held while handovers are fetched, since they are large. */
   final Lock fetching = new ReentrantLock();
   /** The greatest height in any answer that has been verified. */
@@ -31,6 +34,8 @@ public final class Epochs {
   private final Path file;
   private final Bytes trusted;
   private volatile Chain chain;
+  /** Null unless two valid handovers for one epoch have been met. */
+  private volatile JsonNode evidence;
 
   /** Starts from genesis, and keeps the handovers in memory only. */
   public Epochs(Genesis genesis) {
@@ -51,6 +56,9 @@ public final class Epochs {
    */
   public static Epochs open(Genesis genesis, Path file, Bytes trustedHandover) throws IOException {
     var epochs = new Epochs(genesis, file, trustedHandover);
+    if (file != null && Files.exists(epochs.evidenceFile())) {
+      throw new ForgeryException(Json.parse(Files.readAllBytes(epochs.evidenceFile())));
+    }
     epochs.chain = epochs.chain.extended(epochs.saved());
     return epochs;
   }
@@ -76,7 +84,15 @@ public final class Epochs {
     return trusted == null || it.hashes().contains(trusted);
   }
 
+  void checkNoForgery() {
+    if (evidence != null) {
+      throw new ForgeryException(evidence);
+    }
+  }
+
+  /** Every answer passes through here, so this is where a forgery stops the client. */
   boolean hasReached(int epoch) {
+    checkNoForgery();
     return isTrusted(chain) && newest().epoch() >= epoch;
   }
 
@@ -90,20 +106,44 @@ public final class Epochs {
 
   /** Takes a chain if it carries ours further, and includes the trusted handover. */
   synchronized void adopt(Chain longer) {
-    List<Bytes> ours = chain.hashes();
-    List<Bytes> theirs = longer.hashes();
-    if (theirs.size() > ours.size()
-        && theirs.subList(0, ours.size()).equals(ours)
-        && isTrusted(longer)) {
+    if (isTrusted(longer)
+        && !stopIfRivals(chain, longer)
+        && longer.hashes().size() > chain.hashes().size()) {
       try {
         save(longer);
       } catch (IOException | InvalidProofException error) {
-        System.getLogger("tidewater")
-            .log(System.Logger.Level.WARNING, "cannot save the handovers in " + file, error);
+        LOG.log(Level.WARNING, "cannot save the handovers in " + file, error);
       }
       // Only now: another thread's call may return as soon as it sees the new chain.
       chain = longer;
     }
+    checkNoForgery();
+  }
+
+  /** Whether they disagree. That is the end, unless the trusted handover rules one out. */
+  private boolean stopIfRivals(Chain one, Chain other) {
+    int shared = Arrays.mismatch(one.hashes().toArray(), other.hashes().toArray());
+    if (shared < 0 || shared == Math.min(one.hashes().size(), other.hashes().size())) {
+      return false;
+    }
+    LOG.log(Level.ERROR, "two valid handovers begin epoch " + (shared + 1) + ": one is forged");
+    if (isTrusted(one) && isTrusted(other) && evidence == null) {
+      var found = Json.MAPPER.createObjectNode().put("epoch", shared + 1);
+      found.putArray("chains").add(document(one)).add(document(other));
+      evidence = found;
+      try {
+        if (file != null && !Files.exists(evidenceFile())) {
+          write(evidenceFile(), found);
+        }
+      } catch (IOException error) {
+        LOG.log(Level.ERROR, "cannot save the evidence", error);
+      }
+    }
+    return true;
+  }
+
+  private Path evidenceFile() {
+    return file.resolveSibling(file.getFileName() + ".forgery");
   }
 
   /** Throws if the file holds anything else, such as a key, so that is never replaced. */
@@ -114,15 +154,31 @@ public final class Epochs {
     return Json.list(Json.exactly(1, Json.parse(Files.readAllBytes(file))).path("handovers"));
   }
 
-  /** Replaces the file at once, unless another process has saved a longer chain. */
+  /** Another process may have saved a longer chain, or a rival one. Neither is replaced. */
   private void save(Chain longer) throws IOException {
-    if (file == null || saved().size() >= longer.handovers().size()) {
-      return;
+    JsonNode saved = saved();
+    for (int index = 0; index < Math.min(saved.size(), longer.handovers().size()); index++) {
+      Bytes ours = Chain.encode(longer.handovers().get(index).path("statement"));
+      if (!Chain.encode(saved.get(index).path("statement")).equals(ours)) {
+        stopIfRivals(new Chain(genesis.committee()).extended(saved), longer);
+        return;
+      }
     }
+    if (file != null && saved.size() < longer.handovers().size()) {
+      write(file, document(longer));
+    }
+  }
+
+  private static JsonNode document(Chain chain) {
     var document = Json.MAPPER.createObjectNode();
-    document.putArray("handovers").addAll(longer.handovers());
-    Path scratch = Files.createTempFile(file.toAbsolutePath().getParent(), "handovers", null);
-    Files.writeString(scratch, document.toString(), WRITE, SYNC);
-    Files.move(scratch, file, ATOMIC_MOVE);
+    document.putArray("handovers").addAll(chain.handovers());
+    return document;
+  }
+
+  /** Replaces the file at once. */
+  private static void write(Path path, JsonNode contents) throws IOException {
+    Path scratch = Files.createTempFile(path.toAbsolutePath().getParent(), "handovers", null);
+    Files.writeString(scratch, contents.toString(), WRITE, SYNC);
+    Files.move(scratch, path, ATOMIC_MOVE);
   }
 }

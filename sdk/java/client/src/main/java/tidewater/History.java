@@ -32,16 +32,17 @@ final class History {
   /** Those from {@code since} on, oldest first. */
   List<LogRecord> since(Instant since) throws InterruptedException {
     return fromAnyone(
-        connection -> {
-          Walk walk = walk(connection, receipt -> receipt.time().isBefore(since));
+        (connection, race) -> {
+          Walk walk = walk(connection, race, receipt -> receipt.time().isBefore(since));
           if (walk.older == null) {
             return complete(walk.records, 0, 0);
           }
-          String query = "height=" + walk.older.height();
+          String more = "";
           if (!walk.records.isEmpty()) {
-            query += "&next=" + walk.records.get(walk.records.size() - 1).receipt().position();
+            more = "&next=" + walk.records.get(walk.records.size() - 1).receipt().position();
           }
-          Balance opening = reads.balanceAt(closing.wallet(), closing.currency(), query);
+          long height = walk.older.height();
+          Balance opening = reads.balanceAt(closing.wallet(), closing.currency(), height, more);
           unless(opening.time().isBefore(since), "the opening balance is too new");
           return complete(walk.records, opening.height(), opening.count());
         });
@@ -50,27 +51,13 @@ final class History {
   /** Those after an earlier confirmed balance, oldest first. */
   List<LogRecord> after(long height, long count) throws InterruptedException {
     return fromAnyone(
-        connection -> complete(walk(connection, it -> it.height() <= height).records, height, count));
+        (connection, race) ->
+            complete(walk(connection, race, it -> it.height() <= height).records, height, count));
   }
 
-  private List<LogRecord> fromAnyone(Roster.Question<List<LogRecord>> question)
+  private List<LogRecord> fromAnyone(Race.Question<List<LogRecord>> question)
       throws InterruptedException {
-    return roster.inNewestEpoch(committee -> askInTurn(question));
-  }
-
-  /** One at a time, since an honest validator may need long for a long statement. */
-  private List<LogRecord> askInTurn(Roster.Question<List<LogRecord>> question)
-      throws InterruptedException {
-    String failure = "";
-    for (Connection connection : roster.line()) {
-      try {
-        return question.ask(connection);
-      } catch (TidewaterException error) {
-        roster.demote(connection);
-        failure = error.getMessage();
-      }
-    }
-    throw new UnavailableException("no validator gave a complete statement: " + failure);
+    return roster.inNewestEpoch(committee -> new Race(roster).run(question));
   }
 
   private List<LogRecord> complete(List<LogRecord> records, long height, long count) {
@@ -82,7 +69,7 @@ final class History {
     return records;
   }
 
-  private Walk walk(Connection connection, Predicate<Receipt> isTooOld)
+  private Walk walk(Connection connection, Race race, Predicate<Receipt> isTooOld)
       throws InterruptedException {
     String path = reads.account(closing.wallet(), closing.currency()) + "statement?proofs=true";
     var records = new ArrayList<LogRecord>();
@@ -90,7 +77,7 @@ final class History {
     for (String cursor = ""; ; ) {
       JsonNode page = connection.getPatiently(path + cursor);
       for (JsonNode line : Json.list(page.path("records"))) {
-        LogRecord record = roster.record(connection, line);
+        LogRecord record = race.verifying(connection, it -> roster.record(it, line));
         Receipt receipt = record.receipt();
         unless(belongs(record) && receipt.position() < newer, "a record does not belong here");
         newer = receipt.position();

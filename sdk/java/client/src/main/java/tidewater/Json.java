@@ -1,7 +1,10 @@
 package tidewater;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -29,6 +32,8 @@ final class Json {
 
   static String text(JsonNode node) {
     expect(node.isTextual(), "text");
+    // Half a surrogate pair would be signed as "?", and saved as what no other SDK can read.
+    expect(UTF_8.newEncoder().canEncode(node.textValue()), "text in Unicode");
     return node.textValue();
   }
 
@@ -41,6 +46,15 @@ final class Json {
   static JsonNode exactly(int fields, JsonNode object) {
     expect(object.size() == fields, fields + " fields");
     return object;
+  }
+
+  /** A new object with only these fields, which must have been verified: a liar may add others. */
+  static ObjectNode only(JsonNode object, String... fields) {
+    ObjectNode copy = MAPPER.createObjectNode();
+    for (String field : fields) {
+      copy.set(field, object.get(field));
+    }
+    return copy;
   }
 
   static JsonNode list(JsonNode node) {

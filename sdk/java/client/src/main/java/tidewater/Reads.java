@@ -88,6 +88,8 @@ final class Reads {
         }
       } catch (UnavailableException tooFewAnswers) {
         // They may be back in a moment.
+      } catch (ForgeryException nothingIsBelieved) {
+        break;
       }
       Thread.sleep(POLL_MS);
     }
@@ -96,19 +98,21 @@ final class Reads {
 
   Balance balance(Address wallet, String currency) throws InterruptedException {
     long height = roster.inNewestEpoch(this::recentHeight);
-    return recent(balanceAt(wallet, currency, "height=" + height), Balance::time);
+    return recent(balanceAt(wallet, currency, height, ""), Balance::time);
   }
 
-  Balance balanceAt(Address wallet, String currency, String query) throws InterruptedException {
-    String path = account(wallet, currency) + "balance?" + query;
-    return confirm(path, answer -> Balance.read(wallet, currency, answer), Balance::statement);
+  /** {@code more} is the rest of the query. */
+  Balance balanceAt(Address wallet, String currency, long height, String more)
+      throws InterruptedException {
+    String path = account(wallet, currency) + "balance?height=" + height + more;
+    return confirm(path, height, it -> Balance.read(wallet, currency, it), Balance::statement);
   }
 
   Settings settings(Address wallet, String currency) throws InterruptedException {
     long height = roster.inNewestEpoch(this::recentHeight);
     String path = account(wallet, currency) + "settings?height=" + height;
     Settings settings =
-        confirm(path, answer -> Settings.read(wallet, currency, answer), Settings::statement);
+        confirm(path, height, it -> Settings.read(wallet, currency, it), Settings::statement);
     return recent(settings, Settings::time);
   }
 
@@ -150,11 +154,15 @@ final class Reads {
   }
 
   /** What f+1 validators sign in answer to {@code path}. */
-  private <T> T confirm(String path, Function<JsonNode, T> read, Function<T, Bytes> statement)
+  private <T> T confirm(
+      String path, long height, Function<JsonNode, T> read, Function<T, Bytes> statement)
       throws InterruptedException {
     Roster.Question<T> question =
         connection -> {
           JsonNode answer = connection.getPatiently(path + "&signed=true");
+          // Whoever is on the path can play back an older answer, with its true signature.
+          InvalidProofException.unless(
+              Json.number(answer.path("height")) == height, "the answer is for another height");
           T value = read.apply(answer);
           roster.share(connection, statement.apply(value), answer.path("share"));
           return value;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static tidewater.InvalidProofException.unless;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigInteger;
 import java.time.Instant;
 
@@ -20,15 +21,15 @@ public final class Receipt {
   private final long position;
   private final Outcome outcome;
   private final int leg;
-  private final JsonNode inclusion;
+  private final ObjectNode inclusion;
   private final JsonNode results;
   private final Chain chain;
 
   private Receipt(JsonNode proof, TransferId id, Committee committee, Chain chain) {
     this.chain = chain;
     this.id = id;
-    inclusion = proof.path("inclusion");
-    JsonNode entry = inclusion.path("entry");
+    JsonNode entry = proof.path("inclusion").path("entry");
+    JsonNode path = proof.path("inclusion").path("path");
     unless(Json.bytes(entry.path("id")).equals(id.bytes()), "the receipt is for another transfer");
     position = Json.number(entry.path("position"));
     JsonNode said = entry.path("outcome");
@@ -40,11 +41,16 @@ public final class Receipt {
     long offset = position - Json.number(block.path("first_position"));
     boolean isInBlock = 0 <= offset && offset < Json.number(block.path("entry_count"));
     unless(
-        isInBlock && root(inclusion.path("path")).equals(Json.bytes(block.path("root"))),
+        isInBlock && root(path).equals(Json.bytes(block.path("root"))),
         "the entry is not among the signed results");
     long height = Json.number(block.path("height"));
     results =
         committee.checkResults(statement(block), height, isCommitted(block), proof.path("results"));
+
+    var kept = Json.only(entry, "id", "position");
+    kept.set("outcome", isApplied ? said : Json.only(said, "rejected", "leg"));
+    inclusion = Json.MAPPER.createObjectNode().set("entry", kept);
+    inclusion.set("path", Json.only(path, "siblings", "left_sides"));
   }
 
   /**

@@ -83,10 +83,12 @@ final class Roster {
       Committee committee = epochs.newest();
       try {
         T result = read.from(committee);
+        epochs.checkNoForgery();
         if (committee == epochs.newest()) {
           return result;
         }
       } catch (UnavailableException error) {
+        epochs.checkNoForgery();
         if (committee == epochs.newest()) {
           throw error;
         }

@@ -137,7 +137,7 @@ final class Submission {
       return new Ended(call, answer, null);
     } catch (UnavailableException error) {
       return new Ended(call, null, error.retryAfter);
-    } catch (InvalidProofException | InterruptedException error) {
+    } catch (TidewaterException | InterruptedException error) {
       return new Ended(call, null, null);
     }
   }
@@ -157,7 +157,7 @@ final class Submission {
       for (int index = 0; next.answer != null && index < next.call.items.size(); index++) {
         take(next.call.items.get(index), next.answer.path("answers").path(index), next.call);
       }
-    } catch (InvalidProofException lie) {
+    } catch (TidewaterException lie) {
       // The next validator gets what is still open.
     }
     return next.call;

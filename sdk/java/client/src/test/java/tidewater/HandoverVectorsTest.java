@@ -97,4 +97,36 @@ class HandoverVectorsTest {
     assertEquals(2, epochs.newestEpoch());
     assertEquals(2, Epochs.open(genesis, file, null).newestEpoch());
   }
+
+  /** The file is made after the client has started, as by a command with a mistyped name. */
+  @Test
+  void theHandoversNeverReplaceAKey(@TempDir Path folder) throws IOException {
+    Path file = folder.resolve("alice.key");
+    Epochs epochs = Epochs.open(genesis, file, null);
+    Files.writeString(file, "{\"seed\": \"secret\"}");
+    epochs.adopt(epochs.chain().extended(handovers));
+    assertEquals("{\"seed\": \"secret\"}", Files.readString(file));
+  }
+
+  @Test
+  void twoValidHandoversForOneEpochStopTheClientAndAreKept(@TempDir Path folder) throws Exception {
+    Chain truth = new Chain(genesis.committee()).extended(handovers);
+    Chain fork = new Chain(genesis.committee()).extended(vectors.get("rival_handovers"));
+    Epochs sure = Epochs.open(genesis, null, truth.hashes().get(1));
+    sure.adopt(truth);
+    sure.adopt(fork);
+    assertEquals(2, sure.judgeOf(2).epoch());
+    for (boolean isOneProcess : new boolean[] {true, false}) {
+      Path file = folder.resolve("handovers-" + isOneProcess);
+      Epochs first = Epochs.open(genesis, file, null);
+      Epochs second = isOneProcess ? first : Epochs.open(genesis, file, null);
+      first.adopt(truth);
+      assertThrows(ForgeryException.class, () -> second.adopt(fork));
+      assertThrows(ForgeryException.class, () -> second.judgeOf(second.newestEpoch()));
+      var kept = assertThrows(ForgeryException.class, () -> Epochs.open(genesis, file, null));
+      JsonNode chains = Json.MAPPER.readTree(kept.evidence()).get("chains");
+      assertEquals(handovers, chains.at("/0/handovers"));
+      assertEquals(vectors.get("rival_handovers"), chains.at("/1/handovers"));
+    }
+  }
 }

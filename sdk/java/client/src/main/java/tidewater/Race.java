@@ -1,0 +1,79 @@
+package tidewater;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A long read, such as a statement, of which no validator can set the pace.
+ *
+ * <p>An honest validator may need long, so there is no deadline. But while the client does more
+ * waiting than verifying, one more validator is started beside the others every so often, up to f+1.
+ */
+final class Race {
+  private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(2);
+
+  private final Roster roster;
+  private final AtomicLong busyNs = new AtomicLong();
+  private volatile boolean isOver;
+
+  interface Question<T> {
+    T ask(Connection connection, Race race) throws InterruptedException;
+  }
+
+  private record Finish<T>(Connection connection, T answer) {}
+
+  Race(Roster roster) {
+    this.roster = roster;
+  }
+
+  /** The first good answer. Whoever was started earlier, and has lost, goes to the back. */
+  <T> T run(Question<T> question) throws InterruptedException {
+    List<Connection> line = roster.line();
+    var unasked = new ArrayDeque<>(line);
+    var finishes = new ExecutorCompletionService<Finish<T>>(roster.threads);
+    String failure = "";
+    try {
+      for (int asking = 0, wanted = 1; asking > 0 || !unasked.isEmpty(); ) {
+        for (; asking < wanted && !unasked.isEmpty(); asking++) {
+          Connection connection = unasked.remove();
+          finishes.submit(() -> new Finish<>(connection, question.ask(connection, this)));
+        }
+        busyNs.set(0);
+        Future<Finish<T>> next = finishes.poll(PATIENCE_NS, TimeUnit.NANOSECONDS);
+        if (next == null) {
+          boolean hasRoom = wanted < roster.epochs.newest().oneHonest();
+          wanted += hasRoom && busyNs.get() < PATIENCE_NS / 2 ? 1 : 0;
+          continue;
+        }
+        asking--;
+        try {
+          Finish<T> finish = next.get();
+          line.subList(0, line.indexOf(finish.connection)).forEach(roster::demote);
+          return finish.answer;
+        } catch (ExecutionException error) {
+          failure = error.getCause().getMessage();
+        }
+      }
+    } finally {
+      isOver = true;
+    }
+    throw new UnavailableException("no validator gave a complete statement: " + failure);
+  }
+
+  /** Does the work for one record. It also stops those who have lost. */
+  <T> T verifying(Connection connection, Roster.Question<T> work) throws InterruptedException {
+    if (isOver) {
+      throw new CancellationException();
+    }
+    long began = System.nanoTime();
+    T result = work.ask(connection);
+    busyNs.addAndGet(System.nanoTime() - began);
+    return result;
+  }
+}

@@ -1,0 +1,97 @@
+package tidewater;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.SocketException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.function.BiFunction;
+import javax.net.ssl.SSLContext;
+import org.apache.hc.core5.ssl.SSLContexts;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One call, against a server that breaks the rules of HTTP or is not the one meant. */
+class ConnectionTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "garbage\r\n\r\n",
+        "HTTP/1.1 200 OK\r\ncontent-length: -x\r\n\r\n",
+        "HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\nxyz\r\n",
+        "HTTP/1.1 200 OK\r\ncontent-length: 9\r\n\r\n{"
+      })
+  void anAnswerThatIsNotHttpLeavesNoSocketOpen(String answer) throws Exception {
+    try (var liar = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      URI url = URI.create("http://127.0.0.1:" + liar.getLocalPort());
+      var connection = new Connection(new Endpoint(null, url));
+      var call =
+          new FutureTask<>(() -> assertThrows(TidewaterException.class, () -> connection.get("x")));
+      new Thread(call).start();
+      try (var socket = liar.accept()) {
+        socket.getOutputStream().write(answer.getBytes(US_ASCII));
+        socket.setSoTimeout(30_000);
+        // This ends when the client closes its end, and otherwise with a timeout.
+        socket.getInputStream().readAllBytes();
+      } catch (SocketException reset) {
+        // That closes it too.
+      }
+      call.get();
+    }
+  }
+
+  @Test
+  void aTokenGoesOnlyToATrustedCertificateForTheRightName(@TempDir Path folder) throws Exception {
+    SSLContext tls = trustingItself(folder.resolve("keys"));
+    var server = HttpsServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.setHttpsConfigurator(new HttpsConfigurator(tls));
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            String token = exchange.getRequestHeaders().getFirst("authorization");
+            exchange.sendResponseHeaders(200, 0);
+            Json.MAPPER.writeValue(exchange.getResponseBody(), token);
+          }
+        });
+    server.start();
+    try {
+      BiFunction<String, SSLContext, Connection> to =
+          (host, trust) -> {
+            URI url = URI.create("https://" + host + ":" + server.getAddress().getPort());
+            return new Connection(new Endpoint(null, url, "secret", trust));
+          };
+      assertThrows(UnavailableException.class, () -> to.apply("127.0.0.1", null).get("x"));
+      assertThrows(UnavailableException.class, () -> to.apply("localhost", tls).get("x"));
+      assertEquals("Bearer secret", to.apply("127.0.0.1", tls).get("x").textValue());
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  /** A certificate for 127.0.0.1, with its key. */
+  private static SSLContext trustingItself(Path file) throws Exception {
+    String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
+    String options = "-genkeypair -keyalg EC -dname CN=x -ext san=ip:127.0.0.1 -storepass unused";
+    var command = new ArrayList<>(List.of(keytool, "-keystore", file.toString()));
+    command.addAll(List.of(options.split(" ")));
+    assertEquals(0, new ProcessBuilder(command).start().waitFor());
+    char[] password = "unused".toCharArray();
+    KeyStore store = KeyStore.getInstance(file.toFile(), password);
+    var builder = SSLContexts.custom().loadKeyMaterial(store, password);
+    return builder.loadTrustMaterial(store, null).build();
+  }
+}

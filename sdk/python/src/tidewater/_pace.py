@@ -1,0 +1,89 @@
+"""Keeps a liar that sends true records slowly from setting the pace (docs/api.md)."""
+
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from contextlib import contextmanager
+from typing import TypeVar
+
+from ._roster import Roster
+from .endpoint import Connection
+from .errors import TidewaterError, Unavailable
+
+T = TypeVar("T")
+
+_RACE_PATIENCE_S = 2
+# A record that is this old when it comes is late. A validator's pace is judged each time that it
+# has been waited for this long for late records.
+_LOG_PATIENCE_S = 3
+# What it must have sent meanwhile: so many records, which cover so much of the log's time.
+_LEAST_RECORDS, _LEAST_SPAN_S = 300, 6
+
+
+class Race:
+    """A long read, such as a statement.
+
+    An honest validator may need long, so there is no deadline. But while the client does more
+    waiting than verifying, one more validator is started every so often, up to f+1.
+    """
+
+    def __init__(self, roster: Roster) -> None:
+        self._roster, self._busy_s, self._is_over = roster, 0.0, False
+
+    def run(self, ask: Callable[[Connection, "Race"], T]) -> T:
+        """The first good answer. Whoever was started earlier, and has lost, goes to the back."""
+        line, failure, wanted = self._roster.line(), "", 1
+        unasked, threads = list(line), ThreadPoolExecutor(len(line))
+        asking: dict[Future[T], Connection] = {}
+        try:
+            while unasked or asking:
+                while unasked and len(asking) < wanted:
+                    connection = unasked.pop(0)
+                    answer = threads.submit(self._roster.ask, lambda it: ask(it, self), connection)
+                    asking[answer] = connection
+                self._busy_s = 0
+                done, _ = wait(asking, _RACE_PATIENCE_S, FIRST_COMPLETED)
+                if not done and self._busy_s < _RACE_PATIENCE_S / 2:
+                    wanted = min(wanted + 1, self._roster.epochs.newest.one_honest)
+                for answer in done:
+                    connection = asking.pop(answer)
+                    if not isinstance(error := answer.exception(), TidewaterError):
+                        for loser in line[: line.index(connection)]:
+                            self._roster.demote(loser)
+                        return answer.result()
+                    failure = str(error)
+        finally:
+            self._is_over = True
+            threads.shutdown(wait=False)
+        raise Unavailable(f"no validator gave a complete statement: {failure}")
+
+    @contextmanager
+    def verifying(self) -> Iterator[None]:
+        """Around the work for each record. It also stops those who have lost."""
+        if self._is_over:
+            raise _Lost
+        began = time.thread_time()
+        yield
+        self._busy_s += time.thread_time() - began
+
+
+class _Lost(Exception):
+    """No fault of the validator's, so it is no `TidewaterError`."""
+
+
+class Pace:
+    """Whether a validator brings the follower of its log nearer to the present."""
+
+    def __init__(self) -> None:
+        self._waited_s, self._records, self._since_s = 0.0, 0, 0.0
+
+    def keeps_up(self, record_time_s: float, waited_s: float) -> bool:
+        if time.time() - record_time_s <= _LOG_PATIENCE_S:
+            return True
+        if self._records == 0:
+            self._since_s = record_time_s
+        self._waited_s, self._records = self._waited_s + waited_s, self._records + 1
+        if self._waited_s <= _LOG_PATIENCE_S:
+            return True
+        records, self._waited_s, self._records = self._records, 0, 0
+        return records >= _LEAST_RECORDS and record_time_s - self._since_s >= _LEAST_SPAN_S
