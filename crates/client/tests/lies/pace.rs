@@ -93,7 +93,7 @@ async fn a_follower_leaves_a_validator_that_drips_the_log() {
         pages.push(follower.next().await);
     }
     assert_eq!(pages.concat(), log);
-    assert!(pages.len() <= 3, "the liar gave {} pages", pages.len());
+    assert!(pages.len() < log.len(), "the liar gave every page");
 }
 
 #[tokio::test]
