@@ -55,6 +55,11 @@ impl ReadIndex {
         self.is_wanted = self.me.as_usize() < self.size;
     }
 
+    /// Drops all questions. The epoch is over, and its members cannot speak for the next one.
+    pub fn close(&mut self) {
+        (self.is_wanted, self.poll) = (false, None);
+    }
+
     pub fn on_reply(&mut self, member: ValidatorIndex, began_at: Timestamp, height: Height) {
         if let Some(poll) = self.poll.as_mut().filter(|poll| poll.began_at == began_at) {
             poll.heights[member.as_usize()].get_or_insert(height);

@@ -57,7 +57,7 @@ fn a_hundred_validators_outlast_their_next_33_leaders() {
 #[test]
 fn receipts_resume_after_all_clocks_were_ahead_and_all_validators_restarted() {
     let scenario = with_faults(4, include_str!("../cases/clocks-were-ahead.toml"));
-    passing(0..1, |_| simulate(&scenario, None));
+    passing(0..1, |_| all_acked(simulate(&scenario, None)));
 }
 
 /// The links carry a leader's blocks with room to spare, but a candidate needs most of a second.

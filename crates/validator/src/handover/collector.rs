@@ -67,6 +67,11 @@ impl Collector {
         }
     }
 
+    /// Whether we have executed our epoch's last block.
+    pub fn is_epoch_over(&self) -> bool {
+        self.handover.is_some()
+    }
+
     pub fn on_share(&mut self, peer: ValidatorIndex, signature: Signature) {
         if !self.liars.contains(peer) {
             self.signatures.insert(peer, signature);

@@ -35,6 +35,9 @@ impl Validator {
         self.wholeness.review(now, is_caught_up && !self.chain.is_refused(), actions);
         self.handover.advance(now, self.chain.synced(), actions);
         let heights = (self.certified_height(), self.chain.executed().height);
+        if self.handover.is_epoch_over() {
+            self.read_index.close();
+        }
         self.read_index.advance(now, heights, actions);
     }
 

@@ -41,6 +41,8 @@ pub struct Watch {
     /// The log's blocks, from height 1. The newest may yet turn out to lie beyond an epoch's last.
     pub chain: Vec<Arc<Block>>,
     results: BTreeMap<Height, BlockResults>,
+    /// The highest block for which an honest validator has had receipts.
+    pub acked: Height,
     /// The most that any honest validator has said it holds for batches that are not executed.
     pub peak_held_bytes: u64,
     pub evidence_count: u64,
@@ -57,6 +59,7 @@ impl Watch {
             forgetful: SignerSet::default(),
             chain: Vec::new(),
             results: BTreeMap::new(),
+            acked: Height(0),
             peak_held_bytes: 0,
             evidence_count: 0,
             violations: Vec::new(),
