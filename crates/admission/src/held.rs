@@ -1,4 +1,4 @@
-//! Refusals that rest on the ledger's state, while the validator confirms that it is current (C8).
+//! Refusals that rest on the ledger's state, while the validator confirms that it is current (C9).
 //!
 //! A validator that lags, even by one block, could otherwise refuse a transfer that has been acked.
 

@@ -1,7 +1,7 @@
 //! The validator as the client API sees it.
 //!
 //! What is in the log is true for ever, so it is told even by a validator that lags. What is
-//! *not* there, and what is the latest, it says only once it has confirmed that it is current (C8).
+//! *not* there, and what is the latest, it says only once it has confirmed that it is current (C9).
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -32,7 +32,7 @@ pub(crate) struct Parts {
     /// Held by its thread for each block, and by the core between two epochs.
     pub(crate) executor: Mutex<Executor>,
     pub(crate) memory: MemoryPlan,
-    /// All that had been acked by this time has been executed here (C8).
+    /// All that had been acked by this time has been executed here (C9).
     pub(crate) current_as_of: watch::Sender<Timestamp>,
     pub(crate) clock: Arc<Clock>,
     pub(crate) mailboxes: Arc<Mailboxes>,

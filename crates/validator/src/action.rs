@@ -72,7 +72,7 @@ pub enum Event {
     ResultsCertified(Verified<CertifiedResults>),
     /// The validator's readiness changed.
     Readiness(Readiness),
-    /// All that had been acked anywhere by this time, on its own clock, is executed here (C8).
+    /// All that had been acked anywhere by this time, on its own clock, is executed here (C9).
     Current(Timestamp),
     /// A peer sends too much, and its batch lane is not to be read for this long.
     Flood(ValidatorIndex, Duration),

@@ -1,4 +1,4 @@
-//! Confirming that this validator has executed everything that has been acked (C8).
+//! Confirming that this validator has executed everything that has been acked (C9).
 //!
 //! No clock can show that, so it asks a quorum how far they have come. An acked block has the
 //! commit votes of a quorum, which shares an honest member with any other. That member had seen
@@ -127,7 +127,7 @@ mod tests {
     }
 
     #[test]
-    fn c8_it_is_current_once_it_has_executed_as_far_as_a_quorum_had_come() {
+    fn c9_it_is_current_once_it_has_executed_as_far_as_a_quorum_had_come() {
         let mut index = polling();
         for (member, height) in [(1, 0), (1, 0), (2, 7), (3, u64::MAX)] {
             index.on_reply(ValidatorIndex(member), START, Height(height));
@@ -138,7 +138,7 @@ mod tests {
     }
 
     #[test]
-    fn c8_answers_from_before_a_question_do_not_count_for_it() {
+    fn c9_answers_from_before_a_question_do_not_count_for_it() {
         let (mut index, later) = (polling(), START + Duration::from_secs(1));
         let answer = |index: &mut ReadIndex, poll| {
             (1..4).for_each(|it| index.on_reply(ValidatorIndex(it), poll, Height(5)));

@@ -1,4 +1,4 @@
-//! A validator speaks of the present, or of absence, only while it knows that it is current (C8).
+//! A validator speaks of the present, or of absence, only while it knows that it is current (C9).
 
 use std::io::Read;
 use std::sync::Arc;
@@ -69,7 +69,7 @@ fn with_defect(size: usize, defect: Defect) -> (Testnet, Arc<AtomicBool>) {
 }
 
 #[test]
-fn c8_a_validator_that_has_yet_to_notice_its_lag_denies_nothing_that_was_acked() {
+fn c9_a_validator_that_has_yet_to_notice_its_lag_denies_nothing_that_was_acked() {
     let is_about_blocks = |input: &Input| {
         matches!(input, Input::Message { message: Message::Ordering(_) | Message::CatchUp(_), .. })
     };
@@ -95,7 +95,7 @@ fn c8_a_validator_that_has_yet_to_notice_its_lag_denies_nothing_that_was_acked()
 }
 
 #[test]
-fn c8_a_validator_that_lags_does_not_deny_a_currency() {
+fn c9_a_validator_that_lags_does_not_deny_a_currency() {
     let mut testnet = Testnet::write(4);
     testnet.start(0, Hooks::default());
     let order = TransferOrder { currency: "EUR".parse().unwrap(), ..testnet.order() };

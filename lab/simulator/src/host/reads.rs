@@ -1,4 +1,4 @@
-//! Asks a validator now and then whether it is current, and checks its answer (C8).
+//! Asks a validator now and then whether it is current, and checks its answer (C9).
 
 use std::time::Duration;
 
