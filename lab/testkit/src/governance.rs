@@ -3,6 +3,7 @@
 //! Members are known by number, which for a founder is its index in genesis. Each has validator
 //! keys of generation 0 at first, and takes the next generation when it changes them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -116,14 +117,33 @@ impl TestNetwork {
     }
 
     /// Every declaration that is due from the members and from those who are invited, as if all
-    /// had the whole history and supported every version.
+    /// had the whole history and supported every version, and new keys were beside the old ones.
     pub fn declarations(&self, governance: &Governance, deadline: Timestamp) -> Vec<Transfer> {
-        let members = governance.configuration().validators.iter().chain(governance.invited());
-        let declare = |member: &Member| {
-            let due = governance.declarations_due(member.link_key, true, u32::MAX).into_iter();
-            due.map(|ready| self.declaration(member, ready, deadline)).collect::<Vec<_>>()
+        let mut validators = BTreeMap::<_, Vec<_>>::new();
+        for member in governance.configuration().validators.iter().chain(governance.invited()) {
+            validators.entry(self.identify(member).0).or_default().push(member);
+        }
+        let own = validators.values();
+        own.flat_map(|own| self.declarations_of(own, governance, true, deadline)).collect()
+    }
+
+    /// The declarations that are due from one validator, which has the keys of all these entries.
+    pub fn declarations_of(
+        &self,
+        own: &[&Member],
+        governance: &Governance,
+        is_history_whole: bool,
+        deadline: Timestamp,
+    ) -> Vec<Transfer> {
+        let link_keys: Vec<_> = own.iter().map(|it| it.link_key).collect();
+        let in_place = governance.in_place_declaration_due(&link_keys);
+        let declare = |member: &&Member| {
+            let first = in_place.filter(|(key, _)| *key == member.link_key).map(|(_, it)| it);
+            let due = governance.declarations_due(member.link_key, is_history_whole, u32::MAX);
+            let sign = |ready| self.declaration(member, ready, deadline);
+            first.into_iter().chain(due).map(sign).collect::<Vec<_>>()
         };
-        members.flat_map(declare).collect()
+        own.iter().flat_map(declare).collect()
     }
 
     fn carry(&self, key: u64, entry: GovernanceEntry, deadline: Timestamp) -> Transfer {

@@ -81,7 +81,12 @@ fn key_changes(governance: &Governance) -> impl Iterator<Item = String> {
     let due_at = governance.key_changes_due_at().max(Timestamp::from(SystemTime::now()));
     governance.pending_key_changes().map(move |change| {
         let lines = change.member.describe_change(Some(governance.configuration())).join("\n");
-        if change.is_ready {
+        if governance.is_held_back(change) {
+            format!(
+                "{lines}\nIt is ready, and waits until a quorum of the other members can stay with \
+                 the whole history."
+            )
+        } else if change.is_ready() {
             format!("{lines}\nIt is ready, and takes effect at {}.", output::date(due_at))
         } else {
             format!("{lines}\nIt waits for a validator with these keys to be ready.")

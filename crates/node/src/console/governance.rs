@@ -26,7 +26,8 @@ struct Pending {
 impl Summary {
     pub(super) fn of(governance: &Governance) -> Self {
         let amendment = governance.pending_amendment().map(|it| Pending::amendment(governance, it));
-        let key_changes = governance.pending_key_changes().map(Pending::key_change);
+        let key_changes =
+            governance.pending_key_changes().map(|it| Pending::key_change(governance, it));
         Self {
             epoch: governance.epoch(),
             began_after: governance.root().map_or(Height(0), |it| it.height),
@@ -50,13 +51,18 @@ impl Pending {
         }
     }
 
-    fn key_change(change: &PendingKeyChange) -> Self {
+    fn key_change(governance: &Governance, change: &PendingKeyChange) -> Self {
         let name = &change.member.name;
+        let obstacle = if governance.is_held_back(change) {
+            "too few other members would stay with the whole history"
+        } else {
+            "the last key change is too recent"
+        };
         Self {
             title: "Key change".into(),
             changes: vec![format!("New keys or addresses for {name}.")],
-            not_ready: (!change.is_ready).then(|| name.clone()).into_iter().collect(),
-            obstacle: change.is_ready.then(|| "the last key change is too recent".into()),
+            not_ready: (!change.is_ready()).then(|| name.clone()).into_iter().collect(),
+            obstacle: change.is_ready().then(|| obstacle.into()),
         }
     }
 }

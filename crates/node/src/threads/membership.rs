@@ -6,6 +6,7 @@ use tidewater_protocol::{Governance, GovernanceEntry};
 use tidewater_validator::Input;
 
 use super::Stop;
+use crate::ValidatorKeys;
 use crate::parts::Parts;
 
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -35,26 +36,26 @@ pub(crate) fn tend_membership(parts: &Parts) -> Result<(), Stop> {
 
 /// Makes the declarations that are due from any of our keys (H7), and says whether there were any.
 fn declare(parts: &Parts, governance: &Governance) -> bool {
-    if governance.pending_amendment().is_none() && governance.pending_key_changes().next().is_none()
-    {
+    if !governance.awaits_declarations() {
         return false;
     }
-    let is_whole = parts.history().is_whole;
-    let longest = governance.configuration().parameters.max_deadline_ahead() / 2;
-    let (deadline, mut has_declared) =
-        (parts.clock.now() + DECLARATION_LIFETIME.min(longest), false);
-    for keys in parts.identity.keyring.scan() {
-        let key = keys.declaring_key();
-        for ready in governance.declarations_due(keys.link_key(), is_whole, parts.newest_version) {
-            tracing::info!(change = %ready.subject, is_whole, "declaring this validator ready");
-            let order =
-                GovernanceEntry::Ready(ready).order(governance.network(), key.id(), deadline);
-            let signed = order.unsigned().and_then(|unsigned| key.cosign(&unsigned));
-            parts
-                .mailboxes
-                .tell_core(Input::Declare(signed.expect("a declaration is well formed")));
-            has_declared = true;
-        }
+    let (is_whole, keyring) = (parts.history().is_whole, parts.identity.keyring.scan());
+    let link_keys: Vec<_> = keyring.iter().map(ValidatorKeys::link_key).collect();
+    // This goes first, or the change might be taken for a move.
+    let mut due = Vec::from_iter(governance.in_place_declaration_due(&link_keys));
+    for &link_key in &link_keys {
+        let own = governance.declarations_due(link_key, is_whole, parts.newest_version);
+        due.extend(own.into_iter().map(|ready| (link_key, ready)));
     }
-    has_declared
+    let longest = governance.configuration().parameters.max_deadline_ahead() / 2;
+    let deadline = parts.clock.now() + DECLARATION_LIFETIME.min(longest);
+    for &(link_key, ready) in &due {
+        tracing::info!(change = %ready.subject, is_whole, "declaring this validator ready");
+        let keys = keyring.iter().find(|it| it.link_key() == link_key).expect("it is one of ours");
+        let key = keys.declaring_key();
+        let order = GovernanceEntry::Ready(ready).order(governance.network(), key.id(), deadline);
+        let signed = order.unsigned().and_then(|unsigned| key.cosign(&unsigned));
+        parts.mailboxes.tell_core(Input::Declare(signed.expect("a declaration is well formed")));
+    }
+    !due.is_empty()
 }

@@ -66,7 +66,8 @@ impl Document for KeyChange {
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Ready {
-    /// The hash of the pending amendment, or of the validator's own key change.
+    /// The hash of the pending amendment, or of the validator's own key change. To say only that
+    /// its history has become whole, the hash of the last block of the epoch before (G13).
     pub subject: Digest,
     /// Whether the validator holds every block since genesis.
     pub is_history_whole: bool,

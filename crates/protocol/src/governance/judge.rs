@@ -7,13 +7,26 @@ use super::entry::{GoWithout, GovernanceEntry, KeyChange, Ready};
 use super::error::{GovernanceError, unworkable};
 use super::proof::{Approval, Approved};
 use super::state::{Governance, PendingAmendment, fingerprints};
-use crate::{Digest, GenesisError, Member, PublicKey, Timestamp, Transfer};
+use crate::{Digest, GenesisError, LinkKey, Member, PublicKey, Timestamp, Transfer};
 
 /// A quorum's signatures may take half of an entry, which leaves the other half for its changes.
 const MAX_APPROVALS: usize = Transfer::MAX_GOVERNANCE_BYTES / 2 / size_of::<Approval>();
 /// Every handover repeats the currencies, and the ledger searches them one by one.
 const MAX_CURRENCIES: usize = 256;
 const LONGEST_TEXT_BYTES: usize = 200;
+
+/// What a [`Ready`] says, which depends on its subject and on its key. Members are named by their
+/// governance keys.
+pub(super) enum Declaration {
+    /// The member's validator is ready for the pending amendment.
+    ForAmendment(PublicKey),
+    /// A validator with the member's new keys is ready.
+    WithNewKeys(PublicKey),
+    /// The validator with the member's present keys has the new ones too.
+    InPlace(PublicKey),
+    /// The member with this key has the whole history now.
+    Refilled(LinkKey),
+}
 
 impl Governance {
     /// Says why an entry would be rejected in a block dated `now`.
@@ -41,7 +54,7 @@ impl Governance {
                 }
                 self.check_key_change(document)
             }
-            GovernanceEntry::Ready(ready) => self.declarer(submitter, ready).map(drop),
+            GovernanceEntry::Ready(ready) => self.declaration(submitter, ready).map(drop),
         }
     }
 
@@ -148,29 +161,35 @@ impl Governance {
         Ok(())
     }
 
-    /// The member for whom `link_key` makes this declaration, if it is news (G9).
-    pub(super) fn declarer(
+    /// What `link_key` declares, if it is news (G9).
+    pub(super) fn declaration(
         &self,
         link_key: PublicKey,
         ready: &Ready,
-    ) -> Result<PublicKey, GovernanceError> {
-        let has_key = |member: &Member| member.link_key == link_key.into();
+    ) -> Result<Declaration, GovernanceError> {
+        let has_key = |member: &&Member| member.link_key == link_key.into();
         let stranger = GovernanceError::NotAMember(link_key);
-        let Some(pending) = self.amendment.as_ref().filter(|it| it.hash == ready.subject) else {
-            let change = self.key_changes.values().find(|it| it.hash == ready.subject);
-            let member =
-                &change.filter(|it| !it.is_ready).ok_or(GovernanceError::NotAwaited)?.member;
-            return has_key(member).then_some(member.governance_key).ok_or(stranger);
+        let (declaration, is_news) = if let Some(pending) =
+            self.amendment.as_ref().filter(|it| it.hash == ready.subject)
+        {
+            let member = pending.next.validators.iter().find(has_key).ok_or(stranger)?;
+            // Nothing can be taken back, so neither a replay nor a thief can make a member unready.
+            let is_news = pending.ready.get(&member.governance_key) < Some(&ready.is_history_whole);
+            (Declaration::ForAmendment(member.governance_key), is_news)
+        } else if let Some(change) = self.key_changes.values().find(|it| it.hash == ready.subject) {
+            let owner = change.member.governance_key;
+            if has_key(&&change.member) {
+                (Declaration::WithNewKeys(owner), !change.is_ready())
+            } else {
+                self.configuration.member(owner).filter(has_key).ok_or(stranger)?;
+                (Declaration::InPlace(owner), !change.is_in_place)
+            }
+        } else {
+            let is_about_refill = self.root().is_some_and(|last| last.block.0 == ready.subject.0);
+            let is_news = ready.is_history_whole && self.refilling.contains(&link_key.into());
+            (Declaration::Refilled(link_key.into()), is_about_refill && is_news)
         };
-        let next = &pending.next;
-        let with_new_keys = self.key_changes.values().map(|it| &it.member);
-        let mut declarers = next.validators.iter().chain(with_new_keys).filter(|it| has_key(it));
-        let member = declarers.find_map(|it| next.member(it.governance_key)).ok_or(stranger)?;
-        // Nothing can be taken back, so neither a replay nor a thief can make a member unready.
-        if pending.ready.get(&member.governance_key) >= Some(&ready.is_history_whole) {
-            return Err(GovernanceError::NotAwaited);
-        }
-        Ok(member.governance_key)
+        is_news.then_some(declaration).ok_or(GovernanceError::NotAwaited)
     }
 }
 

@@ -3,13 +3,14 @@
 //! A quorum approves an [`Amendment`], or one member its own [`KeyChange`]. Either is then
 //! *pending* until the validators that it affects have declared themselves [`Ready`]. The block in
 //! which that happens is the last of its epoch. [`Governance`] is the state of all this. The
-//! rules are numbered G1 to G12 in `docs/governance.md`.
+//! rules are numbered G1 to G13 in `docs/governance.md`.
 
 mod agreement;
 mod amendment;
 mod entry;
 mod error;
 mod judge;
+mod key_changes;
 mod proof;
 mod state;
 mod words;
@@ -17,5 +18,6 @@ mod words;
 pub use amendment::{Amendment, Change};
 pub use entry::{GoWithout, GovernanceEntry, KeyChange, Ready};
 pub use error::GovernanceError;
+pub use key_changes::PendingKeyChange;
 pub use proof::{Applicant, Approval, Approved, Document, Ed25519Signature, KeyProof};
-pub use state::{Governance, PendingAmendment, PendingKeyChange};
+pub use state::{Governance, PendingAmendment};

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::amendment::{Amendment, Change};
 use super::entry::{GovernanceEntry, Ready};
 use super::error::GovernanceError;
+use super::judge::Declaration;
+use super::key_changes::PendingKeyChange;
 use super::proof::Document;
 use crate::{
     BlockResults, Committee, Configuration, Digest, Epoch, Handover, LinkKey, Member, NetworkId,
@@ -29,7 +31,9 @@ pub struct Governance {
     /// By governance key.
     pub(super) key_changes: BTreeMap<PublicKey, PendingKeyChange>,
     pub(super) key_change_counts: BTreeMap<PublicKey, u64>,
-    keys_changed_at: Option<Timestamp>,
+    pub(super) keys_changed_at: Option<Timestamp>,
+    /// The link keys of the members that have yet to declare their history whole (G13).
+    pub(super) refilling: BTreeSet<LinkKey>,
     /// The [`fingerprints`] of all keys that any epoch has had.
     #[serde(skip)]
     pub(super) used_keys: BTreeSet<Digest>,
@@ -50,17 +54,6 @@ pub struct PendingAmendment {
     pub ready: BTreeMap<PublicKey, bool>,
     /// Those for whom it need not wait.
     pub excused: BTreeSet<PublicKey>,
-}
-
-/// A member's own change that has been accepted, and has not yet taken effect.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct PendingKeyChange {
-    /// Its name.
-    pub hash: Digest,
-    /// The member's new entry.
-    pub member: Member,
-    /// Whether a validator with the new keys has declared itself ready.
-    pub is_ready: bool,
 }
 
 /// One for each of a member's keys. Both Ed25519 keys are treated alike.
@@ -84,6 +77,7 @@ impl Governance {
             key_changes: BTreeMap::new(),
             key_change_counts: BTreeMap::new(),
             keys_changed_at: None,
+            refilling: BTreeSet::new(),
         }
     }
 
@@ -151,6 +145,11 @@ impl Governance {
         applicants.map(|it| &it.member).chain(self.key_changes.values().map(|it| &it.member))
     }
 
+    /// Whether any validator may have something to declare.
+    pub fn awaits_declarations(&self) -> bool {
+        self.amendment.is_some() || !self.key_changes.is_empty() || !self.refilling.is_empty()
+    }
+
     /// What a validator that has caught up has yet to declare. `newest_version` is the newest
     /// version of the protocol that it supports.
     pub fn declarations_due(
@@ -161,9 +160,10 @@ impl Governance {
     ) -> Vec<Ready> {
         let own = self.key_changes.values().filter(|it| it.member.link_key == link_key);
         let supported = self.amendment.iter().filter(|it| it.next.version <= newest_version);
-        let subjects = own.map(|it| it.hash).chain(supported.map(|it| it.hash));
+        let refill = self.root.iter().map(|last| last.block.0).map(Digest);
+        let subjects = own.map(|it| it.hash).chain(supported.map(|it| it.hash)).chain(refill);
         let declarations = subjects.map(|subject| Ready { subject, is_history_whole });
-        declarations.filter(|it| self.declarer(link_key.into(), it).is_ok()).collect()
+        declarations.filter(|it| self.declaration(link_key.into(), it).is_ok()).collect()
     }
 
     /// The next committee's members that the pending amendment is waiting for (G10).
@@ -235,25 +235,40 @@ impl Governance {
                 let member = approved.document.applicant.member.clone();
                 let key = member.governance_key;
                 *self.key_change_counts.entry(key).or_default() += 1;
-                self.key_changes.insert(key, PendingKeyChange { hash, member, is_ready: false });
+                let is_in_place =
+                    self.configuration.member(key).is_some_and(|it| it.link_key == member.link_key);
+                let (ready_since, is_history_whole) = (None, false);
+                let change =
+                    PendingKeyChange { hash, member, ready_since, is_history_whole, is_in_place };
+                self.key_changes.insert(key, change);
             }
             GovernanceEntry::Ready(ready) => {
-                let member = self.declarer(submitter, ready)?;
-                match self.amendment.as_mut().filter(|it| it.hash == ready.subject) {
-                    Some(pending) => _ = pending.ready.insert(member, ready.is_history_whole),
-                    None => {
-                        self.key_changes.get_mut(&member).expect("it was checked").is_ready = true
-                    }
-                }
+                self.record(self.declaration(submitter, ready)?, ready.is_history_whole, now);
             }
         }
         Ok(())
     }
 
+    fn record(&mut self, declaration: Declaration, is_history_whole: bool, now: Timestamp) {
+        match declaration {
+            Declaration::ForAmendment(member) => {
+                let pending = self.amendment.as_mut().expect("it was checked");
+                pending.ready.insert(member, is_history_whole);
+            }
+            Declaration::WithNewKeys(member) => {
+                let change = self.key_changes.get_mut(&member).expect("it was checked");
+                (change.ready_since, change.is_history_whole) = (Some(now), is_history_whole);
+            }
+            Declaration::InPlace(member) => {
+                self.key_changes.get_mut(&member).expect("it was checked").is_in_place = true;
+            }
+            Declaration::Refilled(link_key) => _ = self.refilling.remove(&link_key),
+        }
+    }
+
     /// Whether a block dated `now` that leaves this state is the last of its epoch (G10, G11).
     pub fn is_handover_due(&self, now: Timestamp) -> bool {
-        self.is_amendment_ready()
-            || (self.key_changes.values().any(|it| it.is_ready) && now >= self.key_changes_due_at())
+        self.is_amendment_ready() || self.are_key_changes_due(now)
     }
 
     fn is_amendment_ready(&self) -> bool {
@@ -265,23 +280,26 @@ impl Governance {
     /// Begins the next epoch after the block `last` (G12). Returns the changes of the amendment that
     /// takes effect, if one does, since some of them are the ledger's to make.
     pub fn hand_over(&mut self, last: BlockResults) -> Vec<Change> {
-        let mut changes = Vec::new();
-        if self.is_amendment_ready() {
+        let (is_amended, mut changes) = (self.is_amendment_ready(), Vec::new());
+        // G10 has counted on the machines that declared themselves ready, so none of them may move.
+        let possible = self.possible_key_changes().into_iter();
+        let taken = possible.filter(|it| it.is_in_place || !is_amended);
+        let owners: Vec<_> = taken.map(|it| it.member.governance_key).collect();
+        if is_amended {
             let pending = self.amendment.take().expect("it is ready");
+            let stays_whole =
+                |key| pending.ready.get(&key) == Some(&true) && !pending.amendment.admits(key);
+            let others =
+                pending.next.validators.iter().filter(|it| !stays_whole(it.governance_key));
+            self.refilling = others.map(|it| it.link_key).collect();
             (self.configuration, self.previous) = (pending.next, pending.hash);
             changes = pending.amendment.changes;
         }
         let is_member = |key: &PublicKey| self.configuration.member(*key).is_some();
         self.key_changes.retain(|key, _| is_member(key));
         self.key_change_counts.retain(|key, _| is_member(key));
-        for member in &mut self.configuration.validators {
-            let key = member.governance_key;
-            if self.key_changes.get(&key).is_some_and(|it| it.is_ready) {
-                *member = self.key_changes.remove(&key).expect("it is there").member;
-                self.keys_changed_at = Some(last.timestamp);
-            }
-            self.used_keys.extend(fingerprints(member));
-        }
+        owners.into_iter().for_each(|owner| self.make_key_change(owner, last.timestamp));
+        self.used_keys.extend(self.configuration.validators.iter().flat_map(fingerprints));
         if let Some(pending) = &mut self.amendment {
             let next = pending.amendment.applied_to(&self.configuration);
             pending.next = next.expect("key changes leave all that an amendment refers to");

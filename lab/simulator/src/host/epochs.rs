@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_adversary::{Adversary, Half, Kit, Plot};
-use tidewater_protocol::{Epochs, FIRST_VERSION, Timestamp, TransferOrder, ValidatorIndex};
+use tidewater_protocol::{Epochs, Timestamp, TransferOrder, ValidatorIndex};
 use tidewater_replica::Reader;
 use tidewater_testkit::stand_in;
 use tidewater_validator::{
@@ -109,19 +109,14 @@ impl Seat {
         world: &Surroundings<'_>,
     ) -> Vec<Input> {
         let governance = reader.governance();
-        let is_pending =
-            governance.pending_amendment().is_some() || governance.invited().next().is_some();
-        if !is_pending || now < self.declared_at + DECLARATION_INTERVAL {
+        if !governance.awaits_declarations() || now < self.declared_at + DECLARATION_INTERVAL {
             return Vec::new();
         }
         self.declared_at = now;
         let entries = governance.configuration().validators.iter().chain(governance.invited());
-        let mut inputs = Vec::new();
-        for own in entries.filter(|it| number_of(it) == self.id.validator) {
-            let due = governance.declarations_due(own.link_key, is_history_whole(), FIRST_VERSION);
-            let sign = |ready| world.keys.declaration(own, ready, now + DECLARATION_LIFETIME);
-            inputs.extend(due.into_iter().map(sign).map(Input::Declare));
-        }
-        inputs
+        let own: Vec<_> = entries.filter(|it| number_of(it) == self.id.validator).collect();
+        let deadline = now + DECLARATION_LIFETIME;
+        let due = world.keys.declarations_of(&own, &governance, is_history_whole(), deadline);
+        due.into_iter().map(Input::Declare).collect()
     }
 }

@@ -48,7 +48,9 @@ fn new_keys_take_effect_once_they_have_signed_and_the_old_ones_have_no_say() {
     assert_eq!(it.submit(change.clone()), Err(WrongSequence));
     let subject = it.state().pending_key_changes().next().unwrap().hash;
     let ready = Ready { subject, is_history_whole: false };
-    assert_eq!(it.declare(&it.member(2, 0), ready), Err(NotAMember));
+    assert_eq!(it.declare(&it.member(3, 0), ready), Err(NotAMember));
+    it.declare(&it.member(2, 0), ready).unwrap();
+    it.wait(KEY_CHANGE_INTERVAL_MS);
     assert_eq!(it.epoch(), 0);
 
     it.declare(&it.member(2, 1), ready).unwrap();
@@ -86,6 +88,18 @@ fn key_changes_end_an_epoch_together_and_at_most_once_in_an_interval() {
         [1, 1, 1, 0]
     );
     assert_eq!(it.state().pending_key_changes().count(), 1, "the last is still not ready");
+}
+
+#[test]
+fn g11_a_change_that_is_ready_waits_five_seconds_for_the_others_and_no_longer() {
+    let mut it = Council::of(4);
+    (0..3).for_each(|member| it.change_keys(member, 1).unwrap());
+    it.ready_with_new_keys(0, 1);
+    it.wait(4_000);
+    it.ready_with_new_keys(1, 1);
+    assert_eq!(it.epoch(), 0);
+    it.wait(1_000);
+    assert_eq!((it.epoch(), it.state().pending_key_changes().count()), (1, 1));
 }
 
 #[test]

@@ -1,0 +1,103 @@
+//! G13: however members move to new machines, a quorum stays with the whole history.
+
+use super::*;
+
+impl Council {
+    /// The member starts a clean machine with new keys.
+    fn start_move(&mut self, member: u16, generation: u16, is_history_whole: bool) {
+        self.change_keys(member, generation).unwrap();
+        self.ready_on_own_machine(member, generation, is_history_whole);
+    }
+
+    /// Which keys each member has, once the interval has passed.
+    fn generations_later(&mut self) -> Vec<u16> {
+        self.wait(KEY_CHANGE_INTERVAL_MS);
+        let members = self.state().configuration().validators.iter();
+        members.map(|member| self.network.identify(member).1).collect()
+    }
+}
+
+#[test]
+fn g13_members_move_oldest_first_and_each_only_once_the_last_has_refilled() {
+    let mut it = Council::of(4);
+    let order = [2, 0, 3, 1];
+    order.into_iter().for_each(|member| it.change_keys(member, 1).unwrap());
+    // A guest trails the members, so even one that is whole lacks the last blocks.
+    order.into_iter().for_each(|member| it.ready_on_own_machine(member, 1, true));
+    let mut expected = [0; 4];
+    for member in order {
+        expected[usize::from(member)] = 1;
+        assert_eq!(it.generations_later(), expected);
+        let epoch = it.epoch();
+        assert_eq!((it.generations_later(), it.epoch()), (expected.into(), epoch));
+        assert!(it.state().pending_key_changes().all(|change| it.state().is_held_back(change)));
+        it.ready_on_own_machine(member, 1, true);
+    }
+}
+
+#[test]
+fn g13_only_the_members_own_word_in_this_epoch_ends_its_refill() {
+    let mut it = Council::of(4);
+    it.change_keys(0, 1).unwrap();
+    let as_guest = it.state().declarations_due(it.member(0, 1).link_key, true, 1)[0];
+    it.declare(&it.member(0, 1), as_guest).unwrap();
+    let whole = it.state().declarations_due(it.member(0, 1).link_key, true, 1)[0];
+    let unwhole = Ready { is_history_whole: false, ..whole };
+    for (generation, ready) in [(1, as_guest), (1, unwhole), (0, whole)] {
+        assert_eq!(it.declare(&it.member(0, generation), ready), Err(NotAwaited));
+    }
+    it.declare(&it.member(0, 1), whole).unwrap();
+    assert_eq!(it.state().refilling().count(), 0);
+}
+
+#[test]
+fn g13_a_member_that_is_refilling_can_move_again_and_others_can_change_keys_in_place() {
+    let mut it = Council::of(4);
+    it.start_move(0, 1, false);
+    it.start_move(1, 1, false);
+    it.start_move(0, 2, false);
+    it.change_keys(2, 1).unwrap();
+    it.ready_with_new_keys(2, 1);
+    assert_eq!(it.generations_later(), [2, 0, 1, 0]);
+    assert_eq!(it.state().refilling().collect::<Vec<_>>(), [&it.member(0, 2)]);
+}
+
+#[test]
+fn g13_a_thief_cannot_make_a_clean_machine_count_as_whole() {
+    let mut it = Council::of(4);
+    it.change_keys(0, 1).unwrap();
+    let subject = it.state().pending_key_changes().next().unwrap().hash;
+    it.declare(&it.member(0, 0), Ready { subject, is_history_whole: true }).unwrap();
+    it.ready_on_own_machine(0, 1, false);
+    it.start_move(1, 1, false);
+    assert_eq!(it.generations_later(), [1, 0, 0, 0]);
+}
+
+#[test]
+fn g13_nobody_moves_with_an_amendment_or_while_its_newcomer_refills() {
+    let mut it = Council::of(4);
+    it.change_keys(3, 1).unwrap();
+    it.ready_with_new_keys(3, 1);
+    it.start_move(1, 1, true);
+    it.amend(&[it.remove(0), it.network.admit(4)]).unwrap();
+    it.ready(&[1, 2, 4], true);
+    it.ready_on_own_machine(3, 1, true);
+    assert_eq!((it.names(), it.epoch()), (vec!["4", "1", "2", "3"], 2));
+    assert_eq!(it.generations_later(), [0, 0, 0, 1]);
+    it.ready_on_own_machine(4, 0, true);
+    assert_eq!(it.generations_later(), [0, 1, 0, 1]);
+}
+
+#[test]
+fn g9_only_the_machine_that_has_the_seat_is_ready_for_an_amendment() {
+    let mut it = Council::of(4);
+    it.amend(&RAISE).unwrap();
+    it.change_keys(0, 1).unwrap();
+    let subject = it.state().pending_amendment().unwrap().hash;
+    let ready = Ready { subject, is_history_whole: true };
+    assert_eq!(it.declare(&it.member(0, 1), ready), Err(NotAMember));
+    it.ready(&[0, 1, 2], true);
+    it.ready_on_own_machine(0, 1, false);
+    it.ready(&[3], true);
+    assert_eq!((it.epoch(), it.state().awaited()), (1, vec![it.member(0, 1)]));
+}

@@ -1,0 +1,111 @@
+//! Which of the members' own changes take effect, and when (G11, G13).
+//!
+//! New keys may be on a new machine, which lacks the last blocks at least. The old machine loses its
+//! links at the handover. So such a *move* counts like a member that leaves.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use super::entry::Ready;
+use super::state::Governance;
+use crate::{Digest, LinkKey, Member, PublicKey, Timestamp};
+
+/// How long a change that is ready waits for others that are pending, so that they share a handover.
+const GATHERING_TIME: Duration = Duration::from_secs(5);
+
+/// A member's own change that has been accepted, and has not yet taken effect.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct PendingKeyChange {
+    /// Its name.
+    pub hash: Digest,
+    /// The member's new entry.
+    pub member: Member,
+    /// When a validator with the new keys declared itself ready, if one has.
+    pub ready_since: Option<Timestamp>,
+    /// Whether that validator had the whole history then.
+    pub is_history_whole: bool,
+    /// Whether the validator with the present keys has the new ones too, on the same data folder.
+    pub is_in_place: bool,
+}
+
+impl PendingKeyChange {
+    /// Whether a validator with the new keys has declared itself ready.
+    pub fn is_ready(&self) -> bool {
+        self.ready_since.is_some()
+    }
+}
+
+impl Governance {
+    /// What a validator with all of these keys has yet to declare with its present one: that its
+    /// new keys are on the same data folder (G9).
+    pub fn in_place_declaration_due(&self, link_keys: &[LinkKey]) -> Option<(LinkKey, Ready)> {
+        let mut changes = self.key_changes.values();
+        let change =
+            changes.find(|it| !it.is_in_place && link_keys.contains(&it.member.link_key))?;
+        let present = self.configuration.member(change.member.governance_key)?.link_key;
+        let ready = Ready { subject: change.hash, is_history_whole: false };
+        link_keys.contains(&present).then_some((present, ready))
+    }
+
+    /// The members that have yet to declare that they hold the whole history (G13).
+    pub fn refilling(&self) -> impl Iterator<Item = &Member> {
+        self.configuration.validators.iter().filter(|it| self.refilling.contains(&it.link_key))
+    }
+
+    /// Whether a change that is ready must wait until more members have the whole history (G13).
+    pub fn is_held_back(&self, change: &PendingKeyChange) -> bool {
+        change.is_ready() && self.possible_key_changes().iter().all(|it| it.hash != change.hash)
+    }
+
+    /// Whether key changes alone end the epoch, with a block dated `now` (G11).
+    pub(super) fn are_key_changes_due(&self, now: Timestamp) -> bool {
+        if self.key_changes.is_empty() || now < self.key_changes_due_at() {
+            return false;
+        }
+        let oldest = self.possible_key_changes().first().and_then(|it| it.ready_since);
+        let are_all_ready = self.key_changes.values().all(PendingKeyChange::is_ready);
+        oldest.is_some_and(|since| are_all_ready || since + GATHERING_TIME <= now)
+    }
+
+    /// The changes that are ready, oldest first, without the moves that would leave less than a
+    /// quorum that stays with the whole history (G13).
+    pub(super) fn possible_key_changes(&self) -> Vec<&PendingKeyChange> {
+        let mut ready: Vec<_> = self.key_changes.values().filter(|it| it.is_ready()).collect();
+        ready.sort_by_key(|it| it.ready_since);
+        let mut staying = self.configuration.validators.len() - self.refilling.len();
+        ready.retain(|change| {
+            if change.is_in_place {
+                return true;
+            }
+            let is_whole = !self.is_refilling(change.member.governance_key);
+            let left = staying.saturating_sub(usize::from(is_whole));
+            let is_possible = left >= self.configuration.quorum();
+            staying = if is_possible { left } else { staying };
+            is_possible
+        });
+        ready
+    }
+
+    fn is_refilling(&self, member: PublicKey) -> bool {
+        self.configuration.member(member).is_some_and(|it| self.refilling.contains(&it.link_key))
+    }
+
+    /// Puts a member's pending change in force, unless an amendment has just dropped it.
+    pub(super) fn make_key_change(&mut self, owner: PublicKey, now: Timestamp) {
+        let Some(change) = self.key_changes.remove(&owner) else { return };
+        let mut members = self.configuration.validators.iter_mut();
+        let member = members.find(|it| it.governance_key == owner).expect("only members have one");
+        // A thief can say that the new keys are in place, but cannot say that they have the history.
+        let is_same_history = member.link_key == change.member.link_key
+            || (change.is_in_place && change.is_history_whole);
+        if self.refilling.remove(&member.link_key) || !is_same_history {
+            self.refilling.insert(change.member.link_key);
+        }
+        if let Some(pending) = self.amendment.as_mut().filter(|_| !is_same_history) {
+            pending.ready.remove(&owner);
+        }
+        (*member, self.keys_changed_at) = (change.member, Some(now));
+    }
+}
