@@ -49,6 +49,8 @@ pub struct Peer {
     pub public_key: [u8; 32],
     /// Its `host:port`, looked up anew for each attempt.
     pub address: String,
+    /// Where it may still be listening: a member moves only after its new address is in force.
+    pub former_addresses: Vec<String>,
 }
 
 /// The bounds of one lane, which apply to each peer separately.

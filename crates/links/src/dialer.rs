@@ -5,26 +5,29 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::RwLock;
 use tidewater_protocol::Lane;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::time::timeout;
+use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::link::PeerLinks;
 use crate::socket::{self, Stream};
 use crate::tls::Connector;
-use crate::{connection, listener};
+use crate::{Peer, connection, listener};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(25);
 /// Low, because the time to notice a healed network counts toward the recovery promise (P6).
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
 /// Short for the same reason: the kernel doubles its wait after each unanswered SYN.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The pause before each attempt at a former address, which lets the published one answer first.
+const FORMER_ADDRESS_PAUSE: Duration = Duration::from_millis(500);
 
 pub(crate) struct Dialer {
     pub(crate) peer: Arc<PeerLinks>,
     pub(crate) lane: Lane,
-    pub(crate) address: String,
+    pub(crate) listing: Arc<RwLock<Peer>>,
     pub(crate) connector: Connector,
     /// The first eight bytes of every connection: see [`crate::incumbent`].
     pub(crate) process: u64,
@@ -35,17 +38,39 @@ impl Dialer {
     pub(crate) async fn run(self) {
         let mut backoff = FIRST_BACKOFF;
         loop {
-            let attempted = Instant::now();
-            match self.dial().await {
-                Ok(stream) => {
-                    if self.carry(stream).await > LONGEST_BACKOFF {
-                        backoff = FIRST_BACKOFF;
-                    }
-                }
-                Err(error) => self.report(&error, backoff),
+            let (stream, attempted) = tokio::select! {
+                reached = self.reach_published(&mut backoff) => reached,
+                stream = self.reach_former() => (stream, Instant::now()),
+            };
+            if self.carry(stream).await > LONGEST_BACKOFF {
+                backoff = FIRST_BACKOFF;
             }
-            tokio::time::sleep_until((attempted + backoff).into()).await;
-            backoff = LONGEST_BACKOFF.min(backoff * 2);
+            back_off(attempted, &mut backoff).await;
+        }
+    }
+
+    /// Returns a connection, and when the attempt that made it began.
+    async fn reach_published(&self, backoff: &mut Duration) -> (Stream, Instant) {
+        loop {
+            let (attempted, address) = (Instant::now(), self.listing.read().address.clone());
+            match self.dial(&address).await {
+                Ok(stream) => return (stream, attempted),
+                Err(error) => self.report(&address, &error, *backoff),
+            }
+            back_off(attempted, backoff).await;
+        }
+    }
+
+    /// Runs beside [`Self::reach_published`], so that an address that hangs cannot delay that.
+    async fn reach_former(&self) -> Stream {
+        loop {
+            sleep(FORMER_ADDRESS_PAUSE).await;
+            let addresses = self.listing.read().former_addresses.clone();
+            for address in addresses {
+                if let Ok(stream) = self.dial(&address).await {
+                    return stream;
+                }
+            }
         }
     }
 
@@ -60,8 +85,8 @@ impl Dialer {
         connected.elapsed()
     }
 
-    async fn dial(&self) -> io::Result<Stream> {
-        let transport = socket::transport(connect(&self.address).await?)?;
+    async fn dial(&self, address: &str) -> io::Result<Stream> {
+        let transport = socket::transport(connect(address).await?)?;
         let handshake = self.connector.connect(transport);
         let mut stream = timeout(listener::HANDSHAKE_TIMEOUT, handshake).await??;
         socket::tune(&mut stream, self.congestion_control.as_deref());
@@ -71,12 +96,17 @@ impl Dialer {
     }
 
     /// Warns once for each outage, when it has outlasted a peer's ordinary start.
-    fn report(&self, error: &io::Error, backoff: Duration) {
+    fn report(&self, address: &str, error: &io::Error, backoff: Duration) {
         let is_last_doubling = backoff < LONGEST_BACKOFF && backoff * 2 >= LONGEST_BACKOFF;
         if self.lane == Lane::Control && is_last_doubling {
-            tracing::warn!(peer = %self.peer.id(), address = self.address, %error, "cannot connect");
+            tracing::warn!(peer = %self.peer.id(), address, %error, "cannot connect");
         }
     }
+}
+
+async fn back_off(attempted: Instant, backoff: &mut Duration) {
+    sleep_until((attempted + *backoff).into()).await;
+    *backoff = LONGEST_BACKOFF.min(*backoff * 2);
 }
 
 pub(crate) async fn connect(address: &str) -> io::Result<TcpStream> {

@@ -87,18 +87,22 @@ impl Greeter {
     /// Both sides try, since a firewall may let only one of them dial.
     fn choose(&self, seeds: &[String]) -> Vec<String> {
         let (ours, table, random) = (self.newest(), self.table.read(), &mut rand::rng());
-        let addresses = |is_wanted: fn(&PeerLinks, Epoch) -> bool| {
-            table.all().filter(move |it| is_wanted(&it.links, ours)).map(|it| &it.peer.address)
+        let peers = |is_wanted: fn(&PeerLinks, Epoch) -> bool| {
+            table.all().filter(move |it| is_wanted(&it.links, ours)).map(|it| &it.peer)
         };
-        let ahead = addresses(|peer, ours| peer.epoch() > Some(ours));
+        let ahead = peers(|peer, ours| peer.epoch() > Some(ours));
         let mut chosen = ahead.sample(random, AHEAD_AT_ONCE);
-        let behind_or_absent = addresses(|peer, ours| {
+        let behind_or_absent = peers(|peer, ours| {
             !peer.is_connected() || peer.epoch().is_some_and(|it| it < ours)
         });
         chosen.extend(behind_or_absent.choose(random));
-        let is_alone = addresses(|peer, _| peer.is_connected()).next().is_none();
-        chosen.extend(seeds.iter().filter(|_| is_alone).choose(random));
-        chosen.into_iter().cloned().collect()
+        let is_alone = peers(|peer, _| peer.is_connected()).next().is_none();
+        let mut addresses = Vec::from_iter(seeds.iter().filter(|_| is_alone).choose(random).cloned());
+        for peer in chosen.into_iter().map(|it| it.read()) {
+            addresses.push(peer.address.clone());
+            addresses.extend(peer.former_addresses.iter().choose(random).cloned());
+        }
+        addresses
     }
 
     fn report(&self) {

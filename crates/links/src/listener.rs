@@ -81,7 +81,7 @@ impl Listener {
         let process = stream.read_u64().await?;
         // The roster may have changed meanwhile.
         let table = self.table.read();
-        let caller = table.callers().find(|caller| caller.peer.public_key == key);
+        let caller = table.callers().find(|caller| caller.peer.read().public_key == key);
         let caller = caller.ok_or_else(|| io::Error::other("the peer has just left"))?;
         if !caller.links.admits(process) {
             return Err(io::Error::other("another process is connected with this key"));

@@ -28,7 +28,8 @@ pub(crate) struct Table {
 
 /// Dropping it closes its connections.
 pub(crate) struct Entry {
-    pub(crate) peer: Peer,
+    /// Shared with its diallers, since its addresses can change while it stays connected.
+    pub(crate) peer: Arc<RwLock<Peer>>,
     pub(crate) links: Arc<PeerLinks>,
     /// Where the listener puts each lane's new connections. There are none if we dial.
     pub(crate) inlets: Vec<mpsc::Sender<Stream>>,
@@ -68,7 +69,7 @@ impl Table {
     /// its dialler has long been backing off, and the peer may just now have taken up its key.
     fn staying(&self, peer: &Peer, is_caller: bool, epoch: Epoch) -> Option<Arc<Entry>> {
         let is_same = |it: &&Arc<Entry>| {
-            (it.peer.public_key, &it.peer.address) == (peer.public_key, &peer.address)
+            it.peer.read().public_key == peer.public_key
                 && it.inlets.is_empty() != is_caller
                 && (epoch == self.epoch || it.links.is_connected())
         };
@@ -108,12 +109,14 @@ impl TableMaker {
                 old.and_then(|old| old.staying(peer, is_caller(peer), epoch))
             {
                 entry.links.reseat(epoch, index, roster.limits);
+                *entry.peer.write() = peer.clone();
                 Some(entry)
             } else {
                 let links =
                     Arc::new(PeerLinks::new(epoch, index, roster.limits, self.receiver.clone()));
+                let shared = Arc::new(RwLock::new(peer.clone()));
                 let entry =
-                    Entry { peer: peer.clone(), links, inlets: Vec::new(), tasks: Vec::new() };
+                    Entry { peer: shared, links, inlets: Vec::new(), tasks: Vec::new() };
                 let entry =
                     if is_caller(peer) { self.listen(entry) } else { self.dial(entry, &identity)? };
                 Some(Arc::new(entry))
@@ -138,8 +141,8 @@ impl TableMaker {
             let dialer = Dialer {
                 peer: entry.links.clone(),
                 lane,
-                address: entry.peer.address.clone(),
-                connector: identity.connector(entry.peer.public_key, lane)?,
+                listing: entry.peer.clone(),
+                connector: identity.connector(entry.peer.read().public_key, lane)?,
                 process: self.process,
                 congestion_control: self.congestion_control.clone(),
             };

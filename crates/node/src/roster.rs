@@ -15,9 +15,12 @@ const MIB: usize = 1 << 20;
 /// little for liars to crowd the real answers out.
 const UNINVITED_RATE: Rate = Rate { bytes_per_second: 1 << 20, burst_bytes: 32 << 20 };
 
+/// How many of a member's former addresses are still dialled. It may have corrected a mistake or two.
+const FORMER_ADDRESSES: usize = 3;
+
 /// Makes the roster of any epoch.
 pub(crate) struct Rosters {
-    founders: Vec<LinkKey>,
+    founders: Vec<Member>,
     /// By member's name, the address that the operator wants dialled instead of the published one.
     detours: BTreeMap<String, String>,
     lanes: [LaneSizes; 3],
@@ -26,7 +29,7 @@ pub(crate) struct Rosters {
 impl Rosters {
     pub(crate) fn new(genesis: &Genesis, settings: &PeersConfig, sizes: &Sizes) -> Self {
         Self {
-            founders: genesis.validators.iter().map(|member| member.link_key).collect(),
+            founders: genesis.validators.clone(),
             detours: settings.addresses.clone(),
             lanes: sizes.lanes,
         }
@@ -35,15 +38,24 @@ impl Rosters {
     pub(crate) fn make(&self, seat: &Seat, guests: &[Member]) -> Roster {
         let committee = &seat.committee;
         let seniorities = self.seniorities(seat);
+        let addresses = self.addresses(seat);
         let peer = |key: LinkKey, address: &str| Peer {
             seniority: seniorities.get(&key).copied().unwrap_or(u32::MAX),
             public_key: key.0,
             address: address.into(),
+            former_addresses: Vec::new(),
+        };
+        let listing = |member: &Member| {
+            if let Some(detour) = self.detours.get(&member.name) {
+                return peer(member.link_key, detour);
+            }
+            let all = addresses.get(&*member.name).into_iter().flatten().rev();
+            let former = all.filter(|&&it| it != member.peer_address).take(FORMER_ADDRESSES);
+            let former_addresses = former.map(ToString::to_string).collect();
+            Peer { former_addresses, ..peer(member.link_key, &member.peer_address) }
         };
         let listed = committee.configuration().validators.iter().chain(guests);
-        let mut peers: Vec<_> = listed
-            .map(|it| peer(it.link_key, self.detours.get(&it.name).unwrap_or(&it.peer_address)))
-            .collect();
+        let mut peers: Vec<_> = listed.map(listing).collect();
         peers.extend((!seat.is_member()).then(|| peer(seat.keys.link_key(), "")));
         Roster {
             epochs: seat.epochs.clone(),
@@ -54,13 +66,29 @@ impl Rosters {
         }
     }
 
+    /// Every member's entry in every epoch, oldest first.
+    fn entries<'a>(&'a self, seat: &'a Seat) -> impl Iterator<Item = &'a Member> {
+        let handovers = seat.epochs.handovers_after(Epoch(0)).iter();
+        self.founders.iter().chain(handovers.flat_map(|it| &it.statement.configuration.validators))
+    }
+
+    /// By member's name, the last few addresses that it has published, oldest first.
+    fn addresses<'a>(&'a self, seat: &'a Seat) -> HashMap<&'a str, Vec<&'a str>> {
+        let mut addresses = HashMap::<_, Vec<&str>>::new();
+        for member in self.entries(seat) {
+            let own = addresses.entry(&*member.name).or_default();
+            own.retain(|&it| it != member.peer_address);
+            own.drain(..own.len().saturating_sub(FORMER_ADDRESSES));
+            own.push(&member.peer_address);
+        }
+        addresses
+    }
+
     /// Link keys, in the order in which committees first named them. One that none has named yet
     /// comes last. Validators in different epochs agree on this order for all keys that both know.
     fn seniorities(&self, seat: &Seat) -> HashMap<LinkKey, u32> {
-        let handovers = seat.epochs.handovers_after(Epoch(0)).iter();
-        let later = handovers.flat_map(|it| &it.statement.configuration.validators);
         let mut seniorities = HashMap::new();
-        for key in self.founders.iter().copied().chain(later.map(|member| member.link_key)) {
+        for key in self.entries(seat).map(|member| member.link_key) {
             let next = seniorities.len() as u32;
             seniorities.entry(key).or_insert(next);
         }

@@ -55,6 +55,24 @@ fn a_handover_keeps_the_connection_renumbers_the_peers_and_lets_no_old_frame_thr
 }
 
 #[test]
+fn a_peer_keeps_its_connection_until_it_moves_and_is_then_found_at_its_new_address() {
+    let (configs, [_, elsewhere]) = (configs::<2>(), configs::<2>());
+    let rosters = [0, 1].map(|it| Roster {
+        epochs: epochs(2, 1),
+        peers: vec![configs[0].roster.peers[0].clone(), elsewhere.roster.peers[1].clone()],
+        ..configs[it].roster.clone()
+    });
+    let [dialler, mover] = connect(configs);
+    dialler.links.set_roster(rosters[0].clone()).unwrap();
+    mover.links.set_roster(rosters[1].clone()).unwrap();
+    assert!(Lane::ALL.iter().all(|&lane| dialler.lane(1, lane).connections == 1));
+
+    drop(mover);
+    let moved = Member::start(Config { roster: rosters[1].clone(), ..elsewhere });
+    wait_until("it is connected", || moved.connected_peers() == 1);
+}
+
+#[test]
 fn a_connection_that_stays_is_read_at_the_rate_of_the_new_epoch() {
     let mut configs = configs::<2>();
     let rosters = [0, 1].map(|it| Roster { epochs: epochs(2, 1), ..configs[it].roster.clone() });

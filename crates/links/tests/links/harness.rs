@@ -102,6 +102,7 @@ pub fn configs<const N: usize>() -> [Config; N] {
             seniority: index as u32,
             public_key: public_key([index as u8; 32]),
             address: listeners[index].local_addr().unwrap().to_string(),
+            former_addresses: Vec::new(),
         })
         .collect();
     let mut indices = 0..;
