@@ -92,12 +92,12 @@ impl Greeter {
         };
         let ahead = peers(|peer, ours| peer.epoch() > Some(ours));
         let mut chosen = ahead.sample(random, AHEAD_AT_ONCE);
-        let behind_or_absent = peers(|peer, ours| {
-            !peer.is_connected() || peer.epoch().is_some_and(|it| it < ours)
-        });
+        let behind_or_absent =
+            peers(|peer, ours| !peer.is_connected() || peer.epoch().is_some_and(|it| it < ours));
         chosen.extend(behind_or_absent.choose(random));
         let is_alone = peers(|peer, _| peer.is_connected()).next().is_none();
-        let mut addresses = Vec::from_iter(seeds.iter().filter(|_| is_alone).choose(random).cloned());
+        let mut addresses =
+            Vec::from_iter(seeds.iter().filter(|_| is_alone).choose(random).cloned());
         for peer in chosen.into_iter().map(|it| it.read()) {
             addresses.push(peer.address.clone());
             addresses.extend(peer.former_addresses.iter().choose(random).cloned());

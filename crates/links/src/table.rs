@@ -115,8 +115,7 @@ impl TableMaker {
                 let links =
                     Arc::new(PeerLinks::new(epoch, index, roster.limits, self.receiver.clone()));
                 let shared = Arc::new(RwLock::new(peer.clone()));
-                let entry =
-                    Entry { peer: shared, links, inlets: Vec::new(), tasks: Vec::new() };
+                let entry = Entry { peer: shared, links, inlets: Vec::new(), tasks: Vec::new() };
                 let entry =
                     if is_caller(peer) { self.listen(entry) } else { self.dial(entry, &identity)? };
                 Some(Arc::new(entry))

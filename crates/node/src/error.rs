@@ -60,20 +60,6 @@ pub enum NodeError {
     /// [`run`](crate::run) starts again by itself; whoever embeds a [`Node`](crate::Node) must start a new one.
     #[error("the validator must start again, from a snapshot or with a corrected clock")]
     Restart,
-    /// The network has moved on to a protocol version that this build lacks.
-    #[error(
-        "epoch {epoch} uses protocol version {version}, and this build supports versions up to \
-         {supported}. Install a release that supports version {version}, and start it on the same \
-         data folder, which is unharmed"
-    )]
-    TooOld {
-        /// The epoch that cannot be entered.
-        epoch: Epoch,
-        /// Its version.
-        version: u32,
-        /// The newest that this build supports.
-        supported: u32,
-    },
     /// [`accept_loss`](crate::accept_loss) was given another hash than the data folder's.
     #[error(
         "the data folder is in epoch {0}, whose hash is {1}. If any member or client knows a later \

@@ -21,7 +21,7 @@ use crate::evidence::EvidenceLocker;
 use crate::mailboxes::Mailboxes;
 use crate::memory::Sizes;
 use crate::metrics::Metrics;
-use crate::parts::{Parts, require_version};
+use crate::parts::Parts;
 use crate::ports::Ports;
 use crate::queries::{Progress, Queries};
 use crate::roster::Rosters;
@@ -75,13 +75,14 @@ impl Node {
             Replica::open(store.clone(), founding.committee, &opening_balances, settings)?;
         let seat = Arc::new(identity.seat_in(reader.epochs()));
         let (committee, signer) = (seat.committee.clone(), seat.signer.clone());
-        require_version(&committee, hooks.newest_version)?;
         let memory = MemoryPlan::fit(config, &as_amended(&identity.genesis, &committee), accounts)?;
         let evidence = EvidenceLocker::open(disk, &committee).map_err(NodeError::System)?;
         let (clocks, confirmed) = ((hooks.steady_clock, hooks.wall_clock), config.confirmed_date);
         let clock = Arc::new(Clock::new(clocks, &restored, &committee, confirmed.map(Date::end)));
         let settings = validator_settings(config, &memory.sizes);
-        let mut machines = Machines { settings, wrap: hooks.machine, mark: mark.clone() };
+        let newest_version = hooks.newest_version;
+        let mut machines =
+            Machines { settings, wrap: hooks.machine, newest_version, mark: mark.clone() };
         let machine = machines.make(&seat, restored, clock.now());
 
         let made = runtime.block_on(async { before_joining() }).map_err(NodeError::System)?;
@@ -96,7 +97,7 @@ impl Node {
             threads::connect(rosters.make(&seat, &[]), &config.peers, ports.peers, decoder)?;
         let parts = Arc::new(Parts {
             identity,
-            newest_version: hooks.newest_version,
+            newest_version,
             seat: RwLock::new(seat),
             rosters,
             roster: Mutex::new((committee.epoch(), Vec::new())),

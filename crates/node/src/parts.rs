@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_links::Links;
-use tidewater_protocol::{Committee, Epoch, Member, Timestamp};
+use tidewater_protocol::{Epoch, Member, Timestamp};
 use tidewater_replica::Executor;
 use tidewater_storage::Store;
 use tidewater_validator::HistoryStatus;
@@ -45,12 +45,6 @@ pub(crate) struct Parts {
     pub(crate) store: Store,
 }
 
-/// A validator that lacks an epoch's version stops before its first block.
-pub(crate) fn require_version(committee: &Committee, supported: u32) -> Result<(), NodeError> {
-    let (epoch, version) = (committee.epoch(), committee.configuration().version);
-    if version > supported { Err(NodeError::TooOld { epoch, version, supported }) } else { Ok(()) }
-}
-
 impl Parts {
     /// This validator's place in the current epoch.
     pub(crate) fn seat(&self) -> Arc<Seat> {
@@ -60,7 +54,6 @@ impl Parts {
     /// Moves every part but the machine and the executor on to the newest synced handover.
     pub(crate) fn enter_epoch(&self) -> Result<Arc<Seat>, NodeError> {
         let seat = Arc::new(self.identity.seat_in(self.queries.reader.epochs()));
-        require_version(&seat.committee, self.newest_version)?;
         *self.seat.write() = seat.clone();
         self.admission.enter_epoch(&seat);
         self.evidence.enter_epoch(seat.committee.epoch());

@@ -19,6 +19,7 @@ use crate::backend::NodeBackend;
 use crate::console;
 use crate::metrics::Readings;
 use crate::parts::Parts;
+use crate::threads::TooOld;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -65,7 +66,11 @@ async fn health(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
 
 /// Succeeds while clients should be sent here.
 async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
-    if let Some(fault) = admin.parts.clock.fault() {
+    let parts = &admin.parts;
+    if let Some(too_old) = TooOld::for_epoch(&parts.seat().committee, parts.newest_version) {
+        return (StatusCode::SERVICE_UNAVAILABLE, format!("too old: {too_old}\n"));
+    }
+    if let Some(fault) = parts.clock.fault() {
         return (StatusCode::SERVICE_UNAVAILABLE, format!("clock: {fault}\n"));
     }
     let readiness = admin.parts.queries.progress.borrow().status.readiness;

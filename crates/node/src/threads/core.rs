@@ -11,7 +11,7 @@ use tidewater_validator::{
 };
 use tokio::sync::watch;
 
-use super::{Stop, peers};
+use super::{Stop, TooOld, peers};
 use crate::mailboxes::{Arrival, Hold};
 use crate::metrics::{Stage, Tracer};
 use crate::parts::Parts;
@@ -29,6 +29,7 @@ pub(crate) struct Machines {
     pub(crate) settings: Config,
     pub(crate) wrap: WrapMachine,
     pub(crate) mark: Arc<MarkFile>,
+    pub(crate) newest_version: u32,
 }
 
 impl Machines {
@@ -39,6 +40,10 @@ impl Machines {
         now: Timestamp,
     ) -> Box<dyn Machine> {
         let Seat { committee, signer, .. } = seat;
+        if let Some(too_old) = TooOld::for_epoch(committee, self.newest_version) {
+            tracing::error!("{too_old}");
+            return Box::new(too_old);
+        }
         let (settings, mark) = (self.settings.clone(), self.mark.get());
         let restored = Restored { mark, ..restored };
         let validator = Validator::new(committee.clone(), signer.clone(), settings, restored, now);

@@ -20,6 +20,7 @@ mod membership;
 mod peers;
 mod priority;
 mod serve;
+mod too_old;
 mod workers;
 
 pub(crate) use self::core::{Core, Machines};
@@ -31,4 +32,5 @@ pub(crate) use self::membership::tend_membership;
 pub(crate) use self::peers::{Decoder, connect};
 pub(crate) use self::priority::Priority;
 pub(crate) use self::serve::serve;
+pub(crate) use self::too_old::TooOld;
 pub(crate) use self::workers::{work_in_bulk, work_urgently};

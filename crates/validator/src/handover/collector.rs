@@ -99,6 +99,16 @@ impl Collector {
         }
     }
 
+    /// Sends again the share that we have sent before, if it is time.
+    pub fn repeat(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+        if self.repeat_at <= now {
+            self.repeat_at = now + REPEAT_INTERVAL;
+            let own =
+                self.signatures.get(&self.signer.index()).copied().map(HandoverMessage::Share);
+            actions.extend(own.map(|share| Action::send(Recipients::All, share)));
+        }
+    }
+
     pub fn on_checked(&mut self, checked: CheckedHandover) -> Option<Verified<CertifiedHandover>> {
         self.is_being_checked = checked.certified.is_some();
         self.liars.extend(checked.liars.iter());

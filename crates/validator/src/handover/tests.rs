@@ -1,8 +1,9 @@
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_protocol::{
-    BlockDigest, BlockResults, CertifiedHandover, Digest, Epoch, Handover, Height, Position,
-    Timestamp, ValidatorIndex,
+    BlockDigest, BlockResults, CertifiedHandover, Digest, Epoch, Epochs, Handover, Height,
+    Position, Timestamp, ValidatorIndex,
 };
 use tidewater_testkit::{START, TestNetwork};
 
@@ -113,6 +114,28 @@ fn h2_an_epoch_is_left_only_once_its_handover_is_synced() {
     assert!(later < Timestamp::NEVER);
     assert!(!writes(&mut departure, START) && writes(&mut departure, later));
     assert!(departure.on_written(later, &written(true, true)));
+}
+
+#[test]
+fn h2_the_share_is_still_repeated_while_the_disk_does_not_take_the_handover() {
+    let (network, mut actions) = (TestNetwork::new(4), Vec::new());
+    let handover = handover(&network, 1);
+    let mut epochs = Epochs::new(network.committee.clone());
+    epochs.extend(network.certify(handover.clone()).into_inner()).unwrap();
+    let restored =
+        Restored { executed_height: LAST, handover: Some(handover.into()), ..Restored::default() };
+    let (committee, signer) = (network.committee.clone(), network.signer(ValidatorIndex(0)));
+    let mut validator = Validator::new(committee, signer, Config::default(), restored, START);
+    validator.handle(START, Input::Tick, &mut actions);
+    validator.handle(START, Input::Epochs(epochs), &mut actions);
+
+    let again_at = START + Duration::from_millis(500);
+    assert!(validator.next_wake() <= again_at);
+    actions.clear();
+    validator.handle(again_at, Input::Tick, &mut actions);
+    assert!(
+        actions.iter().any(|it| matches!(it, Action::Send { message: Message::Handover(_), .. }))
+    );
 }
 
 #[test]

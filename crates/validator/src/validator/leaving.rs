@@ -1,7 +1,8 @@
 //! A validator's last moments, once it knows that its epoch has ended (H2).
 //!
-//! It sends nothing more, and signs nothing. It finishes writing its commits, so that no executed
-//! block is missing from the disk, and then writes the handovers.
+//! It signs nothing more, and sends only its share of the handover, which peers may still lack. It
+//! finishes writing its commits, so that no executed block is missing from the disk, and then writes
+//! the handovers.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,6 +57,7 @@ impl Validator {
 
     pub(super) fn leave(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
         let Some(departure) = &mut self.departure else { return };
+        self.handover.repeat(now, actions);
         self.chain.write(now, actions);
         if self.chain.is_synced() {
             departure.advance(now, actions);
@@ -65,7 +67,7 @@ impl Validator {
     pub(super) fn next_wake_while_leaving(&self, departure: &Departure) -> Timestamp {
         let disk =
             if self.chain.is_synced() { departure.next_wake() } else { self.chain.next_wake() };
-        disk.min(self.vitals.next_wake())
+        disk.min(self.vitals.next_wake()).min(self.handover.next_wake())
     }
 
     fn carryover(&self) -> Carryover {
