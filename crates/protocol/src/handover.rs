@@ -78,6 +78,15 @@ impl Epochs {
         &self.first
     }
 
+    /// Takes handovers that were verified before they were stored. It builds only the newest
+    /// committee, so that a start takes no longer after a thousand epochs.
+    pub fn assume(first: Arc<Committee>, handovers: Vec<CertifiedHandover>) -> Self {
+        let newest = handovers.last().map_or(first.clone(), |it| {
+            Arc::new(first.after(&it.statement).expect("it was verified before it was stored"))
+        });
+        Self { first, newest, handovers: handovers.into_iter().map(Arc::new).collect() }
+    }
+
     /// Verifies the next handover, and moves on to the epoch that it begins.
     pub fn extend(&mut self, handover: CertifiedHandover) -> Result<(), HandoverError> {
         let (found, expected) = (handover.statement.epoch, self.newest.epoch().next());

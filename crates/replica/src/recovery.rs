@@ -68,10 +68,7 @@ impl Replica {
         config: Config,
     ) -> Result<Self, Error> {
         let (voting_log, voting_history) = store.open_voting_log()?;
-        let mut epochs = Epochs::new(founders.clone());
-        for handover in store.handovers() {
-            epochs.extend(handover).expect("it was verified before it was stored");
-        }
+        let epochs = Epochs::assume(founders.clone(), store.handovers());
         let at_genesis = || Ledger::new(&founders, opening);
         let State { ledger, record, blocks, proof, unfilled, progress } =
             newest_state(&store, epochs.newest(), at_genesis)?;

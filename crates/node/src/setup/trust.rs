@@ -7,7 +7,7 @@
 use std::path::Path;
 
 use serde::Deserialize;
-use tidewater_protocol::{CertifiedHandover, Epoch, Epochs};
+use tidewater_protocol::{CertifiedHandover, Epochs};
 use tidewater_storage::Store;
 
 use super::Identity;
@@ -21,23 +21,26 @@ struct Saved {
     handovers: Vec<CertifiedHandover>,
 }
 
-/// Verifies the handovers at `path`, and stores those that the data folder lacks.
+/// Verifies and stores the handovers at `path` that the data folder lacks.
 pub(crate) fn store_trusted_handovers(
     path: &Path,
     identity: &Identity,
     store: &Store,
 ) -> Result<(), NodeError> {
     let saved: Saved = parse_file(path, |text| serde_json::from_str(text))?;
-    let mut epochs = Epochs::new(identity.founders.clone());
-    saved.handovers.into_iter().try_for_each(|handover| epochs.extend(handover)).in_file(path)?;
-    let mut pairs = epochs.handovers_after(Epoch(0)).iter().zip(store.handovers());
-    if let Some((trusted, _)) =
-        pairs.find(|(trusted, stored)| trusted.statement != stored.statement)
+    let stored = store.handovers();
+    let shared = saved.handovers.iter().zip(&stored);
+    let shared = shared.take_while(|(saved, stored)| saved.statement == stored.statement).count();
+    let mut epochs = Epochs::assume(identity.founders.clone(), stored[..shared].into());
+    let mut others = saved.handovers.into_iter().skip(shared);
+    others.try_for_each(|handover| epochs.extend(handover)).in_file(path)?;
+    if let Some(other) =
+        stored.get(shared).filter(|it| it.statement.epoch <= epochs.newest().epoch())
     {
         let problem = format!(
             "the data folder holds another handover to epoch {}, so one of the two is forged; if \
              this file is right, empty the folder",
-            trusted.statement.epoch
+            other.statement.epoch
         );
         return Err(FileError::new(path, problem).into());
     }

@@ -1,6 +1,8 @@
 //! The real cryptography: BLS12-381 for validators, with signatures in G1 and
 //! proofs of possession, and Ed25519 under the ZIP-215 rules for wallets.
 
+use std::sync::Arc;
+
 use blst::min_sig::{self as bls, AggregatePublicKey, AggregateSignature};
 use blst::{BLST_ERROR, blst_scalar};
 use commonware_codec::{Copying, DecodeExt};
@@ -88,21 +90,30 @@ impl Signer for ProductionSigner {
 
 /// Checks real signatures.
 pub struct ProductionVerifier {
-    /// For each byte of a signer bitmap and each value of it but zero, the sum
-    /// of those signers' keys: 13 additions for a certificate instead of 67.
-    key_sums: Vec<Vec<AggregatePublicKey>>,
+    /// One for each byte of a signer bitmap.
+    groups: Vec<Arc<KeyGroup>>,
+}
+
+/// The keys of eight members.
+struct KeyGroup {
+    keys: Vec<ValidatorPublicKey>,
+    /// For each value of the byte but zero, the sum of those signers' keys: 13 additions for a
+    /// certificate instead of 67.
+    sums: Vec<AggregatePublicKey>,
 }
 
 impl ProductionVerifier {
     /// Checks each member's key and proof of possession.
     pub fn new(members: &[Member]) -> Result<Self, GenesisError> {
-        Self::with_keys(members, |member| {
+        Self::with_keys(members, &[], |member| {
             member.public_key.proven_by(&member.public_key.0, &member.proof_of_possession)
         })
     }
 
+    /// Shares the groups in `before` whose keys are the same, as most are in the next committee.
     fn with_keys(
         members: &[Member],
+        before: &[Arc<KeyGroup>],
         key_of: impl Fn(&Member) -> Option<bls::PublicKey>,
     ) -> Result<Self, GenesisError> {
         let proven_key = |member: &Member| {
@@ -113,14 +124,27 @@ impl ProductionVerifier {
                 ))
             })
         };
-        let keys = members.iter().map(proven_key).collect::<Result<Vec<_>, _>>()?;
-        Ok(Self { key_sums: keys.chunks(8).map(sums_of_subsets).collect() })
+        let group = |(place, members): (usize, &[Member])| {
+            let keys: Vec<_> = members.iter().map(|member| member.public_key).collect();
+            if let Some(same) = before.get(place).filter(|it| it.keys == keys) {
+                return Ok(same.clone());
+            }
+            let points = members.iter().map(proven_key).collect::<Result<Vec<_>, _>>()?;
+            Ok(Arc::new(KeyGroup { keys, sums: sums_of_subsets(&points) }))
+        };
+        Ok(Self {
+            groups: members
+                .chunks(8)
+                .enumerate()
+                .map(group)
+                .collect::<Result<_, GenesisError>>()?,
+        })
     }
 
     fn joint_key(&self, signers: &SignerSet) -> Option<bls::PublicKey> {
         let mut parts = (signers.bitmap().iter().enumerate())
             .filter(|&(_, &bits)| bits != 0)
-            .map(|(byte, &bits)| self.key_sums.get(byte)?.get(usize::from(bits) - 1));
+            .map(|(byte, &bits)| self.groups.get(byte)?.sums.get(usize::from(bits) - 1));
         let mut sum = *parts.next()??;
         for part in parts {
             sum.add_aggregate(part?);
@@ -155,7 +179,7 @@ impl ProductionVerifier {
 impl Verifier for ProductionVerifier {
     fn for_members(&self, members: &[Member]) -> Result<Box<dyn Verifier>, GenesisError> {
         let key_of = |member: &Member| bls::PublicKey::key_validate(&member.public_key.0).ok();
-        Ok(Box::new(Self::with_keys(members, key_of)?))
+        Ok(Box::new(Self::with_keys(members, &self.groups, key_of)?))
     }
 
     fn aggregate(&self, signatures: &[Signature]) -> Option<Signature> {

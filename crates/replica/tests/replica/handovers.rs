@@ -1,15 +1,18 @@
 //! What is on the disk, and what is read from it, around the end of an epoch.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{
-    Basis, Block, BlockHeader, CertifiedHandover, Change, Commit, CommitVote, Document, Epoch,
-    Governance, GovernanceEntry, Height, Parameters, Position, Ready, Verified,
+    Basis, Block, BlockHeader, CertifiedHandover, Change, Claim, Commit, CommitVote, Committee,
+    Document, Epoch, Epochs, GenesisError, Governance, GovernanceEntry, Height, Member, Parameters,
+    Position, Ready, Signature, Transfer, Verified, Verifier,
 };
 use tidewater_replica::{Error, ReadError, Replica};
-use tidewater_storage::Disk;
+use tidewater_storage::{Disk, Identity, Options, Store};
+use tidewater_testkit::TestNetwork;
 use tidewater_validator::{Carryover, Missing, SnapshotWrite, VotingRecord, Write};
 
 use crate::history::{BLOCKS, History};
@@ -245,4 +248,44 @@ fn h10_a_snapshot_whose_history_does_not_lead_to_our_own_is_an_error() {
     let peer = Rig::at(&history, BLOCKS);
     let mut rig = join(Rig { history: &history, ..Rig::at(&fork, 33) }, &peer);
     (0..20).for_each(|_| _ = rig.supply(&peer));
+}
+
+/// Counts the committees that are built, and believes no signature.
+struct CountsCommittees(Arc<AtomicUsize>);
+
+impl Verifier for CountsCommittees {
+    fn for_members(&self, _: &[Member]) -> Result<Box<dyn Verifier>, GenesisError> {
+        self.0.fetch_add(1, SeqCst);
+        Ok(Box::new(Self(self.0.clone())))
+    }
+
+    fn aggregate(&self, _: &[Signature]) -> Option<Signature> {
+        None
+    }
+
+    fn verify(&self, _: &[Claim]) -> bool {
+        false
+    }
+
+    fn verify_transfers(&self, _: &[Transfer]) -> bool {
+        false
+    }
+}
+
+/// One member can force 144 handovers a day, and each would add 16 ms to a start of 100 members.
+#[test]
+fn p6_a_start_builds_one_committee_however_many_handovers_there_have_been() {
+    let network = TestNetwork::new(4);
+    let identity = Identity { network: network.committee.network(), owner: 0 };
+    let store = Store::open(Arc::new(MemoryDisk::new(0)), identity, Options::default()).unwrap();
+    let mut epochs = Epochs::new(network.committee.clone());
+    for height in 1..=20 {
+        let handover = network.hand_over(epochs.newest(), height, &[0, 1, 2, 3], |_| ());
+        store.put_handover(&handover).unwrap();
+        epochs.extend(handover).unwrap();
+    }
+    let built = Arc::new(AtomicUsize::new(0));
+    let founders = Committee::new(&network.genesis, Box::new(CountsCommittees(built.clone())));
+    let replica = Replica::open(store, founders.into(), &network.opening_balances, CONFIG).unwrap();
+    assert_eq!((replica.reader.epochs().newest().epoch(), built.load(SeqCst)), (Epoch(20), 1));
 }
