@@ -56,6 +56,8 @@ tests:
         values: 1000x41
       - series: tidewater_resident_memory_bytes
         values: 850x20 950x20
+      - series: tidewater_memory_plan_bytes{part="peers"}
+        values: 1000x20 1100x20
       - series: tidewater_failed_rounds_total
         values: 0+1x20 25+5x20
       - series: tidewater_peer_outbox_bytes{peer="2",lane="batches"}
@@ -88,6 +90,7 @@ tests:
           - { labels: '{alertname="TidewaterRefusing"}', value: 1 }
           - { labels: '{alertname="TidewaterShortOfCpu"}', value: 1 }
           - { labels: '{alertname="TidewaterMemoryHigh"}', value: 1 }
+          - { labels: '{alertname="TidewaterMemoryTooLow"}', value: 1 }
           - { labels: '{alertname="TidewaterRoundsFailing"}', value: 1 }
           - { labels: '{alertname="TidewaterPeerDown"}', value: 1 }
           - { labels: '{alertname="TidewaterPeerSlow"}', value: 1 }

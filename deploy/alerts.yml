@@ -125,6 +125,13 @@ groups:
         annotations:
           summary: "Memory is within a tenth of its bound."
 
+      - alert: TidewaterMemoryTooLow
+        expr: sum without (part) (tidewater_memory_plan_bytes) > tidewater_memory_bound_bytes
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Since an amendment, the worst case needs more memory than the setting allows."
+
       - alert: TidewaterRoundsFailing
         expr: increase(tidewater_failed_rounds_total[5m]) > 10
         for: 5m

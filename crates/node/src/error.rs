@@ -13,10 +13,10 @@ pub enum NodeError {
     /// A file that the configuration names is missing or wrong.
     #[error(transparent)]
     File(#[from] FileError),
-    /// The memory setting is too low for this genesis.
+    /// The memory setting is too low for the network's configuration.
     #[error(
-        "resources.memory_mib is {allowed_mib}, but {validators} validators with the limits in \
-         genesis and {opening_accounts} accounts need at least {least_mib}"
+        "resources.memory_mib is {allowed_mib}, but {validators} validators with the network's \
+         parameters and {opening_accounts} accounts need at least {least_mib}"
     )]
     TooLittleMemory {
         /// The setting.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use tidewater_admission::Admission;
 use tidewater_api::Backend;
-use tidewater_protocol::{Committee, Configuration, Epochs, Genesis};
+use tidewater_protocol::Epochs;
 use tidewater_replica::{Keeper, LogWriter, Replica, VoteWriter};
 use tidewater_storage::{Disk, Folder, Options, Store};
 use tidewater_validator::Status;
@@ -58,11 +58,11 @@ impl Node {
     ) -> Result<(Self, T), NodeError> {
         let (identity, opening_balances) = Identity::read(config)?;
         let accounts = opening_balances.iter().len();
-        let memory = MemoryPlan::fit(config, &identity.genesis, accounts)?;
         let founding = identity.seat_in(Epochs::new(identity.founders.clone()));
         // The folder's lock comes before the ports, because it tells a second process more.
         let folder = Arc::new(Folder::open(&config.data)?);
         let disk = (hooks.disk)(folder, &founding.committee, &founding.signer);
+        let memory = plan_memory(&disk, &identity, config, accounts)?;
         let cores = config.resources.planned_cores().ceil() as usize;
         let runtime = client_runtime(cores).map_err(NodeError::System)?;
         let ports = runtime.block_on(Ports::bind(config, &memory.sizes))?;
@@ -75,15 +75,15 @@ impl Node {
             Replica::open(store.clone(), founding.committee, &opening_balances, settings)?;
         let seat = Arc::new(identity.seat_in(reader.epochs()));
         let (committee, signer) = (seat.committee.clone(), seat.signer.clone());
-        let memory = MemoryPlan::fit(config, &as_amended(&identity.genesis, &committee), accounts)?;
         let evidence = EvidenceLocker::open(disk, &committee).map_err(NodeError::System)?;
         let (clocks, confirmed) = ((hooks.steady_clock, hooks.wall_clock), config.confirmed_date);
         let clock = Arc::new(Clock::new(clocks, &restored, &committee, confirmed.map(Date::end)));
-        let settings = validator_settings(config, &memory.sizes);
+        let settings = validator_settings(config);
         let newest_version = hooks.newest_version;
         let mut machines =
             Machines { settings, wrap: hooks.machine, newest_version, mark: mark.clone() };
-        let machine = machines.make(&seat, restored, clock.now());
+        let memory = memory.for_epoch(&committee);
+        let machine = machines.make(&seat, &memory, restored, clock.now());
 
         let made = runtime.block_on(async { before_joining() }).map_err(NodeError::System)?;
         let (mailboxes, metrics) = <(Arc<Mailboxes>, Arc<Metrics>)>::default();
@@ -102,7 +102,7 @@ impl Node {
             rosters,
             roster: Mutex::new((committee.epoch(), Vec::new())),
             executor: Mutex::new(executor),
-            memory,
+            memory: RwLock::new(memory),
             current_as_of: watch::Sender::default(),
             clock,
             mailboxes,
@@ -156,21 +156,40 @@ fn log_start(config: &NodeConfig, parts: &Parts) {
         peers = %config.peers.listen,
         api = %config.api.listen,
         admin = %config.admin.listen,
-        memory_mib = parts.memory.bound_bytes >> 20,
+        memory_mib = parts.memory.read().bound_bytes >> 20,
         "started",
     );
 }
 
-/// Genesis with today's members and limits, which are what memory is planned for.
-fn as_amended(genesis: &Genesis, committee: &Committee) -> Genesis {
-    let Configuration { parameters, validators, .. } = committee.configuration().clone();
-    Genesis { parameters, validators, ..genesis.clone() }
+/// Plans for the newest configuration in the data folder. Only that of genesis must fit: a network
+/// that has amended itself beyond our setting still needs us.
+fn plan_memory(
+    disk: &Arc<dyn Disk>,
+    identity: &Identity,
+    config: &NodeConfig,
+    accounts: usize,
+) -> Result<MemoryPlan, NodeError> {
+    let secret = identity.keyring.first().storage_secret();
+    if let Some(newest) = Store::newest_handover(disk.clone(), folder_identity(identity), &secret)?
+    {
+        return Ok(MemoryPlan::fit(config, &newest.statement.configuration, accounts));
+    }
+    let founding = identity.founders.configuration();
+    let memory = MemoryPlan::fit(config, founding, accounts);
+    if config.trusted_handovers.is_none() {
+        memory.check(founding)?;
+    }
+    Ok(memory)
 }
 
-fn validator_settings(config: &NodeConfig, sizes: &Sizes) -> tidewater_validator::Config {
+fn folder_identity(identity: &Identity) -> tidewater_storage::Identity {
+    let (network, owner) = (identity.founders.network(), identity.keyring.first().owner());
+    tidewater_storage::Identity { network, owner }
+}
+
+fn validator_settings(config: &NodeConfig) -> tidewater_validator::Config {
     let join_lead = Duration::from_secs(config.snapshots.join_lead_s.into());
-    let dissemination = sizes.dissemination;
-    tidewater_validator::Config { dissemination, join_lead, ..Default::default() }
+    tidewater_validator::Config { join_lead, ..Default::default() }
 }
 
 fn spawn_disk_threads(
@@ -225,9 +244,8 @@ pub(crate) fn open_store(
 ) -> Result<Store, NodeError> {
     let keys = identity.keyring.first();
     let secret = keys.storage_secret();
-    let (network, owner) = (identity.founders.network(), keys.owner());
     let options = Options { cache_bytes, secret, ..config.archive.store_options()? };
-    let store = Store::open(disk, tidewater_storage::Identity { network, owner }, options)?;
+    let store = Store::open(disk, folder_identity(identity), options)?;
     tracing::info!(recovery = ?store.recovery(), "opened the data folder");
     if let Some(path) = &config.trusted_handovers {
         store_trusted_handovers(path, identity, &store)?;

@@ -31,7 +31,8 @@ pub(crate) struct Parts {
     pub(crate) roster: Mutex<(Epoch, Vec<Member>)>,
     /// Held by its thread for each block, and by the core between two epochs.
     pub(crate) executor: Mutex<Executor>,
-    pub(crate) memory: MemoryPlan,
+    /// Replaced with the seat.
+    pub(crate) memory: RwLock<MemoryPlan>,
     /// All that had been acked by this time has been executed here (C9).
     pub(crate) current_as_of: watch::Sender<Timestamp>,
     pub(crate) clock: Arc<Clock>,
@@ -55,6 +56,8 @@ impl Parts {
     pub(crate) fn enter_epoch(&self) -> Result<Arc<Seat>, NodeError> {
         let seat = Arc::new(self.identity.seat_in(self.queries.reader.epochs()));
         *self.seat.write() = seat.clone();
+        let memory = self.memory.read().for_epoch(&seat.committee);
+        *self.memory.write() = memory;
         self.admission.enter_epoch(&seat);
         self.evidence.enter_epoch(seat.committee.epoch());
         self.update_roster().map(|()| seat)

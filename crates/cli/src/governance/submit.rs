@@ -8,6 +8,7 @@ use clap::Args;
 use futures_util::future::join_all;
 use serde_json::json;
 use tidewater_client::Client;
+use tidewater_node::{MemoryPlan, NodeConfig};
 use tidewater_protocol::{
     Configuration, Governance, GovernanceEntry, GovernanceError, Member, Timestamp, Transfer,
     WalletId, WalletKey,
@@ -95,6 +96,7 @@ impl Show {
         {
             lines.push(format!("It replaces the pending amendment {}.", pending.amendment.number));
         }
+        lines.extend(more_memory(&proposal.entry, current));
         lines.push(format!("Signed by: {}", list(signed.clone())));
         if !matches!(proposal.entry, GovernanceEntry::ChangeKeys(_)) {
             lines.push(format!("Not signed by: {}", list(unsigned)));
@@ -115,6 +117,17 @@ impl Show {
         output.show(&value, lines.join("\n"))?;
         Ok(Ending::Success)
     }
+}
+
+/// Says so if an amendment makes validators need more memory.
+fn more_memory(entry: &GovernanceEntry, current: &Configuration) -> Option<String> {
+    let GovernanceEntry::Amend(amendment) = entry else { return None };
+    let next = amendment.document.applied_to(current).ok().filter(|it| it.check().is_ok())?;
+    let least_mib = |it| MemoryPlan::least_mib_in(&NodeConfig::default(), it, 0);
+    let more_mib = least_mib(&next).saturating_sub(least_mib(current));
+    (more_mib > 0).then(|| {
+        format!("It raises the least resources.memory_mib of every validator by {more_mib}.")
+    })
 }
 
 #[derive(Args)]

@@ -3,7 +3,7 @@
 //! The limits are enforced where the memory is used. What an entry costs beside its payload is an
 //! estimate, rounded up, and `tidewater-lab bench` holds the sum against the real process.
 
-use tidewater_protocol::{CAP_BYTES_PER_TRANSFER, Genesis, Lane};
+use tidewater_protocol::{CAP_BYTES_PER_TRANSFER, Configuration, Lane};
 
 use super::{MIB, Sizes};
 use crate::NodeConfig;
@@ -39,24 +39,25 @@ const STRANGERS_BYTES: u64 = 128 * 4 * MIB;
 pub(super) fn by_part(
     sizes: &Sizes,
     config: &NodeConfig,
-    genesis: &Genesis,
+    configuration: &Configuration,
     opening_accounts: u64,
 ) -> [(&'static str, u64); 7] {
     let new_accounts = MIN_NEW_ACCOUNTS.max(opening_accounts / 4);
     [
         ("program", PROGRAM_BYTES),
         ("accounts", ACCOUNT_BYTES * (opening_accounts + new_accounts)),
-        ("recent_transfers", recent_transfers_bytes(genesis)),
-        ("batches", batches_bytes(sizes, genesis)),
-        ("peers", peers_bytes(sizes, genesis)),
+        ("recent_transfers", recent_transfers_bytes(configuration)),
+        ("batches", batches_bytes(sizes, configuration)),
+        ("peers", peers_bytes(sizes, configuration)),
         ("clients", clients_bytes(sizes)),
         ("archive", archive_bytes(config)),
     ]
 }
 
 /// With every author at its rate cap, and every deadline as far ahead as it may be.
-fn recent_transfers_bytes(genesis: &Genesis) -> u64 {
-    let (parameters, validators) = (&genesis.parameters, genesis.validators.len() as u64);
+fn recent_transfers_bytes(configuration: &Configuration) -> u64 {
+    let (parameters, validators) =
+        (&configuration.parameters, configuration.validators.len() as u64);
     let per_s = validators * parameters.author_rate_bytes_per_s / CAP_BYTES_PER_TRANSFER;
     let remembered_s = parameters.max_deadline_ahead().as_secs() + RECENT_S;
     // Honest authors keep to half of their windows.
@@ -67,8 +68,8 @@ fn recent_transfers_bytes(genesis: &Genesis) -> u64 {
         + FRESH_BYTES
 }
 
-fn batches_bytes(sizes: &Sizes, genesis: &Genesis) -> u64 {
-    let (config, parameters) = (&sizes.dissemination, &genesis.parameters);
+fn batches_bytes(sizes: &Sizes, configuration: &Configuration) -> u64 {
+    let (config, parameters) = (&sizes.dissemination, &configuration.parameters);
     // On top of the cache, a sixteenth is read ahead in the archive, and a quarter prepared ahead.
     sizes.cache_bytes as u64 * 21 / 16
         + PER_TRANSFER_FACTOR * config.most_authored_bytes(parameters)
@@ -76,8 +77,8 @@ fn batches_bytes(sizes: &Sizes, genesis: &Genesis) -> u64 {
 }
 
 /// A frame that is larger than a lane's intake is read all the same, and f peers may send such.
-fn peers_bytes(sizes: &Sizes, genesis: &Genesis) -> u64 {
-    let peers = genesis.validators.len() as u64 - 1;
+fn peers_bytes(sizes: &Sizes, configuration: &Configuration) -> u64 {
+    let peers = configuration.validators.len() as u64 - 1;
     let liars = peers / 3;
     let lane_bytes = |lane: Lane| {
         let (limits, frame_bytes) = (sizes.lanes[lane as usize], HONEST_FRAME_BYTES[lane as usize]);

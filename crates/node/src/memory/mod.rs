@@ -1,13 +1,14 @@
 //! How the one memory setting becomes the size of every queue, cache, window and table.
 //!
-//! Some memory follows from genesis and cannot be cut: the accounts, the ids that the rate caps let
+//! Some memory follows from the network's configuration and cannot be cut: the accounts, the ids that the rate caps let
 //! through, the largest frames. All the rest is scaled by one factor, from full size down to a
-//! quarter, until the sum of everything at its fullest fits the setting.
+//! quarter, until the sum of everything at its fullest fits the setting. The plan is made again
+//! for each epoch.
 
 mod costs;
 mod sizes;
 
-use tidewater_protocol::Genesis;
+use tidewater_protocol::{Committee, Configuration, Genesis};
 
 pub(crate) use self::sizes::{LaneSizes, Sizes};
 use crate::{NodeConfig, NodeError};
@@ -23,41 +24,104 @@ pub struct MemoryPlan {
     pub(crate) bound_bytes: u64,
     /// The most that each part may take.
     pub(crate) parts: [(&'static str, u64); 7],
+    config: NodeConfig,
+    opening_accounts: usize,
 }
 
 impl MemoryPlan {
     /// The lowest `resources.memory_mib` with which a validator can start.
     pub fn least_mib(config: &NodeConfig, genesis: &Genesis, opening_accounts: usize) -> u64 {
-        Self::at_step(0, config, genesis, opening_accounts).bound_bytes / MIB
+        Self::least_mib_in(config, &genesis.configuration(), opening_accounts)
     }
 
-    /// The most generous plan that the setting allows.
+    /// The same for any epoch's configuration.
+    pub fn least_mib_in(
+        config: &NodeConfig,
+        configuration: &Configuration,
+        opening_accounts: usize,
+    ) -> u64 {
+        let sizes = Sizes::new(0.0, config, configuration);
+        Self::with(sizes, config, configuration, opening_accounts).total_mib()
+    }
+
+    /// The most generous plan that the setting allows, or else the smallest.
     pub(crate) fn fit(
         config: &NodeConfig,
-        genesis: &Genesis,
+        configuration: &Configuration,
         opening_accounts: usize,
-    ) -> Result<Self, NodeError> {
-        let plan = |step| Self::at_step(step, config, genesis, opening_accounts);
-        let Some(allowed_mib) = Some(config.resources.memory_mib).filter(|&mib| mib > 0) else {
-            return Ok(plan(STEPS));
-        };
-        let bound_bytes = allowed_mib.saturating_mul(MIB);
-        match (0..=STEPS).rev().map(plan).find(|plan| plan.bound_bytes <= bound_bytes) {
-            Some(fitting) => Ok(Self { bound_bytes, ..fitting }),
-            None => Err(NodeError::TooLittleMemory {
-                allowed_mib,
-                least_mib: Self::least_mib(config, genesis, opening_accounts),
-                validators: genesis.validators.len(),
-                opening_accounts,
-            }),
-        }
+    ) -> Self {
+        Self::best(|generosity| {
+            let sizes = Sizes::new(generosity, config, configuration);
+            Self::with(sizes, config, configuration, opening_accounts)
+        })
     }
 
-    fn at_step(step: u32, config: &NodeConfig, genesis: &Genesis, opening_accounts: usize) -> Self {
-        let sizes = Sizes::new(f64::from(step) / f64::from(STEPS), config, genesis);
-        let parts = costs::by_part(&sizes, config, genesis, opening_accounts as u64);
-        let total_bytes: u64 = parts.iter().map(|(_, bytes)| bytes).sum();
-        Self { sizes, bound_bytes: total_bytes.next_multiple_of(MIB), parts }
+    /// The plan for an epoch that begins. It warns if that does not fit.
+    pub(crate) fn for_epoch(&self, committee: &Committee) -> Self {
+        let plan = self.fit_again(committee.configuration());
+        if let Err(error) = plan.check(committee.configuration()) {
+            tracing::error!("{error}; restart the validator, with a higher setting if this recurs");
+        }
+        plan
+    }
+
+    /// Of a running process's sizes, only dissemination's can change: each epoch has its own.
+    fn fit_again(&self, configuration: &Configuration) -> Self {
+        Self::best(|generosity| {
+            let dissemination = Sizes::new(generosity, &self.config, configuration).dissemination;
+            let sizes = Sizes { dissemination, ..self.sizes.clone() };
+            Self::with(sizes, &self.config, configuration, self.opening_accounts)
+        })
+    }
+
+    /// The setting that `next` needs, if that is more than both this one and what `current` needs.
+    pub(crate) fn mib_lacking_for(
+        &self,
+        current: &Configuration,
+        next: &Configuration,
+    ) -> Option<u64> {
+        let [current_mib, next_mib] =
+            [current, next].map(|it| Self::least_mib_in(&self.config, it, self.opening_accounts));
+        let allowed_mib = self.config.resources.memory_mib;
+        (allowed_mib > 0 && next_mib > allowed_mib.max(current_mib)).then_some(next_mib)
+    }
+
+    /// Says what setting it needs, if it does not fit.
+    pub(crate) fn check(&self, configuration: &Configuration) -> Result<(), NodeError> {
+        if self.fits() {
+            return Ok(());
+        }
+        Err(NodeError::TooLittleMemory {
+            allowed_mib: self.config.resources.memory_mib,
+            least_mib: self.total_mib(),
+            validators: configuration.validators.len(),
+            opening_accounts: self.opening_accounts,
+        })
+    }
+
+    fn best(plan: impl Fn(f64) -> Self) -> Self {
+        let mut plans = (0..=STEPS).rev().map(|step| plan(f64::from(step) / f64::from(STEPS)));
+        plans.find(Self::fits).unwrap_or_else(|| plan(0.0))
+    }
+
+    fn with(
+        sizes: Sizes,
+        config: &NodeConfig,
+        configuration: &Configuration,
+        opening_accounts: usize,
+    ) -> Self {
+        let parts = costs::by_part(&sizes, config, configuration, opening_accounts as u64);
+        let plan = Self { sizes, bound_bytes: 0, parts, config: config.clone(), opening_accounts };
+        let allowed_mib = Some(config.resources.memory_mib).filter(|&mib| mib > 0);
+        Self { bound_bytes: allowed_mib.unwrap_or(plan.total_mib()).saturating_mul(MIB), ..plan }
+    }
+
+    fn total_mib(&self) -> u64 {
+        self.parts.iter().map(|(_, bytes)| bytes).sum::<u64>().div_ceil(MIB)
+    }
+
+    fn fits(&self) -> bool {
+        self.total_mib() <= self.bound_bytes / MIB
     }
 }
 
@@ -70,7 +134,19 @@ mod tests {
     fn fit(memory_mib: u64, genesis: &Genesis) -> Result<MemoryPlan, NodeError> {
         let mut config = NodeConfig::default();
         config.resources.memory_mib = memory_mib;
-        MemoryPlan::fit(&config, genesis, 4_000_000)
+        let plan = MemoryPlan::fit(&config, &genesis.configuration(), 4_000_000);
+        plan.check(&genesis.configuration()).map(|()| plan)
+    }
+
+    #[test]
+    fn a_running_validator_shrinks_its_queues_to_make_room_for_an_amendment() {
+        let genesis = TestNetwork::new(4).genesis;
+        let full = fit(fit(0, &genesis).unwrap().total_mib(), &genesis).unwrap();
+        let mut amended = genesis.configuration();
+        amended.parameters.max_deadline_ahead_ms += 5_000;
+        let plan = full.fit_again(&amended);
+        assert!(plan.fits() && plan.bound_bytes == full.bound_bytes);
+        assert!(plan.sizes.dissemination.queue_bytes < full.sizes.dissemination.queue_bytes);
     }
 
     #[test]

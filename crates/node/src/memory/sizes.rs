@@ -1,7 +1,7 @@
 //! The limits that depend on how much memory there is.
 
 use tidewater_admission::Limits;
-use tidewater_protocol::{Genesis, Lane};
+use tidewater_protocol::{Configuration, Lane};
 use tidewater_validator::DisseminationConfig;
 
 use crate::NodeConfig;
@@ -34,7 +34,7 @@ pub(crate) struct LaneSizes {
 
 impl Sizes {
     /// From the smallest sizes at a `generosity` of 0, with no cache at all, to the full ones at 1.
-    pub(super) fn new(generosity: f64, config: &NodeConfig, genesis: &Genesis) -> Self {
+    pub(super) fn new(generosity: f64, config: &NodeConfig, configuration: &Configuration) -> Self {
         let part = MIN_PART + (1.0 - MIN_PART) * generosity;
         let cut = |full: usize| (full as f64 * part).ceil() as usize;
         let sharers = config.resources.validators_on_machine.max(1);
@@ -47,7 +47,7 @@ impl Sizes {
         Self {
             cache_bytes: (cache_bytes as f64 * generosity) as usize,
             dissemination,
-            lanes: Lane::ALL.map(|lane| LaneSizes::new(lane, genesis, cut)),
+            lanes: Lane::ALL.map(|lane| LaneSizes::new(lane, configuration, cut)),
             admission: Limits {
                 queue_bytes: cut(queue_bytes),
                 waiting_transfers: cut(waiting_transfers),
@@ -58,8 +58,8 @@ impl Sizes {
 }
 
 impl LaneSizes {
-    fn new(lane: Lane, genesis: &Genesis, cut: impl Fn(usize) -> usize) -> Self {
-        let one_second_bytes = genesis.parameters.author_rate_bytes_per_s as usize;
+    fn new(lane: Lane, configuration: &Configuration, cut: impl Fn(usize) -> usize) -> Self {
+        let one_second_bytes = configuration.parameters.author_rate_bytes_per_s as usize;
         let (outbox_bytes, intake_bytes) = match lane {
             Lane::Control => (cut(4 * MIB), MIB),
             // An author that is further ahead of a peer than this offers its batches again later.
@@ -68,7 +68,7 @@ impl LaneSizes {
                 cut(one_second_bytes.clamp(4 * MIB, 64 * MIB)),
                 (one_second_bytes / 2).clamp(2 * MIB, 32 * MIB),
             ),
-            Lane::Repair => (most_asked_bytes(genesis) + cut(8 * MIB), 8 * MIB),
+            Lane::Repair => (most_asked_bytes(configuration) + cut(8 * MIB), 8 * MIB),
         };
         Self { outbox_bytes, intake_bytes: cut(intake_bytes) }
     }
@@ -76,7 +76,8 @@ impl LaneSizes {
 
 /// All the batches that a peer with ample memory may ask for at once. An answer that is dropped
 /// holds that peer's execution up until it gives up waiting.
-fn most_asked_bytes(genesis: &Genesis) -> usize {
+fn most_asked_bytes(configuration: &Configuration) -> usize {
     let theirs = DisseminationConfig::default();
-    theirs.most_asked_bytes(genesis.validators.len() as u64 - 1).min(theirs.fetch_bytes) as usize
+    theirs.most_asked_bytes(configuration.validators.len() as u64 - 1).min(theirs.fetch_bytes)
+        as usize
 }

@@ -130,7 +130,7 @@ impl Readings {
         if let Some(bytes) = threads::resident_bytes() {
             page.gauge("resident_memory_bytes", "Memory in use.", bytes as f64)?;
         }
-        let memory = &self.0.memory;
+        let memory = self.0.memory.read().clone();
         page.gauge("memory_bound_bytes", "What that must stay under.", memory.bound_bytes as f64)?;
         let parts = memory.parts.map(|(part, bytes)| (Some([("part", part)]), bytes as f64));
         page.write((Gauge, "memory_plan_bytes", "The most that each part may take."), parts)?;

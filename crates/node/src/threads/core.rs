@@ -17,7 +17,7 @@ use crate::metrics::{Stage, Tracer};
 use crate::parts::Parts;
 use crate::queries::Progress;
 use crate::setup::{MarkFile, Seat};
-use crate::{NodeError, WrapMachine};
+use crate::{MemoryPlan, NodeError, WrapMachine};
 
 /// How stale the published status may be.
 const PUBLISH_GAP: Duration = Duration::from_millis(50);
@@ -36,6 +36,7 @@ impl Machines {
     pub(crate) fn make(
         &mut self,
         seat: &Seat,
+        memory: &MemoryPlan,
         restored: Restored,
         now: Timestamp,
     ) -> Box<dyn Machine> {
@@ -44,7 +45,9 @@ impl Machines {
             tracing::error!("{too_old}");
             return Box::new(too_old);
         }
-        let (settings, mark) = (self.settings.clone(), self.mark.get());
+        let settings =
+            Config { dissemination: memory.sizes.dissemination, ..self.settings.clone() };
+        let mark = self.mark.get();
         let restored = Restored { mark, ..restored };
         let validator = Validator::new(committee.clone(), signer.clone(), settings, restored, now);
         if validator.status().ordering.has_forgotten {
@@ -137,7 +140,8 @@ impl<'a> Core<'a> {
         let (parts, began) = (self.parts, Instant::now());
         let restored = parts.executor.lock().enter_epoch(carryover)?;
         self.seat = parts.enter_epoch().map_err(Stop::Failed)?;
-        self.machine = self.machines.make(&self.seat, restored, parts.clock.now());
+        self.machine =
+            self.machines.make(&self.seat, &parts.memory.read(), restored, parts.clock.now());
         (self.tracer, self.publish_at) = (Tracer::new(self.seat.me()), Timestamp(0));
         let committee = &self.seat.committee;
         tracing::info!(

@@ -47,6 +47,17 @@ fn declare(parts: &Parts, governance: &Governance) -> bool {
         let own = governance.declarations_due(link_key, is_whole, parts.newest_version);
         due.extend(own.into_iter().map(|ready| (link_key, ready)));
     }
+    let was_any_due = !due.is_empty();
+    if let Some(pending) = governance.pending_amendment()
+        && let Some(least_mib) =
+            parts.memory.read().mib_lacking_for(governance.configuration(), &pending.next)
+        && due.extract_if(.., |(_, ready)| ready.subject == pending.hash).count() > 0
+    {
+        tracing::warn!(
+            "this validator is not ready for the pending amendment: set resources.memory_mib to \
+             {least_mib} or more, and restart it"
+        );
+    }
     let longest = governance.configuration().parameters.max_deadline_ahead() / 2;
     let deadline = parts.clock.now() + DECLARATION_LIFETIME.min(longest);
     for &(link_key, ready) in &due {
@@ -57,5 +68,5 @@ fn declare(parts: &Parts, governance: &Governance) -> bool {
         let signed = order.unsigned().and_then(|unsigned| key.cosign(&unsigned));
         parts.mailboxes.tell_core(Input::Declare(signed.expect("a declaration is well formed")));
     }
-    !due.is_empty()
+    was_any_due
 }

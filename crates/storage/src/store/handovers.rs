@@ -5,13 +5,15 @@
 //! stored under its height and its epoch. Once a handover is here, the blocks beyond the last are
 //! under a key that nobody asks for (H2).
 
+use std::sync::Arc;
+
 use tidewater_protocol::{CertifiedHandover, Epoch, Height};
 
 use super::Store;
 use super::chain::intact;
-use crate::Error;
 use crate::record::{Key, Kind, Record};
 use crate::volume::Volume;
+use crate::{Disk, Error, Identity};
 
 fn file_name(epoch: Epoch) -> String {
     format!("handover-{:010}", epoch.0)
@@ -24,6 +26,19 @@ pub(super) fn load(volume: &Volume) -> Result<Vec<CertifiedHandover>, Error> {
 }
 
 impl Store {
+    /// The newest handover on `disk`, for choosing the options to open it with. It changes nothing.
+    pub fn newest_handover(
+        disk: Arc<dyn Disk>,
+        identity: Identity,
+        secret: &[u8; 32],
+    ) -> Result<Option<CertifiedHandover>, Error> {
+        if Identity::of(disk.as_ref())?.is_none() {
+            return Ok(None);
+        }
+        let key = identity.claim(disk.as_ref(), secret)?;
+        Ok(load(&Volume::new(disk, key))?.pop())
+    }
+
     /// Makes the next handover durable. Blocks that are put from now on belong to its epoch, unless
     /// they are no higher than its last block.
     pub fn put_handover(&self, handover: &CertifiedHandover) -> Result<(), Error> {
