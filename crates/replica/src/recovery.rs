@@ -74,7 +74,8 @@ impl Replica {
             newest_state(&store, epochs.newest(), at_genesis)?;
         let head = *ledger.head();
         let commit = proof.map(|proof| Verified::assume(Commit { blocks: blocks.clone(), proof }));
-        if unfilled.contains(&head.height) {
+        let has_just_joined = unfilled.contains(&head.height);
+        if has_just_joined {
             unless_fatal(store_blocks_of_a_peer(&store, &blocks, commit.as_deref()))?;
         } else if head.height > Height(0) && matches!(store.has_executed(head.height), Ok(false)) {
             // All below a snapshot was synced before it (E13). So the log has lost its end, and
@@ -114,7 +115,13 @@ impl Replica {
         let restored = restore(&shared, commit)?;
         let is_partial = restored.is_partial || lacks_batches;
         Ok(Self {
-            restored: Restored { voting_records, unexecuted_batches, is_partial, ..restored },
+            restored: Restored {
+                voting_records,
+                unexecuted_batches,
+                is_partial,
+                has_just_joined,
+                ..restored
+            },
             votes: VoteWriter::new(shared.clone(), voting_log),
             writer: LogWriter::new(shared.clone()),
             executor: Executor::new(shared.clone(), schedule),

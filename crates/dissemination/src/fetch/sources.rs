@@ -22,6 +22,8 @@ const MIN_MARGIN: Duration = Duration::from_millis(80);
 const POOR_LINK_BYTES_PER_S: f64 = 2_000_000.0;
 /// A peer may be this many times as late as the median peer.
 const LATENESS_TOLERANCE: u32 = 3;
+/// The most that a guest waits beyond `LONGEST_TIMEOUT` because the median peer is late.
+const LONGEST_CROWDING: Duration = Duration::from_secs(5);
 const LATENESS_MEMORY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default)]
@@ -107,7 +109,7 @@ impl Sources {
     }
 
     /// When a request that has just been made has its turn at the latest. A server may hold a
-    /// backlog to its floor, and divide that among a third of the committee (D14).
+    /// backlog to its floor, and divide that among a third of the committee, or among guests (D14).
     pub fn turn_at(&self, step: &Step, peer: ValidatorIndex, is_backlog: bool) -> Timestamp {
         let source = &self.peers[peer.as_usize()];
         // A guest may learn of a block at once, and still come to its batches seconds later.
@@ -115,8 +117,10 @@ impl Sources {
         if !may_be_held || source.silent_since.is_some() {
             return step.now;
         }
-        let share_bytes_per_s = step.limits.backlog_floor_bytes_per_s() as f64
-            / step.limits.peer_count().div_ceil(3) as f64;
+        let limits = &step.limits;
+        let askers =
+            if limits.is_guest() { limits.size as u64 } else { limits.peer_count().div_ceil(3) };
+        let share_bytes_per_s = limits.backlog_floor_bytes_per_s() as f64 / askers as f64;
         step.now + Duration::from_secs_f64(source.asked_bytes as f64 / share_bytes_per_s)
     }
 
@@ -143,6 +147,9 @@ impl Sources {
     ) -> Duration {
         let queueing = Duration::from_secs_f64(self.asked_bytes as f64 / POOR_RATE_BYTES_PER_S);
         let longest = step.limits.scaled(LONGEST_TIMEOUT) + queueing;
+        // Guests may outnumber the members, and only the usual wait tells a guest by how much.
+        let crowding = if step.limits.is_guest() { self.usual_lateness } else { Duration::ZERO };
+        let longest = longest + (crowding * LATENESS_TOLERANCE).min(LONGEST_CROWDING);
         let Some(round_trip) = round_trip else { return longest };
         let sending = Duration::from_secs_f64(source.asked_bytes as f64 / POOR_LINK_BYTES_PER_S);
         // While nothing at all arrives, it may be our own link that is slow.

@@ -13,6 +13,10 @@ use crate::{Action, Tip, Written};
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How many of a peer's snapshots are counted. Only a liar offers more.
 const OFFERS_PER_PEER: usize = 2;
+/// After a join, the next waits until the lag has not shrunk by `NOTABLE_GAIN` for this long. The lag
+/// is what the download and the start took, and another join would only take as long again.
+const PATIENCE: Duration = Duration::from_secs(20);
+const NOTABLE_GAIN: Duration = Duration::from_secs(1);
 
 pub(crate) struct Joiner {
     committee: Arc<Committee>,
@@ -30,6 +34,8 @@ pub(crate) struct Joiner {
     picker: PeerPicker,
     next_poll: Timestamp,
     download: Option<Download>,
+    /// The least lag since a join, and when it was reached.
+    least_lag: Option<(Duration, Timestamp)>,
 }
 
 impl Joiner {
@@ -52,7 +58,13 @@ impl Joiner {
             asked: SignerSet::default(),
             next_poll: now + POLL_INTERVAL,
             download: None,
+            least_lag: None,
         }
+    }
+
+    /// Notes that this start is from a snapshot that peers have supplied.
+    pub fn on_joined(&mut self, now: Timestamp) {
+        self.least_lag = Some((now.since(self.executed.timestamp), now));
     }
 
     /// Follows the validator's progress. Catching up the ordinary way ends any attempt to join.
@@ -78,7 +90,13 @@ impl Joiner {
     /// Asks peers what they offer. A validator that has just started asks each as it connects.
     pub fn poll(&mut self, now: Timestamp, peers: Recipients, actions: &mut Vec<Action>) {
         // Our own clock decides only whether asking is worth the messages.
-        if !self.is_caught_up && now.since(self.executed.timestamp) >= self.lead {
+        let lag = now.since(self.executed.timestamp);
+        self.least_lag.take_if(|(_, reached_at)| *reached_at + PATIENCE <= now);
+        if let Some(least) = &mut self.least_lag {
+            if lag + NOTABLE_GAIN <= least.0 {
+                *least = (lag, now);
+            }
+        } else if !self.is_caught_up && lag >= self.lead {
             self.polled.extend(peers.resolve(self.me, self.committee.size()));
             actions.push(Action::send(peers, HistoryMessage::Request(HistoryRequest::Offers)));
         }

@@ -165,6 +165,21 @@ fn no_kind_of_liar_in_any_seat_spoils_a_join() {
 }
 
 #[test]
+fn after_a_join_the_next_waits_for_as_long_as_the_lag_shrinks() {
+    let network = TestNetwork::new(4);
+    let mut script = Script::new(&network, [(); 3].map(|()| honest(&network)));
+    let at =
+        |seconds| Tip { timestamp: Timestamp(0) + Duration::from_secs(seconds), ..Tip::default() };
+    script.joiner.on_joined(START);
+    for executed_s in (1..=10).map(|step| 15 * step) {
+        script.joiner.observe(at(executed_s), false);
+        script = script.run_for(10);
+        assert!(script.written.is_empty());
+    }
+    script.run_for(15).assert_joined(&network);
+}
+
+#[test]
 fn f_silent_sources_in_a_row_do_not_end_a_download() {
     let mut description = description(&TestNetwork::new(4));
     description.manifest.pieces.truncate(1);

@@ -77,6 +77,9 @@ impl Validator {
             self.dissemination.on_committed(now, block, &mut self.from_dissemination);
         }
         restored.handover.into_iter().for_each(|handover| self.handover.on_last_block(handover));
+        if restored.has_just_joined {
+            self.joiner.on_joined(now);
+        }
         self.vitals.enter_epoch(self.committee.root().height);
         if self.vitals.has_rejoined() {
             self.read_index.request(); // Readers may still wait for a poll of the last epoch.
