@@ -1,8 +1,8 @@
 //! The blocks just ahead of a sweep, for which all that is lacking is already on its way.
 //!
 //! Records, blocks and batches can only be asked for one after the other, and each takes a round
-//! trip or two. The window is long enough to keep all of them in flight at once. Each thing is
-//! reported once, since the validator keeps trying, and again only if the sweep gets stuck.
+//! trip or two. The window is long enough to keep all of them in flight at once. The validator
+//! keeps trying, but forgets all reports at a handover, so they are repeated now and then.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -24,6 +24,8 @@ const WANTED_BYTES: u64 = 48 << 20;
 const WANTED_BATCHES: usize = 8_192;
 /// After this many steps at one block, reports are taken to have been lost.
 const STUCK_AFTER_STEPS: u32 = 20;
+/// Blocks and batches are reported again after this many steps, whatever the progress.
+const REPEAT_AFTER_STEPS: u32 = 20;
 
 pub(super) struct Window {
     /// Newest first.
@@ -33,6 +35,7 @@ pub(super) struct Window {
     /// The payload's size for each of the first records, whose batches have been asked for.
     wanted_bytes: VecDeque<u64>,
     steps_at_first: u32,
+    steps_since_repeat: u32,
     /// The lowest block whose batches have been read ahead, after damage.
     probed: Height,
 }
@@ -52,6 +55,7 @@ impl Window {
             end,
             wanted_bytes: VecDeque::new(),
             steps_at_first: 0,
+            steps_since_repeat: 0,
             probed: end,
         }
     }
@@ -65,6 +69,14 @@ impl Window {
         self.steps_at_first += 1;
         if self.steps_at_first > STUCK_AFTER_STEPS {
             *self = Self::below(self.end + self.records.len() as u64);
+        }
+        self.steps_since_repeat += 1;
+        if self.steps_since_repeat > REPEAT_AFTER_STEPS {
+            self.steps_since_repeat = 0;
+            for record in self.records.range(self.wanted_bytes.len()..) {
+                shared.block(record.results.height); // Reports it if it is not here.
+            }
+            self.wanted_bytes.clear();
         }
         self.want_blocks(shared, lowest.max(Height(1)));
         self.want_batches(shared);
