@@ -10,12 +10,16 @@ use crate::Config;
 
 /// Of the rate cap: enough for half the cap over a wide-area network, so a sudden load is not refused.
 const INITIAL_WINDOW: Duration = Duration::from_millis(750);
+/// No slowdown takes the uncertified limit below this. A batch so small burdens no machine.
+const LEAST_UNCERTIFIED_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
     pub config: Config,
     /// The time between one author's batches (D3).
     pub batch_interval: Duration,
+    /// The least time between them, even if they are full, so that blocks can carry them (D3).
+    pub spacing_for_blocks: Duration,
     /// See [`Parameters::slowdown`].
     pub slowdown: f64,
     pub quorum_round_trip: Duration,
@@ -33,9 +37,11 @@ pub(crate) struct Limits {
 impl Limits {
     pub fn new(committee: &Committee, me: ValidatorIndex, config: Config) -> Self {
         let parameters = committee.parameters();
+        let spacing_for_blocks = parameters.batch_spacing_for_blocks(committee.size());
         Self {
             config,
-            batch_interval: parameters.batch_interval(),
+            batch_interval: parameters.batch_interval().max(spacing_for_blocks),
+            spacing_for_blocks,
             slowdown: parameters.slowdown(committee.size()),
             quorum_round_trip: Duration::ZERO,
             epoch: committee.epoch(),
@@ -157,6 +163,7 @@ impl Limits {
     /// An author seals nothing while this much lacks a certificate (D4). More would only wait in
     /// the network, or for peers' checks.
     pub fn max_uncertified_bytes(&self) -> u64 {
-        self.bytes_in(INITIAL_WINDOW.div_f64(self.slowdown)).max(1)
+        let least_bytes = self.initial_window_bytes().min(LEAST_UNCERTIFIED_BYTES);
+        self.bytes_in(INITIAL_WINDOW.div_f64(self.slowdown)).max(least_bytes)
     }
 }

@@ -83,11 +83,9 @@ impl View {
         self.election_began_at.map_or(Timestamp(0), |began_at| began_at + SHORTEST_ELECTED_ROUND)
     }
 
-    /// The most certificates in a block. Room for four from every author drains a
-    /// backlog soon, yet keeps each block quick to verify.
+    /// The most certificates in a block.
     pub fn block_capacity(&self) -> usize {
-        let limit = self.committee.parameters().max_block_certificates as usize;
-        limit.min((4 * self.committee.size()).max(256))
+        self.committee.parameters().block_capacity(self.committee.size())
     }
 
     /// V2: nobody votes for a block that is dated too far ahead of its own clock.

@@ -47,6 +47,13 @@ impl Configuration {
         self.currencies.iter().any(|rules| rules.issuer == wallet)
     }
 
+    /// Checks that a network could run with it, and could amend it again (G5). The ceremony and
+    /// every amendment are held to this. Only test networks make do with [`Self::check`].
+    pub fn check_workable(&self) -> Result<(), GenesisError> {
+        self.check()?;
+        self.parameters.check_room_to_amend(self.validators.len()).map_err(GenesisError::Invalid)
+    }
+
     /// Checks every rule but the proofs of possession.
     pub fn check(&self) -> Result<(), GenesisError> {
         self.parameters.check()?;

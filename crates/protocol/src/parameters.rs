@@ -113,6 +113,17 @@ impl Parameters {
             .clamp(1.0, MOST_SLOWDOWN)
     }
 
+    /// The most certificates in a block of a committee of `size`. Room for four from every author
+    /// drains a backlog soon, yet keeps each block quick to verify.
+    pub fn block_capacity(&self, size: usize) -> usize {
+        (self.max_block_certificates as usize).min((4 * size).max(256))
+    }
+
+    /// The time between each author's batches at which they fill half of every block (D3).
+    pub fn batch_spacing_for_blocks(&self, size: usize) -> Duration {
+        self.block_interval() * 2 * size as u32 / self.block_capacity(size) as u32
+    }
+
     /// How much of an author's time a transfer of this size takes, at the rate cap.
     pub fn time_to_author(&self, size_bytes: usize) -> Duration {
         let counted_bytes = CAP_BYTES_PER_TRANSFER.max(size_bytes as u64);
@@ -144,9 +155,9 @@ impl Parameters {
         Duration::from_millis(self.max_batch_lifetime_ms.into())
     }
 
-    /// Refuses limits that could keep out the amendment that would correct them (G5). Founders can
-    /// start again from a bad genesis, but a running network cannot.
-    pub(crate) fn check_room_to_amend(&self) -> Result<(), String> {
+    /// Refuses limits that could keep out the amendment that would correct them, in a committee of
+    /// `size` (G5).
+    pub(crate) fn check_room_to_amend(&self, size: usize) -> Result<(), String> {
         let ranges = [
             ("max_deadline_ahead_ms", self.max_deadline_ahead_ms.into(), 10_000..=600_000),
             ("max_clock_skew_ms", self.max_clock_skew_ms.into(), 250..=5_000),
@@ -160,6 +171,14 @@ impl Parameters {
         match ranges.into_iter().find(|(_, value, range)| !range.contains(value)) {
             Some((name, _, range)) => {
                 Err(format!("{name} must be from {} to {}", range.start(), range.end()))
+            }
+            None if self.batch_spacing_for_blocks(size).as_millis()
+                > LONGEST_INTERVAL_MS.into() =>
+            {
+                Err(format!(
+                    "blocks could not carry the batches of {size} validators: raise \
+                     max_block_certificates, or lower block_interval_ms"
+                ))
             }
             None => Ok(()),
         }

@@ -76,6 +76,7 @@ impl Charter {
             opening_balances: balances.digest(),
             validators: members,
         };
+        genesis.configuration().check_workable()?;
         genesis.committee()?;
         Ok((genesis, balances))
     }

@@ -187,6 +187,7 @@ pub struct Check {
 impl Check {
     fn run(self, output: Output) -> anyhow::Result<()> {
         let genesis = Genesis::from_json(&files::read(&self.file)?)?;
+        genesis.configuration().check_workable()?;
         let hash = genesis.committee()?.genesis_hash();
         ensure!(
             self.hash.is_none_or(|expected| expected == hash),

@@ -73,6 +73,23 @@ fn a_changed_or_doubled_entry_is_caught() {
 }
 
 #[test]
+fn parameters_under_which_no_amendment_could_pass_are_refused() {
+    let folder = Folder::new();
+    prepare(&folder);
+    folder.run(&assemble("usual", &FIRMS)).json(0);
+    let mut genesis: serde_json::Value =
+        serde_json::from_str(&folder.read("usual/genesis.json")).unwrap();
+    genesis["parameters"]["max_batch_bytes"] = 8_192.into();
+    folder.write("small.json", genesis.to_string());
+    folder.run("genesis check small.json").assert_fails_with("max_batch_bytes must be from");
+
+    let parameters = genesis["parameters"].as_object().unwrap().iter();
+    let table: String = parameters.map(|(name, value)| format!("{name} = {value}\n")).collect();
+    folder.write("charter.toml", format!("{}\n[parameters]\n{table}", folder.read("charter.toml")));
+    folder.run(&assemble("small", &FIRMS)).assert_fails_with("max_batch_bytes must be from");
+}
+
+#[test]
 fn a_check_shows_the_currencies_and_warns_if_no_fault_is_tolerated() {
     let folder = Folder::new();
     prepare(&folder);

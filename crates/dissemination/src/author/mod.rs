@@ -52,6 +52,8 @@ pub(crate) struct Author {
     pub held: Usage,
     /// Our own clients' transfers. Those from an expired batch are no client's any more.
     local: FairQueue<Option<ClientId>, Pending>,
+    /// Whether the last batch took nothing from that queue, although something waited.
+    were_clients_passed_over: bool,
     recent_use: RecentUse,
     /// Transfers that peers handed to us. They are never handed on.
     handed_in: FairQueue<ValidatorIndex, Pending>,
@@ -76,6 +78,7 @@ impl Author {
             stall: Stall::default(),
             held: Usage::default(),
             local: FairQueue::new(queue_bytes),
+            were_clients_passed_over: false,
             recent_use: RecentUse::default(),
             handed_in: FairQueue::new(queue_bytes),
             parcel_checks: ParcelChecks::new(limits.size),

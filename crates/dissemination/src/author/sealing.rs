@@ -35,7 +35,7 @@ impl Author {
         let earliest =
             self.rate.opens_at().max(spaced_at).max(self.sealed_at + Duration::from_micros(1));
         if size_bytes == limits.max_batch_bytes {
-            return earliest;
+            return earliest.max(self.sealed_at + limits.spacing_for_blocks);
         }
         earliest.max(self.sealed_at + self.interval(limits).max(self.interval_for_quorum(limits)))
     }
@@ -111,11 +111,20 @@ impl Author {
         let (mut room_bytes, mut taken) = (batch_bytes / 2, Vec::new());
         self.local.take(&mut room_bytes, &mut taken);
         room_bytes += batch_bytes - batch_bytes / 2;
+        // A client's transfer that is over half of a batch takes turns with the parcels.
+        if taken.is_empty()
+            && self.were_clients_passed_over
+            && let Some(large) = self.local.pop()
+        {
+            room_bytes = room_bytes.saturating_sub(large.counted_bytes());
+            taken.push(large);
+        }
         self.handed_in.take(&mut room_bytes, &mut taken);
         self.local.take(&mut room_bytes, &mut taken);
         if taken.is_empty() {
             taken.extend(self.handed_in.pop().or_else(|| self.local.pop()));
         }
+        self.were_clients_passed_over = local_bytes > 0 && self.local.bytes() == local_bytes;
         for late in taken.extract_if(.., |pending| pending.id.deadline() < step.now) {
             self.in_flight.remove(&late.id);
         }

@@ -12,7 +12,8 @@ use crate::parts::Parts;
 const INTERVAL: Duration = Duration::from_millis(250);
 /// Time for a declaration to be executed here. Then it is made again, if it is still due.
 const DECLARATION_GAP: Duration = Duration::from_secs(2);
-const DECLARATION_LIFETIME: Duration = Duration::from_secs(10);
+/// Long enough for the slowest batches and blocks that the parameters allow.
+const DECLARATION_LIFETIME: Duration = Duration::from_secs(30);
 
 pub(crate) fn tend_membership(parts: &Parts) -> Result<(), Stop> {
     let (mut declare_at, mut was_member) = (parts.clock.now(), parts.seat().is_member());

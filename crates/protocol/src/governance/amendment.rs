@@ -139,7 +139,6 @@ impl Change {
                 currencies.for_each(|rules| rules.recovery_key = recovery_key);
             }
             Self::SetParameters(ref parameters) => {
-                parameters.check_room_to_amend().map_err(unworkable)?;
                 if parameters.max_deadline_ahead_ms < next.parameters.max_deadline_ahead_ms {
                     return Err(unworkable(
                         "max_deadline_ahead_ms cannot be lowered: transfers in flight would be \

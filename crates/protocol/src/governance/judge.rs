@@ -95,7 +95,11 @@ impl Governance {
                 return Err(GovernanceError::KeyReused(name));
             }
         }
-        next.check().map_err(|error| match error {
+        // A test network's genesis may be out of range, and can stay so until it sets parameters.
+        let is_exempt = next.parameters == self.configuration.parameters
+            && self.configuration.check_workable().is_err();
+        let verdict = if is_exempt { next.check() } else { next.check_workable() };
+        verdict.map_err(|error| match error {
             GenesisError::Invalid(rule) => unworkable(rule),
             other => unworkable(other.to_string()),
         })?;

@@ -121,6 +121,18 @@ fn an_amendment_that_could_not_work_is_rejected() {
 }
 
 #[test]
+fn g5_blocks_must_be_able_to_carry_the_batches_of_the_next_committee() {
+    let mut it = Council::of(32);
+    let usual = it.state().configuration().parameters.clone();
+    let slow = Parameters { block_interval_ms: 2_000, max_block_certificates: 64, ..usual };
+    let slow = Change::SetParameters(slow);
+    assert_eq!(it.amend(&[slow.clone(), it.network.admit(32)]), Err(Unworkable));
+    it.amend(&[slow]).unwrap();
+    it.all_ready();
+    assert_eq!((it.epoch(), it.amend(&[it.network.admit(32)])), (1, Err(Unworkable)));
+}
+
+#[test]
 fn an_amendment_can_take_effect_up_to_the_moment_of_its_expiry() {
     let mut it = Council::of(4);
     let expiring = |it: &Council, at_ms| {

@@ -1,0 +1,54 @@
+//! Parameters at the ends of their ranges, which must not choke each other.
+
+use tidewater_dissemination::{Message, Parcel};
+
+use crate::cluster::{Cluster, ms};
+
+/// Otherwise certificates would queue for longer than any declaration lives.
+#[test]
+fn d3_authors_seal_no_more_than_the_slowest_and_smallest_blocks_can_carry() {
+    for transfers_at_once in [1, 200] {
+        let mut cluster = Cluster::with(4, |it| {
+            (it.block_interval_ms, it.max_block_certificates) = (2_000, 64);
+            it.max_batch_bytes = 1 << 16;
+        });
+        for _ in 0..100 {
+            let transfers = cluster.transfers(transfers_at_once, 500);
+            cluster.submit(0, 0, &transfers);
+            cluster.wait(ms(20));
+        }
+        let sealed = cluster.batches_by(0).len();
+        assert!((8..=9).contains(&sealed), "{sealed} batches between two blocks");
+    }
+}
+
+#[test]
+fn d4_the_longest_interval_does_not_cut_the_lowest_rate_cap_to_a_trickle() {
+    let mut cluster = Cluster::with(4, |it| {
+        (it.batch_interval_ms, it.author_rate_bytes_per_s) = (2_000, 100_000);
+    });
+    let mut submitted = Vec::new();
+    for _ in 0..100 {
+        submitted.extend((0..4).map(|at| cluster.submit_one(at)));
+        cluster.run(ms(100));
+    }
+    cluster.run(ms(2_500));
+    assert!(submitted.iter().all(|id| cluster.nodes[0].log.contains(id)));
+}
+
+#[test]
+fn d18_junk_parcels_cannot_keep_out_a_transfer_that_is_over_half_of_a_batch() {
+    let mut cluster = Cluster::with(4, |it| {
+        (it.batch_interval_ms, it.author_rate_bytes_per_s) = (1, 100_000);
+    });
+    cluster.lose(|sent| matches!(sent.message, Message::HandOff(_)));
+    let mut own = None;
+    for number in 0..500 {
+        let transfers = cluster.transfers(1, 183);
+        cluster.deliver(1, 0, Message::HandOff(Parcel { number, transfers }));
+        own = own.or((number == 20).then(|| cluster.submit_one(0)));
+        cluster.wait(ms(1));
+        cluster.commit();
+    }
+    assert!(cluster.nodes[0].log.contains(&own.unwrap()));
+}

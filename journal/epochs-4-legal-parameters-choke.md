@@ -1,0 +1,18 @@
+# epochs-4, limits-4, limits-15: parameters within their ranges choked the network, or kept every later amendment out
+
+**How it showed.**
+- With a block every 2 s and 64 certificates in it, light traffic kept declarations out for as long as it lasted.
+- With a rate cap of 100,000 and a batch every 2 s, batches held 4,687 bytes, and changes were stuck. With a batch every 1 ms, one liar's parcels kept all clients out.
+- The ceremony accepted a `max_batch_bytes` that no amendment fits into.
+
+**Cause.** Each value was judged alone, and only in amendments. Authors sealed without regard to what blocks can carry. The uncertified limit had no floor.
+A client's transfer that was over half of a batch went only when no parcel waited.
+
+**Fix.** Authors space their batches so that all together fill at most half of every block (D3). `Configuration::check_workable` judges a whole configuration, with its number of members,
+for the ceremony and for every amendment: it refuses what would need a spacing of over 2 s. The uncertified limit is at least 64 KiB. A large transfer takes turns with parcels. Declarations live for 30 s.
+
+**Tests.** `parameters.rs` among dissemination's scripts, `g5_blocks_must_be_able_to_carry_the_batches_of_the_next_committee`, and `parameters_under_which_no_amendment_could_pass_are_refused`.
+
+**Cost.** None with the default parameters. Under slow, small blocks one busy author no longer gets the room that idle ones leave.
+
+**Rejected.** Refusing every combination in which blocks cannot carry a batch from each author in each interval. That would forbid too much, and full batches ignore the interval anyway.
