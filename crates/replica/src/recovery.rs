@@ -31,7 +31,7 @@ const MAX_UNPROVEN_BYTES: usize = 4 << 20;
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
     /// The most execution between two snapshots, where a transfer counts as its size plus
-    /// 500 bytes. Validators that differ in this cannot vouch for each other's snapshots.
+    /// 500 bytes. Validators that differ in this have fewer snapshots in common.
     pub snapshot_interval_bytes: u64,
 }
 

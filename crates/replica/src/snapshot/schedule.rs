@@ -15,6 +15,9 @@ use tidewater_protocol::{Block, Certificate, Height, Timestamp};
 const PERIOD: Duration = Duration::from_secs(10);
 /// Under this share of the interval, a replay costs less than a snapshot would.
 const MIN_SHARE: u64 = 8;
+/// One is due at every multiple of this height, whatever the interval, so that validators whose
+/// settings differ still have some in common. So many empty blocks are an eighth of the default.
+const COMMON_EVERY_BLOCKS: u64 = 4_096;
 /// The most execution that a start should have to repeat. It is a third of what P6 allows.
 const MAX_REPLAY: Duration = Duration::from_secs(3);
 /// The least time between two snapshots, if the second only lets segments go to the archive.
@@ -66,7 +69,8 @@ impl Schedule {
         };
         let work_bytes = BLOCK_WORK + block.certificates().iter().map(batch_work).sum::<u64>();
         self.progress.work_bytes += work_bytes;
-        let is_due = self.has_reached(block.timestamp(), PERIOD, self.interval_bytes);
+        let is_due = self.has_reached(block.timestamp(), PERIOD, self.interval_bytes)
+            || block.height().0.is_multiple_of(COMMON_EVERY_BLOCKS);
         if is_due {
             self.progress = Progress::since(block.timestamp());
         }
@@ -102,6 +106,19 @@ mod tests {
     use tidewater_testkit::{START, TestNetwork};
 
     use super::*;
+
+    #[test]
+    fn validators_whose_intervals_differ_have_snapshots_in_common() {
+        let network = TestNetwork::new(4);
+        let mut schedules =
+            [101, 103, 1 << 30].map(|it| Schedule::new(it * BLOCK_WORK, Progress::since(START)));
+        let common = (1..10_000).filter(|&height| {
+            let parent = BlockRef { height: Height(height - 1), ..network.committee.root() };
+            let block = network.block(parent, START, &[]);
+            schedules.each_mut().map(|it| it.count(&block)) == [true; 3]
+        });
+        assert!(common.eq([4_096, 8_192]));
+    }
 
     #[test]
     fn a_snapshot_is_due_by_work_or_by_time_but_never_for_next_to_nothing() {
