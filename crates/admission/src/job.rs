@@ -42,7 +42,7 @@ impl<C> Check<C> {
             committee.verify_transfers(transfers.map(|(_, it)| it.clone()).collect())
         };
         let verdicts = self.groups().flat_map(verify).collect();
-        let deadline_limit = now + committee.parameters().max_deadline_ahead();
+        let deadline_limit = committee.latest_deadline(now);
         Checked {
             submissions: self.submissions,
             verdicts,

@@ -260,7 +260,7 @@ impl Batch {
         {
             return Err(BatchError::PayloadMismatch);
         }
-        let latest_deadline = self.header.not_before + committee.parameters().max_deadline_ahead();
+        let latest_deadline = committee.latest_deadline(self.header.not_before);
         self.transfers().try_for_each(|transfer| {
             transfer.check_fields(committee)?;
             if transfer.deadline() > latest_deadline {

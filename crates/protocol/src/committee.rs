@@ -1,5 +1,7 @@
 //! Who the validators are, and how many of them it takes.
 
+use std::time::Duration;
+
 use crate::{
     BlockDigest, BlockRef, Configuration, Currency, CurrencyRules, Digest, Epoch, Genesis,
     GenesisError, Handover, Height, NetworkId, Parameters, Round, Statement, Threshold, Timestamp,
@@ -14,6 +16,8 @@ pub struct Committee {
     configuration: Configuration,
     root: BlockRef,
     root_timestamp: Timestamp,
+    /// The limit on deadlines in the epoch before.
+    former_deadline_ahead: Duration,
     verifier: Box<dyn Verifier>,
 }
 
@@ -36,13 +40,23 @@ impl Committee {
                 digest: BlockDigest(genesis_hash.0),
             },
             root_timestamp: Timestamp(0),
+            former_deadline_ahead: Duration::ZERO,
             verifier,
         }
     }
 
-    /// The committee that `handover` names, on the same network. The caller vouches for the
+    /// The next committee, which `handover` names. The caller vouches for the
     /// handover; [`Epochs`](crate::Epochs) verifies one.
     pub fn after(&self, handover: &Handover) -> Result<Self, GenesisError> {
+        self.later(handover, self.parameters())
+    }
+
+    /// The same for any later epoch, given the parameters of the one before that.
+    pub(crate) fn later(
+        &self,
+        handover: &Handover,
+        former: &Parameters,
+    ) -> Result<Self, GenesisError> {
         let Handover { epoch, last, configuration } = handover.clone();
         Ok(Self {
             genesis_hash: self.genesis_hash,
@@ -52,6 +66,7 @@ impl Committee {
             configuration,
             root: BlockRef { round: Round(0), height: last.height, digest: last.block },
             root_timestamp: last.timestamp,
+            former_deadline_ahead: former.max_deadline_ahead(),
         })
     }
 
@@ -89,6 +104,14 @@ impl Committee {
     /// The limits.
     pub fn parameters(&self) -> &Parameters {
         &self.configuration.parameters
+    }
+
+    /// The furthest deadline that a transfer may have at `now`. A limit that an amendment has
+    /// lowered is honoured for its own length once more, for the transfers under way (G14).
+    pub fn latest_deadline(&self, now: Timestamp) -> Timestamp {
+        let former = self.former_deadline_ahead;
+        let honoured = now.min(self.root_timestamp + former) + former;
+        honoured.max(now + self.parameters().max_deadline_ahead())
     }
 
     /// The rules of every currency that the network carries.

@@ -81,10 +81,11 @@ impl Epochs {
     /// Takes handovers that were verified before they were stored. It builds only the newest
     /// committee, so that a start takes no longer after a thousand epochs.
     pub fn assume(first: Arc<Committee>, handovers: Vec<CertifiedHandover>) -> Self {
-        let newest = handovers.last().map_or(first.clone(), |it| {
-            Arc::new(first.after(&it.statement).expect("it was verified before it was stored"))
-        });
-        Self { first, newest, handovers: handovers.into_iter().map(Arc::new).collect() }
+        let handovers: Vec<_> = handovers.into_iter().map(Arc::new).collect();
+        let epoch = handovers.last().map_or(first.epoch(), |it| it.statement.epoch);
+        let epochs = Self { handovers, ..Self::new(first) };
+        let newest = epochs.committee(epoch).expect("it was verified before it was stored");
+        Self { newest, ..epochs }
     }
 
     /// Verifies the next handover, and moves on to the epoch that it begins.
@@ -119,8 +120,11 @@ impl Epochs {
         if let Some(kept) = [&self.newest, &self.first].into_iter().find(|it| it.epoch() == epoch) {
             return Some(kept.clone());
         }
-        let handover = self.handovers.iter().find(|it| it.statement.epoch == epoch)?;
-        self.first.after(&handover.statement).ok().map(Arc::new)
+        let place = self.handovers.iter().position(|it| it.statement.epoch == epoch)?;
+        let before =
+            self.handovers[..place].last().map(|it| &it.statement.configuration.parameters);
+        let former = before.unwrap_or(self.first.parameters());
+        self.first.later(&self.handovers[place].statement, former).ok().map(Arc::new)
     }
 
     /// Checks a receipt that was saved in any known epoch. Keys of that epoch that have leaked since

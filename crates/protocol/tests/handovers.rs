@@ -69,3 +69,21 @@ fn a_retired_committee_proves_receipts_only_up_to_its_last_block() {
     let hashes = [first, handover(founders, 10, 3)].map(|it| it.hash(founders.network()));
     assert_eq!(hashes.map(|hash| epochs.includes(hash)), [true, false]);
 }
+
+#[test]
+fn g14_a_lowered_limit_on_deadlines_is_honoured_once_more_however_the_epoch_was_reached() {
+    let network = TestNetwork::new(4);
+    let mut epochs = Epochs::new(network.committee.clone());
+    for (height, limit_ms) in [(1, 100_000), (2, 10_000)] {
+        let mut next = handover(epochs.newest(), height, 4);
+        next.configuration.parameters.max_deadline_ahead_ms = limit_ms;
+        epochs.extend(signed(&network, epochs.newest(), next, 3)).unwrap();
+    }
+    let stored = epochs.handovers_after(Epoch(0)).iter().map(|it| (**it).clone()).collect();
+    let at = |seconds| START + std::time::Duration::from_secs(seconds);
+    for epochs in [Epochs::assume(network.committee.clone(), stored), epochs] {
+        for (now_s, latest_s) in [(0, 100), (100, 200), (150, 200), (190, 200), (300, 310)] {
+            assert_eq!(epochs.newest().latest_deadline(at(now_s)), at(latest_s));
+        }
+    }
+}

@@ -198,7 +198,7 @@ impl Dissemination {
         mut transfers: Vec<Verified<Transfer>>,
         out: &mut Vec<Action>,
     ) {
-        let latest = now + self.committee.parameters().max_deadline_ahead();
+        let latest = self.committee.latest_deadline(now);
         transfers.retain(|it| it.deadline() <= latest && it.check_fields(&self.committee).is_ok());
         self.step(now, out, |this, _| {
             this.author.retry(now, transfers.into_iter().map(Pending::new))
@@ -317,7 +317,7 @@ impl Dissemination {
             Ok(_) => {}
         }
         // The forwarder's clock may be ahead of ours. It will try elsewhere.
-        let latest = step.now + self.committee.parameters().max_deadline_ahead();
+        let latest = self.committee.latest_deadline(step.now);
         let mut transfers = verdict.unwrap_or_default();
         transfers.retain(|pending| pending.id.deadline() <= latest);
         self.author.take_parcel(step.now, from, reserved_bytes, transfers);

@@ -139,12 +139,6 @@ impl Change {
                 currencies.for_each(|rules| rules.recovery_key = recovery_key);
             }
             Self::SetParameters(ref parameters) => {
-                if parameters.max_deadline_ahead_ms < next.parameters.max_deadline_ahead_ms {
-                    return Err(unworkable(
-                        "max_deadline_ahead_ms cannot be lowered: transfers in flight would be \
-                         refused until their deadlines came near enough",
-                    ));
-                }
                 let least_ms =
                     MIN_KEY_CHANGE_INTERVAL_MS.min(next.parameters.key_change_interval_ms);
                 if parameters.key_change_interval_ms < least_ms {

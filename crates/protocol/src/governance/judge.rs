@@ -68,7 +68,7 @@ impl Governance {
         Ok(())
     }
 
-    /// G2, G3.
+    /// G2, G3, G14.
     fn check_place(&self, amendment: &Amendment, now: Timestamp) -> Result<(), GovernanceError> {
         let expected = self.amendment_count + 1;
         if amendment.number != expected {
@@ -80,6 +80,11 @@ impl Governance {
             })
         } else if amendment.expiry < now {
             Err(GovernanceError::Lapsed)
+        } else if now < self.lasts_until {
+            Err(unworkable(format!(
+                "the former max_deadline_ahead_ms is still honoured; submit it in {} s",
+                self.lasts_until.since(now).as_secs() + 1
+            )))
         } else {
             Ok(())
         }

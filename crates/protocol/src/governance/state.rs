@@ -32,6 +32,8 @@ pub struct Governance {
     pub(super) key_changes: BTreeMap<PublicKey, PendingKeyChange>,
     pub(super) key_change_counts: BTreeMap<PublicKey, u64>,
     pub(super) keys_changed_at: Option<Timestamp>,
+    /// The epoch lasts until then at least, if it has lowered the limit on deadlines (G14).
+    pub(super) lasts_until: Timestamp,
     /// The link keys of the members that have yet to declare their history whole (G13).
     pub(super) refilling: BTreeSet<LinkKey>,
     /// The [`fingerprints`] of all keys that any epoch has had.
@@ -77,6 +79,7 @@ impl Governance {
             key_changes: BTreeMap::new(),
             key_change_counts: BTreeMap::new(),
             keys_changed_at: None,
+            lasts_until: Timestamp(0),
             refilling: BTreeSet::new(),
         }
     }
@@ -131,7 +134,7 @@ impl Governance {
     pub fn key_changes_due_at(&self) -> Timestamp {
         let interval_ms = self.configuration.parameters.key_change_interval_ms;
         let interval = Duration::from_millis(interval_ms.into());
-        self.keys_changed_at.map_or(Timestamp(0), |time| time + interval)
+        self.keys_changed_at.map_or(Timestamp(0), |time| time + interval).max(self.lasts_until)
     }
 
     /// The configuration with the pending amendment, if there is one, but no key changes.
@@ -292,6 +295,11 @@ impl Governance {
             let others =
                 pending.next.validators.iter().filter(|it| !stays_whole(it.governance_key));
             self.refilling = others.map(|it| it.link_key).collect();
+            let [former, limit] =
+                [&self.configuration, &pending.next].map(|it| it.parameters.max_deadline_ahead());
+            if limit < former {
+                self.lasts_until = last.timestamp + (2 * former - limit);
+            }
             (self.configuration, self.previous) = (pending.next, pending.hash);
             changes = pending.amendment.changes;
         }

@@ -102,7 +102,7 @@ fn an_amendment_that_could_not_work_is_rejected() {
         (admit(|it| it.peer_address = "no port".into()), Unworkable),
         (parameters(|it| it.block_interval_ms = 0), Unworkable),
         (parameters(|it| it.max_deadline_ahead_ms = 1), Unworkable),
-        (parameters(|it| it.max_deadline_ahead_ms -= 1), Unworkable),
+        (parameters(|it| it.max_deadline_ahead_ms = 9_999), Unworkable),
         (parameters(|it| it.max_clock_skew_ms = 0), Unworkable),
         (parameters(|it| it.max_batch_bytes = 8_000), Unworkable),
         (parameters(|it| it.author_rate_bytes_per_s = 1), Unworkable),
@@ -130,6 +130,22 @@ fn g5_blocks_must_be_able_to_carry_the_batches_of_the_next_committee() {
     it.amend(&[slow]).unwrap();
     it.all_ready();
     assert_eq!((it.epoch(), it.amend(&[it.network.admit(32)])), (1, Err(Unworkable)));
+}
+
+/// Clients hold a saved receipt's deadline to its epoch's end and limit.
+#[test]
+fn g14_an_epoch_that_lowers_the_limit_on_deadlines_lasts_until_all_are_within_it() {
+    let mut it = Council::of(4);
+    let usual = it.state().configuration().parameters.clone();
+    it.amend(&[Change::SetParameters(Parameters { max_deadline_ahead_ms: 40_000, ..usual })])
+        .unwrap();
+    it.all_ready();
+    it.change_keys(0, 1).unwrap();
+    it.ready_with_new_keys(0, 1);
+    it.wait(79_990);
+    assert_eq!((it.amend(&RAISE), it.epoch()), (Err(Unworkable), 1));
+    it.wait(10);
+    assert_eq!((it.amend(&RAISE), it.epoch()), (Ok(()), 2));
 }
 
 #[test]
