@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Instruction};
+use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Instruction, Sighting};
 use tidewater_protocol::{Block, BlockResults, Certificate, Digest, Epoch, Handover, codec};
 use tidewater_storage::Error;
 use tidewater_validator::{Assignment, Carryover, Executed, Execution, Restored};
@@ -50,8 +50,10 @@ impl Executor {
     }
 
     /// Moves on to the newest synced handover's epoch, and says what its validator starts from.
-    pub fn enter_epoch(&mut self, carryover: Carryover) -> Result<Restored, Error> {
+    pub fn enter_epoch(&mut self, mut carryover: Carryover) -> Result<Restored, Error> {
         self.roll_back();
+        carryover
+            .drop_executed(|id| matches!(self.shared.ledger.read().sight(id), Sighting::At(_)));
         self.epoch = self.shared.store.epoch();
         let just_executed = self.shared.fresh.read().results();
         Ok(Restored { carryover, just_executed, ..recovery::restore(&self.shared, None)? })

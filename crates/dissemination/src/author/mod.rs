@@ -99,9 +99,11 @@ impl Author {
         self.window.in_flight_bytes()
     }
 
+    /// Parcels are left to their senders, which keep them until they are executed.
     pub fn unfinished(&self) -> Vec<Verified<Transfer>> {
-        let queued = self.hand_off.iter().chain(self.handed_in.iter()).chain(self.local.iter());
-        let batched = self.batches.iter().flat_map(Batch::transfers).map(Verified::assume);
+        let queued = self.hand_off.iter().chain(self.local.iter());
+        let own = self.batches.iter().filter(|it| !self.batches.has_only_parcels(&it.digest()));
+        let batched = own.flat_map(Batch::transfers).map(Verified::assume);
         batched.chain(queued.map(|pending| pending.transfer.clone())).collect()
     }
 

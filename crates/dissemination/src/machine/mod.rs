@@ -28,6 +28,9 @@ use crate::throttle::Throttle;
 use crate::writes::Writes;
 use crate::{Action, Admission, ClientId, Config, Message, Outcome, Parcel};
 
+/// Declarations take turns like a client of their own, so that no backlog keeps them waiting (H7).
+const GOVERNANCE: ClientId = ClientId(u64::MAX);
+
 /// What a validator's disk says about batches when it starts. The blocks that
 /// it has committed but not executed must then go through `on_committed` again.
 #[derive(Clone, Debug, Default)]
@@ -200,9 +203,14 @@ impl Dissemination {
     ) {
         let latest = self.committee.latest_deadline(now);
         transfers.retain(|it| it.deadline() <= latest && it.check_fields(&self.committee).is_ok());
-        self.step(now, out, |this, _| {
-            this.author.retry(now, transfers.into_iter().map(Pending::new))
+        let pending = transfers.into_iter().map(|transfer| {
+            let is_governance = transfer.governance_entry().is_some();
+            Pending {
+                accepted: is_governance.then_some((GOVERNANCE, now)),
+                ..Pending::new(transfer)
+            }
         });
+        self.step(now, out, |this, _| this.author.retry(now, pending));
     }
 
     /// Notes a sign of life from a peer, which may have no batch to send or sign for a while.

@@ -1,7 +1,7 @@
 //! What becomes of batches and transfers at a handover.
 
-use tidewater_dissemination::Message;
-use tidewater_protocol::{TransferOrder, Verified};
+use tidewater_dissemination::{Message, Parcel};
+use tidewater_protocol::{Digest, Ready, TransferOrder, Verified};
 
 use crate::cluster::{Cluster, ms};
 
@@ -58,4 +58,30 @@ fn h7_a_guests_transfer_whose_deadline_is_too_far_does_not_spoil_the_batch() {
     cluster.input(0, |machine, now, out| machine.enqueue(now, verified, out));
     cluster.run(ms(200));
     assert!(cluster.nodes.iter().all(|node| node.log == [transfers[1].id()]));
+}
+
+#[test]
+fn h7_a_declaration_does_not_wait_behind_what_was_carried_over() {
+    let mut cluster = Cluster::with(4, |it| it.author_rate_bytes_per_s = 100_000);
+    let (network, deadline) = (cluster.network.clone(), cluster.now + ms(10_000));
+    let ready = Ready { subject: Digest::default(), is_history_whole: true };
+    let declaration = network.declaration(&network.genesis.validators[0], ready, deadline);
+    for transfers in [cluster.transfers(4_000, 500), vec![declaration.clone()]] {
+        let verified = transfers.into_iter().map(Verified::assume).collect();
+        cluster.input(0, |machine, now, out| machine.enqueue(now, verified, out));
+    }
+    cluster.run(ms(1_000));
+    let log = &cluster.nodes[0].log;
+    assert!(log.len() < 2_000 && log.contains(&declaration.id()), "{} are in the log", log.len());
+}
+
+#[test]
+fn h4_a_parcel_is_carried_over_by_its_sender_alone() {
+    let mut cluster = Cluster::new(4);
+    for number in 0..2 {
+        let transfers = cluster.transfers(1, 500);
+        cluster.deliver(1, 0, Message::HandOff(Parcel { number, transfers }));
+    }
+    assert_eq!(cluster.batches_by(0).len(), 1, "the other is still queued");
+    assert_eq!(cluster.input(0, |machine, _, _| machine.unfinished().len()), 0);
 }

@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{BatchHeader, Block, Height, Signature, Transfer, Verified};
+use tidewater_protocol::{BatchHeader, Block, Height, Signature, Transfer, TransferId, Verified};
 
 pub(crate) use self::collector::Collector;
 pub use self::collector::{CheckedHandover, HandoverCheck};
@@ -52,6 +52,11 @@ pub struct Carryover {
 mod tests;
 
 impl Carryover {
+    /// Drops the transfers that are in the log already, by another author's batch.
+    pub fn drop_executed(&mut self, is_executed: impl Fn(&TransferId) -> bool) {
+        self.transfers.retain(|transfer| !is_executed(&transfer.id()));
+    }
+
     /// The stored batches that no block up to `executed` names. The executor may have got further
     /// than the old validator heard, and an executed batch in this list would be erased.
     pub(crate) fn unexecuted_batches(&self, executed: Height) -> impl Iterator<Item = BatchHeader> {
