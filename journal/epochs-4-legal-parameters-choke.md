@@ -9,10 +9,12 @@
 A client's transfer that was over half of a batch went only when no parcel waited.
 
 **Fix.** Authors space their batches so that all together fill at most half of every block (D3). `Configuration::check_workable` judges a whole configuration, with its number of members,
-for the ceremony and for every amendment: it refuses what would need a spacing of over 2 s. The uncertified limit is at least 64 KiB. A large transfer takes turns with parcels. Declarations live for 30 s.
+for the ceremony and for every amendment: it refuses what would need a spacing of over 2 s. The uncertified limit allows an eighth of the cap, up to batches of 64 KiB. A large transfer takes turns with parcels. Declarations live for 30 s.
 
 **Tests.** `parameters.rs` among dissemination's scripts, `g5_blocks_must_be_able_to_carry_the_batches_of_the_next_committee`, and `parameters_under_which_no_amendment_could_pass_are_refused`.
 
 **Cost.** None with the default parameters. Under slow, small blocks one busy author no longer gets the room that idle ones leave.
 
 **Rejected.** Refusing every combination in which blocks cannot carry a batch from each author in each interval. That would forbid too much, and full batches ignore the interval anyway.
+
+**Tried.** A flat floor of 64 KiB. It let a flooder among small machines send its whole cap without a ban (D20).

@@ -10,8 +10,8 @@ use crate::Config;
 
 /// Of the rate cap: enough for half the cap over a wide-area network, so a sudden load is not refused.
 const INITIAL_WINDOW: Duration = Duration::from_millis(750);
-/// No slowdown takes the uncertified limit below this. A batch so small burdens no machine.
-const LEAST_UNCERTIFIED_BYTES: u64 = 64 << 10;
+/// No slowdown cuts an author to less than an eighth of its cap, unless its batches stay this large.
+const SMALL_BATCH_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
@@ -163,7 +163,7 @@ impl Limits {
     /// An author seals nothing while this much lacks a certificate (D4). More would only wait in
     /// the network, or for peers' checks.
     pub fn max_uncertified_bytes(&self) -> u64 {
-        let least_bytes = self.initial_window_bytes().min(LEAST_UNCERTIFIED_BYTES);
+        let least_bytes = self.bytes_in(self.batch_interval / 8).clamp(1, SMALL_BATCH_BYTES);
         self.bytes_in(INITIAL_WINDOW.div_f64(self.slowdown)).max(least_bytes)
     }
 }
