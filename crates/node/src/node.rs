@@ -19,7 +19,6 @@ use crate::backend::NodeBackend;
 use crate::clock::Clock;
 use crate::evidence::EvidenceLocker;
 use crate::mailboxes::Mailboxes;
-use crate::memory::Sizes;
 use crate::metrics::Metrics;
 use crate::parts::Parts;
 use crate::ports::Ports;

@@ -204,7 +204,7 @@ impl Dissemination {
         let latest = self.committee.latest_deadline(now);
         transfers.retain(|it| it.deadline() <= latest && it.check_fields(&self.committee).is_ok());
         let pending = transfers.into_iter().map(|transfer| {
-            let is_governance = transfer.governance_entry().is_some();
+            let is_governance = transfer.governs();
             Pending {
                 accepted: is_governance.then_some((GOVERNANCE, now)),
                 ..Pending::new(transfer)
