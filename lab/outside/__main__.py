@@ -38,6 +38,10 @@ MUST_BE_SEEN = [
     "payers killed",
     "effects of partition",
     "effects of power-loss",
+    "effects of clock-skew",
+    "effects of full-disk",
+    "spoiled copies refused",
+    "newest statement pages",
 ]
 
 

@@ -40,6 +40,7 @@ class Clients:
         self.spawn(self.every(0.04, self.read_settings))
         self.spawn(self.every(0.2, self.look_up_old))
         self.spawn(self.every(0.5, self.repeat_old))
+        self.spawn(self.every(0.2, self.ask_about_the_newest))
         self.spawn(self.every(0.5, self.prove_statement))
         self.spawn(self.every(0.5, self.read_log))
         self.spawn(self.every(3, self.read_by_command))
@@ -86,6 +87,13 @@ class Clients:
         await asyncio.sleep(8)
         await self.post(self.anyone(), [number])
 
+    async def send_spoiled_copy(self, number):
+        """A co-signer can add to the signatures or cut them, and send the sound bytes later."""
+        data = self.sent[number]["bytes"]
+        body = {"transfers": [self.random.choice([data + "00", data[:-2]])], "wait_ms": 0}
+        event = await self.network.call(self.anyone(), "/v1/transfers", body, timeout_s=0.5)
+        self.record("copy", **event, id=self.sent[number]["id"])
+
     async def submit(self):
         numbers = []
         while len(numbers) < self.rate / REQUESTS_PER_S:
@@ -95,6 +103,8 @@ class Clients:
                 fields = {"id": transfer.id, "deadline": transfer.deadline, "signed": now()}
                 self.sent.append(fields | {"bytes": data.hex(), "is_valid": is_valid})
                 self.record("signed", **self.sent[-1])
+        if self.random.random() < 0.1:
+            await self.send_spoiled_copy(numbers[0])
         first = min(numbers, key=lambda it: self.sent[it]["deadline"])
         for _ in range(4):
             nodes = self.random.sample(self.network.members, self.random.choice([1] * 9 + [3]))
@@ -118,6 +128,16 @@ class Clients:
     async def repeat_old(self):
         if self.settled:
             await self.post(self.anyone(), self.random.choices(self.settled[-20_000:], k=4))
+
+    async def ask_about_the_newest(self):
+        """A validator that is paused or cut off has not heard of these."""
+        if self.settled:
+            node, number, (path, account) = self.anyone(), self.settled[-1], self.account()
+            await asyncio.gather(
+                self.look_up(node, number),
+                self.post(node, [number]),
+                self.get("statement", node, f"{path}/statement?limit=3", cursor=None, **account),
+            )
 
     def account(self):
         """The path of some account, and its wallet and currency for the record."""

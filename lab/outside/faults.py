@@ -31,7 +31,11 @@ class Faults:
             self.wipe_in_turn,
             self.one_more_restarts,
             self.kill_all_and_restore_old_disks,
+            self.move_to_a_clean_machine,
+            self.archives_are_mounted_late,
             self.all_lose_power,
+            self.clocks_jump_ahead,
+            self.disks_fill_and_all_restart,
             self.leaders_lie,
             self.amend_under_lies_and_power_loss,
             self.change_keys_while_leaders_are_cut_off,
@@ -138,6 +142,32 @@ class Faults:
         self.network.start(self.everyone)
         await asyncio.gather(self.expect_receipts(), *map(self.expect_whole, victims))
 
+    async def move_to_a_clean_machine(self):
+        """Only the keys and the settings come along."""
+        (node,) = await self.leaders(1)
+        await self.network.wait_for("/safe-to-stop", [node])
+        self.network.kill([node])
+        self.replace_disk(node, with_backup=False)
+        shutil.rmtree(self.network.home(node) / "archive", ignore_errors=True)
+        (self.network.home(node) / "validator.mark").unlink(missing_ok=True)
+        self.network.start([node])
+        await asyncio.gather(self.expect_receipts(), self.expect_whole(node))
+
+    async def archives_are_mounted_late(self):
+        """Whatever goes under an empty mount point is hidden once the mount is there."""
+        homes = list(map(self.network.home, self.everyone))
+        self.network.kill(self.everyone)
+        for home in homes:
+            (home / "archive").rename(home / "unmounted")
+        self.network.start(self.everyone)
+        await self.expect_receipts(8)
+        self.network.kill(self.everyone)
+        for home in homes:
+            shutil.rmtree(home / "archive", ignore_errors=True)
+            (home / "unmounted").rename(home / "archive")
+        self.network.start(self.everyone)
+        await asyncio.gather(self.expect_receipts(), *map(self.expect_whole, self.everyone))
+
     async def restart_all(self, in_lab):
         """Killing a validator that runs in the lab loses all that it has not synced."""
         self.network.kill(self.everyone)
@@ -147,6 +177,24 @@ class Faults:
     async def all_lose_power(self):
         for _ in range(3):
             await self.restart_all(in_lab=True)
+
+    async def clocks_jump_ahead(self):
+        """One after another, f+1 clocks are two minutes ahead for half a second."""
+        for node in await self.leaders(self.f + 1):
+            self.network.strike(["clock-skew"], [node], amount=120_000)
+            await asyncio.sleep(0.5)
+            self.network.strike([], [])
+            await self.expect_receipts()
+
+    async def disks_fill_and_all_restart(self):
+        """With 100 MB left, a validator still votes, but writes neither batches nor commits."""
+        self.network.strike(["full-disk"], self.everyone, amount=100)
+        await asyncio.sleep(5)
+        self.network.kill(self.everyone)
+        self.network.start(self.everyone, in_lab=True)
+        await asyncio.sleep(3)
+        self.network.strike([], [])
+        await self.expect_receipts()
 
     def lie(self, kinds, liars):
         self.record("liars", nodes=liars)

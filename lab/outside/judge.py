@@ -6,6 +6,7 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from decimal import Decimal
 from functools import cached_property
+from itertools import accumulate
 
 import formats
 from formats import address, key_of, outcome_code, u32, unhex
@@ -223,6 +224,11 @@ class Judge:
                 yield f"{event['node']} left a transfer without an answer"
             for number, answer in zip(event["numbers"], event["body"]["answers"], strict=False):
                 yield from self.judge_answer(event, self.events["signed"][number], answer)
+        for event in self.honest("copy"):
+            reason = (event["body"]["answers"][0].get("refusal") or {}).get("reason")
+            self.seen["spoiled copies refused"] += bool(reason)
+            if reason in FINAL_REFUSALS and event["id"] in self.positions:
+                yield f"{event['node']} refused a copy of {event['id']} as {reason}, for good"
 
     def judge_answer(self, event, sent, answer):
         reason = answer["refusal"]["reason"] if answer["status"] == "refused" else None
@@ -344,8 +350,10 @@ class Judge:
         replay = self.replayed[0]
         for event in self.honest("statement"):
             moves = replay.movements[key_of(event["wallet"]), event["currency"]]
-            due = moves[: bisect_right(moves, event["cursor"])][::-1] + [None]
-            page = list(map(compact, event["body"]["records"]))
+            page, cursor = list(map(compact, event["body"]["records"])), event["cursor"]
+            if cursor is None:
+                cursor = page[0][0] if page else -1
+            due = moves[: bisect_right(moves, cursor)][::-1] + [None]
             self.seen["statement pages"] += 1
             if (
                 page != [self.log[it] for it in due[:-1][: len(page)]]
@@ -380,6 +388,35 @@ class Judge:
             )
             if "height=" not in event["path"] and event["body"]["height"] < floor:
                 yield f"{event['node']} gave height {event['body']['height']}, below {floor}"
+
+    def nothing_is_stale(self):
+        """No answer about the present lacks a transfer that anyone had a receipt for beforehand."""
+        acks = sorted((event["time"], entry["position"]) for event, entry, _ in self.receipts[0])
+        owed = list(accumulate((position + 1 for _, position in acks), max, initial=0))
+        for event, length in self.lengths_implied():
+            if length < (due := owed[bisect_left(acks, (event["sent"], 0))]):
+                yield f"{event['node']} knew {length} of {due} acked entries, in {event['path']}"
+
+    def lengths_implied(self):
+        """Each answer about the present, with the longest log of which it is true."""
+        for event in [*self.honest("balance"), *self.honest("settings")]:
+            if "height=" not in event["path"]:
+                yield event, bisect_right(self.heights, event["body"]["height"])
+        yield from ((it, it["start"]) for it in self.honest("page") if not it["body"]["records"])
+        for event in (it for it in self.honest("statement") if it["cursor"] is None):
+            moves = self.replayed[0].movements[key_of(event["wallet"]), event["currency"]]
+            newest = max((it["position"] for it in event["body"]["records"]), default=-1)
+            self.seen["newest statement pages"] += 1
+            yield event, next((it for it in moves if it > newest), len(self.log))
+        for event in self.honest("lookup"):
+            if event["body"]["status"] == "pending" and event["id"] in self.positions:
+                yield event, self.positions[event["id"]]
+        for event in self.honest("submit"):
+            for number, answer in zip(event["numbers"], event["body"]["answers"], strict=False):
+                name = self.events["signed"][number]["id"]
+                if answer["status"] == "refused" and name in self.positions:
+                    if answer["refusal"]["reason"] not in ("busy", "over_limit", "behind"):
+                        yield event, self.positions[name]
 
     def handovers(self):
         """One chain of handovers, each signed by a quorum that signs no later block."""
@@ -450,6 +487,7 @@ CHECKS = [
     Judge.expired_is_safe,
     Judge.statements_are_complete,
     Judge.catches_up_first,
+    Judge.nothing_is_stale,
     Judge.handovers,
     Judge.saved_proofs_stay_valid,
     Judge.nobody_honest_is_accused,

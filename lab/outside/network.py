@@ -184,12 +184,12 @@ class Network:
                 self.record("effects", node=node, counts={"power-loss": int(held.read_text())})
                 held.unlink()
 
-    def strike(self, kinds, victims):
+    def strike(self, kinds, victims, **details):
         """Turns on faults inside validators that run in the lab, and ends the earlier ones."""
         for strike in self.strikes:
             strike["until_us"] = strike["until_us"] or now()
         for kind in kinds:
-            fault = {"at_s": 0, "kind": kind, "who": victims}
+            fault = {"at_s": 0, "kind": kind, "who": victims} | details
             times = {"from_us": now(), "until_us": None, "from_outside": False}
             self.strikes += [
                 {"index": len(self.strikes), "fault": fault, "victims": victims} | times

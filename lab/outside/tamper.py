@@ -91,6 +91,26 @@ def answer_from_an_old_disk(judge):
     last(judge, "balance", lambda it: "height" not in it["path"])["body"]["height"] = 1
 
 
+def call_an_acked_transfer_pending(judge):
+    event = last(judge, "lookup", lambda it: it["body"].get("receipt"))
+    event["body"] = {"status": "pending"}
+
+
+def end_the_log_early(judge):
+    event = last(judge, "page")
+    event["start"], event["body"]["records"] = 1000, []
+
+
+def hide_the_newest_movements(judge):
+    pages = (it for it in judge.honest("statement") if it["cursor"] is None)
+    [it for it in pages if it["body"]["next"] is not None][-1]["body"]["records"].clear()
+
+
+def refuse_a_copy_for_good(judge):
+    event = last(judge, "copy", lambda it: it["id"] in judge.positions)
+    event["body"]["answers"][0] = {"refusal": {"reason": "weak_key"}}
+
+
 def alter_a_handover(judge):
     for event in judge.events["handovers"]:
         event["body"]["handovers"][-1]["statement"]["configuration"]["version"] += 1
@@ -121,6 +141,10 @@ TAMPERINGS = [
     (expire_what_was_applied, Judge.expired_is_safe),
     (leave_out_of_a_statement, Judge.statements_are_complete),
     (answer_from_an_old_disk, Judge.catches_up_first),
+    (call_an_acked_transfer_pending, Judge.nothing_is_stale),
+    (end_the_log_early, Judge.nothing_is_stale),
+    (hide_the_newest_movements, Judge.nothing_is_stale),
+    (refuse_a_copy_for_good, Judge.every_answer_is_documented),
     (alter_a_handover, Judge.handovers),
     (end_an_epoch_earlier, Judge.saved_proofs_stay_valid),
     (accuse_the_honest, Judge.nobody_honest_is_accused),
