@@ -138,7 +138,8 @@ class Network:
         """One HTTP call, as an event for the record. Its `status` is 0 if no answer came."""
         event = {"node": node, "path": path, "sent": now(), "status": 0, "body": None}
         url = f"http://127.0.0.1:{self.port(node, door)}{path}"
-        method, timeout = "POST" if body else "GET", aiohttp.ClientTimeout(timeout_s)
+        method = "POST" if body or path == "/safe-to-stop" else "GET"
+        timeout = aiohttp.ClientTimeout(timeout_s)
         try:
             async with self.http.request(method, url, json=body, timeout=timeout) as response:
                 is_json = response.content_type == "application/json"
