@@ -47,14 +47,16 @@ MUST_BE_SEEN = [
 
 async def run(network, options):
     orders = Orders(random.Random(options.seed))
+    clients = Clients(network, orders, options.rate)
     try:
         genesis = await network.found(orders.charter())
         orders.network = formats.network_id(genesis)
         orders.write_key(network.folder / "treasury.key", orders.treasury)
         opening = [(formats.address(wallet), *rest) for wallet, *rest in orders.opening]
         network.record("genesis", genesis=genesis, opening=opening)
-        await Faults(network, Clients(network, orders, options.rate)).run()
+        await Faults(network, clients).run()
     finally:
+        await clients.abandon()
         await network.close()
         network.record.file.close()
 

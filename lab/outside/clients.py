@@ -51,6 +51,11 @@ class Clients:
         self.is_running = False
         await asyncio.gather(*self.tasks)
 
+    async def abandon(self):
+        """A task that is cancelled just as its wait ends may carry on, so this insists."""
+        while [it for it in self.tasks if it.cancel()]:
+            await asyncio.sleep(0.1)
+
     def anyone(self):
         return self.random.choice(self.network.members)
 
