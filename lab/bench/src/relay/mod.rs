@@ -28,9 +28,10 @@ use crate::layout::Service;
 use crate::strike::{Effects, POLL_INTERVAL};
 use crate::{Layout, Strike, clock, process};
 
-/// How many validators one relay process serves. At 100 validators that is about 8,000 sockets,
-/// which stays under common limits on a process's open files.
-const VALIDATORS_PER_PROCESS: usize = 16;
+/// How many validators one relay process serves. The older of two peers dials, so the last of 100
+/// validators is called 400 times, and each call takes two sockets. That makes 6,400 for a process,
+/// or a third of a limit of 20,000 open files. The rest is for calls that are still being closed.
+const VALIDATORS_PER_PROCESS: usize = 8;
 
 /// What all connections of a relay process share.
 struct Shared {
