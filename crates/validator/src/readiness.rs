@@ -97,6 +97,11 @@ impl ReadinessTracker {
         self.rejoined_at = self.rejoined_at.map(|_| root);
     }
 
+    /// S8: what it saw in the last epoch says nothing of what it may have signed in this one.
+    pub fn on_forgotten(&mut self) {
+        self.rejoined_at = None;
+    }
+
     pub fn on_rejoined(&mut self, committed: Height) {
         self.rejoined_at.get_or_insert(committed);
     }

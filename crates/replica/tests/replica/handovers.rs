@@ -242,12 +242,13 @@ fn h10_a_block_that_does_not_extend_the_ledger_is_an_error() {
 }
 
 #[test]
-#[should_panic(expected = "Forked")]
 fn h10_a_snapshot_whose_history_does_not_lead_to_our_own_is_an_error() {
     let (fork, history) = (short_fork(), History::new());
     let peer = Rig::at(&history, BLOCKS);
     let mut rig = join(Rig { history: &history, ..Rig::at(&fork, 33) }, &peer);
-    (0..20).for_each(|_| _ = rig.supply(&peer));
+    let record = peer.store.execution(Height(34)).unwrap().unwrap();
+    let written = rig.replica.writer.write(vec![Write::Records(vec![(Height(34), record)])]);
+    assert!(matches!(written, Err(Error::Forked(Height(33)))));
 }
 
 /// Counts the committees that are built, and believes no signature.

@@ -91,6 +91,9 @@ impl Validator {
         if self.ordering.is_some() && self.vitals.has_rejoined() && !transfers.is_empty() {
             self.dissemination.enqueue(now, transfers, &mut self.from_dissemination);
         }
+        if self.ordering.as_ref().is_some_and(|ordering| ordering.status().has_forgotten) {
+            self.vitals.on_forgotten();
+        }
     }
 }
 
