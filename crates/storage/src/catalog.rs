@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{Digest, Height, codec};
 
 use crate::index::RunSummary;
+use crate::objects::Versions;
 use crate::record::{FolderKey, Key, Kind, Record};
 use crate::volume::Volume;
 use crate::{Archive, Error};
@@ -32,6 +33,7 @@ pub struct ArchivedFolder {
     pub segment_count: u64,
     /// The tops of its index, oldest first.
     pub runs: Vec<RunSummary>,
+    pub versions: Versions,
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -80,7 +82,7 @@ impl Catalog {
     }
 
     /// Whether it relies on the data folder with this key. If another folder wrote it, then this one
-    /// has been restored from a backup, and is writing over what the catalog lists.
+    /// has been restored from a backup.
     pub fn lists(&self, folder: FolderKey) -> bool {
         self.folders.iter().any(|listed| listed.salt == folder.salt)
     }

@@ -27,6 +27,7 @@ mod fuse;
 mod identity;
 mod index;
 mod log;
+mod objects;
 mod options;
 mod record;
 mod record_file;

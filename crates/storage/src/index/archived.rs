@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use super::run::{Footer, decode, file_name};
 use super::{Contents, Entry, Run, RunSummary, RunWriter};
+use crate::objects::{Archived, Objects};
 use crate::record::{Extent, FolderKey, Record};
 use crate::volume::Volume;
 use crate::{Archive, Error};
@@ -22,22 +23,22 @@ type Place = (String, u64);
 
 pub struct ArchivedRuns {
     archive: Option<Arc<dyn Archive>>,
+    objects: Arc<Objects>,
     /// By object.
     contents: Mutex<LruCache<String, Arc<Contents>>>,
     pages: Mutex<LruCache<Place, Arc<Vec<Entry>>>>,
 }
 
 impl ArchivedRuns {
-    pub fn new(archive: Option<Arc<dyn Archive>>) -> Self {
+    pub fn new(archive: Option<Arc<dyn Archive>>, objects: Arc<Objects>) -> Self {
         let (contents, pages) = (LruCache::sparse(CACHED).into(), LruCache::sparse(CACHED).into());
-        Self { archive, contents, pages }
+        Self { archive, objects, contents, pages }
     }
 
     pub fn contents(&self, folder: FolderKey, run: &RunSummary) -> Result<Arc<Contents>, Error> {
-        let name = file_name(&run.segments);
-        cached(&self.contents, folder.object_name(&name), || {
-            let footer: Footer = match self.read(folder, &name, run.contents[0]) {
-                Err(Error::Damaged { .. }) => self.read(folder, &name, run.contents[1]),
+        cached(&self.contents, self.object(folder, run), || {
+            let footer: Footer = match self.read(folder, run, run.contents[0]) {
+                Err(Error::Damaged { .. }) => self.read(folder, run, run.contents[1]),
                 outcome => outcome,
             }?;
             Ok(footer.contents)
@@ -50,9 +51,8 @@ impl ArchivedRuns {
         run: &RunSummary,
         extent: Extent,
     ) -> Result<Arc<Vec<Entry>>, Error> {
-        let name = file_name(&run.segments);
-        let place = (folder.object_name(&name), extent.offset);
-        cached(&self.pages, place, || self.read(folder, &name, extent))
+        let place = (self.object(folder, run), extent.offset);
+        cached(&self.pages, place, || self.read(folder, run, extent))
     }
 
     /// Copies one of this data folder's own runs back from the archive, checking all of it.
@@ -62,7 +62,7 @@ impl ArchivedRuns {
             Contents::Branch(children) => return Run::write_branch(volume, children),
             Contents::Leaf(pages) => pages,
         };
-        let bytes = self.archive(&name)?.get(&folder.object_name(&name));
+        let bytes = self.archive(&name)?.get(&self.object(folder, run));
         let bytes = bytes.map_err(|error| Error::reading(&name, 0, &error))?;
         let mut writer = RunWriter::create(volume, run.segments.clone())?;
         for (_, extent) in pages {
@@ -76,13 +76,18 @@ impl ArchivedRuns {
     fn read<T: BorshDeserialize>(
         &self,
         folder: FolderKey,
-        name: &str,
+        run: &RunSummary,
         extent: Extent,
     ) -> Result<T, Error> {
+        let name = &file_name(&run.segments);
         let bytes =
-            self.archive(name)?.get_range(&folder.object_name(name), extent.offset..extent.end());
+            self.archive(name)?.get_range(&self.object(folder, run), extent.offset..extent.end());
         let bytes = bytes.map_err(|error| Error::reading(name, extent.offset, &error))?;
         check(folder, name, extent, bytes)
+    }
+
+    fn object(&self, folder: FolderKey, run: &RunSummary) -> String {
+        self.objects.name(folder, Archived::Run(&run.segments))
     }
 
     fn archive(&self, name: &str) -> Result<&dyn Archive, Error> {

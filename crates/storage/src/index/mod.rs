@@ -26,7 +26,7 @@ pub use self::archived::ArchivedRuns;
 pub use self::merge::merge;
 pub use self::ranges::KeyRanges;
 use self::run::Contents;
-pub use self::run::{Run, RunSummary, RunWriter};
+pub use self::run::{Run, RunSummary, RunWriter, file_name};
 use self::search::Goal;
 pub use self::search::{Hit, Outcome, Search};
 use crate::Error;

@@ -10,6 +10,7 @@ use super::Log;
 use super::segments::FILE_PREFIX;
 use crate::catalog::{ArchivedFolder, Catalog, Checkpoint, Inheritance};
 use crate::index::{Run, RunSummary};
+use crate::objects::Archived;
 use crate::record::{Key, Kind, Record};
 use crate::{Archive, Error};
 
@@ -45,17 +46,26 @@ impl Log {
         if self.restore_one_run(known)? {
             return Ok(true);
         }
-        let segment_count = self.volume.list_numbered(FILE_PREFIX)?.first().copied().unwrap_or(0);
+        let segment_count = self.first_local()?;
         let runs = self.state.read().index.runs_below(segment_count);
         let Some(runs) = runs.filter(|runs| !runs.is_empty()) else { return Ok(false) };
         known.copied.retain(|copied| runs.iter().any(|run| run.summary == *copied));
         if self.write_one_branch(known, segment_count)? {
             return Ok(true);
         }
-        match runs.iter().find(|run| !known.copied.contains(&run.summary)) {
+        // A run that reaches into the data folder is of use only to the next catalog.
+        let (count, listed) = &known.settled;
+        let is_settled = *count == segment_count && runs.iter().map(|it| &it.summary).eq(listed);
+        let is_due = |run: &RunSummary| run.segments.end <= segment_count || !is_settled;
+        match runs.iter().find(|run| is_due(&run.summary) && !known.copied.contains(&run.summary)) {
             Some(run) => self.copy_run(archive, known, run).map(|()| true),
             None => self.publish_catalog(archive, known, segment_count, &runs).map(|()| false),
         }
+    }
+
+    /// All segments below it have left the data folder.
+    fn first_local(&self) -> Result<u64, Error> {
+        Ok(self.volume.list_numbered(FILE_PREFIX)?.first().copied().unwrap_or(0))
     }
 
     fn fetch_catalog(&self, archive: &dyn Archive) -> Result<Known, Error> {
@@ -67,22 +77,33 @@ impl Log {
         {
             *self.archiving.offered.lock() = Some(Arc::new(Inheritance { folders, checkpoint }));
         }
-        let copied = own.map(|own| own.runs.clone()).unwrap_or_default();
-        Ok(Known { catalog, copied, unusable: Vec::new(), settled: (0, Vec::new()) })
+        let copied = own.map_or(Ok(Vec::new()), |own| self.runs_of_our_segments(own))?;
+        let listed = own.filter(|own| own.versions == self.objects.own_versions());
+        let settled = (self.first_local()?, listed.map(|own| own.runs.clone()).unwrap_or_default());
+        Ok(Known { catalog, copied, unusable: Vec::new(), settled })
+    }
+
+    /// A backup of this data folder, or the folder that it is a backup of, may have written the
+    /// catalog. Its runs are true of us only where it means the same objects as we do.
+    fn runs_of_our_segments(&self, listed: &ArchivedFolder) -> Result<Vec<RunSummary>, Error> {
+        let first_local = self.first_local()?;
+        let versions = self.objects.own_versions();
+        let is_ours = |run: &&RunSummary| {
+            run.segments.end <= first_local.min(listed.segment_count)
+                && versions.agree_on(&listed.versions, &run.segments)
+        };
+        Ok(listed.runs.iter().filter(is_ours).cloned().collect())
     }
 
     /// Brings back a run that the data folder has lost, which spares a scan of its segments.
     fn restore_one_run(&self, known: &mut Known) -> Result<bool, Error> {
         let own = known.catalog.as_ref().and_then(|catalog| catalog.own_part(self.volume.key()));
         let Some(own) = own else { return Ok(false) };
-        // After the data folder was restored from a backup, later runs describe other segments.
-        let first_local = self.volume.list_numbered(FILE_PREFIX)?.first().copied().unwrap_or(0);
         let is_wanted = |run: &&RunSummary| {
-            run.segments.end <= first_local.min(own.segment_count)
-                && !known.unusable.contains(run)
-                && self.state.read().index.lacks(&run.segments)
+            !known.unusable.contains(run) && self.state.read().index.lacks(&run.segments)
         };
-        let Some(wanted) = own.runs.iter().rev().find(is_wanted) else { return Ok(false) };
+        let ours = self.runs_of_our_segments(own)?;
+        let Some(wanted) = ours.iter().rev().find(is_wanted) else { return Ok(false) };
         // This holds upkeep up, which would otherwise wait for the archive to rebuild the same run.
         let mut upkeep = self.upkeep.lock();
         if self.state.read().index.lacks(&wanted.segments) {
@@ -116,8 +137,9 @@ impl Log {
         if !run.is_usable_copy(&bytes) {
             return self.drop_run(&mut self.upkeep.lock(), run.name());
         }
-        self.stamp.put(archive, &self.volume.key().object_name(run.name()), bytes)?;
+        self.copy_to(archive, Archived::Run(&run.summary.segments), bytes)?;
         known.copied.push(run.summary.clone());
+        known.settled = Default::default();
         Ok(())
     }
 
@@ -134,14 +156,20 @@ impl Log {
             return Ok(());
         }
         let (folder, checkpoint) = (self.volume.key(), self.last_checkpoint_below(segment_count)?);
+        let versions = self.objects.own_versions();
+        let has_all_segments = |count| runs.last().is_some_and(|run| run.segments.end <= count);
         let is_news = |old: &Catalog| match old.own_part(folder) {
-            Some(own) => own.runs != runs || old.checkpoint != checkpoint,
+            Some(own) => {
+                (&own.runs, &own.versions, old.checkpoint) != (&runs, &versions, checkpoint)
+                    || has_all_segments(own.segment_count) != has_all_segments(segment_count)
+            }
             None if old.lists(folder) => true,
             // A wiped validator may be wiped again before it is whole. It then needs the old one.
             None => checkpoint.map(|it| it.height) >= old.checkpoint.map(|it| it.height),
         };
         if known.catalog.as_ref().is_none_or(is_news) {
-            let mut folders = vec![ArchivedFolder { salt: folder.salt, segment_count, runs }];
+            let mut folders =
+                vec![ArchivedFolder { salt: folder.salt, segment_count, runs, versions }];
             let inheritance = self.state.read().index.inheritance.clone();
             folders.extend(inheritance.iter().flat_map(|it| it.folders.clone()));
             let catalog = Catalog { folders, checkpoint };
@@ -198,6 +226,7 @@ impl Log {
         let accepted = offered.clone().filter(|offered| offered.checkpoint == agreed);
         if let Some(inheritance) = &accepted {
             inheritance.save(&self.volume)?;
+            self.objects.inherit(inheritance);
             self.state.write().index.inheritance = Some(inheritance.clone());
         }
         *offered = None;

@@ -25,11 +25,12 @@ use self::archiving::Archiving;
 use self::moving::Moving;
 use self::noting::Noted;
 pub use self::recovery::Recovery;
-pub(crate) use self::segments::FILE_PREFIX;
 use self::segments::Segments;
+pub(crate) use self::segments::{FILE_PREFIX, file_name};
 pub use self::stamp::Stamp;
 use self::upkeep::Upkeep;
 use crate::index::{ArchivedRuns, Entry, Index};
+use crate::objects::Objects;
 use crate::record::{Extent, Kind, Location, Record};
 use crate::record_file::RecordWriter;
 use crate::volume::Volume;
@@ -45,6 +46,7 @@ pub struct Log {
     segments: Segments,
     archived_runs: ArchivedRuns,
     archiving: Archiving,
+    objects: Arc<Objects>,
     moving: Mutex<Moving>,
     stamp: Stamp,
     /// Writes the open segment, which is only created when there is something to write.

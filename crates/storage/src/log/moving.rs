@@ -7,6 +7,7 @@ use tidewater_protocol::{Height, Timestamp};
 use super::Log;
 use super::segments::FILE_PREFIX;
 use crate::index::{KeyRanges, Run};
+use crate::objects::Archived;
 use crate::record::{Key, Kind, Location};
 use crate::record_file::RecordFile;
 use crate::{Archive, Error};
@@ -114,9 +115,22 @@ impl Log {
                 return Err(Error::damaged(file.name(), *offset));
             }
         }
-        self.stamp.put(archive, &self.volume.key().object_name(file.name()), bytes)?;
+        self.copy_to(archive, Archived::Segment(segment), bytes)?;
         self.moving.lock().held.remove(&segment);
         self.segments.remove(segment)
+    }
+
+    /// Stores a copy in the right archive. A mount may come or go at any moment, so the stamp is
+    /// looked for again once the object has read back.
+    pub(super) fn copy_to(
+        &self,
+        archive: &dyn Archive,
+        file: Archived<'_>,
+        bytes: Vec<u8>,
+    ) -> Result<(), Error> {
+        self.stamp.check_or_make(archive)?;
+        self.objects.store(archive, file, bytes)?;
+        self.stamp.check()
     }
 
     /// The records that the index expects of a segment and that `bytes` lacks, with their offsets.

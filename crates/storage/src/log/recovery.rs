@@ -8,6 +8,7 @@ use super::segments::{FILE_PREFIX, Segments};
 use super::{Archiving, Log, Noted, Stamp, State};
 use crate::catalog::Inheritance;
 use crate::index::{ArchivedRuns, Index};
+use crate::objects::Objects;
 use crate::volume::Volume;
 use crate::{DamageNotes, Error, Options};
 
@@ -28,11 +29,14 @@ impl Log {
         let local = volume.list_numbered(FILE_PREFIX)?;
         let mut index = Index::load(&volume, local.last().map_or(0, |last| last + 1))?;
         index.inheritance = Inheritance::load(&volume)?.map(Arc::new);
+        let objects = Arc::new(Objects::load(volume.clone())?);
+        index.inheritance.iter().for_each(|inheritance| objects.inherit(inheritance));
         let unindexed_tail = local.last().copied().filter(|last| index.run_for(*last).is_none());
         let state = State { staged: Vec::new(), staged_bytes: 0, index, released: Vec::new() };
         let log = Self {
-            segments: Segments::new(volume.clone(), &options),
-            archived_runs: ArchivedRuns::new(options.archive.clone()),
+            segments: Segments::new(volume.clone(), objects.clone(), &options),
+            archived_runs: ArchivedRuns::new(options.archive.clone(), objects.clone()),
+            objects,
             archiving: Archiving::default(),
             moving: Mutex::default(),
             stamp: Stamp::load(volume.clone(), options.archive.clone())?,

@@ -7,6 +7,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 
 use super::read_ahead::ReadAhead;
+use crate::objects::{Archived, Objects};
 use crate::record::{FolderKey, Key, Location, Record};
 use crate::record_file::RecordFile;
 use crate::volume::Volume;
@@ -27,15 +28,17 @@ pub fn damaged_at(location: Location) -> Error {
 pub struct Segments {
     volume: Volume,
     archive: Option<Arc<dyn Archive>>,
+    objects: Arc<Objects>,
     read_ahead: ReadAhead,
     open_files: Mutex<LruCache<u64, RecordFile>>,
 }
 
 impl Segments {
-    pub fn new(volume: Volume, options: &Options) -> Self {
+    pub fn new(volume: Volume, objects: Arc<Objects>, options: &Options) -> Self {
         Self {
             volume,
             archive: options.archive.clone(),
+            objects,
             read_ahead: ReadAhead::new(options.cache_bytes / 16),
             open_files: Mutex::new(LruCache::new(MAX_OPEN_FILES)),
         }
@@ -67,7 +70,6 @@ impl Segments {
         let Location { segment, extent } = location;
         let seal = folder.seal(&file_name(segment));
         let bytes = self.read_bytes(folder, segment, extent.offset, extent.size_bytes.into())?;
-        // A data folder that was restored from a backup writes its later segments anew.
         let is_there = seal.decode_header(&bytes, extent.offset).is_some_and(|it| it.key == key)
             && bytes.len() == extent.size_bytes as usize;
         let record = Record::decode(seal, extent.offset, bytes).filter(|_| is_there);
@@ -91,7 +93,7 @@ impl Segments {
             (Some(file), _) => file.read_bytes(offset, size_bytes),
             (None, Some(archive)) => self
                 .read_ahead
-                .read(archive.as_ref(), &folder.object_name(&name), offset..offset + size_bytes)
+                .read(archive.as_ref(), &self.object(folder, segment), offset..offset + size_bytes)
                 .map_err(|error| Error::reading(&name, offset, &error)),
             (None, None) => Err(Error::damaged(&name, offset)),
         }
@@ -103,7 +105,7 @@ impl Segments {
         let outcome = match (self.local(segment)?, &self.archive) {
             (Some(file), _) => file.read_all_but_bad_sectors(),
             (None, Some(archive)) => archive
-                .get(&self.volume.key().object_name(&name))
+                .get(&self.object(self.volume.key(), segment))
                 .map_err(|error| Error::reading(&name, 0, &error)),
             (None, None) => Err(Error::damaged(&name, 0)),
         };
@@ -111,6 +113,10 @@ impl Segments {
             Err(Error::Damaged { .. }) => Ok(None),
             outcome => outcome.map(Some),
         }
+    }
+
+    fn object(&self, folder: FolderKey, segment: u64) -> String {
+        self.objects.name(folder, Archived::Segment(segment))
     }
 
     /// Removes a segment that is in the archive.

@@ -79,14 +79,6 @@ impl Stamp {
         Ok(())
     }
 
-    /// Stores an object in the right archive. A mount may come or go at any moment, so the stamp is
-    /// looked for again once the object has read back.
-    pub fn put(&self, archive: &dyn Archive, object: &str, bytes: Vec<u8>) -> Result<(), Error> {
-        self.check_or_make(archive)?;
-        put_and_compare(archive, object, bytes)?;
-        self.check()
-    }
-
     /// Lets the next use stamp whatever archive it finds.
     pub fn forget(volume: &Volume) -> Result<(), Error> {
         volume.remove(FILE)?;

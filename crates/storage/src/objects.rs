@@ -1,0 +1,189 @@
+//! What each segment and run is called in the archive. No object is ever replaced (W13).
+//!
+//! A data folder and its backups share a salt, and so the names of their objects. Once a backup is
+//! restored, it fills the same segments with other bytes. So a folder that finds a name taken uses
+//! the next *version* of it, and remembers that it did.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::{Mutex, RwLock};
+
+use crate::archive::put_and_compare;
+use crate::catalog::Inheritance;
+use crate::record::{FolderKey, Key, Kind, Record};
+use crate::volume::Volume;
+use crate::{Archive, Error};
+
+const VERSIONS_FILE: &str = "versions";
+
+/// A file that has a copy in the archive.
+#[derive(Clone, Copy)]
+pub enum Archived<'a> {
+    Segment(u64),
+    /// The run over these segments.
+    Run(&'a Range<u64>),
+}
+
+/// Which version of each name is one data folder's. Unless it was restored, that is always 0.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Versions {
+    /// Each holds from its segment up to the next that is listed.
+    segments: BTreeMap<u64, u32>,
+    /// By the first of its segments, and the one after the last.
+    runs: BTreeMap<(u64, u64), u32>,
+}
+
+impl Versions {
+    fn of(&self, file: Archived<'_>) -> u32 {
+        let listed = match file {
+            Archived::Segment(segment) => {
+                self.segments.range(..=segment).next_back().map(|it| it.1)
+            }
+            Archived::Run(segments) => self.runs.get(&(segments.start, segments.end)),
+        };
+        listed.copied().unwrap_or(0)
+    }
+
+    fn set(&mut self, file: Archived<'_>, version: u32) {
+        match file {
+            Archived::Run(segments) => {
+                _ = self.runs.insert((segments.start, segments.end), version)
+            }
+            Archived::Segment(segment) => {
+                let next = self.of(Archived::Segment(segment + 1));
+                self.segments.extend([(segment, version), (segment + 1, next)]);
+                let mut before = 0;
+                self.segments
+                    .retain(|_, version| std::mem::replace(&mut before, *version) != *version);
+            }
+        }
+    }
+
+    /// Whether both mean the same objects by these segments, and by every run among them.
+    pub fn agree_on(&self, other: &Self, segments: &Range<u64>) -> bool {
+        let agree = |file: Archived<'_>| self.of(file) == other.of(file);
+        [self, other].iter().all(|one| {
+            let changes = one.segments.range(segments.clone()).map(|(&first, _)| first);
+            let runs = one.runs.keys().map(|&(start, end)| start..end);
+            changes.chain([segments.start]).all(|it| agree(Archived::Segment(it)))
+                && runs
+                    .filter(|run| segments.start <= run.start && run.end <= segments.end)
+                    .all(|run| agree(Archived::Run(&run)))
+        })
+    }
+}
+
+pub struct Objects {
+    volume: Volume,
+    /// Of this data folder and of those that it has inherited, by salt.
+    versions: RwLock<BTreeMap<u64, Versions>>,
+    /// Held while this folder's versions are being saved.
+    saving: Mutex<()>,
+    /// What this process has found free, and has failed to store. Nothing relies on those objects.
+    unfinished: Mutex<BTreeSet<String>>,
+}
+
+impl Objects {
+    /// Fails if both copies are damaged: without them, another folder's objects would be read.
+    pub fn load(volume: Volume) -> Result<Self, Error> {
+        let own = volume.load_either(VERSIONS_FILE)?.unwrap_or_default();
+        let versions = RwLock::new([(volume.key().salt, own)].into());
+        Ok(Self { volume, versions, saving: Mutex::default(), unfinished: Mutex::default() })
+    }
+
+    pub fn inherit(&self, inheritance: &Inheritance) {
+        let folders = inheritance.folders.iter().map(|it| (it.salt, it.versions.clone()));
+        self.versions.write().extend(folders);
+    }
+
+    pub fn own_versions(&self) -> Versions {
+        self.versions.read()[&self.volume.key().salt].clone()
+    }
+
+    /// The object that holds `folder`'s copy of a file.
+    pub fn name(&self, folder: FolderKey, file: Archived<'_>) -> String {
+        name_of(folder, file, self.version(folder, file))
+    }
+
+    fn version(&self, folder: FolderKey, file: Archived<'_>) -> u32 {
+        self.versions.read().get(&folder.salt).map_or(0, |versions| versions.of(file))
+    }
+
+    /// Stores `bytes` under the first version that is free, unless one holds them already.
+    /// Once this returns, [`Self::name`] gives that version, even after a power loss.
+    pub fn store(
+        &self,
+        archive: &dyn Archive,
+        file: Archived<'_>,
+        bytes: Vec<u8>,
+    ) -> Result<(), Error> {
+        let folder = self.volume.key();
+        let mut version = self.version(folder, file);
+        loop {
+            let object = name_of(folder, file, version);
+            let is_unfinished = self.unfinished.lock().contains(&object);
+            match if is_unfinished { None } else { fetch(archive, &object)? } {
+                Some(stored) if stored == bytes => break,
+                Some(_) => version += 1,
+                None => {
+                    self.unfinished.lock().insert(object.clone());
+                    put_and_compare(archive, &object, bytes)?;
+                    self.unfinished.lock().remove(&object);
+                    break;
+                }
+            }
+        }
+        self.remember(file, version)
+    }
+
+    fn remember(&self, file: Archived<'_>, version: u32) -> Result<(), Error> {
+        if self.version(self.volume.key(), file) == version {
+            return Ok(());
+        }
+        let (_saving, mut versions) = (self.saving.lock(), self.own_versions());
+        versions.set(file, version);
+        let record = Record::encoding(Key::numbered(Kind::Catalog, 0), &versions);
+        self.volume.save_twice(VERSIONS_FILE, &record)?;
+        self.versions.write().insert(self.volume.key().salt, versions);
+        Ok(())
+    }
+}
+
+fn fetch(archive: &dyn Archive, object: &str) -> Result<Option<Vec<u8>>, Error> {
+    match archive.get(object) {
+        Ok(stored) => Ok(Some(stored)),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(Error::Unavailable(format!("cannot read {object}: {error}"))),
+    }
+}
+
+fn name_of(folder: FolderKey, file: Archived<'_>, version: u32) -> String {
+    let name = folder.object_name(&match file {
+        Archived::Segment(segment) => crate::log::file_name(segment),
+        Archived::Run(segments) => crate::index::file_name(segments),
+    });
+    if version == 0 { name } else { format!("{name}.{version}") }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn w13_segments_that_move_out_of_order_end_up_as_one_stretch() {
+        let mut versions = Versions::default();
+        for (segment, version) in [(7, 1), (5, 1), (8, 2), (6, 1)] {
+            versions.set(Archived::Segment(segment), version);
+        }
+        assert_eq!(versions.segments, [(5, 1), (8, 2), (9, 0)].into());
+
+        let mut other = Versions::default();
+        other.set(Archived::Run(&(12..16)), 1);
+        let stretches = [0..5, 0..6, 6..7, 9..15, 9..16];
+        let agreed = stretches.map(|segments| versions.agree_on(&other, &segments));
+        assert_eq!(agreed, [true, false, false, true, false]);
+    }
+}
