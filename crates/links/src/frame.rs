@@ -41,6 +41,10 @@ impl Frame {
         self.0.len()
     }
 
+    pub(crate) fn is_pong(&self) -> bool {
+        self.0 == PONG.to_le_bytes()[..]
+    }
+
     pub(crate) fn message_bytes(&self) -> usize {
         self.0.len().saturating_sub(HEADER_BYTES + EPOCH_BYTES)
     }

@@ -1,6 +1,7 @@
 //! The way out: a queue of frames for one peer on one lane, bounded in bytes.
 
 use std::collections::VecDeque;
+use std::mem;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -10,6 +11,9 @@ use crate::Frame;
 /// How much is taken for one write. With the frame that crosses it, this is what the writer holds
 /// beyond the queue's bound.
 const WRITE_BYTES: usize = 256 * 1024;
+/// What a frame takes beside its bytes: a place in a queue that grows by doubling, and a count of
+/// its users.
+const FRAME_OVERHEAD_BYTES: usize = 2 * size_of::<Frame>() + 32;
 
 pub(crate) struct Outbox {
     queue: Mutex<Queue>,
@@ -22,6 +26,7 @@ struct Queue {
     frames: VecDeque<Frame>,
     size_bytes: usize,
     is_open: bool,
+    has_pong: bool,
 }
 
 impl Outbox {
@@ -32,8 +37,13 @@ impl Outbox {
     /// Queues `frame` unless the link is down or the queue full, and says whether it did.
     pub(crate) fn push(&self, frame: &Frame) -> bool {
         let mut queue = self.queue.lock();
-        if !queue.is_open || queue.size_bytes >= self.limit_bytes {
+        let held_bytes = queue.size_bytes + FRAME_OVERHEAD_BYTES * queue.frames.len();
+        if !queue.is_open || held_bytes >= self.limit_bytes {
             return false;
+        }
+        // One answers all pings so far. More would let a peer crowd out the messages for it.
+        if frame.is_pong() && mem::replace(&mut queue.has_pong, true) {
+            return true;
         }
         let was_empty = queue.frames.is_empty();
         queue.size_bytes += frame.size_bytes();
@@ -81,8 +91,44 @@ impl Queue {
             && let Some(frame) = self.frames.pop_front()
         {
             taken_bytes += frame.size_bytes();
+            self.has_pong &= !frame.is_pong();
             taken.push(frame);
         }
         self.size_bytes -= taken_bytes;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::Epoch;
+
+    use super::*;
+
+    const LIMIT_BYTES: usize = 64 << 10;
+
+    fn open_outbox() -> Outbox {
+        let outbox = Outbox::new(LIMIT_BYTES);
+        outbox.open();
+        outbox
+    }
+
+    #[test]
+    fn any_number_of_pings_leaves_one_pong_waiting_and_room_for_messages() {
+        let outbox = open_outbox();
+        for _ in 0..2 {
+            (0..LIMIT_BYTES).for_each(|_| _ = outbox.push(&Frame::PONG));
+            assert!(outbox.push(&Frame::encode(Epoch(0), 0, |_| {})));
+            let mut taken = Vec::new();
+            outbox.queue.lock().take(&mut taken);
+            assert_eq!(taken.iter().map(Frame::is_pong).collect::<Vec<_>>(), [true, false]);
+        }
+    }
+
+    #[test]
+    fn the_smallest_frames_take_no_more_memory_than_the_limit() {
+        let outbox = open_outbox();
+        while outbox.push(&Frame::encode(Epoch(0), 0, |_| {})) {}
+        let places_bytes = outbox.queue.lock().frames.capacity() * size_of::<Frame>();
+        assert!(places_bytes + outbox.size_bytes() <= LIMIT_BYTES);
     }
 }
