@@ -7,6 +7,10 @@ use tidewater_protocol::{
 
 use super::{Entry, ReadError, Reader};
 
+/// A page of the log ends once its batches add up to this. An author can fill a batch with repeats,
+/// so the number of entries does not bound the work.
+const PAGE_READ_BYTES: usize = 4 << 20;
+
 /// One page of the transfers that moved a wallet's money in one currency.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Statement {
@@ -53,19 +57,21 @@ impl Reader {
 
     /// The entry at `position`.
     pub fn entry(&self, position: Position) -> Result<Entry, ReadError> {
-        let entry = self.entries_of_one_batch(position, 1)?.pop().ok_or(ReadError::Behind)?;
-        // A copy, so that one transfer does not keep its whole batch in memory.
-        let transfer = Transfer::parse(entry.transfer.bytes().to_vec().into());
-        Ok(Entry { transfer: transfer.expect("it was a transfer before"), ..entry })
+        self.entries_of_one_batch(position, 1)?.0.pop().ok_or(ReadError::Behind)
     }
 
-    /// Up to `limit` consecutive entries. The page ends early where the log or its signatures
-    /// end, but it is empty only at the end of the log: others may have acked what we cannot prove.
+    /// Up to `limit` consecutive entries. The page ends early where the log or its signatures end,
+    /// or once it has cost enough. But it is empty only at the end of the log: others may have
+    /// acked what we cannot prove.
     pub fn log(&self, from: Position, limit: usize) -> Result<Vec<Entry>, ReadError> {
-        let (end, mut page) = (self.head().next_position(), Vec::new());
-        while page.len() < limit && from + (page.len() as u64) < end {
+        let (end, mut page, mut read_bytes) = (self.head().next_position(), Vec::new(), 0);
+        while page.len() < limit && from + (page.len() as u64) < end && read_bytes < PAGE_READ_BYTES
+        {
             match self.entries_of_one_batch(from + page.len() as u64, limit - page.len()) {
-                Ok(entries) => page.extend(entries),
+                Ok((entries, batch_bytes)) => {
+                    page.extend(entries);
+                    read_bytes += batch_bytes;
+                }
                 Err(error) if page.is_empty() => return Err(error),
                 Err(_) => break,
             }
@@ -73,14 +79,22 @@ impl Reader {
         Ok(page)
     }
 
-    fn entries_of_one_batch(&self, from: Position, limit: usize) -> Result<Vec<Entry>, ReadError> {
+    /// Also gives the size of the whole batch.
+    fn entries_of_one_batch(
+        &self,
+        from: Position,
+        limit: usize,
+    ) -> Result<(Vec<Entry>, usize), ReadError> {
         let batch = self.history.batch_holding(from)?;
         let results = self.history.certified(&batch.block.record.results, limit > 1)?;
         let entry = |offset: usize| Entry {
-            transfer: batch.transfers[offset].clone(),
+            // A copy, so that one transfer does not keep its whole batch in memory.
+            transfer: Transfer::parse(batch.transfers[offset].bytes().to_vec().into())
+                .expect("it was a transfer before"),
             receipt: Receipt { inclusion: batch.inclusion(offset), results: results.clone() },
         };
-        Ok((batch.offset_of(from)..batch.transfers.len()).take(limit).map(entry).collect())
+        let entries = (batch.offset_of(from)..batch.transfers.len()).take(limit).map(entry);
+        Ok((entries.collect(), batch.size_bytes))
     }
 
     /// Up to `limit` transfers that moved the wallet's money, going back in time from `cursor`,

@@ -38,6 +38,8 @@ pub(super) struct StoredBatch {
     pub transfers: Vec<Transfer>,
     pub lines: Vec<Line>,
     pub executed: ExecutedBatch,
+    /// With the transfers that have no position.
+    pub size_bytes: usize,
 }
 
 impl StoredBatch {
@@ -161,7 +163,8 @@ impl History {
                 ExecutedBatch::new(place.first_position, transfers.iter().map(Transfer::id), &lines)
             });
             assert_eq!(executed.root(), stored.root, "a stored batch must give its stored root");
-            Ok(Arc::new(StoredBatch { block: block.clone(), place, transfers, lines, executed }))
+            let (block, size_bytes) = (block.clone(), batch.payload().len());
+            Ok(Arc::new(StoredBatch { block, place, transfers, lines, executed, size_bytes }))
         })
     }
 

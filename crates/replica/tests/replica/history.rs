@@ -49,6 +49,25 @@ impl History {
         history
     }
 
+    /// Each block's one batch is nearly full of repeats, and adds one small transfer.
+    pub fn sparse(blocks: u64) -> Self {
+        let mut history = Self { blocks: Vec::new(), logged: Vec::new(), ..Self::new() };
+        let network = &history.network;
+        let (deadline, memo) = (START + Duration::from_secs(30), vec![0; 4_096]);
+        let repeated = network.sign(0, &TransferOrder { deadline, memo, ..network.order(1, 1) });
+        for number in 1..=blocks {
+            let mut transfers = vec![repeated.clone(); 240];
+            transfers.push(transfer(network, number, 30_000));
+            let now = START + Duration::from_millis(number * 50);
+            let batch = network.batch(0, now, &transfers);
+            let parent =
+                history.blocks.last().map_or(network.committee.root(), |it| it.reference());
+            history.blocks.push(network.block(parent, now, std::slice::from_ref(&batch)));
+            history.batches.insert(batch.digest(), batch);
+        }
+        history
+    }
+
     fn make_batches(&mut self, number: u64) -> Vec<Batch> {
         let (network, now_ms) = (&self.network, number * 500);
         // Deadlines fall in even seconds only, which leaves the buckets between them empty.

@@ -35,6 +35,16 @@ fn every_transfer_reads_back_by_id_and_by_position_with_a_receipt() {
 }
 
 #[test]
+fn a_page_of_the_log_reads_few_full_batches_and_keeps_none_alive() {
+    let history = History::sparse(12);
+    let rig = Rig::at(&history, 12);
+    let page = rig.reader().log(Position(0), 1_024).unwrap();
+    assert!(page.iter().all(|entry| entry.transfer.bytes().is_unique()), "a slice of its batch");
+    assert!((2..=6).contains(&page.len()), "{} entries", page.len());
+    assert_eq!(rig.reader().log(Position(12), 1_024).unwrap().len(), 1);
+}
+
+#[test]
 fn e10_a_transfer_is_expired_once_execution_has_passed_its_deadline_without_it() {
     let history = History::new();
     let rig = Rig::at(&history, 60);
