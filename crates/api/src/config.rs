@@ -1,12 +1,23 @@
 //! The `[api]` table of a validator's configuration.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 const DEFAULT_PORT: u16 = 7400;
+const MIB: usize = 1 << 20;
+/// All strangers together may use what this many of them may use alone.
+const STRANGERS_AT_FULL_SPEED: u32 = 8;
+/// A client may tie up so much memory for each of its calls, within the range below.
+const HELD_BYTES_PER_CALL: usize = 3 * MIB / 2;
+const HELD_BYTES: RangeInclusive<usize> = 8 * MIB..=512 * MIB;
+/// A receipt that waits for its client to take it.
+const ANSWER_BYTES: usize = 1 << 10;
+/// The pages that a client's reads are making, before they count as answers.
+const PAGES_BYTES: usize = 96 * MIB;
 
 /// Where the client API listens, and who may use how much of it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,6 +61,16 @@ impl ApiConfig {
     /// No TLS and generous limits for everyone: for a private test network.
     pub fn trusting(listen: SocketAddr) -> Self {
         Self { allow_plaintext: true, anonymous: Some(Limits::LOCAL), ..Self::on(listen) }
+    }
+
+    /// The most memory that all clients together can tie up, beside their connections.
+    pub fn most_held_bytes(&self) -> u64 {
+        let credentials = self.clients.iter().map(|client| client.limits);
+        let bytes_of = |limits: Limits| {
+            limits.held_bytes() + PAGES_BYTES + ANSWER_BYTES * limits.transfers_in_flight as usize
+        };
+        let all = credentials.chain([self.anonymous_limits().of_all_strangers()]);
+        all.map(bytes_of).sum::<usize>() as u64
     }
 
     pub(crate) fn anonymous_limits(&self) -> Limits {
@@ -129,12 +150,21 @@ impl Limits {
         Self::CREDENTIAL
     }
 
-    pub(crate) fn times(self, factor: u32) -> Self {
+    /// The most that a client's unread requests and untaken answers may hold.
+    pub(crate) fn held_bytes(self) -> usize {
+        (HELD_BYTES_PER_CALL * self.calls as usize).clamp(*HELD_BYTES.start(), *HELD_BYTES.end())
+    }
+
+    /// What all strangers may use together, if these are the limits of one.
+    pub(crate) fn of_all_strangers(self) -> Self {
+        let together = |alone: u32| alone.saturating_mul(STRANGERS_AT_FULL_SPEED);
+        // Each can become an answer in memory, so generous limits are not multiplied.
+        let most_in_flight = self.transfers_in_flight.max(Self::LOCAL.transfers_in_flight);
         Self {
-            transfers_per_s: self.transfers_per_s.saturating_mul(factor),
-            transfers_in_flight: self.transfers_in_flight.saturating_mul(factor),
-            reads_per_s: self.reads_per_s.saturating_mul(factor),
-            calls: self.calls.saturating_mul(factor),
+            transfers_per_s: together(self.transfers_per_s),
+            transfers_in_flight: together(self.transfers_in_flight).min(most_in_flight),
+            reads_per_s: together(self.reads_per_s),
+            calls: together(self.calls),
         }
     }
 }

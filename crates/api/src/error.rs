@@ -44,6 +44,9 @@ pub(crate) enum CallError {
 }
 
 impl CallError {
+    /// The client's unread requests and untaken answers fill the memory that it may tie up.
+    pub const HOLDS_TOO_MUCH: Self = Self::OverLimit(Duration::from_millis(200));
+
     fn codes(&self) -> (&'static str, StatusCode, Code) {
         let unavailable = |name| (name, StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable);
         match self {

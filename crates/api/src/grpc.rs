@@ -19,6 +19,10 @@ pub(crate) fn routes() -> Router {
     Router::new().route_service(&format!("/{SERVICE_NAME}/{{method}}"), server)
 }
 
+pub(crate) fn is_routed_here(path: &str) -> bool {
+    path.strip_prefix('/').is_some_and(|path| path.starts_with(SERVICE_NAME))
+}
+
 struct Grpc;
 
 fn open<T>(request: Request<T>) -> (Service, T) {

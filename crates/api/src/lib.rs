@@ -12,6 +12,8 @@ mod copies;
 mod error;
 mod grpc;
 mod http;
+mod http2;
+mod metered;
 mod oversized;
 mod server;
 mod service;

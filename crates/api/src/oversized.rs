@@ -8,7 +8,7 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use axum::extract::Request;
+use axum::http::request::Parts;
 use bytes::{Buf, Bytes};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -19,9 +19,9 @@ pub(crate) const MAX_HEADER_BYTES: usize = 16 << 10;
 /// The most that is read of a request before its body.
 pub(crate) const MAX_READ_BYTES: usize = 64 << 10;
 
-pub(crate) fn check(request: &Request) -> Result<(), CallError> {
-    let url_bytes = request.uri().path_and_query().map_or(0, |url| url.as_str().len());
-    let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
+pub(crate) fn check(head: &Parts) -> Result<(), CallError> {
+    let url_bytes = head.uri.path_and_query().map_or(0, |url| url.as_str().len());
+    let headers = head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
     if url_bytes > MAX_URL_BYTES {
         Err(CallError::UrlTooLong)
     } else if headers.sum::<usize>() > MAX_HEADER_BYTES {

@@ -1,36 +1,35 @@
 //! The listening socket: TLS, then HTTP/1.1 or HTTP/2, then the routes.
 
-use std::io;
+use std::convert::Infallible;
+use std::io::{self, Cursor};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::{Extension, Router, middleware};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use hyper_util::server::conn::auto::Builder;
-use hyper_util::service::TowerToHyperService;
-use tokio::io::{AsyncRead, AsyncWrite};
+use axum::body::Body;
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
-use tower::Layer;
+use tower::BoxError;
 
-use crate::access::{Gate, layer};
+use crate::access::{Door, Gate};
 use crate::connections::{Connection, Connections};
+use crate::metered::Metered;
 use crate::oversized::{Explained, MAX_READ_BYTES};
-use crate::{ApiConfig, Backend, TlsFiles, grpc, http};
+use crate::{ApiConfig, Backend, TlsFiles, http2};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(30);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-const MAX_STREAMS: u32 = 128;
-/// Enough for 40,000 average transfers a second over a 100 ms round trip.
-const WINDOW_BYTES: u32 = 2 << 20;
 
 /// Why the API could not start.
 #[derive(Debug, thiserror::Error)]
@@ -84,10 +83,7 @@ impl Server {
     }
 
     async fn accept_forever(self, backend: Arc<dyn Backend>) {
-        let gate = Arc::new(Gate::new(&self.config));
-        let routes = http::routes()
-            .merge(grpc::routes())
-            .layer(middleware::from_fn_with_state((gate.clone(), backend), layer::admit));
+        let door = Arc::new(Door::new(Gate::new(&self.config), backend));
         let mut connections = Connections::new(self.config.max_connections);
         let mut tasks = JoinSet::new();
         loop {
@@ -95,8 +91,8 @@ impl Server {
             while tasks.try_join_next().is_some() {}
             match accepted {
                 Ok((socket, address)) => {
-                    let connection = connections.open(gate.stranger(address));
-                    tasks.spawn(attend(socket, self.tls.clone(), routes.clone(), connection));
+                    let connection = connections.open(door.gate.stranger(address));
+                    tasks.spawn(attend(socket, self.tls.clone(), door.clone(), connection));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client connection");
@@ -110,15 +106,18 @@ impl Server {
 async fn attend(
     socket: TcpStream,
     tls: Option<TlsAcceptor>,
-    routes: Router,
+    door: Arc<Door>,
     connection: Arc<Connection>,
 ) {
     let conversation = async {
-        connection.stranger.pay_for_connection().await;
+        if !connection.stranger.pay_for_connection().await {
+            return Err("its address opens too many".into());
+        }
         socket.set_nodelay(true)?;
-        let Some(tls) = tls else { return converse(socket, routes, connection.clone()).await };
+        let socket = Metered::new(socket, connection.clone());
+        let Some(tls) = tls else { return converse(socket, door, connection.clone()).await };
         let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
-        converse(stream, routes, connection.clone()).await
+        converse(stream, door, connection.clone()).await
     };
     tokio::select! {
         result = conversation => tracing::debug!(?result, "client connection ended"),
@@ -126,27 +125,44 @@ async fn attend(
     }
 }
 
+/// Reads just enough to tell the two versions of HTTP apart.
 async fn converse(
-    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    routes: Router,
+    mut stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    door: Arc<Door>,
     connection: Arc<Connection>,
-) -> Result<(), tower::BoxError> {
-    let mut builder = Builder::new(TokioExecutor::new());
-    builder
-        .http1()
-        .timer(TokioTimer::new())
-        .header_read_timeout(HEADER_TIMEOUT)
-        .max_buf_size(MAX_READ_BYTES);
-    builder
-        .http2()
-        .timer(TokioTimer::new())
-        .keep_alive_interval(KEEP_ALIVE_INTERVAL)
-        .max_header_list_size(MAX_READ_BYTES as u32)
-        .max_concurrent_streams(MAX_STREAMS)
-        .initial_stream_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(2 * WINDOW_BYTES);
-    let service = TowerToHyperService::new(Extension(connection).layer(routes));
-    builder.serve_connection(TokioIo::new(Explained::new(stream)), service).await
+) -> Result<(), BoxError> {
+    let mut first = Vec::with_capacity(http2::PREFACE.len());
+    while first.len() < http2::PREFACE.len() && http2::PREFACE.starts_with(&first) {
+        if stream.read_buf(&mut first).await? == 0 {
+            return Ok(());
+        }
+    }
+    let is_http2 = first.starts_with(http2::PREFACE);
+    let (reader, writer) = tokio::io::split(stream);
+    let stream = tokio::io::join(Cursor::new(first).chain(reader), writer);
+    if is_http2 {
+        http2::serve(stream, door, connection).await
+    } else {
+        serve_http1(stream, door, connection).await
+    }
+}
+
+async fn serve_http1(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    door: Arc<Door>,
+    connection: Arc<Connection>,
+) -> Result<(), BoxError> {
+    let answer = |request: hyper::Request<Incoming>| async {
+        let (head, body) = request.into_parts();
+        Ok::<_, Infallible>(match door.admit(&connection, &head) {
+            Ok(call) => door.answer(call, head, Body::new(body)).await,
+            Err(refusal) => *refusal,
+        })
+    };
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
+    builder.max_buf_size(MAX_READ_BYTES);
+    Ok(builder.serve_connection(TokioIo::new(Explained::new(stream)), service_fn(answer)).await?)
 }
 
 fn acceptor(files: &TlsFiles) -> Result<TlsAcceptor, BindError> {

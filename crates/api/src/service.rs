@@ -29,8 +29,6 @@ const FULL_HANDOVER_PAGE_BYTES: usize = 256 << 10;
 const LOG_RECORDS_PER_READ: usize = 16;
 /// About what a full page of blocks or of batches costs.
 const RAW_PAGE_READS: usize = 128;
-/// Twice an average transfer in hexadecimal, so that a client within its limit is never held back.
-const TEXT_BYTES_PER_OVERHEAD: usize = 2_048;
 /// An entry is in the log a moment before its proof is ready.
 const PROOF_WAIT: Duration = Duration::from_millis(20);
 /// A stream that has had nothing to give for this long ends, unless the log has nothing more.
@@ -162,11 +160,6 @@ impl Service {
         let page = read.await;
         self.call.settle_reads(full_price, page.as_ref().map_or(0, price));
         Ok(page?)
-    }
-
-    /// Charges overhead for text that must be decoded.
-    pub fn charge_bytes(&self, size_bytes: usize) {
-        self.call.charge_overhead(size_bytes.div_ceil(TEXT_BYTES_PER_OVERHEAD));
     }
 
     /// The log from `from` on. A page is read only when the client has taken

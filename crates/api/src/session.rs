@@ -19,8 +19,6 @@ use crate::{Backend, Caller};
 
 /// Keeps a message of answers under 1 MiB.
 const MAX_ANSWERS_PER_MESSAGE: usize = 768;
-/// So many bytes that were read in vain cost as much overhead as one refusal.
-const BYTES_PER_OVERHEAD: usize = 1_024;
 
 /// Where a backend puts the answers for one client. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -103,7 +101,7 @@ impl Session {
         is_sheddable: bool,
     ) -> Result<Vec<Answer>, CallError> {
         if submissions.len() > MAX_TRANSFERS_PER_REQUEST {
-            self.call.charge_overhead(submissions.len());
+            self.call.charge_overhead(MAX_TRANSFERS_PER_REQUEST as f64);
             return Err(CallError::TooLarge);
         }
         let mut refusals = Vec::new();
@@ -123,10 +121,7 @@ impl Session {
         let (granted, retry_after) = self.take_quota(&transfers);
         let over_limit = Refusal { reason: Reason::OverLimit, retry_after };
         refusals.extend(transfers.drain(granted..).map(|t| Answer::refused(t.id(), over_limit)));
-        let size_bytes: usize = submissions.iter().map(|bytes| bytes.as_ref().len()).sum();
-        let granted_bytes: usize = transfers.iter().map(|transfer| transfer.bytes().len()).sum();
-        let waste = refusals.len() + (size_bytes - granted_bytes) / BYTES_PER_OVERHEAD;
-        self.call.charge_overhead(waste.max(submissions.is_empty().into()));
+        self.call.charge_overhead(refusals.len().max(submissions.is_empty().into()) as f64);
         if granted > 0 {
             self.in_flight += granted;
             self.backend.submit(

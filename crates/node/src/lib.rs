@@ -20,6 +20,7 @@ mod error;
 mod evidence;
 mod history;
 mod hooks;
+mod logging;
 mod loss;
 mod mailboxes;
 mod memory;

@@ -1,46 +1,110 @@
 //! What a validator needs when it is a process of its own: logs, limits and signals.
 
-use std::env;
-use std::io::{self, IsTerminal};
 use std::os::unix::process::CommandExt;
-use std::process::Command;
+use std::process::{self, Command};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+use std::{env, io, panic, thread};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::EnvFilter;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::flag;
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
-use crate::{Hooks, LogConfig, LogFormat, Node, NodeConfig, NodeError};
+use crate::logging::Log;
+use crate::{Hooks, Node, NodeConfig, NodeError};
 
+/// How long a validator that has failed may take to say why. Nobody may be reading.
+const LAST_WORDS_TIMEOUT: Duration = Duration::from_secs(5);
 /// Clearing the unused parts of huge pages takes seconds of a small share of a machine.
 const MIN_CORES_FOR_HUGE_PAGES: f64 = 1.0;
 
 /// Runs a validator until SIGTERM or SIGINT, or until it fails. It blocks, and takes over the
 /// process's logging.
 pub fn run(config: &NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
-    start_logging(&config.log)?;
+    let log = Log::start(&config.log)?;
+    flush_before_abort(log.clone());
+    let ending = serve(config, hooks, &log);
+    log.flush();
+    ending.inspect_err(|_| end_soon(|| process::exit(1)))
+}
+
+fn serve(config: &NodeConfig, hooks: Hooks, log: &Log) -> Result<(), NodeError> {
     allow_many_files();
     allow_huge_pages(config.resources.planned_cores() >= MIN_CORES_FOR_HUGE_PAGES);
     let after_recovery = || {
         allow_huge_pages(false);
         // Until now a signal simply kills, so that it never has to wait.
-        Ok((signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?))
+        Signals::catch()
     };
-    let (node, (mut terminate, mut interrupt)) = Node::start_with(config, hooks, after_recovery)?;
+    let (node, mut signals) = Node::start_with(config, hooks, after_recovery)?;
     tell_supervisor();
     let ending = node.run_until(async {
+        signals.next().await;
+        tracing::info!("stopping");
+    });
+    let Err(NodeError::Restart) = ending else { return ending };
+    if signals.stop_catching() {
+        return Ok(());
+    }
+    tracing::info!(
+        "starting again, from a snapshot that peers vouch for or with a corrected clock"
+    );
+    log.flush();
+    Err(NodeError::System(start_again()))
+}
+
+/// SIGTERM and SIGINT.
+struct Signals {
+    streams: [Signal; 2],
+    has_come: Arc<AtomicBool>,
+    do_kill: Arc<AtomicBool>,
+}
+
+impl Signals {
+    fn catch() -> io::Result<Self> {
+        let [has_come, do_kill]: [Arc<AtomicBool>; 2] = Default::default();
+        let streams = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+        for signal in [SIGTERM, SIGINT] {
+            flag::register(signal, has_come.clone())?;
+            flag::register_conditional_default(signal, do_kill.clone())?;
+        }
+        Ok(Self { streams, has_come, do_kill })
+    }
+
+    async fn next(&mut self) {
+        let [terminate, interrupt] = &mut self.streams;
         tokio::select! {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
-        tracing::info!("stopping");
-    });
-    if let Err(NodeError::Restart) = ending {
-        tracing::info!(
-            "starting again, from a snapshot that peers vouch for or with a corrected clock"
-        );
-        return Err(NodeError::System(start_again()));
     }
-    ending
+
+    /// Lets the signals kill again, and says whether one has come. A new run would forget it.
+    fn stop_catching(self) -> bool {
+        self.do_kill.store(true, SeqCst);
+        self.has_come.load(SeqCst)
+    }
+}
+
+/// The lines before a panic explain it, and a log that is stuck must not keep the process alive.
+fn flush_before_abort(log: Arc<Log>) {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        if cfg!(panic = "abort") {
+            end_soon(process::abort);
+        }
+        log.flush();
+        report(panic);
+    }));
+}
+
+fn end_soon(end: fn() -> !) {
+    _ = thread::Builder::new().spawn(move || {
+        thread::sleep(LAST_WORDS_TIMEOUT);
+        end()
+    });
 }
 
 /// Lets `systemctl start` return, which would otherwise call a wrong setting a success. It does not
@@ -54,20 +118,13 @@ fn tell_supervisor() {
 /// Replaces this process with a new run of the same command, under the same process id, so that
 /// a supervisor notices nothing. It returns only if it fails.
 fn start_again() -> io::Error {
-    let exec = |program| Command::new(program).args(env::args_os().skip(1)).exec();
-    env::current_exe().map_or_else(|error| error, exec)
-}
-
-fn start_logging(config: &LogConfig) -> Result<(), NodeError> {
-    let filter = env::var(EnvFilter::DEFAULT_ENV).unwrap_or_else(|_| config.filter.clone());
-    let filter = EnvFilter::try_new(filter).map_err(|it| NodeError::LogFilter(it.to_string()))?;
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-    // This fails only if the embedding program has set up logging of its own, which then stays.
-    _ = match config.format {
-        LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).try_init(),
-        LogFormat::Json => logger.json().flatten_event(true).try_init(),
-    };
-    Ok(())
+    // If an upgrade has replaced the file, the path leads nowhere, but this version is still open.
+    let program = env::current_exe().ok().filter(|path| path.exists());
+    let mut arguments = env::args_os();
+    Command::new(program.unwrap_or_else(|| "/proc/self/exe".into()))
+        .arg0(arguments.next().unwrap_or_default())
+        .args(arguments)
+        .exec()
 }
 
 /// The usual soft limit of 1,024 is less than the peers and clients of a large committee need.
@@ -86,5 +143,35 @@ pub fn allow_huge_pages(is_allowed: bool) {
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(!is_allowed) {
         tracing::debug!(%error, is_allowed, "cannot decide about huge pages");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_signal_that_nobody_was_waiting_for_prevents_the_new_run() {
+        let signals = Signals::catch().unwrap();
+        signal_hook::low_level::raise(SIGTERM).unwrap();
+        assert!(signals.stop_catching());
+    }
+
+    /// It runs three times: as the test, under a name that it removes, and as the new run.
+    #[test]
+    fn a_program_whose_file_is_gone_starts_again() {
+        let program = env::current_exe().unwrap();
+        let Some(name) = env::var_os("NAME_TO_REMOVE") else {
+            let folder = tempfile::tempdir_in(program.parent().unwrap()).unwrap();
+            let name = folder.path().join("program");
+            std::fs::hard_link(program, &name).unwrap();
+            let mut command = Command::new(&name);
+            let run = command.arg("file_is_gone").env("NAME_TO_REMOVE", &name).output().unwrap();
+            let said = String::from_utf8_lossy(&run.stdout);
+            return assert!(said.contains(" 1 passed"), "{said}");
+        };
+        if std::fs::remove_file(name).is_ok() {
+            panic!("{}", start_again());
+        }
     }
 }

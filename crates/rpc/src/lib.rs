@@ -4,6 +4,7 @@
 //! Decoding checks shapes only. Signatures are for the client to check.
 
 mod answers;
+mod codec;
 mod convert;
 mod refusal;
 

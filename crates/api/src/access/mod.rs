@@ -3,10 +3,16 @@
 //! A client with a credential has a quota of its own, which nobody else can
 //! touch. A stranger has a small one for its address, and all strangers
 //! together share one more, so many addresses buy only so much.
+//!
+//! Work is charged in small pieces, and each piece waits until its sender owes nothing. So one
+//! stranger takes from the shared quota no faster than its own refills.
 
 mod bucket;
 mod caller;
-pub(crate) mod layer;
+mod door;
+mod holding;
+mod meter;
+mod pacing;
 mod quota;
 
 use std::collections::HashMap;
@@ -18,19 +24,32 @@ use parking_lot::{Mutex, MutexGuard};
 use sha2::{Digest, Sha256};
 
 pub use self::caller::Caller;
+pub(crate) use self::door::Door;
+pub(crate) use self::holding::Holding;
 use self::quota::Quota;
 use crate::error::CallError;
 use crate::{ApiConfig, ClientId, Limits};
 
-/// All strangers together may use what this many of them may use alone.
-const STRANGERS_AT_FULL_SPEED: u32 = 8;
 const CALL_WAIT: Duration = Duration::from_millis(200);
 /// How many reads may run at once: for each credential, for each stranger, and for all strangers.
 const CREDENTIAL_READ_THREADS: usize = 4;
 const STRANGER_READ_THREADS: usize = 2;
-const ALL_STRANGERS_READ_THREADS: usize = 4;
+const ALL_STRANGERS_READ_THREADS: usize = 8 * STRANGER_READ_THREADS;
 /// A TLS handshake costs about as much CPU as this many refused submissions.
-const CONNECTION_OVERHEAD: usize = 50;
+const CONNECTION_UNITS: f64 = 50.0;
+/// A connection that would wait longer for its turn is closed, so that a flood leaves no queue.
+const MAX_CONNECTION_WAIT: Duration = Duration::from_secs(5);
+/// Twice an average transfer in hexadecimal, so that a client within its limit is never held back.
+const BYTES_PER_UNIT: usize = 2_048;
+/// Taking a piece costs as much as so many of its bytes, however few it has.
+const MIN_PIECE_BYTES: usize = 128;
+/// The longest that one stranger waits for what the others have done.
+const MAX_SHARED_DEBT: Duration = Duration::from_secs(2);
+
+/// The price of reading or decoding one piece of a request.
+pub(crate) fn units_for_bytes(size_bytes: usize) -> f64 {
+    size_bytes.max(MIN_PIECE_BYTES) as f64 / BYTES_PER_UNIT as f64
+}
 
 /// Hands out accounts.
 #[derive(Debug)]
@@ -45,8 +64,8 @@ pub(crate) struct Gate {
 impl Gate {
     pub fn new(config: &ApiConfig) -> Self {
         let stranger_limits = config.anonymous_limits();
-        let together = stranger_limits.times(STRANGERS_AT_FULL_SPEED);
-        let all_strangers = Quota::new(together, ALL_STRANGERS_READ_THREADS, Instant::now());
+        let together = stranger_limits.of_all_strangers();
+        let all_strangers = Quota::new(together, ALL_STRANGERS_READ_THREADS, Some(MAX_SHARED_DEBT));
         let credentials = config.clients.iter().map(|client| {
             (client.token_sha256, Account::new(&client.token_sha256, client.limits, None))
         });
@@ -101,7 +120,7 @@ impl Account {
         let id = ClientId(u64::from_le_bytes([a, b, c, d, e, f, g, h]));
         let threads =
             if shared.is_some() { STRANGER_READ_THREADS } else { CREDENTIAL_READ_THREADS };
-        let own = Mutex::new(Quota::new(limits, threads, Instant::now()));
+        let own = Mutex::new(Quota::new(limits, threads, None));
         Arc::new(Self { id, limits, own, shared })
     }
 
@@ -110,14 +129,34 @@ impl Account {
         std::iter::once(&self.own).chain(self.shared.as_deref()).map(Mutex::lock).collect()
     }
 
-    /// Waits until this address may open another connection. Other strangers have no say in it,
-    /// because the caller may yet show a credential.
-    pub async fn pay_for_connection(&self) {
-        let debt = || self.own.lock().overhead_debt(Instant::now());
-        while let Some(wait) = debt() {
-            tokio::time::sleep(wait).await;
-        }
-        self.own.lock().overhead.take(CONNECTION_OVERHEAD);
+    /// Waits until this address may open another connection, and says whether it has had its turn.
+    /// Other strangers have no say in it, because the caller may yet show a credential.
+    pub async fn pay_for_connection(&self) -> bool {
+        let debt = {
+            let (now, meter) = (Instant::now(), &mut self.own.lock().connections);
+            let debt = meter.debt(now);
+            if debt > MAX_CONNECTION_WAIT {
+                return false;
+            }
+            meter.charge(CONNECTION_UNITS, now);
+            debt
+        };
+        wait(debt).await;
+        true
+    }
+
+    pub fn charge_input(&self, units: f64) {
+        let now = Instant::now();
+        self.quotas().iter_mut().for_each(|quota| quota.input.charge(units, now));
+    }
+
+    pub fn input_debt(&self) -> Duration {
+        let now = Instant::now();
+        self.quotas().iter().map(|quota| quota.input.debt(now)).max().unwrap_or_default()
+    }
+
+    pub fn own_input_debt(&self) -> Duration {
+        self.own.lock().input.debt(Instant::now())
     }
 
     /// Pays for reads, going into debt if they cost more than what is left.
@@ -195,24 +234,39 @@ impl Call {
     }
 
     /// Overhead is never refused. Instead, [`Self::overhead_paid`] holds the next request back.
-    pub fn charge_overhead(&self, count: usize) {
+    pub fn charge_overhead(&self, units: f64) {
         let now = Instant::now();
-        for quota in &mut self.account.quotas() {
-            // An idle bucket is filled first, or its idle time would pay for more than a burst.
-            quota.overhead.available(now);
-            quota.overhead.take(count);
+        self.account.quotas().iter_mut().for_each(|quota| quota.overhead.charge(units, now));
+    }
+
+    /// Resolves once the client owes no overhead. For the other strangers it waits only once, so
+    /// that they cannot keep it waiting.
+    pub async fn overhead_paid(&self) {
+        let debt_of = |quota: &Mutex<Quota>| quota.lock().overhead.debt(Instant::now());
+        wait(self.account.shared.as_deref().map(debt_of).unwrap_or_default()).await;
+        while let debt = debt_of(&self.account.own)
+            && !debt.is_zero()
+        {
+            wait(debt).await;
         }
     }
 
-    /// Resolves once the client owes no overhead.
-    pub async fn overhead_paid(&self) {
-        let debt = || {
-            let now = Instant::now();
-            self.account.quotas().iter_mut().filter_map(|quota| quota.overhead_debt(now)).max()
-        };
-        while let Some(wait) = debt() {
-            tokio::time::sleep(wait).await;
-        }
+    /// Counts memory against the client, unless it ties up too much already.
+    pub fn hold(&self, size_bytes: usize) -> Result<Holding, CallError> {
+        let mut holding = self.hold_nothing();
+        holding.grow_to(size_bytes).map(|()| holding)
+    }
+
+    /// A holding that can grow.
+    pub fn hold_nothing(&self) -> Holding {
+        Holding::empty(self.account.clone())
+    }
+}
+
+/// Even a sleep of no time lasts until the timer's next tick.
+async fn wait(debt: Duration) {
+    if !debt.is_zero() {
+        tokio::time::sleep(debt).await;
     }
 }
 
@@ -276,6 +330,25 @@ mod tests {
         assert!(gate.credential(b"guess").is_none());
         let credential = gate.credential(b"secret").unwrap().begin_call().unwrap();
         assert_eq!(credential.take_transfers(&[1; 10]).0, 10);
+    }
+
+    #[tokio::test]
+    async fn strangers_whose_reads_hang_hold_up_no_other_until_they_have_eight_addresses() {
+        let (gate, hang) = (gate(), Arc::new(tokio::sync::RwLock::new(())));
+        let hanging = hang.write().await;
+        let callers: Vec<_> = (0..7).map(|host| Caller(stranger(&gate, host, 1))).collect();
+        let reads = callers.iter().cycle().take(28).map(|caller| {
+            let hang = hang.clone();
+            caller.read(move || drop(hang.blocking_read()))
+        });
+        let eighth = Caller(stranger(&gate, 7, 1));
+        let read = tokio::time::timeout(Duration::from_secs(10), eighth.read(|| ()));
+        tokio::select! {
+            biased;
+            _ = futures_util::future::join_all(reads) => unreachable!("they hang"),
+            outcome = read => assert_eq!(outcome, Ok(Ok(()))),
+        }
+        drop(hanging);
     }
 
     #[test]

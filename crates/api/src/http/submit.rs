@@ -1,13 +1,16 @@
 //! `POST /v1/transfers`.
 
+use std::fmt;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::{Extension, Json};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
-use serde::{Deserialize, Serialize};
+use serde::de::{IgnoredAny, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 use tidewater_rpc::{MAX_REQUEST_BYTES, MAX_TRANSFERS_PER_REQUEST};
+use tonic::Code;
 use utoipa::ToSchema;
 
 use super::answer_sheet::AnswerSheet;
@@ -27,6 +30,7 @@ const ADMISSION_WAIT: Duration = Duration::from_secs(2);
 #[serde(deny_unknown_fields)]
 pub(super) struct Submission {
     /// Signed transfers in hexadecimal: at most 1,024, and 1 MiB of bytes in all.
+    #[serde(deserialize_with = "one_too_many_at_most")]
     transfers: Vec<String>,
     /// How long to wait for receipts: 10,000 by default, and at most 60,000.
     /// With 0, each transfer is `pending` as soon as it has been taken.
@@ -54,7 +58,7 @@ pub(super) async fn submit(
     Extension(service): Extension<Service>,
     body: Body,
 ) -> Result<Json<Answers>, CallError> {
-    let (transfers, wait_ms) = read(&receive(&service, body).await?)?;
+    let (transfers, wait_ms) = read(&receive(body).await?)?;
     let mut session = service.session(wait_ms > 0);
     let mut sheet = AnswerSheet::new(&transfers);
     sheet.note(session.submit(&transfers, false)?);
@@ -69,20 +73,26 @@ pub(super) async fn submit(
 
 /// An oversized body is read to its end and thrown away. Hanging up on a client
 /// that is still sending resets the connection, and it never sees the error.
-async fn receive(service: &Service, body: Body) -> Result<Vec<u8>, CallError> {
+async fn receive(body: Body) -> Result<Vec<u8>, CallError> {
     let (mut chunks, mut kept, mut size) = (body.into_data_stream(), Vec::new(), 0);
-    let broken = |error: axum::Error| CallError::Malformed(error.to_string());
     while size <= MAX_DISCARDED_BYTES
-        && let Some(chunk) = chunks.try_next().await.map_err(broken)?
+        && let Some(chunk) = chunks.try_next().await.map_err(why_broken)?
     {
         size += chunk.len();
-        // Charged as it arrives, because the body may turn out to be junk or never end.
-        service.charge_bytes(chunk.len());
         if size <= MAX_BODY_BYTES {
             kept.extend_from_slice(&chunk);
         }
     }
     if size <= MAX_BODY_BYTES { Ok(kept) } else { Err(CallError::TooLarge) }
+}
+
+/// A body also breaks off if its client ties up too much memory.
+fn why_broken(error: axum::Error) -> CallError {
+    match tonic::Status::try_from_error(error.into_inner()) {
+        Ok(status) if status.code() == Code::ResourceExhausted => CallError::HOLDS_TOO_MUCH,
+        Ok(status) => CallError::Malformed(status.message().into()),
+        Err(error) => CallError::Malformed(error.to_string()),
+    }
 }
 
 fn read(body: &[u8]) -> Result<(Vec<Bytes>, u64), CallError> {
@@ -95,4 +105,31 @@ fn read(body: &[u8]) -> Result<(Vec<Bytes>, u64), CallError> {
     let decode = |text: &String| hex::decode(text).unwrap_or_default().into();
     let wait_ms = wait_ms.unwrap_or(DEFAULT_WAIT_MS).min(LONGEST_WAIT_MS);
     Ok((transfers.iter().map(decode).collect(), wait_ms))
+}
+
+/// Keeps just enough of a list to tell that it is too long.
+fn one_too_many_at_most<'de, D: Deserializer<'de>>(list: D) -> Result<Vec<String>, D::Error> {
+    struct Texts;
+
+    impl<'de> Visitor<'de> for Texts {
+        type Value = Vec<String>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            formatter.write_str("a sequence")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Vec<String>, A::Error> {
+            let mut texts = Vec::new();
+            while let Some(text) = list.next_element()? {
+                texts.push(text);
+                if texts.len() > MAX_TRANSFERS_PER_REQUEST {
+                    while list.next_element::<IgnoredAny>()?.is_some() {}
+                    break;
+                }
+            }
+            Ok(texts)
+        }
+    }
+
+    list.deserialize_seq(Texts)
 }

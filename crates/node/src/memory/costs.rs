@@ -31,10 +31,10 @@ const HONEST_FRAME_BYTES: [u64; 3] = [MIB / 2, MIB, 2 * MIB];
 /// A small transfer's bookkeeping is about as large as the transfer.
 const PER_TRANSFER_FACTOR: u64 = 2;
 const WAITER_BYTES: u64 = 100;
-const CONNECTION_BYTES: u64 = 128 << 10;
-/// All strangers together have 128 calls. One that stops reading holds its window, one request
-/// and one answer.
-const STRANGERS_BYTES: u64 = 128 * 4 * MIB;
+/// Its buffers, a request's head, and the refusals of all its streams, which it need not take.
+const CONNECTION_BYTES: u64 = 512 << 10;
+/// Four threads each hold a request, what it decodes to, and the frames that have just arrived.
+const DECODING_BYTES: u64 = 4 * 32 * MIB;
 
 pub(super) fn by_part(
     sizes: &Sizes,
@@ -49,7 +49,7 @@ pub(super) fn by_part(
         ("recent_transfers", recent_transfers_bytes(configuration)),
         ("batches", batches_bytes(sizes, configuration)),
         ("peers", peers_bytes(sizes, configuration)),
-        ("clients", clients_bytes(sizes)),
+        ("clients", clients_bytes(sizes, config)),
         ("archive", archive_bytes(config)),
     ]
 }
@@ -95,9 +95,10 @@ fn archive_bytes(config: &NodeConfig) -> u64 {
         * (u64::from(config.archive.segment_kib) << 10)
 }
 
-fn clients_bytes(sizes: &Sizes) -> u64 {
+fn clients_bytes(sizes: &Sizes, config: &NodeConfig) -> u64 {
     PER_TRANSFER_FACTOR * sizes.admission.queue_bytes as u64
         + WAITER_BYTES * sizes.admission.waiting_transfers as u64
         + CONNECTION_BYTES * sizes.client_connections as u64
-        + STRANGERS_BYTES
+        + DECODING_BYTES
+        + config.api.most_held_bytes()
 }

@@ -1,0 +1,132 @@
+//! What every request passes first, gRPC and HTTP alike.
+//!
+//! A request's bytes are paid for before anything decodes them, and count as its sender's memory.
+//! So does its answer, until the last byte has left.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::{Body, Bytes};
+use axum::extract::Request;
+use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use futures_util::TryStreamExt;
+use http_body_util::{BodyStream, StreamBody};
+use hyper::body::{Body as _, Frame};
+use tower::ServiceExt;
+
+use super::pacing::paced;
+use super::{Call, Gate, Holding};
+use crate::connections::Connection;
+use crate::error::CallError;
+use crate::service::Service;
+use crate::{Backend, grpc, http, oversized};
+
+/// What the queues and the allocator take for each piece of an answer, beside its bytes.
+const PIECE_BYTES: usize = 512;
+
+pub(crate) struct Door {
+    pub gate: Gate,
+    backend: Arc<dyn Backend>,
+    routes: Router,
+}
+
+impl Door {
+    pub fn new(gate: Gate, backend: Arc<dyn Backend>) -> Self {
+        Self { gate, backend, routes: http::routes().merge(grpc::routes()) }
+    }
+
+    /// Begins the call, or gives the answer that turns it away. Either way the connection pays.
+    pub fn admit(&self, connection: &Connection, head: &Parts) -> Result<Arc<Call>, Box<Response>> {
+        let call = self.begin_call(connection, head);
+        connection.charge_request();
+        call.map_err(|error| match is_grpc(head) {
+            true => Box::new(tonic::Status::from(error).into_http()),
+            false => Box::new(error.into_response()),
+        })
+    }
+
+    fn begin_call(&self, connection: &Connection, head: &Parts) -> Result<Arc<Call>, CallError> {
+        oversized::check(head)?;
+        let Some(header) = head.headers.get(AUTHORIZATION) else {
+            return connection.stranger.clone().begin_call();
+        };
+        let token = header.as_bytes().strip_prefix(b"Bearer ");
+        let account = token.and_then(|token| self.gate.credential(token));
+        let account = account.ok_or(CallError::UnknownCredential)?;
+        connection.note_credential(&account);
+        account.begin_call()
+    }
+
+    pub async fn answer(&self, call: Arc<Call>, mut head: Parts, body: Body) -> Response {
+        call.overhead_paid().await;
+        call.charge_overhead(1.0);
+        head.extensions.insert(Service::new(self.backend.clone(), call.clone()));
+        let body = paced(body, call.clone(), grpc::is_routed_here(head.uri.path()));
+        let request = Request::from_parts(head, body);
+        let Ok(response) = self.routes.clone().oneshot(request).await;
+        response.map(|body| counted(body, call))
+    }
+}
+
+fn is_grpc(head: &Parts) -> bool {
+    let content_type = head.headers.get(CONTENT_TYPE);
+    content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"))
+}
+
+/// Keeps the call open until its last byte has left our buffers, and breaks it off if its client
+/// has left too much untaken.
+fn counted(body: Body, call: Arc<Call>) -> Body {
+    let count = move |frame: Frame<Bytes>| {
+        let bytes = match frame.into_data() {
+            Ok(bytes) => bytes,
+            Err(trailers) => return Ok(trailers),
+        };
+        let holding = call.hold(bytes.len() + PIECE_BYTES).map_err(axum::Error::new)?;
+        let unsent = Unsent { bytes, _holding: holding, _call: call.clone() };
+        Ok(Frame::data(Bytes::from_owner(unsent)))
+    };
+    // An answer without a body must end with its head, as gRPC's errors do.
+    if body.is_end_stream() {
+        return body;
+    }
+    let frames = BodyStream::new(body).and_then(move |frame| std::future::ready(count(frame)));
+    Body::new(StreamBody::new(frames))
+}
+
+struct Unsent {
+    bytes: Bytes,
+    _holding: Holding,
+    _call: Arc<Call>,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::{FutureExt, StreamExt};
+
+    use super::*;
+    use crate::{ApiConfig, Limits};
+
+    #[test]
+    fn untaken_answers_count_against_one_limit_over_all_of_a_clients_calls() {
+        let gate =
+            Gate::new(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
+        let answer_to = |host: u8| {
+            let call = gate.stranger(([10, 0, 0, host], 1).into()).begin_call().unwrap();
+            let mut pieces = counted(Body::from(vec![0; 5 << 20]), call).into_data_stream();
+            pieces.next().now_or_never().flatten().unwrap().ok()
+        };
+        let untaken: Vec<_> = (0..16).filter_map(|_| answer_to(1)).collect();
+        assert_eq!(untaken.len(), Limits::STRANGER.held_bytes() / (5 << 20));
+        assert!(answer_to(2).is_some(), "another address has room of its own");
+        drop(untaken);
+        assert!(answer_to(1).is_some());
+    }
+}
