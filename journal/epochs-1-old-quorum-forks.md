@@ -21,6 +21,8 @@ but a power loss followed by a restore would slip through.
 **A trap.** A quorum of others can still answer in an epoch that has ended, because they go on ordering until they hold the handover. So a lost mark is replaced only
 once a block from above the fence has been *executed*.
 
+**A bug in the first fix.** The mark did not name its network, so keys that founded a second one were taken to have forgotten. An old test showed that. The mark now lists the networks in which it has signed.
+
 **Tests.** `lab/simulator/tests/forgetting.rs` runs the attack with kept and lost marks, and with a sleeper. `forgetting.rs` in ordering's scripts and in the node's tests
 has each rule and each state of `/ready`. The simulator now checks of *every* honest validator that its timeouts hide no commit vote; it used to excuse those that had lost a disk.
 The model has `traitor-and-wipe` and `traitor-and-lost-mark`, and four new flaws. There are three new planted bugs.

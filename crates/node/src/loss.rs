@@ -7,7 +7,7 @@ use tidewater_storage::Folder;
 use tidewater_validator::Mark;
 
 use crate::node::open_store;
-use crate::setup::{Identity, MarkFile};
+use crate::setup::Identity;
 use crate::{NodeConfig, NodeError};
 
 /// Lets a stopped validator sign again from whatever its data folder holds, although it may have
@@ -18,7 +18,7 @@ use crate::{NodeConfig, NodeError};
 pub fn accept_loss(config: &NodeConfig, newest: Digest) -> Result<Epoch, NodeError> {
     let (identity, _) = Identity::read(config)?;
     let store = open_store(Arc::new(Folder::open(&config.data)?), &identity, config, 0)?;
-    let mark = MarkFile::open(&config.mark_path(), identity.keyring.first())?;
+    let mark = identity.open_mark(config)?;
     let (epoch, founders) = (store.epoch(), &identity.founders);
     let held = store.handovers().last().map(|it| it.statement.hash(founders.network()));
     let held = held.unwrap_or(founders.genesis_hash());
@@ -28,6 +28,6 @@ pub fn accept_loss(config: &NodeConfig, newest: Digest) -> Result<Epoch, NodeErr
     if held != newest {
         return Err(NodeError::OtherHandover(epoch, held));
     }
-    mark.reset(Mark::entering(epoch))?;
+    mark.set(Mark::entering(epoch))?;
     Ok(epoch)
 }

@@ -24,7 +24,7 @@ use crate::parts::Parts;
 use crate::ports::Ports;
 use crate::queries::{Progress, Queries};
 use crate::roster::Rosters;
-use crate::setup::{Identity, MarkFile, store_trusted_handovers};
+use crate::setup::{Identity, store_trusted_handovers};
 use crate::threads::{self, Core, Decoder, Machines, Priority, ThreadGroup};
 use crate::{Date, Hooks, MemoryPlan, NodeConfig, NodeError, admin};
 
@@ -67,7 +67,7 @@ impl Node {
         let ports = runtime.block_on(Ports::bind(config, &memory.sizes))?;
 
         let store = open_store(disk.clone(), &identity, config, memory.sizes.cache_bytes)?;
-        let mark = Arc::new(MarkFile::open(&config.mark_path(), identity.keyring.first())?);
+        let mark = Arc::new(identity.open_mark(config)?);
         let snapshot_interval_bytes = u64::from(config.snapshots.interval_mb.get()) * 1_000_000;
         let settings = tidewater_replica::Config { snapshot_interval_bytes };
         let Replica { restored, votes, writer, executor, reader, keeper } =

@@ -7,7 +7,7 @@ use tidewater_protocol::{Committee, Epochs, Genesis, OpeningBalances, Signer, Va
 
 use super::files::{FileError, InFile, parse_file};
 use super::keyring::Keyring;
-use super::{NodeConfig, ValidatorKeys};
+use super::{MarkFile, NodeConfig, ValidatorKeys};
 
 /// Genesis and this validator's keys, which last through every epoch.
 pub(crate) struct Identity {
@@ -53,6 +53,10 @@ impl Identity {
         let path = &config.opening_balances;
         let opening = OpeningBalances::load(fs::read(path).in_file(path)?.into(), &genesis);
         Ok((Self { genesis, founders, keyring }, opening.in_file(path)?))
+    }
+
+    pub(crate) fn open_mark(&self, config: &NodeConfig) -> Result<MarkFile, FileError> {
+        MarkFile::open(&config.mark_path(), self.keyring.first(), self.founders.network())
     }
 
     /// Under the keys that the newest committee names, or else as a follower with the latest keys.

@@ -9,7 +9,6 @@ use tidewater_protocol::{
     Applicant, Configuration, Digest, LinkKey, Member, NetworkId, ValidatorIndex, ValidatorKey,
     WalletKey,
 };
-use tidewater_validator::Mark;
 
 use super::files::{FileError, InFile, parse_file, write_secret};
 use super::mark::{self, MarkFile};
@@ -79,7 +78,7 @@ impl ValidatorKeys {
         if self.is_successor() {
             return Ok(());
         }
-        MarkFile::open(&mark::beside(path), self)?.reset(Mark::default())
+        MarkFile::create(&mark::beside(path), self)
     }
 
     /// The key that signs votes, batches and results.

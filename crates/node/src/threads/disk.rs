@@ -31,7 +31,7 @@ pub(crate) fn persist_votes(parts: &Parts, mut writer: VoteWriter) -> Result<(),
         newest = records.last().cloned().unwrap_or(newest);
         let sync = || -> Result<_, Stop> {
             let Some(sequence) = writer.persist(records)? else { return Ok(None) };
-            mark.raise(mark.get().after(&newest)).map_err(|error| Stop::Failed(error.into()))?;
+            mark.set(mark.get().after(&newest)).map_err(|error| Stop::Failed(error.into()))?;
             Ok(Some(sequence))
         };
         if let Some(sequence) = metrics.time_work("sync-votes", queued, sync)? {
