@@ -10,7 +10,11 @@
 - Nobody times out on its own judgement any more. A late leader, a failed election, the leader's own timeout and a proof of equivocation all lead only to a complaint.
   A validator joins in when f+1 complain, and times out when a quorum does, as in Bracha's broadcast. If one honest validator times out, all will.
 
-The second alone would not do, because f liars and one hasty validator are f+1. So the attack now complains too.
+The second alone would not do, because f liars and one hasty validator are f+1. So the attack now complains too. For the same reason we looked for other ways to make one validator hasty, and closed three:
+
+- The winner's time for a certificate also ran from the early vote (`l5_nor_does_it_hold_a_certificate_against_the_winner_meanwhile`).
+- A deposed leader sends no candidate, so liars could have it begin the election alone (`l5_a_deposed_leader_does_not_begin_the_election_alone`).
+- A failed candidate with a hidden QC could be the next parent, which voters had no time to fetch (`l7_a_candidate_that_f_plus_one_have_voted_for_is_fetched_before_the_next_election`).
 
 **Tests.** `l5_a_validator_that_votes_early_waits_for_the_others`, `l4_nothing_that_is_shown_to_one_validator_makes_it_time_out_alone`, and `leaders-hurry-one`. All failed before.
 `l4_a_leader_that_makes_one_voter_time_out_alone_earns_no_long_timeout` asked for a leader to be deposed after a trick that no longer works.

@@ -67,6 +67,11 @@ impl View {
         self.election_began_at.is_some() && self.sync_info().committed_rank().round < self.round
     }
 
+    /// When the slowest honest voter will vote, give or take a message's way, if the round is an election.
+    pub fn window_closes_at(&self) -> Option<Timestamp> {
+        Some(self.election_began_at? + self.timing.election_window())
+    }
+
     /// Whether this validator has given up a round and seen no later block become final.
     pub fn is_recovering(&self) -> bool {
         self.sync_info().committed_rank().round <= self.safety.rules().given_up()

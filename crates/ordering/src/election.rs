@@ -75,6 +75,17 @@ impl Election {
         blocks.find(|block| block.digest() == wanted.digest)
     }
 
+    /// L7: gets hold of any candidate that f+1 have voted for. Liars could make its QC in private,
+    /// and show that only when voters have no time left to fetch the next candidates' parent.
+    pub fn keep_backed(&self, votes: &VoteCollector, blocks: &mut BlockStore, view: &View) {
+        for (backed, voters) in votes.backed_in_round(view) {
+            match self.block(&backed) {
+                Some(candidate) => blocks.insert(candidate),
+                None => blocks.want((backed.height, backed.digest), voters, view),
+            }
+        }
+    }
+
     /// Proposes this validator's candidate, once. One that lacks blocks could not go on to lead.
     pub fn stand(
         &mut self,
@@ -137,9 +148,7 @@ impl Election {
         let best = self.candidates.values().next();
         self.entered.len() == size
             || best.is_some_and(|best| 2 * votes.support(&best.block.vote()) > size)
-            || view
-                .election_began_at
-                .is_some_and(|at| out.is_due(at + view.timing.election_window()))
+            || view.window_closes_at().is_some_and(|at| out.is_due(at))
     }
 
     pub fn on_checked(&mut self, favourite: Option<Verified<Proposal>>) {

@@ -36,6 +36,8 @@ pub(crate) struct Findings<'a> {
     pub has_followed: bool,
     /// Whether it has found a block invalid that others have voted for.
     pub has_seen_invalid_block: bool,
+    /// Whether its own clock keeps it from voting for the next block.
+    pub is_clock_behind: bool,
 }
 
 /// Watches the rounds from one election to the next.
@@ -228,7 +230,7 @@ impl LeaderWatch {
     /// When a candidate should have its QC, or with that, should be final.
     fn election_deadline(&self, findings: Findings<'_>, view: &View) -> Timestamp {
         let timeout = view.timing.leader_timeout();
-        let closes_at = view.election_began_at.unwrap_or(view.now) + view.timing.election_window();
+        let closes_at = view.window_closes_at().unwrap_or(view.now);
         // Liars can make one validator vote before its window ends. The others will not have.
         let voted_at = self.oldest_vote_at().unwrap_or(closes_at).max(closes_at);
         // A split vote shows early, so the QC gets less time than the commit.
@@ -323,9 +325,12 @@ fn overdue_certificate<'a>(
         return Some(owed);
     }
     // A candidate can propose nothing more until its slowest voter has voted.
-    if view.is_electing() && is_worth_waiting_for(findings, view) {
+    if view.is_electing() {
         return None;
     }
     let (since, certificate) = pool.longest_waiting(view)?;
-    out.is_due(since + timeout).then_some(certificate)
+    // An honest leader dates a block up to this far ahead, and a slow clock must wait that out.
+    let dated_ahead = view.committee.parameters().max_clock_skew() / 2;
+    let allowance = if findings.is_clock_behind { dated_ahead } else { Duration::ZERO };
+    out.is_due(since + timeout + allowance).then_some(certificate)
 }

@@ -5,6 +5,7 @@
 //! costs everyone an election, while a badly placed one costs little. So after failures leaders
 //! stay longer.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidewater_protocol::{Committee, Timestamp, ValidatorIndex};
@@ -13,10 +14,12 @@ use crate::context::View;
 
 /// A badly placed leader stays this long, so that noisy measurements cannot keep the lead moving.
 pub(crate) const MIN_TENURE: Duration = Duration::from_secs(2);
-/// An election's winner stays this long if one leader has failed recently, and if more have.
-const STAY_AFTER_ONE_FAILURE: Duration = Duration::from_secs(32);
-const STAY_AFTER_MORE_FAILURES: Duration = Duration::from_secs(128);
-/// How long failures are remembered.
+/// How long an election's winner stays, by the number of leaders deposed in the last day. Each time
+/// that liars get the lead they have a small chance to break P6, so they must not get it often.
+const STAYS: [Duration; 5] =
+    [MIN_TENURE, Duration::from_secs(32), Duration::from_secs(128), Duration::from_hours(1), DAY];
+const DAY: Duration = Duration::from_hours(24);
+/// How long a leader that has failed is not chosen as a successor.
 const MEMORY: Duration = Duration::from_secs(600);
 /// Claims that differ by less than this are as good as equal.
 const TOLERANCE: Duration = Duration::from_millis(15);
@@ -27,8 +30,8 @@ pub(crate) type Contender = (ValidatorIndex, Duration);
 #[derive(Debug)]
 pub(crate) struct Succession {
     failed_at: Vec<Option<Timestamp>>,
-    /// The last leader to fail, and when.
-    last_deposed: Option<(ValidatorIndex, Timestamp)>,
+    /// The last few leaders to be deposed, newest first, and when.
+    deposed: VecDeque<(ValidatorIndex, Timestamp)>,
     /// When the present leader took the lead, and whether by an election.
     leading_since: Timestamp,
     was_elected: bool,
@@ -37,19 +40,28 @@ pub(crate) struct Succession {
 impl Succession {
     pub fn new(committee: &Committee, now: Timestamp) -> Self {
         let failed_at = vec![None; committee.size()];
-        Self { failed_at, last_deposed: None, leading_since: now, was_elected: true }
+        Self { failed_at, deposed: VecDeque::new(), leading_since: now, was_elected: true }
     }
 
     pub fn on_lead_passed(&mut self, now: Timestamp) {
         (self.leading_since, self.was_elected) = (now, false);
     }
 
-    /// A round timed out, and `blamed` led it.
-    pub fn on_election(&mut self, blamed: Option<ValidatorIndex>, now: Timestamp) {
+    /// A round timed out, and `blamed` led it. An election that fails belongs to a recovery that has
+    /// been counted already.
+    pub fn on_election(
+        &mut self,
+        blamed: Option<ValidatorIndex>,
+        was_electing: bool,
+        now: Timestamp,
+    ) {
         (self.leading_since, self.was_elected) = (now, true);
         if let Some(leader) = blamed {
             self.failed_at[leader.as_usize()] = Some(now);
-            self.last_deposed = Some((leader, now));
+            if !was_electing {
+                self.deposed.truncate(STAYS.len() - 1);
+                self.deposed.push_front((leader, now));
+            }
         }
     }
 
@@ -80,16 +92,10 @@ impl Succession {
         if !self.was_elected {
             return view.timing.config().tenure.min(MIN_TENURE);
         }
-        let has_died = |validator| {
-            let is_it = |(it, then)| it == validator && !view.peers.has_answered_since(it, then);
-            self.last_deposed.is_some_and(is_it)
-        };
-        let failed = view.committee.members().filter(|&it| self.has_failed(it, view.now));
-        match failed.filter(|&it| !has_died(it)).count() {
-            0 => MIN_TENURE,
-            1 => STAY_AFTER_ONE_FAILURE,
-            _ => STAY_AFTER_MORE_FAILURES,
-        }
+        let has_died = |&(it, then): &_| !view.peers.has_answered_since(it, then);
+        let deposed = self.deposed.iter().skip(self.deposed.front().is_some_and(has_died).into());
+        let count = deposed.filter(|&&(_, then)| view.now.since(then) < DAY).count();
+        STAYS[count.min(STAYS.len() - 1)]
     }
 
     fn has_failed(&self, validator: ValidatorIndex, now: Timestamp) -> bool {

@@ -53,7 +53,7 @@ impl Ordering {
 
     /// L1: brings the round and its leader into line with the certificates.
     fn enter_round(&mut self) {
-        let sync_info = self.view.sync_info();
+        let (sync_info, was_electing) = (self.view.sync_info(), self.view.is_electing());
         let (round, has_failed) = (sync_info.round(), sync_info.timed_out.is_some());
         let leader = (!has_failed).then(|| self.view.safety.certified().next_proposer);
         let old_round = std::mem::replace(&mut self.view.round, round);
@@ -68,7 +68,8 @@ impl Ordering {
         if has_failed && self.election.is_none() {
             let was_watching = self.view.safety.fence().is_some_and(|fence| old_round > fence);
             self.failed_rounds += u64::from(was_watching);
-            self.start_election(old_leader.filter(|_| was_watching && round == old_round.next()));
+            let blamed = old_leader.filter(|_| was_watching && round == old_round.next());
+            self.start_election(blamed, was_electing);
         }
     }
 
@@ -83,14 +84,18 @@ impl Ordering {
         self.votes.forget_settled(view);
     }
 
-    fn start_election(&mut self, blamed: Option<ValidatorIndex>) {
+    fn start_election(&mut self, blamed: Option<ValidatorIndex>, was_electing: bool) {
         let view = &mut self.view;
         let last_committed = view.sync_info().committed_rank().round;
         view.timing.set_rounds_without_commit(view.round.0.saturating_sub(last_committed.0));
         view.election_began_at = Some(view.now);
-        self.succession.on_election(blamed, view.now);
+        self.succession.on_election(blamed, was_electing, view.now);
         self.pool.on_election();
         self.watch.on_election(view.safety.certified().draw_in(view.round), view);
+        // Liars may have completed the TC for us alone, and our candidate may not be there to show it.
+        if blamed == Some(view.me) {
+            self.out.send(Recipients::All, Message::SyncInfo(view.sync_info().clone()));
+        }
         // L5: the leader that has failed sits out this one election. Validators can differ on who
         // that is, and a longer bar would split every vote for as long as it lasted.
         self.election = Some(Election::new(blamed.filter(|_| view.committee.max_faulty() > 0)));
@@ -126,11 +131,12 @@ impl Ordering {
     /// L5: stands as a candidate, and votes for the best one.
     fn elect(&mut self) {
         let (view, out) = (&self.view, &mut self.out);
-        let is_undecided = view.leader.is_none() && view.vote_in_round().is_none();
-        let Some(election) = self.election.as_mut().filter(|_| is_undecided && view.takes_part())
-        else {
+        let Some(election) = self.election.as_mut().filter(|_| view.leader.is_none()) else {
             return;
         };
+        if view.vote_in_round().is_some() || !view.takes_part() {
+            return election.keep_backed(&self.votes, &mut self.blocks, view);
+        }
         election.stand(&mut self.blocks, &mut self.pool, view, out);
         if let Some(candidate) = election.take_favourite(&mut self.blocks, &mut self.pool, view)
             && let Some(record) = self.view.safety.vote_for_candidate(&candidate, self.view.now)
@@ -225,6 +231,7 @@ impl Ordering {
             is_lagging: self.blocks.is_lagging(&self.view),
             has_followed: self.has_followed(),
             has_seen_invalid_block: self.slots.has_invalid_backed_block(),
+            is_clock_behind: self.slots.is_clock_behind(&self.votes, &self.view),
         };
         let is_over = self.watch.review(findings, &mut self.pool, &self.view, &mut self.out);
         if (is_over || self.view.round <= fence)

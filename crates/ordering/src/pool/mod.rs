@@ -211,7 +211,10 @@ impl Pool {
         }
         let Some(proposer) = proposer.filter(|&proposer| proposer != view.me) else { return };
         let head_start = view.timing.leader_timeout() / HEAD_START_DIVISOR;
-        let mut unpassed = self.queues.pass(view.now, view.timing.block_interval(), head_start);
+        // Liars can make us vote for a candidate before its other voters will.
+        let owed_from = view.window_closes_at().filter(|_| view.is_electing());
+        let owed_from = owed_from.unwrap_or_default().max(view.now);
+        let mut unpassed = self.queues.pass(owed_from, view.timing.block_interval(), head_start);
         // The leader takes only so many from one peer, and others' are mostly repeats.
         unpassed.sort_by_key(|certificate| certificate.statement.author != view.me);
         for certificates in unpassed.chunks(MAX_MESSAGE_CERTIFICATES) {

@@ -125,6 +125,14 @@ impl Slots {
         self.slots.values().any(|slot| slot.is_rejected && slot.proposed.is_none())
     }
 
+    /// Whether the next block waits only for this validator's clock, and an honest voter's has let it pass.
+    pub fn is_clock_behind(&self, votes: &VoteCollector, view: &View) -> bool {
+        self.slots.get(&view.tip().block.height.next()).is_some_and(|Slot { block, .. }| {
+            view.earliest_vote_for(block) > view.now
+                && votes.support(&block.vote()) >= view.committee.one_honest()
+        })
+    }
+
     /// Begins the checks of the lowest blocks that are not certified yet.
     pub fn check(&mut self, pool: &Pool, view: &View, out: &mut Outbox) {
         let above = view.sync_info().certified_rank().height.next();

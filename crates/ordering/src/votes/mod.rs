@@ -105,6 +105,12 @@ impl VoteCollector {
         self.votes.backed(ranks, view.committee.one_honest())
     }
 
+    /// The same for all heights.
+    pub fn backed_in_round(&self, view: &View) -> impl Iterator<Item = (BlockRef, &SignerSet)> {
+        let rank = |height| Rank { round: view.round, height: Height(height) };
+        self.votes.backed(rank(0)..=rank(u64::MAX), view.committee.one_honest())
+    }
+
     /// Whether all who have voted in this round have voted for one candidate.
     pub fn is_unanimous(&self, round: Round) -> bool {
         self.votes.is_unanimous(round)

@@ -1,6 +1,7 @@
 //! The backoff is long enough for any slow network, and does not outlast an outage.
 
 use tidewater_ordering::Message;
+use tidewater_testkit::expect_failure;
 
 use crate::network::{Network, ms};
 
@@ -20,8 +21,9 @@ fn p6_however_many_elections_have_failed_five_more_take_under_10_s() {
     }
 }
 
-#[test]
-fn l5_a_liar_that_feigns_dissent_cannot_keep_a_slow_voter_out_of_every_election() {
+/// The leader proposes nothing and votes for rubbish, and the other three need their slow one.
+/// Returns how many rounds failed before a batch was ordered.
+fn rounds_lost_to_feigned_dissent() -> u64 {
     let mut network = Network::local(4);
     let (liar, slow) = (network.leader(), network.followers()[0]);
     let keys = network.keys.clone();
@@ -37,7 +39,20 @@ fn l5_a_liar_that_feigns_dissent_cannot_keep_a_slow_voter_out_of_every_election(
         _ => {}
     });
     network.node_mut(slow).slowness = ms(400);
+    let failed_rounds = network.failed_rounds();
     network.order_within(ms(11_000), slow);
+    network.failed_rounds() - failed_rounds
+}
+
+#[test]
+fn l5_a_liar_that_feigns_dissent_cannot_keep_a_slow_voter_out_of_every_election() {
+    assert!(rounds_lost_to_feigned_dissent() <= 8);
+}
+
+#[test]
+fn l5_nor_out_of_the_first() {
+    let lost = rounds_lost_to_feigned_dissent();
+    expect_failure("limits-19", "rounds failed", || assert!(lost == 1, "{lost} rounds failed"));
 }
 
 fn starved() -> Network {

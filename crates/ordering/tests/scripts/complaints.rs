@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_ordering::{Message, SyncInfo, Timeout};
-use tidewater_protocol::{Block, BlockHeader, Certificate, Rank, Timestamp, ValidatorIndex, Vote};
+use tidewater_protocol::{
+    BatchHeader, Block, BlockHeader, Certificate, Parameters, Rank, Timestamp, ValidatorIndex, Vote,
+};
 use tidewater_testkit::TestNetwork;
 
 use crate::network::{Letter, Network, ms};
@@ -228,5 +230,107 @@ fn l5_a_validator_that_votes_early_waits_for_the_others() {
     network.within(ms(1_000), |network| network.machine(victim).status().round > round);
     network.inject(liar, victim, bare_timeout(&network, liar));
     network.run(ms(750));
+    assert!(!has_complained.get());
+}
+
+#[test]
+fn l5_nor_does_it_hold_a_certificate_against_the_winner_meanwhile() {
+    let parameters = Parameters { batch_interval_ms: 1_000, ..Parameters::for_committee_of(7) };
+    let mut network = Network::unstarted(TestNetwork::with(7, 1, parameters)).started();
+    let (followers, round) = (network.followers(), network.machine(0).status().round);
+    let (deposed, liar, victim) = (network.leader(), followers[0], followers[2]);
+    let has_complained = Rc::new(Cell::new(false));
+    let noted = has_complained.clone();
+    network.meddle(move |letter| match &letter.message {
+        Message::Proposal(_) => letter.is_lost = letter.from == liar && letter.to != victim,
+        Message::Waiting(_) => letter.is_lost = true,
+        Message::Certificates(_) => letter.is_lost = letter.to == deposed,
+        Message::Complaint { round: of, .. } if letter.from == victim => {
+            noted.set(noted.get() || *of > round)
+        }
+        _ => {}
+    });
+    // It announces this with its timeout, so the next leader has less time for it.
+    let batch = network.offer(victim);
+    for &from in &followers {
+        network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+    }
+    network.run(ms(50));
+    network.inject(liar, victim, bare_timeout(&network, liar));
+    network.within(ms(1_300), |network| network.is_ordered(&batch));
+    assert_ne!(network.leader(), victim);
+    assert!(!has_complained.get());
+}
+
+/// It does not stand, so no candidate of its own would show them the TC.
+#[test]
+fn l5_a_deposed_leader_does_not_begin_the_election_alone() {
+    let mut network = Network::local(4);
+    let (leader, round) = (network.leader(), network.machine(0).status().round);
+    network.meddle(move |letter| {
+        letter.is_lost = letter.to != leader && matches!(letter.message, Message::Timeout { .. });
+    });
+    let followers = network.followers();
+    for &from in &followers {
+        network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+    }
+    network.within(ms(30), |network| network.machine(followers[0]).status().round > round);
+}
+
+/// Liars could complete its QC in private, and make it the parent of the next candidates.
+#[test]
+fn l7_a_candidate_that_f_plus_one_have_voted_for_is_fetched_before_the_next_election() {
+    let mut network = Network::local(7);
+    network.crash(network.leader());
+    network.crash(network.running()[0]);
+    let failed_rounds = network.failed_rounds();
+    let misled = network.running()[..2].to_vec();
+    let has_fetched = Rc::new(Cell::new(false));
+    let noted = has_fetched.clone();
+    network.meddle(move |letter| match &letter.message {
+        Message::Proposal(_) => {
+            letter.is_lost = misled.contains(&letter.from) || misled.contains(&letter.to)
+        }
+        Message::Blocks(_) => noted.set(noted.get() || misled.contains(&letter.to)),
+        _ => {}
+    });
+    network.within(ms(5_000), |network| network.failed_rounds() == failed_rounds + 2);
+    assert!(has_fetched.get());
+}
+
+/// With the liars' complaints, its own would depose the leader.
+#[test]
+fn l4_a_slow_clock_does_not_blame_the_leader_for_dating_blocks_ahead() {
+    let parameters = Parameters { block_interval_ms: 200, ..Parameters::for_committee_of(7) };
+    let mut network = Network::unstarted(TestNetwork::with(7, 1, parameters));
+    network.node_mut(6).clock_lag = ms(950);
+    let mut network = network.started();
+    let leader = network.leader();
+    assert_ne!(leader, 6);
+    let silent: Vec<_> = (0..6).filter(|&it| it != leader).take(2).collect();
+    let has_complained = Rc::new(Cell::new(false));
+    let noted = has_complained.clone();
+    network.meddle(move |letter| {
+        let is_complaint = matches!(letter.message, Message::Complaint { .. });
+        noted.set(noted.get() || (letter.from == 6 && is_complaint));
+        letter.is_lost = matches!(letter.message, Message::Vote(_))
+            && [letter.from, letter.to].iter().any(|it| silent.contains(it));
+        if (letter.from, letter.to) == (6, leader) {
+            letter.delay = ms(175);
+        }
+    });
+    for turn in 0..1_000 {
+        let now = network.now;
+        let mut dated = |author, not_before| {
+            let header = network.certificate(author).statement;
+            let header = BatchHeader { not_before, expiry: not_before + ms(20_000), ..header };
+            network.offer_to(author, network.keys.certify(header));
+        };
+        dated(leader, now + ms(500));
+        if turn % 51 == 0 {
+            dated(6, now - ms(950));
+        }
+        network.run(ms(20));
+    }
     assert!(!has_complained.get());
 }

@@ -1,5 +1,6 @@
 //! Liars that try to choose which lottery is drawn, or to win it again and again.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, mpsc};
 
@@ -8,7 +9,7 @@ use tidewater_protocol::{
     Block, BlockDigest, BlockHeader, BlockResults, Certificate, Handover, Height, Round,
     ValidatorIndex, Vote,
 };
-use tidewater_testkit::{START, TestNetwork};
+use tidewater_testkit::{START, TestNetwork, expect_failure};
 
 use crate::network::{Network, ms};
 
@@ -105,6 +106,56 @@ fn l5_closing_more_rounds_changes_no_winner_of_the_lotteries_to_come() {
     for closings in 1..8 {
         assert_eq!(winners_after(closings), winners, "after {closings} closings");
     }
+}
+
+/// Each time that the lead comes to a liar, that has another try at breaking P6.
+#[test]
+fn l3_after_three_leaders_have_been_deposed_the_next_stays_for_an_hour() {
+    let mut network = just_recovered();
+    depose(&mut network);
+    network.run(ms(700_000));
+    let winner = depose(&mut network);
+    for _ in 0..359 {
+        network.run(ms(10_000));
+        assert_eq!(network.leader(), winner);
+    }
+    network.within(ms(20_000), |network| network.leader() != winner);
+}
+
+/// The liars are the f validators that happen to draw the lowest tickets next.
+#[test]
+fn p6_holds_even_if_liars_win_every_election() {
+    let mut network = Network::worldwide(31);
+    network.load(&network.everyone(), ms(3_000));
+    let parent = network.sync_info(0).certified.as_ref().unwrap().statement;
+    let (keys, leader) = (network.keys.clone(), network.leader());
+    let lot =
+        |it, draw| Ticket::lot(&keys.signer(it).share(&keys.committee, &Ticket(draw)).signature);
+    let winner = |draw| keys.committee.members().min_by_key(|&it| lot(it, draw)).unwrap().0;
+    let mut liars = BTreeSet::from([leader]);
+    for draw in parent.draw + 1.. {
+        if liars.len() == keys.committee.max_faulty() {
+            break;
+        }
+        liars.insert(winner(draw));
+    }
+    let honest: Vec<_> = network.everyone().into_iter().filter(|it| !liars.contains(it)).collect();
+    let misled = honest[0];
+    network.meddle(move |letter| {
+        letter.is_lost = match &letter.message {
+            Message::Proposal(it) if liars.contains(&letter.from) => {
+                it.ticket.is_none() || letter.to == misled
+            }
+            Message::Vote(_) => liars.contains(&letter.from) || liars.contains(&letter.to),
+            _ => false,
+        };
+    });
+    network.run(ms(500));
+    let batch = network.offer(misled);
+    let took = network.within(ms(30_000), |network| network.is_ordered(&batch));
+    expect_failure("ordering-6", "recovery took", || {
+        assert!(took < ms(10_000), "recovery took {took:?}")
+    });
 }
 
 #[test]
