@@ -74,7 +74,7 @@ fn l4_machines_on_which_every_check_and_sync_takes_6_s_do_not_stop() {
 }
 
 #[test]
-fn p6_their_waits_shrink_once_they_are_well_even_if_there_is_nothing_to_sign() {
+fn p6_their_waits_shrink_once_they_are_well() {
     let mut network = starved();
     let leader = network.leader();
     network.meddle(move |letter| {
@@ -84,6 +84,19 @@ fn p6_their_waits_shrink_once_they_are_well_even_if_there_is_nothing_to_sign() {
     network.nodes.iter_mut().for_each(|node| node.slowness = ms(0));
     // What was under way ends first.
     network.order_within(ms(6_000 + 4_000), network.followers()[0]);
+}
+
+#[test]
+fn p6_so_do_those_of_slow_disks_even_if_there_is_nothing_to_sign() {
+    let mut network = Network::local(7);
+    network.nodes.iter_mut().for_each(|node| node.disk_slowness = ms(30_000));
+    network.run(ms(900_000));
+    network.crash(network.leader());
+    let witness = network.running()[0];
+    network.crash(network.running()[1]);
+    network.within(ms(300_000), |network| network.machine(witness).status().leader.is_none());
+    network.nodes.iter_mut().for_each(|node| node.disk_slowness = ms(0));
+    network.order_within(ms(10_000), witness);
 }
 
 #[test]

@@ -102,7 +102,10 @@ impl Network {
                 let outcome = Event::Outcome(job.run(&self.keys.committee));
                 self.schedule(SIGNATURE_CHECK * checks as u32 + slowness, index, outcome);
             }
-            Action::Persist(record) => self.schedule(SYNC + slowness, index, Event::Synced(record)),
+            Action::Persist(record) => {
+                let delay = SYNC + slowness + self.node(index).disk_slowness;
+                self.schedule(delay, index, Event::Synced(record));
+            }
             Action::Commit(commit) => self.record_commit(index, commit),
             Action::Forked(height) => panic!("P1: the log has forked at or below {height}"),
             Action::Behind { .. } => {

@@ -51,6 +51,8 @@ pub struct Node {
     pub signature_checks: usize,
     /// Added to the time of every sync, and of every job that checks anything.
     pub slowness: Duration,
+    /// Added to the time of every sync alone.
+    pub disk_slowness: Duration,
     /// How far its clock is behind. Set it only while the validator is stopped.
     pub clock_lag: Duration,
     life: u32,
