@@ -49,7 +49,7 @@ fn serve(config: &NodeConfig, hooks: Hooks, log: &Log) -> Result<(), NodeError> 
         return Ok(());
     }
     tracing::info!(
-        "starting again, from a snapshot that peers vouch for or with a corrected clock"
+        "starting again from a snapshot that peers vouch for, or with a corrected clock"
     );
     log.flush();
     Err(NodeError::System(start_again()))
