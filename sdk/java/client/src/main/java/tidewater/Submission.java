@@ -48,9 +48,12 @@ final class Submission {
   /** By reason, or liars could add theirs to an honest validator's milder one. */
   private record Objection(Item item, String reason) {}
 
+  private record Proven(Item item, Receipt receipt) {}
+
   private final Roster roster;
   private final List<Item> items;
   private final Map<Objection, Set<Address>> objectors = new HashMap<>();
+  private final List<Proven> proven = new ArrayList<>();
   /** Each call puts one item here, however late. */
   private final BlockingQueue<Ended> ended = new LinkedBlockingQueue<>();
 
@@ -102,6 +105,9 @@ final class Submission {
         calls.add(start(unasked.remove()));
       }
       Call call = awaitOne(calls.get(0));
+      // Only now, so that the callers go on without the answer's JSON, which a liar may have padded.
+      proven.forEach(it -> it.item.ending.complete(it.receipt));
+      proven.clear();
       calls.removeIf(each -> each == call);
       Instant now = Instant.now();
       open = open.stream().filter(item -> isOpen(item, now)).toList();
@@ -167,7 +173,7 @@ final class Submission {
     TransferId id = item.transfer.id();
     JsonNode refusal = answer.path("refusal");
     if (answer.has("receipt")) {
-      item.ending.complete(Receipt.answered(answer.get("receipt"), id, roster.epochs));
+      proven.add(new Proven(item, Receipt.answered(answer.get("receipt"), id, roster.epochs)));
     } else if (refusal.isMissingNode()) {
       waitMs = Math.max(waitMs, Math.min(call.waitMs * 3 / 2, LONGEST_WAIT_MS));
     } else if (ABOUT_TIMING.contains(Json.text(refusal.path("reason")))) {
