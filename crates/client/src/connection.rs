@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::Stream;
-use tidewater_protocol::{CertifiedHandover, Epoch};
+use tidewater_protocol::{CertifiedHandover, Epoch, Epochs};
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
 use tidewater_rpc::{NodeStatus, proto};
 use tonic::metadata::AsciiMetadataValue;
@@ -79,18 +79,40 @@ impl Connection {
     async fn fetch(&self, epoch: Epoch) -> Result<(), ReadError> {
         let mut epochs = self.network.epochs();
         while !self.network.has_reached(epoch) {
-            self.network.check_no_forgery()?;
-            let after = epochs.newest().epoch();
-            let page = with_retries(|| self.handovers(after)).await?;
-            if page.is_empty() && !self.network.has_trusted_handover() {
-                return Err(ReadError::UnknownHandover);
-            }
-            expect(!page.is_empty(), "it names an epoch to which no handover leads")?;
-            for handover in page {
-                epochs.extend(handover).map_err(|error| bad(&error.to_string()))?;
-            }
-            self.network.adopt(&epochs);
+            self.fetch_page(&mut epochs).await?;
         }
+        Ok(())
+    }
+
+    /// Finds out whether this validator's handovers from `known` to `epoch` are rivals of those that
+    /// another has given since (K6). If the last is the same, the others need not be fetched.
+    pub async fn compare(&self, mut known: Epochs, epoch: Epoch) -> Result<(), ReadError> {
+        if epoch <= known.newest().epoch() {
+            return Ok(());
+        }
+        let before = Epoch(epoch.0 - 1);
+        let (theirs, ours) =
+            (with_retries(|| self.handovers(before)).await?, self.network.epochs());
+        let ours = ours.handovers_after(before).first().map(|it| &it.statement);
+        let agrees = theirs.first().is_none_or(|it| Some(&it.statement) == ours);
+        while !agrees && known.newest().epoch() < epoch {
+            self.fetch_page(&mut known).await?;
+        }
+        Ok(())
+    }
+
+    async fn fetch_page(&self, epochs: &mut Epochs) -> Result<(), ReadError> {
+        self.network.check_no_forgery()?;
+        let after = epochs.newest().epoch();
+        let page = with_retries(|| self.handovers(after)).await?;
+        if page.is_empty() && !self.network.has_trusted_handover() {
+            return Err(ReadError::UnknownHandover);
+        }
+        expect(!page.is_empty(), "it names an epoch to which no handover leads")?;
+        for handover in page {
+            epochs.extend(handover).map_err(|error| bad(&error.to_string()))?;
+        }
+        self.network.adopt(epochs);
         Ok(())
     }
 

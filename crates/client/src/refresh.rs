@@ -91,12 +91,17 @@ impl Directory {
     }
 
     /// Waits for every seed, and for a quorum of the members, and says whether that quorum
-    /// answered. The other calls go on in the background, and may still bring news.
+    /// answered. The other calls go on in the background, and may still bring news. It waits even
+    /// when one has shown a later epoch, since another may show a rival of it.
     async fn ask(&self, roster: &Roster) -> bool {
+        let known = self.network.epochs();
         let call = |connection: &Arc<Connection>, is_seed: bool| {
-            let connection = connection.clone();
-            let task =
-                tokio::spawn(async move { with_retries(|| connection.status()).await.is_ok() });
+            let (connection, known) = (connection.clone(), known.clone());
+            let task = tokio::spawn(async move {
+                let Ok(status) = with_retries(|| connection.status()).await else { return false };
+                let _ = connection.compare(known, status.epoch).await;
+                true
+            });
             async move { (is_seed, task.await.unwrap_or(false)) }
         };
         let members = roster.validators.iter().map(|it| call(&it.connection, false));
@@ -104,7 +109,7 @@ impl Directory {
             self.seeds.iter().map(|seed| call(seed, true)).chain(members).collect();
         let mut members_wanted = roster.committee.quorum().min(roster.validators.len());
         let mut seeds_wanted = self.seeds.len();
-        while members_wanted + seeds_wanted > 0 && !self.has_ended(roster) {
+        while members_wanted + seeds_wanted > 0 {
             match calls.next().await {
                 Some((true, _)) => seeds_wanted -= 1,
                 Some((false, true)) => members_wanted = members_wanted.saturating_sub(1),

@@ -2,7 +2,9 @@
 
 import copy
 import json
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -91,6 +93,21 @@ def test_two_valid_handovers_for_one_epoch_stop_the_client_and_are_kept(tmp_path
         with pytest.raises(Forgery) as kept:
             Epochs(GENESIS, file)
         assert [it["handovers"] for it in kept.value.evidence["chains"]] == chains
+
+
+def test_a_new_client_compares_the_chains_that_validators_show() -> None:
+    def showing(handovers: list[Any]) -> Any:
+        return liar(lambda _: {"epoch": 1, "handovers": handovers[:1]})
+
+    with showing(HANDOVERS) as (one, _), showing(CHAIN["rival_handovers"]) as (other, _):
+        endpoints = list(map(Endpoint, GENESIS.members[1:], [one, other]))
+        client = Client(GENESIS, endpoints, only_listed=True)
+        # On a busy machine the second chain may come after the first call has failed.
+        with pytest.raises(Forgery):
+            for _ in range(100):
+                with suppress(Unavailable):
+                    client.lookup(ID)
+                time.sleep(0.1)
 
 
 def test_a_saved_receipt_needs_its_handovers() -> None:

@@ -284,6 +284,13 @@ async fn two_valid_handovers_for_one_epoch_stop_the_client_and_are_kept() {
         assert!(matches!(reopened, Err(ConfigError::Forgery(_))));
     }
 
+    let asking = story.client([fork.honest(), fork.honest(), story.honest(), story.honest()]).await;
+    let (_, began) = (asking.refresh().await, std::time::Instant::now());
+    while asking.network().forgery().is_none() {
+        assert!(began.elapsed() < Duration::from_secs(30), "it has not compared the chains");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+
     let handover = Some(chain(&story)[0].statement.hash(story.keys.genesis.network()));
     let sure = story.network(Trust { file: None, handover });
     assert!(sure.extend(chain(&story)).is_ok() && sure.extend(chain(&fork)).is_ok());

@@ -5,7 +5,9 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from typing import TypeVar
 
 from ._address import canonical
@@ -13,7 +15,7 @@ from ._codec import Json, uint, untrusted
 from .committee import Committee
 from .configuration import Currency
 from .endpoint import Connection, Endpoint
-from .epochs import Epochs
+from .epochs import Chain, Epochs
 from .errors import InvalidProof, TidewaterError, Unavailable
 from .proofs import Receipt, Record
 
@@ -116,11 +118,9 @@ class Roster:
         try:
             chain, due = self.epochs.chain, time.monotonic() + _FETCH_TIMEOUT_S
             while not self.epochs.has_reached(epoch):
-                page = connection.call_patiently(f"handovers?after={chain.newest.epoch}")
-                before, chain = chain, chain.extended(page["handovers"])
-                if chain.newest is before.newest or time.monotonic() > due:
+                if time.monotonic() > due:
                     raise InvalidProof(f"no trusted chain of handovers leads to epoch {epoch}")
-                self.epochs.adopt(chain)
+                chain = self._fetch_page(connection, chain)
         finally:
             if has_turn:
                 self.epochs.fetching.release()
@@ -168,16 +168,37 @@ class Roster:
         """Waits for every seed and a quorum of the members, and says if that quorum answered."""
         line, due = self.line(), time.monotonic() + _REFRESH_TIMEOUT_S
         threads = ThreadPoolExecutor(len(line) + len(self._seeds))
-        seeds = {threads.submit(self.status, it) for it in self._seeds}
-        asking = seeds | {threads.submit(self.status, it) for it in line}
+        ask = partial(self._compare, self.epochs.chain)
+        seeds = {threads.submit(ask, it) for it in self._seeds}
+        asking = seeds | {threads.submit(ask, it) for it in line}
         threads.shutdown(wait=False)
         wanted = min(committee.quorum, len(line))
-        while asking and (wanted > 0 or seeds & asking) and self.epochs.newest is committee:
+        # Even when one has shown a later epoch, since another may show a rival of it.
+        while asking and (wanted > 0 or seeds & asking):
             done, asking = wait(asking, max(due - time.monotonic(), 0), FIRST_COMPLETED)
             if not done:
                 break
             wanted -= sum(not it.exception() for it in done - seeds)
         return wanted <= 0
+
+    def _compare(self, known: Chain, connection: Connection) -> None:
+        """Learns this validator's epoch, and whether its chain is a rival of another's (K6)."""
+        epoch = self.status(connection)["epoch"]
+        if epoch <= known.newest.epoch:
+            return
+        with suppress(TidewaterError), untrusted("handover"):
+            # If the last is the same, the others need not be fetched.
+            theirs = connection.call_patiently(f"handovers?after={epoch - 1}")["handovers"][0]
+            agrees = theirs["statement"] == self.epochs.chain.handovers[epoch - 1]["statement"]
+            while not agrees and known.newest.epoch < epoch:
+                known = self._fetch_page(connection, known)
+
+    def _fetch_page(self, connection: Connection, chain: Chain) -> Chain:
+        page = connection.call_patiently(f"handovers?after={chain.newest.epoch}")
+        if (longer := chain.extended(page["handovers"])).newest is chain.newest:
+            raise InvalidProof("no trusted chain of handovers leads to the validator's epoch")
+        self.epochs.adopt(longer)
+        return longer
 
     def _seat(self, committee: Committee) -> list[Connection]:
         members = [it for it in self._listed if it in committee.urls]

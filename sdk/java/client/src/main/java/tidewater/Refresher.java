@@ -77,8 +77,9 @@ final class Refresher {
   private boolean askEverybody(Committee committee) throws InterruptedException {
     List<Connection> line = roster.line();
     BlockingQueue<Ending> endings = new LinkedBlockingQueue<>();
-    seeds.forEach(seed -> ask(seed, endings, Ending.SEED, Ending.SEED));
-    line.forEach(member -> ask(member, endings, Ending.ANSWERED, Ending.FAILED));
+    Chain known = roster.epochs.chain();
+    seeds.forEach(seed -> ask(seed, known, endings, Ending.SEED, Ending.SEED));
+    line.forEach(member -> ask(member, known, endings, Ending.ANSWERED, Ending.FAILED));
     int membersWanted = Math.min(committee.quorum(), line.size());
     int seedsWanted = seeds.size();
     long due = System.nanoTime() + TIMEOUT.toNanos();
@@ -87,18 +88,20 @@ final class Refresher {
       membersWanted -= ending == Ending.ANSWERED ? 1 : 0;
       seedsWanted -= ending == Ending.SEED ? 1 : 0;
       boolean isEnough = membersWanted <= 0 && seedsWanted == 0;
-      if (ending == null || isEnough || committee != roster.epochs.newest()) {
+      // A later epoch is not enough, since another validator may show a rival of it.
+      if (ending == null || isEnough) {
         break;
       }
     }
     return membersWanted <= 0;
   }
 
-  private void ask(Connection connection, BlockingQueue<Ending> endings, Ending good, Ending bad) {
+  private void ask(
+      Connection connection, Chain known, BlockingQueue<Ending> endings, Ending good, Ending bad) {
     roster.threads.execute(
         () -> {
           try {
-            roster.status(connection);
+            roster.compare(connection, known);
             endings.add(good);
           } catch (TidewaterException | InterruptedException noAnswer) {
             endings.add(bad);

@@ -104,19 +104,40 @@ final class Roster {
     boolean hasTurn = epochs.fetching.tryLock(PATIENCE_MS, TimeUnit.MILLISECONDS);
     try {
       Instant due = Instant.now().plus(FETCH_TIMEOUT);
-      for (Chain chain = epochs.chain(); !epochs.hasReached(epoch); epochs.adopt(chain)) {
-        int after = chain.newest().epoch();
-        JsonNode page = connection.getPatiently("handovers?after=" + after);
-        chain = chain.extended(page.path("handovers"));
-        InvalidProofException.unless(
-            chain.newest().epoch() > after && Instant.now().isBefore(due),
-            "no trusted chain of handovers leads to epoch " + epoch);
+      for (Chain chain = epochs.chain(); !epochs.hasReached(epoch); ) {
+        InvalidProofException.unless(Instant.now().isBefore(due), "its handovers have no end");
+        chain = fetchPage(connection, chain);
       }
     } finally {
       if (hasTurn) {
         epochs.fetching.unlock();
       }
     }
+  }
+
+  /** Learns this validator's epoch, and whether its chain is a rival of another's (K6). */
+  void compare(Connection connection, Chain known) throws InterruptedException {
+    int epoch = Json.epoch(status(connection));
+    if (epoch <= known.newest().epoch()) {
+      return;
+    }
+    // If the last is the same, the others need not be fetched.
+    JsonNode page = connection.getPatiently("handovers?after=" + (epoch - 1));
+    JsonNode ours = epochs.chain().handovers().get(epoch - 1).path("statement");
+    boolean agrees = page.at("/handovers/0/statement").equals(ours);
+    while (!agrees && known.newest().epoch() < epoch) {
+      known = fetchPage(connection, known);
+    }
+  }
+
+  private Chain fetchPage(Connection connection, Chain chain) throws InterruptedException {
+    JsonNode page = connection.getPatiently("handovers?after=" + chain.newest().epoch());
+    Chain longer = chain.extended(page.path("handovers"));
+    InvalidProofException.unless(
+        longer.newest() != chain.newest(),
+        "no trusted chain of handovers leads to the validator's epoch");
+    epochs.adopt(longer);
+    return longer;
   }
 
   JsonNode status(Connection connection) throws InterruptedException {

@@ -2,13 +2,20 @@ package tidewater;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -127,6 +134,39 @@ class HandoverVectorsTest {
       JsonNode chains = Json.MAPPER.readTree(kept.evidence()).get("chains");
       assertEquals(handovers, chains.at("/0/handovers"));
       assertEquals(vectors.get("rival_handovers"), chains.at("/1/handovers"));
+    }
+  }
+
+  @Test
+  void aNewClientComparesTheChainsThatValidatorsShow() throws Exception {
+    var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    var endpoints = new ArrayList<Endpoint>();
+    for (JsonNode handover : List.of(handovers.get(0), vectors.at("/rival_handovers/0"))) {
+      ObjectNode said = Json.MAPPER.createObjectNode().put("epoch", 1);
+      said.putArray("handovers").add(handover);
+      int index = endpoints.size() + 1;
+      server.createContext(
+          "/" + index,
+          exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            Json.MAPPER.writeValue(exchange.getResponseBody(), said);
+          });
+      URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/" + index);
+      endpoints.add(new Endpoint(genesis.endpoints().get(index).member(), url));
+    }
+    server.start();
+    var options = new Options(endpoints, true, List.of(), null, Duration.ZERO);
+    try (var client = new Client(new Epochs(genesis), options)) {
+      // On a busy machine the second chain may come after the first call has failed.
+      for (int calls = 0; calls < 100; calls++) {
+        if (assertThrows(Exception.class, () -> client.lookup(id)) instanceof ForgeryException) {
+          return;
+        }
+        Thread.sleep(100);
+      }
+      fail("it has not compared the chains");
+    } finally {
+      server.stop(0);
     }
   }
 }
