@@ -99,12 +99,15 @@ impl Author {
         self.window.in_flight_bytes()
     }
 
+    /// The most urgent first, so that no transfer is cut off by one handover after another.
     /// Parcels are left to their senders, which keep them until they are executed.
     pub fn unfinished(&self) -> Vec<Verified<Transfer>> {
         let queued = self.hand_off.iter().chain(self.local.iter());
         let own = self.batches.iter().filter(|it| !self.batches.has_only_parcels(&it.digest()));
         let batched = own.flat_map(Batch::transfers).map(Verified::assume);
-        batched.chain(queued.map(|pending| pending.transfer.clone())).collect()
+        let mut all: Vec<_> = batched.chain(queued.map(|it| it.transfer.clone())).collect();
+        all.sort_by_key(|transfer| transfer.deadline());
+        all
     }
 
     /// Queues what there is room for (D1, D2).

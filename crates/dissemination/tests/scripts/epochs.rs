@@ -85,3 +85,14 @@ fn h4_a_parcel_is_carried_over_by_its_sender_alone() {
     assert_eq!(cluster.batches_by(0).len(), 1, "the other is still queued");
     assert_eq!(cluster.input(0, |machine, _, _| machine.unfinished().len()), 0);
 }
+
+#[test]
+fn h4_the_most_urgent_transfers_are_carried_over_first() {
+    let (mut cluster, mut submitted) = (Cluster::new(4), Vec::new());
+    for _ in 0..10 {
+        submitted.push(cluster.submit_one(0));
+        cluster.wait(ms(10));
+    }
+    let carried = cluster.input(0, |machine, _, _| machine.unfinished());
+    assert_eq!(Vec::from_iter(carried.iter().map(|it| it.id())), submitted);
+}

@@ -471,3 +471,10 @@ fn d13_a_guest_does_not_ask_twice_while_members_serve_it_at_their_floor() {
     let config = Config { serve_bytes_per_s: 200_000, ..Config::default() };
     assert_eq!(batches_asked_by_a_guest(config, 400, 1), 400);
 }
+
+/// Each member divides its floor of 400 kB/s among four guests.
+#[test]
+fn d13_a_guest_does_not_give_up_on_members_that_serve_as_many_guests_as_there_are_members() {
+    let config = Config { serve_bytes_per_s: 3_200_000, ..Config::default() };
+    assert_eq!(batches_asked_by_a_guest(config, 800, 1), 800);
+}

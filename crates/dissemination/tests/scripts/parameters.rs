@@ -41,14 +41,15 @@ fn d18_junk_parcels_cannot_keep_out_a_transfer_that_is_over_half_of_a_batch() {
     let mut cluster = Cluster::with(4, |it| {
         (it.batch_interval_ms, it.author_rate_bytes_per_s) = (1, 100_000);
     });
-    cluster.lose(|sent| matches!(sent.message, Message::HandOff(_)));
-    let mut own = None;
-    for number in 0..3_000 {
-        let transfers = cluster.transfers(1, 183);
-        cluster.deliver(1, 0, Message::HandOff(Parcel { number, transfers }));
-        own = own.or((number == 20).then(|| cluster.submit_one(0)));
-        cluster.wait(ms(1));
-        cluster.commit();
+    // Every validator has a backlog, and so declines to help.
+    for to in 0..4 {
+        let parcel = Parcel { number: 0, transfers: cluster.transfers(100, 183) };
+        cluster.deliver((to + 1) % 4, to, Message::HandOff(parcel));
     }
-    assert!(cluster.nodes[0].log.contains(&own.unwrap()));
+    let own = cluster.transfers(1, 183);
+    cluster.submit(0, 0, &own);
+    cluster.wait(ms(100));
+    let batches = cluster.batches_by(0);
+    let place = batches.iter().position(|batch| batch.transfers().any(|it| it == own[0]));
+    assert!(batches.len() > 10 && place.is_some_and(|it| it < 4), "{place:?} of {}", batches.len());
 }

@@ -14,6 +14,8 @@ use crate::{Digest, LinkKey, Member, PublicKey, Timestamp};
 
 /// How long a change that is ready waits for others that are pending, so that they share a handover.
 const GATHERING_TIME: Duration = Duration::from_secs(5);
+/// It waits for this many batch intervals more, since slow machines' declarations take longer.
+const GATHERING_INTERVALS: u32 = 8;
 
 /// A member's own change that has been accepted, and has not yet taken effect.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -66,7 +68,9 @@ impl Governance {
         }
         let oldest = self.possible_key_changes().first().and_then(|it| it.ready_since);
         let are_all_ready = self.key_changes.values().all(PendingKeyChange::is_ready);
-        oldest.is_some_and(|since| are_all_ready || since + GATHERING_TIME <= now)
+        let wait =
+            GATHERING_TIME + GATHERING_INTERVALS * self.configuration.parameters.batch_interval();
+        oldest.is_some_and(|since| are_all_ready || since + wait <= now)
     }
 
     /// The changes that are ready, oldest first, without the moves that would leave less than a

@@ -91,7 +91,7 @@ fn key_changes_end_an_epoch_together_and_at_most_once_in_an_interval() {
 }
 
 #[test]
-fn g11_a_change_that_is_ready_waits_five_seconds_for_the_others_and_no_longer() {
+fn g11_a_change_that_is_ready_waits_for_the_others_but_only_for_a_few_seconds() {
     let mut it = Council::of(4);
     (0..3).for_each(|member| it.change_keys(member, 1).unwrap());
     it.ready_with_new_keys(0, 1);
@@ -99,6 +99,8 @@ fn g11_a_change_that_is_ready_waits_five_seconds_for_the_others_and_no_longer() 
     it.ready_with_new_keys(1, 1);
     assert_eq!(it.epoch(), 0);
     it.wait(1_000);
+    assert_eq!(it.epoch(), 0);
+    it.wait(8 * u64::from(it.state().configuration().parameters.batch_interval_ms));
     assert_eq!((it.epoch(), it.state().pending_key_changes().count()), (1, 1));
 }
 
