@@ -127,7 +127,7 @@ impl MemoryPlan {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_testkit::TestNetwork;
+    use tidewater_testkit::{TestNetwork, expect_failure};
 
     use super::*;
 
@@ -147,6 +147,19 @@ mod tests {
         let plan = full.fit_again(&amended);
         assert!(plan.fits() && plan.bound_bytes == full.bound_bytes);
         assert!(plan.sizes.dissemination.queue_bytes < full.sizes.dissemination.queue_bytes);
+    }
+
+    #[test]
+    fn a_running_validator_keeps_its_bound_under_any_amendment_that_it_is_ready_for() {
+        let genesis = TestNetwork::new(4).genesis;
+        let mut amended = genesis.configuration();
+        amended.parameters.max_deadline_ahead_ms *= 2;
+        let least_mib = MemoryPlan::least_mib_in(&NodeConfig::default(), &amended, 4_000_000);
+        let running = fit(least_mib, &genesis).unwrap();
+        assert_eq!(running.mib_lacking_for(&genesis.configuration(), &amended), None);
+        expect_failure("limits-27", "over its bound", || {
+            assert!(running.fit_again(&amended).fits(), "it is over its bound until a restart");
+        });
     }
 
     #[test]
