@@ -29,7 +29,7 @@ The model has `traitor-and-wipe` and `traitor-and-lost-mark`, and four new flaws
 
 **The cost.**
 
-- One more sync, of 4 KiB in place, after each sync of the voting log that follows a new QC or round. The simulator does not count its time.
+- One more sync, of 4 KiB in place, after each sync of the voting log that follows a new QC or round. It took 0.17 ms on our disk (p99 0.45 ms), and a transfer waits for up to two. I did not measure it under a full load, and the simulator does not count its time.
 - A validator without a mark counts as down until a quorum of the others has gone on for two rounds. With f others down, the network waits. So does a wiped validator that alone had seen the highest QC.
 - A network that is wiped or restored as a whole stands still until its operators run `accept-loss`.
 - Installing the package has one more file to move. There is one new message, one new file and one new setting.

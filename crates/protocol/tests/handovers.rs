@@ -87,3 +87,17 @@ fn g14_a_lowered_limit_on_deadlines_is_honoured_once_more_however_the_epoch_was_
         }
     }
 }
+
+/// Both chains are signed alike, so nothing in them shows which came first.
+#[test]
+fn a_handover_that_retired_keys_have_forged_is_refused_by_whoever_starts_from_genesis() {
+    let network = TestNetwork::new(4);
+    let mut epochs = Epochs::new(network.committee.clone());
+    epochs.extend(network.hand_over(&network.committee, 10, &[4, 5, 6, 7], |_| ())).unwrap();
+    let forged = network.hand_over(&network.committee, 10, &[8, 9, 10, 11], |_| ());
+    assert!(epochs.extend(forged.clone()).is_err(), "whoever knows the true one is safe");
+    tidewater_testkit::expect_failure("epochs-9", "the forgery is believed", || {
+        let mut newcomer = Epochs::new(network.committee.clone());
+        assert!(newcomer.extend(forged).is_err(), "the forgery is believed");
+    });
+}
