@@ -10,6 +10,7 @@ never looked again. It also read two batch lifetimes of blocks below the snapsho
 - A segment stays while it has a block above the newest snapshot, or a batch that such a block could name. If that holds one back, the validator takes a local snapshot (limits-9).
 - Which batches are committed now comes from the snapshot's own blocks.
 - A start that could not load all its blocks reads them from its own log later, until it reaches the end.
+- A validator without peers lets the executor try an unreadable batch again. It used to wait for a fetch, for ever.
 
 Below the reserve those segments go anyway, but only if that gives room for snapshots again. A start after that may still have to wait for the store.
 

@@ -14,7 +14,7 @@ the archive unread, and nothing else ever read old data.
 - A slow scrub reads all history, on a thread of its own, and saves its place. An archive that is out of reach only delays it.
 
 Noting every failed read had a trap. A scrub never repairs an uncommitted batch, so a peer could keep a validator from being whole by asking for a damaged one.
-The same damage to a batch is therefore noted once.
+The same damage to a batch is therefore noted once while it is in force, and once after.
 
 **Tests:** the replica's `old_damage`, `w10_a_lost_object_is_noted_at_every_height_that_it_held`, `w10_damage_that_an_auditor_meets_is_repaired`.
 

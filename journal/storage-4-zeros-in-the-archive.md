@@ -8,6 +8,7 @@
 that was cut short. Released and rewritten records do not count. If one is unreadable, the damage is noted and the segment stays, while
 the others move on. It is tried again when the scrub has ended. What is still unreadable then is of no use, such as an uncommitted batch,
 and the segment goes with a second note. An unreadable execution record always holds it.
+The second note first came before the upload. While the archive was down, that started one scrub after another.
 
 Scanning the bytes alone was the first idea. It misses a file that ends at a record's boundary, and cannot say which records a gap held.
 

@@ -83,7 +83,12 @@ impl Patrol {
                 return Ok(None);
             }
         }
-        if shared.needs_signatures(&record.results) && shared.stored_signatures(height)?.is_none() {
+        // The signatures of the newest blocks may still be on their way.
+        let is_old = shared.fresh.read().at_height(height).is_none();
+        if is_old
+            && shared.needs_signatures(&record.results)
+            && shared.stored_signatures(height)?.is_none()
+        {
             shared.report(Missing::Signatures(record.results));
         }
         Ok(Some(read_bytes))

@@ -19,6 +19,8 @@ use crate::shared::Shared;
 
 /// How much a sweep reads in one step, unless a single block is larger.
 const STEP_BYTES: u64 = 8 << 20;
+/// About a minute without progress.
+const WARN_AFTER_STEPS: u32 = 600;
 
 pub(crate) struct Sweep {
     /// Still to be passed. The sweep goes on below these while any run is open.
@@ -27,6 +29,8 @@ pub(crate) struct Sweep {
     top: Height,
     window: Window,
     runs: OpenRuns,
+    /// How many steps have passed no block.
+    idle_steps: u32,
 }
 
 impl Sweep {
@@ -36,6 +40,7 @@ impl Sweep {
             top: heights.end,
             heights,
             runs: OpenRuns::default(),
+            idle_steps: 0,
         }
     }
 
@@ -60,6 +65,11 @@ impl Sweep {
 
     /// Passes a few blocks, and says whether it could go on at once.
     pub fn step(&mut self, shared: &Shared) -> Result<bool, Error> {
+        self.idle_steps = (self.idle_steps + 1) % WARN_AFTER_STEPS;
+        if self.idle_steps == 0 {
+            let height = (self.heights.end - 1).0;
+            tracing::warn!(height, "no peer has supplied what this old block lacks");
+        }
         let lowest = if self.runs.is_empty() { self.heights.start } else { Height(1) };
         self.window.advance(shared, lowest);
         let mut read_bytes = 0;
@@ -70,7 +80,7 @@ impl Sweep {
                 return Ok(false);
             }
             self.window.pass();
-            self.heights.end = block.height();
+            (self.heights.end, self.idle_steps) = (block.height(), 0);
             read_bytes += payload_bytes(&block).max(1);
         }
         Ok(read_bytes >= STEP_BYTES || (read_bytes > 0 && self.window.is_empty()))

@@ -16,7 +16,7 @@ mod ranges;
 mod run;
 mod search;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -152,9 +152,11 @@ impl Index {
         self.closed.iter().find(|layer| layer.segments().contains(&segment))?.run()
     }
 
-    pub fn oldest_table(&self) -> Option<(u64, Arc<Table>)> {
+    pub fn oldest_table_but(&self, skipped: &BTreeSet<u64>) -> Option<(u64, Arc<Table>)> {
         self.closed.iter().find_map(|layer| match layer {
-            Layer::Table(segment, table) => Some((*segment, table.clone())),
+            Layer::Table(segment, table) if !skipped.contains(segment) => {
+                Some((*segment, table.clone()))
+            }
             _ => None,
         })
     }

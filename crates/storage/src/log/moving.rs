@@ -109,13 +109,19 @@ impl Log {
         let run = run.ok_or_else(|| Error::Unavailable("the index is being rebuilt".into()))?;
         let bytes = file.read_all_but_bad_sectors()?;
         let unreadable = self.unreadable_in(segment, &run, &file, &bytes)?;
-        if let Some((_, offset)) = unreadable.first() {
-            let keys = unreadable.iter().map(|(key, _)| *key).collect();
-            if self.must_hold(segment, &run, keys)? {
-                return Err(Error::damaged(file.name(), *offset));
-            }
+        let keys: BTreeSet<Key> = unreadable.iter().map(|(key, _)| *key).collect();
+        if let Some((_, offset)) = unreadable.first()
+            && !self.are_left_over(segment, &keys)
+        {
+            self.note_unreadable(&run, &keys)?;
+            self.moving.lock().held.insert(segment, keys);
+            return Err(Error::damaged(file.name(), *offset));
         }
         self.copy_to(archive, Archived::Segment(segment), bytes)?;
+        if !keys.is_empty() {
+            // In case the scrub could read them, and the error is a new one.
+            self.note_unreadable(&run, &keys)?;
+        }
         self.moving.lock().held.remove(&segment);
         self.segments.remove(segment)
     }
@@ -162,20 +168,20 @@ impl Log {
         Ok(unreadable)
     }
 
-    /// Notes the damage, and says whether the segment must stay until a scrub has ended.
+    /// Whether these records were unreadable already before the scrub that has just ended.
     ///
-    /// The error may pass, and otherwise the scrub repairs all that history needs. What is still
+    /// An error may pass, and otherwise the scrub repairs all that history needs. What is still
     /// unreadable after that is of no use, such as an uncommitted batch. An execution record is
     /// always of use, so it shows that the disk has failed once more.
-    fn must_hold(&self, segment: u64, run: &Run, keys: BTreeSet<Key>) -> Result<bool, Error> {
-        if !self.note_keys(&KeyRanges::of(&keys)) {
+    fn are_left_over(&self, segment: u64, keys: &BTreeSet<Key>) -> bool {
+        self.moving.lock().held.get(&segment).is_some_and(|before| keys.is_subset(before))
+            && keys.iter().all(|key| key.kind != Kind::Execution)
+    }
+
+    fn note_unreadable(&self, run: &Run, keys: &BTreeSet<Key>) -> Result<(), Error> {
+        if !self.note_keys(&KeyRanges::of(keys)) {
             self.note_keys(&run.summary.keys);
         }
-        self.damage.save()?;
-        let held = &mut self.moving.lock().held;
-        let is_left_over = held.get(&segment).is_some_and(|before| keys.is_subset(before))
-            && keys.iter().all(|key| key.kind != Kind::Execution);
-        held.insert(segment, keys);
-        Ok(!is_left_over)
+        self.damage.save()
     }
 }

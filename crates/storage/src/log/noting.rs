@@ -22,11 +22,19 @@ const LONGEST_LIFETIME: Duration = Duration::from_secs(300);
 const MOST_BLOCKS_IN_A_LIFETIME: u64 = 300_000;
 const REMEMBERED: NonZeroUsize = NonZeroUsize::new(1_024).unwrap();
 
-/// The damage that was noted lately: a file, and an offset unless the loss may be wider.
+/// The damage that was noted lately, by file.
 ///
 /// No scrub repairs a batch that was never committed, nor a lost index page for a batch that never
 /// existed. A peer that keeps asking for one must not keep this validator from being whole.
-pub struct Noted(Mutex<LruCache<(String, Option<u64>), ()>>);
+pub struct Noted(Mutex<LruCache<(String, Part), ()>>);
+
+#[derive(PartialEq, Eq, Hash)]
+enum Part {
+    /// More than one record may be lost.
+    Stretch,
+    /// A batch may be committed after the scrub that it caused, so it counts again once expired.
+    Batch { offset: u64, has_expired: bool },
+}
 
 impl Default for Noted {
     fn default() -> Self {
@@ -35,8 +43,8 @@ impl Default for Noted {
 }
 
 impl Noted {
-    fn is_new(&self, file: &str, offset: Option<u64>) -> bool {
-        self.0.lock().put((file.into(), offset), ()).is_none()
+    fn is_new(&self, file: &str, part: Part) -> bool {
+        self.0.lock().put((file.into(), part), ()).is_none()
     }
 }
 
@@ -68,10 +76,15 @@ impl Log {
         if self.damage.is_empty() {
             tracing::warn!(%error, "found damage on the disk");
         }
-        if let Some(neighbours) = neighbours.filter(|_| self.noted.is_new(file, None)) {
+        if let Some(neighbours) = neighbours.filter(|_| self.noted.is_new(file, Part::Stretch)) {
             self.note_keys(&neighbours);
         }
-        if key.kind != Kind::Batch || self.noted.is_new(file, Some(offset)) {
+        let batch = || {
+            let expiry = Timestamp(key.number());
+            let later = self.last_mark(Kind::TimeMark, expiry.0, (expiry + LONGEST_LIFETIME).0);
+            Part::Batch { offset, has_expired: matches!(later, Ok(Some(_))) }
+        };
+        if key.kind != Kind::Batch || self.noted.is_new(file, batch()) {
             self.note_keys(&KeyRanges::of([&key]));
         }
     }

@@ -3,6 +3,7 @@
 //! Every step is bounded by about one segment's size, and a crash after any of them, or in the
 //! middle of one, costs only that work.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use tidewater_protocol::Height;
@@ -17,7 +18,11 @@ use crate::scan::Scan;
 
 /// Whoever holds this may change the closed part of the index.
 #[derive(Default)]
-pub struct Upkeep;
+pub struct Upkeep {
+    /// The segments in which a scan has met a gap. The error may pass, so they get no run, and the
+    /// next start scans them again, until a scrub has repaired what they lack.
+    doubtful: BTreeSet<u64>,
+}
 
 impl Log {
     /// Does the most urgent step of upkeep, and says whether there was one.
@@ -46,8 +51,11 @@ impl Log {
     }
 
     /// Moves the index of one closed segment from memory to a run.
-    pub(super) fn flush_one_table(&self, _: &mut Upkeep) -> Result<bool, Error> {
-        let table = self.state.read().index.oldest_table();
+    pub(super) fn flush_one_table(&self, upkeep: &mut Upkeep) -> Result<bool, Error> {
+        if self.damage.is_empty() {
+            upkeep.doubtful.clear();
+        }
+        let table = self.state.read().index.oldest_table_but(&upkeep.doubtful);
         // A restart repeats only the releases in segments without a run, so they come first.
         self.reclaim()?;
         // Once a segment has a run, no start scans it and finds its gaps again (W10).
@@ -96,7 +104,7 @@ impl Log {
     }
 
     /// Reads the newest segment that the index knows nothing of, if there is one.
-    pub(super) fn rebuild_one_segment(&self, _: &mut Upkeep) -> Result<bool, Error> {
+    pub(super) fn rebuild_one_segment(&self, upkeep: &mut Upkeep) -> Result<bool, Error> {
         let Some(segment) = self.newest_unindexed() else { return Ok(false) };
         let name = file_name(segment);
         let bytes = self.segments.read_all(segment)?;
@@ -110,6 +118,7 @@ impl Log {
             tracing::error!(file = name, offset, "records are lost to damage");
         }
         if bytes.is_none() || !scan.gaps.is_empty() {
+            upkeep.doubtful.extend(bytes.is_some().then_some(segment));
             heights_around(&scan).into_iter().for_each(|heights| self.damage.add_between(heights));
         }
         let mut table = Table::new();
