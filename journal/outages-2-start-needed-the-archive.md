@@ -9,6 +9,8 @@ never looked again. It also read two batch lifetimes of blocks below the snapsho
 
 - A segment stays while it has a block above the newest snapshot, or a batch that such a block could name. If that holds one back, the validator takes a local snapshot (limits-9).
 - Which batches are committed now comes from the snapshot's own blocks.
+- A batch or a part of the index that is out of reach no longer hides the other uncommitted batches from a start. The simulator found that, with damage during an outage:
+  the validator forgot its own window, and signed a second.
 - A start that could not load all its blocks reads them from its own log later, until it reaches the end.
 - A validator without peers lets the executor try an unreadable batch again. It used to wait for a fetch, for ever.
 

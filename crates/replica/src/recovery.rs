@@ -12,7 +12,7 @@ use tidewater_ledger::Ledger;
 use tidewater_protocol::{
     Block, Commit, Committee, Epoch, Epochs, Height, OpeningBalances, Timestamp, Verified, codec,
 };
-use tidewater_storage::{Error, Store};
+use tidewater_storage::{Error, Store, Uncommitted};
 use tidewater_validator::Restored;
 
 use crate::record::Record;
@@ -89,8 +89,9 @@ impl Replica {
         // Without a snapshot, all history is unexecuted. Only its end is listed, to bound memory.
         let listed_from = if recent.is_empty() { end_of_the_log(&store) } else { head.timestamp };
         let unexecuted = unless_fatal(store.uncommitted_batches(recent, listed_from))?;
-        let lacks_batches = unexecuted.is_none() || listed_from > head.timestamp;
-        let unexecuted_batches = unexecuted.unwrap_or_default();
+        let Uncommitted { headers: unexecuted_batches, is_complete } =
+            unexecuted.unwrap_or_default();
+        let lacks_batches = !is_complete || listed_from > head.timestamp;
         let progress = progress.unwrap_or(Progress::since(head.timestamp));
         let schedule = Schedule::new(config.snapshot_interval_bytes, progress);
         let shared = Arc::new(Shared {

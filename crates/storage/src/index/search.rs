@@ -104,9 +104,9 @@ impl Outcome {
         self.run_keys.take().unwrap_or_default()
     }
 
-    /// The newest entry under each key, in order.
-    pub fn all(self) -> Result<Vec<Entry>, Error> {
-        self.gap.map_or_else(|| Ok(self.hits.values().map(|hit| hit.entry).collect()), Err)
+    /// The newest entry under each key, in order, and whether all of the index could be searched.
+    pub fn all(self) -> (Vec<Entry>, bool) {
+        (self.hits.values().map(|hit| hit.entry).collect(), self.gap.is_none())
     }
 
     fn is_final(&self) -> bool {

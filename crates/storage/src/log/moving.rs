@@ -40,10 +40,11 @@ impl Log {
         let oldest = || {
             let mut oldest = self.state.read().index.open_segment();
             for keys in [from(Kind::Block, height.next().0), from(Kind::Batch, timestamp.0)] {
-                let needed = self.own_entries(keys)?.into_iter().filter(|it| !is_spent(&it.key));
+                let (entries, _) = self.own_entries(keys).ok().filter(|(_, are_all)| *are_all)?;
+                let needed = entries.into_iter().filter(|it| !is_spent(&it.key));
                 oldest = needed.filter_map(|it| it.location).fold(oldest, |a, b| a.min(b.segment));
             }
-            Ok::<_, Error>(oldest)
+            Some(oldest)
         };
         // Without a snapshot a start replays everything, and there is no need to list that.
         let oldest = if height == Height(0) { 0 } else { oldest().unwrap_or(0) };

@@ -80,9 +80,9 @@ impl Log {
         Ok(own.and_then(|hit| hit.entry.location))
     }
 
-    /// The entries for `keys` that this data folder wrote, in order.
-    pub fn own_entries(&self, keys: RangeInclusive<Key>) -> Result<Vec<Entry>, Error> {
-        self.search(|| self.state.read().index.search_all_own(&keys))?.all()
+    /// The entries for `keys` that this data folder wrote, in order, and whether those are all.
+    pub fn own_entries(&self, keys: RangeInclusive<Key>) -> Result<(Vec<Entry>, bool), Error> {
+        Ok(self.search(|| self.state.read().index.search_all_own(&keys))?.all())
     }
 
     /// The start of a record's body, for a caller that has its own way to check it.

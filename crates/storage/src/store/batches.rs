@@ -6,14 +6,22 @@ use std::sync::Arc;
 use borsh::BorshDeserialize;
 use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Block, Height, Timestamp};
 
-use super::chain::intact;
 use super::{Store, decode};
 use crate::Error;
 use crate::index::Entry;
-use crate::record::{Key, Kind, Record};
+use crate::record::{Key, Kind, Location, Record};
 
 /// A batch's header is at the start of its record, and is shorter than this.
 const HEADER_PREFIX_BYTES: u32 = 128;
+
+/// The stored batches that no executed block names.
+#[derive(Debug, Default)]
+pub struct Uncommitted {
+    /// In the order of their expiry.
+    pub headers: Vec<BatchHeader>,
+    /// False if any is left out because it could not be read.
+    pub is_complete: bool,
+}
 
 fn key(digest: BatchDigest) -> Key {
     Key::numbered_with(Kind::Batch, digest.expiry().0, &digest.0)
@@ -64,8 +72,8 @@ impl Store {
         self.log.stage(Record::encoding(Key { kind: Kind::Release, ..key(digest) }, &location))
     }
 
-    /// The stored batches that are in force at `time` or later and that `recent` does not name, in
-    /// the order of their expiry. `recent` are the last executed blocks, oldest first.
+    /// The stored batches that are in force at `time` or later and that `recent` does not name.
+    /// `recent` are the last executed blocks, oldest first.
     ///
     /// A batch that an earlier block could have named is left out: to forget an uncommitted batch
     /// only wastes its space, while to release a committed one loses data.
@@ -73,30 +81,30 @@ impl Store {
         &self,
         recent: &[Arc<Block>],
         time: Timestamp,
-    ) -> Result<Vec<BatchHeader>, Error> {
+    ) -> Result<Uncommitted, Error> {
         let committed: BTreeSet<Key> = recent.iter().flat_map(|block| keys_in(block)).collect();
         let oldest = recent.first().filter(|block| block.height() > Height(1));
         let complete_from = oldest.map_or(Timestamp(0), |block| block.timestamp());
         let in_force = Key::numbered(Kind::Batch, time.0)..=Key::last_of(Kind::Batch);
-        let mut headers = Vec::new();
-        for entry in self.log.own_entries(in_force)? {
-            if !committed.contains(&entry.key)
-                && let Some(header) = self.header_behind(entry)?
-                && header.not_before >= complete_from
-            {
-                headers.push(header);
-            }
+        let (entries, is_complete) = self.log.own_entries(in_force)?;
+        let mut found = Uncommitted { headers: Vec::new(), is_complete };
+        for Entry { key, location } in entries {
+            let Some(location) = location.filter(|_| !committed.contains(&key)) else { continue };
+            let header = self.header_at(key, location)?;
+            found.is_complete &= header.is_some();
+            found.headers.extend(header.filter(|header| header.not_before >= complete_from));
         }
-        Ok(headers)
+        Ok(found)
     }
 
     /// Reads a batch's header without its payload. The digest in the key stands in for the
-    /// record's checksum. `None` if it is damaged or discarded.
-    fn header_behind(&self, entry: Entry) -> Result<Option<BatchHeader>, Error> {
-        let Some(location) = entry.location else { return Ok(None) };
-        let prefix =
-            intact(self.log.read_unchecked_prefix(location, HEADER_PREFIX_BYTES).map(Some))?;
-        let header = prefix.and_then(|bytes| BatchHeader::deserialize(&mut &*bytes).ok());
-        Ok(header.filter(|header| key(header.digest()) == entry.key))
+    /// record's checksum. `None` if it is damaged or out of reach.
+    fn header_at(&self, listed: Key, location: Location) -> Result<Option<BatchHeader>, Error> {
+        let prefix = match self.log.read_unchecked_prefix(location, HEADER_PREFIX_BYTES) {
+            Err(error) if !error.is_fatal() => return Ok(None),
+            read => read?,
+        };
+        let header = BatchHeader::deserialize(&mut &*prefix).ok();
+        Ok(header.filter(|header| key(header.digest()) == listed))
     }
 }

@@ -14,6 +14,7 @@ use borsh::BorshDeserialize;
 use parking_lot::RwLock;
 use tidewater_protocol::{CertifiedHandover, Height, codec};
 
+pub use self::batches::Uncommitted;
 use self::cache::BatchCache;
 pub use self::ids::{Fingerprint, IdLookup};
 use crate::log::Log;

@@ -154,3 +154,21 @@ fn threads_that_archive_at_once_each_move_another_segment() {
     assert_eq!(files(&disk, "segment-"), before[4..]);
     assert_holds(&store, &batches);
 }
+
+/// A validator that forgot them all would sign a second window of each author's batches.
+#[test]
+fn uncommitted_batches_that_are_out_of_reach_do_not_hide_those_in_the_data_folder() {
+    let (disk, archive) = (MemoryDisk::new(0), Arc::<MemoryArchive>::default());
+    let store = open_archiving(&disk, &archive);
+    fill(&store, 40);
+    archive_all(&store).unwrap();
+    for (health, expected) in [(Health::Sound, (40, true)), (Health::Unreachable, (8, false))] {
+        *archive.health.lock() = health;
+        let found = store.uncommitted_batches(&[], Default::default()).unwrap();
+        assert_eq!((found.headers.len(), found.is_complete), expected);
+    }
+
+    disk.remove(&files(&disk, "index-")[0]).unwrap();
+    let found = open_archiving(&disk, &archive).uncommitted_batches(&[], Default::default());
+    assert!(found.is_ok_and(|it| it.headers.len() == 8 && !it.is_complete), "nor does a lost run");
+}

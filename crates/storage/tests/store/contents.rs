@@ -109,12 +109,16 @@ fn uncommitted_batches_leave_out_the_committed_the_released_and_the_doubtful() {
     store.write_batches(&[&committed, &released, &waiting, &late].map(Batch::clone)).unwrap();
     store.release(released.digest()).unwrap();
     store.sync().unwrap();
-    let uncommitted = |recent: &[Arc<Block>]| store.uncommitted_batches(recent, START).unwrap();
+    let uncommitted =
+        |recent: &[Arc<Block>]| store.uncommitted_batches(recent, START).unwrap().headers;
     assert_eq!(uncommitted(&blocks), [*waiting.header(), *late.header()]);
     assert_eq!(uncommitted(&blocks[..1]).len(), 3);
     assert_eq!(uncommitted(&[]).len(), 3);
     assert_eq!(uncommitted(&blocks[2..]), [*late.header()], "an earlier block may name the rest");
-    assert_eq!(store.uncommitted_batches(&[], late.header().expiry).unwrap(), [*late.header()]);
+    assert_eq!(
+        store.uncommitted_batches(&[], late.header().expiry).unwrap().headers,
+        [*late.header()]
+    );
 }
 
 #[test]
