@@ -17,6 +17,7 @@ The second alone would not do, because f liars and one hasty validator are f+1. 
 - A failed candidate with a hidden QC could be the next parent, which voters had no time to fetch (`l7_a_candidate_that_f_plus_one_have_voted_for_is_fetched_before_the_next_election`).
 
 **Tests.** `l5_a_validator_that_votes_early_waits_for_the_others`, `l4_nothing_that_is_shown_to_one_validator_makes_it_time_out_alone`, and `leaders-hurry-one`. All failed before.
+With 100 validators, where 6 of 8 seeds had broken P6, the longest gap is 3.2 s.
 `l4_a_leader_that_makes_one_voter_time_out_alone_earns_no_long_timeout` asked for a leader to be deposed after a trick that no longer works.
 `l4_a_leader_that_shows_its_timeout_to_one_voter_costs_its_block_no_vote` replaces it, and asks that the block be final.
 

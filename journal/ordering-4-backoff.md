@@ -9,6 +9,7 @@ The count still comes from proofs. A patient round is cut short if it cannot suc
 Waits grow with each round only while no quorum answers pings in time, and that ends with the first quorum of answers. See also [limits-20](limits-20-slow-networks.md).
 
 **Tests.** `p6_however_many_elections_have_failed_five_more_take_under_10_s`, and the situations `restart-loop` and `backoff`. All failed before. The restart loop now ends in 3.5 s.
+In the 1,000 seeds with ten validators of which 11 had broken P6, the longest gap is 5.9 s. Liars that win six elections in a row, one of them patient, [still break it](ordering-6-odds.md).
 
 **Cost.** A quorum that needs a patient election gets one try in about 10 s.
 

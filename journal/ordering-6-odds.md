@@ -13,6 +13,23 @@ That leaves about six tries a day. [The odds](../docs/ordering.md#how-long-a-rec
 
 **Cost.** After a bad day the lead can stay for a day with a validator that is badly placed. And the echo of complaints makes each split vote one message delay longer, so a single try is somewhat likelier to succeed.
 
+**Measured,** on the reference network, with seeds from 1,000,000. The longest gap between receipts in a run, in seconds:
+
+| situation | validators | runs | p99 | longest | over 10 s |
+|---|--:|--:|--:|--:|--:|
+| `leaders-hurry-one` | 10 | 3,000 | 5.7 | 14.3 | 2 |
+| `leaders-split-votes` | 10 | 3,000 | 4.4 | 7.1 | 0 |
+| `leaders-mislead-one` | 10 | 3,000 | 4.0 | 7.9 | 0 |
+| `leaders-stall-closely` | 10 | 3,000 | 4.0 | 7.0 | 0 |
+| `backoff` | 10 | 3,000 | 4.3 | 8.5 | 0 |
+| `restart-loop` | 10 | 500 | 4.6 | 4.7 | 0 |
+| `leaders-spoil-elections`, `-strand-one`, `-post-date`, `-decoy` | 10 | 500 each | 2.3 | 2.9 | 0 |
+| `leaders-hurry-one`, `-split-votes`, `-stall-closely`, `-post-date` | 31 | 100 each | 5.5 | 6.5 | 0 |
+| `backoff` | 31 | 100 | 4.0 | 10.4 | 1 |
+
+We traced the three breaches. Liars won every election in them: eight in a row in seed 1001184 of `leaders-hurry-one`, seven in its seed 1002046, and six in seed 1000029 of `backoff`.
+In the first and the last, one of those elections was patient, and cost as much as three. So the target of no breach in 3,000 seeds is missed, and the full campaigns with 31 and 100 validators have not been run.
+
 **What we weighed, on paper only.**
 
 | idea | why not |
