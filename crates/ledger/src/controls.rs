@@ -111,6 +111,7 @@ impl Control {
 
     pub fn set_freeze(&mut self, currency: Currency, freeze: Freeze) {
         self.freezes.retain(|(it, _)| *it != currency);
+        self.freezes.reserve_exact(1);
         self.freezes.push((currency, freeze));
     }
 }

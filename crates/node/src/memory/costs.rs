@@ -11,12 +11,15 @@ use crate::NodeConfig;
 /// Code, stacks, the allocator's slack, blocks, votes, and the store's buffers and open index.
 const PROGRAM_BYTES: u64 = 160 * MIB;
 
-const ACCOUNT_BYTES: u64 = 88;
+/// The account, and its wallet's settings, which any wallet may change, with a freeze.
+const ACCOUNT_BYTES: u64 = 88 + 208;
 /// Accounts are never closed. This many may be opened, or a quarter more than at genesis.
 const MIN_NEW_ACCOUNTS: u64 = 1_000_000;
-const ID_BYTES: u64 = 45;
-/// What the undo log holds of a transfer. It is kept for `RECENT_S`.
-const RECENT_BYTES: u64 = 52;
+/// In its bucket, and in the order by which a large bucket is written.
+const ID_BYTES: u64 = 45 + 8;
+/// The most that the undo log holds of a transfer, which is for a change of settings. It is kept for
+/// `RECENT_S`.
+const RECENT_BYTES: u64 = 240;
 const RECENT_S: u64 = 5;
 /// An entry, its part of the results tree and its movement, in the block that is being executed.
 const ENTRY_BYTES: u64 = 180;

@@ -149,6 +149,17 @@ mod tests {
         assert!(plan.sizes.dissemination.queue_bytes < full.sizes.dissemination.queue_bytes);
     }
 
+    /// docs/ledger.md has what each of these takes.
+    #[test]
+    fn every_wallet_may_have_settings_and_every_transfer_may_change_some() {
+        let genesis = TestNetwork::new(100).genesis;
+        let parts = fit(0, &genesis).unwrap().parts;
+        let bytes_of = |name| parts.iter().find(|part| part.0 == name).unwrap().1;
+        assert!(bytes_of("accounts") >= 5_000_000 * (64 + 21 + 180 + 24));
+        let per_s = 100 * genesis.parameters.author_rate_bytes_per_s / 400;
+        assert!(bytes_of("recent_transfers") >= per_s * (65 * 48 + 5 * 240));
+    }
+
     #[test]
     fn a_running_validator_keeps_its_bound_under_any_amendment_that_it_is_ready_for() {
         let genesis = TestNetwork::new(4).genesis;
