@@ -15,7 +15,7 @@ use crate::recent::{RecentBlock, RecentBlocks};
 use crate::rules::Entry;
 use crate::seen::SeenIds;
 use crate::undo_log::{Lengths, Movement, UndoLog};
-use crate::{Bucket, IdRun, Instruction, Line, Link, Opening};
+use crate::{Bucket, IdRun, Instruction, Line, Link, Opening, SealedIds};
 
 /// For how long, in block time, balances can be asked for at an earlier height. A client needs
 /// that long to put one question to f+1 validators.
@@ -149,11 +149,16 @@ impl Ledger {
         }
     }
 
-    /// The runs that `block` seals, once its batches are applied. They must be stored before it
-    /// is made final.
-    pub fn runs_sealed_by(&self, block: &Block) -> Vec<IdRun> {
+    /// The buckets that `block` seals, once its batches are applied. The ledger forgets them soon
+    /// after it is made final, so they must be stored or kept.
+    pub fn sealed_by(&self, block: &Block) -> Vec<SealedIds> {
         let begun = self.recent.at(block.height()).expect("the block has begun");
-        self.seen.runs(Bucket::at(begun.parent.timestamp)..Bucket::at(block.timestamp()))
+        self.seen.sealed(Bucket::at(begun.parent.timestamp)..Bucket::at(block.timestamp()))
+    }
+
+    /// The runs of [those buckets](Self::sealed_by).
+    pub fn runs_sealed_by(&self, block: &Block) -> Vec<IdRun> {
+        self.sealed_by(block).iter().map(SealedIds::run).collect()
     }
 
     /// Ends the begun block. It stays tentative until [`Self::finalize`].

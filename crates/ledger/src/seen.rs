@@ -2,11 +2,12 @@
 //!
 //! A transfer past its deadline is skipped whether or not it was seen, so only ids whose deadline
 //! lies ahead are needed for execution. Once time has passed a bucket, nothing can be added to
-//! it: it is *sealed*, handed out once as an [`IdRun`] for the disk, and later dropped whole.
+//! it: it is *sealed*, handed out once as [`SealedIds`] for the disk, and later dropped whole.
 
 use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::ops::Range;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{Position, Timestamp, TransferId};
@@ -73,9 +74,47 @@ impl Row for SeenId {
 /// One bucket's ids, ascending by position.
 pub(crate) type BucketIds = Table<SeenId, 16>;
 
+/// A sealed bucket. It shares the ledger's own table, so it costs nothing to hand out.
+#[derive(Clone)]
+pub struct SealedIds {
+    /// Which bucket.
+    pub bucket: Bucket,
+    ids: Arc<BucketIds>,
+}
+
+impl SealedIds {
+    /// How many ids it holds, which is at least one.
+    pub fn count(&self) -> u32 {
+        self.ids.len()
+    }
+
+    /// The position of the entry with this fingerprint.
+    pub fn find(&self, fingerprint: &Fingerprint) -> Option<Position> {
+        self.ids.find(fingerprint, |_| true).map(|row| self.ids[row].1)
+    }
+
+    /// Its run.
+    pub fn run(&self) -> IdRun {
+        let mut entries: Vec<SeenId> = (0..self.count()).map(|row| self.ids[row]).collect();
+        entries.sort_unstable_by_key(|(fingerprint, _)| u128::from_be_bytes(*fingerprint));
+        IdRun { bucket: self.bucket, entries }
+    }
+
+    /// The entries of its run, for a third of the memory.
+    pub fn sorted(self) -> impl Iterator<Item = (Fingerprint, Position)> + Send {
+        let prefix = |row| (u128::from_be_bytes(self.ids[row].0) >> 96) as u32;
+        let mut order: Vec<_> = (0..self.count()).map(|row| (prefix(row), row)).collect();
+        order.sort_unstable();
+        for alike in order.chunk_by_mut(|one, next| one.0 == next.0) {
+            alike.sort_unstable_by_key(|&(_, row)| self.ids[row].0);
+        }
+        order.into_iter().map(move |(_, row)| self.ids[row])
+    }
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct SeenIds {
-    pub buckets: BTreeMap<Bucket, BucketIds>,
+    pub buckets: BTreeMap<Bucket, Arc<BucketIds>>,
 }
 
 impl SeenIds {
@@ -103,23 +142,22 @@ impl SeenIds {
     }
 
     pub fn bucket_mut(&mut self, bucket: Bucket) -> &mut BucketIds {
-        self.buckets.entry(bucket).or_default()
+        Arc::make_mut(self.buckets.entry(bucket).or_default())
     }
 
-    /// The runs of those of `buckets` that hold any id.
-    pub fn runs(&self, buckets: Range<Bucket>) -> Vec<IdRun> {
-        let run_of = |(&bucket, ids): (&Bucket, &BucketIds)| {
-            let mut entries: Vec<SeenId> = (0..ids.len()).map(|row| ids[row]).collect();
-            entries.sort_unstable_by_key(|(fingerprint, _)| u128::from_be_bytes(*fingerprint));
-            IdRun { bucket, entries }
-        };
-        self.buckets.range(buckets).map(run_of).collect()
+    /// Those of `buckets` that hold any id.
+    pub fn sealed(&self, buckets: Range<Bucket>) -> Vec<SealedIds> {
+        let share = |(&bucket, ids): (_, &Arc<_>)| SealedIds { bucket, ids: Arc::clone(ids) };
+        self.buckets.range(buckets).map(share).collect()
     }
 
     /// Forgets the ids at `position` and after it.
     pub fn truncate(&mut self, position: Position) {
         self.buckets.retain(|_, ids| {
-            ids.pop_while(|_, &(_, claimed_at)| claimed_at >= position);
+            // A sealed bucket may be shared, and must not be copied for nothing.
+            if ids.len().checked_sub(1).is_some_and(|last| ids[last].1 >= position) {
+                Arc::make_mut(ids).pop_while(|_, &(_, claimed_at)| claimed_at >= position);
+            }
             ids.len() > 0
         });
     }

@@ -18,7 +18,7 @@ use tidewater_protocol::{Block, BlockResults, Certificate, Digest, Epoch, Handov
 use tidewater_storage::Error;
 use tidewater_validator::{Assignment, Carryover, Executed, Execution, Restored};
 
-use crate::record::{BatchRecord, Record, SealedRun};
+use crate::record::{BatchRecord, Record};
 use crate::shared::{Shared, unless_fatal};
 use crate::snapshot::{Pinned, Schedule};
 use crate::{Prepared, recovery};
@@ -173,14 +173,12 @@ impl Executor {
     /// Stages the runs that the block seals and then its record, whose hash it returns. None of
     /// it needs a sync: what a crash takes away is made again from the last snapshot.
     fn store(&self, block: &Block, outcome: &Tentative) -> Result<Digest, Error> {
-        let runs = self.shared.ledger.read().runs_sealed_by(block);
-        for run in &runs {
-            self.shared.store.put_ids(run.bucket.0, &run.entries)?;
-        }
+        let buckets = self.shared.ledger.read().sealed_by(block);
+        let sealed = self.shared.late_runs.store_or_keep(&self.shared.store, buckets)?;
         let record_bytes = codec::encode(&Record {
             results: *outcome.executed.results(),
             previous: self.shared.last_record.lock().1,
-            sealed: runs.iter().map(SealedRun::of).collect(),
+            sealed,
             batches: outcome.records.clone(),
         });
         let digest = Digest::blake3(&record_bytes);

@@ -8,6 +8,7 @@ use tidewater_storage::{Checkpoint, Error, Store};
 use tidewater_validator::Missing;
 
 use crate::Patrol;
+use crate::late_runs::Writing;
 use crate::shared::{Shared, unless_fatal};
 use crate::snapshot::{self, Step, Taking};
 use crate::sweep::Sweep;
@@ -21,6 +22,7 @@ const MAX_LAG_WHILE_SWEEPING: u64 = 40;
 pub struct Keeper {
     shared: Arc<Shared>,
     taking: Option<Taking>,
+    late_run: Option<Writing>,
     /// Over the blocks below the snapshot that this validator joined from.
     refill: Option<Sweep>,
     /// From a block whose id run a reader is waiting for.
@@ -36,8 +38,8 @@ pub struct Keeper {
 impl Keeper {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         let refill = Some(Sweep::over(shared.unfilled.lock().clone())).filter(|it| !it.is_done());
-        let (taking, rebuild, scrub, salvage, reported_refill) = Default::default();
-        Self { shared, taking, refill, rebuild, scrub, salvage, reported_refill }
+        let (taking, late_run, rebuild, scrub, salvage, reported_refill) = Default::default();
+        Self { shared, taking, late_run, refill, rebuild, scrub, salvage, reported_refill }
     }
 
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
@@ -46,7 +48,10 @@ impl Keeper {
         let now = self.shared.ledger.read().head().timestamp;
         self.shared.loans.lock().expire(&self.shared.store, now);
         unless_fatal(self.take_up_archive())?;
+        let written =
+            unless_fatal(self.shared.late_runs.step(&self.shared.store, &mut self.late_run))?;
         let is_busy = unless_fatal(self.step_snapshot())? == Some(true)
+            || written == Some(true)
             || advance(&mut self.rebuild, &self.shared)?
             || (self.may_sweep() && self.step_sweeps()?);
         self.shared.is_taking.store(self.taking.is_some(), Ordering::Release);
@@ -160,7 +165,10 @@ impl Keeper {
     }
 
     fn step_snapshot(&mut self) -> Result<bool, Error> {
-        let pinned = self.shared.pinned.lock().take();
+        // A start from this snapshot would not seal the buckets below it again.
+        let Shared { pinned, late_runs, .. } = &*self.shared;
+        let pinned =
+            pinned.lock().take_if(|it| late_runs.are_staged_until(it.capture.head().timestamp));
         if let Some(pinned) = pinned {
             // The ledger could be pinned anew, so any earlier snapshot has only been waiting.
             self.taking = Some(Taking::begin(&self.shared, pinned)?);

@@ -79,7 +79,7 @@ impl Patrol {
             read_bytes += batch.payload().len();
         }
         for run in &record.sealed {
-            if !store.has_ids(run.bucket.0)? {
+            if !shared.has_run(run.bucket)? {
                 return Ok(None);
             }
         }

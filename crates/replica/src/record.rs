@@ -5,7 +5,7 @@
 //! check the whole history below it, from any single peer.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_ledger::{Bucket, ExecutedBatch, IdRun, Line};
+use tidewater_ledger::{Bucket, ExecutedBatch, IdRun, Line, SealedIds};
 use tidewater_protocol::{Batch, BlockResults, Digest, MerkleTree, Position, Transfer, codec};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -32,6 +32,7 @@ pub(crate) struct BatchRecord {
 pub(crate) struct SealedRun {
     pub bucket: Bucket,
     pub length: u32,
+    /// All zero if the run was [written later](crate::late_runs).
     digest: Digest,
 }
 
@@ -49,6 +50,15 @@ impl SealedRun {
     pub fn of(run: &IdRun) -> Self {
         let length = run.entries.len().try_into().expect("a bucket's rows are numbered in 32 bits");
         Self { bucket: run.bucket, length, digest: Digest::of("id run", run) }
+    }
+
+    pub fn late(ids: &SealedIds) -> Self {
+        Self { bucket: ids.bucket, length: ids.count(), digest: Digest::default() }
+    }
+
+    pub fn describes(&self, run: &IdRun) -> bool {
+        let found = Self::of(run);
+        *self == found || *self == Self { digest: Digest::default(), ..found }
     }
 }
 
@@ -85,5 +95,20 @@ impl Record {
     /// The upper level of the block's results tree.
     pub fn top_tree(&self) -> MerkleTree {
         MerkleTree::new(self.places().map(|place| self.batches[place.index].root).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_that_is_made_again_must_have_its_hash_or_if_it_was_late_its_length() {
+        let run = |entries: &[_]| IdRun { bucket: Bucket(7), entries: entries.to_vec() };
+        let [one, other] = [1, 2].map(|byte| ([byte; 16], Position(0)));
+        let prompt = SealedRun::of(&run(&[one]));
+        assert!(prompt.describes(&run(&[one])) && !prompt.describes(&run(&[other])));
+        let late = SealedRun { digest: Digest::default(), ..prompt };
+        assert!(late.describes(&run(&[one])) && !late.describes(&run(&[one, other])));
     }
 }

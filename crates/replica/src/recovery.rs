@@ -108,6 +108,7 @@ impl Replica {
             unfilled: Mutex::new(unfilled),
             installing: Mutex::default(),
             loans: Mutex::default(),
+            late_runs: Default::default(),
             trouble: Mutex::default(),
         });
         let votes =

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
-use tidewater_ledger::{Instruction, Ledger};
+use tidewater_ledger::{Bucket, Instruction, Ledger};
 use tidewater_protocol::{
     Batch, Block, BlockResults, Certificate, CertifiedResults, Digest, Epochs, Height, codec,
 };
@@ -13,6 +13,7 @@ use tidewater_storage::{Error, Store};
 use tidewater_validator::{Missing, RecordsWanted};
 
 use crate::fresh::FreshBlocks;
+use crate::late_runs::LateRuns;
 use crate::record::Record;
 use crate::snapshot::{Installing, Loans, Pinned};
 use crate::upcoming::Upcoming;
@@ -47,6 +48,8 @@ pub(crate) struct Shared {
     pub installing: Mutex<Option<Installing>>,
     /// The snapshots that peers are downloading. Readers add them, and the keeper ends them.
     pub loans: Mutex<Loans>,
+    /// Filled by the executor, and emptied by the keeper.
+    pub late_runs: LateRuns,
     /// Our own next snapshot, on its way from the executor to the keeper.
     pub pinned: Mutex<Option<Pinned>>,
     /// Whether the keeper is writing it.
@@ -97,6 +100,11 @@ impl Shared {
             self.report(Missing::Batch(certificate.clone()));
         }
         batch
+    }
+
+    /// Whether a sealed bucket's run is whole, or is still being written.
+    pub fn has_run(&self, bucket: Bucket) -> Result<bool, Error> {
+        Ok(self.late_runs.get(bucket).is_some() || self.store.has_ids(bucket.0)?)
     }
 
     /// A batch, ready to execute. The executor itself reports one that is lost.

@@ -42,6 +42,9 @@ impl Reader {
         bucket: Bucket,
         id: &TransferId,
     ) -> Result<Option<Position>, ReadError> {
+        if let Some(ids) = self.shared.late_runs.get(bucket) {
+            return Ok(ids.find(&fingerprint(id)));
+        }
         let lookup = self.shared.store.find_id(bucket.0, &fingerprint(id));
         match lookup {
             Ok(IdLookup::Found(position)) => return Ok(Some(position)),

@@ -39,7 +39,7 @@ impl OpenRuns {
 
     pub fn open_those_not_whole(&mut self, shared: &Shared, record: &Record) -> Result<(), Error> {
         for &expected in &record.sealed {
-            if !shared.store.has_ids(expected.bucket.0)? {
+            if !shared.has_run(expected.bucket)? {
                 let run = IdRun { bucket: expected.bucket, entries: Vec::new() };
                 self.0.insert(run.bucket, OpenRun { sealer: record.results.height, expected, run });
             }
@@ -65,7 +65,7 @@ impl OpenRuns {
             // A copy, so that a full disk leaves the run as `begin_block` needs it.
             let mut run = open.run.clone();
             run.entries.sort_unstable();
-            assert_eq!(SealedRun::of(&run), open.expected, "a run follows from the log");
+            assert!(open.expected.describes(&run), "a run follows from the log");
             shared.store.put_ids(run.bucket.0, &run.entries)?;
             self.0.remove(&run.bucket);
         }

@@ -43,16 +43,28 @@ impl Store {
     /// Stages all the ids of a bucket, which may be none. They are sorted, and the same
     /// whenever the bucket is put again.
     pub fn put_ids(&self, bucket: u64, ids: &[(Fingerprint, Position)]) -> Result<(), Error> {
-        assert!(ids.is_sorted_by(|one, next| one.0 < next.0), "a run's ids must be sorted");
-        let mut from = Some(Fingerprint::default());
-        let mut rest = ids;
-        while let Some(first) = from {
+        self.put_some_ids(bucket, Fingerprint::default(), ids, None)
+    }
+
+    /// Stages the part of a run that speaks for the fingerprints from `from`, and below `until`
+    /// unless it is the last. The first part is from zero, and all but the last are whole pages.
+    pub fn put_some_ids(
+        &self,
+        bucket: u64,
+        mut from: Fingerprint,
+        mut rest: &[(Fingerprint, Position)],
+        until: Option<Fingerprint>,
+    ) -> Result<(), Error> {
+        assert!(rest.is_sorted_by(|one, next| one.0 < next.0), "a run's ids must be sorted");
+        assert!(until.is_none() || rest.len().is_multiple_of(IDS_PER_PAGE), "a page is cut short");
+        loop {
             let (ids, later) = rest.split_at(rest.len().min(IDS_PER_PAGE));
-            let page = Page { until: later.first().map(|next| next.0), ids: ids.to_vec() };
-            self.log.stage(Record::encoding(key(bucket, &first), &page))?;
-            (from, rest) = (page.until, later);
+            let next = later.first().map(|next| next.0);
+            let page = Page { until: next.or(until), ids: ids.to_vec() };
+            self.log.stage(Record::encoding(key(bucket, &from), &page))?;
+            let Some(next) = next else { return Ok(()) };
+            (from, rest) = (next, later);
         }
-        Ok(())
     }
 
     /// Whether every page of the bucket's run is here and intact. This reads them all.
