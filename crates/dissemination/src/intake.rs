@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidewater_protocol::{BatchDigest, BatchHeader, Timestamp, ValidatorIndex};
 
 use crate::action::Step;
+use crate::bucket::Bucket;
 use crate::holdings::Usage;
 use crate::limits::Limits;
 use crate::queue::FairQueue;
@@ -16,6 +17,10 @@ pub(crate) const BAN_TIME: Duration = Duration::from_secs(60);
 /// An author's window has room for about this much of its traffic.
 const WINDOW_TIME: Duration = Duration::from_secs(3);
 const MAX_WINDOWS: u64 = 40;
+
+/// An author may offer its whole quota of batches in this time. An honest one has half of it in
+/// flight, and offers that every 750 ms at most.
+const OFFERING_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) struct Intake {
     authors: Vec<Account>,
@@ -38,6 +43,8 @@ struct Account {
     /// Batches dated before this do not count towards the cap by date.
     connected_at: Timestamp,
     banned_until: Timestamp,
+    /// How many headers it may offer.
+    offers: Bucket,
 }
 
 impl Intake {
@@ -50,6 +57,7 @@ impl Intake {
             last_date: never,
             connected_at: never,
             banned_until: never,
+            offers: Bucket::new(most_offered(limits), OFFERING_TIME),
         };
         let own_rooms_bytes = limits.config.intake_bytes / 4;
         Self {
@@ -96,15 +104,26 @@ impl Intake {
     }
 
     /// Counts a push towards what [`Self::is_flood`] says of later ones.
-    pub fn note_date(&mut self, header: &BatchHeader) {
+    pub fn note_date(&mut self, limits: &Limits, header: &BatchHeader) {
         let (account, date) = (&mut self.authors[header.author.as_usize()], header.not_before);
         if date < account.connected_at {
             return;
         }
         if account.last_date < date && account.rate_by_date.opens_at() <= date {
-            account.rate_by_date.spend(date, header);
+            account.rate_by_date.spend(date, limits, header);
         }
         account.last_date = account.last_date.max(date);
+    }
+
+    /// How many of the headers in an offer are looked at (D10). Each costs a hash and a share.
+    pub fn take_offered(&mut self, step: &Step, author: ValidatorIndex, count: usize) -> usize {
+        let offers = &mut self.authors[author.as_usize()].offers;
+        if step.now < offers.opens_at() {
+            return 0;
+        }
+        let count = (count as u64).min(most_offered(&step.limits));
+        offers.spend(step.now, count);
+        count as usize
     }
 
     /// Whether an author that has `used` so much of its window may send this batch now.
@@ -120,7 +139,7 @@ impl Intake {
 
     /// Queues a batch for which there is room.
     pub fn admit(&mut self, step: &Step, digest: BatchDigest, header: &BatchHeader) {
-        self.authors[header.author.as_usize()].rate.spend(step.now, header);
+        self.authors[header.author.as_usize()].rate.spend(step.now, &step.limits, header);
         self.waiting.push(step.now, header.author, digest, header.size_bytes.into());
     }
 
@@ -136,4 +155,9 @@ impl Intake {
     pub fn check_finished(&mut self, header: &BatchHeader) {
         self.checking_bytes -= u64::from(header.size_bytes);
     }
+}
+
+/// The quota, within limits: the shares that answer an offer must fit one message.
+fn most_offered(limits: &Limits) -> u64 {
+    limits.window_batches.clamp(64, 1_024)
 }

@@ -22,6 +22,8 @@ pub(crate) struct Limits {
     pub spacing_for_blocks: Duration,
     /// See [`Parameters::slowdown`].
     pub slowdown: f64,
+    /// See [`Parameters::time_for_a_batch`].
+    pub time_for_a_batch: Duration,
     pub quorum_round_trip: Duration,
     pub epoch: Epoch,
     /// Beyond the committee, if this validator only follows it.
@@ -43,6 +45,7 @@ impl Limits {
             batch_interval: parameters.batch_interval().max(spacing_for_blocks),
             spacing_for_blocks,
             slowdown: parameters.slowdown(committee.size()),
+            time_for_a_batch: parameters.time_for_a_batch(committee.size()),
             quorum_round_trip: Duration::ZERO,
             epoch: committee.epoch(),
             me,
@@ -144,9 +147,15 @@ impl Limits {
         two_batches.min(self.max_uncertified_bytes())
     }
 
-    /// The most batches that one author may send in a second: twice the usual.
-    pub fn batches_per_s(&self) -> u64 {
-        (2.0 / (Parameters::shortest_batch_interval(self.size)).as_secs_f64()).ceil() as u64
+    /// What a batch takes of its author's cap on the number of batches (D6). A full one may come
+    /// before its interval (D3), and the caps on bytes and weight hold those back.
+    pub fn time_for(&self, header: &BatchHeader) -> Duration {
+        let by_weight = u64::from(header.weight) * Transfer::MIN_BYTES as u64;
+        if by_weight.max(header.size_bytes.into()) > self.max_batch_bytes / 2 {
+            Parameters::shortest_batch_interval(self.size) / 2
+        } else {
+            self.time_for_a_batch
+        }
     }
 
     /// The delay from sealing to execution that an author aims for under overload (D4).

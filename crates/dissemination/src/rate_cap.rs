@@ -21,6 +21,7 @@ const BUNCHING: Duration = Duration::from_secs(4);
 pub(crate) struct RateCap {
     bytes: Bucket,
     transfers: Bucket,
+    /// In microseconds.
     batches: Bucket,
 }
 
@@ -49,7 +50,7 @@ impl RateCap {
         Self {
             bytes: Bucket::new(limits.rate_bytes_per_s, burst),
             transfers: Bucket::new(transfers_per_s.max(1), burst),
-            batches: Bucket::new(limits.batches_per_s(), burst),
+            batches: Bucket::new(1_000_000, burst),
         }
     }
 
@@ -58,16 +59,16 @@ impl RateCap {
         self.bytes.opens_at().max(self.transfers.opens_at()).max(self.batches.opens_at())
     }
 
-    pub fn spend(&mut self, now: Timestamp, header: &BatchHeader) {
+    pub fn spend(&mut self, now: Timestamp, limits: &Limits, header: &BatchHeader) {
         self.bytes.spend(now, header.size_bytes.into());
         self.transfers.spend(now, header.weight.into());
-        self.batches.spend(now, 1);
+        self.batches.spend(now, limits.time_for(header).as_micros() as u64);
     }
 
     /// Pays what may still be owed for a batch that we sealed before a restart.
-    pub fn recall(&mut self, header: &BatchHeader) {
+    pub fn recall(&mut self, limits: &Limits, header: &BatchHeader) {
         self.bytes.recall(header.not_before, header.size_bytes.into());
         self.transfers.recall(header.not_before, header.weight.into());
-        self.batches.recall(header.not_before, 1);
+        self.batches.recall(header.not_before, limits.time_for(header).as_micros() as u64);
     }
 }

@@ -49,10 +49,9 @@ impl Throttle {
         self.recount(step.now);
         let is_too_fast = self.note_date(&step.limits, header);
         let size_bytes = f64::from(header.size_bytes);
+        let fair_bytes = self.fair_bytes(&step.limits);
         let recent_bytes = &mut self.recent_bytes[header.author.as_usize()];
         *recent_bytes += size_bytes;
-        let free_bytes = step.limits.bytes_in(FREE) as f64;
-        let fair_bytes = (TIMES_THE_USUAL * self.usual_bytes).max(free_bytes);
         if step.limits.slowdown <= 1.0 {
             Verdict::Read
         } else if is_too_fast && *recent_bytes > fair_bytes / 2.0 {
@@ -62,6 +61,26 @@ impl Throttle {
         } else {
             Verdict::Read
         }
+    }
+
+    /// Notes a batch of our own, as our peers will.
+    pub fn sealed(&mut self, step: &Step, header: &BatchHeader) {
+        self.recount(step.now);
+        self.recent_bytes[header.author.as_usize()] += f64::from(header.size_bytes);
+    }
+
+    /// Whether we could author this much more, and still be within half of the throttle (D18). A
+    /// liar's parcels must not have our peers hold our own clients back.
+    pub fn has_room_to_help(&mut self, step: &Step, size_bytes: u64) -> bool {
+        self.recount(step.now);
+        let own_bytes = self.recent_bytes.get(step.limits.me.as_usize()).unwrap_or(&0.0);
+        step.limits.slowdown <= 1.0
+            || own_bytes + size_bytes as f64 <= self.fair_bytes(&step.limits) / 2.0
+    }
+
+    /// What an author may have sent lately without being held back.
+    fn fair_bytes(&self, limits: &Limits) -> f64 {
+        (TIMES_THE_USUAL * self.usual_bytes).max(limits.bytes_in(FREE) as f64)
     }
 
     /// Whether a batch is dated sooner after the last than an honest author's could be. Only a

@@ -124,6 +124,13 @@ impl Parameters {
         self.block_interval() * 2 * size as u32 / self.block_capacity(size) as u32
     }
 
+    /// How much of an author's time a batch that is not large takes, at the rate cap (D6): half of
+    /// the shortest interval, or of this network's where its machines are slow.
+    pub fn time_for_a_batch(&self, size: usize) -> Duration {
+        let is_slow = self.slowdown(size) > 1.0;
+        (if is_slow { self.batch_interval() } else { Self::shortest_batch_interval(size) }) / 2
+    }
+
     /// How much of an author's time a transfer of this size takes, at the rate cap.
     pub fn time_to_author(&self, size_bytes: usize) -> Duration {
         let counted_bytes = CAP_BYTES_PER_TRANSFER.max(size_bytes as u64);

@@ -25,14 +25,25 @@ pub(crate) struct Checkers {
     prompt_until: Timestamp,
     /// How much longer than a round trip each peer's last share took.
     lateness: BTreeMap<ValidatorIndex, Duration>,
+    /// When each peer's last share came.
+    signed_at: BTreeMap<ValidatorIndex, Timestamp>,
     cautious_until: Timestamp,
     /// Where the next choice begins, so that the work goes round.
     start: usize,
 }
 
 impl Checkers {
-    pub fn signed(&mut self, signer: ValidatorIndex, lateness: Duration) {
+    pub fn signed(&mut self, now: Timestamp, signer: ValidatorIndex, lateness: Duration) {
         self.lateness.insert(signer, lateness);
+        self.signed_at.insert(signer, now);
+    }
+
+    /// How many of a batch's checkers have signed it, or any other of ours since `since`.
+    pub fn count_working(&self, excused: Excused, signers: &SignerSet, since: Timestamp) -> usize {
+        let is_working = |&(&peer, &signed_at): &(&ValidatorIndex, &Timestamp)| {
+            !excused.contains(peer) && (signers.contains(peer) || since <= signed_at)
+        };
+        self.signed_at.iter().filter(is_working).count()
     }
 
     pub fn answered(&mut self, step: &Step, signers: &SignerSet) {

@@ -25,6 +25,9 @@ const SEEN_WITHIN_INTERVALS: u32 = 6;
 /// blamed while nothing commits.
 const EXECUTED_WITHIN: Duration = Duration::from_secs(4);
 
+/// While no peer has passed a trial (D21), one that fails is followed by no other for this long.
+const PAUSE_AFTER_A_FAILED_TRIAL: Duration = Duration::from_secs(10);
+
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct HandOff {
@@ -39,6 +42,8 @@ pub(crate) struct HandOff {
     last_helper: usize,
     watched_at: Timestamp,
     executed_at: Timestamp,
+    /// When a parcel was last overdue.
+    lost_at: Timestamp,
 }
 
 struct Watched {
@@ -55,6 +60,8 @@ struct Helper {
     backoff: Backoff,
     parcels: usize,
     unseen: usize,
+    /// How many parcels it has had executed since it last lost one.
+    delivered: usize,
 }
 
 impl HandOff {
@@ -69,6 +76,7 @@ impl HandOff {
             last_helper: limits.me.as_usize(),
             watched_at: Timestamp(0),
             executed_at: Timestamp(0),
+            lost_at: Timestamp(0),
         }
     }
 
@@ -89,6 +97,20 @@ impl HandOff {
     /// Whether this author's next batches may hold transfers of ours.
     pub fn is_waiting_for(&self, author: ValidatorIndex) -> bool {
         self.helpers[author.as_usize()].parcels > 0
+    }
+
+    /// Says which peers may have another parcel on their word alone that their uplinks are idle (D21):
+    /// one for each that they have delivered. Those that have delivered none share one trial, and
+    /// one more for each peer that has passed its own.
+    pub fn trusted(&self, now: Timestamp) -> impl Fn(ValidatorIndex) -> bool {
+        let passed = self.helpers.iter().filter(|it| it.delivered > 0).count();
+        let on_trial = self.helpers.iter().filter(|it| it.delivered == 0 && it.parcels > 0).count();
+        let is_paused = passed == 0 && now < self.lost_at + PAUSE_AFTER_A_FAILED_TRIAL;
+        let may_try = on_trial <= passed && !is_paused;
+        move |peer| {
+            let Helper { parcels, delivered, .. } = self.helpers[peer.as_usize()];
+            parcels <= delivered && (delivered > 0 || may_try)
+        }
     }
 
     /// Helpers take turns, so that none of them becomes the busiest sender instead.
@@ -165,6 +187,7 @@ impl HandOff {
             parcel.unexecuted -= 1;
             if parcel.unexecuted == 0 {
                 helper.backoff.delivered();
+                helper.delivered += 1;
                 helper.parcels -= 1;
                 self.parcels.remove(&number);
             }
@@ -207,7 +230,9 @@ impl HandOff {
         for (&number, parcel) in &self.parcels {
             let since = if parcel.unseen > 0 { unseen_since } else { unexecuted_since };
             if parcel.handed_at < since {
-                self.helpers[parcel.helper.as_usize()].backoff.timed_out(step.now);
+                let helper = &mut self.helpers[parcel.helper.as_usize()];
+                helper.backoff.timed_out(step.now);
+                (helper.delivered, self.lost_at) = (0, step.now);
                 overdue.push(number);
             }
         }

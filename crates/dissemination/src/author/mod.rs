@@ -95,6 +95,11 @@ impl Author {
         self.local.bytes() + self.handed_in.bytes()
     }
 
+    /// What we have yet to seal, with the parcels that are being checked.
+    pub fn owed_bytes(&self) -> u64 {
+        self.queued_bytes() + self.parcel_checks.bytes()
+    }
+
     pub fn in_flight_bytes(&self) -> u64 {
         self.window.in_flight_bytes()
     }
@@ -205,10 +210,10 @@ impl Author {
     }
 
     /// Notes a batch under our name. One from before a restart still counts with our peers (D6).
-    pub fn recall(&mut self, header: &BatchHeader) {
+    pub fn recall(&mut self, limits: &Limits, header: &BatchHeader) {
         if self.sealed_at < header.not_before {
             self.sealed_at = header.not_before;
-            self.rate.recall(header);
+            self.rate.recall(limits, header);
         }
     }
 

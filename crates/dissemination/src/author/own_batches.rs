@@ -35,6 +35,8 @@ pub(crate) struct OwnBatches {
     offered_at: Timestamp,
     /// Those sealed by this time have been found overdue.
     overdue_until: Timestamp,
+    /// When the oldest one that waits for slow checkers will have waited long enough.
+    patient_until: Option<Timestamp>,
     /// The sealing date of the newest one that any peer has signed.
     signed_until: Timestamp,
 }
@@ -111,10 +113,27 @@ impl OwnBatches {
         (SLOWER_THAN_THE_LAST * self.queueing_delay).min(LONGEST_OFFER_INTERVAL).max(least)
     }
 
+    /// A checker that has signed anything of ours since this time is slow, and not gone (D8).
+    pub fn working_since(&self, step: &Step) -> Timestamp {
+        step.now - self.offer_interval(&step.limits) / 2
+    }
+
+    /// Waits longer for a batch whose checkers are slow, and says whether it may. Liars can sign all
+    /// but one batch, so there is a limit.
+    pub fn wait_longer(&mut self, step: &Step, sealed_at: Timestamp) -> bool {
+        let longest = (3 * self.offer_interval(&step.limits)).min(LONGEST_SCALED_OFFER_INTERVAL);
+        let may_wait = step.now < sealed_at + longest;
+        if may_wait {
+            self.patient_until.get_or_insert(sealed_at + longest);
+        }
+        may_wait
+    }
+
     pub fn next_wake(&self, limits: &Limits) -> Timestamp {
         let interval = self.offer_interval(limits);
         let oldest = self.uncertified.first_key_value();
-        oldest.map_or(Timestamp::NEVER, |(&sealed_at, _)| sealed_at.max(self.offered_at) + interval)
+        let due_at = oldest.map(|(&sealed_at, _)| sealed_at.max(self.offered_at) + interval);
+        due_at.into_iter().chain(self.patient_until).min().unwrap_or(Timestamp::NEVER)
     }
 
     /// The batches that should have been certified by now, if it is time to look.
@@ -122,7 +141,7 @@ impl OwnBatches {
         if step.now < self.next_wake(&step.limits) {
             return None;
         }
-        self.offered_at = step.now;
+        (self.offered_at, self.patient_until) = (step.now, None);
         self.overdue_until = step.now - self.offer_interval(&step.limits);
         Some(self.uncertified.range(..=self.overdue_until).map(|(_, &digest)| digest).collect())
     }

@@ -21,6 +21,10 @@ impl ParcelChecks {
         Self { bytes_by_peer: vec![0; committee_size], bytes: 0 }
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     pub fn has_room(&self, limits: &Limits, from: ValidatorIndex, size_bytes: u64) -> bool {
         let common_bytes = ROOM_BYTES.min(2 * limits.spare_bytes());
         let own_bytes = common_bytes

@@ -57,7 +57,7 @@ impl Author {
         let is_due = self.seal_at(&limits) <= step.now;
         self.hand_off_excess(step, presence, is_due);
         let batch = is_due.then(|| self.seal(step, committee, presence))??;
-        self.rate.spend(step.now, batch.header());
+        self.rate.spend(step.now, &limits, batch.header());
         self.spare.spend(step.now, batch.header());
         self.allowance.saw_batch(&limits, batch.header(), presence.live_validators(step.now));
         Some(batch)
@@ -169,12 +169,13 @@ impl Author {
         presence: &Presence,
         least_bytes: u64,
     ) -> Option<(ValidatorIndex, u64)> {
-        // A peer that is catching up has no clients, and so has room on its uplink (D21).
-        let is_catching_up = |peer| presence.is_catching_up(step.now, peer);
-        if self.batches.is_uplink_full(step, presence)
-            && let Some(helper) = self.hand_off.next_helper(step, presence, is_catching_up)
-        {
-            return Some((helper, self.local.bytes()));
+        if self.batches.is_uplink_full(step, presence) {
+            // A peer that is catching up has no clients, and so has room on its uplink (D21).
+            let is_trusted = self.hand_off.trusted(step.now);
+            let is_idle = |peer| presence.is_catching_up(step.now, peer) && is_trusted(peer);
+            if let Some(helper) = self.hand_off.next_helper(step, presence, is_idle) {
+                return Some((helper, self.local.bytes()));
+            }
         }
         let excess_bytes = self.excess_bytes(step);
         if excess_bytes < least_bytes {

@@ -42,7 +42,7 @@ impl Dissemination {
             if is_ours {
                 let lateness =
                     self.presence.lateness(signer, step.now.since(held.header.not_before));
-                self.author.checkers.signed(signer, lateness);
+                self.author.checkers.signed(step.now, signer, lateness);
                 if signer != self.limits.me {
                     self.author.batches.signed_by_peer(held.header.not_before);
                 }
@@ -69,14 +69,32 @@ impl Dissemination {
     /// taken to be gone, and no other batch waits for them any longer.
     pub(super) fn chase_overdue(&mut self, step: &mut Step) {
         let Some(mut overdue) = self.author.batches.overdue(step) else { return };
-        let is_stuck = |digest: &mut _| self.collector.lacks_checkers(&self.committee, digest);
+        let is_stuck = |digest: &mut _| {
+            self.collector.lacks_checkers(&self.committee, digest)
+                && !self.waits_for_slow_checkers(step, digest)
+        };
         if overdue.extract_if(.., is_stuck).count() > 0 {
             self.author.checkers.failed(step);
             for digest in self.author.batches.uncertified() {
                 self.replace_if_stuck(step, &digest);
             }
+            overdue.retain(|digest| self.author.batches.is_uncertified(digest));
         }
         self.author.batches.offer(step, &self.collector, step.limits.peers(), &overdue);
+    }
+
+    /// Gives a batch more time if enough of its checkers are still signing others. To send its
+    /// transfers again would only slow them further.
+    fn waits_for_slow_checkers(&mut self, step: &Step, digest: &BatchDigest) -> bool {
+        let (Some(held), Some(signers)) =
+            (self.holdings.get(digest), self.collector.signers(digest))
+        else {
+            return false;
+        };
+        let since = self.author.batches.working_since(step);
+        let working = self.author.checkers.count_working(held.header.excused, signers, since);
+        working >= self.committee.one_honest()
+            && self.author.batches.wait_longer(step, held.header.not_before)
     }
 
     fn replace_if_stuck(&mut self, step: &Step, digest: &BatchDigest) {

@@ -40,7 +40,7 @@ impl Dissemination {
                 this.want(step, digest, certificate, Urgency::Committed);
                 this.fetcher.committed(now, &digest, block.timestamp());
                 if this.limits.is_ours(&certificate.statement) {
-                    this.author.recall(&certificate.statement);
+                    this.author.recall(&step.limits, &certificate.statement);
                     if this.fetcher.has_been_away() {
                         this.author.batch_committed_while_catching_up(now, &digest);
                     }

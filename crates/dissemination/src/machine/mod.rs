@@ -101,13 +101,13 @@ impl Dissemination {
         }
         let mut author = Author::new(now, &limits);
         let is_ours = |header: &&BatchHeader| limits.is_ours(header);
-        restored.executed.iter().filter(is_ours).for_each(|own| author.recall(own));
+        restored.executed.iter().filter(is_ours).for_each(|own| author.recall(&limits, own));
         // No peer has taken what we sealed by a clock that was far ahead, or noted its date (D6).
         // What is less far ahead may be real, and our clock behind.
         let latest = now + limits.batch_lifetime;
         for own in restored.unexecuted.iter().filter(is_ours) {
             if own.not_before <= latest {
-                author.recall(own);
+                author.recall(&limits, own);
                 out.push(Action::Load(own.digest()));
             } else {
                 holdings.stop_counting(own);
@@ -303,6 +303,8 @@ impl Dissemination {
         let is_welcome = (1..=self.limits.max_batch_bytes).contains(&parcel.size_bytes())
             && self.writes.has_room()
             && !self.intake.is_banned(step.now, from)
+            && self.throttle.has_room_to_help(step, self.author.owed_bytes() + parcel.size_bytes())
+            && !self.author.batches.is_uplink_full(step, &self.presence)
             && self.author.reserve_for_parcel(step, from, reserved_bytes);
         if is_welcome {
             let largest_bytes = self.limits.largest_handed_off_bytes();
@@ -340,6 +342,7 @@ impl Dissemination {
             let (to, message) = (Recipients::Some(peers), Message::Push(batch.clone()));
             step.out.push(Action::Send { to, message });
         }
+        self.throttle.sealed(step, batch.header());
         let digest = batch.digest();
         self.holdings.raise(digest, batch.header(), Stage::Uncertified);
         self.store(step, batch);

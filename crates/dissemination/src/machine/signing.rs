@@ -16,9 +16,6 @@ use crate::job::Work;
 use crate::throttle::Verdict;
 use crate::{Action, BatchShare, Message};
 
-/// The shares that answer an offer must fit one message. The rest is offered again.
-const MAX_OFFERED: usize = 1_024;
-
 impl Dissemination {
     /// Notes that these batches are synced to the disk. Only now may our shares leave (D7).
     pub fn on_stored(&mut self, now: Timestamp, digests: &[BatchDigest], out: &mut Vec<Action>) {
@@ -107,7 +104,7 @@ impl Dissemination {
         self.stop_flood(step, header);
         // One date far ahead would make all the author's next batches look out of order.
         if self.is_dated_in_time(step.now, header) {
-            self.intake.note_date(header);
+            self.intake.note_date(&step.limits, header);
         }
         match self.throttle.judge(step, header) {
             Verdict::Read => {}
@@ -144,7 +141,8 @@ impl Dissemination {
     ) {
         let (mut held, mut credit) = (Vec::new(), Vec::new());
         let mut used = self.holdings.usage(from);
-        let (headers, limits) = (headers.iter().take(MAX_OFFERED), self.limits);
+        let count = self.intake.take_offered(step, from, headers.len());
+        let (headers, limits) = (headers.iter().take(count), self.limits);
         for header in headers.filter(|header| limits.author_of(header) == Some(from)) {
             let digest = header.digest();
             if self.holdings.get(&digest).is_some() {

@@ -321,6 +321,31 @@ fn d8_checkers_that_grow_slower_are_not_taken_to_be_gone() {
     assert_eq!(cluster.batches_by(0).len(), 4, "none was replaced");
 }
 
+/// A slow checker and a liar look alike, so the wait is longer, and still bounded.
+#[test]
+fn d8_a_checker_that_still_signs_other_batches_is_given_a_little_longer() {
+    let mut cluster = Cluster::new(4);
+    cluster.submit_one(0);
+    cluster.run(ms(200));
+    cluster.lose(|sent| sent.message.kind() == "shares");
+    let id = cluster.submit_one(0);
+    let batch = cluster.batches_by(0).pop().unwrap();
+    let (checker, digest) = (checkers_of(&cluster, &batch)[1], batch.digest());
+    cluster.lose(move |sent| {
+        let names_it = |shares: &[BatchShare]| shares.iter().any(|it| it.digest == digest);
+        sent.from == checker && matches!(&sent.message, Message::Shares(it) if names_it(it))
+    });
+    let mut copies_after = |steps| {
+        for _ in 0..steps {
+            cluster.submit_one(0);
+            cluster.run(ms(100));
+        }
+        let holds_it = |batch: &&Batch| batch.transfers().any(|it| it.id() == id);
+        cluster.batches_by(0).iter().filter(holds_it).count()
+    };
+    assert_eq!([copies_after(20), copies_after(5)], [1, 2]);
+}
+
 #[test]
 fn d4_batches_that_were_given_up_still_count_against_their_authors_window() {
     for gone in 1..4 {

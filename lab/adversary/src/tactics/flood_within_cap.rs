@@ -17,7 +17,7 @@ use crate::liar::Liar;
 const SHARE_OF_CAP: f64 = 0.98;
 /// The smallest transfers with which the cap on bytes can be reached (D6).
 const TRANSFER_BYTES: usize = 400;
-/// Each author may send two batches in this time for each validator (D6).
+/// A batch is never too sudden for its size in this time for each validator (D6).
 const INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(1);
 /// Together with the honest machine's own burst, this stays within what peers allow.
 const MOST_SAVED: Duration = Duration::from_millis(100);
@@ -91,5 +91,5 @@ fn rate_bytes_per_s(liar: &Liar) -> f64 {
 }
 
 fn batch_interval(liar: &Liar) -> Duration {
-    (INTERVAL_PER_VALIDATOR * liar.committee().size() as u32).div_f64(2.0 * SHARE_OF_CAP)
+    liar.committee().parameters().time_for_a_batch(liar.committee().size()).div_f64(SHARE_OF_CAP)
 }

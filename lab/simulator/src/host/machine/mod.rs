@@ -31,6 +31,9 @@ use crate::surroundings::{Frame, Surroundings};
 /// The least time between two syncs of the log, for each member of a committee of ten or more.
 const SYNC_GAP_PER_VALIDATOR: Duration = Duration::from_micros(50);
 
+/// The requests that a host has received and not read are at most this much work for its API.
+const MOST_UNREAD_US: f64 = 20_000.0;
+
 /// What happens when a thread has done a piece of work.
 enum Next {
     Written(Frame),
@@ -90,6 +93,7 @@ impl Machine {
             Task::Receive(frame) => return self.traffic.enter_tunnel(frame, &mut self.cpu),
             Task::Run(_, job) => return self.pools.push(Work::Job(job)),
             Task::CallWorker => return self.pools.push(Work::Admission),
+            Task::Request(_) if self.is_holding_clients_back(world) => return,
             Task::Request(ref request) => {
                 if request.caller.home != self.id.validator {
                     // Its receipt goes back, and is about as large.
@@ -106,6 +110,12 @@ impl Machine {
             _ => (Thread::Core, costs::CORE_US),
         };
         self.spend(thread, cost_us, task);
+    }
+
+    /// Flow control, for the simple clients: a request that finds no room never leaves its sender,
+    /// which takes that for silence. The SDK has windows of its own.
+    fn is_holding_clients_back(&self, world: &Surroundings<'_>) -> bool {
+        !world.scenario.uses_sdk && self.cpu.backlog_us(Thread::Api.index()) > MOST_UNREAD_US
     }
 
     /// After [`Task::CallWorker`]: the same thread spends this time, and then `task` is due.

@@ -1,0 +1,13 @@
+# batches-4: slow checkers were taken for dead ones
+
+**How it showed.** With 16 validators on one core each, under a burst of six times their load, authors sent batches again whose checkers were alive. One transfer waited 25.3 s.
+
+**Cause.** D8 gave a batch up after one offer interval, whatever its checkers were doing.
+
+**Fix.** If enough of them have lately signed another batch of ours, it waits three intervals, up to 5 s. Liars can sign all but one batch, so the wait stays bounded.
+Our first version only looked again after a whole interval. Under overload that is 3 s, and so it never waited.
+
+**Test.** `d8_a_checker_that_still_signs_other_batches_is_given_a_little_longer`. The first run now holds, at 39,900 a second in place of 35,600.
+Seeds 1 and 2 of it carry under 30,000 a second, and transfers there still wait 26 s. That is overload itself: see [limits-16](limits-16-overload.md).
+
+**Cost.** Liars among the checkers can hold a batch up for 2.25 s in place of 0.75 s, once in a batch lifetime.

@@ -1,0 +1,59 @@
+//! More work than the machines can carry, brought by impatient clients or by liars within their caps.
+
+use std::time::Duration;
+
+use tidewater_protocol::Parameters;
+use tidewater_scenario::FaultPlan;
+use tidewater_simulator::{Run, Scenario, Situation, simulate};
+use tidewater_testkit::expect_failure;
+
+const SHRINKAGE: u32 = 1_024;
+
+fn assert_sound(run: &Run) {
+    assert!(run.violations.is_empty(), "{:?}", run.violations);
+}
+
+/// Refusing takes the cores from the threads that check batches, which have the lowest priority.
+#[test]
+fn p6_receipts_go_on_while_clients_offer_several_times_what_the_cores_can_carry() {
+    let mut scenario = Scenario::calm(4, 0).shrunk(SHRINKAGE).on_hosts(2);
+    (scenario.workload.rate_per_s, scenario.workload.seconds) = (300.0, 30.0);
+    expect_failure("limits-16", "no new receipt", || assert_sound(&simulate(&scenario, None)));
+}
+
+/// Seven validators with the caps of a hundred, each offered twelve times its cap as in `glut`.
+#[test]
+fn p5_clients_that_repeat_themselves_early_do_not_waste_the_caps_in_a_glut() {
+    let glut = Situation::named("glut").unwrap();
+    let mut scenario = glut.scenario(7, 0);
+    scenario.parameters.author_rate_bytes_per_s =
+        Parameters::for_committee_of(100).author_rate_bytes_per_s / u64::from(SHRINKAGE);
+    scenario.workload.seconds = 60.0;
+    assert_sound(&glut.simulate(&scenario, None));
+
+    scenario.client_patience = Duration::from_millis(1_500);
+    expect_failure("limits-17", "logged_over_capacity", || {
+        assert_sound(&glut.simulate(&scenario, None))
+    });
+}
+
+/// Half a core carries the honest load with ease, but not what the caps let two liars add.
+#[test]
+fn p6_liars_within_their_caps_do_not_overload_small_machines() {
+    let p99_s = |faults: &str| {
+        let faults = FaultPlan::parse_for(faults, 7).unwrap();
+        let mut scenario =
+            Scenario::at_target(7, 0, 128).on_hosts(1).slower_by(2.0).with_faults(faults);
+        let suited = Parameters::for_machines(7, 1.0);
+        scenario.parameters.batch_interval_ms = suited.batch_interval_ms;
+        scenario.parameters.block_interval_ms = suited.block_interval_ms;
+        (scenario.workload.rate_per_s, scenario.workload.seconds) = (2_000.0, 30.0);
+        let run = simulate(&scenario, None);
+        run.wait_s(0.99, run.sent_in(5.0..30.0))
+    };
+    assert!(p99_s("") < 3.0);
+    let flooded_s = p99_s(include_str!("../../../faults/flood-within-cap.toml"));
+    expect_failure("limits-18", "under the flood", || {
+        assert!(flooded_s < 3.0, "p99 is {flooded_s} s under the flood");
+    });
+}
