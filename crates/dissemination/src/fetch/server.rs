@@ -178,7 +178,11 @@ impl Server {
     fn cost_to_floor(&self, step: &Step, cost_bytes: u64) -> u64 {
         let limits = &step.limits;
         if step.now < self.yields_until {
-            cost_bytes
+            // All floors together carry a full log once, and each guest needs all of it (H6).
+            let is_guest = |(peer, count): &(&ValidatorIndex, &usize)| {
+                peer.as_usize() >= limits.size && **count > 0
+            };
+            cost_bytes / self.backlog.named.iter().filter(is_guest).count().max(1) as u64
         } else {
             cost_bytes * 2 * limits.backlog_floor_bytes_per_s() / limits.serve_bytes_per_s()
         }

@@ -360,6 +360,21 @@ fn d14_a_backlog_gets_only_its_floor_while_our_own_batches_are_late() {
 }
 
 #[test]
+fn d14_each_guest_gets_a_floor_of_its_own() {
+    let mut serving = Serving::new();
+    serving.author(ms(200));
+    let Serving { cluster, old, .. } = &mut serving;
+    cluster.lose(|sent| sent.to >= 100);
+    for guest in [100, 101].repeat(100).into_iter().map(ValidatorIndex) {
+        let header = [*old.header()];
+        cluster.input(0, |machine, now, out| machine.on_guest_fetch(now, guest, &header, out));
+    }
+    cluster.wait(ms(400));
+    let served = cluster.sent_of("served").count();
+    assert!((7..11).contains(&served), "{served}, where one floor is 4 or 5");
+}
+
+#[test]
 fn d14_fresh_batches_never_yield_and_cannot_take_the_backlogs_floor() {
     let mut serving = Serving::new();
     serving.author(ms(200));
