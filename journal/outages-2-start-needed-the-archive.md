@@ -14,7 +14,8 @@ never looked again. It also read two batch lifetimes of blocks below the snapsho
 - A start that could not load all its blocks reads them from its own log later, until it reaches the end.
 - A validator without peers lets the executor try an unreadable batch again. It used to wait for a fetch, for ever.
 
-Below the reserve those segments go anyway, but only if that gives room for snapshots again. A start after that may still have to wait for the store.
+Below the reserve those segments go anyway, but only if that gives room for snapshots again. A local snapshot follows as soon as there is room.
+A start in between still has to wait for the store, or for a peer. That is in the known issues: keeping the segments would leave the disk full for good.
 
 **Tests:** `w12_a_start_needs_no_archive_however_little_stays_in_the_data_folder`, `w5_a_lone_validator_without_a_snapshot_replays_its_archive_once_that_is_there`.
 

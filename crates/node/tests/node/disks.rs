@@ -65,11 +65,14 @@ fn w10_damage_that_an_auditor_meets_is_repaired() {
     testnet.stop(3);
     let segment = files(&data, "segment-").remove(0);
     let (mut bytes, wanted) = (fs::read(&segment).unwrap(), early.bytes());
-    let at = bytes.windows(wanted.len()).position(|it| it == &wanted[..]).unwrap();
-    bytes[at + 20] ^= 1;
+    // A stalled author may have handed it off, so that two batches hold it.
+    while let Some(at) = bytes.windows(wanted.len()).position(|it| it == &wanted[..]) {
+        bytes[at + 20] ^= 1;
+    }
     fs::write(&segment, bytes).unwrap();
     testnet.start_the_rest();
-    let read = || testnet.ask(3, async |it| it.batches(&digests).await);
+    let read_one = |one| testnet.ask(3, async |it| it.batches(one).await).map(drop);
+    let read = || digests.chunks(1).try_for_each(read_one);
     assert!(read().unwrap_err().to_string().contains("damaged"));
     wait_until("it is repaired", || read().is_ok());
 }
@@ -108,7 +111,7 @@ fn w11_a_validator_that_starts_before_its_archive_is_mounted_works_and_hides_not
 
     mount(&archive);
     wait_until("it is whole", || testnet.admin(0, "/whole").0 == 200);
-    assert!(is_settled(&testnet, 0, &early));
+    wait_until("it can be read", || is_settled(&testnet, 0, &early));
 }
 
 #[test]

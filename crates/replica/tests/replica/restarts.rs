@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewater_lab_disk::{Health, MemoryArchive, MemoryDisk};
 use tidewater_protocol::Height;
 use tidewater_replica::Replica;
-use tidewater_storage::Options;
+use tidewater_storage::{Disk, Options};
 use tidewater_validator::{HistoryRequest, Loaded, Read, VotingRecord, Write};
 
 use crate::history::{BLOCKS, History};
@@ -122,6 +122,7 @@ fn w12_a_start_needs_no_archive_however_little_stays_in_the_data_folder() {
             while rig.store.archive_one_segment().unwrap() {}
         }
         assert!(height < 20 || archive.objects.lock().len() > 1, "segments do leave");
+        rig.disk.sync_names().unwrap();
         *archive.health.lock() = Health::Unreachable;
         let mut rig = rig.after_power_loss(0);
         let restored = rig.replica.restored.clone();
@@ -133,6 +134,40 @@ fn w12_a_start_needs_no_archive_however_little_stays_in_the_data_folder() {
             rig.execute_and_certify(Height(replayed));
         }
     }
+}
+
+/// Whether a start without the archive reaches the last block. The disk was below its reserve
+/// `later` blocks before that, and only the segments of the replay could make room.
+fn replays_after_a_full_disk(later: u64) -> bool {
+    const FULL_AT: u64 = 33;
+    let history = History::new();
+    let (archive, mut rig) = archiving(&history);
+    rig.run_to(FULL_AT);
+    let reserve_bytes = rig.store.options().reserve_bytes;
+    // The older segments go first, and something else takes their room.
+    for _ in 0..3 {
+        rig.disk.set_capacity(Some(rig.disk.used_bytes() + reserve_bytes - 1));
+        while rig.store.archive_one_segment().unwrap() {}
+    }
+    rig.disk.set_capacity(None);
+    while rig.store.archive_one_segment().unwrap() {}
+    rig.run_to(FULL_AT + later);
+    rig.disk.sync_names().unwrap();
+    *archive.health.lock() = Health::Unreachable;
+    let restored = rig.after_power_loss(0).replica.restored;
+    restored.blocks().any(|block| block.height().0 == FULL_AT + later) && !restored.is_partial
+}
+
+#[test]
+fn w12_a_full_disk_that_gave_up_its_replay_takes_a_snapshot_as_soon_as_it_has_room() {
+    assert!(replays_after_a_full_disk(1));
+}
+
+#[test]
+fn w12_a_start_needs_no_archive_just_after_the_disk_was_full() {
+    tidewater_testkit::expect_failure("outages-2", "the replay is in the archive", || {
+        assert!(replays_after_a_full_disk(0), "the replay is in the archive");
+    });
 }
 
 #[test]

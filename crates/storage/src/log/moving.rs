@@ -20,7 +20,7 @@ pub struct Moving {
     held: BTreeMap<u64, BTreeSet<Key>>,
     /// The oldest segment that a start would replay.
     replayed_from: Option<u64>,
-    /// Whether any segment has stayed for that reason alone, since the last snapshot.
+    /// Whether any of those has been due since the last snapshot, be it gone by now or not.
     is_held_for_replay: bool,
 }
 
@@ -82,7 +82,7 @@ impl Log {
         due.truncate(due.len().saturating_sub(keep as usize));
         let first_replayed =
             due.partition_point(|&it| it < moving.replayed_from.unwrap_or(u64::MAX));
-        moving.is_held_for_replay = first_replayed < due.len();
+        moving.is_held_for_replay |= first_replayed < due.len();
         if first_replayed > 0 || !self.would_end_a_full_disk(&due)? {
             due.truncate(first_replayed);
         }
