@@ -31,8 +31,8 @@ impl Client {
         known().ok_or(ReadError::UnknownCurrency(currency))
     }
 
-    /// An account's balance, signed by f+1 validators. It is at most 20 s old, and no older than
-    /// any receipt that this client has seen.
+    /// An account's balance, signed by f+1 validators. It shows every transfer for which anybody
+    /// held a receipt when this was called, and is at most 20 s old.
     pub async fn confirmed_balance(
         &self,
         wallet: WalletId,
@@ -40,7 +40,7 @@ impl Client {
     ) -> Result<Verified<Confirmed<Balance>>, ReadError> {
         self.currency(currency).await?;
         let read = |roster: Arc<Roster>| async move {
-            let height = Some(self.recent_height(&roster).await?);
+            let height = Some(self.present_height(&roster, wallet, currency).await?);
             let query = BalanceQuery { wallet, currency, height, next: None, signed: true };
             confirm_balance(&roster, query).await
         };
@@ -56,7 +56,7 @@ impl Client {
     ) -> Result<Verified<Confirmed<Settings>>, ReadError> {
         self.currency(currency).await?;
         let read = |roster: Arc<Roster>| async move {
-            let height = Some(self.recent_height(&roster).await?);
+            let height = Some(self.present_height(&roster, wallet, currency).await?);
             let query = SettingsQuery { wallet, currency, height, signed: true };
             let proof = confirm(&roster, |validator| async move {
                 with_retries(|| validator.settings(query)).await.map(|it| (it.settings, it.share))
@@ -67,21 +67,30 @@ impl Client {
         check_age(proof.statement.timestamp).map(|()| proof)
     }
 
-    /// The median of the heights that a quorum has reached, which f liars can move neither into the
-    /// past nor into the future.
-    async fn recent_height(&self, roster: &Roster) -> Result<Height, ReadError> {
-        let committee = &roster.committee;
-        let mut read = HedgedRead::new(&roster.validators, Validator::status);
+    /// A height at or above that of every receipt that anybody held when this was called.
+    ///
+    /// An honest validator gives its latest balance only at such a height, which is not true of its
+    /// status. Of a quorum's heights f liars can move the (f+1)th highest neither back nor ahead.
+    async fn present_height(
+        &self,
+        roster: &Roster,
+        wallet: WalletId,
+        currency: Currency,
+    ) -> Result<Height, ReadError> {
+        let query = BalanceQuery { wallet, currency, height: None, next: None, signed: false };
+        let mut read = HedgedRead::new(&roster.validators, |it| with_retries(|| it.balance(query)));
+        let one_honest = roster.committee.one_honest();
+        let enough = roster.committee.quorum().min(roster.validators.len()).max(one_honest);
         let mut heights = Vec::new();
-        while heights.len() < committee.quorum() {
-            match read.next(committee.quorum() - heights.len()).await {
-                Ok(status) => heights.push(status.executed_height),
-                Err(error) if heights.len() < committee.one_honest() => return Err(error),
-                Err(_) => break,
+        while heights.len() < enough {
+            match read.next(enough - heights.len()).await {
+                Ok(answer) => heights.push(answer.balance.height),
+                Err(error) if heights.is_empty() => return Err(error),
+                Err(_) => return Err(ReadError::Unconfirmed),
             }
         }
         heights.sort_unstable();
-        Ok(heights[heights.len() - committee.one_honest()].max(self.network().newest_height()))
+        Ok(heights[enough - one_honest].max(self.network().newest_height()))
     }
 }
 

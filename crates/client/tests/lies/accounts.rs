@@ -30,10 +30,10 @@ pub fn validator(
 ) -> Script {
     let (script, keys) = (Script::default().at_height(keys, height), keys.clone());
     script.on("GetBalance", move |request: proto::GetBalanceRequest| {
-        let height = BalanceQuery::try_from(request).unwrap().height.unwrap();
-        let mut balance = balance_at(&keys, height.0, now);
+        let query = BalanceQuery::try_from(request).unwrap();
+        let mut balance = balance_at(&keys, query.height.map_or(height, |it| it.0), now);
         change(&mut balance);
-        let share = Some(share(&keys, index, &balance));
+        let share = query.signed.then(|| share(&keys, index, &balance));
         vec![proto::GetBalanceResponse::from(BalanceAnswer { balance, cursor: None, share })]
     })
 }
@@ -113,6 +113,8 @@ async fn a_balance_that_is_old_or_that_one_validator_alone_signs_is_not_confirme
     assert!(matches!(stale, Err(ReadError::Stale(_))));
     let alone = confirm(vec![signing(0, now), Script::default().at_height(&keys, 10)]).await;
     assert!(matches!(alone, Err(ReadError::Unconfirmed)));
+    let signing_as_another = confirm(vec![signing(0, now), signing(0, now)]).await;
+    assert!(matches!(signing_as_another, Err(ReadError::Unconfirmed)));
     assert!(confirm(vec![signing(0, now)]).await.is_err());
 }
 
@@ -151,4 +153,34 @@ async fn following_a_wallet_resumes_right_after_its_checkpoint() {
     let (records, _) =
         client.follow_wallet(keys.wallet(1), Currency::USD, checkpoint).await.unwrap().next().await;
     assert_eq!(records, [2, 3].map(|position| payment(&keys, position)));
+}
+
+/// Block 11 has a receipt somewhere. An honest validator's status may not show that yet.
+#[tokio::test]
+async fn a_balance_does_not_trail_another_clients_receipt() {
+    let (keys, now) = (TestNetwork::new(4), SystemTime::now().into());
+    let lagging = |index| {
+        let signer = keys.clone();
+        Script::default().at_height(&keys, 10).on(
+            "GetBalance",
+            move |it: proto::GetBalanceRequest| {
+                let query = BalanceQuery::try_from(it).unwrap();
+                let balance = balance_at(&signer, query.height.map_or(11, |it| it.0), now);
+                let share = query.signed.then(|| share(&signer, index, &balance));
+                vec![proto::GetBalanceResponse::from(BalanceAnswer {
+                    balance,
+                    cursor: None,
+                    share,
+                })]
+            },
+        )
+    };
+    let liar = || validator(&keys, (0, 10), now, |_| {});
+    let height = async |scripts: [Script; 4]| {
+        let client = client_of(&keys, scripts).await;
+        let proof = client.confirmed_balance(keys.wallet(1), Currency::USD).await;
+        proof.ok().map(|it| it.statement.height.0)
+    };
+    assert_eq!(height([liar(), lagging(1), lagging(2), lagging(3)]).await, Some(11));
+    assert_eq!(height([liar(), lagging(1), Script::default(), Script::default()]).await, None);
 }

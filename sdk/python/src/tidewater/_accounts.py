@@ -2,6 +2,7 @@
 
 import time
 from collections import Counter
+from functools import partial
 from itertools import islice
 from typing import TypeVar
 
@@ -27,7 +28,8 @@ class Accounts:
 
     def recent(self, kind: type[T], wallet: str, currency: str) -> T:
         wallet, currency = canonical(wallet), self.roster.currency(currency).code
-        height = self.roster.in_newest_epoch(self._recent_height)
+        latest = self.path(wallet, currency) + "balance"
+        height = self.roster.in_newest_epoch(partial(self._present_height, latest))
         answer = self.confirm(kind, wallet, currency, height)
         # Validators that are cut off can still sign what was true long ago.
         if (age_s := time.time() - answer.timestamp_us / 1e6) > _MAX_AGE_S:
@@ -58,22 +60,18 @@ class Accounts:
 
         return self.roster.in_newest_epoch(agreed)
 
-    def _recent_height(self, committee: Committee) -> int:
-        """The middle one of the heights that a quorum has reached.
+    def _present_height(self, latest: str, committee: Committee) -> int:
+        """A height at or above that of every receipt that anybody held when this was called.
 
-        f liars can move it neither into the past nor into the future. It is never before a
-        receipt that this client has seen.
+        An honest validator gives its latest balance only at such a height, which is not true of its
+        status. Of a quorum's heights f liars can move the (f+1)th highest neither back nor ahead.
         """
-        answers, heights = self.roster.canvass(self._height, committee.quorum), []
-        try:
-            for height in islice(answers, committee.quorum):
-                heights.append(height)
-        except Unavailable:
-            if len(heights) < committee.one_honest:
-                raise
-        return max(sorted(heights)[-committee.one_honest], self.roster.epochs.newest_height)
 
-    def _height(self, connection: Connection) -> int:
-        height: int = self.roster.status(connection)["executed_height"]
-        uint(height, 8)
-        return height
+        def ask(connection: Connection) -> int:
+            height: int = connection.call_patiently(latest)["height"]
+            uint(height, 8)
+            return height
+
+        enough = max(min(committee.quorum, len(self.roster.line())), committee.one_honest)
+        heights = sorted(islice(self.roster.canvass(ask, enough), enough))
+        return max(heights[-committee.one_honest], self.roster.epochs.newest_height)

@@ -140,11 +140,11 @@ class Client:
         return answer
 
     def balance(self, wallet: str, currency: str) -> Balance:
-        """Signed by f+1 validators, and no older than any receipt that this client has seen."""
+        """Signed by f+1 validators, and no older than any receipt that anybody holds."""
         return self._accounts.recent(Balance, wallet, currency)
 
     def settings(self, wallet: str, currency: str) -> Settings:
-        """Signed by f+1 validators, and no older than any receipt that this client has seen."""
+        """Signed by f+1 validators, and no older than any receipt that anybody holds."""
         return self._accounts.recent(Settings, wallet, currency)
 
     def statement(

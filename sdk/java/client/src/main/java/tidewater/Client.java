@@ -145,12 +145,12 @@ public final class Client implements AutoCloseable {
     return reads.lookup(id);
   }
 
-  /** Signed by f+1 validators, and no older than any receipt that this client has seen. */
+  /** Signed by f+1 validators, and no older than any receipt that anybody holds. */
   public Balance balance(Address wallet, String currency) throws InterruptedException {
     return reads.balance(wallet, currency);
   }
 
-  /** Signed by f+1 validators, and no older than any receipt that this client has seen. */
+  /** Signed by f+1 validators, and no older than any receipt that anybody holds. */
   public Settings settings(Address wallet, String currency) throws InterruptedException {
     return reads.settings(wallet, currency);
   }

@@ -97,7 +97,7 @@ final class Reads {
   }
 
   Balance balance(Address wallet, String currency) throws InterruptedException {
-    long height = roster.inNewestEpoch(this::recentHeight);
+    long height = presentHeight(wallet, currency);
     return recent(balanceAt(wallet, currency, height, ""), Balance::time);
   }
 
@@ -109,7 +109,7 @@ final class Reads {
   }
 
   Settings settings(Address wallet, String currency) throws InterruptedException {
-    long height = roster.inNewestEpoch(this::recentHeight);
+    long height = presentHeight(wallet, currency);
     String path = account(wallet, currency) + "settings?height=" + height;
     Settings settings =
         confirm(path, height, it -> Settings.read(wallet, currency, it), Settings::statement);
@@ -132,25 +132,26 @@ final class Reads {
   }
 
   /**
-   * The middle one of the heights that a quorum has reached, which f liars can move neither into
-   * the past nor into the future. It is never before a receipt that this client has seen.
+   * A height at or above that of every receipt that anybody held when this was called.
+   *
+   * <p>An honest validator gives its latest balance only at such a height, which is not true of its
+   * status. Of a quorum's heights f liars can move the (f+1)th highest neither back nor ahead.
    */
-  private long recentHeight(Committee committee) throws InterruptedException {
-    var answers =
-        roster.canvass(
-            committee.quorum(), it -> Json.number(roster.status(it).path("executed_height")));
-    var heights = new ArrayList<Long>();
-    try {
-      while (heights.size() < committee.quorum()) {
-        heights.add(answers.next());
-      }
-    } catch (UnavailableException tooFew) {
-      if (heights.size() < committee.oneHonest()) {
-        throw tooFew;
-      }
-    }
-    heights.sort(Collections.reverseOrder());
-    return Math.max(heights.get(committee.oneHonest() - 1), roster.epochs.newestHeight.get());
+  private long presentHeight(Address wallet, String currency) throws InterruptedException {
+    String latest = account(wallet, currency) + "balance";
+    return roster.inNewestEpoch(
+        committee -> {
+          int reachable = Math.min(committee.quorum(), roster.line().size());
+          int enough = Math.max(reachable, committee.oneHonest());
+          var answers =
+              roster.canvass(enough, it -> Json.number(it.getPatiently(latest).path("height")));
+          var heights = new ArrayList<Long>();
+          while (heights.size() < enough) {
+            heights.add(answers.next());
+          }
+          heights.sort(Collections.reverseOrder());
+          return Math.max(heights.get(committee.oneHonest() - 1), roster.epochs.newestHeight.get());
+        });
   }
 
   /** What f+1 validators sign in answer to {@code path}. */
