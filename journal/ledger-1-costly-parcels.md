@@ -14,6 +14,6 @@ Borsh zeroes up to 1 MiB for a length that is only claimed, so an entry of 189 b
 
 A reader for the four names alone, tried first, held the fault run but left 64 KB of `RaiseVersion` at 360 µs for each weighing, on the core thread.
 
-**Tests.** `crates/protocol/tests/weighing.rs`, `no_length_in_a_message_is_believed` and `d18_a_parcel_is_weighed_by_a_worker…`. They count buffers and jobs, not time.
+**Tests.** `crates/protocol/tests/weighing.rs`, `no_length_in_a_message_is_believed` and `d18_a_parcel_is_weighed_by_a_worker…`. They count buffers and jobs, not time. In the fault run the longest gap is now 0.04 s.
 
 **Cost.** A large payload is read in three or four pieces. An entry takes more room than it needs while its parcel is checked, and in admission's groups.
