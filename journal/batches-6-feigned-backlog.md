@@ -8,6 +8,7 @@
 
 **What it did not mend.** The claim no longer earns whole queues, but that run hardly gained: its p99 is 2.999 s, and 0.78 s without the liars. In its trace most parcels are
 ordinary ones (D16), which an author with a backlog hands to every peer in turn, and the liars drop those too. Next to try: after a loss, hand off only to helpers that have delivered.
+`greed::d16_a_peer_that_has_never_delivered…` is expected to fail until then.
 
 **Tests.** `greed::d21_…`, `greed::d18_a_helper_whose_uplink_is_full_declines`, and the situation `feign-backlog`.
 
