@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+import signal
 
 import formats
 from formats import address
@@ -201,6 +202,8 @@ class Clients:
         code, output, errors = await self.network.command(
             f"--json statement {wallet} --currency {currency} {first}", kill_after_s=15
         )
+        # It may end by itself just as its time is up, and its output is then lost.
+        code = -signal.SIGKILL if errors == "killed" else code
         statement = json.loads(output) if code == 0 else None
         self.record("proven", code=code, statement=statement, errors=errors)
 
