@@ -117,10 +117,11 @@ class Network:
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
         )
+        # It reads on after a kill, since `process.wait()` also waits for the pipes' ends.
+        reading = asyncio.create_task(process.communicate())
         try:
-            output, errors = await asyncio.wait_for(process.communicate(), kill_after_s)
-        except TimeoutError:
-            output, errors = b"", b"killed"
+            ended, _ = await asyncio.wait([reading], timeout=kill_after_s)
+            output, errors = reading.result() if ended else (b"", b"killed")
         finally:
             # `process.kill()` would lose the exit code of a process that has only just ended.
             if process.returncode is None:
