@@ -9,3 +9,5 @@
 **Test.** `a_block_without_signatures_is_uncertified_and_ends_the_log` used to assert the skip. It now requires `Uncertified`, and still reads the older entry, by its cursor.
 
 **Cost.** The first page of a busy account waits for one block's signatures.
+
+**Review.** The old test asserted the bug. The new one is as strict.

@@ -17,3 +17,6 @@ The status and `/ready` cannot wait for a poll, so they stay a guess, but a bett
 Readers can make a validator send up to 1,000 small requests a second. A validator whose clock is over 7 s fast is now behind. We did not measure this with 100 processes.
 
 **What we rejected.** Dates alone leave a window of several seconds. Holding a refusal until a block is dated after the request closes it, but takes 2 to 4 s, and the SDKs would eject such a validator as slow.
+
+**Review.** answers-8 got its own test, `c9_a_validator_that_catches_up_during_a_read_does_not_give_what_it_read_before`. A validator that enters an epoch having forgotten (S8) no longer starts a poll, in which it would count itself.
+A repeat can still hear "busy" or "over_limit", since looking it up is work that must be limited. Neither says anything about the transfer.

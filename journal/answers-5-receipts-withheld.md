@@ -10,3 +10,5 @@ A validator that leaves the committee says "behind" at once to all who wait.
 **Tests.** `a_client_that_waits_gets_its_receipt_even_if_the_signatures_are_never_announced`, `a_validator_that_leaves_the_committee_answers_all_who_wait`.
 
 **Cost.** One more pass over the waiters each second. An overdue waiter is kept for one more sweep, so that it gets its second look.
+
+**Review.** `a_sweep_ends_overdue_waits_…` now expects the end one sweep later, and still exactly. It is as strict.

@@ -17,3 +17,5 @@ We chose the mistake that can be undone. A false date that is believed all the s
 What is left to try is that the SDKs date their transfers by a block time that f+1 validators have signed.
 
 **What we rejected.** A fixed wait of some seconds, since a wrong time server stays wrong for minutes. And following a step whenever commits have stopped, since liars can stop them for a while.
+
+**Review.** It found outages-6, outages-7 and outages-8. The test of the stored sample passes `--confirm-date` and checks what it did before. The simulator's test of its clock keeps its numbers.

@@ -3,6 +3,7 @@
 //! A validator's *quorum round trip* is its round trip to the slowest member of its fastest
 //! quorum. Liars cannot push our own beyond the round trip to an honest peer.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidewater_protocol::{Committee, Recipients, Timestamp, ValidatorIndex};
@@ -17,6 +18,9 @@ const SLOWDOWN_FOR_FEWER_PINGS: f64 = 4.0;
 /// On a busy machine, a leader keeps each certificate about this many times as long as it takes
 /// to verify one QC there.
 const CHECKS_IN_LEADERS_DELAY: u32 = 8;
+
+/// Answers to this many pings count, which is 100 s of them at the least.
+const REMEMBERED_PINGS: usize = 256;
 
 /// The least of the samples between the last two pings, so that a short delay does not count.
 #[derive(Debug, Default)]
@@ -66,7 +70,8 @@ pub(crate) struct Peers {
     peers: Vec<Option<Peer>>,
     quorum: usize,
     interval: Duration,
-    started_at: Timestamp,
+    /// When this process sent its last pings, oldest first.
+    pings: VecDeque<Timestamp>,
     ping_at: Timestamp,
     /// As of the last ping.
     quorum_round_trip: Option<QuorumRoundTrip>,
@@ -85,7 +90,7 @@ impl Peers {
             peers: vec![None; committee.size()],
             quorum: committee.quorum(),
             interval: if slowdown < SLOWDOWN_FOR_FEWER_PINGS { usual } else { usual * 2 },
-            started_at: now,
+            pings: VecDeque::new(),
             ping_at: now,
             quorum_round_trip: None,
             execution_lag: Lasting::default(),
@@ -105,6 +110,10 @@ impl Peers {
         if is_due {
             self.execution_lag.on_ping();
             self.check_time.on_ping();
+            if self.pings.len() == REMEMBERED_PINGS {
+                self.pings.pop_front();
+            }
+            self.pings.push_back(now);
             out.send(Recipients::All, Message::Ping(now));
             self.ping_at = out.wake_after(interval);
         }
@@ -112,10 +121,11 @@ impl Peers {
     }
 
     /// Notes the answer to a ping, and says whether this process sent that ping. An answer to an
-    /// earlier one's may predate what that process went on to sign.
+    /// earlier one's may predate what that process went on to sign. Its time may be later than our
+    /// start, since a process can start in the past (T3, T4).
     pub fn on_pong(&mut self, peer: ValidatorIndex, pong: &Pong, now: Timestamp) -> bool {
         let (pinged_at, newest) = (pong.pinged_at, now.since(pong.pinged_at));
-        let is_ours = (self.started_at..=now).contains(&pinged_at);
+        let is_ours = self.pings.binary_search(&pinged_at).is_ok();
         // An answer that was held up by a partition says nothing of the network as it is now.
         if is_ours && newest <= self.memory() {
             let known = &mut self.peers[peer.as_usize()];

@@ -34,6 +34,12 @@ impl TimeServer {
             ..Hooks::default()
         }
     }
+
+    /// The time that it skips has really passed.
+    fn hooks_of_suspension(&self) -> Hooks {
+        let (booted, server) = (Instant::now(), self.clone());
+        Hooks { steady_clock: Arc::new(move || booted.elapsed() + server.error()), ..self.hooks() }
+    }
 }
 
 /// Waits until a validator serves a client whose clock is `ahead`.
@@ -87,14 +93,21 @@ fn t2_validators_whose_slow_clocks_are_corrected_follow_their_peers() {
 #[test]
 fn t2_a_network_goes_on_at_once_after_a_month_of_suspension() {
     let (mut testnet, server) = (Testnet::write(4), TimeServer::default());
-    for index in 0..4 {
-        let (booted, suspended) = (Instant::now(), server.clone());
-        let steady_clock = Arc::new(move || booted.elapsed() + suspended.error());
-        testnet.start(index, Hooks { steady_clock, ..server.hooks() });
-    }
+    (0..4).for_each(|index| testnet.start(index, server.hooks_of_suspension()));
     testnet.start_the_rest();
     server.set_ahead(YEAR / 12);
     wait_for_service(&testnet, 0, YEAR / 12);
+}
+
+#[test]
+fn t4_one_validator_that_was_down_for_days_needs_no_operator() {
+    let (mut testnet, server) = (Testnet::write(4), TimeServer::default());
+    (0..4).for_each(|index| testnet.start(index, server.hooks_of_suspension()));
+    wait_for_service(&testnet, 0, Duration::ZERO);
+    testnet.stop(0);
+    server.set_ahead(48 * HOUR);
+    testnet.start(0, server.hooks());
+    wait_for_service(&testnet, 0, 48 * HOUR);
 }
 
 #[test]
@@ -114,6 +127,20 @@ fn t4_a_start_a_year_later_dates_no_block_until_the_operator_confirms_it() {
     testnet.configs[0].confirmed_date = Some(Date::of(SystemTime::now() + YEAR));
     testnet.start(0, server.hooks());
     wait_for_service(&testnet, 0, YEAR);
+}
+
+#[test]
+fn t4_a_validator_that_boots_before_its_clock_is_set_serves_as_soon_as_it_is() {
+    let (mut testnet, server) = (Testnet::write(1), TimeServer::default());
+    server.set_ahead(HOUR);
+    testnet.start(0, server.hooks());
+    wait_for_service(&testnet, 0, HOUR);
+    testnet.stop(0);
+    server.set_ahead(Duration::ZERO);
+    testnet.start(0, server.hooks());
+    wait_for_complaint(&testnet, 0);
+    server.set_ahead(9 * HOUR);
+    wait_for_service(&testnet, 0, 9 * HOUR);
 }
 
 #[test]

@@ -68,11 +68,29 @@ fn with_defect(size: usize, defect: Defect) -> (Testnet, Arc<AtomicBool>) {
     (testnet, switch)
 }
 
+fn is_about_blocks(input: &Input) -> bool {
+    matches!(input, Input::Message { message: Message::Ordering(_) | Message::CatchUp(_), .. })
+}
+
+#[test]
+fn c9_a_validator_that_catches_up_during_a_read_does_not_give_what_it_read_before() {
+    static IS_ASKED: AtomicBool = AtomicBool::new(false);
+    let until_asked = |input: &Input| {
+        !IS_ASKED.fetch_or(matches!(input, Input::ConfirmCurrent), SeqCst) && is_about_blocks(input)
+    };
+    let (testnet, _) = with_defect(4, Defect::Ignores(until_asked));
+    let mut receipt = None;
+    wait_until("a receipt", || {
+        receipt = testnet.pay(0, &testnet.transfer()).ok();
+        receipt.is_some()
+    });
+    let path = format!("/v1/log?from={}", receipt.unwrap().entry().position);
+    let (code, page) = get(testnet.configs[3].api.listen, &path);
+    assert!(code == 503 || page.contains("applied"), "{code} {page}");
+}
+
 #[test]
 fn c9_a_validator_that_has_yet_to_notice_its_lag_denies_nothing_that_was_acked() {
-    let is_about_blocks = |input: &Input| {
-        matches!(input, Input::Message { message: Message::Ordering(_) | Message::CatchUp(_), .. })
-    };
     let (testnet, _) = with_defect(4, Defect::Ignores(is_about_blocks));
     let newcomer = WalletKey::from_seed(&[7; 32]);
     let funding = TransferOrder { payee: newcomer.id(), amount: 10, ..testnet.order() };

@@ -126,6 +126,22 @@ fn s6_an_answer_to_a_ping_from_before_the_start_does_not_count() {
     assert_eq!(network.node(restarted).disk.records.len(), records);
 }
 
+/// A process that goes on from an old block (T4) passes through the times of earlier processes.
+#[test]
+fn s6_nor_does_an_answer_to_an_earlier_process_whose_time_was_later() {
+    let mut network = Network::local(4);
+    let (restarted, later) = (network.followers()[0], network.now + ms(123));
+    network.crash(restarted);
+    let records = network.node(restarted).disk.records.len();
+    network.meddle(move |letter| match &mut letter.message {
+        Message::Pong(pong) if letter.to == restarted => pong.pinged_at = later,
+        _ => {}
+    });
+    network.start(restarted);
+    network.load(&network.everyone(), ms(3_000));
+    assert_eq!(network.node(restarted).disk.records.len(), records);
+}
+
 #[test]
 fn l3_the_leader_closes_rounds_so_that_a_restart_costs_no_timeout() {
     let mut network = Network::worldwide(10);

@@ -60,6 +60,8 @@ pub struct Timekeeper {
     now: Timestamp,
     /// Where the system clock would be by now, had it not been set back. It may return there.
     believed: Timestamp,
+    /// If the system clock was unset at the start, the latest time to which it may be set.
+    unset_until: Timestamp,
     /// The time in each member's last ping.
     peers: Vec<Timestamp>,
     /// The latest time that f+1 of those have reached.
@@ -73,7 +75,8 @@ pub struct Timekeeper {
 
 impl Timekeeper {
     /// T4: a validator cannot tell a long outage from a wrong date. So it goes on from its newest
-    /// block, unless the operator has `confirmed` a later time.
+    /// block, unless the operator has `confirmed` a later time. A clock that shows a time before that
+    /// block has yet to be set, and is then believed as far as it would have been at the start.
     pub fn new(
         first: ClockReading,
         restored: &Restored,
@@ -88,6 +91,7 @@ impl Timekeeper {
             last: first,
             now: if is_believed { first.wall } else { newest },
             believed: if is_believed { first.wall } else { limit },
+            unset_until: limit,
             peers: Vec::new(),
             vouched: Timestamp(0),
             committed_at: Timestamp(0),
@@ -95,6 +99,9 @@ impl Timekeeper {
             leading_since: None,
         };
         timekeeper.on_committed(newest, committee);
+        if timekeeper.now <= first.wall {
+            timekeeper.unset_until = Timestamp(0);
+        }
         timekeeper
     }
 
@@ -102,16 +109,20 @@ impl Timekeeper {
     /// timeout. T2: it ignores a step forward until that has lasted, or others bear it out.
     pub fn read(&mut self, reading: ClockReading) -> Timestamp {
         let ClockReading { elapsed, wall } = reading;
-        let passed = elapsed.saturating_sub(std::mem::replace(&mut self.last, reading).elapsed);
+        let before = std::mem::replace(&mut self.last, reading).elapsed;
+        // In whole microseconds, or each reading would lose a part of one.
+        let passed = (Timestamp(0) + elapsed).since(Timestamp(0) + before);
         let steady = self.now + passed;
         self.believed = self.believed + passed;
-        let limit = steady.max(self.believed).max(self.vouched + PING_AGE) + FREE_STEP;
+        let believed = self.believed.max(self.unset_until);
+        let limit = steady.max(believed).max(self.vouched + PING_AGE) + FREE_STEP;
         let lasted = lasted(&mut self.ahead_since, wall > limit, elapsed);
         if lasted.is_some_and(|lasted| lasted < wall.since(steady) / STEP_PER_WAIT) {
             self.now = steady;
+        } else if wall >= self.now + passed / 2 {
+            (self.now, self.believed, self.unset_until) = (wall, wall, Timestamp(0));
         } else {
-            self.now = wall.max(self.now + passed / 2);
-            self.believed = if self.now == wall { wall } else { self.believed.max(wall) };
+            (self.now, self.believed) = (self.now + passed / 2, self.believed.max(wall));
         }
         self.now
     }

@@ -96,6 +96,24 @@ fn t4_a_start_long_after_the_newest_block_needs_the_operators_word() {
 }
 
 #[test]
+fn t4_a_clock_that_is_set_only_after_the_start_is_believed_as_at_a_start() {
+    let mut rig = Rig::started(-YEAR, None);
+    assert_eq!([rig.run(2, -YEAR), rig.run(1, 2 * HOUR)], [-2, 2 * HOUR]);
+    assert_eq!(rig.run(1, 3 * HOUR), 2 * HOUR, "that holds only once");
+    assert!(Rig::started(-YEAR, None).run(1, YEAR) <= 0);
+}
+
+#[test]
+fn t2_the_time_keeps_its_pace_during_a_step_however_often_it_is_read() {
+    let mut timekeeper = Rig::started(0, None).timekeeper;
+    let read = |count| {
+        timekeeper
+            .read(ClockReading { elapsed: Duration::from_nanos(1_600) * count, wall: at(YEAR) })
+    };
+    assert_eq!((1..=1_000).map(read).last(), Some(START + Duration::from_micros(1_600)));
+}
+
+#[test]
 fn t5_only_a_validator_that_is_alone_in_the_future_restarts() {
     // The system clock's error at the start and afterwards, and that of the blocks, if any come.
     for (first, later, blocks, restarts) in [

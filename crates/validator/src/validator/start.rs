@@ -81,9 +81,6 @@ impl Validator {
             self.joiner.on_joined(now);
         }
         self.vitals.enter_epoch(self.committee.root().height);
-        if self.vitals.has_rejoined() {
-            self.read_index.request(); // Readers may still wait for a poll of the last epoch.
-        }
         self.results.take_over(now, &restored.just_executed, &mut self.from_start);
         let transfers = restored.carryover.transfers;
         // After a restart no client waits for them here. And an old disk may hide what we have just
@@ -93,6 +90,9 @@ impl Validator {
         }
         if self.ordering.as_ref().is_some_and(|ordering| ordering.status().has_forgotten) {
             self.vitals.on_forgotten();
+        }
+        if self.vitals.has_rejoined() {
+            self.read_index.request(); // Readers may still wait for a poll of the last epoch.
         }
     }
 }
