@@ -134,7 +134,7 @@ impl AdmissionDriver {
 
     /// An old transfer is cheap to send again, and its receipt may lie in the archive.
     async fn look_up(self: Arc<Self>, caller: Caller, look_up: LookUp) {
-        let (reader, job) = (self.queries.reader.clone(), look_up.clone());
+        let (reader, job) = (self.queries.reader_for(&caller), look_up.clone());
         let read = async {
             caller.pay_for_reads(job.transfer_count().div_ceil(REPEATS_PER_READ))?;
             caller.read(move || job.run(&reader)).await

@@ -229,8 +229,8 @@ impl NodeBackend {
         caller: &Caller,
         read: impl FnOnce(&Reader, &Seat) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Unavailable> {
-        let parts = self.0.clone();
-        caller.read(move || read(&parts.queries.reader, &parts.seat())).await?.map_err(explain)
+        let (parts, reader) = (self.0.clone(), self.0.queries.reader_for(caller));
+        caller.read(move || read(&reader, &parts.seat())).await?.map_err(explain)
     }
 }
 

@@ -66,7 +66,10 @@ impl Keeper {
     /// What any worker has found damaged or missing since the last call. The validator must be
     /// told of each, after every [`Self::step`].
     pub fn take_missing(&mut self) -> Vec<Missing> {
-        std::mem::take(&mut self.shared.trouble.lock().missing)
+        let mut trouble = self.shared.trouble.lock();
+        let unsigned = std::mem::take(&mut trouble.unsigned).into_requests();
+        let unsigned = unsigned.map(|(asker, results)| Missing::OldSignatures(asker, results));
+        trouble.missing.drain(..).chain(unsigned).collect()
     }
 
     /// How many old blocks must still be fetched after a join, or checked after damage, if that has

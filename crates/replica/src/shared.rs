@@ -10,7 +10,7 @@ use tidewater_protocol::{
     Batch, Block, BlockResults, Certificate, CertifiedResults, Digest, Epochs, Height, codec,
 };
 use tidewater_storage::{Error, Store};
-use tidewater_validator::{Missing, RecordsWanted};
+use tidewater_validator::{Missing, Places, RecordsWanted};
 
 use crate::fresh::FreshBlocks;
 use crate::late_runs::LateRuns;
@@ -63,6 +63,8 @@ pub(crate) struct Shared {
 pub(crate) struct Trouble {
     /// What peers can supply.
     pub missing: Vec<Missing>,
+    /// The old blocks that clients want signed again. They take no room from repairs.
+    pub unsigned: Places,
     /// A block that sealed an id run which is no longer whole.
     pub lost_run: Option<Height>,
 }

@@ -13,7 +13,7 @@ use tidewater_protocol::{
     Timestamp, ValidatorIndex, Verified,
 };
 
-use crate::{Carryover, HistoryReply, HistoryRequest, Mark, RecordsWanted, SnapshotWrite};
+use crate::{Asker, Carryover, HistoryReply, HistoryRequest, Mark, RecordsWanted, SnapshotWrite};
 
 /// Something to sync to the voting log before a signature may leave.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -242,6 +242,8 @@ pub enum Missing {
     Block(Height, BlockDigest),
     /// This epoch's signatures on an executed block's results.
     Signatures(BlockResults),
+    /// The same for a block of an ended epoch, which a client has asked for (H8).
+    OldSignatures(Asker, BlockResults),
     /// The records of blocks that were executed, or jumped over by a join.
     Records(RecordsWanted),
 }

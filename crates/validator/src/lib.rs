@@ -57,7 +57,9 @@ pub use mark::Mark;
 pub use message::Message;
 pub use read_index::ReadIndexMessage;
 pub use readiness::Readiness;
-pub use results::{CheckedResults, ResultsAnswer, ResultsCheck, ResultsMessage, Signing};
+pub use results::{
+    Asker, CheckedResults, Places, ResultsAnswer, ResultsCheck, ResultsMessage, Signing,
+};
 pub use tidewater_dissemination::{ClientId, Config as DisseminationConfig};
 pub use timekeeper::{ClockFault, ClockReading, Timekeeper};
 pub use validator::Validator;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use super::Account;
-use crate::{Limits, Unavailable};
+use crate::{ClientId, Limits, Unavailable};
 
 /// Keeping a thread for this long costs as much as one read.
 const TIME_PER_READ: Duration = Duration::from_millis(1);
@@ -20,6 +20,16 @@ impl Caller {
     /// A caller inside the validator, such as its console, with a quota of its own.
     pub fn local() -> Self {
         Self(Account::new(b"local", Limits::LOCAL, None))
+    }
+
+    /// Which client it is.
+    pub fn client(&self) -> ClientId {
+        self.0.id
+    }
+
+    /// Whether it has shown a credential, or is inside the validator.
+    pub fn has_credential(&self) -> bool {
+        self.0.shared.is_none()
     }
 
     /// Pays for reads that the API has not charged yet, unless the client is in debt.

@@ -50,7 +50,7 @@ impl Reader {
     pub fn receipt(&self, position: Position) -> Result<Receipt, ReadError> {
         let fresh = self.shared.fresh.read().holding(position).cloned();
         let Some(fresh) = fresh else { return Ok(self.entry(position)?.receipt) };
-        let results = self.history.certified(fresh.executed.results(), false)?;
+        let results = self.history.certified(fresh.executed.results(), false, self.asker)?;
         let inclusion = fresh.executed.inclusion(position).ok_or(ReadError::Behind)?;
         Ok(Receipt { inclusion, results })
     }
@@ -86,7 +86,7 @@ impl Reader {
         limit: usize,
     ) -> Result<(Vec<Entry>, usize), ReadError> {
         let batch = self.history.batch_holding(from)?;
-        let results = self.history.certified(&batch.block.record.results, limit > 1)?;
+        let results = self.history.certified(&batch.block.record.results, limit > 1, self.asker)?;
         let entry = |offset: usize| Entry {
             // A copy, so that one transfer does not keep its whole batch in memory.
             transfer: Transfer::parse(batch.transfers[offset].bytes().to_vec().into())
@@ -135,7 +135,7 @@ impl Reader {
         let previous = |&at: &Position| self.link(at, wallet, currency).ok()?.previous(at);
         for position in std::iter::successors(Some(from), previous).take(count) {
             if let Ok(batch) = self.history.batch_holding(position) {
-                _ = self.history.certified(&batch.block.record.results, false);
+                _ = self.history.certified(&batch.block.record.results, false, self.asker);
             }
         }
     }

@@ -12,7 +12,7 @@ use tidewater_protocol::{
     Block, BlockResults, CertifiedResults, Height, Inclusion, MerkleTree, Position, Timestamp,
     Transfer,
 };
-use tidewater_validator::Missing;
+use tidewater_validator::{Asker, Missing};
 
 use super::ReadError;
 use crate::record::{BatchPlace, Record};
@@ -179,6 +179,7 @@ impl History {
         &self,
         results: &BlockResults,
         is_reading_on: bool,
+        asker: Option<Asker>,
     ) -> Result<CertifiedResults, ReadError> {
         let (height, shared) = (results.height, &self.shared);
         let is_of_newest_epoch = height > shared.store.root_height();
@@ -196,18 +197,22 @@ impl History {
         stored.filter(|certified| shared.is_current(certified)).ok_or_else(|| {
             // Signing an old block again takes work from the whole committee.
             let ahead = if is_of_newest_epoch || is_reading_on { UNSIGNED_LOOK_AHEAD } else { 0 };
-            self.report_unsigned(height, height + ahead);
+            self.report_unsigned(height, height + ahead, asker);
             ReadError::Uncertified
         })
     }
 
     /// Signatures are lacking in stretches, as when a validator crashes while it catches up. A
     /// client that reads the log would otherwise wait a round trip for each block.
-    fn report_unsigned(&self, first: Height, last: Height) {
+    fn report_unsigned(&self, first: Height, last: Height, asker: Option<Asker>) {
         let last = self.shared.executed_height().min(last);
+        let root = self.shared.store.root_height();
         for results in (first.0..=last.0).map_while(|height| self.results(Height(height)).ok()) {
             if results.entry_count > 0 && self.shared.signatures(results.height).is_none() {
-                self.shared.report(Missing::Signatures(results));
+                match asker.filter(|_| results.height <= root) {
+                    Some(asker) => _ = self.shared.trouble.lock().unsigned.take(asker, results),
+                    None => self.shared.report(Missing::Signatures(results)),
+                }
             }
         }
     }

@@ -18,6 +18,7 @@ use tidewater_protocol::{
     BlockResults, CertifiedResults, Currency, Epochs, Governance, Height, Position, Receipt,
     Settings, Transfer, TransferId, Verified, WalletId,
 };
+use tidewater_validator::Asker;
 
 pub use self::entries::Statement;
 use self::history::History;
@@ -31,6 +32,7 @@ use crate::shared::Shared;
 pub struct Reader {
     shared: Arc<Shared>,
     history: Arc<History>,
+    asker: Option<Asker>,
 }
 
 /// A transfer in the log.
@@ -78,7 +80,12 @@ pub enum Screening {
 
 impl Reader {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        Self { history: Arc::new(History::new(shared.clone())), shared }
+        Self { history: Arc::new(History::new(shared.clone())), shared, asker: None }
+    }
+
+    /// A reader for one client, who shares the places for signing old blocks with the others (H8).
+    pub fn for_asker(&self, asker: Asker) -> Self {
+        Self { asker: Some(asker), ..self.clone() }
     }
 
     /// What is in force and what is pending, after the last executed block.

@@ -13,7 +13,7 @@ use tidewater_protocol::{
 use tidewater_replica::{Error, ReadError, Replica};
 use tidewater_storage::{Disk, Identity, Options, Store};
 use tidewater_testkit::TestNetwork;
-use tidewater_validator::{Carryover, Missing, SnapshotWrite, VotingRecord, Write};
+use tidewater_validator::{Asker, Carryover, Missing, SnapshotWrite, VotingRecord, Write};
 
 use crate::history::{BLOCKS, History};
 use crate::joining::{join, snapshot_of};
@@ -179,6 +179,17 @@ fn h8_an_old_receipt_is_given_only_once_the_newest_committee_has_signed_it() {
         assert_eq!(new.inclusion, old.inclusion);
         new.verify(old.entry().id, epochs.newest()).unwrap();
     }
+}
+
+#[test]
+fn h8_an_old_block_is_signed_again_in_the_name_of_the_client_that_reads_it() {
+    let history = history();
+    let (mut rig, handover) = at_the_end(&history);
+    let results = rig.reader().receipt(Position(0)).unwrap().results.statement.results;
+    enter(&mut rig, &handover);
+    let asker = Asker { has_credential: true, id: 7 };
+    assert_eq!(rig.reader().for_asker(asker).receipt(Position(0)), Err(ReadError::Uncertified));
+    assert_eq!(rig.replica.keeper.take_missing(), [Missing::OldSignatures(asker, results)]);
 }
 
 /// The vouchers speak for the snapshot's own block. The rest of the anchor is one peer's word.

@@ -119,7 +119,7 @@ impl<'a> Rig<'a> {
                     Write::Commit(network.commit(&[self.history.block(height)]))
                 }
                 Missing::Block(height, _) => Write::Blocks(vec![self.history.block(height)]),
-                Missing::Signatures(results) => {
+                Missing::Signatures(results) | Missing::OldSignatures(_, results) => {
                     Write::Results(network.certify(results.vote(Basis::Committed, Epoch(0))))
                 }
                 Missing::Records(wanted) => peer.records(wanted),

@@ -12,7 +12,9 @@ use tidewater_protocol::{
 use super::old_blocks::SigningQueue;
 use super::race::Race;
 use super::shares::Shares;
-use super::{CheckedResults, MAX_HEIGHTS, ResultsAnswer, ResultsCheck, ResultsMessage};
+use super::{
+    Asker, CheckedResults, MAX_HEIGHTS, Places, ResultsAnswer, ResultsCheck, ResultsMessage,
+};
 use crate::evidence::contradicts;
 use crate::{Action, Event, Evidence, Executed, Job, Write};
 
@@ -63,6 +65,7 @@ pub(crate) struct Collector {
     recent: BTreeMap<Height, CertifiedResults>,
     liars: SignerSet,
     signing: SigningQueue,
+    places: Places,
     pub race: Race,
     picker: PeerPicker,
     next_request: Timestamp,
@@ -74,6 +77,7 @@ impl Collector {
             picker: PeerPicker::new(committee.size(), signer.index()),
             race: Race::new(&committee),
             signing: SigningQueue::new(signer.clone()),
+            places: Places::default(),
             committee,
             signer,
             executed,
@@ -196,7 +200,7 @@ impl Collector {
         actions: &mut Vec<Action>,
     ) -> Option<Signed<ResultsVote>> {
         if self.is_of_ended_epoch(results.height) {
-            self.seek_again(now, results, actions);
+            self.seek_again(now, Asker::default(), results, actions);
             return None;
         }
         if !self.uncertified.contains_key(&results.height) {
@@ -211,9 +215,21 @@ impl Collector {
     }
 
     /// Only so many blocks are sought at once. A reader who finds no room asks again.
-    fn seek_again(&mut self, now: Timestamp, results: BlockResults, actions: &mut Vec<Action>) {
-        if self.uncertified.contains_key(&results.height) || self.uncertified.len() >= MAX_HEIGHTS {
+    pub fn seek_again(
+        &mut self,
+        now: Timestamp,
+        asker: Asker,
+        results: BlockResults,
+        actions: &mut Vec<Action>,
+    ) {
+        // A reader can learn of a handover before we do.
+        if self.uncertified.contains_key(&results.height) || !self.is_of_ended_epoch(results.height)
+        {
             return;
+        }
+        let Some(displaced) = self.places.take(asker, results) else { return };
+        if let Some(height) = displaced {
+            self.uncertified.remove(&height);
         }
         // No share for an old block is on its way, so there is nothing to wait for.
         self.seek(now + GATHERING, results, Shares::default());
@@ -257,8 +273,10 @@ impl Collector {
     }
 
     fn seek(&mut self, overdue_at: Timestamp, results: BlockResults, shares: Shares) {
-        if self.uncertified.len() == MAX_UNCERTIFIED {
-            self.uncertified.pop_first();
+        if self.uncertified.len() == MAX_UNCERTIFIED
+            && let Some((oldest, _)) = self.uncertified.pop_first()
+        {
+            self.places.release(oldest);
         }
         let block = Uncertified { results, shares, is_being_checked: false, overdue_at };
         self.uncertified.insert(results.height, block);
@@ -367,6 +385,7 @@ impl Collector {
     fn on_certified(&mut self, certified: Verified<CertifiedResults>, actions: &mut Vec<Action>) {
         let height = certified.statement.height;
         let Some(block) = self.uncertified.remove(&height) else { return };
+        self.places.release(height);
         if block.results.block != certified.statement.results.block {
             return actions.push(Action::Forked(height));
         }

@@ -14,6 +14,7 @@
 
 mod collector;
 mod old_blocks;
+mod places;
 mod race;
 mod server;
 mod shares;
@@ -26,6 +27,7 @@ use tidewater_protocol::{
 
 pub(crate) use collector::Collector;
 pub use old_blocks::Signing;
+pub use places::{Asker, Places};
 pub use server::ResultsAnswer;
 pub(crate) use server::Server;
 

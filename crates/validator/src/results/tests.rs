@@ -320,6 +320,30 @@ fn old(height: u64) -> BlockResults {
 }
 
 #[test]
+fn h8_the_greediest_reader_of_old_blocks_gives_way_and_strangers_give_way_to_credentials() {
+    let (_, mut collector) = after_handover(&TestNetwork::new(4), 9_000);
+    let mut now = START;
+    // Each client asks for blocks of its own thousand. Gives how many are then sought for each.
+    let mut ask = |id: u64, has_credential, count: u64| {
+        let (asker, mut actions) = (Asker { has_credential, id }, Vec::new());
+        for height in (1..=count).map(|it| id * 1_000 + it) {
+            collector.seek_again(now, asker, old(height), &mut actions);
+        }
+        now = now + Duration::from_secs(1);
+        collector.tick(now, &mut actions);
+        let Some(Action::Send { message, .. }) = actions.pop() else { panic!("nothing is sought") };
+        let Message::Results(ResultsMessage::Request(sought)) = message else { unreachable!() };
+        assert_eq!(collector.uncertified_blocks(), sought.len());
+        [0, 1, 2, 3].map(|id| sought.iter().filter(|it| it.0 / 1_000 == id).count())
+    };
+    assert_eq!(ask(0, false, 900), [256, 0, 0, 0]);
+    assert_eq!(ask(1, false, 900), [128, 128, 0, 0]);
+    assert_eq!(ask(2, true, 200), [28, 28, 200, 0]);
+    assert_eq!(ask(0, false, 900), [28, 28, 200, 0]);
+    assert_eq!(ask(3, true, 900), [0, 0, 128, 128]);
+}
+
+#[test]
 fn h8_readers_of_old_blocks_cause_bounded_work_and_none_of_it_goes_before_votes() {
     let network = TestNetwork::new(4);
     let ((committee, mut collector), mut actions) = (after_handover(&network, 2_000), Vec::new());

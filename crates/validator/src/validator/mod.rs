@@ -309,6 +309,9 @@ impl Validator {
             Missing::Commit(height) => self.catch_up.on_damaged(now, height),
             Missing::Block(height, digest) => self.ancestors.on_damaged(now, height, digest),
             Missing::Records(wanted) => self.records.on_missing(now, wanted, actions),
+            Missing::OldSignatures(asker, results) => {
+                self.results.seek_again(now, asker, results, actions);
+            }
             Missing::Signatures(results) => {
                 self.results.sign(now, results, actions);
             }
