@@ -5,8 +5,10 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::{Mutex, MutexGuard};
 use rustix::time::{ClockId, clock_gettime};
-use tidewater_protocol::{Committee, Timestamp};
+use tidewater_protocol::Timestamp;
 use tidewater_validator::{ClockFault, ClockReading, Restored, Timekeeper};
+
+use crate::setup::{Date, Seat};
 
 /// A source of calendar time, which may jump either way.
 pub type WallClock = Arc<dyn Fn() -> SystemTime + Send + Sync>;
@@ -32,10 +34,13 @@ impl Clock {
     pub(crate) fn new(
         sources: (SteadyClock, WallClock),
         restored: &Restored,
-        committee: &Committee,
-        confirmed: Option<Timestamp>,
+        seat: &Seat,
+        confirmed: Option<Date>,
     ) -> Self {
-        let timekeeper = Timekeeper::new(read(&sources), restored, committee, confirmed);
+        // T4: a guest dates no block, and has only its own clock to tell it that it lags.
+        let confirmed =
+            if seat.is_member() { confirmed.map(Date::end) } else { Some(Timestamp::NEVER) };
+        let timekeeper = Timekeeper::new(read(&sources), restored, &seat.committee, confirmed);
         Self { sources, timekeeper: Mutex::new(timekeeper) }
     }
 

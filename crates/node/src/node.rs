@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use tidewater_admission::Admission;
 use tidewater_api::Backend;
-use tidewater_protocol::{Epochs, Timestamp};
+use tidewater_protocol::Epochs;
 use tidewater_replica::{Keeper, LogWriter, Replica, VoteWriter};
 use tidewater_storage::{Disk, Folder, Options, Store};
 use tidewater_validator::Status;
@@ -26,7 +26,7 @@ use crate::queries::{Progress, Queries};
 use crate::roster::Rosters;
 use crate::setup::{Identity, store_trusted_handovers};
 use crate::threads::{self, Core, Decoder, Machines, Priority, ThreadGroup};
-use crate::{Date, Hooks, MemoryPlan, NodeConfig, NodeError, admin};
+use crate::{Hooks, MemoryPlan, NodeConfig, NodeError, admin};
 
 /// The most threads in each pool. More would check signatures faster than the one executor can use
 /// them.
@@ -75,14 +75,8 @@ impl Node {
         let seat = Arc::new(identity.seat_in(reader.epochs()));
         let (committee, signer) = (seat.committee.clone(), seat.signer.clone());
         let evidence = EvidenceLocker::open(disk, &committee).map_err(NodeError::System)?;
-        // T4: a guest dates no block, and has only its own clock to tell it that it lags.
-        let confirmed = if seat.is_member() {
-            config.confirmed_date.map(Date::end)
-        } else {
-            Some(Timestamp::NEVER)
-        };
         let clocks = (hooks.steady_clock, hooks.wall_clock);
-        let clock = Arc::new(Clock::new(clocks, &restored, &committee, confirmed));
+        let clock = Arc::new(Clock::new(clocks, &restored, &seat, config.confirmed_date));
         let settings = validator_settings(config);
         let newest_version = hooks.newest_version;
         let mut machines =
