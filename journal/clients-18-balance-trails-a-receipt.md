@@ -9,4 +9,8 @@
 **Tests.** `a_balance_does_not_trail_another_clients_receipt`, and its namesakes in Java and Python. The scripted validator of the older tests now answers a question without a height too.
 
 **Cost.** One more round trip among the validators for each confirmed balance or settings, also for each poll of a wallet's follower. They fail while fewer than a quorum answer, where f+1 were enough.
-A client with `only_listed` and fewer members than a quorum keeps the old, weaker promise.
+
+**Review.** The first fix took the (f+1)th highest height, so a liar still chose it for a client that is limited to fewer members than a quorum. It is now the (f+1)th lowest.
+And a validator that has left gives no latest balance, so after a handover the read could fail for 30 s, until the next refresh. It now refreshes when too few answer.
+Tests: `nor_does_that_of_a_client_that_is_limited_to_a_liar_and_one_other`, `a_balance_is_confirmed_right_after_those_who_were_asked_have_left`. Java and Python have the same changes, without tests of their own.
+The liar in Java's `noLieGetsThrough` now lies about the balance's height, as the status no longer matters.

@@ -70,7 +70,7 @@ impl Client {
     /// A height at or above that of every receipt that anybody held when this was called.
     ///
     /// An honest validator gives its latest balance only at such a height, which is not true of its
-    /// status. Of a quorum's heights f liars can move the (f+1)th highest neither back nor ahead.
+    /// status. So f liars cannot move the (f+1)th lowest back, nor that of a quorum ahead.
     async fn present_height(
         &self,
         roster: &Roster,
@@ -85,12 +85,14 @@ impl Client {
         while heights.len() < enough {
             match read.next(enough - heights.len()).await {
                 Ok(answer) => heights.push(answer.balance.height),
-                Err(error) if heights.is_empty() => return Err(error),
-                Err(_) => return Err(ReadError::Unconfirmed),
+                Err(error) => {
+                    self.directory().refresh().await; // They may have left the committee.
+                    return Err(if heights.is_empty() { error } else { ReadError::Unconfirmed });
+                }
             }
         }
         heights.sort_unstable();
-        Ok(heights[enough - one_honest].max(self.network().newest_height()))
+        Ok(heights[one_honest - 1].max(self.network().newest_height()))
     }
 }
 

@@ -15,7 +15,7 @@ use crate::script::{Script, client_of, is_believed, payment, share, time_of};
 const PAID_UNTIL: u64 = 4;
 
 /// Wallet 1's true balance. The blocks after [`PAID_UNTIL`] are of this moment.
-fn balance_at(keys: &TestNetwork, height: u64, now: Timestamp) -> Balance {
+pub fn balance_at(keys: &TestNetwork, height: u64, now: Timestamp) -> Balance {
     let (wallet, currency, count) = (keys.wallet(1), Currency::USD, height.min(PAID_UNTIL));
     let timestamp = if height > PAID_UNTIL { now } else { time_of(height) };
     Balance { wallet, currency, amount: count, count, height: Height(height), timestamp }
@@ -183,4 +183,13 @@ async fn a_balance_does_not_trail_another_clients_receipt() {
     };
     assert_eq!(height([liar(), lagging(1), lagging(2), lagging(3)]).await, Some(11));
     assert_eq!(height([liar(), lagging(1), Script::default(), Script::default()]).await, None);
+}
+
+#[tokio::test]
+async fn nor_does_that_of_a_client_that_is_limited_to_a_liar_and_one_other() {
+    let (keys, now) = (TestNetwork::new(4), SystemTime::now().into());
+    let scripts = [(0, 10), (1, 11)].map(|it| validator(&keys, it, now, |_| {}));
+    let client = client_of(&keys, scripts).await;
+    let proof = client.confirmed_balance(keys.wallet(1), Currency::USD).await.unwrap();
+    assert_eq!(proof.statement.height, Height(11));
 }

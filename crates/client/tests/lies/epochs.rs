@@ -4,19 +4,20 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use tidewater_client::{
-    Answer, Client, ClientConfig, ConfigError, LogRecord, Lookup, Network, NodeStatus, ReadError,
-    Resolution, Route, SavedHandovers, Submission, Trust,
+    Answer, BalanceAnswer, BalanceQuery, Client, ClientConfig, ConfigError, LogRecord, Lookup,
+    Network, NodeStatus, ReadError, Resolution, Route, SavedHandovers, Submission, Trust,
 };
 use tidewater_protocol::{
-    CertifiedHandover, Committee, Epoch, EpochShare, Epochs, Expired, Height, Outcome, Receipt,
-    ReceiptError, Rejection, ResultsVote, Transfer, ValidatorIndex,
+    CertifiedHandover, Committee, Currency, Epoch, EpochShare, Epochs, Expired, Height, Outcome,
+    Receipt, ReceiptError, Rejection, ResultsVote, Transfer, ValidatorIndex,
 };
 use tidewater_rpc::proto;
 use tidewater_testkit::TestNetwork;
 
+use crate::accounts::balance_at;
 use crate::receipts::{looked_up, telling};
 use crate::script::{Script, config_of, is_believed, payment, record, status};
 
@@ -141,6 +142,35 @@ async fn any_answer_teaches_a_newer_epoch_and_the_indices_that_come_with_it() {
     let validators = client.validators();
     let seats: Vec<_> = validators.iter().map(|it| (it.member(), it.index().0)).collect();
     assert_eq!(seats, [(story.keys.governance_key(2), 2), (story.keys.governance_key(3), 1)]);
+}
+
+#[tokio::test]
+async fn a_balance_is_confirmed_right_after_those_who_were_asked_have_left() {
+    static HAVE_LEFT: AtomicBool = AtomicBool::new(false);
+    let story = Story::new().then(&[4, 5, 2, 3]);
+    let (keys, committee) = (&story.keys, story.committee(1));
+    let balance = balance_at(keys, 20, SystemTime::now().into());
+    let founder = |index| {
+        let (status, handovers) = (status(keys, 20), story.epochs.handovers_after(Epoch(0)));
+        let share =
+            EpochShare { epoch: Epoch(1), share: keys.share_in(&committee, index, &balance) };
+        Script::default()
+            .always("GetHandovers", proto::GetHandoversResponse::from(handovers))
+            .on("GetStatus", move |()| {
+                let epoch = Epoch(HAVE_LEFT.load(Ordering::SeqCst).into());
+                vec![proto::NodeStatus::from(NodeStatus { epoch, ..status.clone() })]
+            })
+            .on("GetBalance", move |request: proto::GetBalanceRequest| {
+                let share = BalanceQuery::try_from(request).unwrap().signed.then_some(share);
+                let answer = (index >= 2).then_some(BalanceAnswer { balance, cursor: None, share });
+                Vec::from_iter(answer.map(proto::GetBalanceResponse::from))
+            })
+    };
+    let client = story.client([0, 1, 2, 3].map(founder)).await;
+    client.refresh().await.unwrap();
+    HAVE_LEFT.store(true, Ordering::SeqCst);
+    let proof = client.confirmed_balance(keys.wallet(1), Currency::USD).await.unwrap();
+    assert_eq!((proof.epoch, proof.statement), (Epoch(1), balance));
 }
 
 #[tokio::test]

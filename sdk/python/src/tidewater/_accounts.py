@@ -64,7 +64,7 @@ class Accounts:
         """A height at or above that of every receipt that anybody held when this was called.
 
         An honest validator gives its latest balance only at such a height, which is not true of its
-        status. Of a quorum's heights f liars can move the (f+1)th highest neither back nor ahead.
+        status. So f liars cannot move the (f+1)th lowest back, nor that of a quorum ahead.
         """
 
         def ask(connection: Connection) -> int:
@@ -73,5 +73,9 @@ class Accounts:
             return height
 
         enough = max(min(committee.quorum, len(self.roster.line())), committee.one_honest)
-        heights = sorted(islice(self.roster.canvass(ask, enough), enough))
-        return max(heights[-committee.one_honest], self.roster.epochs.newest_height)
+        try:
+            heights = sorted(islice(self.roster.canvass(ask, enough), enough))
+        except Unavailable:
+            self.roster.refresh()  # They may have left the committee.
+            raise
+        return max(heights[committee.one_honest - 1], self.roster.epochs.newest_height)

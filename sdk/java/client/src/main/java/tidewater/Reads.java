@@ -135,7 +135,7 @@ final class Reads {
    * A height at or above that of every receipt that anybody held when this was called.
    *
    * <p>An honest validator gives its latest balance only at such a height, which is not true of its
-   * status. Of a quorum's heights f liars can move the (f+1)th highest neither back nor ahead.
+   * status. So f liars cannot move the (f+1)th lowest back, nor that of a quorum ahead.
    */
   private long presentHeight(Address wallet, String currency) throws InterruptedException {
     String latest = account(wallet, currency) + "balance";
@@ -146,10 +146,15 @@ final class Reads {
           var answers =
               roster.canvass(enough, it -> Json.number(it.getPatiently(latest).path("height")));
           var heights = new ArrayList<Long>();
-          while (heights.size() < enough) {
-            heights.add(answers.next());
+          try {
+            while (heights.size() < enough) {
+              heights.add(answers.next());
+            }
+          } catch (UnavailableException tooFew) {
+            roster.refresher.refresh(); // They may have left the committee.
+            throw tooFew;
           }
-          heights.sort(Collections.reverseOrder());
+          Collections.sort(heights);
           return Math.max(heights.get(committee.oneHonest() - 1), roster.epochs.newestHeight.get());
         });
   }

@@ -95,8 +95,8 @@ class ClientTest extends NetworkTest {
                     .put("epoch", 0)
                     .set("signature", signature),
             it -> it.removeAll().put("status", "pending"),
-            it -> it.put("amount", "1").put("executed_height", 1),
-            it -> it.put("executed_height", Long.MAX_VALUE),
+            it -> it.put("amount", "1").put("executed_height", 1).put("height", 1),
+            it -> it.put("executed_height", Long.MAX_VALUE).put("height", Long.MAX_VALUE),
             it -> it.put("receipt", 7).putArray("status"));
     long paid = 1;
     for (Consumer<ObjectNode> lie : lies) {
