@@ -7,7 +7,7 @@
 **Fix.** A change that is ready waits for the pending ones, for at most 5 s and eight batch intervals (G11). Declarations have their own turn in the queue. Only its sender carries a parcel over,
 what is in the log already is dropped, and the most urgent transfers go first. The same run now has 2 handovers, acks every transfer, and keeps P6. Its longest wait is 15 s.
 
-**Tests.** `g11_a_change_that_is_ready_waits_for_the_others_but_only_for_a_few_seconds`, and the last three scripts in dissemination's `epochs.rs`. Dropping executed transfers has no test of its own.
+**Tests.** `g11_a_change_that_is_ready_waits_for_the_others_but_only_for_a_few_seconds`, and the last three scripts in dissemination's `epochs.rs`. `h4_only_transfers_that_are_not_in_the_log_are_carried_over` is among the replica's tests.
 
 **Cost.** A pending change that never becomes ready delays every other by that wait. If a parcel's sender crashes at the handover, its clients must send those transfers again.
 

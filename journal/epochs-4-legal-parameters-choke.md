@@ -20,4 +20,4 @@ for the ceremony and for every amendment: it refuses what would need a spacing o
 **Tried.** A flat floor of 64 KiB. It let a flooder among small machines send its whole cap without a ban (D20).
 
 **Afterwards.** Of 700 seeds with the lowest rate cap and intervals from 1 ms to 2 s, one still broke P6, for another reason. With both intervals at 2 s an election takes over 4 s,
-so two that failed under a liar made a gap of 13 s. That is ordering-6, which long intervals make likelier.
+so two that failed under a liar made a gap of 13 s. That is epochs-12.

@@ -12,3 +12,5 @@ as it runs, and `/ready` says what to install. A validator also goes on repeatin
 The old test required the process to exit. Its successor requires that no block of the new epoch is executed, at the handover and after a start.
 
 **Cost.** Such a validator no longer exits, so it raises `TidewaterNotReady` and not `TidewaterDown`. `NodeError::TooOld` is gone.
+
+**Review.** The old test demanded the very exit that was the bug. Its successor is as strict: it keeps the message, the second start and the vote after the upgrade.

@@ -15,6 +15,9 @@ and a move voids the declaration.
 **Tests.** `governance::moves` in the ledger's tests.
 
 **Cost.** One member of four moves in each interval, and the next waits for its refill. f members that never declare themselves whole hold up all moves until they are removed.
-A network of one or two cannot move a member. The governance state in snapshots and in `GET /v1/governance` changed: `ready_since` replaces `is_ready`.
+A network of one cannot move a member. The governance state in snapshots and in `GET /v1/governance` changed: `ready_since` replaces `is_ready`.
 
 **Not done.** Replaced keys do not stay on as guests. They may be a thief's, and with G13 nobody needs their blocks.
+
+**Review.** It found epochs-10 and epochs-11. One old test required the old key's declaration to be refused, which G13 now needs. Its successor is as strict about what matters:
+that declaration ends no epoch, even after the interval, and another member's key is refused. The helpers that declare with both keys do what a node does.

@@ -131,7 +131,7 @@ Our second was that `join_lead_s`, which the simulator shrinks, made the newcome
 | no longer wait for guests | stuck | stuck | holds | holds |
 | `join_lead_s` of 60 | stuck | holds | holds | stuck |
 
-So the first guess was wrong, and the second explains one seed. We kept neither change, and [the bug is open](../docs/bugs.md#open-a-newcomer-can-fail-to-catch-up).
+So the first guess was wrong, and the second explains one seed. We kept neither change, and [the bug stayed open](epochs-2-newcomers-never-catch-up.md).
 
 ## What we got wrong
 

@@ -52,8 +52,9 @@ impl Executor {
     /// Moves on to the newest synced handover's epoch, and says what its validator starts from.
     pub fn enter_epoch(&mut self, mut carryover: Carryover) -> Result<Restored, Error> {
         self.roll_back();
-        carryover
-            .drop_executed(|id| matches!(self.shared.ledger.read().sight(id), Sighting::At(_)));
+        // Some are in the log already, by another author's batch.
+        let is_executed = |id| matches!(self.shared.ledger.read().sight(&id), Sighting::At(_));
+        carryover.transfers.retain(|transfer| !is_executed(transfer.id()));
         self.epoch = self.shared.store.epoch();
         let just_executed = self.shared.fresh.read().results();
         Ok(Restored { carryover, just_executed, ..recovery::restore(&self.shared, None)? })

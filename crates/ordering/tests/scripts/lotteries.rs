@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use tidewater_ordering::{Message, Proposal, Ticket};
 use tidewater_protocol::{
-    Block, BlockDigest, BlockHeader, BlockResults, Certificate, Handover, Height, Round,
-    ValidatorIndex, Vote,
+    Block, BlockDigest, BlockHeader, BlockResults, Certificate, Handover, Height, Parameters,
+    Round, ValidatorIndex, Vote,
 };
 use tidewater_testkit::{START, TestNetwork, expect_failure};
 
@@ -123,9 +124,7 @@ fn l3_after_three_leaders_have_been_deposed_the_next_stays_for_an_hour() {
 }
 
 /// The liars are the f validators that happen to draw the lowest tickets next.
-#[test]
-fn p6_holds_even_if_liars_win_every_election() {
-    let mut network = Network::worldwide(31);
+fn recovery_if_liars_win(mut network: Network) -> Duration {
     network.load(&network.everyone(), ms(3_000));
     let parent = network.sync_info(0).certified.as_ref().unwrap().statement;
     let (keys, leader) = (network.keys.clone(), network.leader());
@@ -152,8 +151,26 @@ fn p6_holds_even_if_liars_win_every_election() {
     });
     network.run(ms(500));
     let batch = network.offer(misled);
-    let took = network.within(ms(30_000), |network| network.is_ordered(&batch));
+    network.within(ms(30_000), |network| network.is_ordered(&batch))
+}
+
+#[test]
+fn p6_holds_even_if_liars_win_every_election() {
+    let took = recovery_if_liars_win(Network::worldwide(31));
     expect_failure("ordering-6", "recovery took", || {
+        assert!(took < ms(10_000), "recovery took {took:?}")
+    });
+}
+
+#[test]
+fn p6_holds_against_a_few_wins_also_at_the_longest_intervals() {
+    let usual = Parameters::for_committee_of(13);
+    let longest = Parameters { batch_interval_ms: 2_000, block_interval_ms: 2_000, ..usual };
+    let [usually, took] = [usual, longest].map(|parameters| {
+        recovery_if_liars_win(Network::unstarted(TestNetwork::with(13, 1, parameters)).started())
+    });
+    assert!(usually < ms(10_000), "{usually:?}");
+    expect_failure("epochs-12", "recovery took", || {
         assert!(took < ms(10_000), "recovery took {took:?}")
     });
 }

@@ -78,14 +78,17 @@ impl Governance {
     pub(super) fn possible_key_changes(&self) -> Vec<&PendingKeyChange> {
         let mut ready: Vec<_> = self.key_changes.values().filter(|it| it.is_ready()).collect();
         ready.sort_by_key(|it| it.ready_since);
-        let mut staying = self.configuration.validators.len() - self.refilling.len();
+        let size = self.configuration.validators.len();
+        // Of two members, both sign every handover, so either has the last blocks.
+        let needed = if size == 2 { 1 } else { self.configuration.quorum() };
+        let mut staying = size - self.refilling.len();
         ready.retain(|change| {
             if change.is_in_place {
                 return true;
             }
             let is_whole = !self.is_refilling(change.member.governance_key);
             let left = staying.saturating_sub(usize::from(is_whole));
-            let is_possible = left >= self.configuration.quorum();
+            let is_possible = left >= needed;
             staying = if is_possible { left } else { staying };
             is_possible
         });
@@ -108,7 +111,9 @@ impl Governance {
             self.refilling.insert(change.member.link_key);
         }
         if let Some(pending) = self.amendment.as_mut().filter(|_| !is_same_history) {
-            pending.ready.remove(&owner);
+            // The amendment may know the member by another governance key.
+            let next = pending.next.validators.iter().find(|it| it.link_key == member.link_key);
+            pending.ready.retain(|&key, _| next.is_none_or(|it| it.governance_key != key));
         }
         (*member, self.keys_changed_at) = (change.member, Some(now));
     }

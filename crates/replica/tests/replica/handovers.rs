@@ -90,6 +90,22 @@ fn h1_a_restart_before_the_handover_keeps_the_blocks_that_prove_the_last_one_fin
     assert!(rig.execute(LAST.next()).is_none());
 }
 
+#[test]
+fn h4_only_transfers_that_are_not_in_the_log_are_carried_over() {
+    let history = history();
+    let (mut rig, handover) = at_the_end(&history);
+    let executed = history.batches_of(&history.block(LAST))[0].transfers().next().unwrap();
+    let ready = Ready { subject: Default::default(), is_history_whole: true };
+    let network = &history.network;
+    let waiting = network.declaration(&network.genesis.validators[0], ready, executed.deadline());
+    let mut carryover = Carryover::default();
+    carryover.transfers = [executed, waiting.clone()].map(Verified::assume).into();
+
+    assert!(rig.write([Write::Handovers(vec![handover])]));
+    let carried = rig.replica.executor.enter_epoch(carryover).unwrap().carryover.transfers;
+    assert_eq!(Vec::from_iter(carried.iter().map(|it| it.id())), [waiting.id()]);
+}
+
 /// A committed batch that is forgotten can be pushed again, and is then erased when it expires (D11).
 #[test]
 fn h1_a_snapshot_of_the_last_block_remembers_batches_for_the_lifetime_of_their_own_epoch() {

@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{BatchHeader, Block, Height, Signature, Transfer, TransferId, Verified};
+use tidewater_protocol::{BatchHeader, Block, Height, Signature, Transfer, Verified};
 
 pub(crate) use self::collector::Collector;
 pub use self::collector::{CheckedHandover, HandoverCheck};
@@ -38,7 +38,7 @@ pub enum HandoverMessage {
 #[derive(Clone, Debug, Default)]
 pub struct Carryover {
     /// Accepted, and not seen executed. They are batched again (H4).
-    pub(crate) transfers: Vec<Verified<Transfer>>,
+    pub transfers: Vec<Verified<Transfer>>,
     /// Stored, and not seen executed. To find these on the disk takes a minute's blocks.
     pub(crate) batches: Vec<BatchHeader>,
     /// Committed, and not seen executed.
@@ -52,11 +52,6 @@ pub struct Carryover {
 mod tests;
 
 impl Carryover {
-    /// Drops the transfers that are in the log already, by another author's batch.
-    pub fn drop_executed(&mut self, is_executed: impl Fn(&TransferId) -> bool) {
-        self.transfers.retain(|transfer| !is_executed(&transfer.id()));
-    }
-
     /// The stored batches that no block up to `executed` names. The executor may have got further
     /// than the old validator heard, and an executed batch in this list would be erased.
     pub(crate) fn unexecuted_batches(&self, executed: Height) -> impl Iterator<Item = BatchHeader> {

@@ -1,5 +1,7 @@
 //! G13: however members move to new machines, a quorum stays with the whole history.
 
+use tidewater_testkit::expect_failure;
+
 use super::*;
 
 impl Council {
@@ -100,4 +102,57 @@ fn g9_only_the_machine_that_has_the_seat_is_ready_for_an_amendment() {
     it.ready_on_own_machine(0, 1, false);
     it.ready(&[3], true);
     assert_eq!((it.epoch(), it.state().awaited()), (1, vec![it.member(0, 1)]));
+}
+
+/// The amendment knows the member by its next governance key, and the move by its present one.
+#[test]
+fn g9_a_move_voids_the_declaration_of_a_member_whose_governance_key_is_being_replaced() {
+    let mut it = Council::of(4);
+    let (member, new_key) = (it.network.governance_key(0), it.network.governance_key(50));
+    it.amend(&[Change::ReplaceGovernanceKey { member, new_key }, it.remove(3)]).unwrap();
+    it.ready(&[0, 1], true);
+    it.start_move(0, 1, false);
+    it.ready(&[2], true);
+    assert_eq!(it.epoch(), 1, "the clean machine was counted as whole");
+    it.ready_on_own_machine(0, 1, true);
+    assert_eq!((it.epoch(), it.names()), (2, vec!["0", "1", "2"]));
+}
+
+#[test]
+fn g13_of_two_members_one_can_move_at_a_time_and_a_lone_member_cannot() {
+    let mut it = Council::of(2);
+    (0..2).for_each(|member| it.start_move(member, 1, false));
+    assert_eq!(it.generations_later(), [1, 0]);
+    it.ready_on_own_machine(0, 1, true);
+    assert_eq!(it.generations_later(), [1, 1]);
+
+    let mut it = Council::of(1);
+    it.start_move(0, 1, true);
+    assert_eq!(it.generations_later(), [0]);
+}
+
+/// The robbed member is one of the f. The other liars move first, again and again, and never refill.
+#[test]
+fn g13_liars_cannot_keep_a_thief_in_his_seat() {
+    let mut it = Council::of(10);
+    (0..2).for_each(|liar| it.start_move(liar, 1, false));
+    it.wait(KEY_CHANGE_INTERVAL_MS);
+    (0..2).for_each(|liar| it.start_move(liar, 2, false));
+    it.start_move(2, 1, false);
+    assert_eq!(it.generations_later()[..3], [2, 2, 1]);
+}
+
+/// Nobody lies, but three of seven members are newcomers, whose refill may take days.
+#[test]
+fn g13_a_stolen_key_can_be_replaced_while_newcomers_refill() {
+    let mut it = Council::of(4);
+    it.amend(&[4, 5, 6].map(|number| it.network.admit(number))).unwrap();
+    it.ready(&[0, 1, 2, 3], true);
+    it.ready(&[4, 5, 6], false);
+    assert_eq!(it.epoch(), 1);
+    it.start_move(0, 1, false);
+    let generation = it.generations_later()[0];
+    expect_failure("epochs-11", "keeps the seat", || {
+        assert_eq!(generation, 1, "the thief keeps the seat");
+    });
 }
