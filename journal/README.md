@@ -118,3 +118,144 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [A load generator that leaves the machine to the validators](load-generator.md)
 - [Checking a run that is too large to move](checking-from-outside.md)
 - [Slow log writes did not bring the collapse back](slow-log-writes.md)
+
+## Bugs from the outside review, and from reviewing their fixes
+
+One entry for each bug: how it showed, its cause, the fix, the test and the cost. The README's [known issues](../README.md#known-issues) say which are still open.
+
+- [What the fixes cost together](cost-of-the-fixes.md)
+
+### Leaders and elections
+
+- [ordering-1: one lying leader stopped all transfers, while empty blocks kept committing](ordering-1-decoy-blocks.md)
+- [ordering-2: liars spoiled the elections that honest validators won](ordering-2-spoiled-elections.md)
+- [ordering-3: batches that were dated ahead hid the honest candidates from a slow clock](ordering-3-candidates-dated-ahead.md)
+- [ordering-4, ordering-7: the backoff outlasted the outage](ordering-4-backoff.md)
+- [ordering-6, limits-7: against active liars, recovery within 10 s is only likely](ordering-6-odds.md)
+
+### Epochs and forgetting
+
+- [epochs-1, ordering-5, limits-6: validators that had forgotten signed as if they had not](epochs-1-old-quorum-forks.md)
+- [epochs-2, limits-24: a newcomer could fail to catch up, and a validator that was slow to start joined for ever](epochs-2-newcomers-never-catch-up.md)
+- [epochs-3: every start verified every handover again](epochs-3-starts-verify-every-handover.md)
+- [epochs-4, limits-4, limits-15: parameters within their ranges choked the network, or kept every later amendment out](epochs-4-legal-parameters-choke.md)
+- [epochs-5: a leaver whose build was too old exited with the only certified handover](epochs-5-too-old-leaver-halts.md)
+- [epochs-6, limits-27: validators declared themselves ready for parameters with which they could not start again](epochs-6-ready-without-the-memory.md)
+- [epochs-7: two of four members that announced new addresses halted the network](epochs-7-new-addresses-halt.md)
+- [epochs-8: members that moved to clean machines together left acked blocks on no member's disk](epochs-8-moves-lose-the-last-blocks.md)
+- [epochs-10: an amendment counted a clean machine as holding the whole history](epochs-10-clean-machine-counted-as-whole.md)
+- [epochs-11: G13 keeps a thief in his seat while other members refill (open in part)](epochs-11-moves-wait-for-refills.md)
+- [epochs-12: at the longest intervals, two elections that liars win break P6 (open)](epochs-12-slow-elections.md)
+- [epochs-13: clients lose a member that has published a new `client_url` and has not moved yet (open)](epochs-13-new-client-url.md)
+- [epochs-14: after the limit on deadlines is more than halved, a new client's first transfers are refused (open)](epochs-14-first-deadline-too-far.md)
+
+### The ledger
+
+- [ledger-1: one liar stopped all receipts with parcels that were costly to decode](ledger-1-costly-parcels.md)
+- [ledger-2, ports-6: reading an earlier balance of a busy account held execution up](ledger-2-reads-of-a-busy-account.md)
+- [ledger-3: when many deadlines fell in one second, one block took seconds on every validator](ledger-3-one-second-of-deadlines.md)
+- [ledger-4, limits-13: a payment was refused for good as `malformed`, and then applied](ledger-4-malformed-then-applied.md)
+- [ledger-5: amendments that waited for execution took 15 times the memory that was counted](ledger-5-amendments-in-memory.md)
+- [ledger-6: a wallet that replaced its stolen key still became an issuer, and the thief took it](ledger-6-issuer-by-a-stolen-key.md)
+- [ledger-7: an older change of a wallet's settings, held back, undid a newer one](ledger-7-held-back-changes.md)
+- [ledger-8: the memory plan left out wallets' settings](ledger-8-settings-in-the-memory-plan.md)
+
+### Batches
+
+- [batches-1, batches-2: liars used up honest servers, and steered every fetch to themselves](batches-1-steered-fetches.md)
+- [batches-3: offers drew 110 MB/s of shares from one honest validator](batches-3-offers-draw-shares.md)
+- [batches-4: slow checkers were taken for dead ones](batches-4-slow-checkers.md)
+- [batches-5: the cap on the number of batches ignored the batch interval](batches-5-tiny-batches.md)
+- [batches-6: a validator that only claimed to be catching up was handed whole queues, and dropped them](batches-6-feigned-backlog.md)
+- [batches-7: key changes under load caused one handover after another, and each threw the work in flight away](batches-7-one-handover-after-another.md)
+- [batches-8: one liar's parcels got an honest helper throttled by all its peers](batches-8-throttled-helper.md)
+
+### Answers
+
+- [answers-1, promises-3: a statement left out acked transfers, and said that it had ended](answers-1-statement-skips-acked.md)
+- [answers-2, answers-3, answers-7, answers-8, limits-8: a paused, lagging or departed validator passed an old state off as the present](answers-2-old-state-as-present.md)
+- [answers-4: a stream of the log stayed open and silent for good](answers-4-silent-stream.md)
+- [answers-5: after a handover a validator withheld receipts from clients that waited for them](answers-5-receipts-withheld.md)
+- [answers-6: `GetBlocks` gave two different blocks for one height](answers-6-blocks-beyond-last.md)
+- [answers-9: a validator that restarted told clients that it could not read its data](answers-9-stop-blamed-on-disk.md)
+
+### SDKs and the command
+
+- [clients-1: one liar froze the Rust SDK with genuine results that nobody had asked for](clients-1-unasked-results-freeze-rust.md)
+- [clients-2, clients-16: the Java and Python SDKs kept what a liar had added to a genuine proof](clients-2-padded-receipts.md)
+- [clients-3: the gateway paid one UETR twice, rejected a paid one, and paid messages that break the schema](clients-3-gateway-pays-a-uetr-twice.md)
+- [clients-4: a validator that dripped true records kept a follower behind for as long as it liked](clients-4-dripping-validator.md)
+- [clients-5: the outbox paid a reference twice if its legs came in another order](clients-5-outbox-order-of-legs.md)
+- [clients-6: Java believed a refusal before it had reached the trusted handover](clients-6-java-refusal-before-trusted-handover.md)
+- [clients-7, clients-17: `--receipt` and `--handovers` overwrote a key](clients-7-key-overwritten.md)
+- [clients-8: with a full disk the command aborted although it had paid](clients-8-full-disk-exit-code.md)
+- [clients-9: one liar made Python's reads raise `RecursionError`](clients-9-nested-error-message.md)
+- [clients-10: Java leaked a socket for each answer that was not HTTP](clients-10-java-leaks-sockets.md)
+- [clients-11: after a change of the committee, the command sent a token to another firm](clients-11-token-to-another-firm.md)
+- [clients-12: payout.py reported success for a row that was not paid](clients-12-payout-reports-success.md)
+- [clients-13: Python and Java accepted a balance of another height than they had asked for](clients-13-balance-of-another-height.md)
+- [clients-14: `tidewater log` ended where one validator said, and succeeded](clients-14-log-ends-early.md)
+- [clients-15: running `wallet open` again left a recovery key that recovers nothing](clients-15-false-recovery-key.md)
+- [clients-18: a confirmed balance could trail another process's receipt](clients-18-balance-trails-a-receipt.md)
+
+### Storage
+
+- [promises-2: a power cut could take the archive's folder, or a new key's name](promises-2-folder-names-not-synced.md)
+- [promises-4: after one flipped bit a validator called itself whole, and could not be audited](promises-4-whole-but-no-audit.md)
+- [promises-5: a lost archive took fifteen times as long to repair as a lost validator](promises-5-slow-repair-of-a-lost-archive.md)
+- [storage-1: full disks and then a restart of all halted the network for good](storage-1-blocks-only-in-voting-logs.md)
+- [storage-2: `audit --trust-handover` called a forged history sound](storage-2-forgery-called-sound.md)
+- [storage-3, limits-11: old damage was not repaired, and the validator called itself whole again](storage-3-damage-noted-in-the-wrong-place.md)
+- [storage-4: the archiver uploaded zeros for sectors that it could not read, and deleted the good segment](storage-4-zeros-in-the-archive.md)
+- [storage-5: a validator that had lost the end of its log called itself whole](storage-5-log-ends-below-snapshot.md)
+- [storage-6: an archived object that had been cut short was never repaired](storage-6-truncated-object.md)
+- [storage-7: `tidewater audit` wrote to the data folder](storage-7-audit-wrote-to-the-folder.md)
+- [storage-8: one unreadable sector in the newest segment or the voting log stopped every start](storage-8-bad-sector-stopped-every-start.md)
+- [storage-9: a start without a snapshot took every batch since genesis for uncommitted](storage-9-every-batch-since-genesis.md)
+- [storage-10: both copies of the identity, and of a small handover, lay in one sector](storage-10-both-copies-in-one-sector.md)
+- [storage-11, limits-29: an older backup wrote over the archive of a newer one](storage-11-backup-overwrites-archive.md)
+- [storage-12: a batch that was released while it was read was taken for damage](storage-12-release-taken-for-damage.md)
+
+### Clocks and outages
+
+- [outages-2, limits-2: a start needed the object store, if the disk had been short of space](outages-2-start-needed-the-archive.md)
+- [outages-3, limits-23: after its clock was far ahead twice, a validator took transfers and never batched them](outages-3-window-full-of-tomorrow.md)
+- [outages-4: a validator that started before its archive was mounted moved history under the mount point](outages-4-history-under-the-mount-point.md)
+- [outages-5: a validator that had joined from a snapshot could not send its blocks](outages-5-one-proof-for-a-lifetime.md)
+- [outages-6: validators that booted before their clocks were set stayed out of service for hours](outages-6-clock-set-after-the-start.md)
+- [outages-7: a handshake could count answers that were meant for an earlier process](outages-7-pongs-of-an-earlier-process.md)
+- [outages-8: a guest on a folder that was over a day old took old blocks for the present](outages-8-guest-on-an-old-folder.md)
+
+### The API and the process
+
+- [ports-1: an anonymous client could make a validator hold 128 MiB for each call](ports-1-pinned-buffers.md)
+- [ports-2: one stranger shut all strangers out for eight minutes](ports-2-shared-debt.md)
+- [ports-3, promises-1, outages-1, limits-1: a clock that was ahead for a second disabled a validator, or the network](ports-3-clock-steps.md)
+- [ports-4: refused requests cost their sender nothing, and a large request no more than a small one](ports-4-uncharged-requests.md)
+- [ports-5 and ports-11: a validator aborted or froze when its log could not be written](ports-5-log-that-cannot-be-written.md)
+- [ports-7: one page of the log could take 1 GiB](ports-7-sparse-pages.md)
+- [ports-8: a peer's pings grew its outbox to eight times the bound](ports-8-pongs.md)
+- [ports-12: a validator that restarted itself could lose a SIGTERM, and failed to restart after an upgrade](ports-12-signal-during-restart.md)
+
+### Limits that stood in for a fix
+
+- [limits-3: a handover slowed a refill to three blocks a second, so the next amendment was stuck](limits-3-handover-slows-a-refill.md)
+- [limits-5: one lost record at the top of a refill stopped it for good](limits-5-refill-stuck-at-a-lost-record.md)
+- [limits-9: a restart of all took over 10 s unless the executor was three times as fast as the load](limits-9-replay-longer-than-promised.md)
+- [limits-10: two operators could both be told that it was safe to wipe](limits-10-two-operators-both-safe.md)
+- [limits-12: on a raw gRPC stream, a sound transfer could get its copy's `bad_signature`](limits-12-bad-signature-of-a-copy.md)
+- [limits-14: `max_deadline_ahead_ms` could never be lowered, so one mistaken amendment raised the memory needed for good](limits-14-deadline-limit-could-not-fall.md)
+- [limits-16, limits-17, limits-18, limits-32: what overload and junk still cost](limits-16-overload.md)
+- [limits-19: one liar's timeout took the long timeout away from a quorum with a slow member](limits-19-feigned-dissent.md)
+- [limits-20: a network whose checks and syncs took over 2 s stalled](limits-20-slow-networks.md)
+- [limits-24: two guests under a full log shared one floor, and hardly gained](limits-24-guests-share-one-floor.md)
+- [limits-25: one stranger could take all 256 places for signing old blocks](limits-25-places-for-old-blocks.md)
+- [limits-26: two addresses could hold up all strangers' reads](limits-26-strangers-reads.md)
+- [limits-28: the bound on memory left out clients with a credential](limits-28-untaken-answers.md)
+- [limits-30: a client that met two valid handovers for one epoch kept the first, and said nothing](limits-30-rival-handovers.md)
+- [limits-31: validators that differed in `snapshots.interval_mb` had no snapshot in common](limits-31-no-snapshot-in-common.md)
+
+### Fault tests
+
+- [campaign-2: the lab's relay ran out of open files](campaign-2-relay-out-of-open-files.md)
+- [campaign-3: three tests of real processes failed on a busy machine](campaign-3-three-tests-on-a-busy-machine.md)

@@ -12,6 +12,6 @@ after each. Eight such calls took the process from 30 to 1,061 MiB. Strangers ma
 The first proof now grows the process by 2 MiB a call, like its control. We had to raise the stranger's rate for that run: at the public rate, ports-4 slows the
 attack so much that the connection ends first, for not answering a ping.
 
-**Cost.** One more copy of each request, which we have not measured, and about 250 lines that `hyper` used to provide.
+**Cost.** One more copy of each request, which with ports-4 [costs the API's threads 9% to 22%](cost-of-the-fixes.md), and about 250 lines that `hyper` used to provide.
 
 **Rejected.** Copying on top of `hyper`, with a reset above a limit, takes backpressure from honest streams. A client that sends faster than we parse would be reset.

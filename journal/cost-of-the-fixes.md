@@ -1,0 +1,21 @@
+# What the fixes for the outside review cost together
+
+We ran eaedd3b and 2f53d6f in turn, three times each, on a quiet machine with 32 vCPUs of an EPYC. 2f53d6f has the first fix for each bug, but not what reviewing those fixes added.
+
+    tidewater-lab bench --validators 4 --rate 150000 --seconds 15 --wallets 100000 --dir /dev/shm/data
+    tidewater-lab bench --validators 16 --rate 30000 --seconds 15 --wallets 100000 --dir /dev/shm/data
+
+Every transfer was acked in every run, and every promise held. Each cell has the three runs in their order.
+
+| | 4 validators, before | after | 16 validators, before | after |
+|---|---|---|---|---|
+| p50, ms | 87, 68, 77 | 66, 71, 69 | 78, 81, 81 | 77, 83, 79 |
+| p99, ms | 150, 107, 116 | 97, 116, 101 | 107, 112, 113 | 108, 116, 110 |
+| CPU for a transfer, µs | 22.5, 21.1, 20.7 | 21.0, 23.7, 19.8 | 55.9, 56.6, 56.0 | 56.3, 55.8, 56.0 |
+| of that, the API's threads | 0.96, 0.87, 0.92 | 1.12, 1.31, 1.06 | 1.42, 1.44, 1.42 | 1.55, 1.56, 1.54 |
+| peak memory, MB | 804, 879, 871 | 881, 832, 869 | 227, 224, 225 | 220, 221, 225 |
+
+The only cost that stands out from the noise is in the API's threads, which take 9% to 22% more at the median. They now [copy](ports-1-pinned-buffers.md) and [meter](ports-4-uncharged-requests.md) each request.
+
+**These runs cannot see most of the cost.** The data was in memory, so the extra syncs of [the mark](epochs-1-old-quorum-forks.md) were free. There was no distance, so neither the quorum's round trip
+before [a read of the present](answers-2-old-state-as-present.md) nor the extra message delay after a dead leader shows. Nothing was run with 100 validators. Each bug's entry gives its own cost.
