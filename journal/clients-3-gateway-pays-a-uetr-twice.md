@@ -10,7 +10,7 @@ namespace, header, count and totals. A UETR has one spelling. Before any `RJCT N
 That is done again at the end, since a later transaction of the same message may have paid it. An outbox that cannot be read now gives `PDNG`, and a report that cannot be written gives exit code 6.
 
 **Tests.** `aUetrIsOnePaymentHoweverItIsSpeltAndIsNeverRejectedOncePaid`, `aTransactionThatBreaksTheSchemaIsNotPaidAndHarmsNoOther`, `nothingIsPaidOfAMessageThatIsBrokenAsAWhole`.
-The older tests of the gateway sent many transactions with `NbOfTxs` of 1. They now send the true count.
+The older tests of the gateway sent many transactions with `NbOfTxs` of 1. They now send the true count. A review found that right: no assertion changed.
 
-**Cost and limits.** Prowide's jar holds no schema, so the contents of fields that the gateway ignores are not checked. An invalid transaction whose UETR was paid gets `ACSC` even if its amount differs:
-it cannot be compared with the stored hash, and "rejected" is the more dangerous error. A payment that an earlier build stored under a UETR with white space is not found again.
+**Cost and limits.** Prowide's jar holds no schema, so the contents of fields that the gateway ignores are not checked. At first an invalid transaction whose UETR was paid got `ACSC` even if its amount differed:
+see [clients-19](clients-19-invalid-copy-called-paid.md). A payment that an earlier build stored under a UETR with white space is not found again.

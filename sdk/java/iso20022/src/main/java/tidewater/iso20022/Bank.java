@@ -29,7 +29,7 @@ record Bank(
     Wallet wallet,
     Provider provider,
     Map<String, Address> banks,
-    String salt) {
+    Memo memos) {
   private static final Status UETR_IN_USE =
       Status.rejected("AM05", "this UETR was used for another payment");
 
@@ -39,7 +39,7 @@ record Bank(
       try {
         instruction = Instruction.of(transaction);
       } catch (IllegalArgumentException error) {
-        return refuse(Instruction.uetrsOf(transaction), error.getMessage());
+        return refuse(transaction, error.getMessage());
       }
       return settle(instruction);
     } catch (IOException error) {
@@ -49,31 +49,36 @@ record Bank(
 
   /**
    * An invalid transaction is not paid, but its UETR may have been: by a sound copy, or under other
-   * settings. "Rejected" would then tell the debtor to pay again.
+   * settings. "Invalid" would then tell the debtor to pay again, and "settled" is true only if this
+   * is that payment.
    */
-  private Status refuse(List<String> uetrs, String why) throws IOException, InterruptedException {
-    Status status = Status.rejected(Status.NARRATIVE, why);
+  private Status refuse(Part transaction, String why) throws IOException, InterruptedException {
+    List<String> uetrs = Instruction.uetrsOf(transaction);
     for (String uetr : uetrs) {
       Optional<Transfer> earlier = outbox.find(wallet.address(), Reference.of(uetr));
-      if (earlier.isPresent() && status.isRejected()) {
-        status = outcomeOf(earlier.get());
+      if (earlier.isPresent()) {
+        Bytes memo = earlier.get().order().memo();
+        boolean isSame = uetrs.size() == 1 && memos.agreesWith(transaction, uetr, memo);
+        return isSame ? outcomeOf(earlier.get()) : UETR_IN_USE;
       }
     }
-    return status;
+    return Status.rejected(Status.NARRATIVE, why);
   }
 
   private Status settle(Instruction instruction) throws IOException, InterruptedException {
     Reference reference = Reference.of(instruction.uetr());
     Optional<Transfer> earlier = outbox.find(wallet.address(), reference);
-    Bytes memo = earlier.map(it -> it.order().memo()).orElse(instruction.hash(salt));
-    if (!instruction.hasMemo(memo, salt)) {
+    Bytes memo = earlier.map(it -> it.order().memo()).orElse(memos.of(instruction));
+    if (!memos.isOf(instruction, memo)) {
       return UETR_IN_USE;
     }
     List<Leg> legs;
     try {
       legs = legs(instruction);
     } catch (IllegalArgumentException error) {
-      return refuse(List.of(instruction.uetr()), error.getMessage());
+      // It may have been paid under other settings.
+      Status invalid = Status.rejected(Status.NARRATIVE, error.getMessage());
+      return earlier.isPresent() ? outcomeOf(earlier.get()) : invalid;
     }
     try {
       var order = client.draft(legs).withReference(reference).withMemo(memo);
@@ -82,7 +87,7 @@ record Bank(
     } catch (NoReceiptException.ReferenceInUse conflict) {
       // It is this payment at an earlier rate, unless another gateway has just taken the UETR.
       Optional<Transfer> stored = outbox.find(wallet.address(), reference);
-      boolean isSame = stored.isPresent() && instruction.hasMemo(stored.get().order().memo(), salt);
+      boolean isSame = stored.isPresent() && memos.isOf(instruction, stored.get().order().memo());
       return isSame ? outcomeOf(stored.get()) : UETR_IN_USE;
     } catch (NoReceiptException | UnavailableException | Provider.Declined doubt) {
       // A provider that declines holds our signature, and can still submit.

@@ -102,7 +102,8 @@ public final class Gateway {
             Duration.ofSeconds(Long.parseLong(get(settings, "provider.quote_seconds"))));
     var outbox = new Outbox(client, Path.of(get(settings, "outbox")));
     var wallet = Wallet.load(Path.of(get(settings, "key")));
-    return new Bank(client, outbox, wallet, provider, banks(settings), get(settings, "salt"));
+    var memos = new Memo(get(settings, "salt"));
+    return new Bank(client, outbox, wallet, provider, banks(settings), memos);
   }
 
   private static Map<String, Address> banks(Properties settings) throws IOException {

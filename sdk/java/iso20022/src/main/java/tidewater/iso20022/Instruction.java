@@ -1,16 +1,12 @@
 package tidewater.iso20022;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static tidewater.iso20022.Part.check;
 
 import java.math.BigDecimal;
-import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
-import tidewater.Bytes;
+import java.util.stream.Stream;
 
 /**
  * What the gateway needs from one transaction of a pacs.008.
@@ -73,30 +69,34 @@ record Instruction(
         .flatMap(it -> ANY_UUID.matcher(it.text()).results())
         .map(it -> spelling(it.group()).replace("-", ""))
         .map(it -> it.replaceFirst("(.{8})(.{4})(.{4})(.{4})", "$1-$2-$3-$4-"))
+        .distinct()
         .toList();
   }
 
-  /** The payment's memo. The ledger is public and is kept for ever, so it gets only a hash. */
-  Bytes hash(String salt) {
-    return hash(salt, uetr);
+  /** What makes two transactions with one UETR the same payment. */
+  List<String> terms() {
+    var terms = Stream.of(amount.toPlainString(), currency, creditorBic, creditorCurrency);
+    return Stream.concat(terms, people.stream()).toList();
   }
 
-  /** Whether a stored memo is this payment's. An outbox may hold one made from a UETR in capitals. */
-  boolean hasMemo(Bytes memo, String salt) {
-    return memo.equals(hash(salt)) || memo.equals(hash(salt, uetr.toUpperCase(Locale.ROOT)));
+  /** For each of the {@link #terms}, every value that a transaction gives, however malformed. */
+  static List<List<String>> termsOf(Part it) {
+    List<Part> amounts = it.all("IntrBkSttlmAmt");
+    return Stream.of(
+            amounts.stream().map(Part::number),
+            amounts.stream().map(amount -> amount.element().getAttribute("Ccy")),
+            texts(it, "CdtrAgt/FinInstnId/BICFI"),
+            texts(it, "CdtrAcct/Ccy"),
+            texts(it, "Dbtr/Nm"),
+            texts(it, "DbtrAcct/Id/IBAN", "DbtrAcct/Id/Othr/Id"),
+            texts(it, "Cdtr/Nm"),
+            texts(it, "CdtrAcct/Id/IBAN", "CdtrAcct/Id/Othr/Id"))
+        .map(values -> values.filter(value -> !value.isBlank()).toList())
+        .toList();
   }
 
-  private Bytes hash(String salt, String spelling) {
-    var terms = List.of(spelling, amount.toPlainString(), currency, creditorBic, creditorCurrency);
-    try {
-      var mac = Mac.getInstance("HmacSHA256");
-      mac.init(new SecretKeySpec(salt.getBytes(UTF_8), mac.getAlgorithm()));
-      // XML cannot hold the character that separates the fields here.
-      mac.update((String.join("\0", terms) + "\0" + String.join("\0", people)).getBytes(UTF_8));
-      return Bytes.of(mac.doFinal());
-    } catch (GeneralSecurityException error) {
-      throw new AssertionError("every Java has HMAC-SHA256", error);
-    }
+  private static Stream<String> texts(Part it, String... paths) {
+    return Stream.of(paths).flatMap(path -> it.all(path).stream()).map(Part::text);
   }
 
   private static String spelling(String uetr) {

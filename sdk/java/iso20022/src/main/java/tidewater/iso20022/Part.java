@@ -14,6 +14,7 @@ import org.w3c.dom.Node;
 record Part(Element element) {
   static final String NAMESPACE = "urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08";
   private static final int MAX_DIGITS = 18;
+  private static final String DECIMAL = "\\s*\\+?([0-9]{1,40}(\\.[0-9]{0,40})?|\\.[0-9]{1,40})\\s*";
 
   List<Part> all(String path) {
     String[] names = path.split("/", 2);
@@ -58,9 +59,13 @@ record Part(Element element) {
     return text.toString();
   }
 
+  /** Its text, in one spelling if that is a decimal. */
+  String number() {
+    return text().matches(DECIMAL) ? valueOf(text()).toPlainString() : text();
+  }
+
   BigDecimal decimal(String path, int fractionDigits) {
-    String digits = text(path, "\\s*\\+?([0-9]{1,40}(\\.[0-9]{0,40})?|\\.[0-9]{1,40})\\s*");
-    BigDecimal value = new BigDecimal(digits.strip()).stripTrailingZeros();
+    BigDecimal value = valueOf(text(path, DECIMAL));
     int wholeDigits = value.precision() - value.scale();
     check(
         value.scale() <= fractionDigits && Math.max(wholeDigits, value.precision()) <= MAX_DIGITS,
@@ -84,6 +89,10 @@ record Part(Element element) {
     if (!holds) {
       throw new IllegalArgumentException(otherwise);
     }
+  }
+
+  private static BigDecimal valueOf(String decimal) {
+    return new BigDecimal(decimal.strip()).stripTrailingZeros();
   }
 
   private List<Part> children() {

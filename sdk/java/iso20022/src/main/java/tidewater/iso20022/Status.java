@@ -3,6 +3,7 @@ package tidewater.iso20022;
 import com.prowidesoftware.swift.model.mx.dic.PaymentTransaction110;
 import com.prowidesoftware.swift.model.mx.dic.StatusReason6Choice;
 import com.prowidesoftware.swift.model.mx.dic.StatusReasonInformation12;
+import java.util.List;
 import tidewater.Receipt;
 
 /** What the pacs.002 says about one transaction, in ISO 20022's external codes. */
@@ -35,13 +36,9 @@ record Status(String code, String reason, String detail) {
     return code.equals("PDNG");
   }
 
-  boolean isRejected() {
-    return code.equals("RJCT");
-  }
-
   /** It says that nothing was ever signed for the UETR. */
   boolean isInvalid() {
-    return isRejected() && reason.equals(NARRATIVE);
+    return code.equals("RJCT") && reason.equals(NARRATIVE);
   }
 
   /** It repeats only those of the transaction's names that the schema of a pacs.002 allows. */
@@ -53,9 +50,11 @@ record Status(String code, String reason, String detail) {
         .map(Part::text)
         .filter(it -> it.matches(Instruction.END_TO_END_ID))
         .forEach(report::setOrgnlEndToEndId);
-    Instruction.uetrsOf(transaction).stream()
-        .filter(it -> it.matches(Instruction.UETR))
-        .forEach(report::setOrgnlUETR);
+    // Of two, one may have been paid and the other not.
+    List<String> uetrs = Instruction.uetrsOf(transaction);
+    if (uetrs.size() == 1 && uetrs.get(0).matches(Instruction.UETR)) {
+      report.setOrgnlUETR(uetrs.get(0));
+    }
     return report;
   }
 }

@@ -1,0 +1,71 @@
+package tidewater.iso20022;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import tidewater.Bytes;
+
+/**
+ * Makes and recognizes a payment's memo. The ledger is public and is kept for ever, so the memo holds
+ * only salted hashes: one of all the terms, and a short one of each. With those, an invalid
+ * transaction can be compared in the terms that it does give.
+ */
+record Memo(String salt) {
+  private static final int HASH_BYTES = 32;
+  private static final int TAG_BYTES = 4;
+
+  Bytes of(Instruction it) {
+    List<String> terms = it.terms();
+    var memo = ByteBuffer.allocate(HASH_BYTES + TAG_BYTES * terms.size());
+    memo.put(hash(it.uetr(), terms));
+    for (int place = 0; place < terms.size(); place++) {
+      memo.put(tag(it.uetr(), place, terms.get(place)));
+    }
+    return Bytes.of(memo.array());
+  }
+
+  /** An outbox may hold one that was made from a UETR in capitals. */
+  boolean isOf(Instruction it, Bytes memo) {
+    return holds(memo, 0, hash(it.uetr(), it.terms()))
+        || holds(memo, 0, hash(it.uetr().toUpperCase(Locale.ROOT), it.terms()));
+  }
+
+  /** Whether each term that the transaction gives, however often, is that of the payment. */
+  boolean agreesWith(Part transaction, String uetr, Bytes memo) {
+    List<List<String>> given = Instruction.termsOf(transaction);
+    return IntStream.range(0, given.size())
+        .allMatch(
+            place ->
+                given.get(place).stream()
+                    .map(term -> tag(uetr, place, term))
+                    .allMatch(tag -> holds(memo, HASH_BYTES + TAG_BYTES * place, tag)));
+  }
+
+  private static boolean holds(Bytes memo, int from, byte[] part) {
+    int to = from + part.length;
+    return to <= memo.size() && Arrays.equals(memo.toArray(), from, to, part, 0, part.length);
+  }
+
+  /** It covers the UETR, so that nobody can see that two payments are for the same person. */
+  private byte[] tag(String uetr, int place, String term) {
+    return Arrays.copyOf(hash(uetr, List.of(String.valueOf(place), term)), TAG_BYTES);
+  }
+
+  private byte[] hash(String uetr, List<String> terms) {
+    try {
+      var mac = Mac.getInstance("HmacSHA256");
+      mac.init(new SecretKeySpec(salt.getBytes(UTF_8), mac.getAlgorithm()));
+      // XML cannot hold the character that separates the fields here.
+      return mac.doFinal((uetr + "\0" + String.join("\0", terms)).getBytes(UTF_8));
+    } catch (GeneralSecurityException error) {
+      throw new AssertionError("every Java has HMAC-SHA256", error);
+    }
+  }
+}
