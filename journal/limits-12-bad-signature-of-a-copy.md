@@ -10,3 +10,4 @@ Holding those answers back, as HTTP does, would have let a client pile them up b
 **Test.** `on_a_stream_a_sound_transfer_never_gets_the_bad_signature_of_its_copy`.
 
 **Cost.** One entry in a hash map for each transfer in flight on a stream; the effect on throughput was not measured.
+The memory plan counts 256 bytes for it. At first a map kept the size of its largest burst, for each of a client's streams: `a_stream_gives_back_the_memory_of_a_burst`.

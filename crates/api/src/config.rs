@@ -7,6 +7,8 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use crate::copies::Copies;
+
 const DEFAULT_PORT: u16 = 7400;
 const MIB: usize = 1 << 20;
 /// All strangers together may use what this many of them may use alone.
@@ -67,7 +69,8 @@ impl ApiConfig {
     pub fn most_held_bytes(&self) -> u64 {
         let credentials = self.clients.iter().map(|client| client.limits);
         let bytes_of = |limits: Limits| {
-            limits.held_bytes() + PAGES_BYTES + ANSWER_BYTES * limits.transfers_in_flight as usize
+            let in_flight = limits.transfers_in_flight as usize;
+            limits.held_bytes() + PAGES_BYTES + (ANSWER_BYTES + Copies::BYTES_EACH) * in_flight
         };
         let all = credentials.chain([self.anonymous_limits().of_all_strangers()]);
         all.map(bytes_of).sum::<usize>() as u64
