@@ -8,7 +8,7 @@
 while the arguments are parsed, before anything is signed, and is checked again at the write. A file of handovers must have that one field, in all three SDKs, when it is opened and again before it is replaced.
 Java had the second hole too. The error no longer advises removing the file.
 
-`files::create` now syncs the names of all folders above a new key, and a key that a repeated command takes up is synced before it is used. No test cuts the power there.
+`files::create` now syncs the names of all folders above a new key, and a key that a repeated command takes up is synced before it is used. `the_folders_above_a_wallets_key_and_an_outbox_are_synced` traces that.
 
 **Tests.** `a_receipt_never_replaces_a_key`, `the_handovers_never_replace_a_key`, `theHandoversNeverReplaceAKey`.
 

@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::Builder;
-use tidewater_client::sync_name;
+use tidewater_client::{Outbox, sync_name};
 
 pub const PRIVATE: u32 = 0o600;
 pub const PUBLIC: u32 = 0o666;
@@ -41,10 +41,11 @@ pub fn sync(path: &Path) -> io::Result<()> {
 }
 
 /// Fails unless writing to `path` would lose nothing but a text that `is_same_kind`. A mistyped name
-/// must not cost somebody a key.
-pub fn check_replaceable(path: &Path, is_same_kind: fn(&str) -> bool) -> anyhow::Result<()> {
+/// must not cost somebody a key, or an outbox its record of a payment.
+pub fn check_replaceable(path: &Path, is_same_kind: impl Fn(&str) -> bool) -> anyhow::Result<()> {
     let is_replaceable = match path.metadata() {
         Ok(it) if holds_nothing(&it) => true,
+        Ok(_) if path.canonicalize().is_ok_and(|it| Outbox::owns(&it)) => false,
         Ok(it) => it.is_file() && fs::read_to_string(path).is_ok_and(|text| is_same_kind(&text)),
         Err(error) if error.kind() == io::ErrorKind::NotFound => true,
         Err(error) => return Err(error).context(format!("cannot read {}", path.display())),
@@ -55,7 +56,7 @@ pub fn check_replaceable(path: &Path, is_same_kind: fn(&str) -> bool) -> anyhow:
 
 /// Writes a public file that may take the place of one of the same kind. If that fails, as on a full
 /// disk, the old one is still there.
-pub fn replace(path: &Path, text: &str, is_same_kind: fn(&str) -> bool) -> anyhow::Result<()> {
+pub fn replace(path: &Path, text: &str, is_same_kind: impl Fn(&str) -> bool) -> anyhow::Result<()> {
     check_replaceable(path, is_same_kind)?;
     let write = || {
         let old = path.metadata().ok();

@@ -11,7 +11,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use tidewater_protocol::{
-    Action, Order, Receipt, Timestamp, Transfer, TransferError, TransferId, Verified,
+    Action, NetworkId, Order, Receipt, Timestamp, Transfer, TransferError, TransferId, Verified,
+    WalletId,
 };
 
 use crate::{Client, Resolution, SubmitError, sync_name, unsigned};
@@ -64,6 +65,17 @@ impl Outbox {
     /// The folder is made when it is first needed. Back it up as you would your books.
     pub fn new(client: Client, folder: impl Into<PathBuf>) -> Self {
         Self { client, folder: folder.into() }
+    }
+
+    /// Whether `path` is named like a file of an outbox. To replace one is to pay its reference again.
+    pub fn owns(path: &Path) -> bool {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        matches!(
+            name.split(['-', '.']).collect::<Vec<_>>()[..],
+            [network, wallet, _reference, attempt] if network.parse::<NetworkId>().is_ok()
+                && wallet.parse::<WalletId>().is_ok()
+                && attempt.parse::<u32>().is_ok()
+        )
     }
 
     /// Submits the order, or gives the outcome that its reference already has, with the transfer

@@ -157,6 +157,33 @@ def test_a_reference_is_paid_once_whatever_the_order_of_its_legs(localnet: Local
             reference(spelling)
 
 
+def test_an_order_that_a_crash_left_under_one_wallet_is_paid_at_most_once(
+    localnet: Localnet,
+) -> None:
+    """The command dies between its two files, and this SDK goes on in the same folder."""
+    client, bob, folder = localnet.client(), localnet.bob.address, localnet.folder / "outbox"
+    payers = sorted([localnet.alice, localnet.wallet("carol")], key=lambda it: it.address)
+    legs = [Leg(it.address, bob, "USD", 100) for it in payers]
+
+    def crash(name: str) -> bytes:
+        words = [word for it in payers for word in ("--leg", it.address, bob, "1.00", "USD")]
+        draft = localnet.run("payment", "draft", "--outbox=outbox", f"--reference={name}", *words)
+        next(folder.glob(f"*-{payers[1].address}-{reference(name).hex()}.0")).unlink()
+        return Transfer.parse(draft).id
+
+    def pay(name: str, first: int) -> Receipt:
+        order = replace(client.draft(legs[first:]), reference=reference(name))
+        return Outbox(client, folder).submit(order, lambda it: it.signed_by(*payers[first:]))
+
+    assert crash("ONE") == pay("ONE", 0).id
+    crash("TWO")
+    assert pay("TWO", 1).applied
+    for name, first in (("ONE", 1), ("TWO", 0)):
+        with pytest.raises(ReferenceInUse):
+            pay(name, first)
+    assert client.balance(bob, "USD").amount == 1_000_028_00
+
+
 def test_a_payout_run_succeeds_only_if_each_row_is_paid_once(localnet: Localnet) -> None:
     def run(rows: str) -> int:
         (localnet.folder / "payouts.csv").write_text(rows, encoding="utf-8")

@@ -150,8 +150,12 @@ fn pass_on(
     output: Output,
 ) -> anyhow::Result<()> {
     let digits = hex::encode(transfer.bytes());
+    // JSON is from `send --save`, and may be the only record of a transfer that is under way.
+    let is_draft = |text: &str| {
+        parse(text).is_ok_and(|old| old.id() == transfer.id() || hex::decode(text.trim()).is_ok())
+    };
     match file {
-        Some(path) => files::replace(path, &format!("{digits}\n"), |it| parse(it).is_ok())?,
+        Some(path) => files::replace(path, &format!("{digits}\n"), is_draft)?,
         None if output.json => {}
         None => {
             output::note(format_args!("{}\n\n", summary(transfer, client)));

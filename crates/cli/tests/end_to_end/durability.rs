@@ -4,7 +4,7 @@
 
 use std::process::{Command, Stdio};
 
-use crate::harness::{Folder, Process, eventually};
+use crate::harness::{ALICE, BOB, Folder, Process, eventually};
 
 /// A library that notes each file and folder that a program syncs. Rust needs `cc` to link anyway.
 const TRACER: &str = r#"
@@ -64,6 +64,22 @@ fn the_name_of_a_new_key_file_is_synced() {
     let arguments = format!("governance change-keys --member validator-0 {keys} --out change.json");
     assert!(traced(&folder, &arguments).0.wait().unwrap().success());
     assert!(is_synced_after(&folder, "/next.key", "/validator-0"));
+}
+
+/// The second run finds the key, which a first that was killed may not have synced.
+#[test]
+fn the_folders_above_a_wallets_key_and_an_outbox_are_synced() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let run = |arguments: &str| assert!(traced(&folder, arguments).0.wait().unwrap().success());
+    for _ in 0..2 {
+        run(&format!("wallet open keys/new/dave.key --from {ALICE} --amount 5"));
+        for above in ["/keys/new", "/keys"] {
+            assert!(is_synced_after(&folder, "/dave.key", above), "{above}");
+        }
+    }
+    run(&format!("send --from {ALICE} --to {BOB} --amount 1 --reference 1 --outbox books/out"));
+    assert!(["/books/out", "/books"].iter().all(|above| is_synced_after(&folder, "", above)));
 }
 
 #[test]
