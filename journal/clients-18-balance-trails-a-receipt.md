@@ -7,6 +7,7 @@
 **Fix.** All three SDKs take the heights from a quorum's latest balances, which a validator now gives only once it knows that it is current. Fewer answers are an error.
 
 **Tests.** `a_balance_does_not_trail_another_clients_receipt`, and its namesakes in Java and Python. The scripted validator of the older tests now answers a question without a height too.
+A review found that as strict: no assertion was dropped, and a new case still reaches the tally of signatures.
 
 **Cost.** One more round trip among the validators for each confirmed balance or settings, also for each poll of a wallet's follower. They fail while fewer than a quorum answer, where f+1 were enough.
 

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use crate::driver::{self, Orders};
 use crate::roster::Directory;
 use crate::{
-    ClientConfig, Completions, ConfigError, Counters, Failure, Network, ReadError, Route,
+    ClientConfig, Completions, ConfigError, Counters, Failure, Network, ReadError, Refusal, Route,
     Submission, SubmitError, Submitter, Validator, pipeline,
 };
 
@@ -69,16 +69,26 @@ impl Client {
     pub async fn submit(&self, transfer: Transfer) -> Result<Verified<Receipt>, SubmitError> {
         let id = transfer.id();
         let (submitter, mut completions) = pipeline::open(self.clone(), 1);
-        submitter.submit(vec![Submission { transfer, route: Route::Any, tag: 0 }]).await;
+        let submission = Submission { transfer: transfer.clone(), route: Route::Any, tag: 0 };
+        submitter.submit(vec![submission]).await;
         drop(submitter);
         let completion = completions.next().await.and_then(|mut all| all.pop());
         match completion.map_or(Err(Failure::Unanswered), |completion| completion.result) {
             Ok(receipt) => Ok(receipt),
-            Err(Failure::Refused(refusal)) if !refusal.reason.is_about_timing() => {
+            Err(Failure::Refused(refusal)) if self.is_verdict(refusal, &transfer) => {
                 Err(SubmitError::Refused(refusal))
             }
             Err(_) => self.resolve(id).await,
         }
+    }
+
+    /// Refusals are not signed. One that makes the caller sign anew must be seen to be true.
+    fn is_verdict(&self, Refusal { reason, .. }: Refusal, transfer: &Transfer) -> bool {
+        if !reason.is_permanent() {
+            return !reason.is_about_timing();
+        }
+        let checked = transfer.check_fields(&self.network().committee());
+        checked.is_err_and(|fault| Refusal::from(fault).reason == reason)
     }
 
     /// Opens a pipeline, for thousands of transfers a second.

@@ -47,8 +47,9 @@ pub enum SubmitError {
     #[error("the transfer expired without taking effect; it is safe to sign it anew")]
     Expired(Verified<Confirmed<Expired>>),
     /// f+1 validators find it invalid, or all that the client knows. That is final only if the reason
-    /// [is permanent](crate::Reason::is_permanent). Otherwise, as with a currency that an amendment
-    /// may add, [resolve](crate::Client::resolve) the id before signing anew.
+    /// [is permanent](crate::Reason::is_permanent), and the client has then seen the fault for itself.
+    /// Otherwise, as with a currency that an amendment may add, [resolve](crate::Client::resolve) the
+    /// id before signing anew.
     #[error("refused: {0}")]
     Refused(Refusal),
     /// It may have taken effect. Do not sign anew: resolve this id first.

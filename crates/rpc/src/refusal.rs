@@ -95,8 +95,8 @@ impl Reason {
     }
 
     /// Whether the signed bytes alone are at fault, in every epoch, so that the transfer with this
-    /// id can never take effect. Once f+1 validators have said this of the id that you signed, it is
-    /// safe to sign anew.
+    /// id can never take effect. Once you see that fault in the bytes that you signed, it is safe to
+    /// sign anew. Do look, since a refusal is not signed.
     ///
     /// Any other fault can heal: a wallet can be opened or get another key, an amendment can add a
     /// currency, a kind of action or a larger batch, and a co-signer can mend what it has spoilt.

@@ -18,9 +18,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A record that is this old when it comes is late. A validator's pace is judged each time that it
 /// has been waited for this long for late records.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// What it must have sent meanwhile: so many records, which cover so much of the log's time.
-const LEAST_RECORDS: usize = 300;
-const LEAST_SPAN: Duration = Duration::from_secs(6);
+/// What it must have sent for each second of that: so many records, and so much of the log's time.
+const LEAST_RECORDS: u32 = 100;
+const LEAST_SPAN_S: u32 = 2;
 
 /// Follows the log. Every record comes with a verified receipt, in order,
 /// and none is skipped or repeated.
@@ -128,10 +128,40 @@ impl Pace {
             self.waited += waited;
             self.records += page.len();
             if self.waited > PATIENCE {
-                let records = std::mem::take(self).records;
-                return records >= LEAST_RECORDS && last.timestamp.since(since) >= LEAST_SPAN;
+                let Self { waited, records, .. } = std::mem::take(self);
+                let by_records = Duration::from_secs(records as u64) / LEAST_RECORDS;
+                return by_records.min(last.timestamp.since(since) / LEAST_SPAN_S) >= waited;
             }
         }
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::{Height, Outcome};
+    use tidewater_testkit::{START, TestNetwork};
+
+    use super::*;
+
+    /// Two pages, each just within its timeout, take almost twice the patience.
+    #[test]
+    fn a_validator_must_bring_more_the_longer_it_is_waited_for() {
+        let keys = TestNetwork::new(4);
+        let transfer = keys.sign(0, &keys.order(1, 1));
+        let record = |second| LogRecord {
+            position: Position(0),
+            height: Height(1),
+            timestamp: START + Duration::from_secs(second),
+            outcome: Outcome::Applied,
+            transfer: transfer.clone(),
+            receipt: None,
+        };
+        let (waited, now) = (Duration::from_millis(2990), START + Duration::from_secs(3600));
+        for (records, span_s, keeps_up) in [(300, 12, true), (300, 6, false), (150, 12, false)] {
+            let mut pace = Pace::default();
+            assert!(pace.keeps_up(&vec![record(0); records], waited, now));
+            assert_eq!(pace.keeps_up(&vec![record(span_s); records], waited, now), keeps_up);
+        }
     }
 }

@@ -1,12 +1,15 @@
 //! Receipts and "expired", by every way in which they reach a client.
 
+use std::time::{Duration, SystemTime};
+
 use futures_util::StreamExt;
 use tidewater_client::{
-    Answer, LogQuery, LogRecord, Lookup, Network, Resolution, Route, StatementPage, StatementQuery,
-    Submission,
+    Answer, LogQuery, LogRecord, Lookup, Network, Reason, Resolution, Route, StatementPage,
+    StatementQuery, Submission, SubmitError,
 };
 use tidewater_protocol::{
-    Currency, Expired, Outcome, Position, Receipt, Rejection, Signature, ValidatorIndex,
+    Currency, Expired, Outcome, Position, Receipt, Rejection, Signature, Timestamp, TransferOrder,
+    ValidatorIndex,
 };
 use tidewater_rpc::proto;
 use tidewater_testkit::TestNetwork;
@@ -191,5 +194,24 @@ async fn a_validator_of_another_network_is_not_listened_to() {
     for (served, is_ours) in [(&keys, true), (&TestNetwork::new(5), false)] {
         let client = client_of(&keys, [Script::default().at_height(served, 1)]).await;
         assert_eq!(is_believed(client.validators()[0].status().await), is_ours);
+    }
+}
+
+/// Refusals are not signed. The only listed validator, or anybody on the path, can make one up.
+#[tokio::test]
+async fn a_permanent_refusal_is_believed_only_if_the_client_sees_the_fault() {
+    let keys = TestNetwork::new(4);
+    for amount in [0, 1] {
+        let deadline = Timestamp::from(SystemTime::now()) + Duration::from_secs(50);
+        let transfer = keys.sign(0, &TransferOrder { deadline, ..keys.order(1, amount) });
+        let refusal = [Answer::refused(transfer.id(), Reason::ZeroAmount)];
+        let applied = record(&keys, 0, transfer.clone(), Outcome::Applied).receipt.unwrap();
+        let found = Lookup::Settled(transfer.clone(), applied);
+        let liar = Script::default()
+            .always("Submit", proto::SubmitResponse::from(&refusal[..]))
+            .always("GetTransfer", proto::GetTransferResponse::from(found));
+        let ending = client_of(&keys, [liar.at_height(&keys, 1)]).await.submit(transfer).await;
+        let is_refused = matches!(ending, Err(SubmitError::Refused(_)));
+        assert_eq!((is_refused, ending.is_ok()), (amount == 0, amount > 0), "{ending:?}");
     }
 }

@@ -16,8 +16,8 @@ _RACE_PATIENCE_S = 2
 # A record that is this old when it comes is late. A validator's pace is judged each time that it
 # has been waited for this long for late records.
 _LOG_PATIENCE_S = 3
-# What it must have sent meanwhile: so many records, which cover so much of the log's time.
-_LEAST_RECORDS, _LEAST_SPAN_S = 300, 6
+# What it must have sent for each second of that: so many records, and so much of the log's time.
+_LEAST_RECORDS, _LEAST_SPAN_S = 100, 2
 
 
 class Race:
@@ -85,5 +85,8 @@ class Pace:
         self._waited_s, self._records = self._waited_s + waited_s, self._records + 1
         if self._waited_s <= _LOG_PATIENCE_S:
             return True
-        records, self._waited_s, self._records = self._records, 0, 0
-        return records >= _LEAST_RECORDS and record_time_s - self._since_s >= _LEAST_SPAN_S
+        earned_s = min(
+            self._records / _LEAST_RECORDS, (record_time_s - self._since_s) / _LEAST_SPAN_S
+        )
+        waited_s, self._waited_s, self._records = self._waited_s, 0, 0
+        return earned_s >= waited_s

@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from queue import Empty, Queue
 
 from ._codec import Json, untrusted
+from ._faults import permanent_faults
 from ._roster import Roster
 from .endpoint import CallFailed, Connection
 from .errors import Refused, TidewaterError
@@ -128,19 +129,27 @@ class Submission:
         with suppress(TidewaterError), untrusted("answer"):
             for transfer, each in zip(call.transfers, answer["answers"], strict=True):
                 if transfer.id not in self._results:
-                    self._take(transfer.id, each, call.connection.member)
+                    self._take(transfer, each, call.connection.member)
             if any(each["status"] == "pending" for each in answer["answers"]):
                 self._wait_s = max(self._wait_s, min(1.5 * call.wait_s, _LONGEST_WAIT_S))
 
-    def _take(self, id: bytes, answer: Json, member: str) -> None:
+    def _take(self, transfer: Transfer, answer: Json, member: str) -> None:
+        id = transfer.id
         if "receipt" in answer:
             self._results[id] = Receipt.answered(answer["receipt"], id, self._roster.epochs)
         elif refusal := answer.get("refusal"):
             self._pause_s = max(self._pause_s, refusal.get("retry_after_ms", 0) / 1000)
             is_member = member in self._committee.urls and not self._is_outdated()
             if is_member and (reason := refusal["reason"]) not in _ABOUT_TIMING:
-                self._objectors[id, reason].add(member)
-                if len(self._objectors[id, reason]) >= self._enough_objectors:
-                    self._results[id] = Refused(id, reason)
+                self._object(transfer, Refused(id, reason), member)
         if id in self._results:
             self._open.pop(id, None)
+
+    def _object(self, transfer: Transfer, refused: Refused, member: str) -> None:
+        """Refusals are not signed. One that makes the caller sign anew must be seen to be true."""
+        faults = permanent_faults(transfer.order, self._committee.network)
+        if refused.reason in faults or not refused.is_permanent:
+            objectors = self._objectors[transfer.id, refused.reason]
+            objectors.add(member)
+            if len(objectors) >= self._enough_objectors:
+                self._results[transfer.id] = refused

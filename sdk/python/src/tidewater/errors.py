@@ -53,7 +53,7 @@ class Expired(NoReceipt):
 
 
 class Refused(NoReceipt):
-    """An honest validator finds it invalid.
+    """f+1 validators call it invalid, or all that the client may ask.
 
     Sign anew only if `is_permanent`, and `id` is that of what you signed. Any other fault can heal,
     as when an amendment adds the currency or a co-signer corrects its signature, and is final only

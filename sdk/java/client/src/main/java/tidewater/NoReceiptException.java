@@ -37,8 +37,8 @@ public abstract sealed class NoReceiptException extends Exception {
   }
 
   /**
-   * An honest validator finds it invalid. A fault that can heal, as when an amendment adds the
-   * currency, is final only once the transfer has expired.
+   * f+1 validators call it invalid, or all that the client may ask. That is not signed, and some
+   * faults can heal, so {@link Client#resolve} the id before signing anew.
    */
   public static final class Refused extends NoReceiptException {
     private final String reason;

@@ -17,6 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class Race {
   private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(2);
+  /** No more of a record's time counts as verifying, since a liar can make one slow to read. */
+  private static final long MOST_PER_RECORD_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final Roster roster;
   private final AtomicLong busyNs = new AtomicLong();
@@ -73,7 +75,7 @@ final class Race {
     }
     long began = System.nanoTime();
     T result = work.ask(connection);
-    busyNs.addAndGet(System.nanoTime() - began);
+    busyNs.addAndGet(Math.min(System.nanoTime() - began, MOST_PER_RECORD_NS));
     return result;
   }
 }

@@ -24,6 +24,10 @@ public record Reference(Bytes bytes) {
     if (text.matches("(?s)" + INVISIBLE + ".*|.*" + INVISIBLE)) {
       throw new IllegalArgumentException("a reference begins or ends with an invisible character");
     }
+    // It would be encoded as "?", and so be taken for another reference.
+    if (!UTF_8.newEncoder().canEncode(text)) {
+      throw new IllegalArgumentException("a reference holds half a surrogate pair");
+    }
     if (text.matches("\\p{XDigit}{32}|\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}")) {
       return new Reference(Bytes.fromHex(text.replace("-", "")));
     }

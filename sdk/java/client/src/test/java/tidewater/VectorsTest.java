@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -201,5 +202,16 @@ class VectorsTest {
       assertEquals(bytes(vector, "reference"), Reference.of(text(vector, "text")).bytes());
       assertEquals(text(vector, "shown"), Reference.of(text(vector, "text")).toString());
     }
+  }
+
+  /** Java would encode it as "?", so two texts would have the same bytes. */
+  @Test
+  void halfASurrogatePairIsNoText() {
+    String whole = "INV-\ud83d\ude00";
+    String half = whole.substring(0, 5);
+    assertEquals(whole, Json.text(new TextNode(whole)));
+    assertThrows(InvalidProofException.class, () -> Json.text(new TextNode(half)));
+    assertEquals(Bytes.fromText(whole), Reference.of(whole).bytes().first(8));
+    assertThrows(IllegalArgumentException.class, () -> Reference.of(half));
   }
 }

@@ -1,0 +1,31 @@
+package tidewater;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.concurrent.Executor;
+import org.junit.jupiter.api.Test;
+
+class RaceTest {
+  /** A receipt that repeats a signer millions of times is valid, and slow to read. */
+  @Test
+  void recordsThatAreSlowToVerifyKeepNoOtherValidatorOut() throws Exception {
+    var vectors = Json.MAPPER.readTree(Localnet.ROOT.resolve("docs/vectors.json").toFile());
+    Executor threads = task -> Client.daemon(task).start();
+    var epochs = new Epochs(new Genesis(vectors.get("genesis")));
+    var roster = new Roster(epochs, Options.DEFAULT, threads);
+    Connection liar = roster.line().get(0);
+    Roster.Question<Void> slowRecord =
+        connection -> {
+          Thread.sleep(700);
+          return null;
+        };
+    Race.Question<String> walk =
+        (connection, race) -> {
+          for (int records = 0; connection == liar && records < 20; records++) {
+            race.verifying(connection, slowRecord);
+          }
+          return connection == liar ? "the liar" : "another";
+        };
+    assertEquals("another", new Race(roster).run(walk));
+  }
+}
