@@ -35,7 +35,7 @@ fn routes(parts: Arc<Parts>) -> Router {
         .route("/health", get(health))
         .route("/ready", get(ready))
         .route("/whole", get(whole))
-        .route("/safe-to-stop", get(safe_to_stop).post(take_turn))
+        .route("/safe-to-stop", get(safe_to_stop).post(safe_to_stop))
         .route("/status", get(status))
         .route("/evidence", get(evidence))
         .with_state(Arc::new(Admin { parts: parts.clone(), registry }))
@@ -102,43 +102,34 @@ async fn whole(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
     (StatusCode::SERVICE_UNAVAILABLE, obstacle)
 }
 
-/// Succeeds while a quorum of other members is whole. Even if f of them lie, f+1 copies remain.
-/// It promises nothing, as another operator may be told the same: see [`take_turn`].
+/// Succeeds if a quorum of other members is whole, and none of those has been given a turn (C10).
+/// Even if f of them lie, f+1 copies remain. A `GET` takes the turn too: whoever is told "safe"
+/// will act on it.
 async fn safe_to_stop(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
     let whole = admin.parts.history().whole_peers.len();
     let quorum = admin.parts.seat().committee.quorum();
     let count = format!("{whole} other members are whole, and {quorum} are needed");
-    match whole >= quorum {
-        true => (StatusCode::OK, format!("safe for now: {count}. POST here to take the turn\n")),
-        false => (StatusCode::SERVICE_UNAVAILABLE, format!("not safe: {count}\n")),
-    }
+    let refusal = if whole < quorum {
+        format!("not safe: {count}\n")
+    } else if take_turn(&admin.parts).await {
+        let seconds = TIME_TO_STOP.as_secs();
+        return (StatusCode::OK, format!("safe: {count}. Stop it within {seconds} s\n"));
+    } else {
+        "not safe: too few members stay, as when it is another's turn\n".into()
+    };
+    (StatusCode::SERVICE_UNAVAILABLE, refusal)
 }
 
-/// Succeeds if a quorum of other members is whole, and none of those has been given a turn (C10).
-async fn take_turn(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
-    let mut progress = admin.parts.queries.progress.clone();
+async fn take_turn(parts: &Parts) -> bool {
+    let mut progress = parts.queries.progress.clone();
     progress.mark_unchanged();
-    admin.parts.mailboxes.tell_core(Input::TurnWanted);
+    parts.mailboxes.tell_core(Input::TurnWanted);
     // What was published before may be stale, as after a freeze.
     let offered = async {
         progress.changed().await?;
         progress.wait_for(|it| it.status.history.has_turn).await.map(drop)
     };
-    let has_turn = matches!(tokio::time::timeout(LONGEST_ATTEMPT, offered).await, Ok(Ok(())));
-    match safe_to_stop(State(admin)).await {
-        (StatusCode::OK, _) if has_turn => {
-            let seconds = TIME_TO_STOP.as_secs();
-            (
-                StatusCode::OK,
-                format!("safe: it is this validator's turn; stop it within {seconds} s\n"),
-            )
-        }
-        (StatusCode::OK, _) => {
-            let reason = "not safe: too few members have answered that they stay\n";
-            (StatusCode::SERVICE_UNAVAILABLE, reason.into())
-        }
-        refusal => refusal,
-    }
+    matches!(tokio::time::timeout(LONGEST_ATTEMPT, offered).await, Ok(Ok(())))
 }
 
 async fn status(State(admin): State<Arc<Admin>>) -> Json<NodeStatus> {

@@ -128,14 +128,16 @@ fn e20_a_wiped_validator_takes_up_its_archive_and_needs_no_peer_for_it() {
 fn c10_of_operators_who_ask_at_once_only_as_many_get_a_turn_as_leave_a_whole_quorum() {
     let mut testnet = Testnet::running(4);
     let ask_all = |testnet: &Testnet, nodes: &[usize]| -> Vec<usize> {
-        let post = |&node: &usize| {
-            (node, request(testnet.configs[node].admin.listen, "POST /safe-to-stop", "", ""))
+        let ask = |&node: &usize| {
+            let line = ["GET /safe-to-stop", "POST /safe-to-stop"][node / 3];
+            (node, request(testnet.configs[node].admin.listen, line, "", ""))
         };
-        let calls: Vec<_> = nodes.iter().map(post).collect();
+        let calls: Vec<_> = nodes.iter().map(ask).collect();
         let answers = calls.into_iter().map(|(node, call)| (node, response_on(call).0));
         answers.filter(|&(_, code)| code == 200).map(|(node, _)| node).collect()
     };
-    wait_until("both see it safe", || (0..2).all(|it| testnet.admin(it, "/safe-to-stop").0 == 200));
+    let sees_all_whole = |node| testnet.metric(node, "tidewater_whole_members") == Some(4.0);
+    wait_until("all see that all are whole", || (0..4).all(sees_all_whole));
     let mut told = Vec::new();
     wait_until("one has the turn", || {
         told = ask_all(&testnet, &[0, 1]);
@@ -144,7 +146,7 @@ fn c10_of_operators_who_ask_at_once_only_as_many_get_a_turn_as_leave_a_whole_quo
     let [first] = told[..] else { panic!("both were told that it is safe") };
     let others: Vec<_> = (0..4).filter(|&node| node != first).collect();
     assert_eq!(ask_all(&testnet, &others), [0; 0]);
-    wait_until("the others see it", || testnet.admin(others[0], "/safe-to-stop").0 == 503);
+    assert_eq!(testnet.admin(others[0], "/safe-to-stop").0, 503, "nor one that asks alone");
 
     testnet.stop(first);
     fs::remove_dir_all(&testnet.configs[first].data).unwrap();

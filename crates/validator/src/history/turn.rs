@@ -11,9 +11,10 @@ use tidewater_protocol::{Recipients, SignerSet, Timestamp, ValidatorIndex};
 use super::HistoryMessage;
 use crate::Action;
 
-/// How long the operator has to stop the validator, after being told that it is its turn. That is
-/// told for as long again, so a turn that is not used ends after twice this time.
-pub const TIME_TO_STOP: Duration = Duration::from_secs(120);
+/// How long the operator has to stop the validator, after being told that it is its turn.
+pub const TIME_TO_STOP: Duration = Duration::from_secs(60);
+/// For how long one quorum's answers let the operator be told so.
+const OFFER_TIME: Duration = Duration::from_secs(30);
 /// An attempt lasts from half of this to all of it, by chance, so that of two that block each other
 /// one ends first.
 pub const LONGEST_ATTEMPT: Duration = Duration::from_secs(2);
@@ -34,6 +35,9 @@ pub(crate) struct Turn {
     /// Until when the operator is told that it may stop this validator.
     offered_until: Option<Timestamp>,
     held_until: Option<Timestamp>,
+    /// Whether a peer has asked during this turn. It is then not renewed, so that a monitor which
+    /// polls one validator cannot keep the others' operators waiting for ever.
+    is_contested: bool,
 }
 
 impl Turn {
@@ -47,7 +51,7 @@ impl Turn {
     }
 
     /// Whether its operator may stop this validator at any moment.
-    pub fn is_held(&self) -> bool {
+    fn is_held(&self) -> bool {
         self.held_until.is_some()
     }
 
@@ -57,12 +61,16 @@ impl Turn {
     }
 
     pub fn on_wanted(&mut self, now: Timestamp) {
-        if self.attempt.is_none() && !self.is_offered() {
+        if self.attempt.is_none() && !self.is_offered() && !self.is_contested {
             let least = LONGEST_ATTEMPT / 2;
             let ends_at = now + least + least * (now.0 % 1_000) as u32 / 1_000;
             let staying = SignerSet::default();
             self.attempt = Some(Attempt { began_at: now, ends_at, ask_at: now, staying });
         }
+    }
+
+    pub fn on_wanted_by_peer(&mut self) {
+        self.is_contested = self.is_held();
     }
 
     pub fn on_staying(&mut self, peer: ValidatorIndex, asked_at: Timestamp) {
@@ -74,10 +82,11 @@ impl Turn {
     pub fn advance(&mut self, now: Timestamp, quorum: usize, actions: &mut Vec<Action>) {
         self.offered_until.take_if(|end| *end <= now);
         self.held_until.take_if(|end| *end <= now);
+        self.is_contested &= self.is_held();
         self.attempt.take_if(|attempt| attempt.ends_at <= now);
         if self.attempt.take_if(|attempt| attempt.staying.len() >= quorum).is_some() {
-            self.offered_until = Some(now + TIME_TO_STOP);
-            self.held_until = Some(now + 2 * TIME_TO_STOP);
+            self.offered_until = Some(now + OFFER_TIME);
+            self.held_until = Some(now + OFFER_TIME + TIME_TO_STOP);
         }
         if let Some(attempt) = self.attempt.as_mut().filter(|it| it.ask_at <= now) {
             attempt.ask_at = now + ASKING_INTERVAL;
@@ -129,11 +138,27 @@ mod tests {
         let mut carried_over = turn.clone();
         carried_over.end_epoch();
         for mut turn in [carried_over, turn] {
-            turn.advance(START + TIME_TO_STOP, 3, &mut Vec::new());
+            turn.advance(START + OFFER_TIME, 3, &mut Vec::new());
             assert!(!turn.is_offered() && !turn.is_staying());
-            assert_eq!(turn.next_wake(), START + 2 * TIME_TO_STOP);
+            assert_eq!(turn.next_wake(), START + OFFER_TIME + TIME_TO_STOP);
             turn.advance(turn.next_wake(), 3, &mut Vec::new());
             assert!(turn.is_staying());
         }
+    }
+
+    #[test]
+    fn c10_a_turn_is_renewed_for_as_long_as_no_peer_asks_for_one() {
+        let (mut turn, mut now) = (Turn::default(), START);
+        let mut ask_after = |turn: &mut Turn, pause| {
+            now = now + pause;
+            turn.advance(now, 3, &mut Vec::new());
+            turn.on_wanted(now);
+            hear(turn, [1, 2, 3], now, now);
+            turn.is_offered()
+        };
+        assert!((0..9).all(|_| ask_after(&mut turn, OFFER_TIME)));
+        turn.on_wanted_by_peer();
+        assert!(!ask_after(&mut turn, OFFER_TIME) && !turn.is_staying());
+        assert!(ask_after(&mut turn, TIME_TO_STOP), "then it asks as any other does");
     }
 }

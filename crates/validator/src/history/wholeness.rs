@@ -81,11 +81,12 @@ impl Wholeness {
 
     /// C10: a peer's operator wants to stop it. Silence means no.
     pub fn on_turn_wanted(
-        &self,
+        &mut self,
         peer: ValidatorIndex,
         since: Timestamp,
         actions: &mut Vec<Action>,
     ) {
+        self.turn.on_wanted_by_peer();
         if self.is_whole && self.turn.is_staying() {
             actions.push(Action::send_to(peer, HistoryMessage::Staying(since)));
         }
@@ -94,11 +95,10 @@ impl Wholeness {
     /// Judges anew, and tells the peers of a change or when it is time to repeat.
     pub fn review(&mut self, now: Timestamp, is_caught_up: bool, actions: &mut Vec<Action>) {
         self.is_whole = is_caught_up && self.refill_blocks == Some(0);
-        let counts = self.is_whole && !self.turn.is_held();
-        if counts != self.announced || self.next_announcement <= now {
-            (self.announced, self.next_announcement) = (counts, now + ANNOUNCEMENT_INTERVAL);
+        if self.is_whole != self.announced || self.next_announcement <= now {
+            (self.announced, self.next_announcement) = (self.is_whole, now + ANNOUNCEMENT_INTERVAL);
             self.claims.retain(|_, lapses_at| now < *lapses_at);
-            actions.push(Action::send(Recipients::All, HistoryMessage::Whole(counts)));
+            actions.push(Action::send(Recipients::All, HistoryMessage::Whole(self.is_whole)));
         }
     }
 
