@@ -1,10 +1,11 @@
 //! The file that holds a validator's [`Mark`], outside its data folder.
 //!
 //! It has two slots, which are overwritten in turn, so a torn write spoils only a mark whose
-//! signature has not left. The later of the two counts. A slot's checksum is keyed, so another
+//! signature has not left. The later of the two counts. Once a slot is synced it is copied to the
+//! other, so that later damage to one cannot lower the mark. A slot's checksum is keyed, so another
 //! validator's mark is as good as none.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -21,6 +22,7 @@ use super::files::{FileError, InFile};
 const SLOT_BYTES: usize = 4096;
 /// How many networks a slot lists. Keys serve a second one only if a network is founded again.
 const MAX_NETWORKS: usize = 16;
+const IN_USE: &str = "another process uses this mark; never run two validators with the same keys";
 
 /// Where the mark is unless the settings say otherwise: `validator.mark` for `validator.key`.
 pub(crate) fn beside(keys: &Path) -> PathBuf {
@@ -71,8 +73,11 @@ impl Slot {
     fn write(&self, file: &File, secret: &[u8; 32]) -> io::Result<()> {
         let mut bytes = self.encode(secret);
         bytes.resize(SLOT_BYTES, 0);
-        file.write_all_at(&bytes, self.sequence % 2 * SLOT_BYTES as u64)?;
-        file.sync_data()
+        let offset = |sequence| sequence % 2 * SLOT_BYTES as u64;
+        file.write_all_at(&bytes, offset(self.sequence))?;
+        file.sync_data()?;
+        // This costs no sync, since the next write goes to the same page.
+        file.write_all_at(&bytes, offset(self.sequence + 1))
     }
 }
 
@@ -84,14 +89,16 @@ pub(crate) struct MarkFile {
     network: NetworkId,
     /// The last that is durable. The lock is never held while the disk is waited for.
     newest: Mutex<Slot>,
+    /// Held while a slot is written.
+    writing: Mutex<()>,
 }
 
 impl MarkFile {
     /// Writes the mark of keys that have never signed.
     pub(crate) fn create(path: &Path, keys: &ValidatorKeys) -> Result<(), FileError> {
-        let (file, _) = open_or_create(path).in_file(path)?;
-        let slot = |sequence| Slot { sequence, lists_all: true, ..Slot::default() };
-        (0..2).try_for_each(|it| slot(it).write(&file, &keys.storage_secret())).in_file(path)
+        let file = open_or_create(path).in_file(path)?;
+        let slot = Slot { lists_all: true, ..Slot::default() };
+        slot.write(&file, &keys.storage_secret()).and_then(|()| file.sync_data()).in_file(path)
     }
 
     /// Opens the mark of `keys`. One that is missing becomes a file that holds a lost mark, so that
@@ -102,40 +109,65 @@ impl MarkFile {
         network: NetworkId,
     ) -> Result<Self, FileError> {
         let advice = |error| format!("{error}; `mark` must name a file that can be written");
-        let (file, bytes) = open_or_create(path).map_err(advice).in_file(path)?;
-        let secret = keys.storage_secret();
+        let file = open_or_create(path).map_err(advice).in_file(path)?;
+        // Two writers would each erase what the other has signed, even in different networks.
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => Err(FileError::new(path, IN_USE)),
+            outcome => outcome.in_file(path),
+        }?;
+        let (bytes, secret) = (fs::read(path).in_file(path)?, keys.storage_secret());
         let slots = bytes.chunks(SLOT_BYTES).filter_map(|bytes| Slot::decode(bytes, &secret));
-        let newest = slots.max_by_key(|slot| slot.sequence).unwrap_or_default();
-        Ok(Self { path: path.into(), file, secret, network, newest: Mutex::new(newest) })
+        let newest = Mutex::new(slots.max_by_key(|slot| slot.sequence).unwrap_or_default());
+        Ok(Self { path: path.into(), file, secret, network, newest, writing: Mutex::default() })
     }
 
     pub(crate) fn get(&self) -> Mark {
         self.newest.lock().mark_in(self.network)
     }
 
-    /// Makes `mark` durable. Only one thread may call this.
+    /// Makes `mark` durable.
     pub(crate) fn set(&self, mark: Mark) -> Result<(), FileError> {
+        self.write(mark).in_file(&self.path)
+    }
+
+    /// The same, or else says that the disk is full. One that copies on write needs room even for this.
+    pub(crate) fn set_unless_full(&self, mark: Mark) -> Result<bool, FileError> {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        match self.write(mark) {
+            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => Ok(false),
+            outcome => outcome.map(|()| true).in_file(&self.path),
+        }
+    }
+
+    fn write(&self, mark: Mark) -> io::Result<()> {
+        let _writing = self.writing.lock();
         if mark != self.get() {
             let slot = self.newest.lock().next(self.network, mark);
-            slot.write(&self.file, &self.secret).in_file(&self.path)?;
+            slot.write(&self.file, &self.secret)?;
             *self.newest.lock() = slot;
         }
         Ok(())
     }
 }
 
-/// The file has its full size afterwards, so that a full disk cannot refuse a later write. It is
+impl Drop for MarkFile {
+    /// Closing is not enough: a child process shares the lock from its fork until its exec.
+    fn drop(&mut self) {
+        let _ = self.file.unlock();
+    }
+}
+
+/// The file has its full size afterwards, so that a later write needs no more room. It is
 /// synced, since after a kill its newest slot may be in the page cache alone.
-fn open_or_create(path: &Path) -> io::Result<(File, Vec<u8>)> {
+fn open_or_create(path: &Path) -> io::Result<File> {
     let file = OpenOptions::new().write(true).create(true).truncate(false).open(path)?;
-    let mut bytes = fs::read(path)?;
-    let found_bytes = bytes.len().min(2 * SLOT_BYTES);
-    bytes.resize(2 * SLOT_BYTES, 0);
-    file.write_all_at(&bytes[found_bytes..], found_bytes as u64)?;
+    let found_bytes = file.metadata()?.len();
+    let lacking_bytes = (2 * SLOT_BYTES).saturating_sub(found_bytes as usize);
+    file.write_all_at(&vec![0; lacking_bytes], found_bytes)?;
     file.sync_all()?;
     let folder = path.parent().filter(|it| !it.as_os_str().is_empty());
     File::open(folder.unwrap_or(Path::new(".")))?.sync_all()?;
-    Ok((file, bytes))
+    Ok(file)
 }
 
 #[cfg(test)]
@@ -157,7 +189,7 @@ mod tests {
     }
 
     #[test]
-    fn s7_a_torn_write_leaves_the_mark_before_and_anything_worse_is_a_lost_mark() {
+    fn s7_one_spoiled_slot_leaves_the_mark_as_it_was_and_anything_worse_is_a_lost_mark() {
         let (folder, network) =
             (tempfile::tempdir().unwrap(), TestNetwork::new(1).committee.network());
         let (keys, path) = fresh(folder.path());
@@ -165,14 +197,32 @@ mod tests {
         assert_eq!(open(&keys).get(), Mark::default());
         (1..=3).for_each(|epoch| open(&keys).set(at(epoch)).unwrap());
         let (successor, stranger) = (keys.successor(), ValidatorKeys::generate());
-        assert_eq!([open(&successor).get(), open(&stranger).get()], [at(3), Mark::Lost]);
+        assert_eq!([&successor, &stranger].map(|it| open(it).get()), [at(3), Mark::Lost]);
 
-        for (slot, left) in [(0, at(2)), (1, Mark::Lost)] {
-            open(&keys).file.write_all_at(&[9], (slot * SLOT_BYTES + 34) as u64).unwrap();
+        let sound = fs::read(&path).unwrap();
+        for (slots, left) in [(0..1, at(3)), (1..2, at(3)), (0..2, Mark::Lost)] {
+            let mut bytes = sound.clone();
+            slots.for_each(|slot| bytes[slot * SLOT_BYTES + 34] ^= 9);
+            fs::write(&path, bytes).unwrap();
             assert_eq!(open(&keys).get(), left);
         }
         fs::remove_file(&path).unwrap();
-        assert_eq!([open(&keys).get(), open(&keys).get()], [Mark::Lost; 2]);
+        assert_eq!([&keys; 2].map(|it| open(it).get()), [Mark::Lost; 2]);
+    }
+
+    #[test]
+    fn s7_a_mark_serves_one_process_at_a_time_and_waits_for_a_full_disk() {
+        let folder = tempfile::tempdir().unwrap();
+        let (keys, path) = fresh(folder.path());
+        let open = |size| MarkFile::open(&path, &keys, TestNetwork::new(size).committee.network());
+        let mut mark = open(1).unwrap();
+        assert_eq!(open(2).err().map(|error| error.problem).as_deref(), Some(IN_USE));
+
+        let full = OpenOptions::new().write(true).open("/dev/full").unwrap();
+        let roomy = std::mem::replace(&mut mark.file, full);
+        assert_eq!((mark.set_unless_full(at(1)).unwrap(), mark.get()), (false, at(0)));
+        mark.file = roomy;
+        assert_eq!((mark.set_unless_full(at(1)).unwrap(), mark.get()), (true, at(1)));
     }
 
     #[test]

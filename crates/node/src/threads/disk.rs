@@ -11,6 +11,7 @@ use super::{Stop, gathering};
 use crate::parts::Parts;
 
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
+const FULL_MARK_RETRY: Duration = Duration::from_secs(1);
 const ARCHIVE_INTERVAL: Duration = Duration::from_secs(2);
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// The slow scrub's pace: 8 MiB a second at most, once a start is over, and a round an hour at most.
@@ -31,7 +32,11 @@ pub(crate) fn persist_votes(parts: &Parts, mut writer: VoteWriter) -> Result<(),
         newest = records.last().cloned().unwrap_or(newest);
         let sync = || -> Result<_, Stop> {
             let Some(sequence) = writer.persist(records)? else { return Ok(None) };
-            mark.set(mark.get().after(&newest)).map_err(|error| Stop::Failed(error.into()))?;
+            let raised = mark.get().after(&newest);
+            while !mark.set_unless_full(raised).map_err(|error| Stop::Failed(error.into()))? {
+                tracing::warn!("the disk of the mark is full, so no vote can leave");
+                mailboxes.rest(FULL_MARK_RETRY)?;
+            }
             Ok(Some(sequence))
         };
         if let Some(sequence) = metrics.time_work("sync-votes", queued, sync)? {
