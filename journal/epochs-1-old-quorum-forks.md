@@ -34,6 +34,10 @@ The model has `traitor-and-wipe` and `traitor-and-lost-mark`, and four new flaws
 - A network that is wiped or restored as a whole stands still until its operators run `accept-loss`.
 - Installing the package has one more file to move. There is one new message, one new file and one new setting.
 
+**The review** found [epochs-20](epochs-20-newcomers-without-marks.md) and [epochs-21](epochs-21-the-marks-file.md). It checked the old tests that had changed. The ballot check is stricter, and a fork that was a panic is
+still reported. The other edits only add fields. The simulator now excuses a validator without a mark from P6, which is right for one that was wiped. No run had tried it on a newcomer.
+The package's extra line must stay: without it, founding a network and replacing all its founders' machines would be the same bytes.
+
 **What remains.** A mark that is rolled back with the whole machine hides the loss, and a quorum of an old epoch can then still fork the log. No rule in the validator can
 close that: the restored validators hold the same bytes and hear the same messages as a quorum that has lost power while the others are down, which P6 obliges to go on.
 It is a known issue, with a test that is expected to fail.

@@ -14,5 +14,7 @@ if both folders mean the same objects by all its segments.
 
 **The tests** are `w13_backups_that_share_an_archive_replace_none_of_each_others_objects` and `w13_a_lost_run_is_not_replaced_by_that_of_another_backup`.
 
+The case that first showed the bug passes too, with its control.
+
 **The cost.** One more request for each object. A restored folder downloads each object whose name it finds taken, and the archive keeps both copies for good. The catalog and the `inherited` file have a new field.
 Looking and putting are two requests, so two folders that run *at the same time* with one key and one archive can still collide. The operations guide forbids that for other reasons.

@@ -14,7 +14,8 @@ use crate::{NodeConfig, NodeError};
 /// signed more. That can fork the log and undo acknowledged transfers.
 ///
 /// `newest` is the hash of the network's newest handover, or of genesis if there has been none. The
-/// folder must be in that epoch, so that this can never revive one that has ended. Returns the epoch.
+/// folder must be in that epoch, and the mark in no later one. If the mark is lost, only that hash
+/// keeps this from reviving an epoch that has ended. Returns the epoch.
 pub fn accept_loss(config: &NodeConfig, newest: Digest) -> Result<Epoch, NodeError> {
     let (identity, _) = Identity::read(config)?;
     let store = open_store(Arc::new(Folder::open(&config.data)?), &identity, config, 0)?;

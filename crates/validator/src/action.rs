@@ -7,7 +7,9 @@ use tidewater_protocol::{
     BatchHeader, Block, CertifiedResults, Height, Recipients, Timestamp, ValidatorIndex, Verified,
 };
 
-use crate::{Assignment, Carryover, Evidence, Job, Message, Read, Readiness, VotingRecord, Write};
+use crate::{
+    Assignment, Carryover, Evidence, Job, Mark, Message, Read, Readiness, VotingRecord, Write,
+};
 
 /// One thing to do. Only a `Send` may be dropped; the validator itself bounds
 /// how many of the others are outstanding.
@@ -37,6 +39,8 @@ pub enum Action {
     Restart,
     /// Stop for good: a quorum has signed another log than ours, at this height or below.
     Forked(Height),
+    /// Sync this in place of a guest's lost mark, before anything that follows (S9).
+    RenewMark(Mark),
     /// A handover is synced, and this validator does nothing more. Drop the work that it has asked
     /// for and the answers to it, and start a new one in the newest epoch, with this carryover.
     EnterEpoch(Box<Carryover>),

@@ -50,9 +50,14 @@ impl ReadIndex {
         Self { me, size, quorum, is_wanted: false, poll: None, next_attempt: Timestamp(0) }
     }
 
-    /// Asks for a poll that begins no sooner than now. A guest is never answered (H6).
+    /// Asks for a poll that begins no sooner than now. A guest's readers get none (H6).
     pub fn request(&mut self) {
-        self.is_wanted = self.me.as_usize() < self.size;
+        self.is_wanted |= self.me.as_usize() < self.size;
+    }
+
+    /// Asks for the one poll that a guest needs, if it has lost its mark (S9).
+    pub fn request_as_guest(&mut self) {
+        self.is_wanted = true;
     }
 
     /// Drops all questions. The epoch is over, and its members cannot speak for the next one.
@@ -66,23 +71,24 @@ impl ReadIndex {
         }
     }
 
-    /// Takes our own highest certified block, and the last that we have executed.
+    /// Takes our own highest certified block, and the last that we have executed. Says whether
+    /// that has completed a poll.
     pub fn advance(
         &mut self,
         now: Timestamp,
         (certified, executed): (Height, Height),
         actions: &mut Vec<Action>,
-    ) {
+    ) -> bool {
         if self.next_wake() <= now {
             self.ask(now, certified, actions);
         }
         let is_complete = |poll: &mut Poll| {
             poll.heights.iter().flatten().filter(|&&it| it <= executed).count() >= self.quorum
         };
-        if let Some(Poll { began_at, .. }) = self.poll.take_if(is_complete) {
-            self.next_attempt = began_at + GAP_PER_MEMBER * self.size as u32;
-            actions.push(Action::Report(Event::Current(began_at)));
-        }
+        let Some(Poll { began_at, .. }) = self.poll.take_if(is_complete) else { return false };
+        self.next_attempt = began_at + GAP_PER_MEMBER * self.size as u32;
+        actions.push(Action::Report(Event::Current(began_at)));
+        true
     }
 
     fn ask(&mut self, now: Timestamp, certified: Height, actions: &mut Vec<Action>) {
@@ -90,7 +96,9 @@ impl ReadIndex {
             self.is_wanted = false;
             Poll { began_at: now, heights: vec![None; self.size] }
         });
-        poll.heights[self.me.as_usize()].get_or_insert(certified);
+        if let Some(own) = poll.heights.get_mut(self.me.as_usize()) {
+            own.get_or_insert(certified);
+        }
         let members = (0..).map(ValidatorIndex).zip(&poll.heights);
         let silent = members.filter_map(|(member, height)| height.is_none().then_some(member));
         let request = ReadIndexMessage::Request(poll.began_at);

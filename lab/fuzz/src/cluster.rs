@@ -84,6 +84,7 @@ impl Member {
             Action::Execute(assignment) => {
                 Vec::from_iter(executor.execute(reader.prepare(assignment))?.map(Input::Execution))
             }
+            Action::RenewMark(_) => unreachable!("no validator here loses its mark"),
             Action::Forked(height) => panic!("the log has forked at or below {height}"),
             Action::Send { .. } | Action::Report(_) | Action::Restart | Action::EnterEpoch(_) => {
                 Vec::new()

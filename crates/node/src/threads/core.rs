@@ -1,13 +1,13 @@
 //! The one thread that owns the state machine. It never waits for a disk, a socket or a client,
-//! except between two epochs, when it has no machine.
+//! except between two epochs, when it has no machine, and once for a guest's new mark.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_protocol::{Block, Lane, Timestamp};
+use tidewater_protocol::{Block, Epoch, Lane, Timestamp};
 use tidewater_replica::Error;
 use tidewater_validator::{
-    Action, Carryover, Config, Event, Execution, Input, Machine, Restored, Validator, Write,
+    Action, Carryover, Config, Event, Execution, Input, Machine, Mark, Restored, Validator, Write,
 };
 use tokio::sync::watch;
 
@@ -55,6 +55,11 @@ impl Machines {
                 ?mark,
                 "the data folder is older than the mark, or the mark is lost; this validator signs no vote until its peers have shown it all that it may have forgotten"
             );
+            if mark == Mark::Lost && committee.epoch() == Epoch(0) {
+                tracing::warn!(
+                    "if the network is only now being founded, stop this validator, and move the ceremony's validator.mark to where `mark` in node.toml says"
+                );
+            }
         }
         if !seat.is_member() {
             let epoch = committee.epoch();
@@ -209,6 +214,11 @@ impl<'a> Core<'a> {
             Action::Execute(assignment) => mailboxes.executions.push((epoch, assignment)),
             Action::Report(event) => self.report(event),
             Action::Restart => _ = self.ending.get_or_insert(NodeError::Restart),
+            Action::RenewMark(mark) => {
+                if let Err(error) = self.parts.mark.set(mark) {
+                    self.ending = Some(error.into());
+                }
+            }
             Action::Forked(height) => self.ending = Some(Error::Forked(height).into()),
             Action::EnterEpoch(carryover) => self.carryover = Some(carryover),
         }

@@ -35,13 +35,25 @@ impl Validator {
             message if self.committee.contains(peer) => {
                 self.on_members(now, peer, message, actions)
             }
-            message => self.on_guests(now, peer, message),
+            message => self.on_guests(now, peer, message, actions),
         }
     }
 
-    fn on_guests(&mut self, now: Timestamp, guest: ValidatorIndex, message: Message) {
+    fn on_guests(
+        &mut self,
+        now: Timestamp,
+        guest: ValidatorIndex,
+        message: Message,
+        actions: &mut Vec<Action>,
+    ) {
         let out = &mut self.from_dissemination;
         match message {
+            // S9: a guest cannot tell for itself that the last block has been reached.
+            Message::ReadIndex(ReadIndexMessage::Request(poll))
+                if !self.handover.is_epoch_over() =>
+            {
+                self.on_poll(guest, poll, actions);
+            }
             Message::Dissemination(dissemination::Message::Fetch(headers)) => {
                 self.dissemination.on_guest_fetch(now, guest, &headers, out);
             }
@@ -50,6 +62,14 @@ impl Validator {
                 self.dissemination.enqueue(now, Vec::from_iter(accepted), out);
             }
             _ => {}
+        }
+    }
+
+    /// Until we have rejoined, our disk may hide what we have voted for.
+    fn on_poll(&self, peer: ValidatorIndex, poll: Timestamp, actions: &mut Vec<Action>) {
+        if self.vitals.has_rejoined() {
+            let reply = ReadIndexMessage::Reply(poll, self.certified_height());
+            actions.push(Action::send_to(peer, reply));
         }
     }
 
@@ -104,10 +124,8 @@ impl Validator {
             Message::History(HistoryMessage::Reply(reply)) => {
                 self.joiner.on_reply(now, peer, reply, actions);
             }
-            // Until we have rejoined, our disk may hide what we have voted for.
-            Message::ReadIndex(ReadIndexMessage::Request(poll)) if self.vitals.has_rejoined() => {
-                let reply = ReadIndexMessage::Reply(poll, self.certified_height());
-                actions.push(Action::send_to(peer, reply));
+            Message::ReadIndex(ReadIndexMessage::Request(poll)) => {
+                self.on_poll(peer, poll, actions)
             }
             Message::ReadIndex(ReadIndexMessage::Reply(poll, height)) => {
                 self.read_index.on_reply(peer, poll, height);

@@ -4,6 +4,8 @@ mod leaving;
 mod messages;
 mod relay;
 mod start;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
@@ -42,6 +44,8 @@ pub struct Validator {
     wholeness: history::Wholeness,
     vitals: ReadinessTracker,
     read_index: ReadIndex,
+    /// It could not vote if it were given a seat, so it must not ask for one yet (S9).
+    is_guest_without_mark: bool,
     handover: handover::Collector,
     declarations: handover::Declarations,
     /// Set once the epoch is known to have ended.
@@ -175,7 +179,7 @@ impl Validator {
         if self.ordering.is_some() {
             let own = vec![Verified::assume(declaration)];
             self.dissemination.enqueue(now, own, &mut self.from_dissemination);
-        } else {
+        } else if !self.is_guest_without_mark {
             // To every member, so that no liar can hold it back. Its copies take effect once (H7).
             actions.push(Action::send(Recipients::All, HandoverMessage::Declaration(declaration)));
         }

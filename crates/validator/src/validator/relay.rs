@@ -7,7 +7,7 @@ use tidewater_ordering as ordering;
 use tidewater_protocol::{Block, Commit, Lane, Timestamp, Verified, codec};
 
 use super::Validator;
-use crate::{Action, Event, Evidence, Job, Message, OwnLog, Read, VotingRecord, Write};
+use crate::{Action, Event, Evidence, Job, Mark, Message, OwnLog, Read, VotingRecord, Write};
 
 impl Validator {
     /// Passes work from part to part until only the outside world has any left.
@@ -38,7 +38,11 @@ impl Validator {
         if self.handover.is_epoch_over() {
             self.read_index.close();
         }
-        self.read_index.advance(now, heights, actions);
+        // S9: the epoch had not ended when we started, so we have signed in no later one.
+        if self.read_index.advance(now, heights, actions) && self.is_guest_without_mark {
+            self.is_guest_without_mark = false;
+            actions.push(Action::RenewMark(Mark::entering(self.committee.epoch().next())));
+        }
     }
 
     pub(super) fn review_readiness(&mut self, now: Timestamp, actions: &mut Vec<Action>) {

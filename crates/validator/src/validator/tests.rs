@@ -1,0 +1,109 @@
+//! What a validator says and signs while it may have forgotten, or lacks the history.
+
+use tidewater_ordering::{self as ordering, Pong};
+use tidewater_protocol::{BlockDigest, BlockResults, Epoch, Handover};
+use tidewater_testkit::{START, TestNetwork, expect_failure};
+
+use super::*;
+use crate::{Config, Mark, Message, ReadIndexMessage, Restored};
+
+const GUEST: u16 = 4;
+
+/// One of four members, or their guest.
+fn start(index: u16, restored: Restored) -> Validator {
+    let network = TestNetwork::new(4);
+    let signer = network.signer_for(index, 0, ValidatorIndex(index));
+    Validator::new(network.committee.clone(), signer, Config::default(), restored, START)
+}
+
+fn handle(validator: &mut Validator, input: Input) -> Vec<Action> {
+    let mut actions = Vec::new();
+    validator.handle(START, input, &mut actions);
+    actions
+}
+
+fn hear(validator: &mut Validator, from: u16, message: Message) -> Vec<Action> {
+    handle(validator, Input::Message { from: ValidatorIndex(from), message })
+}
+
+/// What a validator finds that was up to date when it entered this epoch.
+fn running(mark: Mark) -> Restored {
+    let mut restored = Restored { mark, ..Restored::default() };
+    restored.carryover.vitals.on_rejoined(Height(0));
+    restored
+}
+
+fn answers_a_poll_of(asker: u16, restored: Restored) -> bool {
+    let actions =
+        hear(&mut start(0, restored), asker, Message::ReadIndex(ReadIndexMessage::Request(START)));
+    actions.iter().any(|action| {
+        matches!(
+            action,
+            Action::Send { message: Message::ReadIndex(ReadIndexMessage::Reply(..)), .. }
+        )
+    })
+}
+
+#[test]
+fn s8_without_a_mark_it_must_rejoin_in_each_epoch_before_it_answers_a_poll() {
+    assert!(answers_a_poll_of(1, running(Mark::default())));
+    assert!(!answers_a_poll_of(1, running(Mark::Lost)));
+}
+
+#[test]
+fn s9_a_member_answers_a_guest_only_until_the_last_block() {
+    let configuration = TestNetwork::new(4).committee.configuration().clone();
+    let last = BlockResults {
+        height: Height(0),
+        block: BlockDigest([1; 32]),
+        timestamp: START,
+        first_position: Default::default(),
+        entry_count: 0,
+        root: Default::default(),
+    };
+    let handover = Some(Handover { epoch: Epoch(1), last, configuration }.into());
+    assert!(answers_a_poll_of(GUEST, running(Mark::default())));
+    assert!(!answers_a_poll_of(GUEST, Restored { handover, ..running(Mark::default()) }));
+}
+
+#[test]
+fn s9_a_guest_without_a_mark_declares_nothing_until_a_quorum_has_answered_it() {
+    let network = TestNetwork::new(4);
+    let declares = |guest: &mut Validator| {
+        let actions = handle(guest, Input::Declare(network.sign(0, &network.order(1, 1))));
+        actions.iter().any(|it| matches!(it, Action::Send { message: Message::Handover(_), .. }))
+    };
+    let mut guest = start(GUEST, Restored { mark: Mark::Lost, ..Restored::default() });
+    let marks = [(0, 0), (1, 0), (1, 0), (2, 7), (3, 0)].map(|(member, height)| {
+        assert!(!declares(&mut guest));
+        let reply = ReadIndexMessage::Reply(START, Height(height));
+        let actions = hear(&mut guest, member, Message::ReadIndex(reply));
+        actions.into_iter().find_map(|action| match action {
+            Action::RenewMark(mark) => Some(mark),
+            _ => None,
+        })
+    });
+    assert_eq!(marks, [None, None, None, None, Some(Mark::entering(Epoch(1)))]);
+    assert!(declares(&mut guest));
+}
+
+#[test]
+fn a_validator_signs_nothing_in_ordering_until_it_holds_the_whole_history() {
+    expect_failure("epochs-22", "it signs with 1000 blocks to refill", || {
+        let mut validator = start(0, Restored::default());
+        handle(&mut validator, Input::Refill(1_000));
+        handle(&mut validator, Input::Tick);
+        for member in 1..4 {
+            let pong = Pong {
+                pinged_at: START,
+                sync_info: Arc::default(),
+                quorum_round_trip_us: None,
+                asks_for_closing: false,
+            };
+            let actions =
+                hear(&mut validator, member, Message::Ordering(ordering::Message::Pong(pong)));
+            let signs = actions.iter().any(|action| matches!(action, Action::Persist(_)));
+            assert!(!signs, "it signs with 1000 blocks to refill");
+        }
+    });
+}
