@@ -4,10 +4,11 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use tempfile::TempDir;
-use tidewater_bench::{Report, Site, files};
+use tidewater_bench::validator::Embargo;
+use tidewater_bench::{Layout, Report, Site, files};
 use tidewater_scenario::FaultKind;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater-lab");
@@ -34,6 +35,15 @@ impl Lab {
 
     fn write(&self, name: &str, text: &str) {
         std::fs::write(self.path(name), text).unwrap();
+    }
+
+    fn await_line(&self, log: &str, line: &str) {
+        let give_up_at = Instant::now() + Duration::from_secs(180);
+        let read = || String::from_utf8_lossy(&std::fs::read(self.path(log)).unwrap()).into_owned();
+        while !read().contains(line) {
+            assert!(Instant::now() < give_up_at, "no `{line}` in:\n{}", read());
+            std::thread::sleep(Duration::from_millis(50));
+        }
     }
 
     fn command(&self, arguments: &str) -> Command {
@@ -352,16 +362,10 @@ fn hosts_that_send_a_trace_agree_on_the_next_leaders() {
     assert_eq!(report.workload.rate_per_s.round(), 10.0);
 }
 
-/// A wiped validator also replays the log, and rightly drops the snapshot if that is done first.
-/// Such a run must keep every promise too, but has not shown a join, so another follows.
+/// It also replays the log, and would rightly drop the snapshot if that were done first.
+/// So its peers serve it no batches until it has joined.
 #[test]
 fn a_wiped_validator_joins_from_a_snapshot_and_ends_with_the_whole_log() {
-    let mut logs = std::iter::repeat_with(assert_whole_after_a_wipe).take(4);
-    assert!(logs.any(|log| log.contains("starting again from a snapshot")), "it never joined");
-}
-
-/// Returns what the wiped validator has logged.
-fn assert_whole_after_a_wipe() -> String {
     let hosts = Hosts(Lab::new());
     let (lab, fine) = (&hosts.0, [Some(0); 2]);
     lab.write("faults.toml", "[[fault]]\nkind = 'wipe'\nwho = [3]\nat_s = 12\nfor_s = 0.5");
@@ -375,17 +379,33 @@ fn assert_whole_after_a_wipe() -> String {
         let settings = settings.replace("interval_mb = 2000", "interval_mb = 8");
         lab.write(&file, &settings.replace("join_lead_s = 60", "join_lead_s = 0"));
     }
+    let embargo_files = ["host0", "host1"].map(|host| {
+        let layout = Layout { hooked: [0, 1, 2].into(), ..Layout::open(&lab.path(host)).unwrap() };
+        files::write_json(&lab.path(host).join("lab.json"), &layout).unwrap();
+        Embargo::file(&layout)
+    });
     assert_eq!(hosts.step("start", "--wait"), fine);
     let start = (SystemTime::now() + Duration::from_secs(4)).duration_since(UNIX_EPOCH).unwrap();
     let load = "--rate 2000 --seconds 16 --deadline-s 8 --faults faults.toml";
-    assert_eq!(hosts.step("load", &format!("--start-at {} {load}", start.as_secs())), fine);
+    let embargo = Embargo { on: 3, from_us: (start.as_secs() + 12) * 1_000_000 };
+    embargo_files.iter().for_each(|file| files::write_json(file, &embargo).unwrap());
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            lab.await_line("host1/validator-3/log", "starting again from a snapshot");
+            embargo_files.iter().for_each(|file| std::fs::remove_file(file).unwrap());
+        });
+        assert_eq!(hosts.step("load", &format!("--start-at {} {load}", start.as_secs())), fine);
+    });
     assert_eq!(hosts.step("check", "--resolve --summary #.json"), fine);
 
     lab.expect(0, "merge 0.json 1.json --json report.json");
     let report: Report = files::read_json(&lab.path("report.json")).unwrap();
-    // With so short a deadline, the pipeline of a starved client gives up on some that get in.
+    // With so short a deadline, a pipeline gives up on some that get in, but only if all are slow.
+    let mut seconds = report.timeline.iter().filter(|second| second.offered > 0);
+    let was_starved = seconds.any(|second| second.p50_ms.is_none_or(|ms| ms > 2_000.0))
+        || report.generator_lag_ms.max > Some(2_000.0);
+    assert!(was_starved || report.log_length == report.acked, "{report}");
     let receipts = report.acked + report.clients["late_receipts"];
     assert_eq!((report.log_length, report.logs_compared), (receipts, 4), "{report}");
     assert_eq!(receipts + report.clients["proven_expiries"], report.offered, "{report}");
-    std::fs::read_to_string(lab.path("host1/validator-3/log")).unwrap()
 }

@@ -104,4 +104,23 @@ mod tests {
             assert_eq!(reads.charge(other, brief, 10), Duration::ZERO);
         }
     }
+
+    /// As with 100 validators on 32 cores. The shares are those that `serve` passes: f+1 on any machine.
+    #[test]
+    fn c8_liars_reads_leave_a_third_of_a_core_time_for_consensus() {
+        let (liars, cores, cost) = (33, 1.0 / 3.0, Duration::from_millis(10));
+        let (mut reads, start) = (Reads::default(), Instant::now());
+        let (period, mut used) = (Duration::from_secs(100), Duration::ZERO);
+        for line in (0..liars).map(ValidatorIndex).map(Line::History) {
+            let mut now = start;
+            while now - start < period {
+                now += cost + reads.charge(line, (now, now + cost), u32::from(liars) + 1);
+                used += cost;
+            }
+        }
+        let share = used.div_duration_f64(period) / cores;
+        tidewater_testkit::expect_failure("ports-9", "liars may take", || {
+            assert!(share < 0.5, "liars may take {share:.1} times the CPU that there is");
+        });
+    }
 }

@@ -4,6 +4,7 @@
 //! same node library here, with an adversary, a faulty disk and a clock of the lab's around its
 //! parts. Until a strike names it, those change nothing.
 
+mod embargo;
 mod lying;
 mod schedule;
 
@@ -20,6 +21,8 @@ use tidewater_lab_disk::{Controls, FaultyDisk};
 use tidewater_node::{Hooks, NodeConfig};
 use tidewater_scenario::FaultKind;
 
+pub use self::embargo::Embargo;
+use self::embargo::Obedient;
 use self::lying::LyingBackend;
 use self::schedule::Schedule;
 use crate::strike::{Effects, POLL_INTERVAL};
@@ -41,7 +44,7 @@ pub fn run(layout: Layout, instance: Instance) -> Result<()> {
         _ = std::fs::remove_file(layout.held_writes_file(instance));
         switches.disk.hold_unsynced_writes();
     }
-    let hooks = switches.hooks(layout.seed);
+    let hooks = switches.hooks(&layout);
     let mut follower = Follower {
         layout,
         instance,
@@ -76,13 +79,15 @@ struct SkewedClock {
 }
 
 impl Switches {
-    fn hooks(&self, seed: u64) -> Hooks {
+    fn hooks(&self, layout: &Layout) -> Hooks {
+        let (seed, embargo_file) = (layout.seed, Embargo::file(layout));
         let Self { plot, disk, clock } = self.clone();
         let client_plot = plot.clone();
         Hooks {
             machine: Box::new(move |honest, committee, signer| {
                 let kit = Kit::new(committee.clone(), signer.clone(), seed);
-                Box::new(Adversary::new(honest, kit, plot.clone()))
+                let machine = Box::new(Adversary::new(honest, kit, plot.clone()));
+                Box::new(Obedient { machine, embargo_file: embargo_file.clone() })
             }),
             backend: Box::new(move |honest, committee, signer| {
                 let kit = Kit::new(committee.clone(), signer.clone(), seed);
