@@ -39,8 +39,14 @@ It now also requires a proof of expiry for every other transfer, which it did no
 Three copies on one core then passed, with 1,130 to 2,912 late receipts each.
 
 **A second cause,** which we met once in 13 runs. The wiped validator replayed the whole log in 0.9 s, and so dropped the snapshot, as `Joiner::observe` means it to.
-The test then missed the line "starting again from a snapshot". Nothing outside the shipped program can decide that race. So the test now makes up to four runs, holds each to
-all its other assertions, and requires a join in one. That is weaker in one way: a join that only usually works would pass.
-`a_validator_that_joined_from_a_snapshot_is_ready_but_not_whole_until_it_has_refilled` holds the replay back, and requires the join every time.
+The test then missed the line "starting again from a snapshot". By reading, the joiner asks any one peer for the snapshot's description, even one that is not connected yet, and
+asks again only after a second. A replay of this short log needs less. That costs a real join a second at most, and we left it.
+
+Our first answer was to make up to four runs, and to require a join in one. That is repeating a test until it passes, and it is gone. The test makes one run, in which the peers
+serve the wiped validator no batches until it has joined (`Embargo`). It still catches up on blocks meanwhile, and is still the shipped program. Its peers are the same library inside the lab.
+
+**Checked** by someone who had not written the change. The lab's fix is sound, and each of its five unit tests fails when its rule is taken out.
+Accepting every late receipt was too lenient, since it would hide a validator that swallows its clients' answers. So the test again requires every receipt in time,
+unless the run shows starvation: a second whose median wait was over 2 s, or a generator that was that late. Nobody else has checked this last form.
 
 **Cost.** None to the product.

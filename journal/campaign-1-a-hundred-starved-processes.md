@@ -1,0 +1,24 @@
+# campaign-1: six fault runs with 100 processes failed, and have not been repeated
+
+Open. Each is marked as expected to fail in `scripts/fault-campaign`.
+
+**How it showed.** `NETWORK= scripts/fault-campaign FOLDER 100 8000 NAME` at eaedd3b, once each, on 32 vCPUs. The host took up to 13 of them away at times.
+
+| run | acked | longest gap | for one client | verdict | at 25dc094 |
+|---|--:|--:|--:|---|---|
+| `flood-within-cap` | 99.8% | 1.1 s | 11.1 s | too few acked | one client waited 12.6 s |
+| `leaders-equivocate` | 65% | at least 11 s | | none: [the lab ran out of files](campaign-2-relay-out-of-open-files.md) | one client waited 13.7 s |
+| `replay` | 16% | 6.9 s | 41 s | too few acked | 80% acked |
+| `read-history` | 10% | 35.8 s | 38 s | broke P6 | 19% acked |
+| `rotate-keys` | 62% | 4.6 s | 29 s | too few acked | 58% acked |
+| `handovers-liars` | 24% | one receipt in 17 s | | ended with a key change stuck | not run |
+
+**Cause.** Known in part. The run without faults leaves only 4 of the 32 vCPUs to spare, and when CPU is short, more is attempted as less gets done.
+
+**What has changed since.** The simulator imitates these runs. There `flood-within-cap` holds since [batches-5](batches-5-tiny-batches.md), and `rotate-keys` since
+[batches-7](batches-7-one-handover-after-another.md). `replay` [still fails](limits-16-overload.md). The likely cause for `read-history` is ports-9. Nobody has traced `handovers-liars`.
+
+**What we did not do.** The runs need a whole machine, and we had none. So the marks hold the verdicts of these two commits. The next campaign will fail for any run
+that now holds, and its mark must then go. We tried the marks only on saved and edited reports, with `--table`.
+
+**The smallest cases** that `scripts/test` can show are those of limits-16, limits-17 and limits-18.

@@ -1,0 +1,13 @@
+# campaign-5: after a long outage, a flood of lookups kept receipts from resuming
+
+Open.
+
+**How it showed.** In [the outside review's checker](../results/promise-runs.md), all four disks were full for over a minute, and all validators restarted. The next receipt took 22 s, and in another run 35 s. P6 allows 10 s.
+Over 20,000 overdue transfers were each looked up twice a second, and the validators got 0.7 of a core between them. At a tenth of the rate, the same fault costs 1.7 s.
+
+**Likely cause.** That of [limits-16](limits-16-overload.md): answering clients takes the CPU that consensus needs. That is not confirmed.
+
+**A wrong turn.** The checker then ran out of open files, so we let it make only 4,096 lookups at once, and it passed. That is a lighter load, and proves nothing about this bug.
+The run has its first load again. The checker now only keeps 500 of its files from being used for connections.
+
+**Test.** None in this repository. The simulator's test of limits-16 is the nearest.
