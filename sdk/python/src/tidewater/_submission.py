@@ -5,6 +5,7 @@ long. After the preferred one the order is random, since neighbours tend to fail
 """
 
 import random
+import re
 import threading
 import time
 from collections import defaultdict
@@ -17,7 +18,7 @@ from ._codec import Json, untrusted
 from ._faults import permanent_faults
 from ._roster import Roster
 from .endpoint import CallFailed, Connection
-from .errors import Refused, TidewaterError
+from .errors import InvalidProof, Refused, TidewaterError
 from .proofs import Receipt
 from .transfer import Transfer, deadline_s
 
@@ -33,6 +34,8 @@ _WIDEN_AFTER_S, _MOST_AT_ONCE = 5.0, 4
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.05, 5.0
 # A sound transfer may hear these, even one that has been applied.
 _ABOUT_TIMING = {"busy", "over_limit", "behind", "deadline_passed"}
+# Reasons are kept until the transfer ends, so a liar's must be short.
+_REASON = re.compile(r"[a-z0-9_]{1,64}")
 
 
 @dataclass(frozen=True, eq=False)
@@ -141,6 +144,8 @@ class Submission:
             self._pause_s = max(self._pause_s, refusal.get("retry_after_ms", 0) / 1000)
             is_member = member in self._committee.urls and not self._is_outdated()
             if is_member and (reason := refusal["reason"]) not in _ABOUT_TIMING:
+                if not _REASON.fullmatch(reason):
+                    raise InvalidProof("the reason is no name")
                 self._object(transfer, Refused(id, reason), member)
         if id in self._results:
             self._open.pop(id, None)

@@ -36,6 +36,8 @@ final class Submission {
   /** A sound transfer may hear these, even one that has been applied. */
   private static final Set<String> ABOUT_TIMING =
       Set.of("busy", "over_limit", "behind", "deadline_passed");
+  /** Reasons are kept until the transfer ends, so a liar's must be short. */
+  private static final String REASON = "[a-z0-9_]{1,64}";
 
   /** A transfer, and where its ending goes. */
   record Item(Transfer transfer, CompletableFuture<Receipt> ending) {}
@@ -180,6 +182,7 @@ final class Submission {
       pauseMs = Math.max(pauseMs, refusal.path("retry_after_ms").asLong());
     } else if (!isOutdated() && committee.urlOf(call.connection.member()) != null) {
       var objection = new Objection(item, Json.text(refusal.path("reason")));
+      InvalidProofException.unless(objection.reason.matches(REASON), "the reason is no name");
       Set<Address> validators = objectors.computeIfAbsent(objection, it -> new HashSet<>());
       validators.add(call.connection.member());
       if (validators.size() >= enoughObjectors) {
