@@ -13,6 +13,8 @@ and the situations `leaders-decoy` and `leaders-full-decoy`. All failed before. 
 
 **Cost.** An honest successor inherits the complaints against its predecessor, for about a second.
 
+**Later.** The rule took a losing candidate for a decoy: [ordering-9](ordering-9-loser-taken-for-a-decoy.md).
+
 **What we did not do.** Keeping each certificate's time when its block leaves is not enough: a liar can swap one decoy for the next in a single step, so that nothing is ever seen waiting.
 Excusing only on a commit would give an honest leader with a backlog four message delays where it has 750 ms. We rejected both by reading.
 

@@ -20,6 +20,8 @@ The second alone would not do, because f liars and one hasty validator are f+1. 
 With 100 validators, where 6 of 8 seeds had broken P6, the longest gap is 3.2 s.
 `l4_a_leader_that_makes_one_voter_time_out_alone_earns_no_long_timeout` asked for a leader to be deposed after a trick that no longer works.
 `l4_a_leader_that_shows_its_timeout_to_one_voter_costs_its_block_no_vote` replaces it, and asks that the block be final.
+A second reader agrees: the old trick strands nobody, and a final block in 50 ms is more than a deposition in 850. The two tests that still use `strand_one` keep their assertions.
+The rule that the old test also held, no long timeout when a quorum is out of reach, has its own test now: `l4_a_leader_whose_block_can_get_no_quorum_earns_no_long_timeout`.
 
 **Cost.** One more message delay for each round that fails. With ten validators and 100 seeds, the longest gap in a run, in seconds:
 

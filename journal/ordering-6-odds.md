@@ -40,4 +40,5 @@ In the first and the last, one of those elections was patient, and cost as much 
 | keep the lead among those that have served well | A liar can serve well first. |
 
 Ten years needs either a win that wastes under 0.6 s, or an honest leader that never hands the lead on. The first is another kind of election, such as several graded votes in one round.
-The choice between two draws is still there.
+The choice between two draws is still there. Counting draws from the round after a closing block only moves it: the liars then hide the closing block's QC in place of the opening one's.
+To remove it, a TC would have to prove the draw, which changes the timeout's format.

@@ -50,6 +50,8 @@ pub(crate) struct Election {
     /// Best first, and unchecked.
     candidates: BTreeMap<(Digest, ValidatorIndex), Proposal>,
     is_checking: bool,
+    /// Whether this validator has sent everyone the TC.
+    is_announced: bool,
     /// The best one whose signatures are true, until its parent is here.
     favourite: Option<Verified<Proposal>>,
 }
@@ -58,7 +60,7 @@ impl Election {
     /// An election in which `barred` may not stand.
     pub fn new(barred: Option<ValidatorIndex>) -> Self {
         let (entered, candidates) = (barred.into_iter().collect(), BTreeMap::new());
-        Self { entered, candidates, is_checking: false, favourite: None }
+        Self { entered, candidates, is_checking: false, is_announced: false, favourite: None }
     }
 
     /// Takes a proposer's first candidate.
@@ -117,7 +119,16 @@ impl Election {
         let proposal = view.safety.propose(Arc::new(Block::new(header, certificates)));
         let candidate = Proposal { ticket: Some(ticket), ..proposal };
         out.send(Recipients::All, Message::Proposal(candidate.clone()));
+        self.is_announced = true;
         self.enter(&ticket, candidate);
+    }
+
+    /// Shows the TC, unless our candidate has. Liars may have completed it for us alone, and if
+    /// the others began much later, we would complain before their votes came.
+    pub fn announce(&mut self, view: &View, out: &mut Outbox) {
+        if !std::mem::replace(&mut self.is_announced, true) {
+            out.send(Recipients::All, Message::SyncInfo(view.sync_info().clone()));
+        }
     }
 
     /// Once the window has closed, verifies candidates until one is sound. Mostly that is the first.

@@ -156,7 +156,7 @@ impl LeaderWatch {
         out: &mut Outbox,
     ) -> bool {
         self.led_since = view.leader.map(|_| self.led_since.unwrap_or(view.now));
-        let timeout = self.timeout(findings, view, out);
+        let timeout = self.timeout(findings, view, out) + wait_for_own_clock(findings, view);
         let is_stalled = out.is_due(if view.is_electing() {
             self.election_deadline(findings, view)
         } else {
@@ -329,8 +329,11 @@ fn overdue_certificate<'a>(
         return None;
     }
     let (since, certificate) = pool.longest_waiting(view)?;
-    // An honest leader dates a block up to this far ahead, and a slow clock must wait that out.
+    out.is_due(since + timeout).then_some(certificate)
+}
+
+/// An honest leader dates a block up to half the skew ahead, and a slow clock must wait that out.
+fn wait_for_own_clock(findings: Findings<'_>, view: &View) -> Duration {
     let dated_ahead = view.committee.parameters().max_clock_skew() / 2;
-    let allowance = if findings.is_clock_behind { dated_ahead } else { Duration::ZERO };
-    out.is_due(since + timeout + allowance).then_some(certificate)
+    if findings.is_clock_behind { dated_ahead } else { Duration::ZERO }
 }

@@ -68,6 +68,8 @@ pub(crate) struct QuorumRoundTrip {
 #[derive(Debug)]
 pub(crate) struct Peers {
     peers: Vec<Option<Peer>>,
+    /// How old each peer's last ping looked when it came.
+    clock_lags: Vec<Duration>,
     quorum: usize,
     interval: Duration,
     /// When this process sent its last pings, oldest first.
@@ -88,6 +90,7 @@ impl Peers {
         let slowdown = committee.parameters().slowdown(committee.size());
         Self {
             peers: vec![None; committee.size()],
+            clock_lags: vec![Duration::ZERO; committee.size()],
             quorum: committee.quorum(),
             interval: if slowdown < SLOWDOWN_FOR_FEWER_PINGS { usual } else { usual * 2 },
             pings: VecDeque::new(),
@@ -118,6 +121,15 @@ impl Peers {
             self.ping_at = out.wake_after(interval);
         }
         is_due
+    }
+
+    pub fn on_ping(&mut self, peer: ValidatorIndex, sent_at: Timestamp, now: Timestamp) {
+        self.clock_lags[peer.as_usize()] = now.since(sent_at);
+    }
+
+    /// At most how far a peer's clock is behind ours, by its own word.
+    pub fn clock_lag(&self, peer: ValidatorIndex) -> Duration {
+        self.clock_lags[peer.as_usize()]
     }
 
     /// Notes the answer to a ping, and says whether this process sent that ping. An answer to an

@@ -6,6 +6,7 @@ use tidewater_checker::Promise;
 use tidewater_protocol::Parameters;
 use tidewater_scenario::{FaultKind, FaultPlan};
 use tidewater_simulator::{Run, Scenario, Situation, Summary, Trace, run_seeds, simulate};
+use tidewater_testkit::expect_failure;
 
 fn passing(seeds: Range<u64>, run: impl Fn(u64) -> Run + Sync) -> Summary {
     let summary = run_seeds(seeds, run, |_| {});
@@ -181,6 +182,19 @@ fn leaders_that_stretch_the_patience_drag_only_for_a_while() {
     assert!(run.latencies(5.0..9.0).any(|latency| latency.as_millis() > 1_500), "nobody dragged");
     assert!(run.latencies(0.0..9.0).all(|latency| latency.as_millis() < 3_000));
     assert!(run.latencies(9.0..45.0).all(|latency| latency.as_millis() < 1_500));
+}
+
+/// A few seeds in a hundred miss the limit, and any change of timing picks others.
+#[test]
+fn leaders_that_stretch_the_patience_keep_nobody_waiting_for_3_s_in_any_seed() {
+    let situation = Situation::named("leaders-stretch-patience").unwrap();
+    expect_failure("ordering-12", "p99_s_after_warm_up", || {
+        for first in (0..800).step_by(8) {
+            passing(first..first + 8, |seed| {
+                situation.simulate(&situation.scenario(7, seed), None)
+            });
+        }
+    });
 }
 
 /// Each of these once broke P6 in some of these seeds.

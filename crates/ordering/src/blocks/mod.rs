@@ -111,7 +111,7 @@ impl BlockStore {
                 self.fetcher.want(*block, &signers.unwrap_or_default(), view);
             }
         })?;
-        moved.left.iter().for_each(|block| pool.on_left(block, view));
+        pool.on_left(&moved.left, moved.joined.first(), view);
         moved.joined.iter().for_each(|block| pool.on_joined(block, view));
         Ok(())
     }

@@ -188,6 +188,7 @@ impl Ordering {
     }
 
     fn on_ping(&mut self, from: ValidatorIndex, pinged_at: Timestamp) {
+        self.view.peers.on_ping(from, pinged_at, self.view.now);
         // S7, S8: too low an answer could set another validator's fence too low.
         if self.view.safety.has_forgotten() {
             return;

@@ -92,10 +92,6 @@ impl Ordering {
         self.succession.on_election(blamed, was_electing, view.now);
         self.pool.on_election();
         self.watch.on_election(view.safety.certified().draw_in(view.round), view);
-        // Liars may have completed the TC for us alone, and our candidate may not be there to show it.
-        if blamed == Some(view.me) {
-            self.out.send(Recipients::All, Message::SyncInfo(view.sync_info().clone()));
-        }
         // L5: the leader that has failed sits out this one election. Validators can differ on who
         // that is, and a longer bar would split every vote for as long as it lasted.
         self.election = Some(Election::new(blamed.filter(|_| view.committee.max_faulty() > 0)));
@@ -138,6 +134,7 @@ impl Ordering {
             return election.keep_backed(&self.votes, &mut self.blocks, view);
         }
         election.stand(&mut self.blocks, &mut self.pool, view, out);
+        election.announce(view, out);
         if let Some(candidate) = election.take_favourite(&mut self.blocks, &mut self.pool, view)
             && let Some(record) = self.view.safety.vote_for_candidate(&candidate, self.view.now)
         {

@@ -7,14 +7,15 @@ mod intake;
 mod queues;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Block, Certificate, Committee, Recipients, Timestamp, ValidatorIndex, Verified, Vote,
+    Block, Certificate, Committee, Recipients, Round, Timestamp, ValidatorIndex, Verified, Vote,
 };
 
 use self::intake::Intake;
-use self::queues::Queues;
+use self::queues::{Queues, Terms};
 use crate::Message;
 use crate::blocks::{BatchKey, Chain};
 use crate::context::{Outbox, View};
@@ -47,10 +48,12 @@ pub(crate) struct Pool {
     checked_at: Timestamp,
     /// Who the waiting certificates were last passed to.
     next_proposer: Option<ValidatorIndex>,
+    /// The round in which it will propose.
+    next_round: Round,
     /// When anyone last said that a certificate was overdue.
     overdue_at: Option<Timestamp>,
-    /// When a decoy last left the branch, if one has since the last election.
-    decoyed_at: Option<Timestamp>,
+    /// The draw of the last decoy, and when it left the branch.
+    decoy: Option<(u64, Timestamp)>,
     /// When this validator last had a new certificate of its own, and last announced one at once.
     offered_at: Timestamp,
     announced_at: Timestamp,
@@ -67,8 +70,9 @@ impl Pool {
             intake: Intake::new(max_backlog),
             checked_at: Timestamp(0),
             next_proposer: None,
+            next_round: Round::default(),
             overdue_at: None,
-            decoyed_at: None,
+            decoy: None,
             offered_at: Timestamp(0),
             announced_at: Timestamp(0),
             taken_at: BTreeMap::new(),
@@ -206,15 +210,21 @@ impl Pool {
         let tip = view.tip();
         let is_open = view.leader.is_none() && tip.block.round < view.round;
         let proposer = (!is_open).then_some(tip.next_proposer);
-        if std::mem::replace(&mut self.next_proposer, proposer) != proposer {
-            self.queues.hand_over();
+        // Any liar can have a round closed, and that stalls even a leader that stays.
+        if (self.next_proposer, self.next_round) != (proposer, tip.next_round()) {
+            (self.next_proposer, self.next_round) = (proposer, tip.next_round());
+            self.queues.hand_over(view.now);
         }
         let Some(proposer) = proposer.filter(|&proposer| proposer != view.me) else { return };
         let head_start = view.timing.leader_timeout() / HEAD_START_DIVISOR;
         // Liars can make us vote for a candidate before its other voters will.
         let owed_from = view.window_closes_at().filter(|_| view.is_electing());
         let owed_from = owed_from.unwrap_or_default().max(view.now);
-        let mut unpassed = self.queues.pass(owed_from, view.timing.block_interval(), head_start);
+        // A leader dates its blocks ahead by half the skew at most, and must wait out the rest.
+        let skew = view.committee.parameters().max_clock_skew();
+        let clock_lag = view.peers.clock_lag(proposer).min(skew).saturating_sub(skew / 2);
+        let terms = Terms { spacing: view.timing.block_interval(), head_start, clock_lag };
+        let mut unpassed = self.queues.pass(owed_from, terms);
         // The leader takes only so many from one peer, and others' are mostly repeats.
         unpassed.sort_by_key(|certificate| certificate.statement.author != view.me);
         for certificates in unpassed.chunks(MAX_MESSAGE_CERTIFICATES) {
@@ -244,13 +254,16 @@ impl Pool {
     }
 
     /// L4: a certificate that is not final, if a leader has lately been caught with a decoy.
+    /// That is not held against the winner of a later election.
     pub fn owed_after_decoy(&self, view: &View) -> Option<&Certificate> {
-        self.decoyed_at.filter(|&at| view.now.since(at) < DISTRUST_FOR)?;
-        self.queues.next_to_announce(view.me)
+        let (draw, left_at) = self.decoy?;
+        let is_held = view.now.since(left_at) < DISTRUST_FOR
+            && draw == view.safety.certified().draw
+            && !view.is_electing();
+        is_held.then(|| self.queues.next_to_announce(view.me))?
     }
 
     pub fn on_election(&mut self) {
-        self.decoyed_at = None;
         self.queues.start_over();
     }
 
@@ -263,13 +276,15 @@ impl Pool {
         }
     }
 
-    /// The block has left the branch. Unless an election replaced it, it was a *decoy*: only a liar
-    /// drops its own block. A leader's credit for a block holds only if that becomes final.
-    pub fn on_left(&mut self, block: &Block, view: &View) {
-        if !view.is_electing() && block.header().draw == view.safety.certified().draw {
-            self.decoyed_at = Some(view.now);
+    /// These blocks have left the branch, and `rival` has taken the place of the first. If one
+    /// proposer made both with no election between, they were *decoys*: only a liar drops its own
+    /// block. A leader's credit for a block holds only if that becomes final.
+    pub fn on_left(&mut self, blocks: &[Arc<Block>], rival: Option<&Arc<Block>>, view: &View) {
+        let maker = |block: &Arc<Block>| (block.header().proposer, block.header().draw);
+        if let Some(dropped) = blocks.first().filter(|it| Some(maker(it)) == rival.map(maker)) {
+            self.decoy = Some((dropped.header().draw, view.now));
         }
-        self.queues.on_left(block);
+        blocks.iter().for_each(|block| self.queues.on_left(block));
     }
 
     pub fn on_committed(&mut self, block: &Block) {
@@ -282,7 +297,11 @@ pub(crate) fn earliest_child_of(parent: &Vote) -> Timestamp {
     parent.timestamp + Duration::from_micros(1)
 }
 
-/// A certificate that is this close to its expiry is not held against a leader.
+/// A certificate that is this close to its expiry is not held against a leader, whose clock may
+/// be ahead by the allowed skew, and which dates its blocks ahead by half as much again.
+/// Most of a certificate's life must be left, though, or a leader could ignore them all.
 fn expiry_margin(view: &View) -> Duration {
-    view.timing.leader_timeout() + view.committee.parameters().max_clock_skew()
+    let parameters = view.committee.parameters();
+    let ahead = parameters.max_clock_skew() * 3 / 2;
+    view.timing.leader_timeout() + ahead.min(parameters.max_batch_lifetime() / 4)
 }

@@ -20,12 +20,23 @@ struct Entry {
     given_at: Timestamp,
     /// When the leader's time for it began. That is later for the back of a queue.
     since: Option<Timestamp>,
-    /// A change of leader (L3) restarts that time only once, or liars could censor by taking turns.
+    /// Closing a round (L3, L8) restarts that time only once, or liars could censor by taking turns.
     is_extended: bool,
     /// How many certificates arrived before it.
     arrival: u64,
     /// When this validator first sent it to everyone.
     announced_at: Option<Timestamp>,
+}
+
+/// What moves the start of the leader's time for a certificate.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Terms {
+    /// Of one author's backlog, the leader owes only one certificate in this time.
+    pub spacing: Duration,
+    /// The time for what we have announced starts this much earlier.
+    pub head_start: Duration,
+    /// The leader can propose a certificate only this long after it comes into force.
+    pub clock_lag: Duration,
 }
 
 #[derive(Debug)]
@@ -150,14 +161,8 @@ impl Queues {
     }
 
     /// Takes what the leader has not been given yet, and starts the leader's time for it.
-    /// Of one author's backlog, the leader owes only one certificate every `spacing`.
-    /// The time for what we have announced starts `head_start` earlier.
-    pub fn pass(
-        &mut self,
-        now: Timestamp,
-        spacing: Duration,
-        head_start: Duration,
-    ) -> Vec<Certificate> {
+    pub fn pass(&mut self, now: Timestamp, terms: Terms) -> Vec<Certificate> {
+        let Terms { spacing, head_start, clock_lag } = terms;
         let mut unpassed = Vec::new();
         if !std::mem::take(&mut self.has_unpassed) {
             return unpassed;
@@ -166,7 +171,7 @@ impl Queues {
             let mut earliest = now;
             for entry in queue.values_mut() {
                 if entry.since.is_none() {
-                    entry.given_at = now.max(entry.certificate.statement.not_before);
+                    entry.given_at = now.max(entry.certificate.statement.not_before + clock_lag);
                 }
                 let gain = if entry.announced_at.is_some() { head_start } else { Duration::ZERO };
                 let since = *entry.since.get_or_insert(earliest.max(entry.given_at) - gain);
@@ -184,10 +189,13 @@ impl Queues {
         self.reopen(|_| {});
     }
 
-    /// The leader has named a successor.
-    pub fn hand_over(&mut self) {
+    /// The leader has closed its round. What is not in force yet keeps its extension for later.
+    pub fn hand_over(&mut self, now: Timestamp) {
         self.reopen(|entry| {
-            if entry.since.is_some() && !std::mem::replace(&mut entry.is_extended, true) {
+            let is_early = entry.certificate.statement.not_before > now;
+            if is_early
+                || (entry.since.is_some() && !std::mem::replace(&mut entry.is_extended, true))
+            {
                 entry.since = None;
             }
         });

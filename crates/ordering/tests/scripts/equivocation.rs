@@ -141,6 +141,28 @@ fn l4_a_leader_that_shows_its_timeout_to_one_voter_costs_its_block_no_vote() {
     network.within(ms(50), |network| network.log.last() == Some(&proposal.block));
 }
 
+/// The leader casts no vote and answers no ping, and one voter has given up.
+#[test]
+fn l4_a_leader_whose_block_can_get_no_quorum_earns_no_long_timeout() {
+    let mut network = Network::local(4);
+    let (leader, followers) = (network.leader(), network.followers());
+    network.meddle(move |letter| {
+        letter.is_lost = match letter.message {
+            Message::Vote(_) => letter.to == leader || letter.from == leader,
+            Message::Pong(_) => letter.from == leader,
+            _ => false,
+        };
+    });
+    network.load(&followers, ms(4_000));
+    let (failed_rounds, round) = (network.failed_rounds(), network.machine(leader).status().round);
+    for from in [leader, followers[1]] {
+        network.inject(from, followers[0], Message::Complaint { round, overdue: None });
+    }
+    network.run(ms(1));
+    network.offer(leader);
+    network.within(ms(850), |network| network.failed_rounds() > failed_rounds);
+}
+
 /// Otherwise the next winner would owe nothing, and could play the same again.
 #[test]
 fn l4_a_certificate_in_a_block_that_is_not_final_is_announced_with_the_timeout() {

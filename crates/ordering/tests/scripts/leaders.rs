@@ -1,6 +1,7 @@
 //! Leaders that die, drag or censor, and honest ones that only look as if they did.
 
 use tidewater_ordering::Message;
+use tidewater_testkit::expect_failure;
 
 use crate::network::{Network, ms};
 
@@ -74,6 +75,26 @@ fn l4_a_leader_that_censors_a_single_author_is_deposed() {
     let worst = network.worst_wait_under_load(&network.followers(), ms(4_000));
     assert!((ms(750)..ms(3_500)).contains(&worst), "{worst:?}");
     assert_ne!(network.leader(), leader);
+}
+
+/// It proposes what the other validators pass on, so the author is the only one to complain.
+#[test]
+fn l4_so_is_one_that_orders_only_what_the_author_announces() {
+    let mut network = Network::local(7);
+    let (leader, victim) = (network.leader(), network.followers()[0]);
+    network.meddle(move |letter| {
+        let is_offer = matches!(
+            letter.message,
+            Message::Certificates(_) | Message::Complaint { .. } | Message::Waiting(_)
+        );
+        letter.is_lost = is_offer && (letter.from, letter.to) == (victim, leader);
+    });
+    let batches = network.load(&[victim], ms(10_000));
+    network.run(ms(10_000));
+    let waiting = batches.iter().filter(|batch| !network.is_ordered(batch)).count();
+    expect_failure("ordering-11", "still wait", || {
+        assert!(waiting == 0, "{waiting} of {} batches still wait", batches.len());
+    });
 }
 
 #[test]

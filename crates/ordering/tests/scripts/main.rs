@@ -6,6 +6,7 @@ mod complaints;
 mod equivocation;
 mod forgeries;
 mod forgetting;
+mod framing;
 mod gaps;
 mod invalid_blocks;
 mod leaders;

@@ -8,6 +8,8 @@ use super::*;
 const SPACING: Duration = Duration::from_millis(50);
 const HEAD_START: Duration = Duration::from_millis(150);
 
+const TERMS: Terms = Terms { spacing: SPACING, head_start: HEAD_START, clock_lag: Duration::ZERO };
+
 fn at(milliseconds: u64) -> Timestamp {
     START + Duration::from_millis(milliseconds)
 }
@@ -37,7 +39,7 @@ fn block(batches: &[(u16, u64)]) -> Block {
 fn passed(batches: &[(u16, u64)]) -> Queues {
     let mut pool = Queues::new(8);
     batches.iter().for_each(|&(author, number)| pool.insert(certificate(author, number), false));
-    pool.pass(START, SPACING, HEAD_START);
+    pool.pass(START, TERMS);
     pool
 }
 
@@ -50,7 +52,7 @@ fn time_counts_only_from_when_the_leader_was_given_it() {
     let mut pool = Queues::new(8);
     pool.insert(certificate(0, 0), false);
     assert_eq!(waiting_since(&pool), None);
-    pool.pass(at(700), SPACING, HEAD_START);
+    pool.pass(at(700), TERMS);
     assert_eq!(waiting_since(&pool), Some(at(700)));
 }
 
@@ -58,7 +60,7 @@ fn time_counts_only_from_when_the_leader_was_given_it() {
 fn a_certificate_passed_just_before_its_expiry_does_not_count() {
     let mut pool = Queues::new(8);
     pool.insert(certificate(0, 0), false);
-    pool.pass(at(29_000), SPACING, HEAD_START);
+    pool.pass(at(29_000), TERMS);
     assert_eq!(waiting_since(&pool), None);
 }
 
@@ -77,15 +79,25 @@ fn a_leader_that_is_ahead_of_a_backlog_saves_up_no_time() {
 }
 
 #[test]
+fn rounds_that_close_before_a_certificate_is_in_force_do_not_use_up_its_extension() {
+    let mut pool = passed(&[(0, 0)]);
+    for now in [START - SPACING, at(700)] {
+        pool.hand_over(now);
+        pool.pass(now, TERMS);
+    }
+    assert_eq!(waiting_since(&pool), Some(at(700)));
+}
+
+#[test]
 fn liars_that_take_turns_gain_time_only_once() {
     let mut pool = passed(&[(0, 0)]);
     for now in [at(700), at(1_400)] {
-        pool.hand_over();
-        assert_eq!(pool.pass(now, SPACING, HEAD_START).len(), 1);
+        pool.hand_over(now);
+        assert_eq!(pool.pass(now, TERMS).len(), 1);
         assert_eq!(waiting_since(&pool), Some(at(700)));
     }
     pool.start_over();
-    pool.pass(at(3_000), SPACING, HEAD_START);
+    pool.pass(at(3_000), TERMS);
     assert_eq!(waiting_since(&pool), Some(at(3_000)));
 }
 
@@ -95,7 +107,7 @@ fn a_new_leader_has_less_time_for_what_was_announced() {
     pool.note_announced(&certificate(0, 0), at(750));
     assert_eq!(waiting_since(&pool), Some(START));
     pool.start_over();
-    pool.pass(at(3_000), SPACING, HEAD_START);
+    pool.pass(at(3_000), TERMS);
     assert_eq!(waiting_since(&pool), Some(at(3_000) - HEAD_START));
 }
 
@@ -114,7 +126,7 @@ fn the_certificates_of_an_abandoned_block_wait_again() {
     pool.on_joined(&abandoned, START);
     assert!(!pool.has_waiting());
     pool.on_left(&abandoned);
-    assert_eq!(pool.pass(START, SPACING, HEAD_START), abandoned.certificates());
+    assert_eq!(pool.pass(START, TERMS), abandoned.certificates());
 }
 
 #[test]
