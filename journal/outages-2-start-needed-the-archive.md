@@ -21,3 +21,5 @@ A start in between still has to wait for the store, or for a peer. That is in th
 
 **Cost:** with a small `local_segments`, or little space, a snapshot as often as every 3 s. An uncommitted batch that expired before the snapshot, and
 whose release was lost, now keeps its space.
+
+**Review of the changed tests.** `wait_until_archived` still waits for every segment that was closed at the call, and `wiped_with_archive` asserts what it did. Both are as strict.

@@ -10,3 +10,5 @@ as execution makes room, and the index says which batches of each stretch are st
 **Tests:** `w5_a_start_without_a_snapshot_lists_only_the_newest_batches_and_reads_the_rest_later`, `w5_a_lone_validator_without_a_snapshot_replays_its_archive_once_that_is_there`.
 
 **Cost:** during such a replay, peers may be asked for a batch just before it is found on the disk.
+
+**Review of the changed test.** `uncommitted_batches_leave_out_…` lost the case of a missing head block. The blocks now come from the snapshot, so that cannot happen. It is as strict.

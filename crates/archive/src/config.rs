@@ -99,7 +99,7 @@ impl ArchiveConfig {
     fn objects(&self) -> Result<Arc<dyn ObjectStore>, ConfigError> {
         if self.is_folder() {
             let path = Path::new(&self.location);
-            create_folder(path)
+            prepare_folder(path)
                 .map_err(|source| ConfigError::File { path: path.into(), source })?;
             return Ok(Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)));
         }
@@ -134,6 +134,14 @@ impl ArchiveConfig {
         }
         Ok(builder)
     }
+}
+
+/// Makes every name in the folder durable. A process may have been killed just after it had named
+/// an object, and the next takes that object for a finished copy.
+fn prepare_folder(path: &Path) -> io::Result<()> {
+    create_folder(path)?;
+    let inner = fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
+    inner.filter(|path| path.is_dir()).try_for_each(|path| create_folder(&path))
 }
 
 fn read_credentials(path: &Path) -> io::Result<(String, String)> {

@@ -223,6 +223,8 @@ impl Executor {
             // After an epoch's last block, the ledger has the next epoch's parameters already.
             let lifetime = self.shared.epochs.read().newest().parameters().max_batch_lifetime();
             *self.shared.pinned.lock() = Some(Pinned { capture, record, lifetime, progress });
+        } else if is_snapshot_due {
+            self.schedule.on_missed(results.timestamp);
         }
         let handover = ledger.head_handover().inspect(|it| self.compare_with_certified(it));
         let is_certified = certified.is_some_and(|it| it.statement.epoch == self.epoch);

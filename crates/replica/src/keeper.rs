@@ -97,7 +97,7 @@ impl Keeper {
     /// records from the peers' snapshot leads to the very record that the archive ends with.
     fn take_up_archive(&self) -> Result<(), Error> {
         let store = &self.shared.store;
-        if self.refill.is_some()
+        if (self.refill.is_some() || self.scrub.is_some())
             && let Some(Checkpoint { height, .. }) = store.earlier_archive()
             && let Some(above) = self.shared.stored_record(height.next())
         {

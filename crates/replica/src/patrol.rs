@@ -75,7 +75,8 @@ impl Patrol {
         let Ok(record) = codec::decode::<Record>(&bytes) else { return Ok(None) };
         let mut read_bytes = bytes.len();
         for certificate in block.certificates() {
-            let Some(batch) = store.batch(certificate.statement.digest())? else { return Ok(None) };
+            let digest = certificate.statement.digest();
+            let Some(batch) = store.durable_batch(digest)? else { return Ok(None) };
             read_bytes += batch.payload().len();
         }
         for run in &record.sealed {

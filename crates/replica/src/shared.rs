@@ -97,7 +97,24 @@ impl Shared {
 
     /// A committed batch.
     pub fn batch(&self, certificate: &Certificate) -> Option<Batch> {
-        let batch = self.found(self.store.batch(certificate.statement.digest()));
+        self.found_batch(certificate, self.store.batch(certificate.statement.digest()))
+    }
+
+    /// The same for a sweep, which must not take the cache for the disk. A refill may, since what
+    /// it finds there has just been written.
+    pub fn durable_batch(&self, height: Height, certificate: &Certificate) -> Option<Batch> {
+        if self.unfilled.lock().contains(&height) {
+            return self.batch(certificate);
+        }
+        self.found_batch(certificate, self.store.durable_batch(certificate.statement.digest()))
+    }
+
+    fn found_batch(
+        &self,
+        certificate: &Certificate,
+        read: Result<Option<Batch>, Error>,
+    ) -> Option<Batch> {
+        let batch = self.found(read);
         if batch.is_none() {
             self.report(Missing::Batch(certificate.clone()));
         }

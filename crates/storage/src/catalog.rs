@@ -87,6 +87,14 @@ impl Catalog {
         self.folders.iter().any(|listed| listed.salt == folder.salt)
     }
 
+    /// What the data folder with this key had inherited, if that folder wrote it.
+    pub fn inheritance_of(&self, folder: FolderKey) -> Option<Inheritance> {
+        let folders = self.own_part(folder).map(|_| self.folders[1..].to_vec())?;
+        let at_genesis = Checkpoint { height: Height(0), record: Digest::default() };
+        let checkpoint = self.checkpoint.unwrap_or(at_genesis);
+        (!folders.is_empty()).then_some(Inheritance { folders, checkpoint })
+    }
+
     /// What it lists of the data folder with this key, if that folder wrote it.
     pub fn own_part(&self, folder: FolderKey) -> Option<&ArchivedFolder> {
         self.folders.first().filter(|first| first.salt == folder.salt)
@@ -94,9 +102,14 @@ impl Catalog {
 }
 
 impl Inheritance {
-    /// Fails if both copies are damaged: without them, old history would be missing unnoticed.
+    /// Fails if both copies are damaged.
     pub fn load(volume: &Volume) -> Result<Option<Self>, Error> {
         volume.load_either(INHERITANCE_FILE)
+    }
+
+    /// Removes the file, be it damaged or absent.
+    pub fn remove(volume: &Volume) -> Result<(), Error> {
+        volume.remove(INHERITANCE_FILE)
     }
 
     pub fn save(&self, volume: &Volume) -> Result<(), Error> {

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
@@ -80,6 +81,8 @@ pub struct Objects {
     volume: Volume,
     /// Of this data folder and of those that it has inherited, by salt.
     versions: RwLock<BTreeMap<u64, Versions>>,
+    /// Whether both copies of this folder's were damaged, and the catalog is yet to replace them.
+    are_versions_lost: AtomicBool,
     /// Held while this folder's versions are being saved.
     saving: Mutex<()>,
     /// What this process has found free, and has failed to store. Nothing relies on those objects.
@@ -87,11 +90,29 @@ pub struct Objects {
 }
 
 impl Objects {
-    /// Fails if both copies are damaged: without them, another folder's objects would be read.
     pub fn load(volume: Volume) -> Result<Self, Error> {
-        let own = volume.load_either(VERSIONS_FILE)?.unwrap_or_default();
+        let (own, are_versions_lost) = match volume.load_either(VERSIONS_FILE) {
+            Err(Error::Damaged { .. }) => (Versions::default(), true.into()),
+            loaded => (loaded?.unwrap_or_default(), false.into()),
+        };
         let versions = RwLock::new([(volume.key().salt, own)].into());
-        Ok(Self { volume, versions, saving: Mutex::default(), unfinished: Mutex::default() })
+        let (saving, unfinished) = Default::default();
+        Ok(Self { volume, versions, are_versions_lost, saving, unfinished })
+    }
+
+    /// If so, a backup's objects may be read in place of ours. Their records are true, but ours may
+    /// seem absent or damaged.
+    pub fn are_versions_lost(&self) -> bool {
+        self.are_versions_lost.load(Ordering::Acquire)
+    }
+
+    /// Makes these this folder's versions, durably.
+    pub fn save_versions(&self, versions: Versions) -> Result<(), Error> {
+        let record = Record::encoding(Key::numbered(Kind::Catalog, 0), &versions);
+        self.volume.save_twice(VERSIONS_FILE, &record)?;
+        self.versions.write().insert(self.volume.key().salt, versions);
+        self.are_versions_lost.store(false, Ordering::Release);
+        Ok(())
     }
 
     pub fn inherit(&self, inheritance: &Inheritance) {
@@ -120,6 +141,9 @@ impl Objects {
         file: Archived<'_>,
         bytes: Vec<u8>,
     ) -> Result<(), Error> {
+        if self.are_versions_lost() {
+            return Err(Error::Unavailable("the archive's catalog has not been read yet".into()));
+        }
         let folder = self.volume.key();
         let mut version = self.version(folder, file);
         loop {
@@ -145,10 +169,7 @@ impl Objects {
         }
         let (_saving, mut versions) = (self.saving.lock(), self.own_versions());
         versions.set(file, version);
-        let record = Record::encoding(Key::numbered(Kind::Catalog, 0), &versions);
-        self.volume.save_twice(VERSIONS_FILE, &record)?;
-        self.versions.write().insert(self.volume.key().salt, versions);
-        Ok(())
+        self.save_versions(versions)
     }
 }
 

@@ -47,11 +47,11 @@ fn w1_every_start_syncs_the_names_of_its_data_folder_and_its_archive() {
     let settings = folder.read(path).replace(r#"data = "data""#, r#"data = "fast/disk/data""#);
     folder.write(path, settings.replace(r#"= "archive""#, r#"= "slow/disk/archive""#));
     // As an operator would make them, or a start that was killed before it could sync.
-    for made in ["fast/disk/data", "slow/disk/archive"] {
+    for made in ["fast/disk/data", "slow/disk/archive/objects"] {
         std::fs::create_dir_all(folder.path("localnet/validator-0").join(made)).unwrap();
     }
     let _node = traced(&folder, &format!("node --exit-with-stdin --config {path}"));
-    for above in ["/fast", "/fast/disk", "/slow", "/slow/disk"] {
+    for above in ["/fast", "/fast/disk", "/slow", "/slow/disk", "/archive/objects"] {
         eventually(above, || is_synced_after(&folder, "", above));
     }
 }

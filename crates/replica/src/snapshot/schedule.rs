@@ -36,6 +36,8 @@ pub(crate) struct Schedule {
     /// The timestamp of the newest snapshot of either kind, and how long execution has taken since.
     last_taken: Timestamp,
     replay: Duration,
+    /// No local one begins before this.
+    quiet_until: Timestamp,
 }
 
 /// How near the next shared snapshot is.
@@ -55,7 +57,8 @@ impl Progress {
 
 impl Schedule {
     pub fn new(interval_bytes: u64, progress: Progress) -> Self {
-        Self { interval_bytes, progress, last_taken: progress.last_due, replay: Duration::ZERO }
+        let (last_taken, quiet_until) = (progress.last_due, Timestamp(0));
+        Self { interval_bytes, progress, last_taken, replay: Duration::ZERO, quiet_until }
     }
 
     /// Counts the next block, and says whether a shared snapshot is due after it.
@@ -92,7 +95,13 @@ impl Schedule {
             || (is_space_wanted && now >= self.last_taken + MIN_PERIOD_FOR_SPACE);
         let near_bytes = self.interval_bytes - self.interval_bytes / u64::from(QUIET_SHARE);
         let is_shared_near = self.has_reached(now, PERIOD - PERIOD / QUIET_SHARE, near_bytes);
-        (is_due && !is_shared_near).then_some(self.progress)
+        (is_due && !is_shared_near && now >= self.quiet_until).then_some(self.progress)
+    }
+
+    /// A shared snapshot could not begin, because an earlier one was still being written. Local
+    /// ones must not cost the next as well, or joiners might never find f+1 validators with the same.
+    pub fn on_missed(&mut self, now: Timestamp) {
+        self.quiet_until = now + PERIOD;
     }
 
     pub fn on_taken(&mut self, now: Timestamp) {

@@ -104,7 +104,9 @@ fn read(
     }
     let mut places = record.places().peekable();
     for (index, certificate) in block.certificates().iter().enumerate() {
-        let Some(batch) = shared.batch(certificate) else { return Ok(false) };
+        let Some(batch) = shared.durable_batch(block.height(), certificate) else {
+            return Ok(false);
+        };
         if let Some(place) = places.next_if(|place| place.index == index) {
             runs.gather(record, place, &batch);
         }

@@ -204,3 +204,21 @@ fn p6_a_slow_executor_takes_local_snapshots_that_do_not_move_the_shared_ones() {
     assert_eq!(rig.ask(HistoryRequest::Offers), peer.ask(HistoryRequest::Offers), "E13");
     assert!(rig.store.snapshots().unwrap().len() <= 4 && rig.answers_like(&peer));
 }
+
+/// Execution is slow, and each snapshot takes as long as the time between two shared ones.
+#[test]
+fn e13_local_snapshots_do_not_keep_every_shared_one_from_being_taken() {
+    let history = History::new();
+    let (peer, mut rig) = (Rig::at(&history, BLOCKS), Rig::open(&history, MemoryDisk::new(0)));
+    for height in (1..=BLOCKS).map(Height) {
+        assert!(rig.store_block(height));
+        rig.replica.executor.count_time(Duration::from_secs(1));
+        rig.execute_and_certify(height);
+        if height.0 % 20 == 5 {
+            rig.keep();
+        }
+    }
+    rig.keep();
+    let (ours, shared) = (rig.store.snapshots().unwrap(), peer.store.snapshots().unwrap());
+    assert!(ours.iter().any(|height| shared.contains(height)), "{ours:?}, and not {shared:?}");
+}

@@ -71,6 +71,7 @@ impl Log {
     fn fetch_catalog(&self, archive: &dyn Archive) -> Result<Known, Error> {
         let catalog = Catalog::fetch(archive, self.volume.key())?;
         let own = catalog.as_ref().and_then(|catalog| catalog.own_part(self.volume.key()));
+        self.restore_lost_files(catalog.as_ref())?;
         let foreign = catalog.clone().filter(|catalog| !catalog.lists(self.volume.key()));
         if let Some(Catalog { folders, checkpoint: Some(checkpoint) }) = foreign
             && self.inherited().is_none()
@@ -81,6 +82,31 @@ impl Log {
         let listed = own.filter(|own| own.versions == self.objects.own_versions());
         let settled = (self.first_local()?, listed.map(|own| own.runs.clone()).unwrap_or_default());
         Ok(Known { catalog, copied, unusable: Vec::new(), settled })
+    }
+
+    /// The catalog repeats what `versions` and `inherited` say. Its versions may be a little old or a
+    /// backup's, so all history is checked with them.
+    fn restore_lost_files(&self, catalog: Option<&Catalog>) -> Result<(), Error> {
+        let folder = self.volume.key();
+        if self.objects.are_versions_lost() {
+            let own = catalog.and_then(|catalog| catalog.own_part(folder));
+            self.objects.save_versions(own.map(|own| own.versions.clone()).unwrap_or_default())?;
+            self.damage.add_everywhere()?;
+        }
+        if self.inherited().is_some() {
+            return Ok(());
+        }
+        match catalog.and_then(|catalog| catalog.inheritance_of(folder)) {
+            Some(inheritance) => self.inherit(Arc::new(inheritance)),
+            None => self.damage.save().and_then(|()| Inheritance::remove(&self.volume)),
+        }
+    }
+
+    fn inherit(&self, inheritance: Arc<Inheritance>) -> Result<(), Error> {
+        inheritance.save(&self.volume)?;
+        self.objects.inherit(&inheritance);
+        self.state.write().index.inheritance = Some(inheritance);
+        Ok(())
     }
 
     /// A backup of this data folder, or the folder that it is a backup of, may have written the
@@ -224,11 +250,7 @@ impl Log {
     pub fn settle_offer(&self, agreed: Checkpoint) -> Result<bool, Error> {
         let mut offered = self.archiving.offered.lock();
         let accepted = offered.clone().filter(|offered| offered.checkpoint == agreed);
-        if let Some(inheritance) = &accepted {
-            inheritance.save(&self.volume)?;
-            self.objects.inherit(inheritance);
-            self.state.write().index.inheritance = Some(inheritance.clone());
-        }
+        accepted.iter().try_for_each(|inheritance| self.inherit(inheritance.clone()))?;
         *offered = None;
         Ok(accepted.is_some())
     }

@@ -1,6 +1,6 @@
 //! Moving segments to the archive. None leaves before a true copy of it is there (W6).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use tidewater_protocol::{Height, Timestamp};
 
@@ -16,8 +16,6 @@ use crate::{Archive, Error};
 pub struct Moving {
     /// The segments that are on their way now.
     under_way: BTreeSet<u64>,
-    /// Those that wait for a scrub, each with the records that could not be read.
-    held: BTreeMap<u64, BTreeSet<Key>>,
     /// The oldest segment that a start would replay.
     replayed_from: Option<u64>,
     /// Whether any of those has been due since the last snapshot, be it gone by now or not.
@@ -64,7 +62,7 @@ impl Log {
         let is_free = |segment: &u64| {
             self.state.read().index.run_for(*segment).is_some()
                 && !moving.under_way.contains(segment)
-                && (!moving.held.contains_key(segment) || self.damage.is_empty())
+                && (!self.noted.held.lock().contains_key(segment) || self.damage.is_empty())
         };
         let Some(segment) = due.into_iter().find(is_free) else { return Ok(false) };
         moving.under_way.insert(segment);
@@ -115,16 +113,17 @@ impl Log {
             && !self.are_left_over(segment, &keys)
         {
             self.note_unreadable(&run, &keys)?;
-            self.moving.lock().held.insert(segment, keys);
+            self.noted.held.lock().insert(segment, keys);
             return Err(Error::damaged(file.name(), *offset));
         }
+        let size_bytes = bytes.len() as u64;
         self.copy_to(archive, Archived::Segment(segment), bytes)?;
         if !keys.is_empty() {
-            // In case the scrub could read them, and the error is a new one.
+            // In case a block has come to name one of them since the scrub.
             self.note_unreadable(&run, &keys)?;
         }
-        self.moving.lock().held.remove(&segment);
-        self.segments.remove(segment)
+        self.noted.held.lock().remove(&segment);
+        self.segments.remove(segment, size_bytes)
     }
 
     /// Stores a copy in the right archive. A mount may come or go at any moment, so the stamp is
@@ -169,13 +168,13 @@ impl Log {
         Ok(unreadable)
     }
 
-    /// Whether these records were unreadable already before the scrub that has just ended.
+    /// Whether these records have been unreadable since before the scrub that has just ended.
     ///
     /// An error may pass, and otherwise the scrub repairs all that history needs. What is still
     /// unreadable after that is of no use, such as an uncommitted batch. An execution record is
-    /// always of use, so it shows that the disk has failed once more.
+    /// always of use, so it never counts.
     fn are_left_over(&self, segment: u64, keys: &BTreeSet<Key>) -> bool {
-        self.moving.lock().held.get(&segment).is_some_and(|before| keys.is_subset(before))
+        self.noted.held.lock().get(&segment).is_some_and(|before| keys.is_subset(before))
             && keys.iter().all(|key| key.kind != Kind::Execution)
     }
 

@@ -3,6 +3,7 @@
 //! Blocks, execution records and batches are noted here, whoever reads them. The other records can
 //! be made again, and only the replica knows whether they have to be.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -11,10 +12,10 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use tidewater_protocol::{Height, Timestamp};
 
-use super::Log;
+use super::{Log, file_name};
 use crate::Error;
 use crate::index::KeyRanges;
-use crate::record::{Key, Kind};
+use crate::record::{Key, Kind, Location};
 
 /// No epoch lets a batch live longer, so its block is at most this much older than its expiry.
 const LONGEST_LIFETIME: Duration = Duration::from_secs(300);
@@ -22,11 +23,15 @@ const LONGEST_LIFETIME: Duration = Duration::from_secs(300);
 const MOST_BLOCKS_IN_A_LIFETIME: u64 = 300_000;
 const REMEMBERED: NonZeroUsize = NonZeroUsize::new(1_024).unwrap();
 
-/// The damage that was noted lately, by file.
-///
-/// No scrub repairs a batch that was never committed, nor a lost index page for a batch that never
-/// existed. A peer that keeps asking for one must not keep this validator from being whole.
-pub struct Noted(Mutex<LruCache<(String, Part), ()>>);
+/// The damage that was noted, and that no read has shown to have passed since.
+pub struct Noted {
+    /// By file. No scrub repairs a batch that was never committed, nor a lost index page for a batch
+    /// that never existed. A peer that keeps asking for one must not keep this validator from being
+    /// whole.
+    lately: Mutex<LruCache<(String, Part), ()>>,
+    /// The segments that wait for a scrub before they move, each with its unreadable records.
+    pub held: Mutex<BTreeMap<u64, BTreeSet<Key>>>,
+}
 
 #[derive(PartialEq, Eq, Hash)]
 enum Part {
@@ -38,13 +43,25 @@ enum Part {
 
 impl Default for Noted {
     fn default() -> Self {
-        Self(Mutex::new(LruCache::sparse(REMEMBERED)))
+        Self { lately: Mutex::new(LruCache::sparse(REMEMBERED)), held: Mutex::default() }
     }
 }
 
 impl Noted {
     fn is_new(&self, file: &str, part: Part) -> bool {
-        self.0.lock().put((file.into(), part), ()).is_none()
+        self.lately.lock().put((file.into(), part), ()).is_none()
+    }
+
+    /// A record has been read, so no scrub will repair it. If it fails again, that is new damage.
+    pub fn forget(&self, key: Key, Location { segment, extent }: Location) {
+        self.held.lock().entry(segment).and_modify(|keys| _ = keys.remove(&key));
+        let mut lately = self.lately.lock();
+        if key.kind == Kind::Batch && !lately.is_empty() {
+            for has_expired in [false, true] {
+                lately
+                    .pop(&(file_name(segment), Part::Batch { offset: extent.offset, has_expired }));
+            }
+        }
     }
 }
 

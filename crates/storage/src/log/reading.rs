@@ -46,7 +46,10 @@ impl Log {
                 return Err(error);
             }
             failed_at = Some(match self.segments.read(folder, entry.key, location) {
-                Ok(Some(record)) => return Ok(Some(Arc::new(record))),
+                Ok(Some(record)) => {
+                    self.noted.forget(entry.key, location);
+                    return Ok(Some(Arc::new(record)));
+                }
                 Ok(None) => (location, segments::damaged_at(location), false),
                 Err(error @ Error::Damaged { .. }) => (location, error, true),
                 Err(error) => return Err(error),

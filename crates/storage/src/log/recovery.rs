@@ -28,7 +28,9 @@ impl Log {
         volume.remove_drafts()?;
         let local = volume.list_numbered(FILE_PREFIX)?;
         let mut index = Index::load(&volume, local.last().map_or(0, |last| last + 1))?;
-        index.inheritance = Inheritance::load(&volume)?.map(Arc::new);
+        let inheritance = Inheritance::load(&volume);
+        let is_inheritance_lost = matches!(inheritance, Err(Error::Damaged { .. }));
+        index.inheritance = if is_inheritance_lost { None } else { inheritance?.map(Arc::new) };
         let objects = Arc::new(Objects::load(volume.clone())?);
         index.inheritance.iter().for_each(|inheritance| objects.inherit(inheritance));
         let unindexed_tail = local.last().copied().filter(|last| index.run_for(*last).is_none());
@@ -48,6 +50,10 @@ impl Log {
             state: RwLock::new(state),
             upkeep: Mutex::default(),
         };
+        if is_inheritance_lost || log.objects.are_versions_lost() {
+            tracing::error!("the list of what is in the archive is damaged; checking all history");
+            unless_full(log.damage.add_everywhere())?;
+        }
         let torn_bytes = unindexed_tail.map_or(Ok(0), |last| log.cut_torn_tail(last))?;
         let scanned_segments = log.index_local_segments(&local)?;
         Ok((log, Recovery { torn_bytes, scanned_segments }))
@@ -56,7 +62,11 @@ impl Log {
     fn cut_torn_tail(&self, segment: u64) -> Result<u64, Error> {
         let Some(file) = self.segments.local(segment)? else { return Ok(0) };
         let size_bytes = file.size_bytes()?;
-        Ok(size_bytes - file.cut_torn_tail()?.len() as u64)
+        let kept_bytes = file.cut_torn_tail()?.len() as u64;
+        if self.is_newest(segment) {
+            unless_full(self.segments.close_early(segment, kept_bytes))?;
+        }
+        Ok(size_bytes - kept_bytes)
     }
 
     /// Archived segments are left to upkeep, so that a start never waits for the archive.
@@ -67,12 +77,16 @@ impl Log {
         while self.newest_unindexed().is_some_and(is_at_hand) {
             self.rebuild_one_segment(&mut upkeep)?;
             scanned += 1;
-            // A full disk must not keep a validator from starting: the table stays in memory.
-            match self.flush_one_table(&mut upkeep) {
-                Ok(_) | Err(Error::Full) => {}
-                Err(error) => return Err(error),
-            }
+            unless_full(self.flush_one_table(&mut upkeep))?;
         }
         Ok(scanned)
+    }
+}
+
+/// A full disk must not keep a validator from starting, so what it refuses stays in memory.
+fn unless_full<T>(outcome: Result<T, Error>) -> Result<(), Error> {
+    match outcome {
+        Ok(_) | Err(Error::Full) => Ok(()),
+        Err(error) => Err(error),
     }
 }

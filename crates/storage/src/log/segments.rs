@@ -21,6 +21,11 @@ pub fn file_name(segment: u64) -> String {
     format!("{FILE_PREFIX}{segment:010}")
 }
 
+/// An empty file, which says that a start has closed this segment at this size.
+fn short_name(segment: u64, size_bytes: u64) -> String {
+    format!("short-{segment:010}-{size_bytes}")
+}
+
 pub fn damaged_at(location: Location) -> Error {
     Error::damaged(&file_name(location.segment), location.extent.offset)
 }
@@ -30,6 +35,7 @@ pub struct Segments {
     archive: Option<Arc<dyn Archive>>,
     objects: Arc<Objects>,
     read_ahead: ReadAhead,
+    full_bytes: u64,
     open_files: Mutex<LruCache<u64, RecordFile>>,
 }
 
@@ -40,6 +46,7 @@ impl Segments {
             archive: options.archive.clone(),
             objects,
             read_ahead: ReadAhead::new(options.cache_bytes / 16),
+            full_bytes: options.segment_bytes,
             open_files: Mutex::new(LruCache::new(MAX_OPEN_FILES)),
         }
     }
@@ -119,10 +126,25 @@ impl Segments {
         self.objects.name(folder, Archived::Segment(segment))
     }
 
+    /// Remembers where a segment ends that is closed before it is full.
+    pub fn close_early(&self, segment: u64, size_bytes: u64) -> Result<(), Error> {
+        if self.is_cut_short(segment, size_bytes)? {
+            self.volume.create(&short_name(segment, size_bytes))?;
+        }
+        Ok(())
+    }
+
+    /// Whether a closed segment in the data folder is smaller than it was when it was closed.
+    pub fn is_cut_short(&self, segment: u64, size_bytes: u64) -> Result<bool, Error> {
+        Ok(size_bytes < self.full_bytes
+            && self.local(segment)?.is_some()
+            && self.volume.open(&short_name(segment, size_bytes))?.is_none())
+    }
+
     /// Removes a segment that is in the archive.
-    pub fn remove(&self, segment: u64) -> Result<(), Error> {
+    pub fn remove(&self, segment: u64, size_bytes: u64) -> Result<(), Error> {
         self.volume.remove(&file_name(segment))?;
         self.open_files.lock().pop(&segment);
-        Ok(())
+        self.volume.remove(&short_name(segment, size_bytes))
     }
 }

@@ -103,6 +103,11 @@ impl Log {
         self.state.read().index.newest_unindexed()
     }
 
+    /// Whether nothing has been closed after this segment.
+    pub(super) fn is_newest(&self, segment: u64) -> bool {
+        self.state.read().index.open_segment() == segment + 1
+    }
+
     /// Reads the newest segment that the index knows nothing of, if there is one.
     pub(super) fn rebuild_one_segment(&self, upkeep: &mut Upkeep) -> Result<bool, Error> {
         let Some(segment) = self.newest_unindexed() else { return Ok(false) };
@@ -112,6 +117,13 @@ impl Log {
             // An empty run would hide for good what is only out of reach (W11).
             self.stamp.check()?;
             tracing::error!(file = name, "a whole segment is lost");
+        }
+        if let Some(bytes) = bytes.as_ref().filter(|_| !self.is_newest(segment))
+            && self.segments.is_cut_short(segment, bytes.len() as u64)?
+        {
+            // That leaves no gap to see, and what is gone may have been repairs of any age.
+            tracing::error!(file = name, "a segment has lost its end");
+            self.damage.add_between(ALL_HEIGHTS);
         }
         let scan = Scan::of(self.volume.key().seal(&name), bytes.as_deref().unwrap_or_default());
         for offset in &scan.gaps {

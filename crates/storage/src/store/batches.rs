@@ -50,12 +50,27 @@ impl Store {
         if let Some(batch) = self.cache.get(&digest) {
             return Ok(Some(batch));
         }
+        Ok(self.read_batch(digest)?.inspect(|batch| self.cache.add_read(batch)))
+    }
+
+    /// The same for a committed batch, but it is given only if it would outlive this process. One
+    /// that only the cache still has is written again.
+    pub fn durable_batch(&self, digest: BatchDigest) -> Result<Option<Batch>, Error> {
+        let read = self.read_batch(digest);
+        if let Ok(None) | Err(Error::Damaged { .. }) = read
+            && let Some(batch) = self.cache.get(&digest)
+        {
+            return self.write_batches(std::slice::from_ref(&batch)).map(|()| Some(batch));
+        }
+        read
+    }
+
+    fn read_batch(&self, digest: BatchDigest) -> Result<Option<Batch>, Error> {
         let Some(record) = self.log.get(key(digest))? else { return Ok(None) };
         let batch: Batch = decode(&record)?;
         if batch.digest() != digest {
             return Err(Error::damaged(&format!("batch {digest}"), 0));
         }
-        self.cache.add_read(&batch);
         Ok(Some(batch))
     }
 

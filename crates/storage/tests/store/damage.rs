@@ -154,3 +154,15 @@ fn every_changed_byte_of_a_snapshot_is_noticed() {
         flip(&disk, file, offset);
     }
 }
+
+#[test]
+fn w10_damage_to_the_last_synced_write_is_noted() {
+    tidewater_testkit::expect_failure("storage-17", "gone without a note", || {
+        let disk = MemoryDisk::new(0);
+        let batch = fill(&open(&disk), 1).remove(0);
+        flip(&disk, FIRST_SEGMENT, 500);
+        let store = open(&disk);
+        let is_gone = matches!(store.batch(batch.digest()), Ok(None));
+        assert!(!is_gone || !store.damage().is_empty(), "a synced batch is gone without a note");
+    });
+}
