@@ -1,5 +1,6 @@
 //! A local network's files: made once, and found again on every later start.
 
+use std::fs::{File, TryLockError};
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 
@@ -47,6 +48,14 @@ pub fn open_or_create(
         "{name} holds a network of {size} validators; choose another --dir, or delete it"
     );
     Ok(genesis)
+}
+
+/// Held for as long as the network runs. A second one would take our validators for its own.
+pub fn lock(folder: &Path) -> anyhow::Result<File> {
+    let (file, name) = (File::open(folder)?, folder.display());
+    let is_taken = matches!(file.try_lock(), Err(TryLockError::WouldBlock));
+    ensure!(!is_taken, "another local network is running in {name}, and must be stopped first");
+    Ok(file)
 }
 
 fn create(folder: &Path, validators: u16, first_port: u16) -> anyhow::Result<Genesis> {

@@ -45,6 +45,7 @@ impl Localnet {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
         let genesis = folder::open_or_create(&self.dir, self.validators, self.first_port)?;
+        let _lock = folder::lock(&self.dir)?;
         let size = genesis.validators.len();
         output.say(format!("Starting {size} validators in {} ...\n", self.dir.display()))?;
         let mut processes = Processes::start(&self.dir, size)?;

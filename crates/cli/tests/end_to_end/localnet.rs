@@ -20,7 +20,7 @@ fn ctrl_c_leaves_no_process_and_the_next_start_has_the_ledger_and_pays_nobody() 
     let network = folder.localnet(4);
     assert_eq!(network.welcome["first"]["receipt"]["inclusion"]["entry"]["position"], 0);
     folder.assert_balance(BOB, 100_002_500);
-    folder.run("localnet").assert_fails_with("stopped");
+    folder.run("localnet").assert_fails_with("is running in localnet, and must be stopped");
     assert_eq!(folder.run("--json status").json(0)["ready"], 4, "the second harmed nothing");
 }
 
