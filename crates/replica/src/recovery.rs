@@ -77,7 +77,7 @@ impl Replica {
         let has_just_joined = unfilled.contains(&head.height);
         if has_just_joined {
             unless_fatal(store_blocks_of_a_peer(&store, &blocks, commit.as_deref()))?;
-        } else if head.height > Height(0) && matches!(store.has_executed(head.height), Ok(false)) {
+        } else if head.height > Height(0) && !store.is_known_to_reach(head.height) {
             // All below a snapshot was synced before it (E13). So the log has lost its end, and
             // that may have held repairs and refills of any age.
             tracing::error!(snapshot = head.height.0, "the log ends below its snapshot");

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tidewater_protocol::{Batch, BatchDigest, Block, Commit, Height, ValidatorIndex, codec};
-use tidewater_storage::{Error, SnapshotReader};
+use tidewater_storage::{Error, SnapshotReader, Store};
 use tidewater_validator::{
     Assignment, Description, HistoryReply, HistoryRequest, Loaded, OwnLog, Read, RecordPiece,
 };
@@ -59,10 +59,13 @@ impl Reader {
     fn own_log(&self, from: Height) -> Result<OwnLog, Error> {
         let store = &self.shared.store;
         let (blocks, proof) = store.final_blocks_from(from, OWN_LOG_BYTES)?;
+        // A lone validator has no peer to ask, so its executor must try even what seems lost.
+        let is_alone = self.shared.epochs.read().newest().size() == 1;
+        let is_there = if is_alone { Store::has_batch } else { Store::can_reach_batch };
         let mut batches = Vec::new();
         for certificate in blocks.iter().flat_map(|block| block.certificates()) {
             let digest = certificate.statement.digest();
-            batches.extend(store.has_batch(digest)?.then_some(digest));
+            batches.extend(is_there(store, digest)?.then_some(digest));
         }
         Ok(OwnLog { blocks, proof, batches })
     }

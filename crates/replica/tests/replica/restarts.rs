@@ -222,3 +222,24 @@ fn e13_local_snapshots_do_not_keep_every_shared_one_from_being_taken() {
     let (ours, shared) = (rig.store.snapshots().unwrap(), peer.store.snapshots().unwrap());
     assert!(ours.iter().any(|height| shared.contains(height)), "{ours:?}, and not {shared:?}");
 }
+
+/// A batch that is said to be there is not fetched until execution misses it, one block at a time.
+#[test]
+fn w12_a_late_read_of_the_log_vouches_for_no_batch_that_is_lost_or_out_of_reach() {
+    let history = History::new();
+    let (archive, mut rig) = archiving(&history);
+    rig.run_to(BLOCKS);
+    while rig.store.archive_one_segment().unwrap() {}
+    rig.store.put_commit(&history.network.commit(&[history.block(Height(1))])).unwrap();
+    let is_vouched_for = |rig: &Rig| match rig.reader().read(Read::OwnLog(Height(1))) {
+        Loaded::OwnLog(log) => log.map(|log| !log.batches.is_empty()),
+        other => panic!("unexpected {other:?}"),
+    };
+    *archive.health.lock() = Health::Unreachable;
+    assert_eq!(is_vouched_for(&rig), None, "it is asked again later");
+    *archive.health.lock() = Health::Sound;
+    let objects = std::mem::take(&mut *archive.objects.lock());
+    assert_eq!(is_vouched_for(&rig), Some(false));
+    *archive.objects.lock() = objects;
+    assert_eq!(is_vouched_for(&rig), Some(true));
+}

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::BorshDeserialize;
 use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Block, Height, Timestamp};
 
+use super::chain::intact;
 use super::{Store, decode};
 use crate::Error;
 use crate::index::Entry;
@@ -79,6 +80,14 @@ impl Store {
         self.log.holds(key(digest))
     }
 
+    /// Whether the batch was stored and, if this data folder wrote it, its header can be read.
+    pub fn can_reach_batch(&self, digest: BatchDigest) -> Result<bool, Error> {
+        let Some(location) = self.log.locate_own(key(digest))? else {
+            return self.has_batch(digest);
+        };
+        Ok(intact(self.header_at(key(digest), location))?.is_some())
+    }
+
     /// Gives up a batch that has expired uncommitted. It is gone, and its space comes back,
     /// only once the commits that were put before this call are durable too.
     pub fn release(&self, digest: BatchDigest) -> Result<(), Error> {
@@ -105,7 +114,10 @@ impl Store {
         let mut found = Uncommitted { headers: Vec::new(), is_complete };
         for Entry { key, location } in entries {
             let Some(location) = location.filter(|_| !committed.contains(&key)) else { continue };
-            let header = self.header_at(key, location)?;
+            let header = match self.header_at(key, location) {
+                Err(error) if !error.is_fatal() => None,
+                read => read?,
+            };
             found.is_complete &= header.is_some();
             found.headers.extend(header.filter(|header| header.not_before >= complete_from));
         }
@@ -113,12 +125,9 @@ impl Store {
     }
 
     /// Reads a batch's header without its payload. The digest in the key stands in for the
-    /// record's checksum. `None` if it is damaged or out of reach.
+    /// record's checksum. `None` if it has changed.
     fn header_at(&self, listed: Key, location: Location) -> Result<Option<BatchHeader>, Error> {
-        let prefix = match self.log.read_unchecked_prefix(location, HEADER_PREFIX_BYTES) {
-            Err(error) if !error.is_fatal() => return Ok(None),
-            read => read?,
-        };
+        let prefix = self.log.read_unchecked_prefix(location, HEADER_PREFIX_BYTES)?;
         let header = BatchHeader::deserialize(&mut &*prefix).ok();
         Ok(header.filter(|header| key(header.digest()) == listed))
     }
