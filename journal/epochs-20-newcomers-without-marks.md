@@ -13,4 +13,7 @@ so it cannot have signed in the next. It writes a mark that says so, and only th
 
 **The tests** are `s9_newcomers_that_were_given_their_keys_but_not_their_marks_vote_from_the_start`, on real nodes, and two more `s9_*` in the validator's crate.
 
+In a trial, 720 simulated runs with handovers gave no newcomer a mark. Two ended in a halt. In both, the members had gone without a newcomer that was still catching up, so it took its seat with no mark,
+and f others then lied or lost theirs. That is more than f, and S8's known price.
+
 **The cost.** Members answer one more small request from guests. No format has changed.
