@@ -116,7 +116,7 @@ impl Node {
 
         let mut group = ThreadGroup::new(parts.clone());
         group.spawn("core", |parts| Core::new((machine, machines), parts, publisher).run())?;
-        spawn_disk_threads(&mut group, votes, writer, keeper)?;
+        spawn_disk_threads(&mut group, votes, writer, keeper, config.resources.planned_cores())?;
         group.spawn("receipts", |parts| parts.admission.hand_out_receipts())?;
         group.spawn("membership", threads::tend_membership)?;
         spawn_workers(&mut group, cores)?;
@@ -196,6 +196,7 @@ fn spawn_disk_threads(
     votes: VoteWriter,
     writer: LogWriter,
     keeper: Keeper,
+    cores: f64,
 ) -> Result<(), NodeError> {
     group.spawn("votes", |parts| threads::persist_votes(parts, votes))?;
     group.spawn_at(Priority::Payload, "log", |parts| threads::write_log(parts, writer))?;
@@ -209,7 +210,7 @@ fn spawn_disk_threads(
         group.spawn_at(Priority::Background, "archive", threads::archive_segments)?;
     }
     group.spawn_at(Priority::Background, "archive", threads::archive_index)?;
-    group.spawn("serve", threads::serve)?;
+    group.spawn("serve", move |parts| threads::serve(parts, cores))?;
     Ok(())
 }
 

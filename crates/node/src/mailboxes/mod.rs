@@ -13,7 +13,7 @@ use self::inbox::Inbox;
 pub(crate) use self::inbox::{Arrival, Hold};
 use self::pools::Workers;
 pub(crate) use self::pools::{Task, Tasks};
-pub(crate) use self::reads::{Line, Reads};
+pub(crate) use self::reads::{Allowance, Line, Reads};
 use crate::queues::{Closed, Fifo, Mailbox};
 
 /// What waits for each thread. See [`crate::queues`] for why none of it can grow without bound.

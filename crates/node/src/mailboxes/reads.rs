@@ -8,6 +8,26 @@ use tidewater_validator::Read;
 
 /// How far a line may run ahead of its share before it must rest.
 const BURST: Duration = Duration::from_secs(1);
+/// The lines of one kind together get one of this many parts of the validator's cores.
+const CPU_PARTS: f64 = 16.0;
+/// The lines of one kind never owe more than this together, so that a rush is soon forgotten.
+const LONGEST_COMMON_DEBT: Duration = Duration::from_secs(60);
+
+/// What peers' reads may use.
+#[derive(Clone, Copy)]
+pub(crate) struct Allowance {
+    /// A line is sure of one of this many equal shares.
+    pub(crate) shares: u32,
+    /// The validator's cores, which may be less than one.
+    pub(crate) cores: f64,
+}
+
+impl Allowance {
+    /// How long the lines of one kind together take to earn this much CPU time.
+    pub(crate) fn time_to_earn(self, cpu: Duration) -> Duration {
+        cpu.mul_f64(CPU_PARTS / self.cores)
+    }
+}
 
 /// Reads that are done one at a time, and share one allowance of time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +62,10 @@ pub(crate) struct Reads {
     ready: VecDeque<Line>,
     /// When each line's share will have paid for the time that it has used.
     paid_at: BTreeMap<Line, Instant>,
+    /// The same for its CPU time. Waiting for a disk or for a core adds nothing to that.
+    cpu_paid_at: BTreeMap<Line, Instant>,
+    /// The same for all lines of batches together, and for all lines of history.
+    common_cpu_paid_at: [Option<Instant>; 2],
 }
 
 impl Reads {
@@ -67,20 +91,33 @@ impl Reads {
         next
     }
 
-    /// Charges a peer's line for a read from `started` to `now`, and says how long it must rest.
-    /// Its share is one of `shares` equal parts of a thread.
+    /// Charges a peer's line for a read from `started` to `now` that took `cpu` of CPU time, and
+    /// says how long it must rest.
     pub(crate) fn charge(
         &mut self,
         line: Line,
         (started, now): (Instant, Instant),
-        shares: u32,
+        cpu: Duration,
+        allowance: Allowance,
     ) -> Duration {
-        if line == Line::Own {
-            return Duration::ZERO;
-        }
+        let common = match line {
+            Line::Own => return Duration::ZERO,
+            Line::Batches(_) => &mut self.common_cpu_paid_at[0],
+            Line::History(_) => &mut self.common_cpu_paid_at[1],
+        };
+        let add = |paid_at: &mut Instant, cost| *paid_at = started.max(*paid_at) + cost;
+        let (common, cpu_cost) = (common.get_or_insert(started), allowance.time_to_earn(cpu));
+        add(common, cpu_cost);
+        *common = (now + LONGEST_COMMON_DEBT).min(*common);
+
+        // A line may use what the others leave, so it never owes more than all do together.
+        let cpu_paid_at = self.cpu_paid_at.entry(line).or_insert(started);
+        add(cpu_paid_at, cpu_cost * allowance.shares);
+        *cpu_paid_at = (*common).min(*cpu_paid_at);
+
         let paid_at = self.paid_at.entry(line).or_insert(started);
-        *paid_at = started.max(*paid_at) + (now - started) * shares;
-        paid_at.saturating_duration_since(now + BURST)
+        add(paid_at, (now - started) * allowance.shares);
+        (*paid_at).max(*cpu_paid_at).saturating_duration_since(now + BURST)
     }
 }
 
@@ -88,39 +125,70 @@ impl Reads {
 mod tests {
     use super::*;
 
+    /// As with 100 validators on 32 cores.
+    const SMALL: Allowance = Allowance { shares: 34, cores: 1.0 / 3.0 };
+
     #[test]
     fn a_peer_that_never_stops_asking_gets_its_share_of_the_time_and_others_owe_nothing() {
         let (mut reads, start) = (Reads::default(), Instant::now());
         let (greedy, cost) = (Line::History(ValidatorIndex(1)), Duration::from_millis(250));
         let (mut now, mut used) = (start, Duration::ZERO);
+        let allowance = Allowance { shares: 10, cores: 16.0 };
         while now - start < Duration::from_secs(100) {
-            now += cost + reads.charge(greedy, (now, now + cost), 10);
+            now += cost + reads.charge(greedy, (now, now + cost), cost, allowance);
             used += cost;
         }
         assert!((10.0..10.5).contains(&used.as_secs_f64()), "{used:?}");
 
-        let brief = (now, now + Duration::from_millis(50));
+        let cost = Duration::from_millis(50);
         for other in [Line::History(ValidatorIndex(2)), Line::Batches(ValidatorIndex(1))] {
-            assert_eq!(reads.charge(other, brief, 10), Duration::ZERO);
+            assert_eq!(reads.charge(other, (now, now + cost), cost, allowance), Duration::ZERO);
         }
     }
 
-    /// As with 100 validators on 32 cores. The shares are those that `serve` passes: f+1 on any machine.
+    /// The part of a small machine that each line gets, if it never stops asking for reads of
+    /// this much CPU time, which take `slowness` times as long.
+    fn parts_of_the_cpu(lines: &[(Line, Duration)], slowness: u32) -> Vec<f64> {
+        let (mut reads, start, period) =
+            (Reads::default(), Instant::now(), Duration::from_secs(500));
+        let mut turns = vec![(start, Duration::ZERO); lines.len()];
+        while let Some(((now, used), &(line, cpu))) = (turns.iter_mut().zip(lines))
+            .filter(|((now, _), _)| *now < start + period)
+            .min_by_key(|((now, _), _)| *now)
+        {
+            let end = *now + cpu * slowness;
+            *now = end + reads.charge(line, (*now, end), cpu, SMALL);
+            *used += cpu;
+        }
+        turns.iter().map(|(_, used)| used.div_duration_f64(period) / SMALL.cores).collect()
+    }
+
+    fn liars(cpu: Duration) -> Vec<(Line, Duration)> {
+        let lines =
+            (1..=33).map(ValidatorIndex).flat_map(|it| [Line::History(it), Line::Batches(it)]);
+        lines.map(|line| (line, cpu)).collect()
+    }
+
     #[test]
     fn c8_liars_reads_leave_a_third_of_a_core_time_for_consensus() {
-        let (liars, cores, cost) = (33, 1.0 / 3.0, Duration::from_millis(10));
-        let (mut reads, start) = (Reads::default(), Instant::now());
-        let (period, mut used) = (Duration::from_secs(100), Duration::ZERO);
-        for line in (0..liars).map(ValidatorIndex).map(Line::History) {
-            let mut now = start;
-            while now - start < period {
-                now += cost + reads.charge(line, (now, now + cost), u32::from(liars) + 1);
-                used += cost;
-            }
+        for cpu in [1, 10].map(Duration::from_millis) {
+            let share: f64 = parts_of_the_cpu(&liars(cpu), 1).iter().sum();
+            assert!(share < 0.14, "liars may take {share:.2} times the CPU that there is");
         }
-        let share = used.div_duration_f64(period) / cores;
-        tidewater_testkit::expect_failure("ports-9", "liars may take", || {
-            assert!(share < 0.5, "liars may take {share:.1} times the CPU that there is");
-        });
+    }
+
+    #[test]
+    fn c8_a_peer_that_catches_up_gets_the_cpu_that_others_leave_and_its_share_among_liars() {
+        let honest = (Line::History(ValidatorIndex(0)), Duration::from_millis(1));
+        let alone = parts_of_the_cpu(&[honest], 1)[0] * CPU_PARTS;
+        assert!(alone > 0.99, "{alone}");
+
+        // Being starved of a core costs it nothing more.
+        for slowness in [1, 20] {
+            let lines = [vec![honest], liars(Duration::from_millis(5))].concat();
+            let shares =
+                parts_of_the_cpu(&lines, slowness)[0] * CPU_PARTS * f64::from(SMALL.shares);
+            assert!(shares > 0.99, "{shares}");
+        }
     }
 }

@@ -8,23 +8,26 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
+use rustix::time::{ClockId, clock_gettime};
 use tidewater_validator::Input;
 
 use super::Stop;
-use crate::mailboxes::{Line, Reads};
+use crate::mailboxes::{Allowance, Line, Reads};
 use crate::parts::Parts;
 use crate::queues::Closed;
 
-/// A read stops after this long and answers with what it has. The peer asks again for the rest.
+/// A read stops after this long, or once it has used the CPU time that is earned in this long, and
+/// answers with what it has. The peer asks again for the rest.
 const TIME_SLICE: Duration = Duration::from_millis(250);
 
-pub(crate) fn serve(parts: &Parts) -> Result<(), Stop> {
-    let server = Server { parts, free_threads: AtomicUsize::new(1) };
+pub(crate) fn serve(parts: &Parts, cores: f64) -> Result<(), Stop> {
+    let server = Server { parts, cores, free_threads: AtomicUsize::new(1) };
     Ok(thread::scope(|scope| server.run(scope))?)
 }
 
 struct Server<'a> {
     parts: &'a Parts,
+    cores: f64,
     free_threads: AtomicUsize,
 }
 
@@ -54,19 +57,28 @@ impl Server<'_> {
         let Parts { mailboxes, metrics, queries, .. } = self.parts;
         // With f+1 shares, all liars together keep less than one thread busy with each kind of line.
         let shares = self.parts.seat().committee.one_honest() as u32;
+        let allowance = Allowance { shares, cores: self.cores };
         while let Some((epoch, read, queued)) =
             mailboxes.reads.take(|reads| Some(reads.next_in(line)))?
         {
-            let started = Instant::now();
-            let work = || queries.reader.read_while(read, &|| started.elapsed() < TIME_SLICE);
+            let (started, cpu_before) = (Instant::now(), cpu_time());
+            let has_time = || {
+                started.elapsed().max(allowance.time_to_earn(cpu_time() - cpu_before)) < TIME_SLICE
+            };
+            let work = || queries.reader.read_while(read, &has_time);
             let loaded = metrics.time_work("read-for-peer", queued, work);
-            let span = (started, Instant::now());
+            let (span, cpu) = ((started, Instant::now()), cpu_time() - cpu_before);
             mailboxes.answer_core(epoch, Input::Loaded(loaded), None);
-            mailboxes
-                .rest(mailboxes.reads.take(|reads| Some(reads.charge(line, span, shares)))?)?;
+            let charge = |reads: &mut Reads| Some(reads.charge(line, span, cpu, allowance));
+            mailboxes.rest(mailboxes.reads.take(charge)?)?;
         }
         Ok(())
     }
+}
+
+/// The CPU time that the calling thread has used.
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 
 /// A scope reports a panic only when all its threads have ended, so the first must end the others.
