@@ -147,7 +147,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [epochs-11: G13 keeps a thief in his seat while other members refill (open in part)](epochs-11-moves-wait-for-refills.md)
 - [epochs-12: at the longest intervals, two elections that liars win break P6 (open)](epochs-12-slow-elections.md)
 - [epochs-13: clients lose a member that has published a new `client_url` and has not moved yet (open)](epochs-13-new-client-url.md)
-- [epochs-14: after the limit on deadlines is more than halved, a new client's first transfers are refused (open)](epochs-14-first-deadline-too-far.md)
+- [epochs-14: after the limit on deadlines was more than halved, a new client's first transfers were refused](epochs-14-first-deadline-too-far.md)
 
 ### The ledger
 

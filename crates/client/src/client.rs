@@ -47,6 +47,9 @@ impl Client {
 
     /// An order to sign, with a random reference, no memo, and a deadline half
     /// as far ahead as the network allows. Change any of them before signing.
+    ///
+    /// This asks no validator. If the limit has been lowered since this client last heard of it, the
+    /// transfer is held back until its deadline is near enough. [`Self::refresh`] first avoids that.
     pub fn order(&self, payee: WalletId, currency: Currency, amount: u64) -> TransferOrder {
         let committee = self.network().committee();
         let lifetime = committee.parameters().max_deadline_ahead() / 2;

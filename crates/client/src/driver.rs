@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tidewater_protocol::{Epoch, Receipt, TransferId, Verified};
-use tidewater_rpc::Subject;
+use tidewater_rpc::{Reason, Subject};
 use tokio::sync::{mpsc, watch};
 use tokio::time::MissedTickBehavior;
 
@@ -140,7 +140,12 @@ impl Driver {
             waiter.complete(id, Ok(receipt), answers.verified_at);
         }
         for (subject, refusal) in answers.refused {
-            if let Subject::Id(id) = subject {
+            let Subject::Id(id) = subject else { continue };
+            if refusal.reason == Reason::DeadlineTooFar
+                && let Some(wait) = self.directory.network.wait_for_lower_limit(id.deadline())
+            {
+                self.dispatcher.too_early(slot, id, now + wait, now);
+            } else {
                 self.dispatcher.refused(slot, id, refusal, now);
             }
         }

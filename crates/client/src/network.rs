@@ -7,11 +7,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
 
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 use tidewater_protocol::{
     CertifiedHandover, CertifiedResults, Committee, Digest, Epoch, Epochs, Genesis, GenesisError,
-    HandoverError, Height, Inclusion, Receipt, ReceiptError, TransferId, Verified,
+    HandoverError, Height, Inclusion, Receipt, ReceiptError, Timestamp, TransferId, Verified,
 };
 
 use crate::refresh::Refreshes;
@@ -93,6 +94,21 @@ impl Network {
     /// Every handover that is known. Save them with a receipt, to verify it offline.
     pub fn epochs(&self) -> Epochs {
         self.known.read().epochs.clone()
+    }
+
+    /// How long a transfer must wait if an amendment has made its deadline too far, and this SDK may
+    /// have chosen that deadline before it knew (G14). Any other deadline is the caller's mistake.
+    pub(crate) fn wait_for_lower_limit(&self, deadline: Timestamp) -> Option<Duration> {
+        let (epochs, now) = (self.epochs(), Timestamp::from(SystemTime::now()));
+        let later = epochs.handovers_after(epochs.first().epoch()).iter();
+        let all = later.map(|it| &it.statement.configuration.parameters);
+        let highest = all.chain([epochs.first().parameters()]).map(|it| it.max_deadline_ahead());
+        let (lifetime, newest) = (highest.max()? / 2, epochs.newest());
+        let (limit, skew) =
+            (newest.parameters().max_deadline_ahead(), newest.parameters().max_clock_skew());
+        let is_too_far = deadline > newest.latest_deadline(now - skew);
+        (is_too_far && lifetime + skew > limit && deadline <= now + lifetime)
+            .then(|| (deadline + skew).since(now + limit))
     }
 
     /// Verifies handovers from any source, oldest first, and moves on to the newest epoch.

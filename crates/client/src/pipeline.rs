@@ -131,7 +131,11 @@ impl Submitter {
         }
         // Validators refuse a deadline that is further off than this.
         let longest = 2 * committee.parameters().max_deadline_ahead();
-        let deadline = now + id.deadline().since(wall_clock).min(longest);
+        let mut left = id.deadline().since(wall_clock);
+        if left > longest && self.client.network().wait_for_lower_limit(id.deadline()).is_none() {
+            left = longest;
+        }
+        let deadline = now + left;
         Some(Order { id, bytes: transfer.bytes().clone(), deadline, start, waiter })
     }
 }

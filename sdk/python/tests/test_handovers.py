@@ -152,6 +152,12 @@ def test_transfers_in_flight_are_paid_once_when_the_preferred_validator_leaves(
         )
 
 
+def test_a_new_clients_first_order_is_within_a_limit_that_was_lowered(localnet: Localnet) -> None:
+    localnet.amend("--set", "max_deadline_ahead_ms=10000")
+    order = localnet.client().order(localnet.alice, localnet.bob.address, "USD", 1)
+    assert order.deadline_us / 1e6 <= time.time() + 10
+
+
 def test_a_validator_that_hides_the_handover_is_not_believed(localnet: Localnet) -> None:
     first = next(localnet.client().follow(0))
     localnet.amend("--set", "max_clock_skew_ms=900")

@@ -44,6 +44,16 @@ impl<W> Dispatcher<W> {
         }
     }
 
+    /// The endpoint has rightly refused a transfer that will be valid at `valid_at`. It is sent again then.
+    pub fn too_early(&mut self, slot: Slot, id: TransferId, valid_at: Instant, now: Instant) {
+        self.heard(slot, now);
+        self.counters.refusals += 1;
+        if self.flights.get(&id).is_some_and(|flight| flight.is_at(slot)) {
+            self.leave(id, false);
+            self.early.insert((valid_at, id));
+        }
+    }
+
     /// The endpoint no longer waits for the transfer.
     pub fn dropped(&mut self, slot: Slot, id: TransferId, now: Instant) {
         self.heard(slot, now);

@@ -28,6 +28,7 @@ mod track;
 mod watch;
 mod window;
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -101,6 +102,8 @@ pub struct Dispatcher<W> {
     backlog: Backlog,
     /// Those that pass by the windows, and have found nobody to ask. They wait for the next sweep.
     parked: Vec<TransferId>,
+    /// Those whose deadlines are too far as yet, by when they will not be.
+    early: BTreeSet<(Instant, TransferId)>,
     /// What a transfer that never got its turn is told, and when we heard it.
     latest_refusal: Option<(Refusal, Instant)>,
     max_faulty: usize,
@@ -136,6 +139,7 @@ impl<W> Dispatcher<W> {
             laps: Laps::new(now),
             backlog: Backlog::default(),
             parked: Vec::new(),
+            early: BTreeSet::new(),
             latest_refusal: None,
             max_faulty,
             probed_at: now,
@@ -196,6 +200,7 @@ impl<W> Dispatcher<W> {
     }
 
     fn sweep(&mut self, now: Instant) {
+        self.parked.extend(self.early.extract_if(.., |(at, _)| *at <= now).map(|(_, id)| id));
         for id in std::mem::take(&mut self.parked) {
             if let Some(flight) = self.flights.get(&id).filter(|it| it.current.is_none()) {
                 self.backlog.hold(id, flight.deadline);

@@ -8,18 +8,19 @@ use std::time::{Duration, SystemTime};
 
 use tidewater_client::{
     Answer, BalanceAnswer, BalanceQuery, Client, ClientConfig, ConfigError, LogRecord, Lookup,
-    Network, NodeStatus, ReadError, Resolution, Route, SavedHandovers, Submission, Trust,
+    Network, NodeStatus, ReadError, Reason, Resolution, Route, SavedHandovers, Submission,
+    SubmitError, Trust,
 };
 use tidewater_protocol::{
-    CertifiedHandover, Committee, Currency, Epoch, EpochShare, Epochs, Expired, Height, Outcome,
-    Receipt, ReceiptError, Rejection, ResultsVote, Transfer, ValidatorIndex,
+    CertifiedHandover, Committee, Currency, Epoch, EpochShare, Epochs, Expired, Handover, Height,
+    Outcome, Parameters, Receipt, ReceiptError, Rejection, ResultsVote, Transfer, ValidatorIndex,
 };
 use tidewater_rpc::proto;
 use tidewater_testkit::TestNetwork;
 
 use crate::accounts::balance_at;
 use crate::receipts::{looked_up, telling};
-use crate::script::{Script, config_of, is_believed, payment, record, status};
+use crate::script::{Script, config_of, is_believed, payment, record, status, time_of};
 
 const REJECTED: Outcome = Outcome::Rejected { reason: Rejection::InsufficientFunds, leg: 0 };
 
@@ -31,7 +32,10 @@ struct Story {
 
 impl Story {
     fn new() -> Self {
-        let keys = TestNetwork::new(4);
+        Self::of(TestNetwork::new(4))
+    }
+
+    fn of(keys: TestNetwork) -> Self {
         let (epochs, transfer) = (Epochs::new(keys.committee.clone()), payment(&keys, 0).transfer);
         Self { keys, epochs, transfer }
     }
@@ -199,7 +203,7 @@ async fn with_every_founder_gone_a_seed_or_the_saved_chain_leads_to_the_present(
     // The present committee's answers cannot depend on the address at which they are served.
     let present = Story::new().then(&[4, 1, 2, 3]).then(&[4, 5, 2, 3]).then(&[4, 5, 6, 3]);
     let url = present.then(&[4, 5, 6, 7]).honest().serve().await;
-    let publish = |handover: &mut tidewater_protocol::Handover| {
+    let publish = |handover: &mut Handover| {
         handover.configuration.validators[0].client_url = "not a URL".into();
         handover.configuration.validators[3].client_url = url;
     };
@@ -325,4 +329,45 @@ async fn two_valid_handovers_for_one_epoch_stop_the_client_and_are_kept() {
     let sure = story.network(Trust { file: None, handover });
     assert!(sure.extend(chain(&story)).is_ok() && sure.extend(chain(&fork)).is_ok());
     assert!(sure.verify(story.transfer.id(), story.truth().receipt.unwrap()).is_ok());
+}
+
+/// The limit fell from 24 s to 10 s long ago, and the validators keep to it.
+#[tokio::test]
+async fn g14_a_new_clients_first_transfer_is_paid_after_the_limit_was_lowered() {
+    let parameters =
+        Parameters { max_deadline_ahead_ms: 24_000, ..Parameters::for_committee_of(4) };
+    let mut story = Story::of(TestNetwork::with(4, 16, parameters));
+    let lower = |it: &mut Handover| {
+        it.configuration.parameters.max_deadline_ahead_ms = 10_000;
+        it.last.timestamp = time_of(10);
+    };
+    let handover = story.keys.hand_over(story.epochs.newest(), 10, &[0, 1, 2, 3], lower);
+    story.epochs.extend(handover).unwrap();
+    let story = Arc::new(story);
+
+    let told = story.clone();
+    let answer = move |bytes| {
+        let (keys, committee) = (&told.keys, told.committee(1));
+        let transfer = Transfer::parse(bytes).unwrap();
+        if transfer.deadline() > committee.latest_deadline(SystemTime::now().into()) {
+            return Answer::refused(transfer.id(), Reason::DeadlineTooFar);
+        }
+        let mut receipt = record(keys, 20, transfer, Outcome::Applied).receipt.unwrap();
+        let vote = ResultsVote { epoch: Epoch(1), ..receipt.results.statement };
+        receipt.results = keys.certify_in(&committee, vote);
+        Answer::Settled(receipt)
+    };
+    let validator =
+        story.serving(Script::default()).on("Submit", move |it: proto::SubmitRequest| {
+            let answers: Vec<_> = it.transfers.into_iter().map(&answer).collect();
+            vec![proto::SubmitResponse::from(&answers[..])]
+        });
+    let config = config_of(&story.keys, vec![validator; 4]).await;
+    let client = Client::new(Network::of(story.committee(0)), config).unwrap();
+    let mut order = client.order(story.keys.wallet(1), Currency::USD, 1);
+    client.submit(story.keys.sign(0, &order)).await.unwrap();
+
+    order.deadline = order.deadline + Duration::from_secs(3600);
+    let ending = client.submit(story.keys.sign(0, &order)).await;
+    assert!(matches!(ending, Err(SubmitError::Refused(it)) if it.reason == Reason::DeadlineTooFar));
 }

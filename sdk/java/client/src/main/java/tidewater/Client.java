@@ -52,12 +52,20 @@ public final class Client implements AutoCloseable {
     return reads.currency(code);
   }
 
-  /** How far ahead a deadline may lie. All parties of a payment must sign within this time. */
+  /**
+   * How far ahead a deadline may lie. All parties of a payment must sign within this time. An
+   * amendment can lower it, so a client that is new or has been idle asks the validators first.
+   */
   public Duration maxDeadlineAhead() {
+    try {
+      roster.refresher.stayCurrent();
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+    }
     return epochs.newest().maxDeadlineAhead();
   }
 
-  /** A payment of one leg, which only the sender signs. This asks no validator. */
+  /** A payment of one leg, which only the sender signs. */
   public Order order(Wallet from, Address to, Amount amount) {
     var pay = new Action.Pay(List.of(new Leg(from.address(), to, amount)));
     return order(List.of(from.party()), pay);

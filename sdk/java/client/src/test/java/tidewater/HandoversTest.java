@@ -47,6 +47,13 @@ class HandoversTest extends NetworkTest {
   }
 
   @Test
+  void aNewClientsFirstOrderIsWithinALimitThatWasLowered() throws Exception {
+    network.amend("--set", "max_deadline_ahead_ms=10000");
+    Order order = network.client().order(alice, bob.address(), cents(1));
+    assertTrue(order.deadline().isBefore(Instant.now().plusSeconds(10)), "it is too far");
+  }
+
+  @Test
   void aValidatorThatHidesTheHandoverIsNotBelieved() throws Exception {
     Transfer transfer = aliceToBob(1);
     JsonNode old = Json.MAPPER.readTree(client.submit(transfer).toJson());
