@@ -81,7 +81,7 @@ impl Node {
         let newest_version = hooks.newest_version;
         let mut machines =
             Machines { settings, wrap: hooks.machine, newest_version, mark: mark.clone() };
-        let memory = memory.for_epoch(&committee);
+        let memory = memory.for_epoch(&committee, clock.now());
         let machine = machines.make(&seat, &memory, restored, clock.now());
 
         let made = runtime.block_on(async { before_joining() }).map_err(NodeError::System)?;

@@ -56,7 +56,7 @@ impl Parts {
     pub(crate) fn enter_epoch(&self) -> Result<Arc<Seat>, NodeError> {
         let seat = Arc::new(self.identity.seat_in(self.queries.reader.epochs()));
         *self.seat.write() = seat.clone();
-        let memory = self.memory.read().for_epoch(&seat.committee);
+        let memory = self.memory.read().for_epoch(&seat.committee, self.clock.now());
         *self.memory.write() = memory;
         self.admission.enter_epoch(&seat);
         self.evidence.enter_epoch(seat.committee.epoch());

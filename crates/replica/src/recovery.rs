@@ -74,8 +74,11 @@ impl Replica {
             newest_state(&store, epochs.newest(), at_genesis)?;
         let head = *ledger.head();
         let commit = proof.map(|proof| Verified::assume(Commit { blocks: blocks.clone(), proof }));
-        let has_just_joined = unfilled.contains(&head.height);
-        if has_just_joined {
+        let is_from_a_peer = unfilled.contains(&head.height);
+        // At a later start, the lag is that of the stop, which another join would not repeat.
+        let has_just_joined =
+            is_from_a_peer && !matches!(store.has_executed(head.height.next()), Ok(true));
+        if is_from_a_peer {
             unless_fatal(store_blocks_of_a_peer(&store, &blocks, commit.as_deref()))?;
         } else if head.height > Height(0) && !store.is_known_to_reach(head.height) {
             // All below a snapshot was synced before it (E13). So the log has lost its end, and

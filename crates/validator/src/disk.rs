@@ -278,7 +278,7 @@ pub struct Restored {
     pub just_executed: Vec<BlockResults>,
     /// What the validator of the epoch before has left, if it ran in this process.
     pub carryover: Carryover,
-    /// Whether it starts from a snapshot that it has fetched from peers.
+    /// Whether this is its first start from a snapshot that it has fetched from peers.
     pub has_just_joined: bool,
 }
 

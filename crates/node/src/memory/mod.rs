@@ -8,7 +8,7 @@
 mod costs;
 mod sizes;
 
-use tidewater_protocol::{Committee, Configuration, Genesis};
+use tidewater_protocol::{Committee, Configuration, Genesis, Timestamp};
 
 pub(crate) use self::sizes::{LaneSizes, Sizes};
 use crate::{NodeConfig, NodeError};
@@ -57,9 +57,16 @@ impl MemoryPlan {
     }
 
     /// The plan for an epoch that begins. It warns if that does not fit.
-    pub(crate) fn for_epoch(&self, committee: &Committee) -> Self {
-        let plan = self.fit_again(committee.configuration());
-        if let Err(error) = plan.check(committee.configuration()) {
+    pub(crate) fn for_epoch(&self, committee: &Committee, now: Timestamp) -> Self {
+        let mut configuration = committee.configuration().clone();
+        // While a former limit on deadlines is honoured, its ids must be remembered too (G14).
+        if committee.latest_deadline(now) > now + configuration.parameters.max_deadline_ahead() {
+            let began = committee.root_timestamp();
+            let former = committee.latest_deadline(began).since(began);
+            configuration.parameters.max_deadline_ahead_ms = former.as_millis() as u32;
+        }
+        let plan = self.fit_again(&configuration);
+        if let Err(error) = plan.check(&configuration) {
             tracing::error!("{error}; restart the validator, with a higher setting if this recurs");
         }
         plan
@@ -127,6 +134,9 @@ impl MemoryPlan {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use tidewater_protocol::{Epochs, Handover};
     use tidewater_testkit::{TestNetwork, expect_failure};
 
     use super::*;
@@ -147,6 +157,21 @@ mod tests {
         let plan = full.fit_again(&amended);
         assert!(plan.fits() && plan.bound_bytes == full.bound_bytes);
         assert!(plan.sizes.dissemination.queue_bytes < full.sizes.dissemination.queue_bytes);
+    }
+
+    #[test]
+    fn g14_the_plan_keeps_room_for_a_former_limit_on_deadlines_while_that_is_honoured() {
+        let network = TestNetwork::new(4);
+        let mut epochs = Epochs::new(network.committee.clone());
+        let lower = |it: &mut Handover| it.configuration.parameters.max_deadline_ahead_ms = 10_000;
+        epochs.extend(network.hand_over(epochs.newest(), 1, &[0, 1, 2, 3], lower)).unwrap();
+        let (before, committee) = (fit(0, &network.genesis).unwrap(), epochs.newest());
+        let bound_after = |seconds| {
+            let now = committee.root_timestamp() + Duration::from_secs(seconds);
+            before.for_epoch(committee, now).bound_bytes
+        };
+        assert_eq!([0, 100].map(bound_after), [before.bound_bytes; 2]);
+        assert!(bound_after(120) < before.bound_bytes);
     }
 
     /// docs/ledger.md has what each of these takes.

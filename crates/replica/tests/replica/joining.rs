@@ -62,6 +62,20 @@ fn a_joiner_executes_at_once_and_says_nothing_false_while_it_fills_in() {
 }
 
 #[test]
+fn only_the_first_start_from_a_peers_snapshot_counts_as_a_join() {
+    let history = History::new();
+    let (height, steps) = snapshot_of(&Rig::at(&history, BLOCKS));
+    let mut rig = Rig::at(&history, 0);
+    assert!(rig.write(steps));
+    let mut rig = rig.after_power_loss(0);
+    assert!(rig.replica.restored.has_just_joined);
+
+    rig.run_to(height.0 + 3);
+    let restored = rig.after_power_loss(0).replica.restored;
+    assert_eq!((restored.executed_height, restored.has_just_joined), (height, false));
+}
+
+#[test]
 fn filling_in_needs_no_reader_and_survives_a_power_loss_at_any_stage() {
     let history = History::new();
     let peer = Rig::at(&history, BLOCKS);

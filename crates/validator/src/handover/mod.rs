@@ -14,9 +14,10 @@ mod departure;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{BatchHeader, Block, Height, Signature, Transfer, Verified};
+use tidewater_protocol::{BatchHeader, Block, Height, Signature, Timestamp, Transfer, Verified};
 
 pub(crate) use self::collector::Collector;
 pub use self::collector::{CheckedHandover, HandoverCheck};
@@ -46,6 +47,8 @@ pub struct Carryover {
     pub(crate) vitals: ReadinessTracker,
     pub(crate) refill_blocks: Option<u64>,
     pub(crate) turn: Turn,
+    /// The least lag since a join, and when it was reached.
+    pub(crate) least_lag: Option<(Duration, Timestamp)>,
 }
 
 #[cfg(test)]

@@ -8,7 +8,10 @@ use tidewater_protocol::{
 use tidewater_testkit::{START, TestNetwork};
 
 use super::*;
-use crate::{Action, Config, Input, Job, Machine, Message, Restored, Validator, Write, Written};
+use crate::{
+    Action, Config, HistoryMessage, HistoryRequest, Input, Job, Machine, Message, Restored,
+    Validator, Write, Written,
+};
 
 const LAST: Height = Height(9);
 
@@ -150,4 +153,33 @@ fn h7_one_declaration_reaches_more_members_than_can_be_lying() {
         _ => Vec::new(),
     });
     assert!(told.count() > 2);
+}
+
+#[test]
+fn a_handover_does_not_end_the_wait_between_two_joins() {
+    for has_just_joined in [false, true] {
+        let (network, mut actions) = (TestNetwork::new(4), Vec::new());
+        let mut epochs = Epochs::new(network.committee.clone());
+        epochs.extend(network.certify(handover(&network, 1)).into_inner()).unwrap();
+        let start = |committee, restored| {
+            let signer = network.signer(ValidatorIndex(0));
+            Validator::new(committee, signer, Config::default(), restored, START)
+        };
+        let restored = Restored { has_just_joined, ..Restored::default() };
+        let mut validator = start(network.committee.clone(), restored);
+        validator.handle(START, Input::Epochs(epochs.clone()), &mut actions);
+        let written = Written { has_handovers: true, synced: true, ..Written::default() };
+        validator.handle(START, Input::Written(written), &mut actions);
+        let carryover = actions.drain(..).find_map(|action| match action {
+            Action::EnterEpoch(carryover) => Some(*carryover),
+            _ => None,
+        });
+
+        let restored = Restored { carryover: carryover.unwrap(), ..Restored::default() };
+        let mut validator = start(epochs.newest().clone(), restored);
+        validator.handle(START, Input::Connected(ValidatorIndex(1)), &mut actions);
+        let poll = Message::History(HistoryMessage::Request(HistoryRequest::Offers));
+        let asks = |it: &Action| matches!(it, Action::Send { message, .. } if *message == poll);
+        assert_eq!(actions.iter().any(asks), !has_just_joined);
+    }
 }

@@ -34,8 +34,8 @@ pub(crate) struct Joiner {
     picker: PeerPicker,
     next_poll: Timestamp,
     download: Option<Download>,
-    /// The least lag since a join, and when it was reached.
-    least_lag: Option<(Duration, Timestamp)>,
+    /// The least lag since a join, and when it was reached. It outlasts a handover.
+    pub least_lag: Option<(Duration, Timestamp)>,
 }
 
 impl Joiner {

@@ -78,6 +78,7 @@ impl Validator {
             vitals: self.vitals.clone(),
             refill_blocks: self.wholeness.refill_blocks(),
             turn: self.wholeness.turn.clone(),
+            least_lag: self.joiner.least_lag,
         }
     }
 }

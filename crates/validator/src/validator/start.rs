@@ -78,6 +78,7 @@ impl Validator {
             self.dissemination.on_committed(now, block, &mut self.from_dissemination);
         }
         restored.handover.into_iter().for_each(|handover| self.handover.on_last_block(handover));
+        self.joiner.least_lag = restored.carryover.least_lag;
         if restored.has_just_joined {
             self.joiner.on_joined(now);
         }

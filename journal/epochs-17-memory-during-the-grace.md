@@ -1,0 +1,9 @@
+# epochs-17: the memory plan assumed a lower limit on deadlines while the former one was still honoured
+
+**How it showed.** By reading G14. For up to twice the former limit, the ledger remembers as many ids as before, but the plan had already given their room to other parts, or had lowered its bound.
+
+**Fix.** A plan that is made in that time, at the handover or at a start, counts the former limit.
+
+**Test.** `g14_the_plan_keeps_room_for_a_former_limit_on_deadlines_while_that_is_honoured`.
+
+**Cost.** The room is given back only at the next handover or start. A start within that time sizes the cache for the lower limit, and logs an error if the rest cannot make up for it (limits-27).
