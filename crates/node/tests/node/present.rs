@@ -9,9 +9,10 @@ use std::time::Duration;
 use tidewater_client::{Lookup, Reason};
 use tidewater_node::Hooks;
 use tidewater_protocol::{Height, Timestamp, TransferOrder, WalletKey};
+use tidewater_testkit::expect_failure;
 use tidewater_validator::{Action, Event, Input, Machine, Message, Status};
 
-use crate::harness::{Testnet, get, payer, request, wait_until};
+use crate::harness::{Testnet, get, payer, request, response_on, wait_until};
 
 /// What is wrong with a machine, once it is switched on.
 #[derive(Clone, Copy)]
@@ -109,6 +110,21 @@ fn c9_a_validator_that_has_yet_to_notice_its_lag_denies_nothing_that_was_acked()
         scope.spawn(|| assert_eq!(testnet.pay(3, &acked).err(), Some(Reason::Behind)));
         let lookup = testnet.ask(3, async |it| it.transfer(acked.id()).await.unwrap());
         assert_eq!(lookup, Lookup::Behind);
+    });
+}
+
+/// Its ledger has nothing against the repeat, so it takes that for a new transfer.
+#[test]
+fn c9_a_validator_that_has_yet_to_notice_its_lag_calls_no_repeat_of_an_acked_transfer_pending() {
+    let (testnet, _) = with_defect(4, Defect::Ignores(is_about_blocks));
+    let acked = testnet.transfer();
+    wait_until("a receipt", || testnet.pay(0, &acked).is_ok());
+    let body = format!(r#"{{"transfers":["{}"],"wait_ms":300}}"#, hex::encode(acked.bytes()));
+    let headers = "Content-Type: application/json\r\n";
+    let call = request(testnet.configs[3].api.listen, "POST /v1/transfers", headers, &body);
+    let (_, answer) = response_on(call);
+    expect_failure("answers-20", r#""status":"pending""#, || {
+        assert!(answer.contains("behind"), "it answers {answer}");
     });
 }
 
