@@ -175,7 +175,8 @@ impl Executor {
     /// it needs a sync: what a crash takes away is made again from the last snapshot.
     fn store(&self, block: &Block, outcome: &Tentative) -> Result<Digest, Error> {
         let buckets = self.shared.ledger.read().sealed_by(block);
-        let sealed = self.shared.late_runs.store_or_keep(&self.shared.store, buckets)?;
+        let sealed =
+            self.shared.late_runs.store_or_keep(&self.shared.store, block.height(), buckets)?;
         let record_bytes = codec::encode(&Record {
             results: *outcome.executed.results(),
             previous: self.shared.last_record.lock().1,

@@ -3,14 +3,14 @@
 //! Senders can aim at one second of deadlines for as long as deadlines may lie ahead, and the first
 //! block after an outage seals many seconds at once. Such a block only notes each bucket's size, and
 //! the keeper writes the runs. Until it has, the buckets answer from memory and no later snapshot begins,
-//! so a restart executes that block again.
+//! so a restart executes that block again. A join counts that block among those to fill in.
 
 use std::collections::BTreeMap;
 use std::iter::Peekable;
 
 use parking_lot::Mutex;
 use tidewater_ledger::{Bucket, Fingerprint, SealedIds};
-use tidewater_protocol::{Position, Timestamp};
+use tidewater_protocol::{Height, Position, Timestamp};
 use tidewater_storage::{Error, Store};
 
 use crate::record::SealedRun;
@@ -22,9 +22,9 @@ const IDS_PER_STEP: usize = 1 << 16;
 
 type Id = (Fingerprint, Position);
 
-/// The sealed buckets whose runs are not wholly staged.
+/// The sealed buckets whose runs are not wholly staged, each with the block that sealed it.
 #[derive(Default)]
-pub(crate) struct LateRuns(Mutex<BTreeMap<Bucket, SealedIds>>);
+pub(crate) struct LateRuns(Mutex<BTreeMap<Bucket, (Height, SealedIds)>>);
 
 /// The run that the keeper is writing.
 pub(crate) struct Writing {
@@ -41,6 +41,7 @@ impl LateRuns {
     pub fn store_or_keep(
         &self,
         store: &Store,
+        sealer: Height,
         buckets: Vec<SealedIds>,
     ) -> Result<Vec<SealedRun>, Error> {
         if buckets.iter().map(|ids| u64::from(ids.count())).sum::<u64>() <= MAX_PROMPT_IDS {
@@ -50,13 +51,18 @@ impl LateRuns {
                 .collect();
         }
         let sealed = buckets.iter().map(SealedRun::late).collect();
-        self.0.lock().extend(buckets.into_iter().map(|ids| (ids.bucket, ids)));
+        self.0.lock().extend(buckets.into_iter().map(|ids| (ids.bucket, (sealer, ids))));
         Ok(sealed)
     }
 
     /// A bucket that is not here has been staged whole, if it was ever here.
     pub fn get(&self, bucket: Bucket) -> Option<SealedIds> {
-        self.0.lock().get(&bucket).cloned()
+        self.0.lock().get(&bucket).map(|(_, ids)| ids.clone())
+    }
+
+    /// The lowest block whose runs are not all staged.
+    pub fn first_sealer(&self) -> Option<Height> {
+        self.0.lock().values().next().map(|&(sealer, _)| sealer)
     }
 
     /// Whether every run that the blocks up to this time have sealed is staged.
@@ -67,7 +73,7 @@ impl LateRuns {
     /// Writes a part of a run, and says whether there was any to write.
     pub fn step(&self, store: &Store, slot: &mut Option<Writing>) -> Result<bool, Error> {
         if slot.is_none() {
-            let oldest = self.0.lock().values().next().cloned();
+            let oldest = self.0.lock().values().next().map(|(_, ids)| ids.clone());
             *slot = oldest.map(Writing::begin);
         }
         let Some(Writing { bucket, from, part, rest }) = slot else { return Ok(false) };

@@ -45,6 +45,9 @@ impl Installing {
             SnapshotWrite::End(description) => {
                 // Publishing syncs the log, so all that was executed by now stays on the disk.
                 let first_absent = shared.executed_height().min(shared.durable_height()).next();
+                // But a run that is still in memory does not, and no start will seal it again.
+                let first_absent =
+                    shared.late_runs.first_sealer().map_or(first_absent, |it| it.min(first_absent));
                 let earlier = Some(shared.unfilled.lock().clone()).filter(|it| !it.is_empty());
                 let unfilled = earlier.map_or(first_absent, |it| it.start)..self.height.next();
                 let trailer = Trailer { description: *description, unfilled };

@@ -14,6 +14,11 @@ use crate::rig::Rig;
 /// The steps that write the peer's oldest snapshot.
 pub fn snapshot_of(peer: &Rig) -> (Height, Vec<Write>) {
     let height = peer.store.snapshots().unwrap()[0];
+    (height, snapshot_at(peer, height))
+}
+
+/// The steps that write one of the peer's snapshots.
+pub fn snapshot_at(peer: &Rig, height: Height) -> Vec<Write> {
     let Some(HistoryReply::Description(end)) = peer.ask(HistoryRequest::Description(height)) else {
         panic!("the peer has it")
     };
@@ -24,7 +29,7 @@ pub fn snapshot_of(peer: &Rig) -> (Height, Vec<Write>) {
         other => panic!("unexpected {other:?}"),
     };
     let pieces = (0..end.manifest.pieces.len() as u32).map(piece);
-    (height, pieces.chain([SnapshotWrite::End(end)]).map(Write::Snapshot).collect())
+    pieces.chain([SnapshotWrite::End(end)]).map(Write::Snapshot).collect()
 }
 
 fn joined_from<'a>(peer: &Rig<'a>, own_height: u64) -> Rig<'a> {

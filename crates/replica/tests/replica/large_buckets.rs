@@ -10,6 +10,7 @@ use tidewater_storage::Options;
 use tidewater_testkit::{START, TestNetwork};
 
 use crate::history::History;
+use crate::joining::snapshot_at;
 use crate::rig::Rig;
 
 const BATCHES: u64 = 53;
@@ -29,11 +30,11 @@ fn history() -> History {
         let serials = number * PER_BATCH..(number + 1) * PER_BATCH;
         network.batch(0, START, &serials.map(|it| transfer(&network, it)).collect::<Vec<_>>())
     };
-    let batches: Vec<Batch> = (0..=BATCHES).map(batch).collect();
-    // The last batch comes too late, and is only work enough for a snapshot to be due.
+    let batches: Vec<Batch> = (0..BATCHES + 2).map(batch).collect();
+    // The last two come too late, and are only work enough for snapshots to be due.
     let (timely, too_late) = batches.split_at(BATCHES as usize);
     let mut blocks = vec![network.block(network.committee.root(), START, timely)];
-    for (seconds, batches) in [(3, too_late), (20, &[]), (21, &[])] {
+    for (seconds, batches) in [(3, &too_late[..1]), (20, &[]), (21, &too_late[1..])] {
         let parent = blocks.last().unwrap().reference();
         blocks.push(network.block(parent, START + Duration::from_secs(seconds), batches));
     }
@@ -79,5 +80,25 @@ fn e10_no_block_writes_a_large_run_and_the_answers_are_true_before_and_after_the
     assert_true_answers(&rig);
     rig.keep();
     assert!(has_run(&rig));
+    assert_true_answers(&rig);
+}
+
+/// The keeper has not come to the run when the validator jumps over the block that sealed it.
+#[test]
+fn e14_a_join_makes_a_late_run_again_that_was_still_unwritten() {
+    let history = history();
+    let open = || Rig::open_with(&history, MemoryDisk::new(0), Options::default());
+    let (mut peer, mut rig) = (open(), open());
+    peer.run_to(LAST.0);
+    rig.run_to(1);
+    assert!(rig.store_block(Height(2)));
+    rig.execute_and_certify(Height(2));
+    assert!(rig.write(snapshot_at(&peer, LAST)));
+
+    let mut rig = rig.after_power_loss(0);
+    assert_eq!(rig.reader().head().height, LAST);
+    assert!((0..20).any(|_| !rig.supply(&peer)));
+    assert_eq!(rig.replica.keeper.take_refill(), Some(0));
+    assert!(has_run(&rig), "it counts as whole without the run");
     assert_true_answers(&rig);
 }
