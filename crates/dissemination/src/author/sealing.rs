@@ -56,7 +56,12 @@ impl Author {
         self.allowance.pass_time(step.now, &limits);
         let is_due = self.seal_at(&limits) <= step.now;
         self.hand_off_excess(step, presence, is_due);
-        let batch = is_due.then(|| self.seal(step, committee, presence))??;
+        // What a hand-off leaves may be due sooner, and what was taken may all have been too late.
+        let mut batch = if is_due { self.seal(step, committee, presence) } else { None };
+        while batch.is_none() && self.seal_at(&limits) <= step.now {
+            batch = self.seal(step, committee, presence);
+        }
+        let batch = batch?;
         self.rate.spend(step.now, &limits, batch.header());
         self.spare.spend(step.now, batch.header());
         self.allowance.saw_batch(&limits, batch.header(), presence.live_validators(step.now));

@@ -272,3 +272,16 @@ fn d18_on_small_machines_parcels_get_about_half_of_each_batch() {
     let helped = cluster.nodes[1].log.len();
     assert!((1_000..2_200).contains(&helped), "{helped}");
 }
+
+/// The cluster checks after every input that nothing is left due.
+#[test]
+fn d3_a_batch_that_becomes_due_by_a_hand_off_is_sealed_in_the_same_step() {
+    let mut cluster = Cluster::with(7, |it| *it = Parameters::for_committee_of(100));
+    cluster.connect_all();
+    for _ in 0..20 {
+        let transfers = cluster.transfers(200, 500);
+        cluster.submit(0, 0, &transfers);
+        cluster.run(ms(50));
+    }
+    assert!(cluster.sent_of("hand-off").count() > 0 && !cluster.batches_by(0).is_empty());
+}
