@@ -9,5 +9,7 @@ Our first version only looked again after a whole interval. Under overload that 
 
 **Test.** `d8_a_checker_that_still_signs_other_batches_is_given_a_little_longer`. The first run now holds, at 39,900 a second in place of 35,600.
 Seeds 1 and 2 of it carry under 30,000 a second, and transfers there still wait 26 s. That is overload itself: see [limits-16](limits-16-overload.md).
+After later, unrelated changes the first seed waited 26.8 s again, so that it held was luck. The burst brings 800,000 transfers more than the hosts carry, which alone take over 20 s.
+`p6_no_transfer_waits_long_without_a_refusal_after_a_burst` is expected to fail.
 
 **Cost.** Liars among the checkers can hold a batch up for 2.25 s in place of 0.75 s, once in a batch lifetime.

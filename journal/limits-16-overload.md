@@ -1,11 +1,29 @@
 # limits-16, limits-17, limits-18, limits-32: what overload and junk still cost
 
-All four are open. Each has a test that is expected to fail.
+limits-16 is mended in part, and the others are open. Each has a test that is expected to fail.
 
 **limits-16.** The stall with `--cores 2` was put down to the simulator's lack of flow control. That was a part of it: retries alone cost each host more than its two cores.
 A simulated host now stops reading simple clients while its API is behind, and the longest gap in that seed fell from 39 to 13 s. The rest is ours, and needs no fault.
 Reading, checking and refusing what clients send has priority over checking peers' batches. At five times what the cores carry, the checkers got 1% of a core, and receipts stopped.
-A validator that is behind even checks signatures before it says so. Next to try: read more slowly from a client that has just been refused, and give the checkers a floor.
+A validator that was behind even checked signatures before it said so. Three rules now leave the CPU to what has been accepted.
+
+- *Backpressure.* A validator refuses about 50,000 transfers a second, and reads clients that are over their share up to 1 s later.
+- *Longer pauses.* After any refusal by the core, the client's transfers are refused unchecked for three times as long as that verdict took, up to 1 s.
+- *No new work while batches are late.* An author refuses clients while over a full batch of its own has had no certificate for 1 s.
+
+| 4 validators on 2 cores, 300,000 offered a second | acked, of 9,000 a run | longest gap of each run |
+|---|--:|--:|
+| before, 4 seeds | 220 | 21 to 81 s |
+| backpressure alone, 4 seeds | 3,400 | 7 to 12 s |
+| the pauses alone, a third as long, 8 seeds | 280 | 25 to 79 s |
+| all three, 32 seeds | 4,500 | 3.5 to 9.7 s |
+
+That is close to P6's limit. With 25,000 refusals a second, one seed of 24 had a gap of 12.9 s. In every seed some transfer also waits 25 s without hearing "busy", and that stays an expected failure.
+We left the checkers' priority alone: [raising it lost](small-machines.md) on real processes. The runs with 100 processes (campaign-1) were not repeated. Their validators refuse far fewer than 50,000 a second, so only the pauses can help there.
+
+The cost: a client that is refused in bulk hears its answers up to 1 s later, and a repeat may hear `busy` or `behind` for that long.
+Tests: `p6_receipts_go_on…`, `a_slow_refusal_is_repeated_unchecked…` and `d2_clients_are_refused_while_over_a_batch_is_late…`. No test shows that the real API obeys the wait.
+The simulator's hosts model it as they do a busy API: a simple client's request is lost, and the SDK's is read later. A reviewer found that model of a busy API fair, since a real socket fills too.
 
 **limits-17.** In a glut, clients that repeat after 1.5 s have a transfer sealed by several authors: 82% of the caps go to distinct transfers with seven validators, where 90% must.
 We did not build the remedy, which is to skip a transfer that is in a peer's batch. It must count only certified batches, or a liar could keep any transfer out by naming it.

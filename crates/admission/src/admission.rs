@@ -11,6 +11,7 @@ use tidewater_replica::Screening;
 use tidewater_rpc::{Answer, Reason, Refusal};
 use tidewater_validator::{self as validator, ClientId};
 
+use crate::backpressure::Backpressure;
 use crate::held::{Doubt, Held};
 use crate::job::{Clue, Finding, Sound};
 use crate::queue::{Origin, Queue, Submission};
@@ -31,24 +32,28 @@ const MAX_LOOKED_UP_AGAIN: usize = 1_024;
 const RETRY_WHEN_BUSY: Duration = Duration::from_millis(250);
 const RETRY_WHEN_BEHIND: Duration = Duration::from_secs(1);
 const RETRY_WHEN_DISK_FULL: Duration = Duration::from_secs(5);
+/// A transfer that is refused after its check has cost as much as this many that are refused before.
+const REFUSALS_PER_CHECK: usize = 4;
 /// A busy validator has a queue that lasts far longer than this, so the wait delays nobody.
 const GATHERING_WHEN_BUSY: Duration = Duration::from_millis(25);
 /// Signatures are much cheaper to check together, but a bad one slows the check of all that are
 /// with it. So for this long after a forgery clients are kept apart, and a forger slows only itself.
 const KEPT_APART_FOR: Duration = Duration::from_secs(10);
 
-/// The memory that admission may use.
+/// The memory and the time that admission may use.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// Of transfers that the validator has not yet given its verdict on.
     pub queue_bytes: usize,
     /// How many transfers may wait for their receipts.
     pub waiting_transfers: usize,
+    /// How many transfers it refuses in a second for lack of capacity, before it reads more slowly.
+    pub refusals_per_s: f64,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { queue_bytes: 32 << 20, waiting_transfers: 600_000 }
+        Self { queue_bytes: 32 << 20, waiting_transfers: 600_000, refusals_per_s: 50_000.0 }
     }
 }
 
@@ -58,6 +63,7 @@ pub struct Admission<C> {
     queue: Queue<C>,
     spare_room: SpareRoom,
     triage: Triage,
+    backpressure: Backpressure,
     waiters: Waiters<C>,
     held: Held<C>,
     /// By ticket, what the validator has yet to give its verdict on. Never iterated.
@@ -75,6 +81,7 @@ impl<C: Clone> Admission<C> {
             queue: Queue::new(limits.queue_bytes),
             spare_room: SpareRoom::new(parameters),
             triage: Triage::default(),
+            backpressure: Backpressure::new(limits.refusals_per_s),
             waiters: Waiters::new(limits.waiting_transfers),
             held: Held::new(),
             submitted: HashMap::new(),
@@ -98,6 +105,12 @@ impl<C: Clone> Admission<C> {
         !self.held.is_empty()
     }
 
+    /// How long the client's next request is to stay unread, because so many of its transfers have
+    /// just been refused.
+    pub fn backpressure(&self, now: Timestamp, client: ClientId) -> Duration {
+        self.backpressure.wait_of(now, client)
+    }
+
     /// A client has sent transfers, which are given here each with its id. If they are
     /// `sheddable`, those for which there is no room to spare are refused at once.
     pub fn submit(
@@ -118,7 +131,7 @@ impl<C: Clone> Admission<C> {
         self.spare_room.fill(now, transfers.iter().map(size_bytes));
         let turned_away = self.queue.join(now, client, &connection, transfers);
         if !turned_away.is_empty() {
-            self.turn_away(now, &turned_away, &connection, RETRY_WHEN_BUSY);
+            self.turn_away(now, client, &turned_away, &connection, Refusal::busy(RETRY_WHEN_BUSY));
         }
         self.call_worker(now);
     }
@@ -258,9 +271,13 @@ impl<C: Clone> Admission<C> {
                 Err(refusal) => self.withdraw(id, ticket, explain(refusal)),
             }
         }
-        if let Some(Err(validator::Refusal::Busy { retry_after })) = verdicts.last() {
-            self.queue.pause(now, origin.client, *retry_after);
-            self.triage.on_no_room(now);
+        let refused = verdicts.len() - accepted.len();
+        self.backpressure.charge(now, origin.client, REFUSALS_PER_CHECK * refused);
+        if let Some(&Err(refusal)) = verdicts.last() {
+            self.queue.pause(now, &origin, explain(refusal));
+            if matches!(refusal, validator::Refusal::Busy { .. }) {
+                self.triage.on_no_room(now);
+            }
         }
         self.actions.push(Action::Accepted(origin.connection, accepted));
     }
@@ -297,6 +314,7 @@ impl<C: Clone> Admission<C> {
     /// Looks for the receipts of some that remain: not every block's signatures come unasked.
     pub fn sweep(&mut self, now: Timestamp, is_closed: impl Fn(&C) -> bool) {
         self.give_up_held_since(now - LONGEST_HOLD);
+        self.backpressure.sweep(now);
         for (id, waiter) in self.waiters.sweep(now - WAIT_PAST_DEADLINE, is_closed) {
             if waiter.is_repeat {
                 self.refuse(id, &waiter.connection, Refusal::behind(RETRY_WHEN_BEHIND));
@@ -337,11 +355,13 @@ impl<C: Clone> Admission<C> {
             // The validator has no need of rest: it is only this transfer that comes too late.
             for (late, _) in transfers.extract_if(.., |(id, _)| id.deadline() < earliest) {
                 self.refuse(late, &origin.connection, Refusal::busy(Duration::ZERO));
+                self.backpressure.charge(now, origin.client, 1);
             }
         }
         let pause = self.queue.pause_of(now, origin.client);
-        match pause.or_else(|| self.queue.is_stale(now, origin).then_some(RETRY_WHEN_BUSY)) {
-            Some(wait) => self.turn_away(now, transfers, &origin.connection, wait),
+        let busy = Refusal::busy(RETRY_WHEN_BUSY);
+        match pause.or_else(|| self.queue.is_stale(now, origin).then_some(busy)) {
+            Some(it) => self.turn_away(now, origin.client, transfers, &origin.connection, it),
             None if !transfers.is_empty() => return Some(submission),
             None => {}
         }
@@ -386,13 +406,17 @@ impl<C: Clone> Admission<C> {
     fn turn_away(
         &mut self,
         now: Timestamp,
+        client: ClientId,
         transfers: &[(TransferId, Transfer)],
         connection: &C,
-        retry_after: Duration,
+        refusal: Refusal,
     ) {
-        self.triage.on_no_room(now);
+        if refusal.reason == Reason::Busy {
+            self.triage.on_no_room(now);
+        }
+        self.backpressure.charge(now, client, transfers.len());
         for (id, _) in transfers {
-            self.refuse(*id, connection, Refusal::busy(retry_after));
+            self.refuse(*id, connection, refusal);
         }
     }
 
@@ -439,6 +463,30 @@ mod tests {
         let behind = Answer::refused(transfer.id(), Refusal::behind(RETRY_WHEN_BEHIND));
         assert!(matches!(admission.actions.last(), Some(Action::Answer((), it)) if *it == behind));
         assert_eq!(admission.waiting(), 0);
+    }
+
+    #[test]
+    fn a_slow_refusal_is_repeated_unchecked_for_a_while_and_its_client_is_read_more_slowly() {
+        let (network, client) = (TestNetwork::new(1), ClientId(1));
+        let limits = Limits { refusals_per_s: 10.0, ..Limits::default() };
+        let mut admission =
+            Admission::new(ValidatorIndex(0), network.committee.parameters(), limits);
+        let transfer = network.transfer(0, 1, 5);
+        let check_at = |admission: &mut Admission<()>, now| {
+            admission.submit(now, client, (), vec![(transfer.id(), transfer.clone())], false);
+            admission.next_check(now).submissions.pop()
+        };
+        let at = |ms| START + Duration::from_millis(ms);
+        let origin = check_at(&mut admission, START).unwrap().origin;
+        admission.submitted.insert(0, (origin, vec![transfer.id()]));
+        admission.on_verdicts(at(200), 0, &[Err(validator::Refusal::Behind)]);
+        assert!(!admission.backpressure(at(200), client).is_zero());
+        assert!(admission.backpressure(at(200), ClientId(2)).is_zero());
+
+        assert!(check_at(&mut admission, at(700)).is_none());
+        let behind = Answer::refused(transfer.id(), Refusal::behind(RETRY_WHEN_BEHIND));
+        assert!(matches!(admission.actions.last(), Some(Action::Answer((), it)) if *it == behind));
+        assert!(check_at(&mut admission, at(800)).is_some());
     }
 
     #[test]

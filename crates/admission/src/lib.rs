@@ -15,6 +15,7 @@
 
 mod action;
 mod admission;
+mod backpressure;
 mod held;
 mod job;
 mod queue;

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use tidewater_protocol::{Timestamp, Transfer, TransferId};
+use tidewater_rpc::{Reason, Refusal};
 use tidewater_validator::ClientId;
 
 use crate::Turns;
@@ -19,7 +20,10 @@ const NEVER_STALE_BYTES: usize = 256 << 10;
 /// About a quarter of a group.
 const SHORT_BYTES: usize = 64 << 10;
 /// Short enough that the core's queue, which is full when a pause begins, cannot run dry.
-const LONGEST_PAUSE: Duration = Duration::from_millis(50);
+const USUAL_PAUSE: Duration = Duration::from_millis(50);
+/// A verdict that was slow to come shows that CPU is short. The pause is then this many times as long.
+const TIMES_THE_VERDICTS_DELAY: u32 = 3;
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 /// Some transfers of one request.
 pub(crate) struct Submission<C> {
@@ -84,7 +88,7 @@ pub(crate) struct Queue<C> {
     waiting: Turns<ClientId, Submission<C>>,
     /// Only clients that have something waiting are listed.
     waiting_bytes: HashMap<ClientId, usize>,
-    paused_until: HashMap<ClientId, Timestamp>,
+    paused_until: HashMap<ClientId, (Timestamp, Refusal)>,
     is_worker_called: bool,
 }
 
@@ -172,16 +176,22 @@ impl<C: Clone> Queue<C> {
             && self.waiting_bytes.get(&origin.client) > Some(&NEVER_STALE_BYTES)
     }
 
-    /// The validator has no room for this client. Until it may have, checking the client's
+    /// The validator has refused this client. Until that may have changed, checking the client's
     /// signatures would only take CPU from the transfers that were admitted.
-    pub fn pause(&mut self, now: Timestamp, client: ClientId, duration: Duration) {
-        self.paused_until.retain(|_, until| *until > now);
-        self.paused_until.insert(client, now + duration.min(LONGEST_PAUSE));
+    pub fn pause(&mut self, now: Timestamp, origin: &Origin<C>, refusal: Refusal) {
+        let took = now.since(origin.arrived_at);
+        let mut pause = (TIMES_THE_VERDICTS_DELAY * took).min(LONGEST_PAUSE);
+        if refusal.reason == Reason::Busy {
+            pause = pause.max(refusal.retry_after.min(USUAL_PAUSE));
+        }
+        self.paused_until.retain(|_, (until, _)| *until > now);
+        self.paused_until.insert(origin.client, (now + pause, refusal));
     }
 
-    /// How much longer the client is paused, if it is.
-    pub fn pause_of(&self, now: Timestamp, client: ClientId) -> Option<Duration> {
-        self.paused_until.get(&client).filter(|until| **until > now).map(|until| until.since(now))
+    /// What the client is told, if it is paused.
+    pub fn pause_of(&self, now: Timestamp, client: ClientId) -> Option<Refusal> {
+        let &(until, refusal) = self.paused_until.get(&client).filter(|it| it.0 > now)?;
+        Some(if refusal.reason == Reason::Busy { Refusal::busy(until.since(now)) } else { refusal })
     }
 }
 

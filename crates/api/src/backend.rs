@@ -1,6 +1,7 @@
 //! What the API needs of a validator.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use tidewater_protocol::{
@@ -60,6 +61,10 @@ pub trait Backend: Send + Sync + 'static {
     /// Each must get exactly one [`Answers::send`], now or later, even if it
     /// is a repeat of another.
     fn submit(&self, client: ClientId, transfers: Vec<Transfer>, answers: Answers);
+
+    /// How long the client's next submission is to stay unread, because so many of its transfers
+    /// have just been refused for lack of capacity.
+    fn backpressure(&self, client: ClientId) -> Duration;
 
     /// What became of a transfer.
     async fn transfer(&self, caller: &Caller, id: TransferId) -> Result<Lookup, Unavailable>;

@@ -51,6 +51,11 @@ impl Service {
         Session::new(self.backend.clone(), self.call.clone(), waits_for_receipts)
     }
 
+    /// Resolves once the backend wants this client's next submission.
+    pub async fn backpressure(&self) {
+        crate::access::wait(self.backend.backpressure(self.call.client())).await;
+    }
+
     pub fn genesis(&self) -> Result<&Genesis, CallError> {
         let genesis = self.backend.genesis();
         self.call.pay_for_reads(1 + genesis.validators.len() / LOG_RECORDS_PER_READ)?;

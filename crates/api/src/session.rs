@@ -12,7 +12,7 @@ use tidewater_protocol::{Transfer, TransferId};
 use tidewater_rpc::{Answer, MAX_TRANSFERS_PER_REQUEST, Reason, Refusal, Subject};
 use tokio::sync::mpsc;
 
-use crate::access::Call;
+use crate::access::{Call, wait};
 use crate::copies::Copies;
 use crate::error::CallError;
 use crate::{Backend, Caller};
@@ -150,8 +150,12 @@ impl Session {
 
     /// Resolves once the client has paid for what was refused, so that its next request may be read.
     pub fn overhead_paid(&self) -> impl Future<Output = ()> + use<> {
-        let call = self.call.clone();
-        async move { call.overhead_paid().await }
+        let (call, backpressure) =
+            (self.call.clone(), self.backend.backpressure(self.call.client()));
+        async move {
+            wait(backpressure).await;
+            call.overhead_paid().await;
+        }
     }
 
     /// Waits for one answer and takes those that are ready with it, so that messages grow with the

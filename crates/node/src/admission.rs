@@ -4,7 +4,7 @@
 //! ledger is read or a client is answered.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_admission::{Action, Admission, LookUp, SWEEP_INTERVAL};
@@ -56,6 +56,11 @@ impl AdmissionDriver {
     /// How many submitted transfers wait for their receipts.
     pub(crate) fn waiting(&self) -> usize {
         self.machine.lock().waiting()
+    }
+
+    /// How long the client's next submission is to stay unread.
+    pub(crate) fn backpressure(&self, client: ClientId) -> Duration {
+        self.machine.lock().backpressure(self.clock.now(), client)
     }
 
     /// Queues transfers for their check.

@@ -61,6 +61,10 @@ impl Backend for NodeBackend {
         self.0.admission.submit(tidewater_validator::ClientId(client.0), transfers, answers);
     }
 
+    fn backpressure(&self, client: ClientId) -> Duration {
+        self.0.admission.backpressure(tidewater_validator::ClientId(client.0))
+    }
+
     async fn transfer(&self, caller: &Caller, id: TransferId) -> Result<Lookup, Unavailable> {
         let look_up =
             async || Ok(once_signed(|| self.look_up(caller, id)).await?.unwrap_or(Lookup::Behind));

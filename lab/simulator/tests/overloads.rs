@@ -13,12 +13,26 @@ fn assert_sound(run: &Run) {
     assert!(run.violations.is_empty(), "{:?}", run.violations);
 }
 
-/// Refusing takes the cores from the threads that check batches, which have the lowest priority.
+/// Refusing must not take the cores from the threads that check batches, which have the lowest priority.
 #[test]
 fn p6_receipts_go_on_while_clients_offer_several_times_what_the_cores_can_carry() {
     let mut scenario = Scenario::calm(4, 0).shrunk(SHRINKAGE).on_hosts(2);
     (scenario.workload.rate_per_s, scenario.workload.seconds) = (300.0, 30.0);
-    expect_failure("limits-16", "no new receipt", || assert_sound(&simulate(&scenario, None)));
+    let run = simulate(&scenario, None);
+    let is_one_transfers_wait =
+        |violation| format!("{violation:?}").contains("on a stable network");
+    assert!(run.violations.iter().all(is_one_transfers_wait), "{:?}", run.violations);
+    expect_failure("limits-16", "on a stable network", || assert_sound(&run));
+}
+
+/// The burst leaves a backlog in the SDKs, which nobody has called busy.
+#[test]
+fn p6_no_transfer_waits_long_without_a_refusal_after_a_burst() {
+    let mut scenario = Scenario::at_target(7, 1, 256).on_hosts(1);
+    (scenario.workload.rate_per_s, scenario.workload.seconds) = (20_000.0, 35.0);
+    scenario.workload.bursts = vec!["8:10:9".parse().unwrap()];
+    let run = simulate(&scenario, None);
+    expect_failure("batches-4", "on a stable network", || assert_sound(&run));
 }
 
 /// Seven validators with the caps of a hundred, each offered twelve times its cap as in `glut`.

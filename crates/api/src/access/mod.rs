@@ -264,7 +264,7 @@ impl Call {
 }
 
 /// Even a sleep of no time lasts until the timer's next tick.
-async fn wait(debt: Duration) {
+pub(crate) async fn wait(debt: Duration) {
     if !debt.is_zero() {
         tokio::time::sleep(debt).await;
     }

@@ -58,6 +58,7 @@ pub(super) async fn submit(
     Extension(service): Extension<Service>,
     body: Body,
 ) -> Result<Json<Answers>, CallError> {
+    service.backpressure().await;
     let (transfers, wait_ms) = read(&receive(body).await?)?;
     let mut session = service.session(wait_ms > 0);
     let mut sheet = AnswerSheet::new(&transfers);

@@ -39,6 +39,9 @@ use crate::{Admission, ClientId, Usage};
 /// for a batch, is refused more (D2).
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
+/// A batch that has no certificate after this long is late (D2).
+const CERTIFIED_WITHIN: Duration = Duration::from_secs(1);
+
 /// The wait that the queue's length is set for under overload.
 const USUAL_WAIT: Duration = Duration::from_millis(200);
 
@@ -124,7 +127,8 @@ impl Author {
     ) -> Vec<Admission> {
         let source = Some(client);
         let wait = self.local.wait_of(source, step.now);
-        let is_backed_up = wait > step.limits.scaled(LONGEST_WAIT) + step.limits.batch_interval;
+        let is_backed_up = wait > step.limits.scaled(LONGEST_WAIT) + step.limits.batch_interval
+            || self.are_peers_overloaded(step);
         // The client is to come back before what it has queued runs out. But only a batch makes
         // room, and each refused try costs the check of its signatures.
         let retry_after = (wait / 3).max(step.limits.batch_interval / 2);
@@ -148,6 +152,13 @@ impl Author {
         let was_refused = admissions.iter().any(|&answer| answer != Admission::Accepted);
         self.recent_use.note(step.now, client, accepted_bytes, was_refused);
         admissions
+    }
+
+    /// Whether more than a full batch of ours is late for its certificate (D2). To check more clients'
+    /// transfers would take the CPU from the checks of batches, which have a lower priority.
+    fn are_peers_overloaded(&self, step: &Step) -> bool {
+        let sealed_before = step.now - step.limits.scaled(CERTIFIED_WITHIN);
+        self.batches.uncertified_bytes_before(sealed_before) > step.limits.max_batch_bytes
     }
 
     /// Takes on the checking of a parcel, but only out of spare capacity: its

@@ -153,6 +153,12 @@ impl OwnBatches {
         recent.map(|(_, it)| u64::from(self.batches[it].batch.header().size_bytes)).sum()
     }
 
+    /// The size of those that were sealed before `time` and still have no certificate.
+    pub fn uncertified_bytes_before(&self, time: Timestamp) -> u64 {
+        let late = self.uncertified.range(..time);
+        late.map(|(_, it)| u64::from(self.batches[it].batch.header().size_bytes)).sum()
+    }
+
     pub fn uncertified(&self) -> Vec<BatchDigest> {
         self.uncertified.values().copied().collect()
     }

@@ -219,3 +219,19 @@ fn d2_under_overload_clients_get_equal_shares_however_much_they_offer() {
     assert!(greediest + greedy > 26_000, "{taken:?}");
     assert!(greediest.max(greedy) < greediest.min(greedy) * 3 / 2, "{taken:?}");
 }
+
+#[test]
+fn d2_clients_are_refused_while_over_a_batch_is_late_for_its_certificate() {
+    let mut cluster = Cluster::with(4, |it| it.max_batch_bytes = 16 << 10);
+    cluster.lose(|_| true);
+    let transfers = cluster.transfers(100, 500);
+    assert!(cluster.submit(0, 0, &transfers).iter().all(|it| *it == Admission::Accepted));
+    cluster.wait(ms(1_200));
+    assert_eq!(cluster.status(0).queued_bytes, 0);
+    let another = cluster.transfers(1, 500);
+    assert!(matches!(cluster.submit(0, 1, &another)[..], [Admission::Busy { .. }]));
+
+    cluster.heal();
+    cluster.run(ms(2_000));
+    assert_eq!(cluster.submit(0, 1, &another), [Admission::Accepted]);
+}

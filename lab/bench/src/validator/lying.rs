@@ -1,6 +1,7 @@
 //! A client API that lies, while the plot says so.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_adversary::ClientLies;
@@ -68,6 +69,10 @@ impl Backend for LyingBackend {
             }
         }
         self.honest.submit(client, transfers, answers);
+    }
+
+    fn backpressure(&self, client: ClientId) -> Duration {
+        self.honest.backpressure(client)
     }
 
     async fn transfer(&self, caller: &Caller, id: TransferId) -> Result<Lookup, Unavailable> {

@@ -1,5 +1,7 @@
 //! Where a process meets its clients: the node's own admission control, and the liar's answers.
 
+use std::time::Duration;
+
 use tidewater_admission::{Action, Admission, Checked, SWEEP_INTERVAL};
 use tidewater_adversary::{ClientLies, Kit, Plot};
 use tidewater_protocol::{Block, CertifiedResults, Committee, Epoch, Receipt, Timestamp};
@@ -19,7 +21,9 @@ pub struct Door {
 impl Door {
     pub(super) fn new(host: HostId, kit: &Kit, plot: Plot, world: &Surroundings<'_>) -> Self {
         let (me, parameters) = (kit.signer.index(), kit.committee.parameters());
-        let admission = Admission::new(me, parameters, world.scenario.admission);
+        let mut limits = world.scenario.admission;
+        limits.refusals_per_s /= world.scenario.weight();
+        let admission = Admission::new(me, parameters, limits);
         Self { host, lies: ClientLies::new(kit.clone(), plot), admission, swept_at: Timestamp(0) }
     }
 
@@ -29,6 +33,11 @@ impl Door {
             self.admission.leave_committee();
         }
         self.lies.enter_epoch(kit.clone());
+    }
+
+    /// How long this request stays unread.
+    pub(super) fn backpressure(&self, now: Timestamp, request: &Request) -> Duration {
+        self.admission.backpressure(now, request.client)
     }
 
     pub(super) fn submit(

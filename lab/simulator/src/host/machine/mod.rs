@@ -25,7 +25,7 @@ use self::pools::{Pools, Work};
 use self::stages::Stages;
 use self::thread::Thread;
 use self::traffic::Traffic;
-use crate::event::{HostId, Task};
+use crate::event::{HostId, Request, Task};
 use crate::surroundings::{Frame, Surroundings};
 
 /// The least time between two syncs of the log, for each member of a committee of ten or more.
@@ -93,7 +93,6 @@ impl Machine {
             Task::Receive(frame) => return self.traffic.enter_tunnel(frame, &mut self.cpu),
             Task::Run(_, job) => return self.pools.push(Work::Job(job)),
             Task::CallWorker => return self.pools.push(Work::Admission),
-            Task::Request(_) if self.is_holding_clients_back(world) => return,
             Task::Request(ref request) => {
                 if request.caller.home != self.id.validator {
                     // Its receipt goes back, and is about as large.
@@ -112,10 +111,22 @@ impl Machine {
         self.spend(thread, cost_us, task);
     }
 
-    /// Flow control, for the simple clients: a request that finds no room never leaves its sender,
-    /// which takes that for silence. The SDK has windows of its own.
-    fn is_holding_clients_back(&self, world: &Surroundings<'_>) -> bool {
-        !world.scenario.uses_sdk && self.cpu.backlog_us(Thread::Api.index()) > MOST_UNREAD_US
+    /// Flow control, while the API is behind or admission wants this client to `wait`. A simple
+    /// client's request then never leaves it, and it takes that for silence. The SDK has windows of
+    /// its own, so its request is read later.
+    pub fn take_request(
+        &mut self,
+        request: Box<Request>,
+        wait: Duration,
+        world: &mut Surroundings<'_>,
+    ) {
+        let is_behind = self.cpu.backlog_us(Thread::Api.index()) > MOST_UNREAD_US;
+        let (task, uses_sdk) = (Task::Request(request), world.scenario.uses_sdk);
+        if wait.is_zero() && (uses_sdk || !is_behind) {
+            self.queue(task, world);
+        } else if uses_sdk {
+            world.assign(world.now() + wait, self.id, task);
+        }
     }
 
     /// After [`Task::CallWorker`]: the same thread spends this time, and then `task` is due.
