@@ -8,10 +8,10 @@ Two more breaches were closed on a likely cause, and one long gap was never look
 | what happened | tried again at 08092e8, on real processes |
 |---|---|
 | `liars-100-relayed`: 38 s without a receipt, with 100 validators and their relays on one machine | No: it needs a whole machine. |
-| `flood-16-validators`: 17.5 s, with a fifth of a core for each validator | Not yet. |
+| `flood-16-validators`: 17.5 s, with a fifth of a core for each validator | Once, with the same fault and load on three shared CPUs, or 0.18 of a core each. All was acked, and the longest gap was 0.6 s. |
 | `after-starvation-25-validators`: 34 s, and 12 s in its one rerun | No: we had no room for 25 processes. |
-| 10.5 s to replace three leaders that died just after a freeze | Three seeds, with 10 validators on three shared CPUs at 400 a second. The longest gap was 1.3 s. |
+| 10.5 s to replace three leaders that died just after a freeze | Five seeds, with 10 validators on three shared CPUs at 400 a second. The longest gap was 1.3 s. |
 | One transfer waited 16 s after a third of 100 validators came back | No: it needs many hosts. |
-| With twins among seven validators, receipts stopped for 8 s | Three seeds, with two pairs of twins, on the same CPUs. The longest gap was 1.2 s. |
+| With twins among seven validators, receipts stopped for 8 s | Five seeds, with two pairs of twins, on the same CPUs. The longest gap was 1.2 s. |
 
 Those are all the runs that we made. So few passes do not rule out what was seen once in four runs.
