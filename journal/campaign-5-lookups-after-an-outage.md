@@ -9,5 +9,7 @@ Over 20,000 overdue transfers were each looked up twice a second, and the valida
 
 **A wrong turn.** The checker then ran out of open files, so we let it make only 4,096 lookups at once, and it passed. That is a lighter load, and proves nothing about this bug.
 The run has its first load again. The checker now only keeps 500 of its files from being used for connections.
+At 967e716 it then failed again, with 20.7 s. A validator's own log shows 15 s from its start until it was ready, and four rounds lost. Every other promise held.
 
-**Test.** None in this repository. The simulator's test of limits-16 is the nearest.
+**Test.** None in this repository. We gave the simulator the same fault, on one core that was 4 to 40 times slower. It broke P6 only on hosts that were overloaded, or nearly so,
+without the fault too. Such a test would not fail for this bug's own reason. That of limits-16 is the nearest.
