@@ -8,7 +8,7 @@
 The cap is kept by dates, so that all ban alike, and by arrival, since a liar can date its batches out of order.
 
 **Tests.** `greed::d6_small_machines_sign_no_more…` and `greed::d6_nor_does_a_liar…`. In the simulated run the median is now 2.2 s, and `flood-within-cap`, which broke P6 there, holds.
-That attack now reads its count from the parameters: it would otherwise be banned, and prove nothing. A reviewer agreed: at the default intervals it sends what it did.
+That attack now reads its count from the parameters: it would otherwise be banned, and prove nothing. A second reader agreed: at the default intervals it sends what it did.
 `replay` on the same hosts went from 5,400 to 6,500 a second, and still breaks P6: see [limits-18](limits-16-overload.md).
 
 **Cost.** A rule between validators has changed. Nothing changes at the default intervals.

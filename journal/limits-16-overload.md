@@ -23,7 +23,7 @@ We left the checkers' priority alone: [raising it lost](small-machines.md) on re
 
 The cost: a client that is refused in bulk hears its answers up to 1 s later, and a repeat may hear `busy` or `behind` for that long.
 Tests: `p6_receipts_go_on…`, `a_slow_refusal_is_repeated_unchecked…` and `d2_clients_are_refused_while_over_a_batch_is_late…`. No test shows that the real API obeys the wait.
-The simulator's hosts model it as they do a busy API: a simple client's request is lost, and the SDK's is read later. A reviewer found that model of a busy API fair, since a real socket fills too.
+The simulator's hosts model it as they do a busy API: a simple client's request is lost, and the SDK's is read later. A second reader found that model of a busy API fair, since a real socket fills too.
 
 **limits-17.** In a glut, clients that repeat after 1.5 s have a transfer sealed by several authors: 82% of the caps go to distinct transfers with seven validators, where 90% must.
 We did not build the remedy, which is to skip a transfer that is in a peer's batch. It must count only certified batches, or a liar could keep any transfer out by naming it.
