@@ -16,6 +16,6 @@ In all three forms of the first proof, the next answer now comes at once, as in 
 **Cost.** An address that opens over 260 connections at once loses the rest, where they used to queue. Very many addresses together can exceed the shared rate, because its debt is forgiven.
 
 **What is left.** A stranger can still delay a client with a token at its own address by opening connections, since nobody is known before the handshake.
-Eight addresses can still use up the strangers' calls.
+Eight addresses can still use up the strangers' calls. Those are [ports-17 and ports-16](ports-16-strangers-share.md).
 
 **Rejected.** A fair lock for those who wait. A call whose client stops reading is not polled, and would keep its turn for ever.

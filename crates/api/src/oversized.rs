@@ -16,6 +16,8 @@ use crate::error::CallError;
 
 pub(crate) const MAX_URL_BYTES: usize = 8 << 10;
 pub(crate) const MAX_HEADER_BYTES: usize = 16 << 10;
+/// As many as the HTTP/1 library takes. Each needs 100 bytes of memory, however short it is.
+const MAX_HEADERS: usize = 100;
 /// The most that is read of a request before its body.
 pub(crate) const MAX_READ_BYTES: usize = 64 << 10;
 
@@ -24,7 +26,7 @@ pub(crate) fn check(head: &Parts) -> Result<(), CallError> {
     let headers = head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
     if url_bytes > MAX_URL_BYTES {
         Err(CallError::UrlTooLong)
-    } else if headers.sum::<usize>() > MAX_HEADER_BYTES {
+    } else if head.headers.len() > MAX_HEADERS || headers.sum::<usize>() > MAX_HEADER_BYTES {
         Err(CallError::HeadersTooLarge)
     } else {
         Ok(())

@@ -63,10 +63,11 @@ impl Door {
         call.overhead_paid().await;
         call.charge_overhead(1.0);
         head.extensions.insert(Service::new(self.backend.clone(), call.clone()));
-        let body = paced(body, call.clone(), grpc::is_routed_here(head.uri.path()));
+        let is_grpc = grpc::is_routed_here(head.uri.path());
+        let body = paced(body, call.clone(), is_grpc);
         let request = Request::from_parts(head, body);
         let Ok(response) = self.routes.clone().oneshot(request).await;
-        response.map(|body| counted(body, call))
+        response.map(|body| counted(body, call, is_grpc))
     }
 }
 
@@ -77,13 +78,18 @@ fn is_grpc(head: &Parts) -> bool {
 
 /// Keeps the call open until its last byte has left our buffers, and breaks it off if its client
 /// has left too much untaken.
-fn counted(body: Body, call: Arc<Call>) -> Body {
-    let count = move |frame: Frame<Bytes>| {
+fn counted(body: Body, call: Arc<Call>, is_grpc: bool) -> Body {
+    // gRPC's encoder keeps its buffer for as long as the stream lasts, at the largest size so far.
+    let mut encoder = call.hold_nothing();
+    let mut count = move |frame: Frame<Bytes>| {
         let bytes = match frame.into_data() {
             Ok(bytes) => bytes,
             Err(trailers) => return Ok(trailers),
         };
+        encoder.grow_to(if is_grpc { bytes.len() } else { 0 }).map_err(axum::Error::new)?;
         let holding = call.hold(bytes.len() + PIECE_BYTES).map_err(axum::Error::new)?;
+        // A copy, because the buffer that it was written into can be twice as large.
+        let bytes = Box::from(&bytes[..]);
         let unsent = Unsent { bytes, _holding: holding, _call: call.clone() };
         Ok(Frame::data(Bytes::from_owner(unsent)))
     };
@@ -96,7 +102,7 @@ fn counted(body: Body, call: Arc<Call>) -> Body {
 }
 
 struct Unsent {
-    bytes: Bytes,
+    bytes: Box<[u8]>,
     _holding: Holding,
     _call: Arc<Call>,
 }
@@ -120,7 +126,7 @@ mod tests {
             Gate::new(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
         let answer_to = |host: u8| {
             let call = gate.stranger(([10, 0, 0, host], 1).into()).begin_call().unwrap();
-            let mut pieces = counted(Body::from(vec![0; 5 << 20]), call).into_data_stream();
+            let mut pieces = counted(Body::from(vec![0; 5 << 20]), call, false).into_data_stream();
             pieces.next().now_or_never().flatten().unwrap().ok()
         };
         let untaken: Vec<_> = (0..16).filter_map(|_| answer_to(1)).collect();
@@ -128,5 +134,18 @@ mod tests {
         assert!(answer_to(2).is_some(), "another address has room of its own");
         drop(untaken);
         assert!(answer_to(1).is_some());
+    }
+
+    #[test]
+    fn an_idle_grpc_stream_counts_the_buffer_of_its_largest_page() {
+        let gate =
+            Gate::new(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
+        let call = gate.stranger(([10, 0, 0, 1], 1).into()).begin_call().unwrap();
+        let has_all_its_room = || call.hold(Limits::STRANGER.held_bytes()).is_ok();
+        let mut pages = counted(Body::from(vec![0; 1 << 20]), call.clone(), true);
+        drop(http_body_util::BodyExt::frame(&mut pages).now_or_never());
+        assert!(!has_all_its_room());
+        drop(pages);
+        assert!(has_all_its_room());
     }
 }

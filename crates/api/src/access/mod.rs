@@ -225,9 +225,10 @@ impl Call {
         self.account.pay_for_reads(count)
     }
 
-    /// Corrects a price that was paid in advance, once the answer's size is known.
+    /// Corrects a price that was paid in advance, once the answer's size is known. Only the client's
+    /// own quota pays more than that, so that a dear page cannot put all strangers in debt.
     pub fn settle_reads(&self, paid: usize, due: usize) {
-        for quota in &mut self.account.quotas() {
+        for (quota, due) in self.account.quotas().iter_mut().zip([due, due.min(paid)]) {
             quota.reads.give_back(paid);
             quota.reads.take(due);
         }
@@ -278,6 +279,9 @@ impl Drop for Call {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+    use tidewater_testkit::expect_failure;
+
     use super::*;
     use crate::Credential;
 
@@ -349,6 +353,36 @@ mod tests {
             outcome = read => assert_eq!(outcome, Ok(Ok(()))),
         }
         drop(hanging);
+    }
+
+    #[test]
+    fn a_page_that_costs_more_than_was_paid_puts_no_other_stranger_in_debt() {
+        let gate = gate();
+        let [greedy, modest] = [1, 2].map(|host| stranger(&gate, host, 1).begin_call().unwrap());
+        greedy.pay_for_reads(1).unwrap();
+        greedy.settle_reads(1, 1_024);
+        assert!(greedy.pay_for_reads(1).is_err());
+        assert!(modest.pay_for_reads(1).is_ok());
+    }
+
+    #[test]
+    fn eight_addresses_with_all_their_calls_open_leave_room_for_a_ninth() {
+        let gate = gate();
+        let hosts = (0..8).cycle().take(8 * LIMITS.calls as usize);
+        let _calls: Vec<_> = hosts.map(|host| stranger(&gate, host, 1).begin_call()).collect();
+        expect_failure("ports-16", "shut out", || {
+            assert!(stranger(&gate, 8, 1).begin_call().is_ok(), "the ninth is shut out");
+        });
+    }
+
+    #[tokio::test]
+    async fn a_strangers_connections_leave_a_credential_at_its_address_a_way_in() {
+        let gate = gate();
+        while stranger(&gate, 1, 1).pay_for_connection().now_or_never() != Some(false) {}
+        let turn = stranger(&gate, 1, 2).pay_for_connection().now_or_never();
+        expect_failure("ports-17", "before it can show", || {
+            assert_eq!(turn, Some(true), "it is closed or kept waiting before it can show a token");
+        });
     }
 
     #[test]

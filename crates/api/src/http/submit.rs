@@ -63,6 +63,8 @@ pub(super) async fn submit(
     let mut session = service.session(wait_ms > 0);
     let mut sheet = AnswerSheet::new(&transfers);
     sheet.note(session.submit(&transfers, false)?);
+    // They no longer count as the client's memory, and the wait may be long.
+    drop(transfers);
     let wait = if wait_ms > 0 { Duration::from_millis(wait_ms) } else { ADMISSION_WAIT };
     let deadline = tokio::time::Instant::now() + wait;
     while session.is_waiting() {

@@ -3,12 +3,12 @@
 //! Each frame that `h2` holds is a slice of a read buffer, and keeps all of that alive. A client can
 //! fill the rest with other frames, so the window alone bounds nothing. Here frames are copied as
 //! they arrive, and the window is given back only as the call reads. A slow call therefore still
-//! holds its client back.
+//! holds its client back. Trailers are thrown away, and so is a body that the call does not want.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use axum::body::Body;
@@ -24,13 +24,13 @@ use crate::access::{Call, Holding};
 const PIECE_BYTES: usize = 16 << 10;
 
 /// The end that takes from the connection. The call's body is the other.
-pub(super) struct Inbox(Weak<Mutex<Unread>>);
+pub(super) struct Inbox(Arc<Mutex<Unread>>);
 
 impl Inbox {
     pub fn open(received: RecvStream, call: Arc<Call>) -> (Self, Body) {
-        let unread = Unread { received: Ok(received), pieces: VecDeque::new(), call };
+        let unread = Unread { received, state: State::Wanted, pieces: VecDeque::new(), call };
         let unread = Arc::new(Mutex::new(unread));
-        let inbox = Self(Arc::downgrade(&unread));
+        let inbox = Self(unread.clone());
         (inbox, Body::from_stream(stream::poll_fn(move |context| unread.lock().read(context))))
     }
 
@@ -39,37 +39,62 @@ impl Inbox {
     pub async fn fill_during(self, work: impl Future<Output = ()>) {
         let mut work = pin!(work);
         poll_fn(|context| {
-            if let Some(unread) = self.0.upgrade() {
-                unread.lock().fill(context);
+            self.0.lock().fill(context);
+            let outcome = work.as_mut().poll(context);
+            if Arc::strong_count(&self.0) == 1 {
+                self.0.lock().give_up(None);
             }
-            work.as_mut().poll(context)
+            outcome
         })
         .await;
     }
 }
 
 struct Unread {
-    /// Once it has failed, the error that the call has yet to be told.
-    received: Result<RecvStream, Option<BoxError>>,
+    received: RecvStream,
+    state: State,
     pieces: VecDeque<(BytesMut, Holding)>,
     call: Arc<Call>,
+}
+
+enum State {
+    Wanted,
+    /// With the error that the call has yet to be told, if any.
+    GivenUp(Option<BoxError>),
 }
 
 impl Unread {
     /// Returns whether more may come.
     fn fill(&mut self, context: &mut Context<'_>) -> bool {
-        while let Ok(received) = &mut self.received {
-            let kept = match received.poll_data(context) {
-                Poll::Pending => return true,
-                Poll::Ready(None) => break,
-                Poll::Ready(Some(frame)) => frame.map_err(Into::into).and_then(|it| self.keep(&it)),
-            };
-            if let Err(error) = kept {
-                self.pieces.clear();
-                self.received = Err(Some(error));
+        loop {
+            match (self.received.poll_data(context), &self.state) {
+                (Poll::Pending, _) => return true,
+                (Poll::Ready(Some(Ok(frame))), State::Wanted) => {
+                    if let Err(error) = self.keep(&frame) {
+                        self.give_up(Some(error));
+                    }
+                }
+                (Poll::Ready(Some(Ok(_))), State::GivenUp(_)) => self.give_up(None),
+                (Poll::Ready(Some(Err(error))), _) => {
+                    self.give_up(Some(error.into()));
+                    return false;
+                }
+                (Poll::Ready(None), _) => {
+                    _ = self.received.poll_trailers(context);
+                    return false;
+                }
             }
         }
-        false
+    }
+
+    /// Frees what is kept, and its part of the window, which the connection's other calls share.
+    fn give_up(&mut self, error: Option<BoxError>) {
+        if let State::Wanted = self.state {
+            self.state = State::GivenUp(error);
+        }
+        self.pieces.clear();
+        let window = self.received.flow_control();
+        _ = window.release_capacity(window.used_capacity());
     }
 
     fn keep(&mut self, frame: &[u8]) -> Result<(), BoxError> {
@@ -89,15 +114,15 @@ impl Unread {
 
     fn read(&mut self, context: &mut Context<'_>) -> Poll<Option<Result<Bytes, BoxError>>> {
         let may_more_come = self.fill(context);
-        match (&mut self.received, self.pieces.pop_front()) {
-            (Err(error), _) => Poll::Ready(error.take().map(Err)),
-            (Ok(received), Some((piece, _))) => {
+        match (&mut self.state, self.pieces.pop_front()) {
+            (State::GivenUp(error), _) => Poll::Ready(error.take().map(Err)),
+            (State::Wanted, Some((piece, _))) => {
                 // This fails only for a stream that has been reset, which `fill` will report.
-                _ = received.flow_control().release_capacity(piece.len());
+                _ = self.received.flow_control().release_capacity(piece.len());
                 Poll::Ready(Some(Ok(piece.freeze())))
             }
-            (Ok(_), None) if may_more_come => Poll::Pending,
-            (Ok(_), None) => Poll::Ready(None),
+            (State::Wanted, None) if may_more_come => Poll::Pending,
+            (State::Wanted, None) => Poll::Ready(None),
         }
     }
 }

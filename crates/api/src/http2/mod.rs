@@ -12,11 +12,11 @@ use std::task::{Poll, ready};
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::http::Method;
+use axum::http::{Method, Request};
 use axum::response::Response;
 use bytes::Bytes;
-use h2::server::{Builder, SendResponse};
-use h2::{Ping, PingPong, Reason, SendStream};
+use h2::server::{self, Builder, SendResponse};
+use h2::{Ping, PingPong, Reason, RecvStream, SendStream};
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -34,6 +34,8 @@ pub(crate) const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const PING_INTERVAL: Duration = Duration::from_secs(30);
 const PING_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_STREAMS: u32 = 128;
+/// Those that are open, and those that have just been cancelled or reset.
+const MAX_REMEMBERED_STREAMS: usize = 4 * MAX_STREAMS as usize;
 /// Enough for 40,000 average transfers a second over a 100 ms round trip.
 const WINDOW_BYTES: u32 = 2 << 20;
 
@@ -52,7 +54,7 @@ pub(crate) async fn serve(
     let pings = requests.ping_pong().expect("it is taken only here");
     let accept_all = async {
         let mut calls = JoinSet::new();
-        while let Some((request, respond)) = requests.accept().await.transpose()? {
+        while let Some((request, respond)) = accept(&mut requests).await? {
             while calls.try_join_next().is_some() {}
             let (head, received) = request.into_parts();
             match door.admit(&connection, &head) {
@@ -60,13 +62,10 @@ pub(crate) async fn serve(
                     let (inbox, body) = Inbox::open(received, call.clone());
                     let door = door.clone();
                     let response = async move { door.answer(call, head, body).await };
-                    calls.spawn(inbox.fill_during(reply(response, respond)))
+                    calls.spawn(inbox.fill_during(reply(response, respond)));
                 }
-                Err(refusal) if head.method == Method::HEAD => {
-                    calls.spawn(reply(async { refusal.map(|_| Body::empty()) }, respond))
-                }
-                Err(refusal) => calls.spawn(reply(async { *refusal }, respond)),
-            };
+                Err(refusal) => _ = refuse(*refusal, &head.method, respond).await,
+            }
         }
         Ok(())
     };
@@ -76,12 +75,40 @@ pub(crate) async fn serve(
     }
 }
 
+/// `h2` forgets a cancelled stream only when its turn to be written comes. So a client that reads
+/// nothing could pile them up, and loses its connection instead.
+async fn accept(
+    requests: &mut server::Connection<impl AsyncRead + AsyncWrite + Unpin, Bytes>,
+) -> Result<Option<(Request<RecvStream>, SendResponse<Bytes>)>, BoxError> {
+    let request = requests.accept().await.transpose()?;
+    if requests.num_wired_streams() > MAX_REMEMBERED_STREAMS {
+        return Err("it cancels calls, and reads nothing".into());
+    }
+    Ok(request)
+}
+
 /// Fails once the client's host no longer answers.
 async fn keep_alive(mut pings: PingPong) -> Result<Infallible, BoxError> {
     loop {
         tokio::time::sleep(PING_INTERVAL).await;
         tokio::time::timeout(PING_TIMEOUT, pings.ping(Ping::opaque())).await??;
     }
+}
+
+/// Hands all of a refusal to `h2` without waiting for room, so that `h2` closes the stream and
+/// ignores whatever else comes on it. It is no call, so no limit would count what it kept.
+async fn refuse(
+    refusal: Response,
+    method: &Method,
+    mut respond: SendResponse<Bytes>,
+) -> Result<(), BoxError> {
+    let (head, body) = refusal.into_parts();
+    let is_complete = body.is_end_stream() || method == Method::HEAD;
+    let mut stream = respond.send_response(Response::from_parts(head, ()), is_complete)?;
+    if !is_complete {
+        stream.send_data(body.collect().await?.to_bytes(), true)?;
+    }
+    Ok(())
 }
 
 /// Sends the response, and drops all work on it as soon as the client cancels the call.
@@ -130,4 +157,40 @@ async fn wait_for_room(stream: &mut SendStream<Bytes>) -> Result<(), h2::Error> 
         Poll::Ready(Ok(()))
     })
     .await
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+
+    const HEADERS: u8 = 1;
+    const RESET: u8 = 3;
+    const SETTINGS: u8 = 4;
+
+    fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+        [&[0, 0, payload.len() as u8, kind, flags][..], &stream.to_be_bytes(), payload].concat()
+    }
+
+    #[tokio::test]
+    async fn a_client_that_reads_nothing_cannot_pile_up_cancelled_calls() {
+        let (mut client, socket) = tokio::io::duplex(1 << 10);
+        client.write_all(&[PREFACE, &frame(SETTINGS, 0, 0, &[])].concat()).await.unwrap();
+        let mut requests = Builder::new().handshake(socket).await.unwrap();
+        let (get, cancel) = ([0x82, 0x86, 0x84], u32::from(Reason::CANCEL).to_be_bytes());
+        for stream in (1..20_000).step_by(2) {
+            client.write_all(&frame(HEADERS, 5, stream, &get)).await.unwrap();
+            let (_, respond) = match accept(&mut requests).await {
+                Ok(request) => request.unwrap(),
+                Err(error) => return assert!(error.to_string().contains("reads nothing")),
+            };
+            refuse(Response::new(vec![0; 100].into()), &Method::GET, respond).await.unwrap();
+            // The call before this one has had its chance to be written.
+            if stream > 1 {
+                client.write_all(&frame(RESET, 0, stream - 2, &cancel)).await.unwrap();
+            }
+        }
+        panic!("{} streams are remembered", requests.num_wired_streams());
+    }
 }

@@ -34,8 +34,8 @@ const HONEST_FRAME_BYTES: [u64; 3] = [MIB / 2, MIB, 2 * MIB];
 /// A small transfer's bookkeeping is about as large as the transfer.
 const PER_TRANSFER_FACTOR: u64 = 2;
 const WAITER_BYTES: u64 = 100;
-/// Its buffers, a request's head, and the refusals of all its streams, which it need not take.
-const CONNECTION_BYTES: u64 = 512 << 10;
+/// Its buffers, an unfinished head, and streams that are refused or cancelled but not yet forgotten.
+const CONNECTION_BYTES: u64 = MIB;
 /// Four threads each hold a request, what it decodes to, and the frames that have just arrived.
 const DECODING_BYTES: u64 = 4 * 32 * MIB;
 

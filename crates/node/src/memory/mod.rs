@@ -198,6 +198,17 @@ mod tests {
         });
     }
 
+    /// Nothing but the rate caps and the reserve, which an issuer can mint, limits new accounts.
+    #[test]
+    fn the_bound_has_room_for_the_accounts_that_can_be_opened_in_an_hour() {
+        let genesis = TestNetwork::new(100).genesis;
+        let per_s = 100 * genesis.parameters.author_rate_bytes_per_s / 400;
+        let bound_bytes = fit(0, &genesis).unwrap().bound_bytes;
+        expect_failure("limits-33", "outgrow the bound", || {
+            assert!(3_600 * per_s * 88 <= bound_bytes, "new accounts alone outgrow the bound");
+        });
+    }
+
     #[test]
     fn everything_at_its_fullest_fits_the_setting_and_shrinks_with_it() {
         for validators in [1, 4, 16, 100] {

@@ -37,6 +37,23 @@ impl Rude {
         let fields = [(":method", "POST"), (":scheme", "http"), (":path", &path)].into_iter();
         let fields = fields.chain([("content-type", "application/grpc")]);
         let fields = fields.chain(token.as_deref().map(|token| ("authorization", token)));
+        self.send_head(stream, fields);
+    }
+
+    /// Begins a request that is refused with a body, for which there is no room.
+    pub fn be_refused(&mut self, stream: u32) {
+        let fields = [(":method", "POST"), (":scheme", "http"), (":path", "/")].into_iter();
+        self.send_head(stream, fields.chain([("authorization", "guess")]));
+        self.wait_for(HEADERS);
+    }
+
+    /// One field, and 1,900 references to it of a byte each, which take 100 bytes each in memory.
+    pub fn send_trailers(&mut self, stream: u32) {
+        let fields = [&[0x40, 1, b'a', 1, b'b'][..], &[0xbe; 1_900]].concat();
+        self.send(HEADERS, END_HEADERS | END_STREAM_OR_ACK, stream, &fields);
+    }
+
+    fn send_head<'a>(&mut self, stream: u32, fields: impl Iterator<Item = (&'a str, &'a str)>) {
         let text = |text: &str| [&[text.len() as u8], text.as_bytes()].concat();
         let head = fields.flat_map(|(name, value)| [vec![0], text(name), text(value)].concat());
         self.send(HEADERS, END_HEADERS, stream, &head.collect::<Vec<_>>());

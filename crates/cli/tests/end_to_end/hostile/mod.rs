@@ -101,6 +101,22 @@ fn small_frames_that_wait_to_be_read_keep_no_large_buffers_alive() {
 }
 
 #[test]
+fn refused_requests_keep_no_trailers() {
+    let target = Target::start();
+    let before_mib = target.resident_mib();
+    let attack = |_| {
+        let mut rude = Rude::open(target.connect());
+        (1..256).step_by(2).for_each(|stream| rude.be_refused(stream));
+        (1..256).step_by(2).for_each(|stream| rude.send_trailers(stream));
+        rude.ping();
+        rude
+    };
+    let _connections: Vec<_> = (0..8).map(attack).collect();
+    let grown_mib = target.resident_mib().saturating_sub(before_mib);
+    assert!(grown_mib < 48, "eight connections hold {grown_mib} MiB");
+}
+
+#[test]
 fn requests_that_never_end_are_refused_once_they_hold_their_clients_share_of_memory() {
     let target = Target::start();
     let head = format!("authorization: Bearer {TOKEN}\r\ncontent-length: {}\r\n", (2 << 20) + 1);
