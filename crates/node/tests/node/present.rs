@@ -116,7 +116,9 @@ fn c9_a_validator_that_has_yet_to_notice_its_lag_denies_nothing_that_was_acked()
 /// Its ledger has nothing against the repeat, so it takes that for a new transfer.
 #[test]
 fn c9_a_validator_that_has_yet_to_notice_its_lag_calls_no_repeat_of_an_acked_transfer_pending() {
-    let (testnet, _) = with_defect(4, Defect::Ignores(is_about_blocks));
+    // Its core would notice after 5 s, and refuse. Unasked, it cannot, however slowly this runs.
+    let is_lost = |input: &Input| is_about_blocks(input) || matches!(input, Input::Submit { .. });
+    let (testnet, _) = with_defect(4, Defect::Ignores(is_lost));
     let acked = testnet.transfer();
     wait_until("a receipt", || testnet.pay(0, &acked).is_ok());
     let body = format!(r#"{{"transfers":["{}"],"wait_ms":300}}"#, hex::encode(acked.bytes()));
