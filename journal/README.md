@@ -132,6 +132,11 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [ordering-3: batches that were dated ahead hid the honest candidates from a slow clock](ordering-3-candidates-dated-ahead.md)
 - [ordering-4, ordering-7: the backoff outlasted the outage](ordering-4-backoff.md)
 - [ordering-6, limits-7: against active liars, recovery within 10 s is only likely](ordering-6-odds.md)
+- [ordering-8: liars could depose every honest leader, if one clock was skewed](ordering-8-framed-leaders.md)
+- [ordering-9: a losing candidate was taken for a decoy, and the honest winner was blamed](ordering-9-loser-taken-for-a-decoy.md)
+- [ordering-10: a validator that lacked a block began the election alone](ordering-10-election-begun-alone.md)
+- [ordering-11: a leader can order only what an author announces, and keep the lead](ordering-11-trickling-censor.md)
+- [ordering-12: `leaders-stretch-patience` misses its p99 of 3 s in a few seeds](ordering-12-stretched-patience.md)
 
 ### Epochs and forgetting
 
@@ -148,6 +153,11 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [epochs-12: at the longest intervals, two elections that liars win break P6 (open)](epochs-12-slow-elections.md)
 - [epochs-13: clients lose a member that has published a new `client_url` and has not moved yet (open)](epochs-13-new-client-url.md)
 - [epochs-14: after the limit on deadlines was more than halved, a new client's first transfers were refused](epochs-14-first-deadline-too-far.md)
+- [epochs-15, epochs-16: the wait between two joins began at the wrong starts, and ended at a handover](epochs-15-joiners-wait.md)
+- [epochs-17: the memory plan assumed a lower limit on deadlines while the former one was still honoured](epochs-17-memory-during-the-grace.md)
+- [epochs-20: newcomers that had no mark declared themselves ready, and halted the next epoch](epochs-20-newcomers-without-marks.md)
+- [epochs-21: the mark's file could say too little, or stop a validator on a full disk](epochs-21-the-marks-file.md)
+- [epochs-22: a wiped validator votes before it holds the history (open)](epochs-22-votes-before-it-is-whole.md)
 
 ### The ledger
 
@@ -159,6 +169,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [ledger-6: a wallet that replaced its stolen key still became an issuer, and the thief took it](ledger-6-issuer-by-a-stolen-key.md)
 - [ledger-7: an older change of a wallet's settings, held back, undid a newer one](ledger-7-held-back-changes.md)
 - [ledger-8: the memory plan left out wallets' settings](ledger-8-settings-in-the-memory-plan.md)
+- [ledger-9: a validator that joined from a peer's snapshot lost an id run, and still called itself whole](ledger-9-join-forgets-a-late-run.md)
 
 ### Batches
 
@@ -169,6 +180,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [batches-6: a validator that only claimed to be catching up was handed whole queues, and dropped them](batches-6-feigned-backlog.md)
 - [batches-7: key changes under load caused one handover after another, and each threw the work in flight away](batches-7-one-handover-after-another.md)
 - [batches-8: one liar's parcels got an honest helper throttled by all its peers](batches-8-throttled-helper.md)
+- [batches-9: an author ended a step with a batch due and not sealed](batches-9-due-batch-left-unsealed.md)
 
 ### Answers
 
@@ -178,6 +190,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [answers-5: after a handover a validator withheld receipts from clients that waited for them](answers-5-receipts-withheld.md)
 - [answers-6: `GetBlocks` gave two different blocks for one height](answers-6-blocks-beyond-last.md)
 - [answers-9: a validator that restarted told clients that it could not read its data](answers-9-stop-blamed-on-disk.md)
+- [answers-11: old receipts starve when the cores are full](answers-11-old-receipts-starve.md)
+- [answers-20: a validator that has not noticed its lag calls the repeat of an acked transfer "pending" (open)](answers-20-pending-for-a-repeat.md)
 
 ### SDKs and the command
 
@@ -197,6 +211,12 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [clients-14: `tidewater log` ended where one validator said, and succeeded](clients-14-log-ends-early.md)
 - [clients-15: running `wallet open` again left a recovery key that recovers nothing](clients-15-false-recovery-key.md)
 - [clients-18: a confirmed balance could trail another process's receipt](clients-18-balance-trails-a-receipt.md)
+- [clients-19: the gateway called an invalid transaction paid, although its UETR had paid something else](clients-19-invalid-copy-called-paid.md)
+- [clients-20: the SDKs called a refusal permanent on a liar's word](clients-20-permanent-refusal-on-a-liars-word.md)
+- [clients-21: `payment draft --out` could replace a file of the outbox, or a saved transfer](clients-21-draft-replaces-an-outbox-file.md)
+- [clients-22: a liar that dripped just above the thresholds still set the pace](clients-22-dripping-at-the-thresholds.md)
+- [clients-23: in Java, two texts could give one reference](clients-23-half-a-surrogate-in-a-reference.md)
+- [clients-24: Java and Python kept a liar's reasons, whatever their size](clients-24-endless-reasons.md)
 
 ### Storage
 
@@ -215,6 +235,16 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [storage-10: both copies of the identity, and of a small handover, lay in one sector](storage-10-both-copies-in-one-sector.md)
 - [storage-11, limits-29: an older backup wrote over the archive of a newer one](storage-11-backup-overwrites-archive.md)
 - [storage-12: a batch that was released while it was read was taken for damage](storage-12-release-taken-for-damage.md)
+- [storage-13: a segment that had lost its end was indexed again as if it were complete](storage-13-segment-lost-its-end.md)
+- [storage-14: a scrub took batches in the cache for batches on the disk](storage-14-scrub-read-the-cache.md)
+- [storage-15: a sector that failed only now and then still put zeros in the archive](storage-15-sector-that-fails-now-and-then.md)
+- [storage-16: a damaged `inherited` or `versions` file stopped every start](storage-16-inherited-or-versions-lost.md)
+- [storage-17: damage to the last synced write is dropped without a note (open)](storage-17-last-write-taken-for-torn.md)
+- [storage-18: archived history cannot be read while the object store is down (open)](storage-18-archive-out-of-reach.md)
+- [storage-19: an object's name might never be synced, if the process that put it was killed](storage-19-name-of-an-object-not-synced.md)
+- [storage-20: local snapshots could keep every shared one from being taken](storage-20-local-snapshots-displaced-shared-ones.md)
+- [storage-21: after a start with unreadable batches, execution went at two blocks a second](storage-21-own-log-vouched-for-lost-batches.md)
+- [storage-22: a log that ended below its snapshot went unnoticed if the index was incomplete](storage-22-log-end-lost-with-the-index.md)
 
 ### Clocks and outages
 
@@ -235,7 +265,12 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [ports-5 and ports-11: a validator aborted or froze when its log could not be written](ports-5-log-that-cannot-be-written.md)
 - [ports-7: one page of the log could take 1 GiB](ports-7-sparse-pages.md)
 - [ports-8: a peer's pings grew its outbox to eight times the bound](ports-8-pongs.md)
+- [ports-9: liars' reads of old history could take a whole core, however small the machine](ports-9-liars-read-history.md)
 - [ports-12: a validator that restarted itself could lose a SIGTERM, and failed to restart after an upgrade](ports-12-signal-during-restart.md)
+- [ports-13: refused and cancelled calls held memory that no limit counted](ports-13-memory-that-h2-kept.md)
+- [ports-14: three buffers of a call did not count as its client's memory](ports-14-buffers-not-counted.md)
+- [ports-15: one or two strangers could put all strangers in debt for reads](ports-15-dear-pages.md)
+- [ports-16 and ports-17: strangers can still keep out other strangers, and new connections from their own address](ports-16-strangers-share.md)
 
 ### Limits that stood in for a fix
 
@@ -248,14 +283,20 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [limits-16, limits-17, limits-18, limits-32: what overload and junk still cost](limits-16-overload.md)
 - [limits-19: one liar's timeout took the long timeout away from a quorum with a slow member](limits-19-feigned-dissent.md)
 - [limits-20: a network whose checks and syncs took over 2 s stalled](limits-20-slow-networks.md)
+- [limits-21, limits-22: five breaches of P6 were put aside without a confirmed cause](limits-21-breaches-without-a-cause.md)
 - [limits-24: two guests under a full log shared one floor, and hardly gained](limits-24-guests-share-one-floor.md)
 - [limits-25: one stranger could take all 256 places for signing old blocks](limits-25-places-for-old-blocks.md)
 - [limits-26: two addresses could hold up all strangers' reads](limits-26-strangers-reads.md)
 - [limits-28: the bound on memory left out clients with a credential](limits-28-untaken-answers.md)
 - [limits-30: a client that met two valid handovers for one epoch kept the first, and said nothing](limits-30-rival-handovers.md)
 - [limits-31: validators that differed in `snapshots.interval_mb` had no snapshot in common](limits-31-no-snapshot-in-common.md)
+- [limits-33: the bound on memory leaves out new accounts](limits-33-new-accounts.md)
 
 ### Fault tests
 
+- [campaign-1: six fault runs with 100 processes failed, and have not been repeated](campaign-1-a-hundred-starved-processes.md)
 - [campaign-2: the lab's relay ran out of open files](campaign-2-relay-out-of-open-files.md)
 - [campaign-3: three tests of real processes failed on a busy machine](campaign-3-three-tests-on-a-busy-machine.md)
+- [campaign-4: older failures on small machines, which have not been repeated](campaign-4-older-failures.md)
+- [campaign-5: after a long outage, a flood of lookups kept receipts from resuming](campaign-5-lookups-after-an-outage.md)
+- [campaign-9: a second `tidewater localnet` on one folder could run for ever, and hang a test](campaign-9-second-localnet-hung-a-test.md)

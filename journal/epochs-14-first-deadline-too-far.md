@@ -8,7 +8,7 @@
 `deadline_too_far`, and sends it again once it is valid. It does so only if its own handovers bear the refusal out, so a liar gains nothing, and only for a deadline that the SDK could have chosen.
 
 **Tests.** `g14_a_new_clients_first_transfer_is_paid_after_the_limit_was_lowered` in Rust, and `a_new_clients_first_order_is_within_a_limit_that_was_lowered` in Python and, in its spelling, in Java.
-The first replaces an expected failure that looked only at the order's deadline, which in Rust is still the far one.
+In Rust the order's deadline is still the far one, so `g14_a_new_clients_first_order_is_within_a_limit_that_was_lowered` is still expected to fail.
 
 **Cost.** In Rust such a transfer waits for half of the old limit less the new one: 20 s in the example, and nearly 5 minutes at worst. `Client::refresh` avoids that.
 In Java, making an order can take a round trip, or 3 s if the network is down.
