@@ -272,7 +272,7 @@ impl LeaderWatch {
         if self.complaints.get(&view.me).is_none_or(|&(_, last)| out.is_due(last + interval)) {
             self.on_complaint(view.me, view.round, view.now);
             out.wake_after(interval);
-            overdue.iter().for_each(|certificate| pool.on_own_complaint(certificate, view.now));
+            overdue.iter().for_each(|certificate| pool.on_own_complaint(certificate, view));
             out.send(Recipients::All, Message::Complaint { round: view.round, overdue });
         }
     }

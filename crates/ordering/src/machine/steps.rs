@@ -28,6 +28,7 @@ impl Ordering {
         self.pool.check(self.blocks.chain(), &self.view, &mut self.out);
         self.probe();
         self.watch_leader();
+        self.pool.deal(&self.view, &mut self.out);
         self.timeouts.check(&self.view, &mut self.out);
         self.blocks.fetch(&self.view, &mut self.out);
     }

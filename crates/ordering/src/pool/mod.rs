@@ -3,6 +3,7 @@
 //! A validator may also *announce* a certificate, so that everyone passes it on and times the
 //! leader (L4), and so that every candidate of the next election carries it (L5).
 
+mod dealer;
 mod intake;
 mod queues;
 
@@ -14,6 +15,7 @@ use tidewater_protocol::{
     Block, Certificate, Committee, Recipients, Round, Timestamp, ValidatorIndex, Verified, Vote,
 };
 
+use self::dealer::{Dealer, dealing_period};
 use self::intake::Intake;
 use self::queues::{Queues, Terms};
 use crate::Message;
@@ -44,6 +46,7 @@ const HEAD_START_DIVISOR: u32 = 5;
 pub(crate) struct Pool {
     queues: Queues,
     intake: Intake,
+    dealer: Dealer,
     /// When a check of certificates was last started.
     checked_at: Timestamp,
     /// Who the waiting certificates were last passed to.
@@ -68,6 +71,7 @@ impl Pool {
         Self {
             queues: Queues::new(max_backlog),
             intake: Intake::new(max_backlog),
+            dealer: Dealer::default(),
             checked_at: Timestamp(0),
             next_proposer: None,
             next_round: Round::default(),
@@ -134,7 +138,7 @@ impl Pool {
             && now.since(self.announced_at) >= ANNOUNCEMENT_SPACING * size
         {
             self.announced_at = now;
-            self.queues.note_announced(certificate, now);
+            self.note_announced(certificate, now);
             out.send(Recipients::All, Message::Waiting(certificate.clone()));
         }
     }
@@ -142,16 +146,31 @@ impl Pool {
     /// Announces one certificate as this validator gives up a round.
     pub fn announce_one(&mut self, view: &View, out: &mut Outbox) {
         if let Some(certificate) = self.queues.next_to_announce(view.me).cloned() {
-            self.queues.note_announced(&certificate, view.now);
+            self.note_announced(&certificate, view.now);
             out.send(Recipients::All, Message::Waiting(certificate));
         }
     }
 
     /// This validator announces `overdue` in a complaint.
-    pub fn on_own_complaint(&mut self, overdue: &Certificate, now: Timestamp) {
-        self.overdue_at = Some(now);
-        self.queues.note_announced(overdue, now);
+    pub fn on_own_complaint(&mut self, overdue: &Certificate, view: &View) {
+        self.overdue_at = Some(view.now);
+        if overdue.statement.author == view.me {
+            self.dealer.on_complaint(BatchKey::of(&overdue.statement), view.now);
+        }
+        self.note_announced(overdue, view.now);
         self.queues.pass_again();
+    }
+
+    /// While we deal, peers may pass an announcement over, so the next leader may not have had it.
+    fn note_announced(&mut self, certificate: &Certificate, now: Timestamp) {
+        if !self.dealer.is_dealing(now) {
+            self.queues.note_announced(certificate, now);
+        }
+    }
+
+    /// Deals our certificates out, if the leader holds them back.
+    pub fn deal(&mut self, view: &View, out: &mut Outbox) {
+        self.dealer.deal(&mut self.queues, view, out);
     }
 
     pub fn on_overdue(&mut self, from: ValidatorIndex, certificate: Certificate, view: &View) {
@@ -162,7 +181,9 @@ impl Pool {
     /// Takes a certificate that a peer has announced, unless that peer announces too many.
     pub fn on_announced(&mut self, from: ValidatorIndex, certificate: Certificate, view: &View) {
         // An honest peer complains more often than this, so one that is passed over comes again.
-        let pause = view.timing.config().leader_timeout * 3 / 4;
+        let usual = view.timing.config().leader_timeout;
+        let is_own = certificate.statement.author == from;
+        let pause = if is_own { dealing_period(view) } else { usual } * 3 / 4;
         if self.queues.get(&certificate).is_none()
             && self.taken_at.get(&from).is_none_or(|&then| view.now.since(then) >= pause)
         {
@@ -264,6 +285,7 @@ impl Pool {
     }
 
     pub fn on_election(&mut self) {
+        self.dealer = Dealer::default();
         self.queues.start_over();
     }
 

@@ -26,6 +26,8 @@ struct Entry {
     arrival: u64,
     /// When this validator first sent it to everyone.
     announced_at: Option<Timestamp>,
+    /// When this validator last dealt it to a single peer.
+    dealt_at: Option<Timestamp>,
 }
 
 /// What moves the start of the leader's time for a certificate.
@@ -82,6 +84,7 @@ impl Queues {
             is_extended: false,
             arrival: self.arrivals,
             announced_at: None,
+            dealt_at: None,
         };
         self.arrivals += 1;
         if is_on_branch {
@@ -153,8 +156,10 @@ impl Queues {
         let mut turns = Vec::new();
         for queue in self.waiting.values() {
             let certificates = queue.values().map(|entry| &entry.certificate);
-            let in_force = certificates.filter(|held| held.statement.is_in_force_at(timestamp));
-            turns.extend(in_force.take(limit).enumerate());
+            let mut in_force: Vec<_> =
+                certificates.filter(|held| held.statement.is_in_force_at(timestamp)).collect();
+            in_force.sort_by_key(|held| held.statement.not_before);
+            turns.extend(in_force.into_iter().take(limit).enumerate());
         }
         turns.sort_by_key(|(turn, certificate)| (*turn, certificate.statement.not_before));
         turns.into_iter().take(limit).map(|(_, certificate)| certificate.clone()).collect()
@@ -216,6 +221,7 @@ impl Queues {
     }
 
     /// The block is full, which excuses the leader toward each author that had its turn in it.
+    /// It may be too small to give each a turn, and then the oldest certificates go first.
     pub fn excuse(&mut self, block: &Block, now: Timestamp) {
         let mut turns = BTreeMap::<_, usize>::new();
         for certificate in block.certificates() {
@@ -223,8 +229,12 @@ impl Queues {
         }
         let most = turns.values().copied().max().unwrap_or(0);
         let had_turn = |author| turns.get(author).copied().unwrap_or(0) + 1 >= most;
-        for (_, queue) in self.waiting.iter_mut().filter(|(author, _)| had_turn(*author)) {
-            for entry in queue.values_mut() {
+        let newest = block.certificates().iter().map(|it| it.statement.not_before).max();
+        for (author, queue) in self.waiting.iter_mut().filter(|(author, _)| had_turn(*author)) {
+            let is_excused = |entry: &&mut Entry| {
+                turns.contains_key(author) || newest <= Some(entry.certificate.statement.not_before)
+            };
+            for entry in queue.values_mut().filter(is_excused) {
                 (entry.since, entry.announced_at) = (entry.since.map(|since| now.max(since)), None);
             }
         }
@@ -247,6 +257,13 @@ impl Queues {
             .chain(self.proposed.values())
             .min_by_key(order)
             .map(|entry| &entry.certificate)
+    }
+
+    /// Takes `author`'s waiting certificates in turn, and a new one first.
+    pub fn deal(&mut self, author: ValidatorIndex, now: Timestamp) -> Option<&Certificate> {
+        let entry = self.waiting.get_mut(&author)?.values_mut().min_by_key(|it| it.dealt_at)?;
+        entry.dealt_at = Some(now);
+        Some(&entry.certificate)
     }
 
     pub fn note_announced(&mut self, certificate: &Certificate, now: Timestamp) {

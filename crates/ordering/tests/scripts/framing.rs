@@ -10,7 +10,7 @@ use tidewater_ordering::{Message, SyncInfo};
 use tidewater_protocol::{
     BatchHeader, Block, BlockHeader, Certificate, Parameters, Signed, ValidatorIndex, Verified,
 };
-use tidewater_testkit::TestNetwork;
+use tidewater_testkit::{TestNetwork, expect_failure};
 
 use crate::network::{Network, ms};
 
@@ -172,6 +172,40 @@ fn l4_even_the_greatest_skew_and_the_shortest_lifetime_let_no_leader_censor() {
     });
     network.run(ms(1_100));
     network.order_within(ms(5_000), author);
+}
+
+/// The margin before a certificate's expiry is then less than the skew.
+#[test]
+fn l4_nor_let_a_liar_frame_one_with_a_certificate_that_has_expired_on_its_clock() {
+    let usual = Parameters::for_committee_of(4);
+    let parameters =
+        Parameters { max_clock_skew_ms: 5_000, max_batch_lifetime_ms: 10_000, ..usual };
+    let keys = TestNetwork::with(4, 1, parameters);
+    let [leader, liar, slow, _] = Network::unstarted(keys.clone()).started().leaders()[..] else {
+        unreachable!("there are four")
+    };
+    let (mut network, lag) = (Network::unstarted(keys), ms(4_750));
+    network.node_mut(slow).clock_lag = lag;
+    let mut network = network.started();
+    assert_eq!(network.leader(), leader);
+    let complaints = Rc::new(Cell::new(0));
+    let noted = complaints.clone();
+    network.meddle(move |letter| {
+        let is_complaint = matches!(letter.message, Message::Complaint { overdue: Some(_), .. });
+        noted.set(noted.get() + usize::from(is_complaint));
+        if [letter.from, letter.to].contains(&slow) {
+            letter.delay = ms(175);
+        }
+    });
+    for _ in 0..30 {
+        let (header, not_before) = (network.certificate(liar).statement, network.now - lag);
+        let dying = BatchHeader { not_before, expiry: not_before + ms(4_700), ..header };
+        network.inject(liar, slow, Message::Waiting(network.keys.certify(dying).into_inner()));
+        network.run(ms(610));
+    }
+    expect_failure("ordering-14", "complaints of an honest leader", || {
+        assert!(complaints.get() == 0, "{} complaints of an honest leader", complaints.get());
+    });
 }
 
 /// Has everyone but the leader complain, and runs until `witness` has begun the election.

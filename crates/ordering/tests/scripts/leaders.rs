@@ -1,7 +1,10 @@
 //! Leaders that die, drag or censor, and honest ones that only look as if they did.
 
+use std::time::Duration;
+
 use tidewater_ordering::Message;
-use tidewater_testkit::expect_failure;
+use tidewater_protocol::{BatchHeader, Parameters};
+use tidewater_testkit::TestNetwork;
 
 use crate::network::{Network, ms};
 
@@ -77,24 +80,99 @@ fn l4_a_leader_that_censors_a_single_author_is_deposed() {
     assert_ne!(network.leader(), leader);
 }
 
-/// It proposes what the other validators pass on, so the author is the only one to complain.
-#[test]
-fn l4_so_is_one_that_orders_only_what_the_author_announces() {
-    let mut network = Network::local(7);
-    let (leader, victim) = (network.leader(), network.followers()[0]);
+/// Has the leader ignore all that `victims` send it, and propose what others pass on after `drag`.
+/// Its fellow `liars` pass nothing on.
+fn ignore(network: &mut Network, victims: Vec<u16>, liars: Vec<u16>, drag: Duration) {
+    let leader = network.leader();
     network.meddle(move |letter| {
         let is_offer = matches!(
             letter.message,
             Message::Certificates(_) | Message::Complaint { .. } | Message::Waiting(_)
         );
-        letter.is_lost = is_offer && (letter.from, letter.to) == (victim, leader);
+        if is_offer && letter.to == leader {
+            letter.is_lost = victims.contains(&letter.from);
+            letter.delay += drag;
+        }
+        letter.is_lost |= is_offer && liars.contains(&letter.from);
     });
+}
+
+/// The author is the only one to complain, so it must get all its batches to the others.
+#[test]
+fn l4_a_leader_cannot_order_only_what_an_author_complains_of() {
+    let mut network = Network::local(7);
+    let victim = network.followers()[0];
+    ignore(&mut network, vec![victim], Vec::new(), Duration::ZERO);
     let batches = network.load(&[victim], ms(10_000));
     network.run(ms(10_000));
     let waiting = batches.iter().filter(|batch| !network.is_ordered(batch)).count();
-    expect_failure("ordering-11", "still wait", || {
-        assert!(waiting == 0, "{waiting} of {} batches still wait", batches.len());
-    });
+    assert!(waiting == 0, "{waiting} of {} batches still wait", batches.len());
+}
+
+#[test]
+fn l4_nor_hold_back_f_authors_that_make_batches_as_fast_as_they_may() {
+    for size in [4, 10, 31] {
+        let mut network = Network::worldwide(size);
+        network.load(&network.everyone(), ms(2_000));
+        let (followers, f) = (network.followers(), network.keys.committee.max_faulty());
+        let victims = &followers[..f];
+        ignore(&mut network, victims.to_vec(), followers[f..2 * f - 1].to_vec(), ms(300));
+        network.waits.clear();
+        let (end, mut batches) = (network.now + ms(8_000), Vec::new());
+        while network.now < end {
+            batches.extend(victims.iter().map(|&victim| network.offer(victim)));
+            network.run(network.keys.committee.parameters().batch_interval());
+        }
+        network.run(ms(5_000));
+        assert!(batches.iter().all(|batch| network.is_ordered(batch)), "among {size}");
+        let worst = network.waits.iter().map(|(_, wait)| *wait).max().unwrap();
+        assert!(worst < ms(5_000), "{worst:?} among {size}");
+    }
+}
+
+/// Seven validators whose blocks hold three certificates.
+fn with_small_blocks() -> Network {
+    let parameters = Parameters { max_block_certificates: 3, ..Parameters::for_committee_of(7) };
+    Network::unstarted(TestNetwork::with(7, 1, parameters)).started()
+}
+
+/// Has `authors` make a few more batches than small blocks can carry, for 5 s.
+fn fill_small_blocks(network: &mut Network, authors: &[u16]) {
+    let interval = network.keys.committee.parameters().block_interval();
+    let end = network.now + ms(5_000);
+    for &author in authors.iter().cycle() {
+        if network.now >= end {
+            break;
+        }
+        network.offer(author);
+        network.run(interval / 4);
+    }
+}
+
+#[test]
+fn l4_blocks_that_are_too_small_for_every_author_do_not_excuse_a_censor() {
+    let mut network = with_small_blocks();
+    let (leader, followers) = (network.leader(), network.followers());
+    censor(&mut network, vec![leader], followers[0]);
+    let batch = network.offer(followers[0]);
+    fill_small_blocks(&mut network, &followers[1..]);
+    assert!(network.is_ordered(&batch));
+}
+
+/// A liar shows the followers an old batch that expires late, and the leader new ones that expire sooner.
+#[test]
+fn l4_but_they_excuse_a_leader_that_takes_the_oldest_first() {
+    let mut network = with_small_blocks();
+    let (leader, followers) = (network.leader(), network.followers());
+    let (liar, failed_rounds) = (followers[0], network.failed_rounds());
+    let old = network.certificate(liar).into_inner();
+    fill_small_blocks(&mut network, &followers[1..]);
+    let header = network.certificate(liar).statement;
+    let new = BatchHeader { expiry: old.statement.expiry - ms(1), ..header };
+    network.offer_to(leader, network.keys.certify(new));
+    network.inject_everywhere(liar, Message::Waiting(old));
+    fill_small_blocks(&mut network, &followers[1..]);
+    assert_eq!(network.failed_rounds(), failed_rounds);
 }
 
 #[test]

@@ -58,6 +58,35 @@ fn l4_a_hoard_of_certificates_dealt_out_among_the_followers_does_not_depose_the_
     }
 }
 
+/// Each liar announces its hoard as fast as the followers will take it, and to each another part.
+#[test]
+fn l4_nor_does_a_hoard_that_its_authors_announce_bit_by_bit() {
+    for size in [31, 49, 100] {
+        let mut network = Network::worldwide(size);
+        let (failed_rounds, followers) = (network.failed_rounds(), network.followers());
+        let (liars, honest) = followers.split_at(network.keys.committee.max_faulty());
+        let round = network.machine(0).status().round;
+        let window = network.keys.committee.parameters().author_window_batches;
+        let mut hoard = |liar| (0..window).map(|_| network.certificate(liar)).collect::<Vec<_>>();
+        let hoards: Vec<_> = liars.iter().map(|&liar| hoard(liar)).collect();
+        for turn in 0..60 {
+            for (&liar, hoard) in liars.iter().zip(&hoards) {
+                let part = hoard.iter().skip(turn * honest.len());
+                let part = part.chain(hoard.iter().cycle());
+                for (&follower, certificate) in honest.iter().zip(part) {
+                    let message = Message::Waiting(certificate.clone().into_inner());
+                    network.inject(liar, follower, message);
+                }
+                if turn % 8 == 0 {
+                    network.inject_everywhere(liar, Message::Complaint { round, overdue: None });
+                }
+            }
+            network.run(ms(40));
+        }
+        assert_eq!(network.failed_rounds(), failed_rounds, "among {size}");
+    }
+}
+
 #[test]
 fn l4_a_batch_that_everyone_passes_is_verified_once() {
     let mut network = Network::local(16);

@@ -1,0 +1,14 @@
+# ordering-14: with a great skew and a short life of batches, liars can still frame an honest leader
+
+Still open. The defaults, a skew of 1 s and a life of 30 s, are not affected.
+
+**How it showed.** In a script with a skew of 5 s, a life of 10 s and one clock 4.75 s behind, a liar showed that validator certificates that had expired on the leader's clock. It complained 27 times in 18 s.
+
+**Cause.** The fix for ordering-8 caps the margin before a certificate's expiry at a quarter of the life. Below a life of six skews that is too little, and below four it is less than the margin was before.
+
+**Test.** `l4_nor_let_a_liar_frame_one_with_a_certificate_that_has_expired_on_its_clock` is expected to fail.
+
+**What we weighed, on paper only.** Without the cap a leader can censor for good, which is worse. The old margin with no allowance for a leader's slow clock only trades this way of framing for another.
+Judging expiry by the leader's last block lets a liar censor by dating its blocks ahead.
+
+**What to try next.** Such a life is too short for such a skew. Have `check_room_to_amend` refuse a life of less than six skews, and drop the cap. The tests and simulated operators that use both extremes must change with it.
