@@ -3,7 +3,7 @@
 //! A validator's *quorum round trip* is its round trip to the slowest member of its fastest
 //! quorum. Liars cannot push our own beyond the round trip to an honest peer.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidewater_protocol::{Committee, Recipients, Timestamp, ValidatorIndex};
@@ -74,6 +74,9 @@ pub(crate) struct Peers {
     interval: Duration,
     /// When this process sent its last pings, oldest first.
     pings: VecDeque<Timestamp>,
+    /// When it pinged each peer on their newest link. Kept apart, or a peer that connects again and
+    /// again could push out the others.
+    greetings: BTreeMap<ValidatorIndex, Timestamp>,
     ping_at: Timestamp,
     /// As of the last ping.
     quorum_round_trip: Option<QuorumRoundTrip>,
@@ -94,6 +97,7 @@ impl Peers {
             quorum: committee.quorum(),
             interval: if slowdown < SLOWDOWN_FOR_FEWER_PINGS { usual } else { usual * 2 },
             pings: VecDeque::new(),
+            greetings: BTreeMap::new(),
             ping_at: now,
             quorum_round_trip: None,
             execution_lag: Lasting::default(),
@@ -123,6 +127,12 @@ impl Peers {
         is_due
     }
 
+    /// Pings a peer whose link has just come up.
+    pub fn greet(&mut self, peer: ValidatorIndex, now: Timestamp, out: &mut Outbox) {
+        self.greetings.insert(peer, now);
+        out.send(Recipients::One(peer), Message::Ping(now));
+    }
+
     pub fn on_ping(&mut self, peer: ValidatorIndex, sent_at: Timestamp, now: Timestamp) {
         self.clock_lags[peer.as_usize()] = now.since(sent_at);
     }
@@ -137,7 +147,8 @@ impl Peers {
     /// start, since a process can start in the past (T3, T4).
     pub fn on_pong(&mut self, peer: ValidatorIndex, pong: &Pong, now: Timestamp) -> bool {
         let (pinged_at, newest) = (pong.pinged_at, now.since(pong.pinged_at));
-        let is_ours = self.pings.binary_search(&pinged_at).is_ok();
+        let is_ours = self.pings.binary_search(&pinged_at).is_ok()
+            || self.greetings.get(&peer) == Some(&pinged_at);
         // An answer that was held up by a partition says nothing of the network as it is now.
         if is_ours && newest <= self.memory() {
             let known = &mut self.peers[peer.as_usize()];

@@ -96,8 +96,9 @@ impl Ordering {
         actions: &mut Vec<Action>,
     ) {
         self.begin(now);
+        self.view.peers.greet(peer, now, &mut self.out);
         let view = &self.view;
-        let messages = [Message::Ping(now), Message::SyncInfo(view.sync_info().clone())]
+        let messages = [Message::SyncInfo(view.sync_info().clone())]
             .into_iter()
             .chain(self.proposer.uncertified(view).cloned().map(Message::Proposal))
             .chain(self.votes.cast_by(view.me))

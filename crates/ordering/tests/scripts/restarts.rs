@@ -142,6 +142,19 @@ fn s6_nor_does_an_answer_to_an_earlier_process_whose_time_was_later() {
     assert_eq!(network.node(restarted).disk.records.len(), records);
 }
 
+/// The first ping of a start is lost, since no link is up yet.
+#[test]
+fn s6_the_answer_to_the_ping_on_a_new_link_counts() {
+    let mut network = Network::local(4);
+    let (restarted, started_at) = (network.followers()[0], network.now);
+    network.crash(restarted);
+    network.meddle(move |letter| {
+        letter.is_lost = matches!(letter.message, Message::Ping(at) if at == started_at);
+    });
+    network.start(restarted);
+    network.within(ms(100), |it| it.machine(restarted).quorum_round_trip().is_some());
+}
+
 #[test]
 fn l3_the_leader_closes_rounds_so_that_a_restart_costs_no_timeout() {
     let mut network = Network::worldwide(10);
