@@ -36,7 +36,8 @@ impl HandoverCheck {
 pub(crate) struct Collector {
     committee: Arc<Committee>,
     signer: Arc<dyn Signer>,
-    /// Known once we have executed the epoch's last block.
+    is_epoch_over: bool,
+    /// Known to a member once it has executed the epoch's last block.
     handover: Option<Box<Handover>>,
     /// The latest from each member, unchecked. Peers' may come long before we know the handover.
     signatures: BTreeMap<ValidatorIndex, Signature>,
@@ -50,6 +51,7 @@ impl Collector {
         Self {
             committee,
             signer,
+            is_epoch_over: false,
             handover: None,
             signatures: BTreeMap::new(),
             liars: SignerSet::default(),
@@ -60,16 +62,15 @@ impl Collector {
 
     /// We have executed an epoch's last block. Only members sign, and only for their own epoch.
     pub fn on_last_block(&mut self, handover: Box<Handover>) {
-        if handover.epoch == self.committee.epoch().next()
-            && self.committee.contains(self.signer.index())
-        {
-            self.handover = Some(handover);
+        if handover.epoch == self.committee.epoch().next() {
+            self.is_epoch_over = true;
+            self.handover = self.committee.contains(self.signer.index()).then_some(handover);
         }
     }
 
     /// Whether we have executed our epoch's last block.
     pub fn is_epoch_over(&self) -> bool {
-        self.handover.is_some()
+        self.is_epoch_over
     }
 
     pub fn on_share(&mut self, peer: ValidatorIndex, signature: Signature) {

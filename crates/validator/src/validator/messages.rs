@@ -48,7 +48,7 @@ impl Validator {
     ) {
         let out = &mut self.from_dissemination;
         match message {
-            // S9: a guest cannot tell for itself that the last block has been reached.
+            // S9: after the last block we cannot speak of the present.
             Message::ReadIndex(ReadIndexMessage::Request(poll))
                 if !self.handover.is_epoch_over() =>
             {

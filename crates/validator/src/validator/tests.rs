@@ -50,8 +50,8 @@ fn s8_without_a_mark_it_must_rejoin_in_each_epoch_before_it_answers_a_poll() {
     assert!(!answers_a_poll_of(1, running(Mark::Lost)));
 }
 
-#[test]
-fn s9_a_member_answers_a_guest_only_until_the_last_block() {
+/// What a validator finds that has executed its epoch's last block.
+fn at_the_end(mark: Mark) -> Restored {
     let configuration = TestNetwork::new(4).committee.configuration().clone();
     let last = BlockResults {
         height: Height(0),
@@ -62,8 +62,27 @@ fn s9_a_member_answers_a_guest_only_until_the_last_block() {
         root: Default::default(),
     };
     let handover = Some(Handover { epoch: Epoch(1), last, configuration }.into());
+    Restored { handover, ..running(mark) }
+}
+
+#[test]
+fn s9_a_member_answers_a_guest_only_until_the_last_block() {
     assert!(answers_a_poll_of(GUEST, running(Mark::default())));
-    assert!(!answers_a_poll_of(GUEST, Restored { handover, ..running(Mark::default()) }));
+    assert!(!answers_a_poll_of(GUEST, at_the_end(Mark::default())));
+}
+
+/// A member that has signed the handover answers again after a restart, until it has replayed that block.
+#[test]
+fn s9_a_guest_that_has_executed_the_last_block_renews_no_mark_whoever_answers() {
+    for (restored, renews) in [(running(Mark::Lost), true), (at_the_end(Mark::Lost), false)] {
+        let mut guest = start(GUEST, restored);
+        let mut actions = handle(&mut guest, Input::Tick);
+        for member in 0..4 {
+            let reply = ReadIndexMessage::Reply(START, Height(0));
+            actions.extend(hear(&mut guest, member, Message::ReadIndex(reply)));
+        }
+        assert_eq!(actions.iter().any(|it| matches!(it, Action::RenewMark(_))), renews);
+    }
 }
 
 #[test]
