@@ -50,3 +50,5 @@ Accepting every late receipt was too lenient, since it would hide a validator th
 unless the run shows starvation: a second whose median wait was over 2 s, or a generator that was that late. Nobody else has checked this last form.
 
 **Cost.** None to the product.
+
+A second check found the single run with an embargo sound, and stricter than four tries. Only a starved run is excused from the first version's equality, and it must still account for every transfer.

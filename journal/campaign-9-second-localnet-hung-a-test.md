@@ -9,3 +9,5 @@
 **Test:** the same one, which now asks for the lock's message.
 
 **Cost:** none.
+
+A second check found the changed test stricter.

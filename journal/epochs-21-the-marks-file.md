@@ -12,3 +12,5 @@
 The first replaces a test that expected the older mark after damage, and tries either slot where that tried one.
 
 **The cost.** One more write to the page cache, and no more syncs. The copy is not synced, so it does not help if a power loss comes first.
+
+A second check found that the new test never has two slots that differ, as the old one had. `s7_of_two_sound_slots_the_later_counts` covers that again.

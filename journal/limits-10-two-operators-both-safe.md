@@ -15,3 +15,5 @@ The older tests of C7, in which one operator polls with `GET`, pass unchanged.
 
 **The cost.** Two new messages. The admin port is no longer read-only: whoever reaches it can take a turn, and so hold up other members' maintenance. Whoever asks and then stops nothing holds up the others for up to 90 s.
 A turn ends with the process, so an operator whose validator restarts between the answer and the stop must ask again.
+
+A second check found the changed tests right and as strict. Nothing in the project polls this page but to stop that validator.

@@ -37,3 +37,5 @@ The remedy is a rate cap in genesis that the machines can carry.
 
 **limits-32.** Liars can fill every disk at their rate caps. A lower cap for an author whose batches add nothing to the log would stop repeats only.
 There are no fees, so a liar can as well pay itself, and those payments look like a bank's. We see no fix short of fees, or of members voting the author out.
+
+A second check found the changed test stricter: it now forbids the gap in receipts that it used to expect.

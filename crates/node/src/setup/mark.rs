@@ -210,6 +210,23 @@ mod tests {
         assert_eq!([&keys; 2].map(|it| open(it).get()), [Mark::Lost; 2]);
     }
 
+    /// A power loss can undo the copy, which is not synced.
+    #[test]
+    fn s7_of_two_sound_slots_the_later_counts() {
+        let (folder, network) =
+            (tempfile::tempdir().unwrap(), TestNetwork::new(1).committee.network());
+        let (keys, path) = fresh(folder.path());
+        let open = || MarkFile::open(&path, &keys, network).unwrap();
+        for (epoch, copy) in [(1, 0..SLOT_BYTES), (2, SLOT_BYTES..2 * SLOT_BYTES)] {
+            let before = fs::read(&path).unwrap();
+            open().set(at(epoch)).unwrap();
+            let mut bytes = fs::read(&path).unwrap();
+            bytes[copy.clone()].copy_from_slice(&before[copy]);
+            fs::write(&path, bytes).unwrap();
+            assert_eq!(open().get(), at(epoch));
+        }
+    }
+
     #[test]
     fn s7_a_mark_serves_one_process_at_a_time_and_waits_for_a_full_disk() {
         let folder = tempfile::tempdir().unwrap();
