@@ -135,8 +135,10 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [ordering-8: liars could depose every honest leader, if one clock was skewed](ordering-8-framed-leaders.md)
 - [ordering-9: a losing candidate was taken for a decoy, and the honest winner was blamed](ordering-9-loser-taken-for-a-decoy.md)
 - [ordering-10: a validator that lacked a block began the election alone](ordering-10-election-begun-alone.md)
-- [ordering-11: a leader can order only what an author announces, and keep the lead](ordering-11-trickling-censor.md)
+- [ordering-11: a leader could order only what an author complained of, and keep the lead](ordering-11-trickling-censor.md)
 - [ordering-12: `leaders-stretch-patience` misses its p99 of 3 s in a few seeds](ordering-12-stretched-patience.md)
+- [ordering-13: full blocks excused a censor, if a block could not hold one batch of every author](ordering-13-small-blocks-excuse-a-censor.md)
+- [ordering-14: with a great skew and a short life of batches, liars can still frame an honest leader](ordering-14-short-lives-frame-leaders.md)
 
 ### Epochs and forgetting
 
@@ -158,6 +160,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [epochs-20: newcomers that had no mark declared themselves ready, and halted the next epoch](epochs-20-newcomers-without-marks.md)
 - [epochs-21: the mark's file could say too little, or stop a validator on a full disk](epochs-21-the-marks-file.md)
 - [epochs-22: a wiped validator votes before it holds the history (open)](epochs-22-votes-before-it-is-whole.md)
+- [epochs-23: a guest could renew its mark in an epoch that had ended](epochs-23-signers-that-answer-again.md)
 
 ### The ledger
 
@@ -255,6 +258,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [outages-6: validators that booted before their clocks were set stayed out of service for hours](outages-6-clock-set-after-the-start.md)
 - [outages-7: a handshake could count answers that were meant for an earlier process](outages-7-pongs-of-an-earlier-process.md)
 - [outages-8: a guest on a folder that was over a day old took old blocks for the present](outages-8-guest-on-an-old-folder.md)
+- [outages-9: the answer to the ping on a new link was ignored](outages-9-ping-on-a-new-link.md)
 
 ### The API and the process
 

@@ -11,5 +11,8 @@ Over 20,000 overdue transfers were each looked up twice a second, and the valida
 The run has its first load again. The checker now only keeps 500 of its files from being used for connections.
 At 967e716 it then failed again, with 20.7 s. A validator's own log shows 15 s from its start until it was ready, and four rounds lost. Every other promise held.
 
+**Since then.** With the new rules of limits-16, a development build still gave no receipt for 22.0 s. At ba7a1b5 the run passed once, with 2.8 s, but there the validators got
+from 1.6 to 4 cores between them. So the bug needs starved cores, and nothing shows that it is mended.
+
 **Test.** None in this repository. We gave the simulator the same fault, on one core that was 4 to 40 times slower. It broke P6 only on hosts that were overloaded, or nearly so,
 without the fault too. Such a test would not fail for this bug's own reason. That of limits-16 is the nearest.
