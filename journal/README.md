@@ -298,7 +298,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 
 ### Fault tests
 
-- [campaign-1: six fault runs with 100 processes failed, and have not been repeated](campaign-1-a-hundred-starved-processes.md)
+- [campaign-1: six fault runs with 100 processes failed, and one still does](campaign-1-a-hundred-starved-processes.md)
 - [campaign-2: the lab's relay ran out of open files](campaign-2-relay-out-of-open-files.md)
 - [campaign-3: three tests of real processes failed on a busy machine](campaign-3-three-tests-on-a-busy-machine.md)
 - [campaign-4: older failures on small machines, which have not been repeated](campaign-4-older-failures.md)

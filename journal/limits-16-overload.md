@@ -19,7 +19,7 @@ A validator that was behind even checked signatures before it said so. Three rul
 | all three, 32 seeds | 4,500 | 3.5 to 9.7 s |
 
 That is close to P6's limit. With 25,000 refusals a second, one seed of 24 had a gap of 12.9 s. In every seed some transfer also waits 25 s without hearing "busy", and that stays an expected failure.
-We left the checkers' priority alone: [raising it lost](small-machines.md) on real processes. The runs with 100 processes (campaign-1) were not repeated. Their validators refuse far fewer than 50,000 a second, so only the pauses can help there.
+We left the checkers' priority alone: [raising it lost](small-machines.md) on real processes. The runs with 100 processes ([campaign-1](campaign-1-a-hundred-starved-processes.md)) were repeated only later. Their validators refuse far fewer than 50,000 a second, so only the pauses can help there.
 These rules do not mend campaign-5, whose clients mostly look transfers up: one run of it still went 22 s without a receipt.
 Four real validators on four cores, offered 100,000 a second, acked all at 63,000 a second, with a longest gap of 0.16 s. We have no such run from before.
 
