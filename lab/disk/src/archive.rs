@@ -58,7 +58,9 @@ impl MemoryArchive {
 
 impl Archive for MemoryArchive {
     fn put(&self, name: &str, mut bytes: Vec<u8>) -> io::Result<()> {
-        bytes[0] ^= u8::from(*self.health.lock() == Health::Careless);
+        if let Some(first) = bytes.first_mut() {
+            *first ^= u8::from(*self.health.lock() == Health::Careless);
+        }
         self.reach()?.insert(name.into(), bytes);
         Ok(())
     }

@@ -34,6 +34,23 @@ pub struct MemoryDisk {
 #[derive(Clone, Default)]
 pub struct Image(BTreeMap<String, Content>);
 
+impl Image {
+    /// Each file as it is in this image or in the other, by chance. For half of all seeds, files of
+    /// one kind go together.
+    pub fn mixed_with(&self, other: &Self, seed: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (is_by_kind, mut choices) = (random.random::<bool>(), BTreeMap::new());
+        let mut files = BTreeMap::new();
+        for name in self.0.keys().chain(other.0.keys()) {
+            let group = name.split_once('-').filter(|_| is_by_kind).map_or(&name[..], |it| it.0);
+            let is_ours = *choices.entry(group).or_insert_with(|| random.random());
+            let content = if is_ours { self } else { other }.0.get(name);
+            files.extend(content.map(|it| (name.clone(), it.clone())));
+        }
+        Self(files)
+    }
+}
+
 #[derive(Default)]
 struct Device {
     names: Names,
@@ -119,7 +136,14 @@ impl MemoryDisk {
 
     /// Changes `count` bytes, each drawn evenly from all that are stored. Returns how many.
     pub fn corrupt(&self, seed: u64, count: u64) -> u64 {
-        let inodes: Vec<Inode> = self.device.lock().names.values().cloned().collect();
+        self.corrupt_but(seed, count, |_| false)
+    }
+
+    /// The same, but some files are spared by their names.
+    pub fn corrupt_but(&self, seed: u64, count: u64, is_spared: impl Fn(&str) -> bool) -> u64 {
+        let mut names = self.device.lock().names.clone();
+        names.retain(|name, _| !is_spared(name));
+        let inodes: Vec<Inode> = names.into_values().collect();
         let sizes: Vec<u64> = inodes.iter().map(|inode| inode.lock().len() as u64).collect();
         let hits = corruption::draw(seed, count, &sizes);
         for hit in &hits {

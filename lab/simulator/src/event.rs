@@ -117,6 +117,8 @@ pub enum FaultEvent {
     Arm(usize),
     /// That step has come.
     Spring(usize),
+    /// The fault with this number begins if every member is whole.
+    Turn(usize),
     /// Copies every disk for the rollback with this number, whose victims are not known yet.
     Backup(usize),
     /// Ends the last split of a Twins scenario, and begins this one if there is one.

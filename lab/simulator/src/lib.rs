@@ -29,6 +29,6 @@ mod world;
 
 pub use campaign::run_seeds;
 pub use report::{Failure, Run, Spread, Summary};
-pub use scenario::{Scenario, Situation};
+pub use scenario::{Scenario, Situation, Widening};
 pub use surroundings::Trace;
 pub use world::simulate;

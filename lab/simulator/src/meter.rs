@@ -61,8 +61,8 @@ pub struct Meter {
     pub snapshot_joins: u64,
     pub mutes: u64,
     pub changes_given_up: u64,
-    /// How often a fault struck at each step of a handover.
-    pub ambushes: BTreeMap<&'static str, u64>,
+    /// How often some rare things happened, such as a fault at each step of a handover.
+    pub counts: BTreeMap<&'static str, u64>,
     pub last_ready_at: Timestamp,
     /// Sent to a validator that had missed them, and not stored there since.
     repaired: BTreeSet<(ValidatorIndex, BatchDigest)>,
@@ -78,7 +78,7 @@ impl Meter {
             snapshot_joins: 0,
             mutes: 0,
             changes_given_up: 0,
-            ambushes: BTreeMap::new(),
+            counts: BTreeMap::new(),
             last_ready_at: Timestamp(0),
             repaired: BTreeSet::new(),
             work: Arc::default(),
@@ -105,6 +105,10 @@ impl Meter {
         if count > 0 {
             *self.effects.entry(kind).or_default().entry(name).or_default() += count;
         }
+    }
+
+    pub fn count(&mut self, name: &'static str, count: u64) {
+        *self.counts.entry(name).or_default() += count;
     }
 
     pub fn on_sent(&mut self, sender: ValidatorIndex, message: &Message, size_bytes: u64) {

@@ -13,8 +13,8 @@ use rand_chacha::ChaCha8Rng;
 use tidewater_protocol::{Lane, Parameters, Timestamp, ValidatorIndex};
 use tidewater_scenario::Placement;
 
-use crate::Scenario;
 use crate::event::HostId;
+use crate::{Scenario, Widening};
 
 /// What TCP adds to a round trip before it sends a packet again.
 const RETRANSMISSION_US: u64 = 10_000;
@@ -33,6 +33,8 @@ pub struct Cut {
 #[derive(Clone, Copy, Default)]
 struct Link {
     one_way_us: u64,
+    /// One bit for each cut that does not part these two.
+    leaks: u64,
     last_arrival_us: [u64; 3],
     /// When the receiver's bucket for batches will be full again.
     refilled_at_us: u64,
@@ -105,9 +107,17 @@ impl Network {
             let one_way = placement.one_way((pair / size) as u16, (pair % size) as u16);
             Link { one_way_us: one_way.as_micros() as u64, ..Link::default() }
         };
+        let mut links: Vec<_> = (0..size * size).map(link).collect();
+        if scenario.has(Widening::LeakyCuts) {
+            let mut random = ChaCha8Rng::seed_from_u64(scenario.seed.rotate_left(16) ^ 2);
+            for (one, other) in (0..size).flat_map(|one| (0..one).map(move |other| (one, other))) {
+                let leaks = random.random();
+                (links[one * size + other].leaks, links[other * size + one].leaks) = (leaks, leaks);
+            }
+        }
         Self {
             size,
-            links: (0..size * size).map(link).collect(),
+            links,
             ports: vec![Port::default(); 2 * size],
             sides: vec![0; 2 * size],
             one_way_cuts: 0,
@@ -122,11 +132,13 @@ impl Network {
     }
 
     pub fn is_open(&self, from: HostId, to: HostId) -> bool {
-        let (from, to) = (self.sides[from.index()], self.sides[to.index()]);
+        let leaks =
+            self.links[from.validator.as_usize() * self.size + to.validator.as_usize()].leaks;
+        let (from, to) = (self.sides[from.index()] & !leaks, self.sides[to.index()] & !leaks);
         from & !to == 0 && to & !from & !self.one_way_cuts == 0
     }
 
-    /// Hosts can talk both ways exactly if this is the same for them.
+    /// Hosts can talk both ways if this is the same for them. Otherwise only a leak lets them.
     pub fn side(&self, host: HostId) -> u64 {
         self.sides[host.index()]
     }

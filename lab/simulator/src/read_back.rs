@@ -87,11 +87,13 @@ impl ReadBack {
         }
         for block in &world.watch.chain[self.blocks_checked..height] {
             let mut digests = block.certificates().iter().map(|it| it.statement.digest());
-            // Damage to a batch that added nothing to the log is found by no reader.
+            // Damage to a batch that added nothing to the log is found only by the slow scrub.
             let is_excused = world.watch.is_forgetful(self.validator);
-            if let Some(digest) =
-                digests.find(|&it| !process.store.has_batch(it).unwrap_or(is_excused))
-            {
+            let is_held = |digest| match world.is_scrubbing {
+                true => matches!(process.store.batch(digest), Ok(Some(_))),
+                false => process.store.has_batch(digest).unwrap_or(is_excused),
+            };
+            if let Some(digest) = digests.find(|&it| !is_held(it)) {
                 return Some(format!("lacks batch {digest:?} of block {}", block.height()));
             }
             self.blocks_checked += 1;

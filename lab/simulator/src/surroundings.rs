@@ -1,7 +1,7 @@
 //! What every part of a run shares: time, luck, the network, and those who watch.
 
 use std::fmt;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +25,7 @@ use crate::meter::{Meter, payload_bytes, repairs};
 use crate::network::{Dropped, Load, Network};
 use crate::profile::Profile;
 use crate::roster::{Roster, Seated};
-use crate::scenario::Step;
+use crate::scenario::{Step, Widening};
 use crate::watch::Watch;
 
 const LONGEST_TRACE_LINE: usize = 600;
@@ -77,6 +77,10 @@ pub struct Surroundings<'a> {
     epochs: Vec<Option<Epochs>>,
     /// What happens when one of some validators takes a step of a handover.
     pub ambushes: Vec<(Step, Vec<u16>, FaultEvent)>,
+    /// When the load began, or begins.
+    pub origin: Timestamp,
+    /// Whether validators run their slow scrub.
+    pub is_scrubbing: bool,
     started_count: u32,
     stalled: Vec<Frame>,
     trace: Option<&'a Trace>,
@@ -101,11 +105,13 @@ impl<'a> Surroundings<'a> {
             agenda: Agenda::new(START),
             random: ChaCha8Rng::seed_from_u64(scenario.seed),
             network: Network::new(scenario, &placement),
-            watch: Watch::new(keys.committee.clone()),
+            watch: Watch::new(keys.committee.clone(), scenario.has(Widening::Amnesia)),
             last_answer_at: START,
             lives: vec![None; 2 * hosts],
             epochs: vec![None; 2 * hosts],
             ambushes: Vec::new(),
+            origin: Timestamp::NEVER,
+            is_scrubbing: scenario.has(Widening::Scrub),
             started_count: 0,
             stalled: Vec::new(),
             profile: Profile::default(),
@@ -118,6 +124,29 @@ impl<'a> Surroundings<'a> {
 
     pub fn now(&self) -> Timestamp {
         self.agenda.now()
+    }
+
+    /// Whether the load has begun, and is now in these seconds.
+    fn is_within(&self, seconds: &Range<f64>) -> bool {
+        self.now() >= self.origin && seconds.contains(&self.now().since(self.origin).as_secs_f64())
+    }
+
+    /// Whether a fault of this kind, which is in no plan, may strike now.
+    pub fn is_troubled_by(&self, widening: Widening) -> bool {
+        let wide = self.scenario.wide.as_ref().filter(|_| self.scenario.has(widening));
+        wide.is_some_and(|wide| self.is_within(&wide.trouble_s))
+    }
+
+    /// Where threads run late, how long one in `odds` of them waits at most for a core or a page.
+    pub fn lateness_us(&mut self, odds: u32) -> Option<u64> {
+        let is_late =
+            self.is_troubled_by(Widening::LateThreads) && self.random.random_ratio(1, odds);
+        is_late.then(|| 10_000 << self.random.random_range(0..9))
+    }
+
+    pub fn is_archive_down(&self, validator: ValidatorIndex) -> bool {
+        let mut outages = self.scenario.wide.iter().flat_map(|wide| &wide.archive_outages);
+        outages.any(|(who, seconds)| who.contains(&validator.0) && self.is_within(seconds))
     }
 
     /// The numbers of all validators: the founders, and the newcomers even before they come.

@@ -55,6 +55,13 @@ pub struct Flight {
     pub is_repeat: bool,
 }
 
+impl Flight {
+    /// Whether a simple client had a receipt without asking a second validator.
+    pub fn was_served_at_once(&self) -> bool {
+        self.attempt == 1 && self.submission.position().is_some()
+    }
+}
+
 pub struct Clients {
     origin: Timestamp,
     payments: Peekable<Box<dyn Iterator<Item = Payment>>>,

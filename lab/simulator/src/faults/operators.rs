@@ -18,6 +18,7 @@ use tidewater_protocol::{
 use tidewater_scenario::{FaultKind, next_leavers};
 use tidewater_testkit::TestNetwork;
 
+use crate::Widening;
 use crate::event::HostId;
 use crate::host::Host;
 use crate::roster::number_of;
@@ -308,17 +309,29 @@ fn needs_larger_batches(
 fn new_rules(governance: &Governance, world: &mut Surroundings<'_>) -> Vec<Change> {
     let (old, random) = (governance.configuration(), &mut world.random);
     let mut pick = |choices: &[u32]| *choices.choose(random).expect("there is a choice");
-    let parameters = Parameters {
-        max_deadline_ahead_ms: old.parameters.max_deadline_ahead_ms + pick(&[0, 14_000]),
+    let mut parameters = Parameters {
+        max_deadline_ahead_ms: (old.parameters.max_deadline_ahead_ms + pick(&[0, 14_000]))
+            .min(600_000),
         max_batch_lifetime_ms: pick(&[10_000, 30_000, 60_000]),
         max_block_certificates: pick(&[64, 1_024]),
         author_window_batches: pick(&[16, 128]),
-        batch_interval_ms: (old.parameters.batch_interval_ms * pick(&[1, 4]) / 2).max(1),
+        batch_interval_ms: (old.parameters.batch_interval_ms * pick(&[1, 4]) / 2).clamp(1, 2_000),
         max_batch_bytes: old.parameters.max_batch_bytes.max(1 << 16),
         author_rate_bytes_per_s: old.parameters.author_rate_bytes_per_s.max(100_000),
         author_window_bytes: old.parameters.author_window_bytes.max(1 << 20),
         ..old.parameters.clone()
     };
+    if world.scenario.has(Widening::OddAmendments) {
+        // Clocks that are off for good must stay within the skew.
+        if !world.scenario.has(Widening::ClockOffsets) {
+            parameters.max_clock_skew_ms = pick(&[250, 1_000, 5_000]);
+        }
+        parameters.max_batch_lifetime_ms = pick(&[10_000, 300_000]);
+        parameters.max_deadline_ahead_ms = pick(&[10_000, 120_000, 600_000]);
+        parameters.max_batch_bytes = pick(&[1 << 16, 1 << 19]);
+        parameters.block_interval_ms = pick(&[1, 50, 300]);
+        parameters.batch_interval_ms = pick(&[1, 50, 300]);
+    }
     let mut changes = vec![Change::SetParameters(parameters)];
     let currency: Currency = "EUR".parse().expect("it is a currency code");
     if old.currencies.iter().all(|it| it.currency != currency) && world.random.random() {

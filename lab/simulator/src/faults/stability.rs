@@ -6,6 +6,7 @@
 //! until it has a new one (S8).
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use tidewater_checker::Outage;
 use tidewater_protocol::Timestamp;
@@ -28,11 +29,9 @@ pub struct Stability {
 
 impl Stability {
     pub fn review(&mut self, hosts: &[Host], is_split: bool, world: &Surroundings<'_>) {
-        let mut sides = BTreeMap::<u64, Vec<HostId>>::new();
-        for host in hosts.iter().filter(|host| !is_split && is_sound(host, world)) {
-            sides.entry(world.network.side(host.id)).or_default().push(host.id);
-        }
-        let majority = sides.into_iter().find(|(_, side)| has_quorum(side, hosts, world));
+        let is_excused = is_split && !world.scenario.is_wide();
+        let mut windows = clock_windows(hosts, world).into_iter().filter(|_| !is_excused);
+        let majority = windows.find_map(|window| majority(hosts, &window, world));
         let homes = majority.as_ref().map(|(side, _)| {
             let is_cut_off = |home: &_| world.network.side(HostId::first(*home)) != *side;
             world.founders.members().filter(is_cut_off).map(|home| home.0).collect::<Vec<_>>()
@@ -51,6 +50,33 @@ impl Stability {
     }
 }
 
+/// The ranges of error within which clocks agree with each other, and with the clients' true ones.
+/// The first has the true time in its middle, and only wide seeds try any other.
+fn clock_windows(hosts: &[Host], world: &Surroundings<'_>) -> Vec<RangeInclusive<i64>> {
+    let skew_us =
+        world.watch.newest_roster().committee.parameters().max_clock_skew().as_micros() as i64;
+    let mut starts_us = vec![-skew_us / 2];
+    if world.scenario.is_wide() {
+        let errors_us =
+            hosts.iter().filter_map(Host::awake).map(|it| it.clock_error_us(world.now()));
+        starts_us.extend(errors_us.map(|it| it.clamp(-skew_us, 0)));
+    }
+    starts_us.into_iter().map(|start_us| start_us..=start_us + skew_us).collect()
+}
+
+/// The side of the network that has a quorum of sound validators, and those.
+fn majority(
+    hosts: &[Host],
+    clock_window: &RangeInclusive<i64>,
+    world: &Surroundings<'_>,
+) -> Option<(u64, Vec<HostId>)> {
+    let mut sides = BTreeMap::<u64, Vec<HostId>>::new();
+    for host in hosts.iter().filter(|host| is_sound(host, clock_window, world)) {
+        sides.entry(world.network.side(host.id)).or_default().push(host.id);
+    }
+    sides.into_iter().find(|(_, side)| has_quorum(side, hosts, world))
+}
+
 fn has_quorum(side: &[HostId], hosts: &[Host], world: &Surroundings<'_>) -> bool {
     let epochs = side.iter().filter_map(|host| Some(hosts[host.index()].awake()?.epoch()));
     world.watch.rosters_from(epochs.max().unwrap_or_default()).all(|roster| {
@@ -59,11 +85,9 @@ fn has_quorum(side: &[HostId], hosts: &[Host], world: &Surroundings<'_>) -> bool
     })
 }
 
-fn is_sound(host: &Host, world: &Surroundings<'_>) -> bool {
+fn is_sound(host: &Host, clock_window: &RangeInclusive<i64>, world: &Surroundings<'_>) -> bool {
     let condition = host.condition;
-    // Two clocks that are each this wrong are still within the skew that genesis allows.
-    let most_skew = world.founders.parameters().max_clock_skew() / 2;
-    host.awake().is_some_and(|process| process.clock_error(world.now()) <= most_skew)
+    host.awake().is_some_and(|process| clock_window.contains(&process.clock_error_us(world.now())))
         && world.watch.is_honest(host.id.validator)
         && host.mark.get() != Mark::Lost
         && !condition.is_disk_limited

@@ -21,7 +21,7 @@ const ACCIDENTS: [FaultKind; 11] = [
     Crash, Crash, PowerLoss, PowerLoss, Pause, Partition, Partition, Loss, SlowDisk, FullDisk,
     ClockSkew,
 ];
-pub(super) const LOST_MEMORY: [FaultKind; 3] = [Wipe, Rollback, CorruptDisk];
+const LOST_MEMORY: [FaultKind; 3] = [Wipe, Rollback, CorruptDisk];
 pub(super) const LIES: [FaultKind; 26] = [
     Withhold,
     SwapData,
@@ -122,6 +122,13 @@ impl Scenario {
     }
 }
 
+/// Whether it counts among the f.
+pub(super) fn is_grave(fault: &Fault) -> bool {
+    fault.kind.is_malicious()
+        || LOST_MEMORY.contains(&fault.kind)
+        || fault.for_s.is_none() && !fault.kind.is_change()
+}
+
 pub(super) fn pick<'a, T>(choices: &'a [T], random: &mut ChaCha8Rng) -> &'a T {
     choices.choose(random).expect("there is a choice")
 }
@@ -215,7 +222,7 @@ impl Draw {
         fault
     }
 
-    fn accident(&mut self) -> Fault {
+    pub fn accident(&mut self) -> Fault {
         let count = self.random.random_range(1..=self.validators);
         let who = match self.random.random_range(0..6) {
             0 => Who::All,

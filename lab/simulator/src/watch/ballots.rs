@@ -64,6 +64,11 @@ impl Ballots {
         }
     }
 
+    /// Its voting log is gone. Its votes still count.
+    pub fn forget(&mut self) {
+        self.synced = Memory::default();
+    }
+
     pub fn has_commit_voted(&self, block: BlockDigest) -> bool {
         self.commit_votes.values().rev().any(|voted| *voted == block)
     }

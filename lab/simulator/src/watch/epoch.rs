@@ -47,6 +47,12 @@ impl EpochWatch {
         self.ballots.entry(validator).or_default()
     }
 
+    pub fn forget(&mut self, validator: ValidatorIndex) {
+        self.ballots(validator).forget();
+        self.pledges.forget(validator);
+        self.handover_signers.remove(validator);
+    }
+
     pub fn on_proposal(&mut self, proposal: &Proposal) {
         self.pledges.on_proposed(&proposal.block, &self.roster.committee);
         let sync_info = &proposal.sync_info;

@@ -38,6 +38,8 @@ pub struct Watch {
     liars: SignerSet,
     /// Honest validators whose disks have lost what they promised to remember.
     forgetful: SignerSet,
+    /// Set if more than f may lose their disks. Then only a fork is a violation.
+    judges_only_p1: bool,
     /// The log's blocks, from height 1. The newest may yet turn out to lie beyond an epoch's last.
     pub chain: Vec<Arc<Block>>,
     results: BTreeMap<Height, BlockResults>,
@@ -50,13 +52,14 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn new(committee: Arc<Committee>) -> Self {
+    pub fn new(committee: Arc<Committee>, judges_only_p1: bool) -> Self {
         Self {
             epochs: vec![EpochWatch::new(Roster::new(committee))],
             entered: BTreeMap::new(),
             newest: Epoch(0),
             liars: SignerSet::default(),
             forgetful: SignerSet::default(),
+            judges_only_p1,
             chain: Vec::new(),
             results: BTreeMap::new(),
             acked: Height(0),
@@ -112,8 +115,16 @@ impl Watch {
         self.forgetful.insert(validator);
     }
 
+    /// This validator's disk was wiped or rolled back. It owes nothing of what it has promised so
+    /// far, but it must keep what it promises from now on.
+    pub fn forget(&mut self, validator: ValidatorIndex) {
+        self.entered.remove(&validator);
+        self.epochs.iter_mut().for_each(|epoch| epoch.forget(validator));
+    }
+
     pub fn report(&mut self, promise: Promise, detail: String) {
-        if self.violations.len() < MOST_VIOLATIONS {
+        let is_promised = promise == Promise::OneLog || !self.judges_only_p1;
+        if is_promised && self.violations.len() < MOST_VIOLATIONS {
             self.violations.push(Violation::new(promise, detail));
         }
     }

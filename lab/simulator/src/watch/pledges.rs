@@ -112,6 +112,12 @@ impl Pledges {
         self.allowances.on_lag(validator, lag);
     }
 
+    pub fn forget(&mut self, validator: ValidatorIndex) {
+        for pledge in self.open.values_mut() {
+            pledge.signers.remove(validator);
+        }
+    }
+
     pub fn are_kept(&self, validator: ValidatorIndex, store: &Store) -> Result<(), String> {
         let is_owed = |Pledge { header, signers, .. }: &Pledge| {
             signers.contains(validator) && header.expiry >= self.committed_until

@@ -6,7 +6,6 @@ use rand::seq::IndexedRandom;
 use tidewater_checker::Promise;
 
 use super::{Load, World};
-use crate::scenario::AFTERMATH_S;
 
 /// Readiness lapses 5 s after the last commit, and a clock that is set back may add as much.
 const STALE_LIMIT: Duration = Duration::from_secs(12);
@@ -24,7 +23,7 @@ impl World<'_> {
         load.busy_at = if load.is_busy() { now } else { load.busy_at };
         if scenario.is_open_ended()
             && now.since(load.origin).as_secs_f64() >= scenario.workload.seconds
-            && now.since(load.busy_at).as_secs_f64() >= AFTERMATH_S
+            && now.since(load.busy_at).as_secs_f64() >= scenario.aftermath_s()
         {
             load.clients.stop();
         }
@@ -57,7 +56,7 @@ impl World<'_> {
         }
     }
 
-    /// For the report. A run without handovers has none of these.
+    /// For the report. A run without handovers or widenings has none of these.
     pub(super) fn handover_counts(&self) -> impl Iterator<Item = (&'static str, u64)> {
         let (meter, handovers) = (&self.around.meter, u64::from(self.around.watch.newest.0));
         let counts = [
@@ -65,6 +64,6 @@ impl World<'_> {
             ("runs with handovers", handovers.min(1)),
             ("changes given up", meter.changes_given_up),
         ];
-        counts.into_iter().chain(meter.ambushes.clone()).filter(|&(_, count)| count > 0)
+        counts.into_iter().chain(meter.counts.clone()).filter(|&(_, count)| count > 0)
     }
 }

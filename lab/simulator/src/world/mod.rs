@@ -2,6 +2,7 @@
 
 mod epochs;
 mod reading;
+mod strictness;
 #[cfg(test)]
 mod tests;
 
@@ -19,12 +20,14 @@ use crate::event::{Event, HostId};
 use crate::faults::{Injector, Stability};
 use crate::host::Host;
 use crate::surroundings::{Surroundings, Trace};
-use crate::{Run, Scenario};
+use crate::{Run, Scenario, Widening};
 
 const STEP: Duration = Duration::from_millis(100);
 const PATROL_INTERVAL: Duration = Duration::from_millis(250);
 /// A transfer that waits this long on a stable network was starved, even if others were not.
 const STARVATION_LIMIT: Duration = Duration::from_secs(25);
+/// How long a validator's time may stay wrong after its clock is right again.
+const SETTLING_LIMIT: Duration = Duration::from_secs(60);
 /// Once the disks hold this much, it is worth the time to let them share what they have in common.
 const PACKED_FROM_BYTES: u64 = 256 << 20;
 
@@ -90,6 +93,7 @@ impl<'a> World<'a> {
         let around = &mut self.around;
         around.note(format_args!("the load begins"));
         around.meter.restart();
+        around.origin = around.now();
         let (origin, workload) = (around.now(), &around.scenario.workload);
         let after = |seconds| origin + Duration::from_secs_f64(seconds);
         around.profile.period = after(workload.warm_s())..after(workload.seconds);
@@ -106,21 +110,42 @@ impl<'a> World<'a> {
     }
 
     fn bear(&mut self, load: &mut Load) {
-        while self.is_sound() && (load.is_busy() || !load.clients.are_done()) {
+        // Where more than f have forgotten, the network may rightly stand still for good.
+        let scenario = self.around.scenario;
+        let end = match scenario.has(Widening::Amnesia) {
+            true => {
+                load.origin + Duration::from_secs_f64(scenario.workload.seconds) + RECOVERY_LIMIT
+            }
+            false => Timestamp::NEVER,
+        };
+        while self.is_sound()
+            && self.around.now() < end
+            && (load.is_busy() || !load.clients.are_done())
+        {
             self.advance(STEP, Some(load));
         }
         self.around.ambushes.clear();
         // A clock that was set back takes a while to be right, and until then it may cost the quorum.
+        let limit = self.around.now() + SETTLING_LIMIT;
         while self.is_sound()
-            && self.hosts.iter().any(|host| host.is_clock_settling(self.around.now()))
+            && self.around.now() < end
+            && let Some(host) = self.hosts.iter().find(|it| it.is_clock_settling(self.around.now()))
         {
+            if self.around.now() > limit {
+                self.around
+                    .watch
+                    .report(Promise::Recovery, format!("{} keeps a wrong time", host.id));
+            }
             self.advance(STEP, Some(load));
         }
         load.stability.review(&self.hosts, false, &self.around);
     }
 
     fn judge(mut self, mut load: Load) -> Run {
-        self.read_back_and_judge(&mut load);
+        let is_all_promised = !self.around.scenario.has(Widening::Amnesia);
+        if is_all_promised {
+            self.read_back_and_judge(&mut load);
+        }
         let Load { origin, clients, stability, held_bytes, .. } = load;
         let mut profile = std::mem::take(&mut self.around.profile);
         profile.failovers = clients.failovers();
@@ -131,17 +156,21 @@ impl<'a> World<'a> {
         let submissions: Vec<_> = firsts.clone().map(|flight| flight.submission).collect();
         let progress = Progress::new(origin, &submissions, &stability.outages);
         let mut violations = std::mem::take(&mut self.around.watch.violations);
-        if violations.is_empty() {
+        if violations.is_empty() && is_all_promised {
             violations.extend(check_recovery(&progress));
             violations.extend(firsts.find_map(|flight| starvation(flight, origin, &stability)));
+            if self.around.scenario.has(Widening::Tail) {
+                violations.extend(self.useless_member(&flights, &stability));
+            }
         }
         self.collect_effects();
         let Surroundings { meter, watch, scenario, .. } = &self.around;
+        let widenings = scenario.wide.iter().flat_map(|wide| &wide.widenings);
         let honest = self.around.everyone().filter(|&it| watch.is_honest(it));
         Run {
             seed: scenario.seed,
             violations,
-            longest_gap: progress.longest_gap().0,
+            longest_gap: if is_all_promised { progress.longest_gap().0 } else { Duration::ZERO },
             origin,
             duration: self.around.now().since(origin),
             last_ready_at: meter.last_ready_at,
@@ -161,6 +190,7 @@ impl<'a> World<'a> {
             .into_iter()
             .chain(order_counts)
             .chain(self.handover_counts())
+            .chain(widenings.map(|it| (it.name(), 1)))
             .collect(),
             epochs: watch.newest.0 + 1,
             held_bytes,
@@ -205,9 +235,10 @@ impl<'a> World<'a> {
 
     fn patrol(&mut self, load: &mut Load) {
         load.stability.review(&self.hosts, load.injector.is_split, &self.around);
-        if self.around.scenario.faults.has_changes() {
+        if self.around.scenario.faults.has_changes() || self.around.scenario.is_wide() {
             self.tend_epochs(load);
         }
+        self.hosts.iter().for_each(|host| host.tend_archive(&self.around));
         let (around, hosts) = (&mut self.around, &self.hosts);
         if !load.clients.are_done() {
             load.clients.audit(hosts, around);
@@ -226,8 +257,11 @@ impl<'a> World<'a> {
                 around.watch.on_status(host.id.validator, epoch, &status, limit_bytes);
             }
             load.held_bytes.push(std::mem::take(&mut around.watch.peak_held_bytes));
+            if around.scenario.is_wide() {
+                self.check_wholeness(load);
+            }
         }
-        around.agenda.schedule(around.now() + PATROL_INTERVAL, Event::Patrol);
+        self.around.agenda.schedule(self.around.now() + PATROL_INTERVAL, Event::Patrol);
     }
 
     fn collect_effects(&mut self) {

@@ -21,6 +21,7 @@ impl World<'_> {
     /// against the record as it was when that reading began: a wrong entry may heal in between.
     pub(super) fn read_back_and_judge(&mut self, load: &mut Load) {
         let (mut lookups, mut judged_receipt_count) = (Vec::new(), None);
+        self.around.is_scrubbing = self.around.scenario.is_wide();
         loop {
             self.hear_answers_on_their_way(load);
             let late_receipt_count = Some(load.clients.late_receipt_count());

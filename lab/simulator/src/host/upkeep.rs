@@ -1,0 +1,46 @@
+//! What the node's archive threads and its slow scrub do. Only wide seeds have them.
+
+use std::time::Duration;
+
+use tidewater_protocol::Timestamp;
+use tidewater_replica::{Error, Keeper, Patrol};
+use tidewater_storage::Store;
+
+use crate::Widening;
+use crate::event::HostId;
+use crate::surroundings::Surroundings;
+
+const STEP_INTERVAL: Duration = Duration::from_secs(1);
+/// The node rests for an hour, which no run lasts.
+const ROUND_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Upkeep {
+    scrub: Option<Patrol>,
+    scrub_at: Timestamp,
+}
+
+impl Upkeep {
+    pub fn step(
+        &mut self,
+        host: HostId,
+        (store, keeper): (&Store, &Keeper),
+        world: &mut Surroundings<'_>,
+    ) -> Result<(), Error> {
+        if world.scenario.has(Widening::Archive) {
+            for step in [Store::archive_one_segment, Store::archive_index] {
+                match step(store) {
+                    Ok(has_moved) => world.meter.count("moves to the archive", has_moved.into()),
+                    Err(error) if error.is_fatal() => return Err(error),
+                    Err(error) => world.detail(host, format_args!("cannot archive: {error}")),
+                }
+            }
+        }
+        if world.is_scrubbing && world.now() >= self.scrub_at {
+            let scrub = self.scrub.take().map_or_else(|| keeper.patrol(), Ok)?;
+            let has_ended = self.scrub.insert(scrub).step()?;
+            self.scrub_at = world.now() + if has_ended { ROUND_INTERVAL } else { STEP_INTERVAL };
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,35 @@
+//! A slice of the campaign's wide seeds.
+
+use tidewater_simulator::{Scenario, Summary, Trace, Widening, run_seeds, simulate};
+
+fn passing(count: u64, scenario: impl Fn(u64) -> Scenario + Sync) -> Summary {
+    let summary = run_seeds(0..count, |seed| simulate(&scenario(seed), None), |_| {});
+    assert_eq!(summary.failed_runs, 0, "{:#?}", summary.violations);
+    summary
+}
+
+#[test]
+fn wide_seeds_keep_every_promise() {
+    let summary = passing(12, |seed| Scenario::wide(4, seed));
+    for deed in ["handovers", "moves to the archive", "sudden losses of power"] {
+        assert!(summary.reached.contains_key(deed), "{:?}", summary.reached);
+    }
+}
+
+#[test]
+fn every_widening_is_drawn() {
+    let pages: Vec<_> = (0..200).map(|seed| Scenario::wide(4, seed).to_string()).collect();
+    for widening in Widening::ALL {
+        assert!(pages.iter().any(|page| page.contains(&format!("{widening:?},")) || page.contains(&format!("{widening:?}}}"))), "{widening:?}");
+        assert_eq!(Widening::named(widening.name()), Some(*widening));
+    }
+}
+
+#[test]
+fn a_wide_seed_always_takes_the_same_course_even_when_traced() {
+    use Widening::*;
+    let widenings = [Archive, ArchiveOutages, Scrub, SuddenPowerLoss, LeakyCuts, LateThreads];
+    let scenario = Scenario::widened(4, 0, widenings.into());
+    let trace = Trace { from: std::time::Duration::from_secs(25), ..Trace::default() };
+    assert!(simulate(&scenario, None) == simulate(&scenario, Some(&trace)));
+}
