@@ -20,7 +20,11 @@ fn wide_seeds_keep_every_promise() {
 fn every_widening_is_drawn() {
     let pages: Vec<_> = (0..200).map(|seed| Scenario::wide(4, seed).to_string()).collect();
     for widening in Widening::ALL {
-        assert!(pages.iter().any(|page| page.contains(&format!("{widening:?},")) || page.contains(&format!("{widening:?}}}"))), "{widening:?}");
+        assert!(
+            pages.iter().any(|page| page.contains(&format!("{widening:?},"))
+                || page.contains(&format!("{widening:?}}}"))),
+            "{widening:?}"
+        );
         assert_eq!(Widening::named(widening.name()), Some(*widening));
     }
 }

@@ -118,6 +118,10 @@ impl Operators {
                 self.submit_at = world.now();
             }
         }
+        // G14: every change waits for a while after the limit on deadlines was lowered.
+        if world.scenario.has(Widening::OddAmendments) {
+            self.outlook.1 = self.outlook.1.max(governance.key_changes_due_at());
+        }
         self.judge_delay(self.can_go_on(&governance, &is_well), are_faults_over, world);
         if world.now() < self.submit_at {
             return Vec::new();
@@ -327,7 +331,10 @@ fn new_rules(governance: &Governance, world: &mut Surroundings<'_>) -> Vec<Chang
             parameters.max_clock_skew_ms = pick(&[250, 1_000, 5_000]);
         }
         parameters.max_batch_lifetime_ms = pick(&[10_000, 300_000]);
-        parameters.max_deadline_ahead_ms = pick(&[10_000, 120_000, 600_000]);
+        // After a fall from more, the next change would have to wait for many minutes (G14).
+        if old.parameters.max_deadline_ahead_ms <= 60_000 {
+            parameters.max_deadline_ahead_ms = pick(&[10_000, 120_000, 600_000]);
+        }
         parameters.max_batch_bytes = pick(&[1 << 16, 1 << 19]);
         parameters.block_interval_ms = pick(&[1, 50, 300]);
         parameters.batch_interval_ms = pick(&[1, 50, 300]);
