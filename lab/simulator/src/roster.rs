@@ -45,8 +45,15 @@ impl Roster {
     }
 }
 
+/// It goes by the address, since a member that moves to a clean machine keeps its name.
 pub fn number_of(member: &Member) -> ValidatorIndex {
-    ValidatorIndex(tidewater_scenario::member_number(&member.name).expect("the testkit named it"))
+    let host = member.peer_address.split_once('.').map(|(host, _)| host);
+    ValidatorIndex(host.and_then(tidewater_scenario::member_number).expect("the testkit named it"))
+}
+
+/// The peer address of the machine with this number.
+pub fn address_of(number: u16) -> String {
+    format!("bank-{number}.invalid:7000")
 }
 
 /// A key, at the index that its member has now.

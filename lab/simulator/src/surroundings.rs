@@ -157,10 +157,11 @@ impl<'a> Surroundings<'a> {
     /// The key that a validator has in a committee. A guest signs nothing that counts.
     pub fn signer(&self, number: ValidatorIndex, roster: &Roster) -> Arc<dyn Signer> {
         let (index, members) = (roster.index(number), &roster.committee.configuration().validators);
-        let generation = members.get(index.as_usize()).map_or(0, |it| self.keys.identify(it).1);
+        let (member, generation) =
+            members.get(index.as_usize()).map_or((number.0, 0), |it| self.keys.identify(it));
         let key = match generation {
             0 if self.founders.contains(number) => self.keys.signer(number),
-            _ => self.keys.signer_for(number.0, generation, index),
+            _ => self.keys.signer_for(member, generation, index),
         };
         Arc::new(Seated(key, index.min(ValidatorIndex(members.len() as u16))))
     }

@@ -12,12 +12,13 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tidewater_checker::Promise;
 use tidewater_protocol::{
-    Change, Currency, CurrencyRules, Governance, GovernanceEntry, Height, Member, Parameters,
-    Timestamp, Transfer, ValidatorIndex,
+    Change, Currency, CurrencyRules, Governance, GovernanceEntry, Height, Parameters, Timestamp,
+    Transfer, ValidatorIndex,
 };
 use tidewater_scenario::{FaultKind, next_leavers};
 use tidewater_testkit::TestNetwork;
 
+use super::key_changes::KeyChanges;
 use crate::Widening;
 use crate::event::HostId;
 use crate::host::Host;
@@ -57,10 +58,9 @@ struct Draft {
 pub struct Operators {
     wishes: VecDeque<Wish>,
     draft: Option<Draft>,
-    /// Members whose new keys are not in force yet.
-    rotating: Vec<u16>,
-    /// The newest keys that each member has made.
-    generations: BTreeMap<u16, u16>,
+    key_changes: KeyChanges,
+    /// The machines whose new keys are in the log, so that members let them connect.
+    invited: Vec<u16>,
     newcomer_count: u16,
     /// Who has taken whose place.
     heirs: BTreeMap<u16, u16>,
@@ -73,7 +73,7 @@ pub struct Operators {
 
 impl Operators {
     pub fn are_done(&self) -> bool {
-        self.wishes.is_empty() && self.draft.is_none() && self.rotating.is_empty()
+        self.wishes.is_empty() && self.draft.is_none() && self.key_changes.wanted.is_empty()
     }
 
     /// The member itself, or whoever has taken its place.
@@ -81,18 +81,30 @@ impl Operators {
         self.heirs.get(&member).map_or(member, |&heir| self.holder(heir))
     }
 
-    pub fn ask_for(&mut self, kind: FaultKind, members: Vec<u16>, world: &Surroundings<'_>) {
+    pub fn ask_for(
+        &mut self,
+        kind: FaultKind,
+        members: Vec<u16>,
+        hosts: &mut [Host],
+        world: &mut Surroundings<'_>,
+    ) {
         (self.outlook.1, self.submit_at) = (world.now(), world.now());
         if kind == FaultKind::RotateKeys {
-            members.iter().for_each(|&it| *self.generations.entry(it).or_default() += 1);
-            self.rotating.retain(|it| !members.contains(it));
-            return self.rotating.extend(members);
+            return members.into_iter().for_each(|it| self.key_changes.ask_for(it, None));
         }
         let admits = matches!(kind, FaultKind::ReplaceMembers | FaultKind::AddMembers);
         let removes = matches!(kind, FaultKind::ReplaceMembers | FaultKind::RemoveMembers);
         let first = world.scenario.validators as u16 + self.newcomer_count;
         let count = if admits { members.len() as u16 } else { 0 };
         self.newcomer_count += count;
+        if kind == FaultKind::ReplaceMembers && world.scenario.has(Widening::Moves) {
+            for (member, clean) in members.into_iter().zip(first..) {
+                world.note(format_args!("OPERATORS move {member} to {clean}"));
+                self.key_changes.ask_for(member, Some(clean));
+                hosts[HostId::first(ValidatorIndex(clean)).index()].put_in_service(world);
+            }
+            return;
+        }
         let leavers = if removes { members } else { Vec::new() };
         self.wishes.push_back(Wish { kind, leavers, newcomers: (first..first + count).collect() });
     }
@@ -149,11 +161,10 @@ impl Operators {
         world: &mut Surroundings<'_>,
     ) {
         let now = world.now();
-        let is_in_force = |&mut member: &mut u16| {
-            entry_of(member, governance)
-                .is_none_or(|it| world.keys.identify(it).1 == self.generations[&member])
-        };
-        let rotated = self.rotating.extract_if(.., is_in_force).count() as u64;
+        if world.scenario.has(Widening::Moves) {
+            self.follow_moves(governance, hosts, world);
+        }
+        let rotated = self.key_changes.take_done(governance, &world.keys);
         world.meter.effect(FaultKind::RotateKeys, "new keys in force", rotated);
         if rotated > 0 {
             self.outlook.1 = now;
@@ -170,6 +181,24 @@ impl Operators {
             for &newcomer in &draft.newcomers {
                 hosts[HostId::first(ValidatorIndex(newcomer)).index()].reconnect(world);
             }
+        }
+    }
+
+    fn follow_moves(
+        &mut self,
+        governance: &Governance,
+        hosts: &[Host],
+        world: &mut Surroundings<'_>,
+    ) {
+        let invited: Vec<_> =
+            governance.pending_key_changes().map(|it| number_of(&it.member).0).collect();
+        for &machine in invited.iter().filter(|it| !self.invited.contains(it)) {
+            hosts[HostId::first(ValidatorIndex(machine)).index()].reconnect(world);
+        }
+        self.invited = invited;
+        for (former, present) in self.key_changes.moves(governance) {
+            let is_new = self.heirs.insert(former, present).is_none();
+            world.meter.count("moves to clean machines", is_new.into());
         }
     }
 
@@ -194,8 +223,10 @@ impl Operators {
         let newcomers = wish.newcomers[..count].to_vec();
 
         let keys = &world.keys;
-        let mut changes: Vec<_> =
-            leavers.iter().map(|&it| Change::Remove(keys.governance_key(it))).collect();
+        let mut changes: Vec<_> = leavers
+            .iter()
+            .map(|&it| Change::Remove(keys.governance_key(self.key_changes.owner(it))))
+            .collect();
         changes.extend(newcomers.iter().map(|&it| keys.admit(it)));
         if kind == FaultKind::AmendRules {
             changes = new_rules(governance, world);
@@ -223,13 +254,13 @@ impl Operators {
     fn can_go_on(&self, governance: &Governance, is_well: &impl Fn(u16) -> bool) -> bool {
         let can_amend = self.draft.as_ref().is_some_and(|draft| {
             let mut staying = numbers(governance);
-            staying.retain(|it| !draft.leavers.contains(it));
+            staying.retain(|&it| draft.leavers.iter().all(|&leaver| self.holder(leaver) != it));
             let next = [&staying[..], &draft.newcomers].concat();
             let well_among = |some: &[u16]| some.iter().filter(|&&it| is_well(it)).count();
             well_among(&staying) >= governance.configuration().quorum()
                 && next.len() - well_among(&next) <= (next.len() - 1) / 3
         });
-        can_amend || self.rotating.iter().any(|&it| is_well(it))
+        can_amend || self.key_changes.can_go_on(governance, is_well)
     }
 
     fn judge_delay(
@@ -247,13 +278,15 @@ impl Operators {
                 Some(Draft { pending_since: None, .. }) => Some("it was never accepted".into()),
                 _ => self.view.as_ref().and_then(|(_, governance)| governance.obstacle()),
             };
-            let detail =
-                format!("a change is stuck: {obstacle:?}, new keys of {:?}", self.rotating);
+            let detail = format!(
+                "a change is stuck: {obstacle:?}, new keys of {:?}",
+                self.key_changes.wanted
+            );
             world.watch.report(Promise::Recovery, detail);
         } else if !is_possible && waited > HOPE {
             world.note(format_args!("OPERATORS give up"));
             world.meter.changes_given_up += 1;
-            (self.wishes, self.draft, self.rotating) = Default::default();
+            (self.wishes, self.draft, self.key_changes.wanted) = Default::default();
         }
     }
 
@@ -264,17 +297,13 @@ impl Operators {
         world: &Surroundings<'_>,
     ) -> Vec<GovernanceEntry> {
         let keys = &world.keys;
-        let applicants = self.rotating.iter().map(|it| keys.applicant(*it, self.generations[it]));
-        let mut entries: Vec<_> = applicants
-            .filter(|new| governance.pending_key_changes().all(|it| it.member != new.member))
-            .map(|new| keys.change_keys(governance, new))
-            .collect();
+        let mut entries = self.key_changes.entries(governance, keys);
         match self.draft.as_ref().map(|draft| (draft, draft.pending_since)) {
             Some((draft, None)) => entries.push(draft.entry.clone()),
             Some((_, Some(since))) if world.now().since(since) >= GO_WITHOUT_AFTER => {
                 let awaited = governance.awaited();
-                let absent: Vec<_> =
-                    awaited.iter().map(|it| number_of(it).0).filter(|&it| !is_well(it)).collect();
+                let absent = awaited.iter().map(|it| number_of(it).0).filter(|&it| !is_well(it));
+                let absent: Vec<_> = absent.map(|it| self.key_changes.owner(it)).collect();
                 if (1..=governance.next_configuration().max_faulty()).contains(&absent.len()) {
                     entries.push(keys.go_without(governance, &absent));
                 }
@@ -287,10 +316,6 @@ impl Operators {
 
 fn numbers(governance: &Governance) -> Vec<u16> {
     governance.configuration().validators.iter().map(|it| number_of(it).0).collect()
-}
-
-fn entry_of(member: u16, governance: &Governance) -> Option<&Member> {
-    governance.configuration().validators.iter().find(|it| number_of(it).0 == member)
 }
 
 /// Validators refuse an entry that is larger than a batch, and a scenario's batches may be smaller

@@ -59,6 +59,8 @@ widenings! {
     Handovers = "handovers", 60;
     /// Up to seven times.
     ManyChanges = "many-changes", 25;
+    /// A member is not replaced, but moves to a clean machine with new keys.
+    Moves = "moves", 40;
     /// Amendments set the parameters to their extremes.
     OddAmendments = "odd-amendments", 50;
     /// The f lose their disks again, when those changes have been made.
@@ -118,7 +120,7 @@ impl Widening {
             Traitors => has(Turns),
             Shrink => !has(Amnesia) && !has(Turns),
             MoreLies => tolerates_faults && !has(Turns),
-            ManyChanges | OddAmendments => has(Handovers),
+            ManyChanges | Moves | OddAmendments => has(Handovers),
             LateLosses => has(Handovers) && tolerates_faults && !has(Turns),
             ArchiveOutages => has(Archive),
             Tail => !has(Idle) && !has(Amnesia),
@@ -156,7 +158,8 @@ impl Widening {
             Idle => scenario.idle(draw),
             Tail => scenario.prepare_tail(),
             // The run itself asks for these.
-            ManyChanges | OddAmendments | MixedFiles | SuddenPowerLoss | LateThreads | Scrub => {}
+            ManyChanges | Moves | OddAmendments | MixedFiles | SuddenPowerLoss | LateThreads
+            | Scrub => {}
         }
         scenario
     }
