@@ -35,9 +35,11 @@ impl Injector {
         if late.is_none() || faults.any(|(fault, it)| it.is_in_force && fault.for_s.is_some()) {
             self.calm_since = world.now();
         }
+        let due_at = world.origin + world.scenario.faults.faults[number].start();
+        let waited = world.now().since(self.calm_since.max(due_at));
         match late {
             None if is_next => return self.begin_for_its_time(number, hosts, world),
-            Some(late) if world.now().since(self.calm_since) > WHOLENESS_LIMIT => {
+            Some(late) if waited > WHOLENESS_LIMIT => {
                 let detail = format!("is not whole {WHOLENESS_LIMIT:?} after the last fault");
                 world.watch.accuse(late, Promise::AckedIsSaved, &detail);
             }

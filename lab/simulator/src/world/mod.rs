@@ -238,7 +238,10 @@ impl<'a> World<'a> {
         if self.around.scenario.faults.has_changes() || self.around.scenario.is_wide() {
             self.tend_epochs(load);
         }
-        self.hosts.iter().for_each(|host| host.tend_archive(&self.around));
+        for host in &mut self.hosts {
+            host.tend_archive(&self.around);
+            host.replace_lost_archive(&mut self.around);
+        }
         let (around, hosts) = (&mut self.around, &self.hosts);
         if !load.clients.are_done() {
             load.clients.audit(hosts, around);

@@ -190,10 +190,15 @@ impl Scenario {
         }
     }
 
-    /// So few bytes are hit that every copy of one batch hardly ever is.
+    /// A batch has only 2f+1 signers, and f of them may be faulty. One honest copy must be left.
     pub(super) fn add_rot(&mut self, draw: &mut Draw) {
+        let has_faulty =
+            self.faults.faults.iter().any(is_grave) || !self.twins.validators.is_empty();
+        let count = draw.max_faulty() * if has_faulty { 1 } else { 2 };
+        let victims = (0..draw.validators as u16).sample(&mut draw.random, count);
+        self.wide_mut().rotting_segments = victims;
         for _ in 0..draw.random.random_range(1..=2) {
-            let (who, amount) = (draw.anyone(), Some(*pick(&[1.0, 2.0], &mut draw.random)));
+            let (who, amount) = (draw.anyone(), Some(*pick(&[1.0, 2.0, 10.0], &mut draw.random)));
             let damage = draw.fault(&[CorruptDisk], who);
             let number = self.add(Fault { amount, at_s: damage.at_s + 3.0, ..damage });
             self.wide_mut().rot.insert(number);

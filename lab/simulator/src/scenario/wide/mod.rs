@@ -31,6 +31,8 @@ pub(crate) struct Wide {
     pub turns: BTreeSet<usize>,
     /// The damage, by its place in the plan, that spares the voting log and the identity file.
     pub rot: BTreeSet<usize>,
+    /// The validators whose segments that damage may strike too.
+    pub rotting_segments: Vec<u16>,
     /// Whose archives are out of reach, in which seconds of the load.
     pub archive_outages: Vec<(Vec<u16>, Range<f64>)>,
     /// The seconds of the load in which threads run late, and the power fails without warning.
@@ -81,6 +83,19 @@ impl Scenario {
     /// Whether the fault at this place in the plan waits until every member is whole.
     pub(crate) fn takes_turns(&self, number: usize) -> bool {
         self.wide.as_ref().is_some_and(|wide| wide.turns.contains(&number))
+    }
+
+    /// Whether the damage at this place in the plan may strike more than the f.
+    pub(crate) fn is_rot(&self, number: usize) -> bool {
+        self.wide.as_ref().is_some_and(|wide| wide.rot.contains(&number))
+    }
+
+    /// Whether the damage at this place in the plan leaves a validator's file alone.
+    pub(crate) fn spares(&self, number: usize, validator: u16, file: &str) -> bool {
+        let Some(wide) = self.wide.as_ref().filter(|_| self.is_rot(number)) else { return false };
+        file.starts_with("votes")
+            || file == "identity"
+            || file.starts_with("segment") && !wide.rotting_segments.contains(&validator)
     }
 
     /// How long an open-ended load goes on after the last fault or change.

@@ -77,7 +77,7 @@ widenings! {
     SuddenPowerLoss = "sudden-power-loss", 20;
     /// A job may wait up to 2.6 s for its thread.
     LateThreads = "late-threads", 15;
-    /// Old history moves to an archive, which half of all wipes lose too.
+    /// Old history moves to an archive, which is lost with half of all wiped or damaged disks.
     Archive = "archive", 40;
     /// Some archives, or all, are out of reach for up to 20 s.
     ArchiveOutages = "archive-outages", 50;
