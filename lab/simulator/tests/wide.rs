@@ -11,7 +11,7 @@ fn passing(count: u64, scenario: impl Fn(u64) -> Scenario + Sync) -> Summary {
 #[test]
 fn wide_seeds_keep_every_promise() {
     let summary = passing(12, |seed| Scenario::wide(4, seed));
-    for deed in ["handovers", "moves to the archive", "sudden losses of power"] {
+    for deed in ["handovers", "moves to the archive"] {
         assert!(summary.reached.contains_key(deed), "{:?}", summary.reached);
     }
 }
@@ -35,5 +35,7 @@ fn a_wide_seed_always_takes_the_same_course_even_when_traced() {
     let widenings = [Archive, ArchiveOutages, Scrub, SuddenPowerLoss, LeakyCuts, LateThreads];
     let scenario = Scenario::widened(4, 0, widenings.into());
     let trace = Trace { from: std::time::Duration::from_secs(25), ..Trace::default() };
-    assert!(simulate(&scenario, None) == simulate(&scenario, Some(&trace)));
+    let run = simulate(&scenario, None);
+    assert!(run == simulate(&scenario, Some(&trace)));
+    assert!(run.reached.contains_key("sudden losses of power"));
 }
