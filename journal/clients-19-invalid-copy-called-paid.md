@@ -11,3 +11,5 @@ The report names a UETR only if the transaction has just one. Comparing with the
 **Test.** `anInvalidTransactionIsNotCalledPaidIfItsUetrPaidSomethingElse`.
 
 **Cost.** The memo has 64 bytes in place of 32. A valid repeat of a payment with the shorter memo is still recognized, and an invalid one gets `AM05`.
+
+**Review.** The terms left out what is being paid for: see [clients-25](clients-25-another-invoice-called-paid.md).

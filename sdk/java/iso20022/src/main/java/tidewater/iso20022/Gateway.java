@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.stream.Collectors;
 import tidewater.Address;
 import tidewater.Client;
 import tidewater.Genesis;
@@ -35,6 +36,7 @@ public final class Gateway {
   static final int EXIT_USAGE = 2;
 
   private static final String BANK_PREFIX = "bank.";
+  private static final int REPLACEMENT_CHARACTER = 0xfffd;
 
   private Gateway() {}
 
@@ -58,6 +60,7 @@ public final class Gateway {
     }
     var style = new MxWriteConfiguration();
     style.documentPrefix = null;
+    style.escapeHandler = (text, isAttribute) -> escaped(new String(text));
     System.out.println(new MxPacs00200110().setFIToFIPmtStsRpt(report).message(style));
     // A report that could not be written, as on a full disk, must be asked for again too.
     boolean isOpen = System.out.checkError() || statuses.stream().anyMatch(Status::isPending);
@@ -85,6 +88,20 @@ public final class Gateway {
     return new FIToFIPaymentStatusReportV10()
         .setGrpHdr(header.setCreDtTm(OffsetDateTime.now(ZoneOffset.UTC)))
         .addOrgnlGrpInfAndSts(original.setOrgnlMsgNmId("pacs.008.001.08"));
+  }
+
+  /** Prowide escapes each half of a surrogate pair alone, and no XML parser would read that. */
+  private static String escaped(String text) {
+    return text.codePoints().mapToObj(Gateway::escaped).collect(Collectors.joining());
+  }
+
+  private static String escaped(int character) {
+    if (' ' <= character && character <= '~' && "<>&\"".indexOf(character) < 0) {
+      return Character.toString(character);
+    }
+    boolean isControl = character < ' ' && "\t\n\r".indexOf(character) < 0;
+    boolean isInXml = !isControl && Character.getType(character) != Character.SURROGATE;
+    return "&#" + (isInXml ? character : REPLACEMENT_CHARACTER) + ";";
   }
 
   private static Bank open(Path settingsFile) throws IOException, InterruptedException {

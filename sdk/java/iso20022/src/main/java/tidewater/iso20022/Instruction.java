@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  *
  * @param uetr in its one spelling: small letters, and no white space
  * @param people the names and the account numbers, which must stay off the ledger
+ * @param purpose the debtor's own words for what is paid: the end-to-end id, and the remittance
  */
 record Instruction(
     String uetr,
@@ -20,7 +21,8 @@ record Instruction(
     String currency,
     String creditorBic,
     String creditorCurrency,
-    List<String> people) {
+    List<String> people,
+    List<String> purpose) {
   static final String UETR = "[0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}";
   static final String END_TO_END_ID = "(?s).{1,35}";
 
@@ -43,7 +45,7 @@ record Instruction(
   /** Throws IllegalArgumentException if a field is missing, is there twice, or is malformed. */
   static Instruction of(Part it) {
     it.checkSequence(FIELDS);
-    it.text("PmtId/EndToEndId", END_TO_END_ID);
+    String endToEndId = it.text("PmtId/EndToEndId", END_TO_END_ID);
     it.text("ChrgBr", "DEBT|CRED|SHAR|SLEV");
     it.one("DbtrAgt/FinInstnId");
     String uetr = spelling(it.text("PmtId/UETR", "(?s).*"));
@@ -60,7 +62,8 @@ record Instruction(
             it.text("Dbtr/Nm", NAME),
             number(it, "DbtrAcct/Id/"),
             it.text("Cdtr/Nm", NAME),
-            number(it, "CdtrAcct/Id/")));
+            number(it, "CdtrAcct/Id/")),
+        List.of(endToEndId, remittance(it)));
   }
 
   /** Every UUID that a transaction gives as its UETR, however malformed the rest may be. */
@@ -73,13 +76,13 @@ record Instruction(
         .toList();
   }
 
-  /** What makes two transactions with one UETR the same payment. */
+  /** With the purpose, what makes two transactions with one UETR the same payment. */
   List<String> terms() {
     var terms = Stream.of(amount.toPlainString(), currency, creditorBic, creditorCurrency);
     return Stream.concat(terms, people.stream()).toList();
   }
 
-  /** For each of the {@link #terms}, every value that a transaction gives, however malformed. */
+  /** For each term and purpose, every value that a transaction gives, however malformed. */
   static List<List<String>> termsOf(Part it) {
     List<Part> amounts = it.all("IntrBkSttlmAmt");
     return Stream.of(
@@ -90,9 +93,17 @@ record Instruction(
             texts(it, "Dbtr/Nm"),
             texts(it, "DbtrAcct/Id/IBAN", "DbtrAcct/Id/Othr/Id"),
             texts(it, "Cdtr/Nm"),
-            texts(it, "CdtrAcct/Id/IBAN", "CdtrAcct/Id/Othr/Id"))
+            texts(it, "CdtrAcct/Id/IBAN", "CdtrAcct/Id/Othr/Id"),
+            texts(it, "PmtId/EndToEndId"),
+            Stream.of(remittance(it)))
         .map(values -> values.filter(value -> !value.isBlank()).toList())
         .toList();
+  }
+
+  /** The free text, and the numbers of the invoices. */
+  private static String remittance(Part it) {
+    String[] paths = {"RmtInf/Ustrd", "RmtInf/Strd/RfrdDocInf/Nb", "RmtInf/Strd/CdtrRefInf/Ref"};
+    return String.join("\n", texts(it, paths).toList());
   }
 
   private static Stream<String> texts(Part it, String... paths) {

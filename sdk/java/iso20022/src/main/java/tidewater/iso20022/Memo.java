@@ -8,32 +8,33 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import tidewater.Bytes;
 
 /**
  * Makes and recognizes a payment's memo. The ledger is public and is kept for ever, so the memo holds
- * only salted hashes: one of all the terms, and a short one of each. With those, an invalid
- * transaction can be compared in the terms that it does give.
+ * only salted hashes: one of all the terms, and a short one of each term and purpose. With those, an
+ * invalid transaction can be compared in the terms that it does give.
  */
 record Memo(String salt) {
   private static final int HASH_BYTES = 32;
   private static final int TAG_BYTES = 4;
 
   Bytes of(Instruction it) {
-    List<String> terms = it.terms();
-    var memo = ByteBuffer.allocate(HASH_BYTES + TAG_BYTES * terms.size());
-    memo.put(hash(it.uetr(), terms));
-    for (int place = 0; place < terms.size(); place++) {
-      memo.put(tag(it.uetr(), place, terms.get(place)));
+    List<String> tagged = Stream.concat(it.terms().stream(), it.purpose().stream()).toList();
+    var memo = ByteBuffer.allocate(HASH_BYTES + TAG_BYTES * tagged.size());
+    memo.put(hash(it.uetr(), it.terms()));
+    for (int place = 0; place < tagged.size(); place++) {
+      memo.put(tag(it.uetr(), place, tagged.get(place)));
     }
     return Bytes.of(memo.array());
   }
 
-  /** An outbox may hold one that was made from a UETR in capitals. */
+  /** An outbox may hold one with fewer short hashes, or one made from a UETR in capitals. */
   boolean isOf(Instruction it, Bytes memo) {
-    return holds(memo, 0, hash(it.uetr(), it.terms()))
+    return (memo.size() >= HASH_BYTES && holds(of(it), 0, memo.toArray()))
         || holds(memo, 0, hash(it.uetr().toUpperCase(Locale.ROOT), it.terms()));
   }
 
