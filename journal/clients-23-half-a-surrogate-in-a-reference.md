@@ -10,3 +10,5 @@ An outbox would then answer a second payment with the receipt of the first, if p
 **Test.** `halfASurrogatePairIsNoText`, which also covers the same refusal in a validator's JSON.
 
 **Cost.** None.
+
+**Review.** Other spellings that look the same are [clients-26](clients-26-references-that-look-the-same.md).

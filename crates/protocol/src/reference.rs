@@ -1,15 +1,20 @@
 //! A transfer's reference, as people write and read it (docs/formats.md).
 
+use icu_normalizer::ComposingNormalizerBorrowed;
+
 use crate::{Digest, Reference};
 
 /// Where the hyphens of a UUID stand.
 const HYPHENS: [usize; 4] = [8, 13, 18, 23];
 
 impl Reference {
-    /// From a UETR, an invoice number or any other text. `None` if the text is empty, or has an
-    /// invisible character at either end: a second spelling of a reference would be paid again.
+    /// From a UETR, an invoice number or any other text. `None` if the text is empty, or looks
+    /// just like another: a second spelling of a reference would be paid again.
     pub fn from_text(text: &str) -> Option<Self> {
-        if text.starts_with(is_invisible) || text.ends_with(is_invisible) {
+        if text.trim_matches(' ') != text
+            || text.contains(is_invisible)
+            || !ComposingNormalizerBorrowed::new_nfc().is_normalized(text)
+        {
             return None;
         }
         let hyphens: Vec<_> = text.match_indices('-').map(|(place, _)| place).collect();
@@ -38,11 +43,28 @@ impl Reference {
     }
 }
 
-/// White space, control characters and the byte order mark. The list is fixed (docs/formats.md),
-/// since each language has its own idea of white space.
+/// Control characters, marks that are not drawn, and all white space but the plain space. The list is
+/// fixed (docs/formats.md), since each language has its own idea of white space.
 fn is_invisible(character: char) -> bool {
     matches!(
         u32::from(character),
-        0..=0x20 | 0x7f..=0xa0 | 0x1680 | 0x2000..=0x200f | 0x2028..=0x202f | 0x205f..=0x206f | 0x3000 | 0xfeff
+        0..=0x1f | 0x7f..=0xa0 | 0xad | 0x34f | 0x61c | 0x115f | 0x1160 | 0x1680 | 0x17b4 | 0x17b5
+            | 0x180b..=0x180f | 0x2000..=0x200f | 0x2028..=0x202f | 0x205f..=0x206f | 0x3000 | 0x3164
+            | 0xfe00..=0xfe0f | 0xfeff | 0xffa0 | 0xe0000..=0xe0fff
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reference_has_one_spelling() {
+        assert!(["a\u{f1}o", "INV 42"].iter().all(|text| Reference::from_text(text).is_some()));
+        let inside = ["an\u{303}o", "\u{212b}-1", "INV\u{a0}42", "INV\u{200b}-42", "INV\t42"];
+        let last = ["INV-42 ", "INV-42\u{ad}", "INV-42\u{fe0f}", "INV-42\u{e0020}"];
+        for text in inside.into_iter().chain(last) {
+            assert_eq!(Reference::from_text(text), None, "{text:?}");
+        }
+    }
 }

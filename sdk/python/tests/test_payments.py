@@ -198,3 +198,11 @@ def test_a_payout_run_succeeds_only_if_each_row_is_paid_once(localnet: Localnet)
     for bad in (f"PAYROLL-2,{bob},1.00", f"PAYROLL-1 ,{bob},1.00", f"PAYROLL-3,{bob},1,50"):
         assert run(f"PAYROLL-2,{bob},1.00\n{bad}\n") == 2
     assert localnet.client().balance(bob, "USD").amount == 1_000_026_00
+
+
+def test_a_reference_has_one_spelling() -> None:
+    assert reference("a\xf1o") != reference("INV 42")
+    inside = ["an\u0303o", "\u212b-1", "INV\xa042", "INV\u200b-42", "INV\t42"]
+    for text in [*inside, "INV-42\xad", "INV-42\ufe0f", "INV-42\U000e0020"]:
+        with pytest.raises(ValueError, match="reference"):
+            reference(text)

@@ -16,7 +16,8 @@ use crate::output;
 
 /// After this long without an answer, the user is told what is going on.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
-const BAD_REFERENCE: &str = "it is empty, or begins or ends with a space or an invisible character";
+const BAD_REFERENCE: &str =
+    "it is empty, has a space at one end or an invisible character, or is not in Unicode's NFC";
 
 #[derive(Args)]
 pub struct Terms {

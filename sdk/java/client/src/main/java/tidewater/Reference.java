@@ -3,13 +3,19 @@ package tidewater;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.SecureRandom;
+import java.text.Normalizer;
+import java.util.regex.Pattern;
 
 /** The caller's own name for a transfer. An {@link Outbox} pays each name at most once. */
 public record Reference(Bytes bytes) {
   static final int SIZE = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
-  private static final String INVISIBLE =
-      "[\\x00-\\x20\\x7f-\\xa0\\u1680\\u2000-\\u200f\\u2028-\\u202f\\u205f-\\u206f\\u3000\\ufeff]";
+  /** A space is allowed only between other characters. */
+  private static final Pattern INVISIBLE =
+      Pattern.compile(
+          "\\A | \\z|[\\x00-\\x1f\\x7f-\\xa0\\xad\\u034f\\u061c\\u115f\\u1160\\u1680\\u17b4\\u17b5"
+              + "\\u180b-\\u180f\\u2000-\\u200f\\u2028-\\u202f\\u205f-\\u206f\\u3000\\u3164"
+              + "\\ufe00-\\ufe0f\\ufeff\\uffa0\\x{e0000}-\\x{e0fff}]");
 
   public Reference {
     bytes.sized(SIZE);
@@ -21,8 +27,11 @@ public record Reference(Bytes bytes) {
       throw new IllegalArgumentException("a reference cannot be empty");
     }
     // A second spelling of a reference would be paid again.
-    if (text.matches("(?s)" + INVISIBLE + ".*|.*" + INVISIBLE)) {
-      throw new IllegalArgumentException("a reference begins or ends with an invisible character");
+    if (INVISIBLE.matcher(text).find()) {
+      throw new IllegalArgumentException("a reference has an invisible character");
+    }
+    if (!Normalizer.isNormalized(text, Normalizer.Form.NFC)) {
+      throw new IllegalArgumentException("a reference must be in Unicode's composed form, NFC");
     }
     // It would be encoded as "?", and so be taken for another reference.
     if (!UTF_8.newEncoder().canEncode(text)) {

@@ -157,4 +157,15 @@ class PaymentsTest extends NetworkTest {
       assertThrows(IllegalArgumentException.class, () -> Reference.of(spelling));
     }
   }
+
+  @Test
+  void aReferenceHasOneSpelling() {
+    assertEquals(4, Reference.of("a\u00f1o").bytes().toString().indexOf("b1"));
+    for (String text :
+        List.of(
+            "an\u0303o", "\u212b-1", "INV\u00a042", "INV\u200b-42", "INV\t42", "INV-42\u00ad",
+            "INV-42\ufe0f", "INV-42\udb40\udc20")) {
+      assertThrows(IllegalArgumentException.class, () -> Reference.of(text), text);
+    }
+  }
 }
