@@ -9,3 +9,5 @@
 **Test.** `a_draft_never_replaces_the_record_of_another_payment`.
 
 **Cost.** `payment sign` refuses an outbox's own file. Sign a copy.
+
+**Review.** A signed draft could still be replaced: see [clients-27](clients-27-draft-replaces-a-signed-payment.md).

@@ -150,10 +150,10 @@ fn pass_on(
     output: Output,
 ) -> anyhow::Result<()> {
     let digits = hex::encode(transfer.bytes());
-    // JSON is from `send --save`, and may be the only record of a transfer that is under way.
-    let is_draft = |text: &str| {
-        parse(text).is_ok_and(|old| old.id() == transfer.id() || hex::decode(text.trim()).is_ok())
-    };
+    // A file may be the only record of another transfer, which is live once anybody has signed it.
+    let is_unsigned = |old: &Transfer| old.missing_signers().count() == old.signers().count();
+    let is_draft =
+        |text: &str| parse(text).is_ok_and(|old| old.id() == transfer.id() || is_unsigned(&old));
     match file {
         Some(path) => files::replace(path, &format!("{digits}\n"), is_draft)?,
         None if output.json => {}
