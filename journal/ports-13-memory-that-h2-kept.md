@@ -18,3 +18,5 @@ The trailers of admitted calls and the limit on fields have no test of their own
 Its debug assertions are off, because they panic when a connection is dropped with such streams.
 
 **Rejected.** Counting requests while the socket is blocked. A client that reads a few bytes now and then would start the count again.
+
+**Review.** We measured a real process with TLS against twelve kinds of connection that read nothing: unfinished handshakes and heads, pipelined HTTP/1, refusals, pings, and the admin port. One held too much, which is [ports-28](ports-28-heads-that-repeat-the-request.md). The others held at most 257 KiB each.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::body::{Body, Bytes};
 use axum::extract::Request;
+use axum::http::HeaderMap;
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
@@ -25,6 +26,8 @@ use crate::{Backend, grpc, http, oversized};
 
 /// What the queues and the allocator take for each piece of an answer, beside its bytes.
 const PIECE_BYTES: usize = 512;
+/// The longest text of a gRPC error. A head can outlast its call, so no limit counts it.
+const MAX_ERROR_BYTES: usize = 1 << 10;
 
 pub(crate) struct Door {
     pub gate: Gate,
@@ -66,7 +69,8 @@ impl Door {
         let is_grpc = grpc::is_routed_here(head.uri.path());
         let body = paced(body, call.clone(), is_grpc);
         let request = Request::from_parts(head, body);
-        let Ok(response) = self.routes.clone().oneshot(request).await;
+        let Ok(mut response) = self.routes.clone().oneshot(request).await;
+        drop_long_error_text(response.headers_mut());
         response.map(|body| counted(body, call, is_grpc))
     }
 }
@@ -74,6 +78,13 @@ impl Door {
 fn is_grpc(head: &Parts) -> bool {
     let content_type = head.headers.get(CONTENT_TYPE);
     content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"))
+}
+
+/// The gRPC library repeats a header that it does not understand, at three times the size.
+fn drop_long_error_text(head: &mut HeaderMap) {
+    if head.get(tonic::Status::GRPC_MESSAGE).is_some_and(|text| text.len() > MAX_ERROR_BYTES) {
+        head.remove(tonic::Status::GRPC_MESSAGE);
+    }
 }
 
 /// Keeps the call open until its last byte has left our buffers, and breaks it off if its client

@@ -116,6 +116,18 @@ fn refused_requests_keep_no_trailers() {
     assert!(grown_mib < 48, "eight connections hold {grown_mib} MiB");
 }
 
+/// Over HTTP/2, the heads of 128 ended calls can wait on a connection that is not read.
+#[test]
+fn the_head_of_an_answer_is_small_whatever_the_request_holds() {
+    let target = Target::start();
+    let mut socket = target.connect();
+    let (path, encoding) = ("/tidewater.v1.Tidewater/GetStatus", "{".repeat(16_000));
+    write!(socket, "POST {path} HTTP/1.1\r\ngrpc-encoding: {encoding}\r\n\r\n").unwrap();
+    let lines = BufReader::new(socket).lines().map(Result::unwrap);
+    let head: String = lines.take_while(|line| !line.is_empty()).collect();
+    assert!(head.contains("grpc-status: 12") && head.len() < 2_000, "{} bytes", head.len());
+}
+
 #[test]
 fn requests_that_never_end_are_refused_once_they_hold_their_clients_share_of_memory() {
     let target = Target::start();
