@@ -9,3 +9,5 @@
 **Tests.** `aReasonThatIsNoNameIsNotKept`, and its namesake in Python. They show that such a reason is not taken. The heap was not measured.
 
 **Cost.** None.
+
+**Review.** Parsing itself swelled, and Java kept field names: see [clients-29](clients-29-answers-that-swell.md) and [clients-30](clients-30-java-keeps-field-names.md).

@@ -2,15 +2,18 @@
 //!
 //! An empty field takes two bytes on the wire and 32 in memory, so a limit on bytes is not enough.
 
+use std::any::TypeId;
 use std::marker::PhantomData;
 
 use bytes::Buf;
-use prost::Message;
-use prost::encoding::{DecodeContext, decode_key};
+use prost::encoding::{DecodeContext, WireType, decode_key, skip_field};
+use prost::{DecodeError, Message, decode_length_delimiter};
 use tonic::Status;
 use tonic::codec::{Codec, DecodeBuf, Decoder};
 use tonic::metadata::MetadataValue;
 use tonic_prost::ProstEncoder;
+
+use crate::proto::{GetStatementResponse, GetTransferResponse, SubmitResponse};
 
 /// Many times what the fullest request or page has.
 const MAX_FIELDS: usize = 16 << 10;
@@ -43,7 +46,7 @@ where
     }
 }
 
-impl<Sent, Received: Message + Default> Decoder for BoundedCodec<Sent, Received> {
+impl<Sent, Received: Message + Default + 'static> Decoder for BoundedCodec<Sent, Received> {
     type Item = Received;
     type Error = Status;
 
@@ -52,19 +55,48 @@ impl<Sent, Received: Message + Default> Decoder for BoundedCodec<Sent, Received>
     }
 }
 
-fn decode<M: Message + Default>(bytes: &mut impl Buf) -> Result<M, Status> {
-    let mut message = M::default();
-    for _ in 0..=MAX_FIELDS {
+/// `bytes` is in one piece, as all that gRPC gives a decoder.
+fn decode<M: Message + Default + 'static>(bytes: &mut impl Buf) -> Result<M, Status> {
+    let malformed = |error: DecodeError| Status::internal(error.to_string());
+    let (mut message, mut fields) = (M::default(), 0);
+    while fields <= MAX_FIELDS {
         if !bytes.has_remaining() {
             return Ok(message);
         }
-        decode_key(bytes)
-            .and_then(|(tag, kind)| message.merge_field(tag, kind, bytes, DecodeContext::default()))
-            .map_err(|error| Status::internal(error.to_string()))?;
+        let (tag, kind) = decode_key(bytes).map_err(malformed)?;
+        if kind == WireType::LengthDelimited && holds_a_list::<M>(tag) {
+            fields += nested_fields(bytes.chunk()).map_err(malformed)?;
+        }
+        if fields <= MAX_FIELDS {
+            message.merge_field(tag, kind, bytes, DecodeContext::default()).map_err(malformed)?;
+        }
+        fields += 1;
     }
     let mut status = Status::invalid_argument("the message has too many fields");
     status.metadata_mut().insert("tidewater-reason", MetadataValue::from_static("too_large"));
     Err(status)
+}
+
+/// Whether this field is itself a message with a repeated field.
+fn holds_a_list<M: 'static>(tag: u32) -> bool {
+    let holders = [
+        TypeId::of::<SubmitResponse>(),
+        TypeId::of::<GetTransferResponse>(),
+        TypeId::of::<GetStatementResponse>(),
+    ];
+    tag == 1 && holders.contains(&TypeId::of::<M>())
+}
+
+/// Counts the fields of the message that begins here with its length, and allocates nothing.
+fn nested_fields(mut bytes: &[u8]) -> Result<usize, DecodeError> {
+    let size_bytes = decode_length_delimiter(&mut bytes)?;
+    let (mut rest, mut fields) = (bytes.get(..size_bytes).unwrap_or_default(), 0);
+    while !rest.is_empty() && fields <= MAX_FIELDS {
+        let (tag, kind) = decode_key(&mut rest)?;
+        skip_field(kind, tag, &mut rest, DecodeContext::default())?;
+        fields += 1;
+    }
+    Ok(fields)
 }
 
 #[cfg(test)]
@@ -81,5 +113,22 @@ mod tests {
         let mut rest = &digests(1 << 19)[..];
         assert!(decode::<GetBatchesRequest>(&mut rest).is_err());
         assert_eq!(rest.len(), 2 * ((1 << 19) - MAX_FIELDS - 1));
+    }
+
+    /// An empty record or inclusion takes two bytes on the wire, and about 100 in memory.
+    #[test]
+    fn so_is_one_that_hides_them_in_a_nested_list() {
+        let nested = |tag: u8, count: usize, parts: usize| {
+            let mut part = Vec::new();
+            prost::encoding::bytes::encode(1, &[tag << 3 | 2, 0].repeat(count), &mut part);
+            part.repeat(parts)
+        };
+        for (count, parts, is_sound) in [(1_024, 1, true), (1 << 20, 1, false), (1_024, 99, false)]
+        {
+            let (records, inclusions) = (nested(1, count, parts), nested(2, count, parts));
+            assert_eq!(decode::<GetStatementResponse>(&mut &records[..]).is_ok(), is_sound);
+            assert_eq!(decode::<GetTransferResponse>(&mut &records[..]).is_ok(), is_sound);
+            assert_eq!(decode::<SubmitResponse>(&mut &inclusions[..]).is_ok(), is_sound);
+        }
     }
 }

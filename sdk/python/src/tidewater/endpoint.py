@@ -16,6 +16,9 @@ _CONNECT_TIMEOUT_S = 2.0
 _READ_TIMEOUT_S = 3.0
 _MOST_WAITS = 4
 _MAX_ANSWER_BYTES = 16 << 20
+# A JSON value can take two bytes in an answer, and a hundred in memory. The fullest page has fewer
+# than this, and so has one transfer's receipt from the largest committee.
+_MAX_VALUES, _MORE_VALUES_PER_TRANSFER = 1 << 18, 1 << 10
 _MAX_MESSAGE_CHARACTERS = 500
 _CHUNK_BYTES = 64 << 10
 # The pool does not block when it is full; it only keeps this many for reuse.
@@ -59,7 +62,7 @@ class Connection:
     def call(self, path: str, body: Json = None, wait_s: float = 0) -> Json:
         """A GET, or with a `body` a POST. The validator may take `wait_s` longer than usual."""
         with self._open(path, body, wait_s + _READ_TIMEOUT_S) as response:
-            return _read_json(response)
+            return _read_json(response, len(body.get("transfers", ())) if body else 0)
 
     def call_patiently(self, path: str) -> Json:
         """A GET that waits, a few times, when the validator asks for that."""
@@ -79,7 +82,7 @@ class Connection:
             while chunk := response.read1(_CHUNK_BYTES):
                 *whole, rest = (rest + chunk).split(b"\n")
                 for line in whole:
-                    yield json.loads(line)
+                    yield _parse(line)
                     due = time.monotonic() + _READ_TIMEOUT_S
                 _check_progress(len(rest), due)
 
@@ -91,6 +94,7 @@ class Connection:
                 self._url + path,
                 body=None if body is None else json.dumps(body),
                 timeout=urllib3.Timeout(connect=_CONNECT_TIMEOUT_S, read=timeout_s),
+                redirect=False,
                 preload_content=False,
                 decode_content=False,
             )
@@ -109,11 +113,18 @@ def _failure(problem: Json) -> CallFailed:
     return CallFailed(why, wait_ms / 1000 if type(wait_ms) is int else None)
 
 
-def _read_json(response: urllib3.BaseHTTPResponse) -> Json:
+def _read_json(response: urllib3.BaseHTTPResponse, transfers: int = 0) -> Json:
     data, due = bytearray(), time.monotonic() + _READ_TIMEOUT_S
     while chunk := response.read1(_CHUNK_BYTES):
         data += chunk
         _check_progress(len(data), due)
+    return _parse(data, transfers)
+
+
+def _parse(data: bytes | bytearray, transfers: int = 0) -> Json:
+    """Every value and name but the first comes after one of the characters that are counted."""
+    if sum(map(data.count, b"[{,:")) > _MAX_VALUES + _MORE_VALUES_PER_TRANSFER * transfers:
+        raise CallFailed("the answer has too many values")
     return json.loads(data)
 
 

@@ -36,6 +36,10 @@ final class Connection {
   private static final Timeout CONNECT_TIMEOUT = Timeout.ofSeconds(2);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
   private static final int MAX_ANSWER_BYTES = 16 << 20;
+  /** A JSON value can take two bytes here, and a hundred in memory. The fullest page has fewer. */
+  private static final int MAX_VALUES = 1 << 18;
+  /** Room for a receipt from the largest committee. */
+  private static final int MORE_VALUES_PER_TRANSFER = 1 << 10;
   private static final int MAX_MESSAGE_CHARACTERS = 500;
   private static final Http1Config HEAD_LIMITS =
       Http1Config.custom().setMaxLineLength(8192).setMaxHeaderCount(100).build();
@@ -63,7 +67,7 @@ final class Connection {
   }
 
   JsonNode get(String path) throws InterruptedException {
-    return call(request("GET", path), Duration.ZERO);
+    return call(request("GET", path), Duration.ZERO, MAX_VALUES);
   }
 
   /** As {@link #get}, but it waits, a few times, when the validator asks for that. */
@@ -84,7 +88,8 @@ final class Connection {
   JsonNode post(String path, JsonNode body, Duration wait) throws InterruptedException {
     var request = request("POST", path);
     request.setEntity(new StringEntity(body.toString(), ContentType.APPLICATION_JSON));
-    return call(request, wait);
+    int transfers = body.path("transfers").size();
+    return call(request, wait, MAX_VALUES + MORE_VALUES_PER_TRANSFER * transfers);
   }
 
   private HttpUriRequestBase request(String method, String path) {
@@ -100,7 +105,8 @@ final class Connection {
     }
   }
 
-  private JsonNode call(HttpUriRequestBase request, Duration wait) throws InterruptedException {
+  private JsonNode call(HttpUriRequestBase request, Duration wait, int maxValues)
+      throws InterruptedException {
     if (Thread.interrupted()) {
       throw new InterruptedException();
     }
@@ -114,6 +120,9 @@ final class Connection {
       throw new UnavailableException(endpoint + ": " + shortened(why));
     } finally {
       alarm.cancel(false);
+    }
+    if (Json.mostValuesIn(reply.body) > maxValues) {
+      throw new UnavailableException(endpoint + ": the answer has too many values");
     }
     JsonNode answer = Json.parse(reply.body);
     if (reply.status != 200) {

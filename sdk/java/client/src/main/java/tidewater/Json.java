@@ -2,6 +2,8 @@ package tidewater;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,7 +16,12 @@ import java.time.Instant;
  * field is read through here, and anything unexpected is an {@link InvalidProofException}.
  */
 final class Json {
-  static final ObjectMapper MAPPER = new ObjectMapper();
+  /** The parser keeps thousands of field names for good, so a liar's must be short. */
+  private static final StreamReadConstraints LIMITS =
+      StreamReadConstraints.builder().maxNameLength(256).build();
+
+  static final ObjectMapper MAPPER =
+      new ObjectMapper(JsonFactory.builder().streamReadConstraints(LIMITS).build());
 
   private Json() {}
 
@@ -24,6 +31,15 @@ final class Json {
     } catch (IOException error) {
       throw new InvalidProofException("not JSON: " + error.getMessage());
     }
+  }
+
+  /** Counts without parsing: every value and name but the first comes after one of these. */
+  static int mostValuesIn(byte[] text) {
+    int count = 1;
+    for (byte each : text) {
+      count += each == '[' || each == '{' || each == ',' || each == ':' ? 1 : 0;
+    }
+    return count;
   }
 
   static Instant time(JsonNode node) {

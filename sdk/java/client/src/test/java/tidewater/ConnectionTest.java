@@ -1,9 +1,12 @@
 package tidewater;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Collections.nCopies;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import java.net.InetAddress;
@@ -13,8 +16,10 @@ import java.net.SocketException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.function.BiFunction;
 import javax.net.ssl.SSLContext;
@@ -50,6 +55,44 @@ class ConnectionTest {
         // That closes it too.
       }
       call.get();
+    }
+  }
+
+  /** Each of the first three takes 30 to 50 times its size in memory. */
+  @Test
+  void anAnswerIsNotParsedIfThatWouldFillTheMemory() throws Exception {
+    String nested = "[".repeat(50) + "]".repeat(50);
+    for (String item : List.of("{}", "\"a\"", nested)) {
+      String list = "[" + (item + ",").repeat((4 << 20) / item.length()) + "0]";
+      assertThrows(TidewaterException.class, () -> answerOf(list, 1), item);
+    }
+    // The parser keeps thousands of names for good.
+    String name = "{\"" + "x".repeat(10_000) + "\":0}";
+    assertThrows(TidewaterException.class, () -> answerOf(name, 1));
+
+    // As many values as the receipts of the largest group have, from the largest committee.
+    String receipts = "[" + "0,".repeat(1024 * 800) + "0]";
+    assertEquals(1024 * 800 + 1, answerOf(receipts, 1024).size());
+  }
+
+  private static JsonNode answerOf(String answer, int transfers) throws Exception {
+    var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.getRequestBody().readAllBytes();
+            exchange.sendResponseHeaders(200, answer.length());
+            exchange.getResponseBody().write(answer.getBytes(US_ASCII));
+          }
+        });
+    server.start();
+    try {
+      URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+      JsonNode body = Json.MAPPER.valueToTree(Map.of("transfers", nCopies(transfers, "")));
+      return new Connection(new Endpoint(null, url)).post("x", body, Duration.ofMinutes(1));
+    } finally {
+      server.stop(0);
     }
   }
 
