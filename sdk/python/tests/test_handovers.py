@@ -3,6 +3,7 @@
 import copy
 import json
 import time
+import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -205,3 +206,33 @@ def test_a_seed_a_trusted_hash_and_a_later_currency(localnet: Localnet) -> None:
     assert (seen, saving.newest.epoch) == ([0], 1)
     arguments = ["balance", bob.address, "--currency", "EUR", "--handovers", str(file)]
     assert localnet.run(*arguments).startswith("5.00 EUR")
+
+
+def test_signers_whose_hashes_collide_cost_no_time() -> None:
+    """A set of them takes ten seconds, in which no thread runs. An answer can hold more."""
+    colliding = {"signers": [number * (2**61 - 1) for number in range(30_000)]}
+    receipt, began = VECTORS["receipts"][0]["receipt"], time.thread_time()
+    id = bytes.fromhex(receipt["inclusion"]["entry"]["id"])
+    with pytest.raises(InvalidProof):
+        Receipt.verify(receipt | {"results": receipt["results"] | colliding}, id, GENESIS)
+    with pytest.raises(InvalidProof):
+        Chain(GENESIS.committee).extended([HANDOVERS[0] | colliding])
+    assert time.thread_time() - began < 2
+
+
+def test_a_false_handover_or_receipt_leaves_nothing_in_memory_and_takes_little() -> None:
+    handover, receipt = copy.deepcopy((HANDOVERS[0], VECTORS["receipts"][0]["receipt"]))
+    entry, megabyte = receipt["inclusion"]["entry"], "x" * 10**6
+    entry["outcome"] = {"rejected": "frozen", "leg": megabyte}
+    tracemalloc.start()
+    try:
+        for number in range(40):
+            handover["statement"]["configuration"]["validators"][0]["name"] = f"{megabyte}{number}"
+            with suppress(InvalidProof):
+                Chain(GENESIS.committee).extended([handover])
+        with suppress(InvalidProof):
+            Receipt.verify(receipt, bytes.fromhex(entry["id"]), GENESIS)
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes < 20 * len(megabyte)

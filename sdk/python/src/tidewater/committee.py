@@ -40,7 +40,7 @@ class Committee:
             for it in configuration["currencies"]
         }
         # A block's signature comes with each of its receipts, and costs milliseconds.
-        self._verify = lru_cache(_REMEMBERED_SIGNATURES)(self._verify_afresh)
+        self._check = lru_cache(_REMEMBERED_SIGNATURES)(self._check_afresh)
 
     def currency(self, code: str) -> Currency:
         if code not in self.currencies:
@@ -58,7 +58,11 @@ class Committee:
 
     def is_signed(self, statement: bytes, signers: Iterable[int], signature: bytes) -> bool:
         """Whether `signature` is the sum of these validators' signatures."""
-        return self._verify(statement, frozenset(signers), signature)
+        try:
+            self._check(statement, self._set_of(signers), signature)
+        except InvalidProof:
+            return False
+        return True
 
     def check_share(self, statement: bytes, member: str, share: Json) -> bytes:
         """The signature in `share`, if it is that member's on `statement`."""
@@ -68,11 +72,9 @@ class Committee:
         return signature
 
     def check_certificate(self, statement: bytes, certified: Json, required_signers: int) -> None:
-        signers = set(certified["signers"])
-        if len(signers) < required_signers or any(type(it) is not int for it in signers):
+        if len(signers := self._set_of(certified["signers"])) < required_signers:
             raise InvalidProof("too few validators signed")
-        if not self.is_signed(statement, signers, unhex(certified["signature"], 96)):
-            raise InvalidProof(f"the signature is not that of the validators of epoch {self.epoch}")
+        self._check(statement, signers, unhex(certified["signature"], 96))
 
     def check_results(self, statement: bytes, certified: Json) -> None:
         # One honest validator can say that a block is final, but it takes a quorum to make it so.
@@ -81,11 +83,18 @@ class Committee:
             statement, certified, self.one_honest if is_committed else self.quorum
         )
 
-    def _verify_afresh(self, statement: bytes, signers: frozenset[int], signature: bytes) -> bool:
-        if not signers or not signers <= set(range(len(self._keys))):
-            return False
+    def _set_of(self, signers: Iterable[int]) -> frozenset[int]:
+        """Each is checked first, since a liar can choose numbers that all have the same hash."""
+        listed = list(signers)
+        if not listed or not all(type(it) is int and 0 <= it < len(self._keys) for it in listed):
+            raise InvalidProof("a signer is not a validator")
+        return frozenset(listed)
+
+    def _check_afresh(self, statement: bytes, signers: frozenset[int], signature: bytes) -> None:
+        """It raises, so that the cache keeps no false statement, whose size a liar chooses."""
         keys = [_key(self._keys[signer]) for signer in signers]
-        return _bls.verify(keys, self.message(statement), signature, _bls.SIGNATURE_SUITE)
+        if not _bls.verify(keys, self.message(statement), signature, _bls.SIGNATURE_SUITE):
+            raise InvalidProof(f"the signature is not that of the validators of epoch {self.epoch}")
 
 
 def check_possession(member: Json) -> None:

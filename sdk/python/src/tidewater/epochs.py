@@ -61,9 +61,9 @@ class Chain:
         if handover["epoch"] != ending.epoch + 1:
             raise InvalidProof(f"the handover after epoch {ending.epoch} is missing")
         signed = handover_statement(handover)
+        ending.check_certificate(signed, certified, ending.quorum)
         if len(set(certified["signers"])) < len(certified["signers"]):
             raise InvalidProof("the handover lists a signer twice")
-        ending.check_certificate(signed, certified, ending.quorum)
         self.committees.append(
             Committee(ending.network, ending.epoch + 1, handover["configuration"])
         )

@@ -217,6 +217,7 @@ def _outcome(value: Json) -> tuple[Outcome, int]:
     if value == "applied":
         return Outcome.APPLIED, 0
     rejections = {it.name.lower(): it for it in Outcome if it is not Outcome.APPLIED}
+    uint(value["leg"], 1)
     return rejections[value["rejected"]], value["leg"]
 
 
@@ -224,7 +225,7 @@ def _verified_part(inclusion: Json, certified: Json) -> Json:
     """A liar can pad a genuine receipt with other fields, or with one signer a million times."""
     entry, path, results = inclusion["entry"], inclusion["path"], certified["statement"]
     outcome, leg = _outcome(entry["outcome"])
-    rejection = {"rejected": outcome.name.lower(), "leg": int(leg)}
+    rejection = {"rejected": outcome.name.lower(), "leg": leg}
     return {
         "inclusion": {
             "entry": {

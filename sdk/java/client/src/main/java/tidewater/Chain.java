@@ -5,7 +5,6 @@ import static tidewater.InvalidProofException.unless;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 
 /** Verified handovers from genesis on. It never changes: {@link #extended} gives a longer one. */
@@ -71,10 +70,9 @@ record Chain(List<Committee> committees, List<JsonNode> handovers, List<Bytes> h
     JsonNode handover = Json.exactly(3, certified).path("statement");
     int epoch = ending.epoch() + 1;
     unless(Json.epoch(handover) == epoch, "the handover to epoch " + epoch + " is missing");
-    var signers = new HashSet<JsonNode>();
-    certified.path("signers").forEach(it -> unless(signers.add(it), "a signer is listed twice"));
     Bytes encoded = encode(handover);
-    ending.checkCertificate(statement(encoded), certified, ending.quorum());
+    var signers = ending.checkCertificate(statement(encoded), certified, ending.quorum());
+    unless(signers.size() == certified.path("signers").size(), "a signer is listed twice");
     committees.add(new Committee(ending.network(), epoch, handover.path("configuration")));
     handovers.add(certified);
     var named = new Encoder().text("tidewater handover").bytes(ending.network());

@@ -11,12 +11,14 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,6 +49,18 @@ class HandoverVectorsTest {
       assertEquals(Json.bytes(vector.get("hash")), chain.hashes().get(epoch));
     }
     assertEquals(4, chain.newest().quorum());
+  }
+
+  /** A hash table of them takes half a minute of CPU, and an answer holds four times more. */
+  @Test
+  void signersWhoseHashesCollideCostNoTime() {
+    ArrayNode signers = ((ObjectNode) handovers.get(0)).putArray("signers");
+    LongStream.range(1, 60_000).forEach(number -> signers.add(number << 32 | number));
+    var chain = new Chain(genesis.committee());
+    long began = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    assertThrows(InvalidProofException.class, () -> chain.extended(handovers));
+    long spent = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - began;
+    assertEquals(0, Duration.ofNanos(spent).dividedBy(Duration.ofSeconds(5)));
   }
 
   @Test
