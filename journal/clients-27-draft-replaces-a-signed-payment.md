@@ -5,8 +5,9 @@ Without a reference, that file was the only record of its id. `payment sign` als
 
 **Cause.** The command went by the form of the file: digits were a draft, and JSON was a record.
 
-**Fix.** It goes by the signatures. A transfer that anybody has signed is replaced only by a copy with the same id.
+**Fix.** A draft that anybody has signed is replaced only by a copy with the same id, or once it has a receipt or has expired.
+At first we refused every signed draft. That broke scripts that use one file for payment after payment, as one of our tests does.
 
-**Test.** `a_draft_never_replaces_another_payment_that_has_been_signed`, which failed before.
+**Test.** `a_draft_never_replaces_another_payment_that_is_live`, which failed before.
 
-**Cost.** A script must delete a finished payment's file, or name a new one.
+**Cost.** One look-up, when the file holds another signed payment.

@@ -8,8 +8,8 @@ use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use tidewater_api::json;
-use tidewater_client::{Client, unsigned};
-use tidewater_protocol::{Leg, Signatory, Timestamp, Transfer};
+use tidewater_client::{Client, Resolution, unsigned};
+use tidewater_protocol::{Leg, Signatory, Timestamp, Transfer, TransferId};
 
 use super::terms::{self, Terms};
 use crate::connection::Connection;
@@ -99,7 +99,7 @@ impl Draft {
             Some(outbox) => outbox.store(&order).await?.into_transfer(),
             None => unsigned(&order)?,
         };
-        pass_on(&transfer, self.out.as_deref(), &client, output)
+        pass_on(&transfer, self.out.as_deref(), &client, output).await
     }
 }
 
@@ -138,24 +138,25 @@ impl Sign {
             let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
             ensure!(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()), "not signed");
         }
-        pass_on(&key.cosign(&transfer)?, self.source.file(), &client, output)
+        pass_on(&key.cosign(&transfer)?, self.source.file(), &client, output).await
     }
 }
 
 /// Writes it to `file` and shows it, or else prints its digits for the next party.
-fn pass_on(
+async fn pass_on(
     transfer: &Transfer,
     file: Option<&Path>,
     client: &Client,
     output: Output,
 ) -> anyhow::Result<()> {
     let digits = hex::encode(transfer.bytes());
-    // A file may be the only record of another transfer, which is live once anybody has signed it.
-    let is_unsigned = |old: &Transfer| old.missing_signers().count() == old.signers().count();
-    let is_draft =
-        |text: &str| parse(text).is_ok_and(|old| old.id() == transfer.id() || is_unsigned(&old));
     match file {
-        Some(path) => files::replace(path, &format!("{digits}\n"), is_draft)?,
+        Some(path) => {
+            let spare = spare_draft(path, transfer, client).await;
+            let is_spare = |id| id == transfer.id() || Some(id) == spare;
+            let is_draft = |text: &str| parse(text).is_ok_and(|old| is_spare(old.id()));
+            files::replace(path, &format!("{digits}\n"), is_draft)?;
+        }
         None if output.json => {}
         None => {
             output::note(format_args!("{}\n\n", summary(transfer, client)));
@@ -163,6 +164,17 @@ fn pass_on(
         }
     }
     show(transfer, client, output)
+}
+
+/// The other draft in this file, if nobody has signed it or its outcome is final. Until then the file
+/// may be the only record of a live payment. JSON is from `send --save`, and is no draft.
+async fn spare_draft(path: &Path, new: &Transfer, client: &Client) -> Option<TransferId> {
+    let digits = path.is_file().then(|| files::read(path).ok())??;
+    let old = Transfer::parse(hex::decode(digits.trim()).ok()?.into()).ok();
+    let old = old.filter(|old| old.id() != new.id())?;
+    let is_spare = old.missing_signers().count() == old.signers().count()
+        || client.lookup(old.id()).await.is_ok_and(|it| !matches!(it, Resolution::Pending));
+    is_spare.then(|| old.id())
 }
 
 fn show(transfer: &Transfer, client: &Client, output: Output) -> anyhow::Result<()> {
