@@ -1,11 +1,15 @@
-# answers-11: old receipts starve when the cores are full
-
-Open.
+# answers-11: old receipts starved when the cores were full
 
 **How it showed.** `scripts/independent-check` [failed three times](../results/promise-runs.md) on slow reads of receipts from before a handover. In two of those runs, 35 and 8 statements took over 15 s.
 In the last, the validators' threads waited for a core 26 times as long as they ran. Payments went on, and no answer was wrong. Four runs with less load beside them passed.
 
-**Likely cause.** The newest committee signs old blocks again (H8). Those jobs count as bulk work, so that no reader can hold up a payment, and run on the threads with the lowest priority.
-Nothing keeps a share of the CPU for them. We did not measure those threads by themselves.
+**Cause.** The newest committee signs old blocks again (H8). Those jobs counted as bulk work, so that no reader could hold up a payment. They ran at the lowest priority, and took turns with
+the checks of every peer's batches. Nothing kept a share of the CPU for them.
 
-**Test.** There is no deterministic one, since it takes the kernel's scheduler to starve a thread. We have not tried a fix.
+**Fix.** Two threads of their own, named `renewal`, at the priority of the other checks. One signs, and one makes and checks the certificates, because a peer's request to sign 256 blocks would otherwise
+stand between each two certificates. While checks are late ([campaign-5](campaign-5-lookups-after-an-outage.md)), each rests after a job until it has used no more than an eighth of the validator's cores.
+
+**Tests.** `h8_an_old_receipt_is_signed_again_while_the_checkers_get_no_cpu` holds up the only checker of three real nodes, and reads an old receipt. `a_renewal_rests_until_it_has_had_no_more_than_its_part` has the bound.
+We have not repeated `scripts/independent-check` on full cores. The simulator's hosts still give these jobs to their checkers.
+
+**Cost.** Readers and lying peers can now take up to a quarter of a busy validator's cores with such requests, ahead of the checks of batches. Certificates that a peer sends for recent blocks go the same way.

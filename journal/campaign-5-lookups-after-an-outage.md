@@ -1,18 +1,36 @@
 # campaign-5: after a long outage, a flood of lookups kept receipts from resuming
 
-Open.
+Mended in part: receipts resume, but starved validators are slow to answer all the lookups.
 
-**How it showed.** In [the outside review's checker](../results/promise-runs.md), all four disks were full for over a minute, and all validators restarted. The next receipt took 22 s, and in another run 35 s. P6 allows 10 s.
+**How it showed.** In [the outside review's checker](../results/promise-runs.md), all four disks were full for over a minute, and all validators restarted. The next receipt took 22 s, and in other runs 35 and 21 s. P6 allows 10 s.
 Over 20,000 overdue transfers were each looked up twice a second, and the validators got 0.7 of a core between them. At a tenth of the rate, the same fault costs 1.7 s.
 
-**Likely cause.** That of [limits-16](limits-16-overload.md): answering clients takes the CPU that consensus needs. That is not confirmed.
+**A wrong turn.** The checker then ran out of open files, so we let it make only 4,096 lookups at once, and it passed. That is a lighter load, and proves nothing. The rules of [limits-16](limits-16-overload.md) did not help either,
+and the simulator could not show the bug, since it has no connections.
 
-**A wrong turn.** The checker then ran out of open files, so we let it make only 4,096 lookups at once, and it passed. That is a lighter load, and proves nothing about this bug.
-The run has its first load again. The checker now only keeps 500 of its files from being used for connections.
-At 967e716 it then failed again, with 20.7 s. A validator's own log shows 15 s from its start until it was ready, and four rounds lost. Every other promise held.
+**Cause.** We pinned four validators of a development build to one core, and read each thread's time from the kernel. After the restart the `api` and `read` threads took over half of the core, and later 95%.
+The checkers got 1% or less, and always waited. There were three reasons.
 
-**Since then.** With the new rules of limits-16, a development build still gave no receipt for 22.0 s. At ba7a1b5 the run passed once, with 2.8 s, but there the validators got
-from 1.6 to 4 cores between them. So the bug needs starved cores, and nothing shows that it is mended.
+1. Clients that time out open new connections. Over half of the API thread's time went into those, and it fell ever further behind: [ports-18](ports-18-evicted-connections-stayed-open.md).
+2. Reads ran at the highest priority, four threads for each credential, and each "expired" takes a signature. Only quotas limited them, and a quota knows nothing of the machine.
+3. A call that is refused comes again at once, so refusing saved nothing.
 
-**Test.** None in this repository. We gave the simulator the same fault, on one core that was 4 to 40 times slower. It broke P6 only on hosts that were overloaded, or nearly so,
-without the fault too. Such a test would not fail for this bug's own reason. That of limits-16 is the nearest.
+**Fix.** ports-18, and [a share of the CPU](../docs/api.md#when-cpu-is-short). A thread looks ten times a second whether checks are late. While they are, reads get a quarter of the CPU that the process gets, in equal parts for the clients.
+A client whose refused calls cost more than such a part has the connections that brought them read more slowly.
+
+| four validators on about 0.4 of one core, with 30 s more of load after the fault; one run each | longest gap | `read` threads, while checks were late | open after 90 s more |
+|---|--:|--:|--:|
+| before | 98.8 s | | 33,298 |
+| the fix, with the limits only while checks are late | 9.3 s | about 5% | 31,149 |
+| the fix as it is | 9.5 s | about 7% | 25,906 |
+
+The machine was very busy, and the checker itself stalled for up to 6 s. The load alone needs 0.8 of a core in this build, so these validators were overloaded without any fault.
+In all three runs the checker also found sums of balances wrong. It adds up only the accounts that its receipts name, and it lacked many receipts.
+
+**What we did not do.** A lower priority for these threads. A reader that starves while it holds the ledger's lock stops execution, and the API's thread also carries submissions and receipts.
+
+**What is left.** The API's thread keeps its priority, and a connection is never left unread for over 2 s. So a flood on many connections still takes that one thread's part of a full core, which was a third in these runs.
+
+**Tests.** `lookups_get_only_a_share_of_the_cpu_while_checks_are_late` on real nodes, `lookups_and_refused_calls_wait_while_there_is_no_cpu_to_spare`, and those in `spare_cpu.rs`.
+
+**Cost.** While checks are late, reads are slower, even if that has another cause than CPU. Submissions wait up to 2 s if they share a connection with a flood of refused calls.

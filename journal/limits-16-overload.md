@@ -24,8 +24,10 @@ These rules do not mend campaign-5, whose clients mostly look transfers up: one 
 Four real validators on four cores, offered 100,000 a second, acked all at 63,000 a second, with a longest gap of 0.16 s. We have no such run from before.
 
 The cost: a client that is refused in bulk hears its answers up to 1 s later, and a repeat may hear `busy` or `behind` for that long.
-Tests: `p6_receipts_go_on…`, `a_slow_refusal_is_repeated_unchecked…` and `d2_clients_are_refused_while_over_a_batch_is_late…`. No test shows that the real API obeys the wait.
+Tests: `p6_receipts_go_on…`, `a_slow_refusal_is_repeated_unchecked…` and `d2_clients_are_refused_while_over_a_batch_is_late…`. `an_http_submission_waits…` and `each_request_of_a_stream_waits…` show that the real API obeys the wait.
 The simulator's hosts model it as they do a busy API: a simple client's request is lost, and the SDK's is read later. A second reader found that model of a busy API fair, since a real socket fills too.
+
+**Review.** Those two tests were added, and the API passed both as it was. By reading, the 50,000 a second holds only for clients with few calls: each call waits at most 1 s, so a client with 256 can still have 256 requests read each second. We did not mend that.
 
 **limits-17.** In a glut, clients that repeat after 1.5 s have a transfer sealed by several authors: 82% of the caps go to distinct transfers with seven validators, where 90% must.
 We did not build the remedy, which is to skip a transfer that is in a peer's batch. It must count only certified batches, or a liar could keep any transfer out by naming it.

@@ -2,19 +2,25 @@
 //!
 //! Nobody is known before their first request, so a full table cannot simply turn newcomers away:
 //! idle strangers would lock out the clients that have a credential. Instead the stranger with the
-//! most connections loses its oldest.
+//! most connections loses its oldest. No step looks at every connection, since a flood takes that
+//! step thousands of times a second.
 
-use std::collections::HashMap;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::ClientId;
 use crate::access::{Account, units_for_bytes};
 
 /// Room for a TLS handshake and the head of a first request, which the connection's price covers.
 const OPENING_BYTES: usize = 32 << 10;
+/// Room for the head of a small request with a token.
+const GLANCE_BYTES: usize = 2 << 10;
 /// A stranger who owes more than this has not waited for its answers, and loses the connection.
 /// Otherwise many connections could run up a debt that outlasts them by minutes.
 const MAX_STRANGERS_DEBT: Duration = Duration::from_secs(2);
@@ -28,17 +34,37 @@ pub(crate) struct Connection {
     credential: OnceLock<Arc<Account>>,
     /// What is read without a wait, so that no stranger's debt keeps a credential from being shown.
     opening_bytes: AtomicUsize,
-    eviction: Notify,
+    requires_credential: AtomicBool,
+    /// Set when a call is turned away, if the payer has too many of those for the CPU.
+    unread_until: Mutex<Option<Instant>>,
+    eviction: Arc<Notify>,
+    serial: u64,
+    table: Arc<Mutex<Table>>,
 }
 
 impl Connection {
-    fn new(stranger: Arc<Account>) -> Self {
-        let opening_bytes = AtomicUsize::new(OPENING_BYTES);
-        Self { stranger, credential: OnceLock::new(), opening_bytes, eviction: Notify::new() }
+    pub fn note_credential(&self, account: &Arc<Account>) {
+        if self.credential.set(account.clone()).is_ok() {
+            let mut table = self.table.lock();
+            if let Some(eviction) = table.remove(Some(self.stranger.id()), self.serial) {
+                table.insert(None, self.serial, eviction);
+            }
+        }
     }
 
-    pub fn note_credential(&self, account: &Arc<Account>) {
-        self.credential.get_or_init(|| account.clone());
+    /// Its address opens too many, so it ends unless its first few bytes show a credential.
+    pub fn require_credential(&self) {
+        self.requires_credential.store(true, Relaxed);
+        self.opening_bytes.store(GLANCE_BYTES, Relaxed);
+    }
+
+    pub fn lacks_credential(&self) -> bool {
+        self.requires_credential.load(Relaxed) && !self.is_authenticated()
+    }
+
+    /// The most that may be read now, if there is a limit.
+    pub fn readable_bytes(&self) -> Option<usize> {
+        self.lacks_credential().then(|| self.opening_bytes.load(Relaxed))
     }
 
     pub fn charge_read(&self, size_bytes: usize) {
@@ -54,6 +80,17 @@ impl Connection {
         self.charge(1.0);
     }
 
+    /// A client that is turned away asks again, so refusing alone would save nothing.
+    pub fn charge_refusal(&self) {
+        let pause = self.payer().charge_refusal();
+        *self.unread_until.lock() = (!pause.is_zero()).then(|| Instant::now() + pause);
+    }
+
+    /// What is left of the pause that its refused calls have earned. It is taken only once.
+    pub fn take_pause(&self) -> Duration {
+        self.unread_until.lock().take().map_or(Duration::ZERO, |until| until - Instant::now())
+    }
+
     /// How long to wait before the next read.
     pub fn debt(&self) -> Duration {
         if self.opening_bytes.load(Relaxed) > 0 {
@@ -64,7 +101,18 @@ impl Connection {
     }
 
     pub async fn evicted(&self) {
-        self.eviction.notified().await;
+        // One that has made no call holds nothing, and may yet show a credential.
+        let is_spared = || self.is_authenticated() || self.opening_bytes.load(Relaxed) > 0;
+        let with_its_stranger = async {
+            self.stranger.eviction.notified().await;
+            while is_spared() {
+                self.stranger.eviction.notified().await;
+            }
+        };
+        tokio::select! {
+            () = self.eviction.notified() => {}
+            () = with_its_stranger => {}
+        }
     }
 
     fn charge(&self, units: f64) {
@@ -84,48 +132,101 @@ impl Connection {
     }
 }
 
+impl Drop for Connection {
+    fn drop(&mut self) {
+        let owner = (!self.is_authenticated()).then(|| self.stranger.id());
+        self.table.lock().remove(owner, self.serial);
+    }
+}
+
 pub(crate) struct Connections {
-    /// Oldest first.
-    open: Vec<Weak<Connection>>,
+    table: Arc<Mutex<Table>>,
     capacity: usize,
+    opened: u64,
 }
 
 impl Connections {
     pub fn new(capacity: usize) -> Self {
-        Self { open: Vec::new(), capacity }
+        Self { table: Arc::default(), capacity, opened: 0 }
     }
 
     pub fn open(&mut self, stranger: Arc<Account>) -> Arc<Connection> {
-        if self.open.len() >= self.capacity {
-            self.open.retain(|connection| connection.strong_count() > 0);
+        let (mut table, eviction) = (self.table.lock(), Arc::<Notify>::default());
+        if table.count >= self.capacity {
+            table.evict_one();
         }
-        if self.open.len() >= self.capacity {
-            self.evict_one();
-        }
-        let connection = Arc::new(Connection::new(stranger));
-        self.open.push(Arc::downgrade(&connection));
-        connection
+        self.opened += 1;
+        table.insert(Some(stranger.id()), self.opened, eviction.clone());
+        Arc::new(Connection {
+            stranger,
+            credential: OnceLock::new(),
+            opening_bytes: AtomicUsize::new(OPENING_BYTES),
+            requires_credential: AtomicBool::new(false),
+            unread_until: Mutex::default(),
+            eviction,
+            serial: self.opened,
+            table: self.table.clone(),
+        })
+    }
+}
+
+/// A stranger, or `None` for all connections that have shown a credential.
+type Owner = Option<ClientId>;
+/// What ends each of an owner's connections, by serial number.
+type Owned = BTreeMap<u64, Arc<Notify>>;
+
+#[derive(Debug, Default)]
+struct Table {
+    owned: HashMap<Owner, Owned>,
+    /// The last gives way first.
+    ranks: BTreeSet<Rank>,
+    count: usize,
+}
+
+/// With only clients that have a credential left, the oldest goes: its host may be long dead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    is_stranger: bool,
+    count: usize,
+    oldest: Reverse<u64>,
+    owner: Owner,
+}
+
+impl Rank {
+    fn of(owner: Owner, owned: &Owned) -> Option<Self> {
+        let oldest = Reverse(*owned.keys().next()?);
+        Some(Self { is_stranger: owner.is_some(), count: owned.len(), oldest, owner })
+    }
+}
+
+impl Table {
+    fn insert(&mut self, owner: Owner, serial: u64, eviction: Arc<Notify>) {
+        self.change(owner, |owned| owned.insert(serial, eviction));
     }
 
-    /// With only clients that have a credential left, the oldest goes: its host may be long dead.
+    fn remove(&mut self, owner: Owner, serial: u64) -> Option<Arc<Notify>> {
+        self.change(owner, |owned| owned.remove(&serial))
+    }
+
     fn evict_one(&mut self) {
-        let open = self.open.iter().enumerate();
-        let live: Vec<_> =
-            open.filter_map(|(index, weak)| Some((index, weak.upgrade()?))).collect();
-        let mut held = HashMap::<_, usize>::new();
-        for (_, connection) in live.iter().filter(|(_, connection)| !connection.is_authenticated())
-        {
-            *held.entry(Arc::as_ptr(&connection.stranger)).or_default() += 1;
+        if let Some(&Rank { owner, oldest, .. }) = self.ranks.last() {
+            self.remove(owner, oldest.0).expect("it has a rank").notify_one();
         }
-        let eviction_rank = |connection: &Connection| match connection.is_authenticated() {
-            true => 0,
-            false => held.get(&Arc::as_ptr(&connection.stranger)).copied().unwrap_or(0),
-        };
-        if let Some((index, victim)) = live.iter().rev().max_by_key(|(_, each)| eviction_rank(each))
-        {
-            victim.eviction.notify_one();
-            self.open.remove(*index);
+    }
+
+    fn change<T>(&mut self, owner: Owner, change: impl FnOnce(&mut Owned) -> T) -> T {
+        let mut owned = self.owned.remove(&owner).unwrap_or_default();
+        if let Some(rank) = Rank::of(owner, &owned) {
+            self.ranks.remove(&rank);
+            self.count -= rank.count;
         }
+        let outcome = change(&mut owned);
+        if let Some(rank) = Rank::of(owner, &owned) {
+            self.ranks.insert(rank);
+            self.count += rank.count;
+            self.owned.insert(owner, owned);
+        }
+        outcome
     }
 }
 
@@ -136,6 +237,22 @@ mod tests {
     use super::*;
     use crate::ApiConfig;
     use crate::access::Gate;
+
+    #[test]
+    fn a_connection_that_must_show_a_credential_is_read_no_further_without_one() {
+        let (gate, mut table) = (Gate::new(&ApiConfig::default()), Connections::new(10));
+        let [babbler, stranger, bank] =
+            [1; 3].map(|host| table.open(gate.stranger(([10, 0, 0, host], 1).into())));
+        [&babbler, &stranger, &bank].iter().for_each(|it| it.require_credential());
+        babbler.charge_read(GLANCE_BYTES);
+        stranger.charge_request();
+        bank.note_credential(&bank.stranger);
+        bank.charge_request();
+        assert_eq!(
+            [babbler, stranger, bank].map(|it| it.readable_bytes()),
+            [Some(0), Some(0), None]
+        );
+    }
 
     #[test]
     fn a_flood_of_connections_pushes_out_only_its_own() {

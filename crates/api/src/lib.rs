@@ -19,7 +19,7 @@ mod server;
 mod service;
 mod session;
 
-pub use access::Caller;
+pub use access::{Caller, CpuShare, SpareCpu};
 pub use async_trait::async_trait;
 pub use backend::{Backend, ClientId, Unavailable};
 pub use config::{ApiConfig, Credential, Limits, TlsFiles};

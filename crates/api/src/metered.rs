@@ -7,6 +7,7 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -14,17 +15,50 @@ use tokio::time::Sleep;
 
 use crate::connections::Connection;
 
+/// After a pause, all that has piled up is read, or submissions would stay stuck behind lookups.
+/// The next pause comes once the socket is empty, or after this much.
+const MAX_BYTES_BETWEEN_PAUSES: usize = 256 << 10;
+
 pub(crate) struct Metered {
     socket: TcpStream,
     connection: Arc<Connection>,
     /// Set once for each read, so that connections are read in the order in which they asked.
     wait: Option<Pin<Box<Sleep>>>,
     has_waited: bool,
+    bytes_before_pause: usize,
 }
 
 impl Metered {
     pub fn new(socket: TcpStream, connection: Arc<Connection>) -> Self {
-        Self { socket, connection, wait: None, has_waited: false }
+        Self { socket, connection, wait: None, has_waited: false, bytes_before_pause: 0 }
+    }
+
+    fn read_socket(&mut self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let socket = Pin::new(&mut self.socket);
+        let Some(most_bytes) = self.connection.readable_bytes() else {
+            return socket.poll_read(context, buffer);
+        };
+        if most_bytes == 0 {
+            return Poll::Ready(Err(io::Error::other("its address opens too many connections")));
+        }
+        let mut part =
+            ReadBuf::new(buffer.initialize_unfilled_to(most_bytes.min(buffer.remaining())));
+        ready!(socket.poll_read(context, &mut part))?;
+        let size_bytes = part.filled().len();
+        buffer.advance(size_bytes);
+        Poll::Ready(Ok(()))
+    }
+
+    fn next_wait(&mut self) -> Duration {
+        if self.bytes_before_pause == 0
+            && let pause = self.connection.take_pause()
+            && !pause.is_zero()
+        {
+            self.bytes_before_pause = MAX_BYTES_BETWEEN_PAUSES;
+            return pause;
+        }
+        let has_waited = std::mem::replace(&mut self.has_waited, true);
+        if has_waited { Duration::ZERO } else { self.connection.debt() }
     }
 }
 
@@ -34,18 +68,24 @@ impl AsyncRead for Metered {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if !self.has_waited {
-            let debt = Some(self.connection.debt()).filter(|debt| !debt.is_zero());
-            self.wait = debt.map(|debt| Box::pin(tokio::time::sleep(debt)));
-            self.has_waited = true;
-        }
-        if let Some(wait) = &mut self.wait {
-            ready!(wait.as_mut().poll(context));
-            self.wait = None;
+        loop {
+            if let Some(wait) = &mut self.wait {
+                ready!(wait.as_mut().poll(context));
+            }
+            let wait = Some(self.next_wait()).filter(|wait| !wait.is_zero());
+            self.wait = wait.map(|wait| Box::pin(tokio::time::sleep(wait)));
+            if self.wait.is_none() {
+                break;
+            }
         }
         let filled_bytes = buffer.filled().len();
-        ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
-        self.connection.charge_read(buffer.filled().len() - filled_bytes);
+        if self.read_socket(context, buffer)?.is_pending() {
+            self.bytes_before_pause = 0;
+            return Poll::Pending;
+        }
+        let size_bytes = buffer.filled().len() - filled_bytes;
+        self.connection.charge_read(size_bytes);
+        self.bytes_before_pause = self.bytes_before_pause.saturating_sub(size_bytes);
         self.has_waited = false;
         Poll::Ready(Ok(()))
     }

@@ -21,11 +21,11 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
 use tower::BoxError;
 
-use crate::access::{Door, Gate};
+use crate::access::{Door, Gate, wait};
 use crate::connections::{Connection, Connections};
 use crate::metered::Metered;
 use crate::oversized::{Explained, MAX_READ_BYTES};
-use crate::{ApiConfig, Backend, TlsFiles, http2};
+use crate::{ApiConfig, Backend, SpareCpu, TlsFiles, http2};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -50,7 +50,8 @@ pub enum BindError {
 
 /// The client API, listening but not yet answering.
 pub struct Server {
-    config: ApiConfig,
+    gate: Gate,
+    max_connections: usize,
     listener: TcpListener,
     address: SocketAddr,
     tls: Option<TlsAcceptor>,
@@ -66,12 +67,18 @@ impl Server {
         let failed = |error| BindError::Listen(config.listen, error);
         let listener = TcpListener::bind(config.listen).await.map_err(failed)?;
         let address = listener.local_addr().map_err(failed)?;
-        Ok(Self { config, listener, address, tls })
+        let (gate, max_connections) = (Gate::new(&config), config.max_connections);
+        Ok(Self { gate, max_connections, listener, address, tls })
     }
 
     /// The address in use, which tells the port if port 0 was asked for.
     pub fn local_addr(&self) -> SocketAddr {
         self.address
+    }
+
+    /// The way to limit this server's work when CPU is short.
+    pub fn spare_cpu(&self) -> SpareCpu {
+        self.gate.spare_cpu.clone()
     }
 
     /// Answers clients until `shutdown` resolves, then closes every connection.
@@ -83,13 +90,17 @@ impl Server {
     }
 
     async fn accept_forever(self, backend: Arc<dyn Backend>) {
-        let door = Arc::new(Door::new(Gate::new(&self.config), backend));
-        let mut connections = Connections::new(self.config.max_connections);
+        let door = Arc::new(Door::new(self.gate, backend));
+        let mut connections = Connections::new(self.max_connections);
         let mut tasks = JoinSet::new();
         loop {
-            let accepted = self.listener.accept().await;
+            // Open connections go first, and one that has been evicted must really be closed.
+            tokio::task::yield_now().await;
             while tasks.try_join_next().is_some() {}
-            match accepted {
+            while tasks.len() > self.max_connections {
+                tasks.join_next().await;
+            }
+            match self.listener.accept().await {
                 Ok((socket, address)) => {
                     let connection = connections.open(door.gate.stranger(address));
                     tasks.spawn(attend(socket, self.tls.clone(), door.clone(), connection));
@@ -110,8 +121,12 @@ async fn attend(
     connection: Arc<Connection>,
 ) {
     let conversation = async {
-        if !connection.stranger.pay_for_connection().await {
-            return Err("its address opens too many".into());
+        match (connection.stranger.pay_for_connection(), &tls) {
+            (Some(turn), Some(_)) => wait(turn).await,
+            (None, Some(_)) => return Err("its address opens too many".into()),
+            (Some(_), None) => {}
+            // Without a handshake, a look at its first request costs little more than closing it.
+            (None, None) => connection.require_credential(),
         }
         socket.set_nodelay(true)?;
         let socket = Metered::new(socket, connection.clone());
@@ -155,7 +170,7 @@ async fn serve_http1(
     let answer = |request: hyper::Request<Incoming>| async {
         let (head, body) = request.into_parts();
         Ok::<_, Infallible>(match door.admit(&connection, &head) {
-            Ok(call) => door.answer(call, head, Body::new(body)).await,
+            Ok(call) => door.answer(&connection, call, head, Body::new(body)).await,
             Err(refusal) => *refusal,
         })
     };

@@ -18,7 +18,7 @@ use crate::admission::AdmissionDriver;
 use crate::backend::NodeBackend;
 use crate::clock::Clock;
 use crate::evidence::EvidenceLocker;
-use crate::mailboxes::Mailboxes;
+use crate::mailboxes::{Mailboxes, Renewal};
 use crate::metrics::Metrics;
 use crate::parts::Parts;
 use crate::ports::Ports;
@@ -119,7 +119,9 @@ impl Node {
         spawn_disk_threads(&mut group, votes, writer, keeper, config.resources.planned_cores())?;
         group.spawn("receipts", |parts| parts.admission.hand_out_receipts())?;
         group.spawn("membership", threads::tend_membership)?;
-        spawn_workers(&mut group, cores)?;
+        spawn_workers(&mut group, config.resources.planned_cores())?;
+        let spare_cpu = ports.api.spare_cpu();
+        group.spawn("lookout", move |parts| threads::look_out(parts, &spare_cpu))?;
 
         let backend: Arc<dyn Backend> = Arc::new(NodeBackend(parts.clone()));
         let backend = (hooks.backend)(backend, &committee, &signer);
@@ -214,10 +216,14 @@ fn spawn_disk_threads(
     Ok(())
 }
 
-fn spawn_workers(group: &mut ThreadGroup, cores: usize) -> Result<(), NodeError> {
-    for _ in 0..cores.clamp(1, MAX_WORKERS) {
+fn spawn_workers(group: &mut ThreadGroup, cores: f64) -> Result<(), NodeError> {
+    for _ in 0..(cores.ceil() as usize).clamp(1, MAX_WORKERS) {
         group.spawn_at(Priority::Checks, "verifier", threads::work_urgently)?;
         group.spawn_at(Priority::Background, "checker", threads::work_in_bulk)?;
+    }
+    for step in [Renewal::Signing, Renewal::Certifying] {
+        let work = move |parts: &Parts| threads::work_for_readers(parts, step, cores);
+        group.spawn_at(Priority::Checks, "renewal", work)?;
     }
     Ok(())
 }

@@ -7,30 +7,40 @@ use std::time::{Duration, Instant};
 pub(super) struct Bucket {
     per_s: f64,
     tokens: f64,
+    /// What has been taken, fading over about a second.
+    lately_taken: f64,
     filled_at: Instant,
 }
 
 impl Bucket {
     pub fn new(per_s: u32, now: Instant) -> Self {
-        Self { per_s: per_s.into(), tokens: per_s.into(), filled_at: now }
+        Self { per_s: per_s.into(), tokens: per_s.into(), lately_taken: 0.0, filled_at: now }
     }
 
     /// How many whole tokens could be taken now.
     pub fn available(&mut self, now: Instant) -> usize {
         let elapsed = now.saturating_duration_since(self.filled_at);
         self.tokens = (self.tokens + elapsed.as_secs_f64() * self.per_s).min(self.per_s);
+        self.lately_taken *= (-elapsed.as_secs_f64()).exp();
         self.filled_at = self.filled_at.max(now);
         self.tokens as usize
+    }
+
+    /// About how much was taken in the last second before [`Self::available`].
+    pub fn lately_taken(&self) -> usize {
+        self.lately_taken.min(self.per_s) as usize
     }
 
     /// May go into debt, for costs that are known only afterwards.
     pub fn take(&mut self, count: usize) {
         self.tokens -= count as f64;
+        self.lately_taken += count as f64;
     }
 
     /// Returns tokens that were taken in advance and not needed.
     pub fn give_back(&mut self, count: usize) {
         self.tokens += count as f64;
+        self.lately_taken = (self.lately_taken - count as f64).max(0.0);
     }
 
     /// How long until `count` tokens, or a full bucket, are there.

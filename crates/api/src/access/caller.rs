@@ -6,7 +6,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use super::Account;
+use rustix::time::{ClockId, clock_gettime};
+
+use super::{Account, SpareCpu, wait};
 use crate::{ClientId, Limits, Unavailable};
 
 /// Keeping a thread for this long costs as much as one read.
@@ -19,7 +21,7 @@ pub struct Caller(pub(super) Arc<Account>);
 impl Caller {
     /// A caller inside the validator, such as its console, with a quota of its own.
     pub fn local() -> Self {
-        Self(Account::new(b"local", Limits::LOCAL, None))
+        Self(Account::new(b"local", Limits::LOCAL, None, &SpareCpu::default()))
     }
 
     /// Which client it is.
@@ -29,7 +31,7 @@ impl Caller {
 
     /// Whether it has shown a credential, or is inside the validator.
     pub fn has_credential(&self) -> bool {
-        self.0.shared.is_none()
+        !self.0.is_stranger()
     }
 
     /// Pays for reads that the API has not charged yet, unless the client is in debt.
@@ -53,11 +55,15 @@ impl Caller {
         for (places, threads) in semaphores {
             permits.push(places.try_acquire_owned().map_err(|_| Unavailable::Busy)?);
             permits.push(threads.acquire_owned().await.map_err(|_| Unavailable::Busy)?);
+            if let [_own_place, _own_thread] = &permits[..] {
+                wait(self.0.spare_cpu.reads.debt(&self.0, Instant::now())).await;
+            }
         }
         let account = self.0.clone();
         let running = tokio::task::spawn_blocking(move || {
-            let (_until_done, started) = (permits, Instant::now());
+            let (_until_done, started, cpu_before) = (permits, Instant::now(), cpu_time());
             let outcome = work();
+            account.spare_cpu.reads.charge(&account, cpu_time() - cpu_before, Instant::now());
             // Only its own quota pays, so that one slow read cannot put all strangers in debt.
             let reads = &mut account.own.lock().reads;
             reads.available(Instant::now());
@@ -69,6 +75,11 @@ impl Caller {
             false => Unavailable::Storage(error.to_string()),
         })
     }
+}
+
+/// The CPU time that the calling thread has used.
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 
 #[cfg(test)]

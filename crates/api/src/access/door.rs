@@ -44,7 +44,7 @@ impl Door {
     pub fn admit(&self, connection: &Connection, head: &Parts) -> Result<Arc<Call>, Box<Response>> {
         let call = self.begin_call(connection, head);
         connection.charge_request();
-        call.map_err(|error| match is_grpc(head) {
+        call.inspect_err(|_| connection.charge_refusal()).map_err(|error| match is_grpc(head) {
             true => Box::new(tonic::Status::from(error).into_http()),
             false => Box::new(error.into_response()),
         })
@@ -53,6 +53,9 @@ impl Door {
     fn begin_call(&self, connection: &Connection, head: &Parts) -> Result<Arc<Call>, CallError> {
         oversized::check(head)?;
         let Some(header) = head.headers.get(AUTHORIZATION) else {
+            if connection.lacks_credential() {
+                return Err(CallError::OverLimit(super::MAX_CONNECTION_WAIT));
+            }
             return connection.stranger.clone().begin_call();
         };
         let token = header.as_bytes().strip_prefix(b"Bearer ");
@@ -62,7 +65,13 @@ impl Door {
         account.begin_call()
     }
 
-    pub async fn answer(&self, call: Arc<Call>, mut head: Parts, body: Body) -> Response {
+    pub async fn answer(
+        &self,
+        connection: &Connection,
+        call: Arc<Call>,
+        mut head: Parts,
+        body: Body,
+    ) -> Response {
         call.overhead_paid().await;
         call.charge_overhead(1.0);
         head.extensions.insert(Service::new(self.backend.clone(), call.clone()));
@@ -71,6 +80,10 @@ impl Door {
         let request = Request::from_parts(head, body);
         let Ok(mut response) = self.routes.clone().oneshot(request).await;
         drop_long_error_text(response.headers_mut());
+        // A gRPC call that fails outright has its status in its head.
+        if !response.status().is_success() || response.headers().contains_key("grpc-status") {
+            connection.charge_refusal();
+        }
         response.map(|body| counted(body, call, is_grpc))
     }
 }

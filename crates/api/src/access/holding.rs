@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use super::Account;
+use super::quota::Stock;
 use crate::error::CallError;
 
 /// Bytes that count against a client's [`crate::Limits::held_bytes`] until this is dropped.
@@ -24,11 +25,9 @@ impl Holding {
         if more_bytes == 0 {
             return Ok(());
         }
-        let mut quotas = self.account.quotas();
-        if !quotas.iter().all(|quota| quota.has_room_to_hold(more_bytes)) {
+        if !self.account.take(Stock::Bytes, more_bytes) {
             return Err(CallError::HOLDS_TOO_MUCH);
         }
-        quotas.iter_mut().for_each(|quota| quota.held_bytes += more_bytes);
         self.size_bytes = size_bytes;
         Ok(())
     }
@@ -36,6 +35,6 @@ impl Holding {
 
 impl Drop for Holding {
     fn drop(&mut self) {
-        self.account.quotas().iter_mut().for_each(|quota| quota.held_bytes -= self.size_bytes);
+        self.account.give_back(Stock::Bytes, self.size_bytes);
     }
 }

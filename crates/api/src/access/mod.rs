@@ -2,35 +2,43 @@
 //!
 //! A client with a credential has a quota of its own, which nobody else can
 //! touch. A stranger has a small one for its address, and all strangers
-//! together share one more, so many addresses buy only so much.
+//! together share one more, so many addresses buy only so much. Of that, a stranger must
+//! leave as much of each rate as it has lately taken, and gives way if it holds the most of a stock.
 //!
 //! Work is charged in small pieces, and each piece waits until its sender owes nothing. So one
 //! stranger takes from the shared quota no faster than its own refills.
 
 mod bucket;
 mod caller;
+mod crowd;
 mod door;
 mod holding;
 mod meter;
 mod pacing;
 mod quota;
+mod spare_cpu;
 
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use sha2::{Digest, Sha256};
+use tokio::sync::Notify;
 
 pub use self::caller::Caller;
 pub(crate) use self::door::Door;
 pub(crate) use self::holding::Holding;
-use self::quota::Quota;
+use self::quota::{Quota, Stock};
+pub use self::spare_cpu::{CpuShare, SpareCpu};
 use crate::error::CallError;
 use crate::{ApiConfig, ClientId, Limits};
 
 const CALL_WAIT: Duration = Duration::from_millis(200);
+/// How long a client with too many transfers in flight is asked to wait.
+const IN_FLIGHT_WAIT: Duration = Duration::from_millis(200);
 /// How many reads may run at once: for each credential, for each stranger, and for all strangers.
 const CREDENTIAL_READ_THREADS: usize = 4;
 const STRANGER_READ_THREADS: usize = 2;
@@ -54,11 +62,14 @@ pub(crate) fn units_for_bytes(size_bytes: usize) -> f64 {
 /// Hands out accounts.
 #[derive(Debug)]
 pub(crate) struct Gate {
+    pub spare_cpu: SpareCpu,
     credentials: HashMap<[u8; 32], Arc<Account>>,
     strangers: Mutex<HashMap<SocketAddr, Arc<Account>>>,
     stranger_limits: Limits,
     all_strangers: Arc<Mutex<Quota>>,
     max_strangers: usize,
+    /// Grows with the accounts that are in use, so that no flood has all swept for each connection.
+    sweep_at: AtomicUsize,
 }
 
 impl Gate {
@@ -66,15 +77,19 @@ impl Gate {
         let stranger_limits = config.anonymous_limits();
         let together = stranger_limits.of_all_strangers();
         let all_strangers = Quota::new(together, ALL_STRANGERS_READ_THREADS, Some(MAX_SHARED_DEBT));
+        let spare_cpu = SpareCpu::default();
         let credentials = config.clients.iter().map(|client| {
-            (client.token_sha256, Account::new(&client.token_sha256, client.limits, None))
+            let account = Account::new(&client.token_sha256, client.limits, None, &spare_cpu);
+            (client.token_sha256, account)
         });
         Self {
             credentials: credentials.collect(),
+            spare_cpu,
             strangers: Mutex::default(),
             stranger_limits,
-            all_strangers: Arc::new(Mutex::new(all_strangers)),
+            all_strangers: Arc::new(Mutex::new(all_strangers.shared())),
             max_strangers: 2 * config.max_connections,
+            sweep_at: AtomicUsize::new(0),
         }
     }
 
@@ -87,11 +102,19 @@ impl Gate {
     pub fn stranger(&self, address: SocketAddr) -> Arc<Account> {
         let origin = origin(address);
         let mut strangers = self.strangers.lock();
-        if strangers.len() >= self.max_strangers {
+        if strangers.len() >= self.sweep_at.load(Relaxed) {
             strangers.retain(|_, account| Arc::strong_count(account) > 1);
+            self.sweep_at.store(self.max_strangers.max(2 * strangers.len()), Relaxed);
         }
         let shared = Some(self.all_strangers.clone());
-        let new = || Account::new(origin.to_string().as_bytes(), self.stranger_limits, shared);
+        let new = || {
+            Account::new(
+                origin.to_string().as_bytes(),
+                self.stranger_limits,
+                shared,
+                &self.spare_cpu,
+            )
+        };
         strangers.entry(origin).or_insert_with(new).clone()
     }
 }
@@ -112,16 +135,46 @@ pub(crate) struct Account {
     limits: Limits,
     own: Mutex<Quota>,
     shared: Option<Arc<Mutex<Quota>>>,
+    spare_cpu: SpareCpu,
+    /// Ends a stranger's connections, when another needs what it holds.
+    pub eviction: Arc<Notify>,
 }
 
 impl Account {
-    fn new(name: &[u8], limits: Limits, shared: Option<Arc<Mutex<Quota>>>) -> Arc<Self> {
+    fn new(
+        name: &[u8],
+        limits: Limits,
+        shared: Option<Arc<Mutex<Quota>>>,
+        spare_cpu: &SpareCpu,
+    ) -> Arc<Self> {
         let [a, b, c, d, e, f, g, h, ..] = <[u8; 32]>::from(Sha256::digest(name));
         let id = ClientId(u64::from_le_bytes([a, b, c, d, e, f, g, h]));
         let threads =
             if shared.is_some() { STRANGER_READ_THREADS } else { CREDENTIAL_READ_THREADS };
         let own = Mutex::new(Quota::new(limits, threads, None));
-        Arc::new(Self { id, limits, own, shared })
+        Arc::new(Self {
+            id,
+            limits,
+            own,
+            shared,
+            spare_cpu: spare_cpu.clone(),
+            eviction: Arc::default(),
+        })
+    }
+
+    pub fn id(&self) -> ClientId {
+        self.id
+    }
+
+    fn is_stranger(&self) -> bool {
+        self.shared.is_some()
+    }
+
+    /// Says how long the connection on which a call was turned away is to stay unread.
+    pub fn charge_refusal(&self) -> Duration {
+        let (share, now) = (&self.spare_cpu.refusals, Instant::now());
+        share.charge(self, Duration::ZERO, now);
+        share.debt(self, now)
     }
 
     /// Every quota that applies, always locked in the same order.
@@ -129,20 +182,13 @@ impl Account {
         std::iter::once(&self.own).chain(self.shared.as_deref()).map(Mutex::lock).collect()
     }
 
-    /// Waits until this address may open another connection, and says whether it has had its turn.
+    /// How long a new connection's TLS handshake must wait, unless this address opens too many.
     /// Other strangers have no say in it, because the caller may yet show a credential.
-    pub async fn pay_for_connection(&self) -> bool {
-        let debt = {
-            let (now, meter) = (Instant::now(), &mut self.own.lock().connections);
-            let debt = meter.debt(now);
-            if debt > MAX_CONNECTION_WAIT {
-                return false;
-            }
-            meter.charge(CONNECTION_UNITS, now);
-            debt
-        };
-        wait(debt).await;
-        true
+    pub fn pay_for_connection(&self) -> Option<Duration> {
+        let (now, meter) = (Instant::now(), &mut self.own.lock().connections);
+        let debt = Some(meter.debt(now)).filter(|debt| *debt <= MAX_CONNECTION_WAIT)?;
+        meter.charge(CONNECTION_UNITS, now);
+        Some(debt)
     }
 
     pub fn charge_input(&self, units: f64) {
@@ -163,23 +209,38 @@ impl Account {
     fn pay_for_reads(&self, count: usize) -> Result<(), CallError> {
         let now = Instant::now();
         let mut quotas = self.quotas();
+        let mut needed = 1;
         for quota in &mut quotas {
-            if quota.reads.available(now) == 0 {
-                return Err(CallError::OverLimit(quota.reads.wait_for(1)));
+            if quota.reads.available(now) < needed {
+                return Err(CallError::OverLimit(quota.reads.wait_for(needed)));
             }
+            needed = quota.reads.lately_taken() + count.min(self.limits.reads_per_s as usize);
         }
         quotas.iter_mut().for_each(|quota| quota.reads.take(count));
         Ok(())
     }
 
     pub fn begin_call(self: Arc<Self>) -> Result<Arc<Call>, CallError> {
-        let mut quotas = self.quotas();
-        if !quotas.iter().all(|quota| quota.has_room_for_a_call()) {
+        if !self.take(Stock::Calls, 1) {
             return Err(CallError::OverLimit(CALL_WAIT));
         }
-        quotas.iter_mut().for_each(|quota| quota.calls += 1);
-        drop(quotas);
         Ok(Arc::new(Call { account: self }))
+    }
+
+    /// Takes all of `amount`, or nothing.
+    fn take(&self, stock: Stock, amount: usize) -> bool {
+        let mut quotas = self.quotas();
+        let has_room = quotas.iter().all(|quota| quota.make_room(self, stock, amount) == amount);
+        for quota in quotas.iter_mut().filter(|_| has_room) {
+            quota.change(self, |held| held[stock as usize] += amount);
+        }
+        has_room
+    }
+
+    fn give_back(&self, stock: Stock, amount: usize) {
+        for quota in &mut self.quotas() {
+            quota.change(self, |held| held[stock as usize] -= amount);
+        }
     }
 }
 
@@ -204,20 +265,27 @@ impl Call {
 
     /// How many of the transfers with these weights may enter, and when to try the others.
     pub fn take_transfers(&self, weights: &[usize]) -> (usize, Duration) {
-        let now = Instant::now();
-        let mut quotas = self.account.quotas();
-        let rooms = quotas.iter_mut().map(|quota| quota.room_for_transfers(weights, now));
-        let (granted, refused) = weights.split_at(rooms.fold(weights.len(), usize::min));
-        for quota in &mut quotas {
+        let (now, account) = (Instant::now(), &*self.account);
+        let mut quotas = account.quotas();
+        let own = quotas[0].rate_allows(weights, 0, now);
+        let kept = [0, quotas[0].transfers.lately_taken()];
+        let allowed =
+            quotas.get_mut(1).map_or(own, |all| all.rate_allows(&weights[..own], kept[1], now));
+        let room = |count, quota: &MutexGuard<Quota>| {
+            quota.make_room(account, Stock::TransfersInFlight, count)
+        };
+        let (granted, refused) = weights.split_at(quotas.iter().fold(allowed, room));
+        let mut wait = if granted.len() < allowed { IN_FLIGHT_WAIT } else { Duration::ZERO };
+        for (quota, kept) in quotas.iter_mut().zip(kept) {
             quota.transfers.take(granted.iter().sum());
-            quota.transfers_in_flight += granted.len();
+            quota.change(account, |held| held[Stock::TransfersInFlight as usize] += granted.len());
+            wait = wait.max(quota.transfers.wait_for(kept + refused.iter().sum::<usize>()));
         }
-        let waits = quotas.iter().map(|quota| quota.wait_for_transfers(refused));
-        (granted.len(), waits.max().unwrap_or_default())
+        (granted.len(), wait)
     }
 
     pub fn return_transfers(&self, count: usize) {
-        self.account.quotas().iter_mut().for_each(|quota| quota.transfers_in_flight -= count);
+        self.account.give_back(Stock::TransfersInFlight, count);
     }
 
     /// Pays for reads before they are done.
@@ -273,7 +341,7 @@ pub(crate) async fn wait(debt: Duration) {
 
 impl Drop for Call {
     fn drop(&mut self) {
-        self.account.quotas().iter_mut().for_each(|quota| quota.calls -= 1);
+        self.account.give_back(Stock::Calls, 1);
     }
 }
 
@@ -328,7 +396,7 @@ mod tests {
         let crowd = (0..1000).filter_map(|host| stranger(&gate, host, 1).begin_call().ok());
         let calls: Vec<_> = crowd.collect();
         let taken: usize = calls.iter().map(|call| call.take_transfers(&[1; 10]).0).sum();
-        assert_eq!((calls.len(), taken), (16, 80));
+        assert_eq!((calls.len(), taken), (14, 70), "an eighth is kept for newcomers");
         assert!(gate.strangers.lock().len() <= 100);
 
         assert!(gate.credential(b"guess").is_none());
@@ -370,18 +438,71 @@ mod tests {
         let gate = gate();
         let hosts = (0..8).cycle().take(8 * LIMITS.calls as usize);
         let _calls: Vec<_> = hosts.map(|host| stranger(&gate, host, 1).begin_call()).collect();
+        assert!(stranger(&gate, 8, 1).begin_call().is_ok(), "the ninth is shut out");
+    }
+
+    /// Each of twenty addresses takes all that it can whenever it can, and lets go only if turned out.
+    #[test]
+    fn whoever_holds_most_of_any_stock_gives_way_to_one_newcomer_after_another() {
+        let limits = Limits::STRANGER;
+        let pieces = [(Stock::Calls, 1), (Stock::TransfersInFlight, 100), (Stock::Bytes, 1 << 20)];
+        for (stock, piece) in pieces {
+            let gate = Gate::new(&ApiConfig { anonymous: Some(limits), ..ApiConfig::default() });
+            let accounts: Vec<_> = (0..60).map(|host| stranger(&gate, host, 1)).collect();
+            let mut held = vec![0; accounts.len()];
+            let mut take = |host: usize| {
+                let evictions: Vec<_> = accounts.iter().map(|it| it.eviction.notified()).collect();
+                let is_taken = accounts[host].take(stock, piece);
+                held[host] += if is_taken { piece } else { 0 };
+                for (victim, eviction) in evictions.into_iter().enumerate() {
+                    if eviction.now_or_never().is_some() {
+                        assert!(victim < 20, "a modest stranger has lost its {stock:?}");
+                        accounts[victim].give_back(stock, std::mem::take(&mut held[victim]));
+                    }
+                }
+                is_taken
+            };
+            for newcomer in 20..60 {
+                (0..20).for_each(|greedy| while take(greedy) {});
+                assert!(take(newcomer), "a newcomer gets no {stock:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn addresses_that_use_all_their_rates_leave_some_for_a_newcomer() {
+        let limits = Limits { transfers_per_s: 100, reads_per_s: 100, ..Limits::STRANGER };
+        let gate = Gate::new(&ApiConfig { anonymous: Some(limits), ..ApiConfig::default() });
+        let call = |host| stranger(&gate, host, 1).begin_call().unwrap();
+        let (greedy, newcomer) = ((0..40).map(call).collect::<Vec<_>>(), call(40));
+        for call in greedy.iter().cycle().take(40 * 200) {
+            _ = (call.take_transfers(&[1]), call.pay_for_reads(1));
+        }
+        assert_eq!(newcomer.take_transfers(&[1; 5]).0, 5);
+        assert!((0..5).all(|_| newcomer.pay_for_reads(1).is_ok()));
+    }
+
+    #[test]
+    fn over_a_hundred_addresses_with_one_call_each_leave_room_for_another() {
+        let gate =
+            Gate::new(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
+        let _calls: Vec<_> = (0..112).map(|host| stranger(&gate, host, 1).begin_call()).collect();
         expect_failure("ports-16", "shut out", || {
-            assert!(stranger(&gate, 8, 1).begin_call().is_ok(), "the ninth is shut out");
+            assert!(stranger(&gate, 112, 1).begin_call().is_ok(), "the next is shut out");
         });
     }
 
-    #[tokio::test]
-    async fn a_strangers_connections_leave_a_credential_at_its_address_a_way_in() {
+    #[test]
+    fn a_strangers_tls_handshakes_leave_a_credential_at_its_address_a_way_in() {
         let gate = gate();
-        while stranger(&gate, 1, 1).pay_for_connection().now_or_never() != Some(false) {}
-        let turn = stranger(&gate, 1, 2).pay_for_connection().now_or_never();
+        while stranger(&gate, 1, 1).pay_for_connection().is_some() {}
+        let turn = stranger(&gate, 1, 2).pay_for_connection();
         expect_failure("ports-17", "before it can show", || {
-            assert_eq!(turn, Some(true), "it is closed or kept waiting before it can show a token");
+            assert_eq!(
+                turn,
+                Some(Duration::ZERO),
+                "it is closed or kept waiting before it can show a token"
+            );
         });
     }
 

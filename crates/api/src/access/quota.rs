@@ -5,17 +5,28 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::Semaphore;
 
+use super::Account;
 use super::bucket::Bucket;
+use super::crowd::Crowd;
 use super::meter::Meter;
 use crate::Limits;
 
-/// How long a client with too many transfers in flight is asked to wait.
-const IN_FLIGHT_WAIT: Duration = Duration::from_millis(200);
 /// A submission can leave reads behind after its call has ended, so a call may have several.
 const READS_PER_CALL: usize = 4;
 const MAX_READS: usize = 1_024;
 /// However low its limits are, a client may open 20 connections a second, and send 2 MiB.
 const MIN_INPUT_PER_S: u32 = 1_000;
+
+/// What a client holds for a time, and then gives back.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Stock {
+    Calls,
+    TransfersInFlight,
+    Bytes,
+}
+
+/// An amount of each [`Stock`].
+pub(super) type Held = [usize; 3];
 
 #[derive(Debug)]
 pub(super) struct Quota {
@@ -32,9 +43,8 @@ pub(super) struct Quota {
     pub read_places: Arc<Semaphore>,
     /// One permit for each read that may run at once.
     pub read_threads: Arc<Semaphore>,
-    pub transfers_in_flight: usize,
-    pub calls: usize,
-    pub held_bytes: usize,
+    held: Held,
+    crowd: Option<Crowd>,
 }
 
 impl Quota {
@@ -51,38 +61,50 @@ impl Quota {
             overhead: Meter::new(overhead_per_s, max_debt, now),
             read_places: Arc::new(Semaphore::new(read_places)),
             read_threads: Arc::new(Semaphore::new(read_threads)),
-            transfers_in_flight: 0,
-            calls: 0,
-            held_bytes: 0,
+            held: Held::default(),
+            crowd: None,
         }
     }
 
-    pub fn has_room_for_a_call(&self) -> bool {
-        self.calls < self.limits.calls as usize
+    /// The quota of all strangers together.
+    pub fn shared(self) -> Self {
+        Self { crowd: Some(Crowd::default()), ..self }
     }
 
-    pub fn has_room_to_hold(&self, more_bytes: usize) -> bool {
-        self.held_bytes + more_bytes <= self.limits.held_bytes()
+    /// How much of `wanted` the client may hold on top of what it has. It may turn another out.
+    pub fn make_room(&self, client: &Account, stock: Stock, wanted: usize) -> usize {
+        let limit = match stock {
+            Stock::Calls => self.limits.calls as usize,
+            Stock::TransfersInFlight => self.limits.transfers_in_flight as usize,
+            Stock::Bytes => self.limits.held_bytes(),
+        };
+        let free = limit - self.held[stock as usize];
+        match &self.crowd {
+            Some(crowd) => crowd.make_room(client, (stock, wanted), (free, limit)),
+            None => wanted.min(free),
+        }
     }
 
-    /// The last that fits may go into debt, or a low limit would shut heavy transfers out
-    /// permanently.
-    pub fn room_for_transfers(&mut self, weights: &[usize], now: Instant) -> usize {
-        let mut left = self.transfers.available(now);
+    pub fn change(&mut self, client: &Account, change: impl Fn(&mut Held)) {
+        change(&mut self.held);
+        if let Some(crowd) = &mut self.crowd {
+            crowd.change(client, change);
+        }
+    }
+
+    /// How many of these transfers the rate allows, if `kept` must be left for others. The last
+    /// that fits may go into debt, or a low limit would shut heavy transfers out permanently.
+    pub fn rate_allows(&mut self, weights: &[usize], kept: usize, now: Instant) -> usize {
+        let mut left = self.transfers.available(now).saturating_sub(kept);
+        if self.crowd.is_some() {
+            // What it takes now must be left for others too.
+            left = left.div_ceil(2);
+        }
         let fits = |&&weight: &&usize| {
             let had_any = left > 0;
             left = left.saturating_sub(weight);
             had_any
         };
-        weights.iter().take_while(fits).count().min(self.room_in_flight())
-    }
-
-    pub fn wait_for_transfers(&self, weights: &[usize]) -> Duration {
-        let (count, wait) = (weights.len(), self.transfers.wait_for(weights.iter().sum()));
-        if self.room_in_flight() < count { wait.max(IN_FLIGHT_WAIT) } else { wait }
-    }
-
-    fn room_in_flight(&self) -> usize {
-        (self.limits.transfers_in_flight as usize).saturating_sub(self.transfers_in_flight)
+        weights.iter().take_while(fits).count()
     }
 }

@@ -57,11 +57,15 @@ pub(crate) async fn serve(
         while let Some((request, respond)) = accept(&mut requests).await? {
             while calls.try_join_next().is_some() {}
             let (head, received) = request.into_parts();
-            match door.admit(&connection, &head) {
+            let call = door.admit(&connection, &head);
+            if connection.lacks_credential() {
+                return Err("its address opens too many connections".into());
+            }
+            match call {
                 Ok(call) => {
                     let (inbox, body) = Inbox::open(received, call.clone());
-                    let door = door.clone();
-                    let response = async move { door.answer(call, head, body).await };
+                    let (door, connection) = (door.clone(), connection.clone());
+                    let response = async move { door.answer(&connection, call, head, body).await };
                     calls.spawn(inbox.fill_during(reply(response, respond)));
                 }
                 Err(refusal) => _ = refuse(*refusal, &head.method, respond).await,

@@ -12,7 +12,7 @@ use tidewater_validator::{Assignment, Input, VotingRecord, Write};
 use self::inbox::Inbox;
 pub(crate) use self::inbox::{Arrival, Hold};
 use self::pools::Workers;
-pub(crate) use self::pools::{Task, Tasks};
+pub(crate) use self::pools::{Renewal, Task, Tasks};
 pub(crate) use self::reads::{Allowance, Line, Reads};
 use crate::queues::{Closed, Fifo, Mailbox};
 

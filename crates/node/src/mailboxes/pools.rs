@@ -1,9 +1,10 @@
-//! What waits for the two pools of threads that check signatures.
+//! What waits for the threads that check and make signatures.
 
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use tidewater_protocol::{Epoch, ValidatorIndex};
-use tidewater_validator::Job;
+use tidewater_validator::{Job, ResultsCheck};
 
 use super::inbox::Hold;
 use crate::queues::{Mailbox, Turns};
@@ -28,25 +29,80 @@ impl Task {
 /// Tasks by the peer that caused them, and since when they wait.
 pub(crate) type Tasks = Turns<Option<ValidatorIndex>, (Task, Instant)>;
 
+/// The steps of signing old blocks again (H8). Each has a thread, since one job of the first can
+/// take as long as a hundred of the second.
+#[derive(Clone, Copy)]
+pub(crate) enum Renewal {
+    Signing,
+    Certifying,
+}
+
+impl Renewal {
+    fn of(job: &Job) -> Option<Self> {
+        match job {
+            Job::Signing(_) => Some(Self::Signing),
+            Job::Results(ResultsCheck::OldShares(..) | ResultsCheck::Certificates(..)) => {
+                Some(Self::Certifying)
+            }
+            _ => None,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Workers {
     pub(crate) urgent: Mailbox<Tasks>,
     pub(crate) bulk: Mailbox<Tasks>,
+    pub(crate) renewals: [Mailbox<Tasks>; 2],
+    /// The urgent and bulk tasks that wait or run.
+    unfinished: AtomicUsize,
+    /// Whether there has always been one since the last look.
+    has_been_busy: AtomicBool,
+    is_short_of_cpu: AtomicBool,
 }
 
 impl Workers {
     pub(crate) fn push_job(&self, job: Job, epoch: Epoch, hold: &Hold) {
         let origin = job.origin();
-        let (pool, hold) =
-            if origin.is_some() { (&self.bulk, hold.clone()) } else { (&self.urgent, None) };
+        let hold = hold.clone().filter(|_| origin.is_some());
+        let pool = match Renewal::of(&job) {
+            Some(step) => &self.renewals[step as usize],
+            None => {
+                self.unfinished.fetch_add(1, Relaxed);
+                if origin.is_some() { &self.bulk } else { &self.urgent }
+            }
+        };
         pool.put(|tasks| tasks.push(origin, (Task::Job(job, epoch, hold), Instant::now())));
     }
 
     pub(crate) fn push_admission(&self) {
+        self.unfinished.fetch_add(1, Relaxed);
         self.urgent.put(|tasks| tasks.push(None, (Task::Admission, Instant::now())));
     }
 
+    /// An urgent or bulk task is done.
+    pub(crate) fn on_checked(&self) {
+        if self.unfinished.fetch_sub(1, Relaxed) == 1 {
+            self.has_been_busy.store(false, Relaxed);
+        }
+    }
+
+    /// Whether checks have waited or run all the time since this was last asked.
+    pub(crate) fn have_been_busy(&self) -> bool {
+        let is_busy = self.unfinished.load(Relaxed) > 0;
+        self.has_been_busy.swap(is_busy, Relaxed) && is_busy
+    }
+
+    pub(crate) fn is_short_of_cpu(&self) -> bool {
+        self.is_short_of_cpu.load(Relaxed)
+    }
+
+    pub(crate) fn set_short_of_cpu(&self, is_short: bool) {
+        self.is_short_of_cpu.store(is_short, Relaxed);
+    }
+
     pub(super) fn close(&self) {
+        self.renewals.iter().for_each(Mailbox::close);
         self.urgent.close();
         self.bulk.close();
     }

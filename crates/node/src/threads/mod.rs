@@ -3,6 +3,7 @@
 //! ```text
 //! link-*, api ─► core ─► checker   checks batches, and signs them ─┐
 //!                 ▲  ├─► verifier  checks blocks and votes        │
+//!                 │  ├─► renewal   signs old blocks again         │
 //!                 │  ├─► votes     syncs the voting log           │
 //!                 │  ├─► log       syncs batches and commits      │
 //!                 │  ├─► prepare   reads the next block's batches │
@@ -16,6 +17,7 @@ mod core;
 mod disk;
 mod gathering;
 mod group;
+mod lookout;
 mod membership;
 mod peers;
 mod priority;
@@ -28,9 +30,10 @@ pub(crate) use self::disk::{
     archive_index, archive_segments, execute, keep, patrol, persist_votes, prepare, write_log,
 };
 pub(crate) use self::group::{Stop, ThreadGroup};
+pub(crate) use self::lookout::look_out;
 pub(crate) use self::membership::tend_membership;
 pub(crate) use self::peers::{Decoder, connect};
 pub(crate) use self::priority::Priority;
 pub(crate) use self::serve::serve;
 pub(crate) use self::too_old::TooOld;
-pub(crate) use self::workers::{work_in_bulk, work_urgently};
+pub(crate) use self::workers::{work_for_readers, work_in_bulk, work_urgently};

@@ -7,7 +7,8 @@
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Priority {
     /// Checks of blocks, votes and our own clients' transfers. Each takes milliseconds, and would
-    /// otherwise hold up the short steps before and after it.
+    /// otherwise hold up the short steps before and after it. Also signing old blocks again, which
+    /// limits itself.
     Checks = 3,
     /// Sending, receiving and storing batches. Every validator must, but a block's commit hides the wait.
     Payload = 5,

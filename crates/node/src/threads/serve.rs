@@ -77,7 +77,7 @@ impl Server<'_> {
 }
 
 /// The CPU time that the calling thread has used.
-fn cpu_time() -> Duration {
+pub(super) fn cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 

@@ -1,0 +1,197 @@
+//! The real server on loopback, in front of a backend that only takes notes.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+use tidewater_api::{
+    Answer, Answers, ApiConfig, Backend, BalanceAnswer, BalanceQuery, BlockPage, Caller, ClientId,
+    Credential, Limits, LogQuery, LogRecord, Lookup, NodeStatus, Server, SettingsAnswer,
+    SettingsQuery, SpareCpu, StatementPage, StatementQuery, Unavailable, async_trait,
+};
+use tidewater_protocol::{
+    Batch, BatchDigest, Epochs, Genesis, Governance, Height, Position, Transfer, TransferId,
+};
+use tidewater_rpc::proto::SubmitRequest;
+use tidewater_rpc::proto::tidewater_client::TidewaterClient;
+use tidewater_testkit::{TestNetwork, claim_ports};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+
+const BACKPRESSURE: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+struct Notes {
+    submitted_at: Mutex<Vec<Instant>>,
+}
+
+#[async_trait]
+impl Backend for Notes {
+    fn submit(&self, _: ClientId, transfers: Vec<Transfer>, answers: Answers) {
+        self.submitted_at.lock().push(Instant::now());
+        transfers.iter().for_each(|transfer| answers.send(Answer::Pending(transfer.id())));
+    }
+    fn backpressure(&self, _: ClientId) -> Duration {
+        BACKPRESSURE
+    }
+    async fn transfer(&self, caller: &Caller, _: TransferId) -> Result<Lookup, Unavailable> {
+        caller.read(|| Lookup::Pending).await
+    }
+    fn genesis(&self) -> &Genesis {
+        unreachable!()
+    }
+    fn governance(&self) -> Arc<Governance> {
+        unreachable!()
+    }
+    async fn confirm_current(&self) -> Result<(), Unavailable> {
+        Ok(())
+    }
+    fn epochs(&self) -> Epochs {
+        unreachable!()
+    }
+    async fn balance(&self, _: &Caller, _: BalanceQuery) -> Result<BalanceAnswer, Unavailable> {
+        unreachable!()
+    }
+    async fn settings(&self, _: &Caller, _: SettingsQuery) -> Result<SettingsAnswer, Unavailable> {
+        unreachable!()
+    }
+    async fn log(&self, _: &Caller, _: LogQuery) -> Result<Vec<LogRecord>, Unavailable> {
+        Err(Unavailable::Behind)
+    }
+    async fn wait_for_position(&self, _: Position) {}
+    async fn statement(&self, _: &Caller, _: StatementQuery) -> Result<StatementPage, Unavailable> {
+        unreachable!()
+    }
+    async fn blocks(&self, _: &Caller, _: Height) -> Result<BlockPage, Unavailable> {
+        unreachable!()
+    }
+    async fn batches(&self, _: &Caller, _: Vec<BatchDigest>) -> Result<Vec<Batch>, Unavailable> {
+        unreachable!()
+    }
+    fn status(&self) -> NodeStatus {
+        unreachable!()
+    }
+}
+
+fn config() -> ApiConfig {
+    ApiConfig::on(([127, 0, 0, 1], 0).into())
+}
+
+/// The server runs on the test's own thread, and so only while the test waits.
+async fn serve(config: ApiConfig) -> (SocketAddr, Arc<Notes>, SpareCpu) {
+    let (server, notes) = (Server::bind(config).await.unwrap(), Arc::<Notes>::default());
+    let handles = (server.local_addr(), notes.clone(), server.spare_cpu());
+    tokio::spawn(server.serve(notes, std::future::pending()));
+    handles
+}
+
+fn transfer() -> Transfer {
+    TestNetwork::new(1).transfer(0, 1, 5)
+}
+
+/// Makes one HTTP call, and gives its status code. The connection stays open.
+async fn call(socket: &mut TcpStream, line: &str, body: &str) -> u16 {
+    call_with(socket, line, "", body).await
+}
+
+/// Each of `headers` ends in a line break.
+async fn call_with(socket: &mut TcpStream, line: &str, headers: &str, body: &str) -> u16 {
+    let head = format!("{line} HTTP/1.1\r\n{headers}content-length: {}\r\n", body.len());
+    let request = format!("{head}\r\n{body}");
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let mut answer = Vec::new();
+    while !answer.ends_with(b"\r\n0\r\n\r\n") && !answer.ends_with(b"}") {
+        assert!(socket.read_buf(&mut answer).await.unwrap() > 0, "the connection is closed");
+    }
+    String::from_utf8_lossy(&answer[9..12]).parse().unwrap()
+}
+
+#[tokio::test]
+async fn an_http_submission_waits_for_the_backends_backpressure() {
+    let (address, notes, _) = serve(config()).await;
+    let body = serde_json::json!({ "transfers": [hex::encode(transfer().bytes())] }).to_string();
+    let (mut socket, sent_at) = (TcpStream::connect(address).await.unwrap(), Instant::now());
+    assert_eq!(call(&mut socket, "POST /v1/transfers", &body).await, 200);
+    assert!(notes.submitted_at.lock()[0] >= sent_at + BACKPRESSURE);
+}
+
+#[tokio::test]
+async fn each_request_of_a_stream_waits_for_the_backends_backpressure() {
+    let (address, notes, _) = serve(config()).await;
+    let mut client = TidewaterClient::connect(format!("http://{address}")).await.unwrap();
+    let request = SubmitRequest { transfers: vec![transfer().bytes().clone()], sheddable: false };
+    let mut answers = client.submit(stream::iter(vec![request; 3])).await.unwrap().into_inner();
+    while answers.message().await.unwrap().is_some() {}
+    let times = notes.submitted_at.lock().clone();
+    assert!(times.len() == 3 && times.is_sorted_by(|one, next| *next >= *one + BACKPRESSURE));
+}
+
+#[tokio::test]
+async fn a_flood_of_connections_is_accepted_no_faster_than_evicted_ones_are_closed() {
+    let (address, ..) = serve(ApiConfig { max_connections: 4, ..config() }).await;
+    let _flood: Vec<_> = (0..100).map(|_| std::net::TcpStream::connect(address).unwrap()).collect();
+    let mut most_tasks = 0;
+    for _ in 0..1_000 {
+        tokio::task::yield_now().await;
+        most_tasks = most_tasks.max(tokio::runtime::Handle::current().metrics().num_alive_tasks());
+    }
+    // One task accepts, and one connection may be closing.
+    assert!((5..=6).contains(&most_tasks), "{most_tasks}");
+}
+
+/// With so small a share, each call earns the longest wait of 2 s.
+#[tokio::test]
+async fn lookups_and_refused_calls_wait_while_there_is_no_cpu_to_spare() {
+    let (address, _, spare_cpu) = serve(config()).await;
+    spare_cpu.reads.limit_to(Some(1e-6));
+    spare_cpu.refusals.limit_to(Some(1e-6));
+    let lookup = format!("GET /v1/transfers/{}", transfer().id());
+    for (line, status) in [(&*lookup, 200), ("GET /v1/log?from=0", 503), ("GET /nothing", 404)] {
+        let (mut socket, started) = (TcpStream::connect(address).await.unwrap(), Instant::now());
+        for _ in 0..2 {
+            assert_eq!(call(&mut socket, line, "").await, status);
+        }
+        assert!(started.elapsed() >= Duration::from_secs(2), "{line}");
+    }
+}
+
+/// On loopback each connection is a stranger.
+#[tokio::test]
+async fn a_stranger_with_the_most_calls_loses_its_connection_to_a_newcomer() {
+    let anonymous = Some(Limits { calls: 2, ..Limits::STRANGER });
+    let (address, ..) = serve(ApiConfig { anonymous, ..config() }).await;
+    let mut streams = Vec::new();
+    for calls in [2, 2, 2, 2, 2, 2, 2, 1] {
+        let mut client = TidewaterClient::connect(format!("http://{address}")).await.unwrap();
+        for _ in 0..calls {
+            streams.push(client.submit(stream::pending()).await.unwrap().into_inner());
+        }
+    }
+    let mut news = stream::select_all(streams);
+    let loss = tokio::time::timeout(Duration::from_secs(60), news.next()).await;
+    assert!(matches!(loss, Ok(Some(Err(_)))), "{loss:?}");
+}
+
+/// On loopback a stranger is an address and a port.
+#[tokio::test]
+async fn without_tls_a_strangers_connections_leave_a_credential_at_its_address_a_way_in() {
+    let anonymous = Some(Limits { transfers_per_s: 1, ..Limits::STRANGER });
+    let clients = vec![Credential::new("bank", "secret", Limits::CREDENTIAL)];
+    let (address, ..) = serve(ApiConfig { anonymous, clients, ..config() }).await;
+    let port = claim_ports(1).unwrap().start;
+    let connect = async || {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_reuseaddr(true).and_then(|()| socket.set_zero_linger()).unwrap();
+        socket.bind(([127, 0, 0, 1], port).into()).unwrap();
+        socket.connect(address).await.unwrap()
+    };
+    for _ in 0..10 {
+        for _ in 0..200 {
+            drop(connect().await);
+        }
+        let token = "authorization: Bearer secret\r\n";
+        assert_eq!(call_with(&mut connect().await, "GET /nothing", token, "").await, 404);
+    }
+}

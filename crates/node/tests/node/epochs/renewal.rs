@@ -1,0 +1,33 @@
+//! Old receipts are signed again even if the checks of peers' batches get nowhere (H8).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_protocol::Epoch;
+
+use super::operators::{Operators, pay};
+use super::other_skew;
+use crate::trap::{Trap, catch_checkers, trapping};
+
+#[test]
+fn h8_an_old_receipt_is_signed_again_while_the_checkers_get_no_cpu() {
+    let mut operators = Operators::found([1; 4]);
+    let (api, old) = (operators.testnet.configs[0].api.listen, operators.testnet.transfer());
+    let receipt = pay(api, &old);
+    // The last seconds of an epoch are signed again unasked.
+    std::thread::sleep(Duration::from_secs(4));
+    operators.amend(vec![other_skew(&operators)]);
+    operators.wait_for_epoch(1);
+    let traps: [Arc<Trap>; 3] = Default::default();
+    for (node, trap) in (1..4).zip(&traps) {
+        operators.testnet.stop(node);
+        operators.testnet.configs[node].resources.cores = 1;
+        operators.testnet.start(node, trapping(trap));
+    }
+    operators.testnet.start_the_rest();
+
+    let _locked = traps.each_ref().map(|trap| trap.lock.write());
+    catch_checkers(&operators.testnet, &traps);
+    assert_eq!(receipt.results.statement.epoch, Epoch(0));
+    operators.read_back(1, 1, &[(old, receipt)]);
+}
