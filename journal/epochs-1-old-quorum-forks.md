@@ -41,3 +41,7 @@ The package's extra line must stay: without it, founding a network and replacing
 **What remains.** A mark that is rolled back with the whole machine hides the loss, and a quorum of an old epoch can then still fork the log. No rule in the validator can
 close that: the restored validators hold the same bytes and hear the same messages as a quorum that has lost power while the others are down, which P6 obliges to go on.
 It is a known issue, with a test that is expected to fail.
+
+**Review.** That argument holds for disk images. It also holds if fewer than a quorum are rolled back and the rest of it sleeps or lies, and if the others are up but slow. A wait at each start would only make the fork less likely.
+It does not hold for a restore of files, which is now noticed: see [epochs-26](epochs-26-restored-marks.md). The same review found [epochs-24](epochs-24-ready-without-a-mark.md) and [epochs-25](epochs-25-own-answer-while-forgotten.md).
+The simulator now also checks that each new mark covers all that its validator has ever signed.

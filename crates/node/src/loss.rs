@@ -19,7 +19,7 @@ use crate::{NodeConfig, NodeError};
 pub fn accept_loss(config: &NodeConfig, newest: Digest) -> Result<Epoch, NodeError> {
     let (identity, _) = Identity::read(config)?;
     let store = open_store(Arc::new(Folder::open(&config.data)?), &identity, config, 0)?;
-    let mark = identity.open_mark(config)?;
+    let mark = identity.open_mark(config, true)?;
     let (epoch, founders) = (store.epoch(), &identity.founders);
     let held = store.handovers().last().map(|it| it.statement.hash(founders.network()));
     let held = held.unwrap_or(founders.genesis_hash());

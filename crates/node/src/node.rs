@@ -67,11 +67,11 @@ impl Node {
         let ports = runtime.block_on(Ports::bind(config, &memory.sizes))?;
 
         let store = open_store(disk.clone(), &identity, config, memory.sizes.cache_bytes)?;
-        let mark = Arc::new(identity.open_mark(config)?);
         let snapshot_interval_bytes = u64::from(config.snapshots.interval_mb.get()) * 1_000_000;
         let settings = tidewater_replica::Config { snapshot_interval_bytes };
         let Replica { restored, votes, writer, executor, reader, keeper } =
             Replica::open(store.clone(), founding.committee, &opening_balances, settings)?;
+        let mark = Arc::new(identity.open_mark(config, restored.has_history())?);
         let seat = Arc::new(identity.seat_in(reader.epochs()));
         let (committee, signer) = (seat.committee.clone(), seat.signer.clone());
         let evidence = EvidenceLocker::open(disk, &committee).map_err(NodeError::System)?;

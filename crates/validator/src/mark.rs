@@ -51,3 +51,35 @@ impl Mark {
         }
     }
 }
+
+/// How far a validator has come in replacing a lost mark (S8, S9).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Renewal {
+    Awaited,
+    /// The new mark is synced with the voting record that has this sequence number.
+    With(u64),
+    /// It has a mark.
+    Done,
+}
+
+impl Renewal {
+    pub fn of(mark: Mark) -> Self {
+        if mark == Mark::Lost { Self::Awaited } else { Self::Done }
+    }
+
+    pub fn is_done(self) -> bool {
+        self == Self::Done
+    }
+
+    pub fn on_record(&mut self, record: &VotingRecord) {
+        if *self == Self::Awaited && Mark::Lost.after(record) != Mark::Lost {
+            *self = Self::With(record.sequence);
+        }
+    }
+
+    pub fn on_persisted(&mut self, synced: u64) {
+        if matches!(*self, Self::With(sequence) if sequence <= synced) {
+            *self = Self::Done;
+        }
+    }
+}

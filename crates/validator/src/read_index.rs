@@ -71,16 +71,16 @@ impl ReadIndex {
         }
     }
 
-    /// Takes our own highest certified block, and the last that we have executed. Says whether
-    /// that has completed a poll.
+    /// Takes our own answer, if we may give one, and the last block that we have executed. Says
+    /// whether that has completed a poll.
     pub fn advance(
         &mut self,
         now: Timestamp,
-        (certified, executed): (Height, Height),
+        (own_answer, executed): (Option<Height>, Height),
         actions: &mut Vec<Action>,
     ) -> bool {
         if self.next_wake() <= now {
-            self.ask(now, certified, actions);
+            self.ask(now, own_answer, actions);
         }
         let is_complete = |poll: &mut Poll| {
             poll.heights.iter().flatten().filter(|&&it| it <= executed).count() >= self.quorum
@@ -91,16 +91,17 @@ impl ReadIndex {
         true
     }
 
-    fn ask(&mut self, now: Timestamp, certified: Height, actions: &mut Vec<Action>) {
+    fn ask(&mut self, now: Timestamp, own_answer: Option<Height>, actions: &mut Vec<Action>) {
         let poll = self.poll.get_or_insert_with(|| {
             self.is_wanted = false;
             Poll { began_at: now, heights: vec![None; self.size] }
         });
         if let Some(own) = poll.heights.get_mut(self.me.as_usize()) {
-            own.get_or_insert(certified);
+            *own = own.or(own_answer);
         }
         let members = (0..).map(ValidatorIndex).zip(&poll.heights);
-        let silent = members.filter_map(|(member, height)| height.is_none().then_some(member));
+        let others = members.filter(|&(member, _)| member != self.me);
+        let silent = others.filter_map(|(member, height)| height.is_none().then_some(member));
         let request = ReadIndexMessage::Request(poll.began_at);
         actions.push(Action::send(Recipients::Some(silent.collect()), request));
         self.next_attempt = now + REPEAT_AFTER;
@@ -127,7 +128,7 @@ mod tests {
 
     fn confirmed(index: &mut ReadIndex, now: Timestamp, executed: u64) -> Option<Timestamp> {
         let mut actions = Vec::new();
-        index.advance(now, (Height(5), Height(executed)), &mut actions);
+        index.advance(now, (Some(Height(5)), Height(executed)), &mut actions);
         actions.into_iter().find_map(|action| match action {
             Action::Report(Event::Current(as_of)) => Some(as_of),
             _ => None,

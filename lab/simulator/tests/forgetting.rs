@@ -56,6 +56,13 @@ fn s8_nor_do_two_of_them_with_one_that_slept_through_the_handovers() {
     }
 }
 
+#[test]
+fn s9_a_newcomer_that_has_voted_and_is_a_guest_again_makes_no_mark_that_hides_it() {
+    let plan = FaultPlan::parse_for(include_str!("../plans/newcomer-forgets.toml"), 4).unwrap();
+    let run = run(plan);
+    assert_eq!((run.violations, run.epochs), (Vec::new(), 2));
+}
+
 /// No rule can tell these three from a quorum that has lost power: see `docs/ordering.md`.
 #[test]
 fn a_quorum_of_founders_whose_whole_machines_are_rolled_back_does_not_revive_its_epoch() {

@@ -55,8 +55,13 @@ impl Identity {
         Ok((Self { genesis, founders, keyring }, opening.in_file(path)?))
     }
 
-    pub(crate) fn open_mark(&self, config: &NodeConfig) -> Result<MarkFile, FileError> {
-        MarkFile::open(&config.mark_path(), self.keyring.first(), self.founders.network())
+    pub(crate) fn open_mark(
+        &self,
+        config: &NodeConfig,
+        has_history: bool,
+    ) -> Result<MarkFile, FileError> {
+        let (keys, network) = (self.keyring.first(), self.founders.network());
+        MarkFile::open(&config.mark_path(), keys, network, has_history)
     }
 
     /// Under the keys that the newest committee names, or else as a follower with the latest keys.

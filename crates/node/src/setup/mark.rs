@@ -4,15 +4,19 @@
 //! signature has not left. The later of the two counts. Once a slot is synced it is copied to the
 //! other, so that later damage to one cannot lower the mark. A slot's checksum is keyed, so another
 //! validator's mark is as good as none.
+//!
+//! So is a mark that comes from a backup (S10). A slot records when its file was created, which no
+//! copy can keep. The file is created anew at each start and in each epoch, so a backup from before
+//! that does not fit even if it is written over the file.
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use tidewater_protocol::{Digest, NetworkId, codec};
+use tidewater_protocol::{Digest, NetworkId, Timestamp, codec};
 use tidewater_validator::Mark;
 
 use super::ValidatorKeys;
@@ -35,6 +39,9 @@ pub(crate) fn beside(keys: &Path) -> PathBuf {
 struct Slot {
     /// Rises by one with each write.
     sequence: u64,
+    /// When the file was created that it was written to, if the file system tells. The first mark
+    /// of new keys has none, since it must be moved to its place.
+    file_created_at: Option<Timestamp>,
     /// Where these keys have signed, newest first.
     networks: Vec<NetworkId>,
     /// Whether they have signed nowhere else.
@@ -57,12 +64,28 @@ impl Slot {
         let mut networks: Vec<_> = [network].into_iter().chain(others).collect();
         let lists_all = self.lists_all && networks.len() <= MAX_NETWORKS;
         networks.truncate(MAX_NETWORKS);
-        Self { sequence: self.sequence + 1, networks, lists_all, mark }
+        Self { networks, lists_all, mark, ..self.clone() }
+    }
+
+    /// Whether no validator has started with it yet.
+    fn is_first(&self) -> bool {
+        self.sequence == 0
+    }
+
+    fn is_copied_to(&self, file: &File) -> bool {
+        self.file_created_at.zip(created_at(file)).is_some_and(|(own, found)| own != found)
+    }
+
+    /// Writes it as the next in `file`, and returns what was written.
+    fn advance(&self, file: &File, secret: &[u8; 32]) -> io::Result<Self> {
+        let (sequence, file_created_at) = (self.sequence + 1, created_at(file));
+        let slot = Self { sequence, file_created_at, ..self.clone() };
+        slot.write(file, secret).map(|()| slot)
     }
 
     /// The checksum, and then the fields.
     fn encode(&self, secret: &[u8; 32]) -> Vec<u8> {
-        codec::encode(&(Digest::of("mark 1", &(secret, self)), self))
+        codec::encode(&(Digest::of("mark 2", &(secret, self)), self))
     }
 
     fn decode(bytes: &[u8], secret: &[u8; 32]) -> Option<Self> {
@@ -84,13 +107,12 @@ impl Slot {
 /// A validator's mark in one network.
 pub(crate) struct MarkFile {
     path: PathBuf,
-    file: File,
+    /// Locked while a slot is written.
+    file: Mutex<File>,
     secret: [u8; 32],
     network: NetworkId,
     /// The last that is durable. The lock is never held while the disk is waited for.
     newest: Mutex<Slot>,
-    /// Held while a slot is written.
-    writing: Mutex<()>,
 }
 
 impl MarkFile {
@@ -102,23 +124,37 @@ impl MarkFile {
     }
 
     /// Opens the mark of `keys`. One that is missing becomes a file that holds a lost mark, so that
-    /// a place that cannot be written stops the start, and not a vote.
+    /// a place that cannot be written stops the start, and not a vote. If the data folder
+    /// `has_history`, a mark with which no validator has started must come from a backup.
     pub(crate) fn open(
         path: &Path,
         keys: &ValidatorKeys,
         network: NetworkId,
+        has_history: bool,
     ) -> Result<Self, FileError> {
         let advice = |error| format!("{error}; `mark` must name a file that can be written");
         let file = open_or_create(path).map_err(advice).in_file(path)?;
         // Two writers would each erase what the other has signed, even in different networks.
-        match file.try_lock() {
-            Err(TryLockError::WouldBlock) => Err(FileError::new(path, IN_USE)),
-            outcome => outcome.in_file(path),
-        }?;
+        if !try_lock(&file, path).in_file(path)? {
+            return Err(FileError::new(path, IN_USE));
+        }
         let (bytes, secret) = (fs::read(path).in_file(path)?, keys.storage_secret());
         let slots = bytes.chunks(SLOT_BYTES).filter_map(|bytes| Slot::decode(bytes, &secret));
-        let newest = Mutex::new(slots.max_by_key(|slot| slot.sequence).unwrap_or_default());
-        Ok(Self { path: path.into(), file, secret, network, newest, writing: Mutex::default() })
+        let mut found = slots.max_by_key(|slot| slot.sequence);
+        let is_copy =
+            |slot: &&mut Slot| slot.is_copied_to(&file) || (slot.is_first() && has_history);
+        if let Some(copy) = found.as_mut().filter(is_copy) {
+            tracing::warn!(file = %path.display(), "the mark is a copy, and so counts as lost");
+            *copy = Slot { sequence: copy.sequence, ..Slot::default() };
+        }
+        let (path, newest) =
+            (path.canonicalize().in_file(path)?, found.clone().unwrap_or_default());
+        let opened = Self { path, file: file.into(), secret, network, newest: newest.into() };
+        if let Some(slot) = found {
+            let written = opened.write_to_new_file(&mut opened.file.lock(), &slot);
+            unless_full(written).in_file(&opened.path)?;
+        }
+        Ok(opened)
     }
 
     pub(crate) fn get(&self) -> Mark {
@@ -132,28 +168,55 @@ impl MarkFile {
 
     /// The same, or else says that the disk is full. One that copies on write needs room even for this.
     pub(crate) fn set_unless_full(&self, mark: Mark) -> Result<bool, FileError> {
-        use io::ErrorKind::{QuotaExceeded, StorageFull};
-        match self.write(mark) {
-            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => Ok(false),
-            outcome => outcome.map(|()| true).in_file(&self.path),
-        }
+        unless_full(self.write(mark)).in_file(&self.path)
     }
 
     fn write(&self, mark: Mark) -> io::Result<()> {
-        let _writing = self.writing.lock();
-        if mark != self.get() {
-            let slot = self.newest.lock().next(self.network, mark);
-            slot.write(&self.file, &self.secret)?;
-            *self.newest.lock() = slot;
+        let mut file = self.file.lock();
+        let slot = self.newest.lock().next(self.network, mark);
+        match (self.get(), mark) {
+            (old, new) if old == new => Ok(()),
+            (Mark::At(old, _), Mark::At(new, _)) if old == new => self.write_in_place(&file, &slot),
+            _ => self.write_to_new_file(&mut file, &slot),
         }
+    }
+
+    fn write_in_place(&self, file: &File, slot: &Slot) -> io::Result<()> {
+        let written = slot.advance(file, &self.secret)?;
+        *self.newest.lock() = written;
         Ok(())
+    }
+
+    /// Keeps the old file if no other can take its place, as on a full disk or in a mount of one file.
+    fn write_to_new_file(&self, file: &mut File, slot: &Slot) -> io::Result<()> {
+        let replaced = self.replace_file(file, slot);
+        let replaced = replaced.map(|(new, written)| (std::mem::replace(file, new), written));
+        sync_folder_of(&self.path)?;
+        let Ok((old, written)) = replaced else { return self.write_in_place(file, slot) };
+        *self.newest.lock() = written;
+        // A hard link to it would be a stale mark that fits its file.
+        old.set_len(0)
+    }
+
+    /// Returns the file that has taken the place of `old`, and what it holds.
+    fn replace_file(&self, old: &File, slot: &Slot) -> io::Result<(File, Slot)> {
+        let path = self.path.with_added_extension("new");
+        let _ = fs::remove_file(&path);
+        let (file, like) = (File::create_new(&path)?, old.metadata()?);
+        // `accept-loss` may be run by root.
+        std::os::unix::fs::fchown(&file, Some(like.uid()), None)?;
+        file.set_permissions(like.permissions())?;
+        file.try_lock()?;
+        let written = slot.advance(&file, &self.secret)?;
+        file.sync_all()?;
+        fs::rename(&path, &self.path).map(|()| (file, written))
     }
 }
 
 impl Drop for MarkFile {
     /// Closing is not enough: a child process shares the lock from its fork until its exec.
     fn drop(&mut self) {
-        let _ = self.file.unlock();
+        let _ = self.file.get_mut().unlock();
     }
 }
 
@@ -165,97 +228,35 @@ fn open_or_create(path: &Path) -> io::Result<File> {
     let lacking_bytes = (2 * SLOT_BYTES).saturating_sub(found_bytes as usize);
     file.write_all_at(&vec![0; lacking_bytes], found_bytes)?;
     file.sync_all()?;
+    sync_folder_of(path).map(|()| file)
+}
+
+fn sync_folder_of(path: &Path) -> io::Result<()> {
     let folder = path.parent().filter(|it| !it.as_os_str().is_empty());
-    File::open(folder.unwrap_or(Path::new(".")))?.sync_all()?;
-    Ok(file)
+    File::open(folder.unwrap_or(Path::new(".")))?.sync_all()
+}
+
+/// Says whether `file` is now ours alone. Its last owner may just have put another at `path`.
+fn try_lock(file: &File, path: &Path) -> io::Result<bool> {
+    match file.try_lock() {
+        Ok(()) => Ok(file.metadata()?.ino() == fs::metadata(path)?.ino()),
+        Err(TryLockError::WouldBlock) => Ok(false),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}
+
+fn created_at(file: &File) -> Option<Timestamp> {
+    file.metadata().and_then(|it| it.created()).ok().map(Timestamp::from)
+}
+
+/// Says whether it was written.
+fn unless_full(written: io::Result<()>) -> io::Result<bool> {
+    use io::ErrorKind::{QuotaExceeded, StorageFull};
+    match written {
+        Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => Ok(false),
+        outcome => outcome.map(|()| true),
+    }
 }
 
 #[cfg(test)]
-mod tests {
-    use tidewater_protocol::Epoch;
-    use tidewater_testkit::TestNetwork;
-
-    use super::*;
-
-    fn at(epoch: u32) -> Mark {
-        Mark::entering(Epoch(epoch))
-    }
-
-    /// Fresh keys, and where their mark is.
-    fn fresh(folder: &Path) -> (ValidatorKeys, PathBuf) {
-        let keys = ValidatorKeys::generate();
-        keys.write(&folder.join("validator.key")).unwrap();
-        (keys, folder.join("validator.mark"))
-    }
-
-    #[test]
-    fn s7_one_spoiled_slot_leaves_the_mark_as_it_was_and_anything_worse_is_a_lost_mark() {
-        let (folder, network) =
-            (tempfile::tempdir().unwrap(), TestNetwork::new(1).committee.network());
-        let (keys, path) = fresh(folder.path());
-        let open = |keys| MarkFile::open(&path, keys, network).unwrap();
-        assert_eq!(open(&keys).get(), Mark::default());
-        (1..=3).for_each(|epoch| open(&keys).set(at(epoch)).unwrap());
-        let (successor, stranger) = (keys.successor(), ValidatorKeys::generate());
-        assert_eq!([&successor, &stranger].map(|it| open(it).get()), [at(3), Mark::Lost]);
-
-        let sound = fs::read(&path).unwrap();
-        for (slots, left) in [(0..1, at(3)), (1..2, at(3)), (0..2, Mark::Lost)] {
-            let mut bytes = sound.clone();
-            slots.for_each(|slot| bytes[slot * SLOT_BYTES + 34] ^= 9);
-            fs::write(&path, bytes).unwrap();
-            assert_eq!(open(&keys).get(), left);
-        }
-        fs::remove_file(&path).unwrap();
-        assert_eq!([&keys; 2].map(|it| open(it).get()), [Mark::Lost; 2]);
-    }
-
-    /// A power loss can undo the copy, which is not synced.
-    #[test]
-    fn s7_of_two_sound_slots_the_later_counts() {
-        let (folder, network) =
-            (tempfile::tempdir().unwrap(), TestNetwork::new(1).committee.network());
-        let (keys, path) = fresh(folder.path());
-        let open = || MarkFile::open(&path, &keys, network).unwrap();
-        for (epoch, copy) in [(1, 0..SLOT_BYTES), (2, SLOT_BYTES..2 * SLOT_BYTES)] {
-            let before = fs::read(&path).unwrap();
-            open().set(at(epoch)).unwrap();
-            let mut bytes = fs::read(&path).unwrap();
-            bytes[copy.clone()].copy_from_slice(&before[copy]);
-            fs::write(&path, bytes).unwrap();
-            assert_eq!(open().get(), at(epoch));
-        }
-    }
-
-    #[test]
-    fn s7_a_mark_serves_one_process_at_a_time_and_waits_for_a_full_disk() {
-        let folder = tempfile::tempdir().unwrap();
-        let (keys, path) = fresh(folder.path());
-        let open = |size| MarkFile::open(&path, &keys, TestNetwork::new(size).committee.network());
-        let mut mark = open(1).unwrap();
-        assert_eq!(open(2).err().map(|error| error.problem).as_deref(), Some(IN_USE));
-
-        let full = OpenOptions::new().write(true).open("/dev/full").unwrap();
-        let roomy = std::mem::replace(&mut mark.file, full);
-        assert_eq!((mark.set_unless_full(at(1)).unwrap(), mark.get()), (false, at(0)));
-        mark.file = roomy;
-        assert_eq!((mark.set_unless_full(at(1)).unwrap(), mark.get()), (true, at(1)));
-    }
-
-    #[test]
-    fn s7_keys_may_found_another_network_but_have_forgotten_if_they_go_back() {
-        let folder = tempfile::tempdir().unwrap();
-        let (keys, path) = fresh(folder.path());
-        let [first, second, third] = [1, 2, 3].map(|it| TestNetwork::new(it).committee.network());
-        let open = |network| MarkFile::open(&path, &keys, network).unwrap();
-        let marks = || [first, second, third].map(|network| open(network).get());
-        open(first).set(at(5)).unwrap();
-        assert_eq!(marks(), [at(5), at(0), at(0)]);
-        open(second).set(at(1)).unwrap();
-        assert_eq!(marks(), [Mark::Lost, at(1), at(0)]);
-
-        fs::remove_file(&path).unwrap();
-        open(third).set(at(2)).unwrap();
-        assert_eq!(marks(), [Mark::Lost, Mark::Lost, at(2)]);
-    }
-}
+mod tests;

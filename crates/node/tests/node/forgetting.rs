@@ -56,10 +56,42 @@ fn s8_a_validator_on_a_new_machine_waits_for_a_quorum_of_the_others_and_then_has
         testnet.stop(3);
     }
     testnet.start_the_rest();
-    wait_until("it has a mark", || fs::read(config.mark_path()).unwrap().iter().any(|&it| it != 0));
     [2, 3].into_iter().for_each(|index| testnet.stop(index));
     testnet.start(3, Hooks::default());
     testnet.wait_for_readiness(3, "ready");
+}
+
+/// Backs up the folder of a network of one, pays, and restores that folder with the mark that
+/// `choose` takes: that of the ceremony, or that of the backup.
+fn assert_a_restored_mark_is_lost(choose: fn([Vec<u8>; 2]) -> Vec<u8>) {
+    let mut testnet = Testnet::write(1);
+    let (config, backup) = (testnet.configs[0].clone(), testnet.folder.path().join("backup"));
+    let first_mark = fs::read(config.mark_path()).unwrap();
+    testnet.start_the_rest();
+    testnet.stop(0);
+    copy_folder(&config.data, &backup);
+    let old_mark = choose([first_mark, fs::read(config.mark_path()).unwrap()]);
+    testnet.start_the_rest();
+    testnet.pay(0, &testnet.transfer()).unwrap();
+    testnet.stop(0);
+    fs::remove_dir_all(&config.data).unwrap();
+    fs::rename(&backup, &config.data).unwrap();
+    fs::write(config.mark_path(), old_mark).unwrap();
+
+    testnet.start(0, Hooks::default());
+    let readiness = || testnet.admin(0, "/ready").1;
+    wait_until("it has started", || readiness().trim() != "starting");
+    assert_eq!(readiness().trim(), WITHOUT_MARK, "it goes on without the payment");
+}
+
+#[test]
+fn s10_a_backup_that_holds_the_mark_too_does_not_hide_the_loss() {
+    assert_a_restored_mark_is_lost(|[_, of_the_backup]| of_the_backup);
+}
+
+#[test]
+fn s10_nor_does_the_mark_of_the_ceremony() {
+    assert_a_restored_mark_is_lost(|[of_the_ceremony, _]| of_the_ceremony);
 }
 
 #[test]

@@ -65,11 +65,9 @@ impl Validator {
         }
     }
 
-    /// Until we have rejoined, our disk may hide what we have voted for.
     fn on_poll(&self, peer: ValidatorIndex, poll: Timestamp, actions: &mut Vec<Action>) {
-        if self.vitals.has_rejoined() {
-            let reply = ReadIndexMessage::Reply(poll, self.certified_height());
-            actions.push(Action::send_to(peer, reply));
+        if let Some(height) = self.answer_to_polls() {
+            actions.push(Action::send_to(peer, ReadIndexMessage::Reply(poll, height)));
         }
     }
 

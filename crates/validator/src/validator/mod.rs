@@ -16,6 +16,7 @@ use tidewater_protocol::{
 };
 
 use crate::chain::{Chain, EarlyCommits};
+use crate::mark::Renewal;
 use crate::read_index::ReadIndex;
 use crate::readiness::ReadinessTracker;
 use crate::{
@@ -44,8 +45,7 @@ pub struct Validator {
     wholeness: history::Wholeness,
     vitals: ReadinessTracker,
     read_index: ReadIndex,
-    /// It could not vote if it were given a seat, so it must not ask for one yet (S9).
-    is_guest_without_mark: bool,
+    renewal: Renewal,
     handover: handover::Collector,
     declarations: handover::Declarations,
     /// Set once the epoch is known to have ended.
@@ -136,6 +136,7 @@ impl Validator {
             Input::TurnWanted => self.wholeness.turn.on_wanted(now),
             Input::Done(outcome) => self.on_done(now, outcome, actions),
             Input::Persisted(sequence) => {
+                self.renewal.on_persisted(sequence);
                 self.order(|ordering, out| ordering.on_persisted(now, sequence, out));
             }
             Input::Written(written) => self.on_written(now, &written, actions),
@@ -169,17 +170,18 @@ impl Validator {
         self.early_commits.newest().unwrap_or(in_chain)
     }
 
-    /// The highest block that we may have helped to commit.
-    fn certified_height(&self) -> Height {
+    /// The highest block that we may have helped to commit (C9). Until we have rejoined, our disk
+    /// may hide it.
+    fn answer_to_polls(&self) -> Option<Height> {
         let certified = self.ordering.as_ref().map_or(Height(0), Ordering::certified_height);
-        certified.max(self.committed_height())
+        self.vitals.has_rejoined().then(|| certified.max(self.committed_height()))
     }
 
     fn declare(&mut self, now: Timestamp, declaration: Transfer, actions: &mut Vec<Action>) {
         if self.ordering.is_some() {
             let own = vec![Verified::assume(declaration)];
             self.dissemination.enqueue(now, own, &mut self.from_dissemination);
-        } else if !self.is_guest_without_mark {
+        } else if !self.is_guest_without_mark() {
             // To every member, so that no liar can hold it back. Its copies take effect once (H7).
             actions.push(Action::send(Recipients::All, HandoverMessage::Declaration(declaration)));
         }

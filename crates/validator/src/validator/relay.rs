@@ -7,6 +7,7 @@ use tidewater_ordering as ordering;
 use tidewater_protocol::{Block, Commit, Lane, Timestamp, Verified, codec};
 
 use super::Validator;
+use crate::mark::Renewal;
 use crate::{Action, Event, Evidence, Job, Mark, Message, OwnLog, Read, VotingRecord, Write};
 
 impl Validator {
@@ -25,7 +26,9 @@ impl Validator {
             self.dissemination.set_leader(ordering.next_proposer());
             let (committed, executed) = (self.chain.committed(), self.chain.executed());
             ordering.set_execution_lag(committed.timestamp.since(executed.timestamp));
-            ordering.rejoined_at().into_iter().for_each(|height| self.vitals.on_rejoined(height));
+            // S8: whoever sees it ready may restart it, and then it must not wait for the others again.
+            let rejoined_at = ordering.rejoined_at().filter(|_| self.renewal.is_done());
+            rejoined_at.into_iter().for_each(|height| self.vitals.on_rejoined(height));
         }
         self.review_readiness(now, actions);
         let is_caught_up = self.vitals.readiness().is_caught_up();
@@ -34,13 +37,13 @@ impl Validator {
         // Final blocks that the disk has refused are lost with this process, so they are no copy.
         self.wholeness.review(now, is_caught_up && !self.chain.is_refused(), actions);
         self.handover.advance(now, self.chain.synced(), actions);
-        let heights = (self.certified_height(), self.chain.executed().height);
+        let heights = (self.answer_to_polls(), self.chain.executed().height);
         if self.handover.is_epoch_over() {
             self.read_index.close();
         }
         // S9: the epoch had not ended when we started, so we have signed in no later one.
-        if self.read_index.advance(now, heights, actions) && self.is_guest_without_mark {
-            self.is_guest_without_mark = false;
+        if self.read_index.advance(now, heights, actions) && self.is_guest_without_mark() {
+            self.renewal = Renewal::Done;
             actions.push(Action::RenewMark(Mark::entering(self.committee.epoch().next())));
         }
     }
@@ -99,14 +102,18 @@ impl Validator {
                 }
             }
             Asked::Run(job) => actions.push(Action::Run(Job::Ordering(job))),
-            Asked::Persist(record) => actions.push(Action::Persist(VotingRecord {
-                epoch: self.committee.epoch(),
-                sequence: record.sequence,
-                keep_until: record.keep_until(),
-                reach: record.sync_info.reach(),
-                is_current: self.has_executed_above_fence(),
-                body: codec::encode(&record),
-            })),
+            Asked::Persist(record) => {
+                let record = VotingRecord {
+                    epoch: self.committee.epoch(),
+                    sequence: record.sequence,
+                    keep_until: record.keep_until(),
+                    reach: record.sync_info.reach(),
+                    is_current: self.has_executed_above_fence(),
+                    body: codec::encode(&record),
+                };
+                self.renewal.on_record(&record);
+                actions.push(Action::Persist(record));
+            }
             Asked::Seen(block) => actions.push(Action::Report(Event::Proposed(block))),
             Asked::Voted(block) => self.chain.on_voted(block),
             Asked::Named(certificates) => {
@@ -126,6 +133,11 @@ impl Validator {
                 actions.push(Action::Report(Event::Evidence(Box::new(evidence))));
             }
         }
+    }
+
+    /// It could not vote if it were given a seat, so it must not ask for one yet (S9).
+    pub(super) fn is_guest_without_mark(&self) -> bool {
+        self.ordering.is_none() && !self.renewal.is_done()
     }
 
     fn has_executed_above_fence(&self) -> bool {

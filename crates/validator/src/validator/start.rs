@@ -8,8 +8,9 @@ use tidewater_protocol::{Committee, Epoch, Signer, Timestamp, codec};
 
 use super::Validator;
 use crate::chain::{Chain, EarlyCommits};
+use crate::mark::Renewal;
 use crate::read_index::ReadIndex;
-use crate::{Config, Mark, Restored, catch_up, handover, history, results};
+use crate::{Config, Restored, catch_up, handover, history, results};
 
 impl Validator {
     /// A validator that carries on from `restored`, without trusting it to be recent. If the
@@ -59,7 +60,7 @@ impl Validator {
             ),
             vitals: restored.carryover.vitals.clone(),
             read_index: ReadIndex::new(&committee, me),
-            is_guest_without_mark: !committee.contains(me) && restored.mark == Mark::Lost,
+            renewal: Renewal::of(restored.mark),
             handover: handover::Collector::new(committee.clone(), signer),
             declarations: handover::Declarations::new(committee.clone()),
             departure: None,
@@ -83,7 +84,7 @@ impl Validator {
             self.joiner.on_joined(now);
         }
         self.vitals.enter_epoch(self.committee.root().height);
-        if self.is_guest_without_mark {
+        if self.is_guest_without_mark() {
             self.read_index.request_as_guest();
         }
         self.results.take_over(now, &restored.just_executed, &mut self.from_start);

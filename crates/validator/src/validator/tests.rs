@@ -50,6 +50,21 @@ fn s8_without_a_mark_it_must_rejoin_in_each_epoch_before_it_answers_a_poll() {
     assert!(!answers_a_poll_of(1, running(Mark::Lost)));
 }
 
+/// A reader may have asked just before the handover.
+#[test]
+fn s8_nor_does_it_count_its_own_answer_until_then() {
+    for (mark, others_needed) in [(Mark::default(), 2), (Mark::Lost, 3)] {
+        let mut validator = start(0, running(mark));
+        handle(&mut validator, Input::ConfirmCurrent);
+        let completes = |&member: &u16| {
+            let reply = Message::ReadIndex(ReadIndexMessage::Reply(START, Height(0)));
+            let actions = hear(&mut validator, member, reply);
+            actions.iter().any(|it| matches!(it, Action::Report(Event::Current(_))))
+        };
+        assert_eq!((1..4).find(completes), Some(others_needed));
+    }
+}
+
 /// What a validator finds that has executed its epoch's last block.
 fn at_the_end(mark: Mark) -> Restored {
     let configuration = TestNetwork::new(4).committee.configuration().clone();

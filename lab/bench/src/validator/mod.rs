@@ -18,7 +18,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use tidewater_adversary::{Adversary, ClientLies, Kit, Plot};
 use tidewater_lab_disk::{Controls, FaultyDisk};
-use tidewater_node::{Hooks, NodeConfig};
+use tidewater_node::{Hooks, NodeConfig, NodeError, accept_loss};
+use tidewater_protocol::Digest;
 use tidewater_scenario::FaultKind;
 
 pub use self::embargo::Embargo;
@@ -61,7 +62,20 @@ pub fn run(layout: Layout, instance: Instance) -> Result<()> {
             follower.poll().expect("without its strikes a run would prove nothing");
         }
     })?;
-    Ok(tidewater_node::run(&NodeConfig::read(&config_file)?, hooks)?)
+    let config = NodeConfig::read(&config_file)?;
+    if instance.twin {
+        ignore_the_past(&config)?;
+    }
+    Ok(tidewater_node::run(&config, hooks)?)
+}
+
+/// A twin's mark is a copy, and would keep it from signing (S10). A liar overrules that.
+fn ignore_the_past(config: &NodeConfig) -> Result<(), NodeError> {
+    match accept_loss(config, Digest::default()) {
+        Err(NodeError::OtherHandover(_, held)) => accept_loss(config, held).map(drop),
+        Err(NodeError::EndedEpoch(_)) => Ok(()),
+        outcome => outcome.map(drop),
+    }
 }
 
 /// All that a strike can turn on inside the process.
