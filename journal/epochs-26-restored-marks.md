@@ -15,7 +15,7 @@ Three older tests of the file put old bytes back after a new start, or took its 
 
 - The mark's format has changed. There are two more syncs at each start, and at the first signature of each epoch.
 - A validator that is moved to another machine or file system has lost its mark (S8). If more than f are moved at once, or the network has one or two members, it takes `accept-loss`.
-- The lab's twins are copies, so they now run `accept-loss` before they start.
+- The lab's twins are copies, so they now run `accept-loss` before they start. So does the test of the stored sample, which therefore no longer pins the mark's format.
 
 **Rejected.** The inode's number changes at each mount on some file systems, and the time of the last change does with each `chown`. Either could make all validators forget after one power cut.
 

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
-use tidewater_node::NodeConfig;
+use tidewater_node::{NodeConfig, NodeError, accept_loss};
+use tidewater_protocol::Digest;
 
 use crate::harness::{ALICE, BOB, Folder, Process, curl, eventually, free_ports};
 
@@ -26,14 +27,27 @@ fn start(folder: &Folder) -> (Process, String) {
         settings = settings.replace(&old.to_string(), &format!("localhost:{new}"));
     }
     folder.write(CONFIG, settings.replace("localhost:", "127.0.0.1:"));
-    let mut command =
-        folder.command(&format!("node --exit-with-stdin --confirm-date --config {CONFIG}"));
-    let log = fs::File::create(folder.path("node.log")).unwrap();
-    let mut node = Process(command.stdin(Stdio::piped()).stderr(log).spawn().unwrap());
-    eventually("the validator is ready", || {
-        assert!(node.0.try_wait().unwrap().is_none(), "{}", folder.read("node.log"));
-        curl(&format!("http://127.0.0.1:{}/ready", port + 2), &[], None).0 == 200
-    });
+    let run_until = |status: u16| {
+        let mut command =
+            folder.command(&format!("node --exit-with-stdin --confirm-date --config {CONFIG}"));
+        let log = fs::File::options().create(true).append(true).open(folder.path("node.log"));
+        let mut node = Process(command.stdin(Stdio::piped()).stderr(log.unwrap()).spawn().unwrap());
+        eventually(&format!("/ready answers {status}"), || {
+            assert!(node.0.try_wait().unwrap().is_none(), "{}", folder.read("node.log"));
+            curl(&format!("http://127.0.0.1:{}/ready", port + 2), &[], None).0 == status
+        });
+        node
+    };
+    // To unpack the only validator is to restore a whole network from a backup (S10).
+    let mut first = run_until(503);
+    assert!(folder.read("node.log").contains("the mark is lost"), "{}", folder.read("node.log"));
+    drop(first.0.stdin.take());
+    assert!(first.0.wait().unwrap().success());
+    let Err(NodeError::OtherHandover(_, newest)) = accept_loss(&old, Digest::default()) else {
+        panic!("the folder names no handover");
+    };
+    accept_loss(&old, newest).unwrap();
+    let node = run_until(200);
     (node, format!("http://127.0.0.1:{port}"))
 }
 
