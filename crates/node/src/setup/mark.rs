@@ -203,8 +203,10 @@ impl MarkFile {
         let path = self.path.with_added_extension("new");
         let _ = fs::remove_file(&path);
         let (file, like) = (File::create_new(&path)?, old.metadata()?);
-        // `accept-loss` may be run by root.
-        std::os::unix::fs::fchown(&file, Some(like.uid()), None)?;
+        // Root may run `accept-loss`, and the validator must still be able to write the file.
+        if file.metadata()?.uid() != like.uid() {
+            std::os::unix::fs::fchown(&file, Some(like.uid()), None)?;
+        }
         file.set_permissions(like.permissions())?;
         file.try_lock()?;
         let written = slot.advance(&file, &self.secret)?;
