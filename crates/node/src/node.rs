@@ -140,8 +140,8 @@ impl Node {
             }
         })?;
         drop(self.group);
-        // Nothing depends on this sync, but it spares the next start some signing and fetching.
-        match self.parts.store.sync() {
+        // Nothing depends on this, but it spares the next start some signing and fetching.
+        match self.parts.store.raise_watermark() {
             Err(error) if error.is_fatal() => Err(error.into()),
             _ => Ok(()),
         }

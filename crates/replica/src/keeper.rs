@@ -145,13 +145,12 @@ impl Keeper {
         Ok(self.step_scrub()? || salvaged == Some(Some(true)))
     }
 
-    /// The note of the damage stays on the disk until the repairs are there too (W10).
+    /// The note of the damage stays on the disk until the repairs are below the watermark (W10, W14).
     fn step_scrub(&mut self) -> Result<bool, Error> {
         let Some(scrub) = &mut self.scrub else { return Ok(false) };
         let Shared { store, .. } = &*self.shared;
         let has_advanced = unless_fatal(scrub.step(&self.shared))? == Some(true);
-        if scrub.is_done() && unless_fatal(store.sync())?.is_some() {
-            unless_fatal(store.damage().end_check())?;
+        if scrub.is_done() && unless_fatal(store.end_check())?.is_some() {
             self.scrub = None;
         }
         Ok(has_advanced)

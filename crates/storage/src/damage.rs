@@ -77,6 +77,11 @@ impl DamageNotes {
         self.save()
     }
 
+    /// Notes exactly the blocks above `height`.
+    pub(crate) fn add_above(&self, height: Height) {
+        self.notes.lock().add(height.next().0..u64::MAX);
+    }
+
     pub(crate) fn add_between(&self, heights: RangeInclusive<Height>) {
         let [first, last] = [heights.start(), heights.end()].map(|it| it.0 / MARGIN_BLOCKS);
         let [start, end] = [first.saturating_sub(1), last + 2];
@@ -105,9 +110,9 @@ impl DamageNotes {
         Some(Height(start.max(1))..Height(end))
     }
 
-    /// Removes what was being checked from the notes. Sync the repairs first. It stays if more
-    /// damage was found there meanwhile, since that may lie in what the check had already passed.
-    pub fn end_check(&self) -> Result<(), Error> {
+    /// Removes what was being checked from the notes. It stays if more damage was found there
+    /// meanwhile, since that may lie in what the check had already passed.
+    pub(crate) fn end_check(&self) -> Result<(), Error> {
         let mut notes = self.notes.lock();
         if let Some(from) = notes.checked_from.take() {
             notes.ranges.retain_mut(|note| {

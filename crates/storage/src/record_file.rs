@@ -76,16 +76,17 @@ impl RecordFile {
         Ok((bytes, bad_until))
     }
 
-    /// For the file that was last written to: cuts a torn write off, and returns what is left.
+    /// For the file that was last written to: all of it but a torn write. Its first `synced_bytes`
+    /// are known not to be one.
     ///
     /// A sector that cannot be read looks like a tear, but may hold what was synced, and may be
     /// readable again. So it is left in place, as damage.
-    pub fn cut_torn_tail(&self) -> Result<Vec<u8>, Error> {
+    pub fn read_up_to_a_tear(&self, synced_bytes: u64) -> Result<Vec<u8>, Error> {
         let (mut bytes, bad_until) = self.read_around_bad_sectors()?;
-        let tear = Scan::of(self.seal, &bytes).tear.filter(|&tear| tear >= bad_until);
-        bytes.truncate(tear.map_or(bytes.len(), |tear| tear as usize));
-        // Even an untorn file is synced: after a kill it may be in the page cache alone.
-        self.cut(bytes.len() as u64).map(|()| bytes)
+        let tear = Scan::of(self.seal, &bytes).tear.map(|tear| tear.max(synced_bytes));
+        bytes
+            .truncate(tear.filter(|&tear| tear >= bad_until).map_or(bytes.len(), |it| it as usize));
+        Ok(bytes)
     }
 
     /// The file's last record, which must be of `kind` and end with its own offset.
@@ -101,8 +102,9 @@ impl RecordFile {
         Ok((self.read(extent)?, extent))
     }
 
-    /// Cuts the file to `size_bytes` and makes what is left durable.
-    fn cut(&self, size_bytes: u64) -> Result<(), Error> {
+    /// Cuts the file to `size_bytes` and makes what is left durable. A start does that to an
+    /// untorn file too: after a kill it may be in the page cache alone.
+    pub fn cut(&self, size_bytes: u64) -> Result<(), Error> {
         self.fuse.insist("truncate", &self.name, || self.file.truncate(size_bytes))?;
         self.sync()
     }

@@ -15,6 +15,7 @@ mod recovery;
 mod segments;
 mod stamp;
 mod upkeep;
+mod watermark;
 
 use std::sync::Arc;
 
@@ -29,6 +30,7 @@ use self::segments::Segments;
 pub(crate) use self::segments::{FILE_PREFIX, file_name};
 pub use self::stamp::Stamp;
 use self::upkeep::Upkeep;
+use self::watermark::{End, Watermark};
 use crate::index::{ArchivedRuns, Entry, Index};
 use crate::objects::Objects;
 use crate::record::{Extent, Kind, Location, Record};
@@ -55,6 +57,7 @@ pub struct Log {
     upkeep: Mutex<Upkeep>,
     damage: DamageNotes,
     noted: Noted,
+    watermark: Watermark,
 }
 
 /// What readers see. A record passes from `staged` to `index` in one step.
@@ -65,6 +68,8 @@ struct State {
     index: Index,
     /// Batches whose release is durable and whose space is still to be given back.
     released: Vec<Location>,
+    /// Where the last synced write ends.
+    end: End,
 }
 
 impl Log {
@@ -112,11 +117,20 @@ impl Log {
         let is_segment_full = writer.size_bytes() >= self.options.segment_bytes;
         let mut state = self.state.write();
         state.publish(&group, extents, staged.len());
+        state.end = End { segment: state.index.open_segment(), size_bytes: writer.size_bytes() };
         if is_segment_full {
             state.index.close_segment();
             *slot = None;
         }
         Ok(())
+    }
+
+    /// Syncs, and makes sure that no start takes damage to what is there now for a torn write.
+    pub fn raise_watermark(&self) -> Result<(), Error> {
+        self.write(&[])?;
+        // The old one may be all that says that the log has lost its end.
+        self.damage.save()?;
+        self.watermark.move_to(|| self.state.read().end)
     }
 
     /// Releases are let into the votes' reserve, because they are how a full disk gets room.

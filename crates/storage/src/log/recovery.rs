@@ -3,14 +3,17 @@
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
+use tidewater_protocol::Height;
 
 use super::segments::{FILE_PREFIX, Segments};
-use super::{Archiving, Log, Noted, Stamp, State};
+use super::{Archiving, End, Log, Noted, Stamp, State, Watermark};
 use crate::catalog::Inheritance;
 use crate::index::{ArchivedRuns, Index};
 use crate::objects::Objects;
+use crate::record::Key;
+use crate::scan::Scan;
 use crate::volume::Volume;
-use crate::{DamageNotes, Error, Options};
+use crate::{DamageNotes, Error, Options, snapshot};
 
 /// What opening a store had to do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -19,6 +22,14 @@ pub struct Recovery {
     pub torn_bytes: u64,
     /// How many segments were read to complete the index.
     pub scanned_segments: u64,
+}
+
+/// What a start has found in the segment that was last written to.
+#[derive(Default)]
+struct Tail {
+    torn_bytes: u64,
+    /// The records that stay although their bodies fail their checksums.
+    flawed: Vec<Key>,
 }
 
 impl Log {
@@ -34,7 +45,8 @@ impl Log {
         let objects = Arc::new(Objects::load(volume.clone())?);
         index.inheritance.iter().for_each(|inheritance| objects.inherit(inheritance));
         let unindexed_tail = local.last().copied().filter(|last| index.run_for(*last).is_none());
-        let state = State { staged: Vec::new(), staged_bytes: 0, index, released: Vec::new() };
+        let (staged, staged_bytes, released, end) = Default::default();
+        let state = State { staged, staged_bytes, index, released, end };
         let log = Self {
             segments: Segments::new(volume.clone(), objects.clone(), &options),
             archived_runs: ArchivedRuns::new(options.archive.clone(), objects.clone()),
@@ -44,6 +56,7 @@ impl Log {
             stamp: Stamp::load(volume.clone(), options.archive.clone())?,
             noted: Noted::default(),
             damage: DamageNotes::load(volume.clone())?,
+            watermark: Watermark::load(volume.clone())?,
             volume,
             options,
             writer: Mutex::default(),
@@ -54,19 +67,57 @@ impl Log {
             tracing::error!("the list of what is in the archive is damaged; checking all history");
             unless_full(log.damage.add_everywhere())?;
         }
-        let torn_bytes = unindexed_tail.map_or(Ok(0), |last| log.cut_torn_tail(last))?;
+        let Tail { torn_bytes, flawed } =
+            unindexed_tail.map_or(Ok(Tail::default()), |last| log.cut_torn_tail(last))?;
+        local.last().iter().try_for_each(|&&last| log.find_end(last))?;
+        log.compare_with_watermark()?;
         let scanned_segments = log.index_local_segments(&local)?;
+        log.note_flaws(&flawed)?;
         Ok((log, Recovery { torn_bytes, scanned_segments }))
     }
 
-    fn cut_torn_tail(&self, segment: u64) -> Result<u64, Error> {
-        let Some(file) = self.segments.local(segment)? else { return Ok(0) };
+    fn cut_torn_tail(&self, segment: u64) -> Result<Tail, Error> {
+        let Some(file) = self.segments.local(segment)? else { return Ok(Tail::default()) };
+        let watermark = Some(self.watermark.get()).filter(|it| it.segment == segment);
         let size_bytes = file.size_bytes()?;
-        let kept_bytes = file.cut_torn_tail()?.len() as u64;
+        let kept = file.read_up_to_a_tear(watermark.map_or(0, |it| it.size_bytes))?;
+        let kept_bytes = kept.len() as u64;
+        if kept_bytes < size_bytes {
+            // It may be damage all the same. But the newest snapshot is below the watermark, and so
+            // is every repair whose note has gone.
+            let snapshot = self.volume.list_numbered(snapshot::FILE_PREFIX)?.pop().unwrap_or(0);
+            self.damage.add_above(Height(snapshot));
+            unless_full(self.damage.save())?;
+        }
+        file.cut(kept_bytes)?;
         if self.is_newest(segment) {
             unless_full(self.segments.close_early(segment, kept_bytes))?;
         }
-        Ok(size_bytes - kept_bytes)
+        let flawed =
+            Scan::of(file.seal(), &kept).records.into_iter().filter(|it| it.body.is_none());
+        let flawed = flawed.map(|found| found.header.key).collect();
+        Ok(Tail { torn_bytes: size_bytes - kept_bytes, flawed })
+    }
+
+    fn find_end(&self, segment: u64) -> Result<(), Error> {
+        let size_bytes = self.segments.local(segment)?.map_or(Ok(0), |file| file.size_bytes())?;
+        self.state.write().end = End { segment, size_bytes };
+        Ok(())
+    }
+
+    /// What a log has lost below its watermark may have been repairs of any age.
+    fn compare_with_watermark(&self) -> Result<(), Error> {
+        if self.state.read().end >= self.watermark.get() {
+            return Ok(());
+        }
+        tracing::error!("the log ends below its watermark; checking all history");
+        unless_full(self.damage.add_everywhere().and_then(|()| self.raise_watermark()))
+    }
+
+    /// Reads records whose bodies a scan has found changed, which notes those that are still needed.
+    fn note_flaws(&self, keys: &[Key]) -> Result<(), Error> {
+        let mut errors = keys.iter().filter_map(|&key| self.get(key).err());
+        errors.find(Error::is_fatal).map_or_else(|| unless_full(self.damage.save()), Err)
     }
 
     /// Archived segments are left to upkeep, so that a start never waits for the archive.

@@ -4,16 +4,13 @@
 //! middle of one, costs only that work.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
-
-use tidewater_protocol::Height;
 
 use super::segments::file_name;
 use super::{Log, released_location};
 use crate::Error;
 use crate::damage::ALL_HEIGHTS;
 use crate::index::{Entry, Run, RunWriter, Table, merge};
-use crate::record::{Kind, Location};
+use crate::record::Location;
 use crate::scan::Scan;
 
 /// Whoever holds this may change the closed part of the index.
@@ -131,7 +128,8 @@ impl Log {
         }
         if bytes.is_none() || !scan.gaps.is_empty() {
             upkeep.doubtful.extend(bytes.is_some().then_some(segment));
-            heights_around(&scan).into_iter().for_each(|heights| self.damage.add_between(heights));
+            // Nothing says what a gap held. It may have been a repair of any age.
+            self.damage.add_between(ALL_HEIGHTS);
         }
         let mut table = Table::new();
         let mut released = Vec::new();
@@ -148,13 +146,4 @@ impl Log {
         state.released.extend(released);
         Ok(true)
     }
-}
-
-/// The lowest and the highest block that a segment names. A refill puts old blocks among new ones,
-/// so these can be far apart. If it names none, what it has lost may be of any age.
-fn heights_around(scan: &Scan<'_>) -> [RangeInclusive<Height>; 2] {
-    let keys = scan.records.iter().map(|found| found.header.key);
-    let heights = keys.filter(|key| matches!(key.kind, Kind::Block | Kind::Execution));
-    let heights = heights.map(|key| Height(key.number()));
-    [heights.clone().min(), heights.max()].map(|it| it.map_or(ALL_HEIGHTS, |it| it..=it))
 }

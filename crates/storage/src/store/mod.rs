@@ -80,6 +80,18 @@ impl Store {
         self.log.write(&[])
     }
 
+    /// Syncs, and records outside the log that it did (W14). Damage to what has been written so far
+    /// can then not pass for a torn write. Call it before anything is given up for that.
+    pub fn raise_watermark(&self) -> Result<(), Error> {
+        self.log.raise_watermark()
+    }
+
+    /// Ends the [check of noted damage](DamageNotes::begin_check), once all its repairs have been put.
+    pub fn end_check(&self) -> Result<(), Error> {
+        self.raise_watermark()?;
+        self.damage().end_check()
+    }
+
     /// Syncs, and does a bounded step of upkeep: reclaiming space and tending the index.
     ///
     /// Call it a few times a second, and again at once while it returns `true`. After an error
