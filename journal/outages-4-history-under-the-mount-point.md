@@ -17,5 +17,8 @@ segments again needs a person: `tidewater replace-archive`.
 **Cost:** a new object and a new file; two small requests for each segment, and one every 2 s. A change of `archive.location` without
 moving the objects now needs the command.
 
-**Left:** the very first start on a data folder has nothing to compare with. If the mount is missing then, segments go under it.
-The validator says so once the mount hides them.
+**The very first start** has nothing to compare with, and used to stamp the mount point. Now a folder is stamped only if it holds the *marker*, an empty file that the operator creates
+on the mounted disk. Test: `w11_a_very_first_start_moves_nothing_under_a_mount_point`. It costs one more step in setting up, and `archive.needs_marker`, which test networks turn off.
+
+We did not compare file systems instead. A mount point can lie on any disk, and in a container every volume looks mounted.
+An operator who puts the marker under the mount point still gets the old behaviour: the validator says so once the mount hides its objects.

@@ -23,6 +23,8 @@ const S3_SCHEME: &str = "s3://";
 pub struct ArchiveConfig {
     /// A folder, or `s3://bucket/prefix`.
     pub location: String,
+    /// Whether a folder is first used only once it holds the file `tidewater-archive`.
+    pub needs_marker: bool,
     /// The URL of an S3-compatible server. Empty means Amazon's own.
     pub endpoint: String,
     /// A file with the access key's id on its first line and the secret on its second. Without
@@ -58,6 +60,7 @@ impl Default for ArchiveConfig {
         let Options { segment_bytes, local_segments, .. } = Options::default();
         Self {
             location: "archive".into(),
+            needs_marker: true,
             endpoint: String::new(),
             credentials: None,
             segment_kib: (segment_bytes >> 10) as u32,
@@ -80,6 +83,8 @@ impl ArchiveConfig {
     pub fn store_options(&self) -> Result<Options, ConfigError> {
         Ok(Options {
             archive: Some(Arc::new(ObjectArchive::new(self.objects()?))),
+            // A bucket that is not there refuses objects by itself.
+            archive_needs_marker: self.needs_marker && self.is_folder(),
             segment_bytes: u64::from(self.segment_kib) << 10,
             local_segments: self.local_segments,
             ..Options::default()

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tempfile::TempDir;
 use tidewater_archive::{ArchiveConfig, ConfigError};
 use tidewater_protocol::Batch;
-use tidewater_storage::{Error, Folder, Identity, Store};
+use tidewater_storage::{ARCHIVE_MARKER, Error, Folder, Identity, Store};
 use tidewater_testkit::{S3Server, START, TestNetwork};
 
 fn signal(server: &S3Server, signal: &str) {
@@ -90,7 +90,8 @@ fn free_port() -> u16 {
 }
 
 fn first_object(root: &Path) -> PathBuf {
-    fs::read_dir(root).unwrap().next().unwrap().unwrap().path().join("segment-0000000000")
+    let mut paths = fs::read_dir(root).unwrap().map(|entry| entry.unwrap().path());
+    paths.find(|path| path.is_dir()).unwrap().join("segment-0000000000")
 }
 
 fn assert_damage_is_noticed(validator: &Validator, object: &Path) {
@@ -105,12 +106,17 @@ fn assert_damage_is_noticed(validator: &Validator, object: &Path) {
 }
 
 #[test]
-fn by_default_segments_move_to_a_folder() {
+fn by_default_segments_move_to_a_folder_once_it_has_its_marker() {
     let mut validator = Validator::new(ArchiveConfig::default(), "");
+    let archive = validator.home.path().join("archive");
+    assert!(validator.grow().unwrap_err().to_string().contains(ARCHIVE_MARKER));
+    assert_eq!(fs::read_dir(&archive).unwrap().count(), 0, "a mount would hide nothing (W11)");
+
+    fs::write(archive.join(ARCHIVE_MARKER), "").unwrap();
     validator.grow().unwrap();
     assert_eq!(validator.local_segments(), 1);
     validator.read_all().unwrap();
-    assert_damage_is_noticed(&validator, &first_object(&validator.home.path().join("archive")));
+    assert_damage_is_noticed(&validator, &first_object(&archive));
 }
 
 #[test]

@@ -7,6 +7,9 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Error;
 
+/// The name of an object with which an operator says that this is the intended archive.
+pub const ARCHIVE_MARKER: &str = "tidewater-archive";
+
 /// An object store. Calls may block, but must give up when it is out of reach.
 ///
 /// It is not trusted: an object is read back and compared before the local copy is removed,

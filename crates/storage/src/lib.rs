@@ -37,7 +37,7 @@ mod store;
 mod volume;
 mod voting;
 
-pub use archive::Archive;
+pub use archive::{ARCHIVE_MARKER, Archive};
 pub use catalog::Checkpoint;
 pub use damage::DamageNotes;
 pub use disk::{Disk, Folder};

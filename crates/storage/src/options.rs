@@ -19,6 +19,9 @@ pub struct Options {
     pub reserve_bytes: u64,
     /// Where old segments go. Without one they all stay in the data folder.
     pub archive: Option<Arc<dyn Archive>>,
+    /// Whether an archive is first used only once it holds its operator's
+    /// [marker](crate::ARCHIVE_MARKER), which an empty mount point does not (W11).
+    pub archive_needs_marker: bool,
     /// How many of the newest segments stay in the data folder when there is an archive.
     pub local_segments: u64,
     /// The most segments that one run of the index covers. This bounds the cost of a merge, and
@@ -37,6 +40,7 @@ impl Default for Options {
             cache_bytes: 128 << 20,
             reserve_bytes: 256 << 20,
             archive: None,
+            archive_needs_marker: false,
             local_segments: 1024,
             run_segments: 256,
             secret: [0; 32],

@@ -53,7 +53,7 @@ impl Log {
             objects,
             archiving: Archiving::default(),
             moving: Mutex::default(),
-            stamp: Stamp::load(volume.clone(), options.archive.clone())?,
+            stamp: Stamp::load(volume.clone(), &options)?,
             noted: Noted::default(),
             damage: DamageNotes::load(volume.clone())?,
             watermark: Watermark::load(volume.clone())?,

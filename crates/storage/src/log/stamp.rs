@@ -3,6 +3,7 @@
 //! An empty mount point, or a mistyped bucket, takes objects and gives them back like the real
 //! archive. So the first use puts a small object there, the *stamp*, and the data folder remembers
 //! that it did. Where the stamp is missing, nothing is written and nothing is taken to be lost.
+//! The first use has nothing to compare with, so there the operator's *marker* decides.
 
 use std::io;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use crate::archive::put_and_compare;
 use crate::volume::Volume;
-use crate::{Archive, Error};
+use crate::{ARCHIVE_MARKER, Archive, Error, Options};
 
 const OBJECT: &str = "stamp";
 /// An empty file in the data folder.
@@ -21,15 +22,17 @@ const MISSING: &str = "the archive is not the one that this data folder has used
 pub struct Stamp {
     volume: Volume,
     archive: Option<Arc<dyn Archive>>,
+    needs_marker: bool,
     is_made: AtomicBool,
     /// What the archive said when it last answered.
     is_missing: AtomicBool,
 }
 
 impl Stamp {
-    pub fn load(volume: Volume, archive: Option<Arc<dyn Archive>>) -> Result<Self, Error> {
+    pub fn load(volume: Volume, options: &Options) -> Result<Self, Error> {
         let is_made = volume.open(FILE)?.is_some().into();
-        Ok(Self { volume, archive, is_made, is_missing: false.into() })
+        let (archive, needs_marker) = (options.archive.clone(), options.archive_needs_marker);
+        Ok(Self { volume, archive, needs_marker, is_made, is_missing: false.into() })
     }
 
     /// Whether a segment that is not in the data folder may be elsewhere.
@@ -73,10 +76,27 @@ impl Stamp {
         if self.is_made.load(Ordering::Acquire) {
             return self.check();
         }
+        self.check_marker(archive)?;
         put_and_compare(archive, &self.object(), b"tidewater".into())?;
+        // The mount may have gone meanwhile.
+        self.check_marker(archive)?;
         self.volume.create(FILE)?;
         self.is_made.store(true, Ordering::Release);
         Ok(())
+    }
+
+    fn check_marker(&self, archive: &dyn Archive) -> Result<(), Error> {
+        let Some(Err(error)) = self.needs_marker.then(|| archive.get(ARCHIVE_MARKER)) else {
+            return Ok(());
+        };
+        Err(Error::Unavailable(if error.kind() == io::ErrorKind::NotFound {
+            format!(
+                "the archive's folder may be an empty mount point: see that it is mounted, and \
+                 then create an empty file `{ARCHIVE_MARKER}` in it"
+            )
+        } else {
+            format!("cannot reach the archive: {error}")
+        }))
     }
 
     /// Lets the next use stamp whatever archive it finds.
