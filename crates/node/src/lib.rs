@@ -44,5 +44,5 @@ pub use node::Node;
 pub use process::{allow_huge_pages, run};
 pub use setup::{
     AdminConfig, Date, FileError, LogConfig, LogFormat, Network, NetworkPlan, NodeConfig,
-    PeersConfig, Resources, Site, SnapshotsConfig, ValidatorKeys,
+    PeersConfig, Resources, ScrubConfig, Site, SnapshotsConfig, ValidatorKeys,
 };

@@ -116,7 +116,7 @@ impl Node {
 
         let mut group = ThreadGroup::new(parts.clone());
         group.spawn("core", |parts| Core::new((machine, machines), parts, publisher).run())?;
-        spawn_disk_threads(&mut group, votes, writer, keeper, config.resources.planned_cores())?;
+        spawn_disk_threads(&mut group, votes, writer, keeper, config)?;
         group.spawn("receipts", |parts| parts.admission.hand_out_receipts())?;
         group.spawn("membership", threads::tend_membership)?;
         spawn_workers(&mut group, config.resources.planned_cores())?;
@@ -198,20 +198,24 @@ fn spawn_disk_threads(
     votes: VoteWriter,
     writer: LogWriter,
     keeper: Keeper,
-    cores: f64,
+    config: &NodeConfig,
 ) -> Result<(), NodeError> {
     group.spawn("votes", |parts| threads::persist_votes(parts, votes))?;
     group.spawn_at(Priority::Payload, "log", |parts| threads::write_log(parts, writer))?;
     let (prepared, ready) = std::sync::mpsc::sync_channel(1);
     group.spawn("prepare", |parts| threads::prepare(parts, prepared))?;
     group.spawn("executor", |parts| threads::execute(parts, ready))?;
-    let patrol = keeper.patrol()?;
-    group.spawn_at(Priority::Background, "archive", |parts| threads::patrol(parts, patrol))?;
+    for reader in 0..config.scrub.readers.get() {
+        let patrol = keeper.patrol();
+        let scrub = move |parts: &Parts| threads::patrol(parts, patrol, reader == 0);
+        group.spawn_at(Priority::Background, "archive", scrub)?;
+    }
     group.spawn_at(Priority::Background, "keeper", |parts| threads::keep(parts, keeper))?;
     for _ in 0..tidewater_archive::PARALLEL_SEGMENTS {
         group.spawn_at(Priority::Background, "archive", threads::archive_segments)?;
     }
     group.spawn_at(Priority::Background, "archive", threads::archive_index)?;
+    let cores = config.resources.planned_cores();
     group.spawn("serve", move |parts| threads::serve(parts, cores))?;
     Ok(())
 }
@@ -250,7 +254,8 @@ pub(crate) fn open_store(
 ) -> Result<Store, NodeError> {
     let keys = identity.keyring.first();
     let secret = keys.storage_secret();
-    let options = Options { cache_bytes, secret, ..config.archive.store_options()? };
+    let max_scrub_age = Duration::from_secs(config.scrub.max_age_s.get().into());
+    let options = Options { cache_bytes, secret, max_scrub_age, ..config.archive.store_options()? };
     let store = Store::open(disk, folder_identity(identity), options)?;
     tracing::info!(recovery = ?store.recovery(), "opened the data folder");
     if let Some(path) = &config.trusted_handovers {

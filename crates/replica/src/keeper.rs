@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tidewater_protocol::Height;
+use tidewater_protocol::{BlockResults, Height};
 use tidewater_storage::{Checkpoint, Error, Store};
 use tidewater_validator::Missing;
 
 use crate::Patrol;
 use crate::late_runs::Writing;
+use crate::patrol::SpotCheck;
 use crate::shared::{Shared, unless_fatal};
 use crate::snapshot::{self, Step, Taking};
 use crate::sweep::Sweep;
@@ -31,6 +32,9 @@ pub struct Keeper {
     scrub: Option<Sweep>,
     /// Over all history, for as long as the archive is missing (W11). It stays when it is done.
     salvage: Option<Sweep>,
+    spot_check: SpotCheck,
+    /// What the slow scrub must read before history counts as whole again (W15).
+    overdue_blocks: u64,
     /// What [`Self::take_refill`] last said.
     reported_refill: Option<u64>,
 }
@@ -39,14 +43,30 @@ impl Keeper {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         let refill = Some(Sweep::over(shared.unfilled.lock().clone())).filter(|it| !it.is_done());
         let (taking, late_run, rebuild, scrub, salvage, reported_refill) = Default::default();
-        Self { shared, taking, late_run, refill, rebuild, scrub, salvage, reported_refill }
+        // A refill reads the rest.
+        let filled =
+            refill.as_ref().map_or(shared.executed_height(), |it| it.remaining().start - 1);
+        let (spot_check, overdue_blocks) = (SpotCheck::up_to(filled), 0);
+        Self {
+            shared,
+            taking,
+            late_run,
+            refill,
+            rebuild,
+            scrub,
+            salvage,
+            spot_check,
+            overdue_blocks,
+            reported_refill,
+        }
     }
 
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
     pub fn step(&mut self) -> Result<bool, Error> {
         self.start_sweeps();
-        let now = self.shared.ledger.read().head().timestamp;
-        self.shared.loans.lock().expire(&self.shared.store, now);
+        let head = self.shared.head();
+        self.shared.loans.lock().expire(&self.shared.store, head.timestamp);
+        unless_fatal(self.watch_slow_scrub(&head))?;
         unless_fatal(self.take_up_archive())?;
         let written =
             unless_fatal(self.shared.late_runs.step(&self.shared.store, &mut self.late_run))?;
@@ -58,8 +78,8 @@ impl Keeper {
         Ok(unless_fatal(self.shared.store.maintain())? == Some(true) || is_busy)
     }
 
-    /// The worker that searches all history for damage, which this one then has repaired.
-    pub fn patrol(&self) -> Result<Patrol, Error> {
+    /// A worker that searches all history for damage, which this one then has repaired.
+    pub fn patrol(&self) -> Patrol {
         Patrol::new(self.shared.clone())
     }
 
@@ -72,10 +92,12 @@ impl Keeper {
         trouble.missing.drain(..).chain(unsigned).collect()
     }
 
-    /// How many old blocks must still be fetched after a join, or checked after damage, if that has
-    /// changed since the last call. The validator must be told, after every [`Self::step`].
+    /// How many old blocks must still be fetched after a join, checked after damage, or read
+    /// again (W15), if that has changed since the last call. The
+    /// validator must be told, after every [`Self::step`].
     pub fn take_refill(&mut self) -> Option<u64> {
-        let blocks = self.blocks_to_refill();
+        let unread = self.spot_check.blocks_left().max(self.overdue_blocks);
+        let blocks = self.blocks_to_refill().max(unread);
         (self.reported_refill.replace(blocks) != Some(blocks)).then_some(blocks)
     }
 
@@ -88,6 +110,16 @@ impl Keeper {
         let unchecked = noted.saturating_sub(passed).max((!store.damage().is_empty()).into());
         let unsalvaged = left(&self.salvage).unwrap_or(store.is_archive_missing().into());
         left(&self.refill).unwrap_or(0) + unchecked + unsalvaged
+    }
+
+    fn watch_slow_scrub(&mut self, head: &BlockResults) -> Result<(), Error> {
+        let mut rounds = self.shared.rounds.lock();
+        rounds.settle(head);
+        let before = std::mem::replace(&mut self.overdue_blocks, rounds.overdue_blocks(head));
+        if before == 0 && self.overdue_blocks > 0 {
+            tracing::warn!("history is not whole until the slow scrub has read all of it again");
+        }
+        rounds.save(&self.shared.store)
     }
 
     /// After a wipe, the refill fetches nothing that this validator's earlier archive has (E20). It
@@ -142,7 +174,9 @@ impl Keeper {
         }
         let salvage = self.salvage.as_mut().filter(|salvage| !salvage.is_done());
         let salvaged = salvage.map(|it| unless_fatal(it.step(&self.shared))).transpose()?;
-        Ok(self.step_scrub()? || salvaged == Some(Some(true)))
+        Ok(self.step_scrub()?
+            || salvaged == Some(Some(true))
+            || (self.blocks_to_refill() == 0 && self.spot_check.step(&self.shared)?))
     }
 
     /// The note of the damage stays on the disk until the repairs are below the watermark (W10, W14).

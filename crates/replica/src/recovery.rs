@@ -15,6 +15,7 @@ use tidewater_protocol::{
 use tidewater_storage::{Error, Store, Uncommitted};
 use tidewater_validator::Restored;
 
+use crate::patrol::Rounds;
 use crate::record::Record;
 use crate::shared::{Shared, unless_fatal};
 use crate::snapshot::{Progress, Schedule, State};
@@ -100,6 +101,7 @@ impl Replica {
         let shared = Arc::new(Shared {
             epochs: RwLock::new(epochs),
             upcoming: Upcoming::new(store.options().cache_bytes / 4),
+            rounds: Mutex::new(Rounds::load(&store, &head, &unfilled)?),
             store,
             ledger: RwLock::new(ledger),
             last_record: Mutex::new((head.height, record)),

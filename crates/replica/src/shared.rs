@@ -14,6 +14,7 @@ use tidewater_validator::{Missing, Places, RecordsWanted};
 
 use crate::fresh::FreshBlocks;
 use crate::late_runs::LateRuns;
+use crate::patrol::Rounds;
 use crate::record::Record;
 use crate::snapshot::{Installing, Loans, Pinned};
 use crate::upcoming::Upcoming;
@@ -54,6 +55,8 @@ pub(crate) struct Shared {
     pub pinned: Mutex<Option<Pinned>>,
     /// Whether the keeper is writing it.
     pub is_taking: AtomicBool,
+    /// Of the slow scrub. Written by its readers and by the keeper.
+    pub rounds: Mutex<Rounds>,
     /// On its way from any worker to the keeper.
     pub trouble: Mutex<Trouble>,
 }
@@ -70,6 +73,10 @@ pub(crate) struct Trouble {
 }
 
 impl Shared {
+    pub fn head(&self) -> BlockResults {
+        *self.ledger.read().head()
+    }
+
     pub fn executed_height(&self) -> Height {
         self.ledger.read().head().height
     }

@@ -13,7 +13,6 @@ use crate::Error;
 use crate::volume::Volume;
 
 const FILE_PREFIX: &str = "damage-";
-const CURSOR_PREFIX: &str = "scrubbed-";
 /// Damage seldom comes alone, so a note reaches at least this far beyond it on either side. Its
 /// ends are multiples of this too, which bounds the number of files.
 const MARGIN_BLOCKS: u64 = 4_096;
@@ -136,19 +135,5 @@ impl DamageNotes {
         }
         let mut stale = saved.extract_if(.., |note| !wanted.contains(note));
         stale.try_for_each(|note| self.volume.remove(&file_name(&note)))
-    }
-
-    /// The block up to which the slow scrub of all history had read when it last said so.
-    pub fn scrubbed_up_to(&self) -> Result<Height, Error> {
-        Ok(Height(self.volume.list_numbered(CURSOR_PREFIX)?.first().copied().unwrap_or(0)))
-    }
-
-    /// Remembers that through restarts.
-    pub fn set_scrubbed_up_to(&self, height: Height) -> Result<(), Error> {
-        let name = |number: u64| format!("{CURSOR_PREFIX}{number:020}");
-        self.volume.create(&name(height.0))?;
-        let mut old = self.volume.list_numbered(CURSOR_PREFIX)?;
-        old.retain(|&number| number != height.0);
-        old.into_iter().try_for_each(|number| self.volume.remove(&name(number)))
     }
 }

@@ -46,5 +46,5 @@ pub use identity::Identity;
 pub use log::Recovery;
 pub use options::Options;
 pub use snapshot::{SnapshotReader, SnapshotWriter};
-pub use store::{Fingerprint, IdLookup, Store, Uncommitted};
+pub use store::{Fingerprint, IdLookup, ScrubProgress, Store, Uncommitted};
 pub use voting::{VotingEntry, VotingHistory, VotingLog};

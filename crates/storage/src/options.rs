@@ -1,6 +1,7 @@
 //! The sizes that bound a store's memory and files.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::Archive;
 
@@ -27,6 +28,8 @@ pub struct Options {
     /// The most segments that one run of the index covers. This bounds the cost of a merge, and
     /// of rebuilding a damaged run.
     pub run_segments: u64,
+    /// History counts as whole only if all of it has been read or written within this time (W15).
+    pub max_scrub_age: Duration,
     /// Keys the checksums of a new data folder, so that the archive cannot forge a record. A
     /// wiped validator finds its archive again only if this is the same as before.
     pub secret: [u8; 32],
@@ -43,6 +46,7 @@ impl Default for Options {
             archive_needs_marker: false,
             local_segments: 1024,
             run_segments: 256,
+            max_scrub_age: Duration::from_secs(30 * 24 * 3_600),
             secret: [0; 32],
         }
     }

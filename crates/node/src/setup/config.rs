@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::num::NonZeroU32;
+use std::num::{NonZeroU8, NonZeroU32};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,8 @@ pub struct NodeConfig {
     pub admin: AdminConfig,
     /// Where old segments go.
     pub archive: ArchiveConfig,
+    /// Reading all history again and again, to find damage.
+    pub scrub: ScrubConfig,
     /// Threads and memory.
     pub resources: Resources,
     /// Starting quickly, and joining.
@@ -69,6 +71,16 @@ pub struct PeersConfig {
 pub struct AdminConfig {
     /// Where the operator's endpoints listen.
     pub listen: SocketAddr,
+}
+
+/// The `[scrub]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ScrubConfig {
+    /// History counts as whole only if all of it has been read or written within this time.
+    pub max_age_s: NonZeroU32,
+    /// How many threads read it while one is too slow for that.
+    pub readers: NonZeroU8,
 }
 
 /// The `[resources]` table.
@@ -127,6 +139,7 @@ impl Default for NodeConfig {
             api: ApiConfig::default(),
             admin: AdminConfig::default(),
             archive: ArchiveConfig::default(),
+            scrub: ScrubConfig::default(),
             resources: Resources::default(),
             snapshots: SnapshotsConfig::default(),
             log: LogConfig::default(),
@@ -148,6 +161,15 @@ impl Default for PeersConfig {
 impl Default for AdminConfig {
     fn default() -> Self {
         Self { listen: (Ipv4Addr::LOCALHOST, 7402).into() }
+    }
+}
+
+impl Default for ScrubConfig {
+    fn default() -> Self {
+        let max_age_s = tidewater_storage::Options::default().max_scrub_age.as_secs() as u32;
+        let settings = NonZeroU32::new(max_age_s).zip(NonZeroU8::new(4));
+        let (max_age_s, readers) = settings.expect("they are not zero");
+        Self { max_age_s, readers }
     }
 }
 

@@ -11,7 +11,8 @@ mod network;
 mod trust;
 
 pub use config::{
-    AdminConfig, LogConfig, LogFormat, NodeConfig, PeersConfig, Resources, SnapshotsConfig,
+    AdminConfig, LogConfig, LogFormat, NodeConfig, PeersConfig, Resources, ScrubConfig,
+    SnapshotsConfig,
 };
 pub use date::Date;
 pub use files::FileError;

@@ -14,10 +14,9 @@ const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
 const FULL_MARK_RETRY: Duration = Duration::from_secs(1);
 const ARCHIVE_INTERVAL: Duration = Duration::from_secs(2);
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
-/// The slow scrub's pace: 8 MiB a second at most, once a start is over, and a round an hour at most.
-const PATROL_DELAY: Duration = Duration::from_secs(60);
+/// The slow scrub's least pace, which is 8 MiB a second, and its rest after a start and after a round.
 const PATROL_STEP_INTERVAL: Duration = Duration::from_secs(1);
-const PATROL_ROUND_INTERVAL: Duration = Duration::from_secs(3_600);
+const PATROL_REST: Duration = Duration::from_secs(60);
 
 pub(crate) fn persist_votes(parts: &Parts, mut writer: VoteWriter) -> Result<(), Stop> {
     let Parts { mailboxes, metrics, mark, .. } = parts;
@@ -105,11 +104,17 @@ pub(crate) fn keep(parts: &Parts, mut keeper: Keeper) -> Result<(), Stop> {
     }
 }
 
-pub(crate) fn patrol(parts: &Parts, mut patrol: Patrol) -> Result<(), Stop> {
-    let mut pause = PATROL_DELAY;
+/// The first reader keeps a steady pace. While that is too slow, all read as fast as they can (W15).
+pub(crate) fn patrol(parts: &Parts, mut patrol: Patrol, is_first: bool) -> Result<(), Stop> {
+    let mut resting_since = Instant::now();
     loop {
-        parts.mailboxes.rest(pause)?;
-        pause = if patrol.step()? { PATROL_ROUND_INTERVAL } else { PATROL_STEP_INTERVAL };
+        let is_late = patrol.is_late();
+        let is_due = is_late || (is_first && resting_since.elapsed() >= PATROL_REST);
+        if is_due && patrol.step()? {
+            resting_since = Instant::now();
+        }
+        let hurries = is_late && !patrol.is_stalled();
+        parts.mailboxes.rest(if hurries { Duration::ZERO } else { PATROL_STEP_INTERVAL })?;
     }
 }
 

@@ -55,6 +55,11 @@ impl ArchivedRuns {
         cached(&self.pages, place, || self.read(folder, run, extent))
     }
 
+    pub fn forget_reads(&self) {
+        self.contents.lock().clear();
+        self.pages.lock().clear();
+    }
+
     /// Copies one of this data folder's own runs back from the archive, checking all of it.
     pub fn download(&self, volume: &Volume, run: &RunSummary) -> Result<Run, Error> {
         let (folder, name) = (volume.key(), file_name(&run.segments));

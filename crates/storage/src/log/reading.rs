@@ -101,6 +101,11 @@ impl Log {
         self.segments.read_bytes(self.volume.key(), segment, offset, size_bytes)
     }
 
+    pub fn forget_reads(&self) {
+        self.segments.forget_reads();
+        self.archived_runs.forget_reads();
+    }
+
     /// Ask this before the index: a record that is synced in between is then seen twice,
     /// rather than not at all.
     fn last_staged(&self, keys: &RangeInclusive<Key>) -> Option<Arc<Record>> {

@@ -122,6 +122,12 @@ impl Segments {
         }
     }
 
+    /// A file that is open stays readable after its name is lost.
+    pub fn forget_reads(&self) {
+        self.open_files.lock().clear();
+        self.read_ahead.forget();
+    }
+
     fn object(&self, folder: FolderKey, segment: u64) -> String {
         self.objects.name(folder, Archived::Segment(segment))
     }

@@ -7,6 +7,7 @@ mod chain;
 mod handovers;
 mod ids;
 mod marks;
+mod scrubbing;
 
 use std::sync::Arc;
 
@@ -17,6 +18,7 @@ use tidewater_protocol::{CertifiedHandover, Height, codec};
 pub use self::batches::Uncommitted;
 use self::cache::BatchCache;
 pub use self::ids::{Fingerprint, IdLookup};
+pub use self::scrubbing::ScrubProgress;
 use crate::log::Log;
 use crate::record::{Key, Record};
 use crate::volume::Volume;
