@@ -214,18 +214,19 @@ impl Executor {
 
         let mut ledger = self.shared.ledger.write();
         ledger.finalize();
+        if is_snapshot_due && self.schedule.is_last_local() {
+            ledger.give_up_pin();
+        }
         // A snapshot needs a commit of the newest epoch, for ordering to start from.
         if (is_snapshot_due || progress.is_some())
             && results.height > self.shared.store.root_height()
             && let Some(capture) = ledger.pin()
         {
-            self.schedule.on_taken(results.timestamp);
+            self.schedule.on_taken(results.timestamp, progress.is_some());
             let (_, record) = *self.shared.last_record.lock();
             // After an epoch's last block, the ledger has the next epoch's parameters already.
             let lifetime = self.shared.epochs.read().newest().parameters().max_batch_lifetime();
             *self.shared.pinned.lock() = Some(Pinned { capture, record, lifetime, progress });
-        } else if is_snapshot_due {
-            self.schedule.on_missed(results.timestamp);
         }
         let handover = ledger.head_handover().inspect(|it| self.compare_with_certified(it));
         let is_certified = certified.is_some_and(|it| it.statement.epoch == self.epoch);

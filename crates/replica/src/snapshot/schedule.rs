@@ -22,7 +22,7 @@ const COMMON_EVERY_BLOCKS: u64 = 4_096;
 const MAX_REPLAY: Duration = Duration::from_secs(3);
 /// The least time between two snapshots, if the second only lets segments go to the archive.
 const MIN_PERIOD_FOR_SPACE: Duration = Duration::from_secs(3);
-/// No local snapshot begins in the last quarter before a shared one, which it could get in the way of.
+/// No local snapshot begins in the last quarter before a shared one, which it would have to give way to.
 const QUIET_SHARE: u32 = 4;
 
 /// What executing costs beside the payload, in bytes of payload that take as long.
@@ -36,8 +36,7 @@ pub(crate) struct Schedule {
     /// The timestamp of the newest snapshot of either kind, and how long execution has taken since.
     last_taken: Timestamp,
     replay: Duration,
-    /// No local one begins before this.
-    quiet_until: Timestamp,
+    is_last_local: bool,
 }
 
 /// How near the next shared snapshot is.
@@ -57,8 +56,8 @@ impl Progress {
 
 impl Schedule {
     pub fn new(interval_bytes: u64, progress: Progress) -> Self {
-        let (last_taken, quiet_until) = (progress.last_due, Timestamp(0));
-        Self { interval_bytes, progress, last_taken, replay: Duration::ZERO, quiet_until }
+        let last_taken = progress.last_due;
+        Self { interval_bytes, progress, last_taken, replay: Duration::ZERO, is_last_local: false }
     }
 
     /// Counts the next block, and says whether a shared snapshot is due after it.
@@ -95,17 +94,17 @@ impl Schedule {
             || (is_space_wanted && now >= self.last_taken + MIN_PERIOD_FOR_SPACE);
         let near_bytes = self.interval_bytes - self.interval_bytes / u64::from(QUIET_SHARE);
         let is_shared_near = self.has_reached(now, PERIOD - PERIOD / QUIET_SHARE, near_bytes);
-        (is_due && !is_shared_near && now >= self.quiet_until).then_some(self.progress)
+        (is_due && !is_shared_near).then_some(self.progress)
     }
 
-    /// A shared snapshot could not begin, because an earlier one was still being written. Local
-    /// ones must not cost the next as well, or joiners might never find f+1 validators with the same.
-    pub fn on_missed(&mut self, now: Timestamp) {
-        self.quiet_until = now + PERIOD;
+    /// Whether the last snapshot that was begun must give way to a shared one. Otherwise joiners
+    /// might never find f+1 validators with the same.
+    pub fn is_last_local(&self) -> bool {
+        self.is_last_local
     }
 
-    pub fn on_taken(&mut self, now: Timestamp) {
-        (self.last_taken, self.replay) = (now, Duration::ZERO);
+    pub fn on_taken(&mut self, now: Timestamp, is_local: bool) {
+        (self.last_taken, self.replay, self.is_last_local) = (now, Duration::ZERO, is_local);
     }
 }
 

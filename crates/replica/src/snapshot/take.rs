@@ -46,7 +46,8 @@ pub(crate) enum Step {
     Waiting,
     /// All is written, and [`Taking::publish`] comes next.
     Complete,
-    /// Its epoch has ended meanwhile, so it has no commit to start from. It must be dropped.
+    /// It has given way to a shared one, or its epoch has ended, so that it has no commit to start
+    /// from. It must be dropped.
     Abandoned,
 }
 
@@ -91,8 +92,12 @@ impl Taking {
         match &mut self.stage {
             Stage::Ledger(capture) => {
                 let turn = (!must_hurry).then(|| shared.turn.lock());
-                let chunk = capture.next_chunk(&shared.ledger.read());
-                drop(turn);
+                let ledger = shared.ledger.read();
+                if !capture.is_pinned(&ledger) {
+                    return Ok(Step::Abandoned);
+                }
+                let chunk = capture.next_chunk(&ledger);
+                drop((ledger, turn));
                 if let Some(chunk) = chunk {
                     return self.push(Item::Ledger(chunk));
                 }

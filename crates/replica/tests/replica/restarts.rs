@@ -223,6 +223,26 @@ fn e13_local_snapshots_do_not_keep_every_shared_one_from_being_taken() {
     assert!(ours.iter().any(|height| shared.contains(height)), "{ours:?}, and not {shared:?}");
 }
 
+/// The keeper gets to each local snapshot only after the next shared one has fallen due.
+#[test]
+fn e13_a_slow_local_snapshot_costs_no_shared_one() {
+    let history = History::new();
+    let (mut peer, mut rig) = (Rig::at(&history, 0), Rig::at(&history, 0));
+    let mut shared_count = 0;
+    for height in (1..=BLOCKS).map(Height) {
+        assert!(rig.store_block(height));
+        rig.replica.executor.count_time(Duration::from_secs(1));
+        rig.execute_and_certify(height);
+        peer.run_to(height.0);
+        if peer.store.snapshots().unwrap().contains(&height) {
+            rig.keep();
+            assert_eq!(rig.ask(HistoryRequest::Offers), peer.ask(HistoryRequest::Offers));
+            shared_count += 1;
+        }
+    }
+    assert!(shared_count >= 3 && rig.answers_like(&peer));
+}
+
 /// A batch that is said to be there is not fetched until execution misses it, one block at a time.
 #[test]
 fn w12_a_late_read_of_the_log_vouches_for_no_batch_that_is_lost_or_out_of_reach() {
