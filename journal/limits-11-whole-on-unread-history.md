@@ -20,4 +20,4 @@ We did not make a turn wait for such a pass: every restart would take that long,
 Expected to fail: `c7_a_validator_is_not_whole_while_it_lacks_what_nothing_has_read_yet`, in which the loss now comes right after a round.
 
 **Cost:** reading grows with history: 1.2 MB/s for each TB by default. At the target rate that is 3 GB/s after a year, so operators must add readers or allow a greater age, or else their validators stop being whole and
-handovers wait. We have not measured how fast the readers are. A start is whole later, by up to a minute with an object store. A round follows the last after a minute, and not an hour. Three more threads mostly sleep.
+handovers wait. We have not measured how fast the readers are. A start is whole later, by 256 reads of old blocks. A round follows the last after a minute, and not an hour. Three more threads mostly sleep.

@@ -9,7 +9,6 @@ use tidewater_validator::Missing;
 
 use crate::Patrol;
 use crate::late_runs::Writing;
-use crate::patrol::SpotCheck;
 use crate::shared::{Shared, unless_fatal};
 use crate::snapshot::{self, Step, Taking};
 use crate::sweep::Sweep;
@@ -32,7 +31,6 @@ pub struct Keeper {
     scrub: Option<Sweep>,
     /// Over all history, for as long as the archive is missing (W11). It stays when it is done.
     salvage: Option<Sweep>,
-    spot_check: SpotCheck,
     /// What the slow scrub must read before history counts as whole again (W15).
     overdue_blocks: u64,
     /// What [`Self::take_refill`] last said.
@@ -43,10 +41,7 @@ impl Keeper {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         let refill = Some(Sweep::over(shared.unfilled.lock().clone())).filter(|it| !it.is_done());
         let (taking, late_run, rebuild, scrub, salvage, reported_refill) = Default::default();
-        // A refill reads the rest.
-        let filled =
-            refill.as_ref().map_or(shared.executed_height(), |it| it.remaining().start - 1);
-        let (spot_check, overdue_blocks) = (SpotCheck::up_to(filled), 0);
+        let overdue_blocks = 0;
         Self {
             shared,
             taking,
@@ -55,7 +50,6 @@ impl Keeper {
             rebuild,
             scrub,
             salvage,
-            spot_check,
             overdue_blocks,
             reported_refill,
         }
@@ -96,7 +90,7 @@ impl Keeper {
     /// again (W15), if that has changed since the last call. The
     /// validator must be told, after every [`Self::step`].
     pub fn take_refill(&mut self) -> Option<u64> {
-        let unread = self.spot_check.blocks_left().max(self.overdue_blocks);
+        let unread = self.shared.spot_check.blocks_left().max(self.overdue_blocks);
         let blocks = self.blocks_to_refill().max(unread);
         (self.reported_refill.replace(blocks) != Some(blocks)).then_some(blocks)
     }
@@ -174,9 +168,7 @@ impl Keeper {
         }
         let salvage = self.salvage.as_mut().filter(|salvage| !salvage.is_done());
         let salvaged = salvage.map(|it| unless_fatal(it.step(&self.shared))).transpose()?;
-        Ok(self.step_scrub()?
-            || salvaged == Some(Some(true))
-            || (self.blocks_to_refill() == 0 && self.spot_check.step(&self.shared)?))
+        Ok(self.step_scrub()? || salvaged == Some(Some(true)))
     }
 
     /// The note of the damage stays on the disk until the repairs are below the watermark (W10, W14).

@@ -15,7 +15,7 @@ use tidewater_protocol::{
 use tidewater_storage::{Error, Store, Uncommitted};
 use tidewater_validator::Restored;
 
-use crate::patrol::Rounds;
+use crate::patrol::{Rounds, SpotCheck};
 use crate::record::Record;
 use crate::shared::{Shared, unless_fatal};
 use crate::snapshot::{Progress, Schedule, State};
@@ -98,10 +98,12 @@ impl Replica {
         let lacks_batches = !is_complete || listed_from > head.timestamp;
         let progress = progress.unwrap_or(Progress::since(head.timestamp));
         let schedule = Schedule::new(config.snapshot_interval_bytes, progress);
+        let filled = if unfilled.is_empty() { head.height } else { unfilled.start - 1 };
         let shared = Arc::new(Shared {
             epochs: RwLock::new(epochs),
             upcoming: Upcoming::new(store.options().cache_bytes / 4),
             rounds: Mutex::new(Rounds::load(&store, &head, &unfilled)?),
+            spot_check: SpotCheck::up_to(filled),
             store,
             ledger: RwLock::new(ledger),
             last_record: Mutex::new((head.height, record)),

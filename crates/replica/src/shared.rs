@@ -14,7 +14,7 @@ use tidewater_validator::{Missing, Places, RecordsWanted};
 
 use crate::fresh::FreshBlocks;
 use crate::late_runs::LateRuns;
-use crate::patrol::Rounds;
+use crate::patrol::{Rounds, SpotCheck};
 use crate::record::Record;
 use crate::snapshot::{Installing, Loans, Pinned};
 use crate::upcoming::Upcoming;
@@ -57,6 +57,8 @@ pub(crate) struct Shared {
     pub is_taking: AtomicBool,
     /// Of the slow scrub. Written by its readers and by the keeper.
     pub rounds: Mutex<Rounds>,
+    /// Written by the same readers.
+    pub spot_check: SpotCheck,
     /// On its way from any worker to the keeper.
     pub trouble: Mutex<Trouble>,
 }

@@ -106,6 +106,9 @@ pub(crate) fn keep(parts: &Parts, mut keeper: Keeper) -> Result<(), Stop> {
 
 /// The first reader keeps a steady pace. While that is too slow, all read as fast as they can (W15).
 pub(crate) fn patrol(parts: &Parts, mut patrol: Patrol, is_first: bool) -> Result<(), Stop> {
+    while patrol.spot_check()? {
+        parts.mailboxes.rest(Duration::ZERO)?;
+    }
     let mut resting_since = Instant::now();
     loop {
         let is_late = patrol.is_late();

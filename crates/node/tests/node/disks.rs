@@ -129,3 +129,14 @@ fn w5_a_lone_validator_without_a_snapshot_replays_its_archive_once_that_is_there
     testnet.pay(0, &testnet.transfer()).unwrap();
     wait_until("it can be read", || is_settled(&testnet, 0, &early));
 }
+
+#[test]
+fn w15_a_running_validator_finds_a_lost_object_that_nobody_asks_for() {
+    let (mut testnet, _, archive) = alone_with_an_archive();
+    testnet.configs[0].scrub.max_age_s = 15.try_into().unwrap();
+    testnet.start_the_rest();
+    wait_until("it is whole", || testnet.admin(0, "/whole").0 == 200);
+
+    fs::remove_file(files(&archive, "")[0].join("segment-0000000000")).unwrap();
+    wait_until("it has noted that", || !files(&testnet.configs[0].data, "damage-").is_empty());
+}

@@ -32,6 +32,12 @@ impl Patrol {
         Self { shared, is_stalled: false }
     }
 
+    /// Reads one block of the sample that comes first after a start, and says whether one was left.
+    /// History is not whole until none is (W15).
+    pub fn spot_check(&mut self) -> Result<bool, Error> {
+        self.shared.spot_check.step(&self.shared)
+    }
+
     /// Whether history gets too old to count as whole unless steps come faster (W15).
     pub fn is_late(&self) -> bool {
         let head = self.shared.head();

@@ -94,8 +94,9 @@ impl<'a> Rig<'a> {
         }
     }
 
-    /// Lets the keeper work until it would sleep.
+    /// Lets the keeper work until it would sleep, after the check that follows a start.
     pub fn keep(&mut self) {
+        while self.replica.keeper.patrol().spot_check().unwrap() {}
         while self.replica.keeper.step().unwrap() {}
     }
 
