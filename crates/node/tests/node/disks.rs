@@ -1,6 +1,7 @@
 //! Disks and archives that fail, and what a validator then says of its history.
 
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -62,15 +63,17 @@ fn w10_damage_that_an_auditor_meets_is_repaired() {
     let named = page.blocks[0].certificates().iter();
     let digests = Vec::from_iter(named.map(|it| it.statement.digest()));
 
+    // A restart empties the cache. The damage comes after it, so that the auditor meets it first.
     testnet.stop(3);
+    testnet.start_the_rest();
+    wait_until("its start has read what it reads", || testnet.admin(3, "/whole").0 == 200);
     let segment = files(&data, "segment-").remove(0);
     let (mut bytes, wanted) = (fs::read(&segment).unwrap(), early.bytes());
     // A stalled author may have handed it off, so that two batches hold it.
     while let Some(at) = bytes.windows(wanted.len()).position(|it| it == &wanted[..]) {
         bytes[at + 20] ^= 1;
     }
-    fs::write(&segment, bytes).unwrap();
-    testnet.start_the_rest();
+    fs::File::options().write(true).open(&segment).unwrap().write_all(&bytes).unwrap();
     let read_one = |one| testnet.ask(3, async |it| it.batches(one).await).map(drop);
     let read = || digests.chunks(1).try_for_each(read_one);
     assert!(read().unwrap_err().to_string().contains("damaged"));
