@@ -1,4 +1,5 @@
-//! What the node's archive threads and its slow scrub do. Only wide seeds have them.
+//! What the node's archive threads and its slow scrub do. Only wide seeds have an archive, or
+//! scrub more than a whole history needs (W15).
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use crate::event::HostId;
 use crate::surroundings::Surroundings;
 
 const STEP_INTERVAL: Duration = Duration::from_secs(1);
-/// The node rests for an hour, which no run lasts.
+/// The node rests for a minute, which few runs last.
 const ROUND_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -36,9 +37,10 @@ impl Upkeep {
                 }
             }
         }
-        if world.is_scrubbing && world.now() >= self.scrub_at {
-            let scrub = self.scrub.take().map_or_else(|| keeper.patrol(), Ok)?;
-            let has_ended = self.scrub.insert(scrub).step()?;
+        let scrub = self.scrub.get_or_insert_with(|| keeper.patrol());
+        while scrub.spot_check()? {}
+        if scrub.is_late() || (world.is_scrubbing && world.now() >= self.scrub_at) {
+            let has_ended = scrub.step()?;
             self.scrub_at = world.now() + if has_ended { ROUND_INTERVAL } else { STEP_INTERVAL };
         }
         Ok(())
