@@ -140,6 +140,7 @@ fn w15_a_running_validator_finds_a_lost_object_that_nobody_asks_for() {
     testnet.start_the_rest();
     wait_until("it is whole", || testnet.admin(0, "/whole").0 == 200);
 
-    fs::remove_file(files(&archive, "")[0].join("segment-0000000000")).unwrap();
+    let folder = files(&archive, "").into_iter().find(|path| path.is_dir()).unwrap();
+    fs::remove_file(files(&folder, "segment-").remove(0)).unwrap();
     wait_until("it has noted that", || !files(&testnet.configs[0].data, "damage-").is_empty());
 }
