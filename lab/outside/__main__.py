@@ -13,10 +13,12 @@ from pathlib import Path
 import formats
 from clients import Clients
 from faults import Faults
+from impostor import LIES
 from judge import CHECKS, Judge
 from network import Network
 from orders import Orders
 from record import Recorder, read_record
+from sdks import COMMANDS
 from tamper import TAMPERINGS
 
 # A run that never met one of these has not tested what it claims to.
@@ -42,6 +44,14 @@ MUST_BE_SEEN = [
     "effects of full-disk",
     "spoiled copies refused",
     "newest statement pages",
+    "old disks that said that they forgot",
+    *(f"effects of lies to SDKs in {it}" for it in LIES),
+    *(
+        f"{sdk} SDK, {whom}: {status}"
+        for sdk in COMMANDS
+        for whom in ["past liars", "under any faults"]
+        for status in ["receipt", "state", "statement"]
+    ),
 ]
 
 

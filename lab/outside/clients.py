@@ -8,6 +8,7 @@ import signal
 import formats
 from formats import address
 from record import now
+from sdks import COMMANDS, Bank
 
 REQUESTS_PER_S = 25
 
@@ -19,7 +20,8 @@ class Clients:
         self.sent, self.settled, self.tasks = [], [], set()
         # When the newest transfer that has a receipt was signed, by the word of the honest.
         self.newest_settled, self.log_length = 0, 1
-        self.liars, self.is_running = [], True
+        self.liars, self.is_running, self.is_resting = [], True, False
+        self.banks = [Bank(sdk, self) for sdk in COMMANDS]
 
     def spawn(self, work):
         task = asyncio.create_task(work)
@@ -32,7 +34,8 @@ class Clients:
         for turn in itertools.count(1):
             if not self.is_running:
                 return
-            self.spawn(work())
+            if not self.is_resting:
+                self.spawn(work())
             await asyncio.sleep(turn * interval_s - (now() - began) / 1e6)
 
     def begin(self):
@@ -47,6 +50,8 @@ class Clients:
         self.spawn(self.every(3, self.read_by_command))
         for payer in range(2):
             self.spawn(self.pay_and_crash(payer))
+        for bank in self.banks:
+            self.spawn(bank.work())
 
     async def finish(self):
         self.is_running = False
@@ -56,6 +61,8 @@ class Clients:
         """A task that is cancelled just as its wait ends may carry on, so this insists."""
         while [it for it in self.tasks if it.cancel()]:
             await asyncio.sleep(0.1)
+        for bank in self.banks:
+            await bank.close()
 
     def anyone(self):
         return self.random.choice(self.network.members)
@@ -211,6 +218,8 @@ class Clients:
         """Pays each reference through the outbox. The first two attempts may be killed."""
         payee = address(self.orders.rich[-1])
         for number in itertools.count():
+            while self.is_resting:
+                await asyncio.sleep(0.1)
             reference, code = f"PAY-{payer}-{number}", None
             valid_for = self.random.choice(["1s", "3s"])
             for patience_s in [

@@ -7,18 +7,20 @@ import shutil
 import signal
 
 from formats import address
+from impostor import Impostor
 from judge import compact
 from network import ADMIN
 from record import now
 
 RECOVERY_LIMIT_S = 10
+READ_BACK_LIMIT_S = 300
 
 
 class Faults:
     def __init__(self, network, clients):
         self.network, self.clients, self.record = network, clients, network.record
         self.everyone, self.f = network.members, network.max_faulty
-        self.step = None
+        self.step, self.has_new_keys = None, None
 
     async def run(self):
         steps = [
@@ -37,10 +39,12 @@ class Faults:
             self.clocks_jump_ahead,
             self.disks_fill_and_all_restart,
             self.leaders_lie,
+            self.liars_answer_the_sdks,
             self.amend_under_lies_and_power_loss,
             self.change_keys_while_leaders_are_cut_off,
             self.replace_a_member_while_one_is_killed,
             self.disks_from_before_the_handovers,
+            self.an_old_quorum_is_alone,
         ]
         began = now()
         for step in steps:
@@ -207,6 +211,16 @@ class Faults:
             self.lie(kinds.split(), liars)
             await self.expect_receipts(4)
 
+    async def liars_answer_the_sdks(self):
+        impostor, liars = Impostor(self.network), []
+        await impostor.start()
+        members = json.loads((self.network.folder / "genesis.json").read_text())["validators"]
+        for node in self.clients.liars:
+            liars.append({"member": members[node]["governance_key"], "url": impostor.url(node)})
+        await asyncio.gather(*(it.question_liars(liars, rounds=8) for it in self.clients.banks))
+        self.record("effects", counts=impostor.told)
+        await impostor.runner.cleanup()
+
     async def propose(self, name, command, signers):
         await self.network.must(f"governance {command} --out {name}.json")
         for node in signers:
@@ -248,6 +262,7 @@ class Faults:
         await self.propose("keys", f"change-keys {options}", [node])
         await self.network.must("governance wait keys.json")
         keys.with_suffix(".key.2").replace(keys)
+        self.has_new_keys = node
         await self.expect_receipts()
         self.network.relays.cut_off([])
 
@@ -277,6 +292,30 @@ class Faults:
         self.network.start(founders)
         await asyncio.gather(self.expect_receipts(), *map(self.expect_whole, founders))
 
+    async def an_old_quorum_is_alone(self):
+        """A quorum of epoch 0 get their data folders of that epoch, and could revive it.
+
+        The load rests first, so that the two others hold all that is taken from these.
+        """
+        keepers = [self.has_new_keys, self.network.founders]
+        restored = [it for it in self.everyone if it not in keepers]
+        self.record("outage")
+        self.clients.is_resting = True
+        await asyncio.sleep(6)
+        await self.network.wait_for("/whole", self.everyone)
+        self.network.kill(self.everyone)
+        for node in restored:
+            self.replace_disk(node, with_backup=True)
+        self.network.start(restored)
+        self.clients.is_resting = False
+        for _ in range(24):
+            await asyncio.sleep(0.5)
+            for node in restored:
+                self.record("alone", **await self.network.call(node, "/ready", door=ADMIN))
+        self.network.start(keepers)
+        await self.network.wait_for("/ready", self.everyone)
+        await asyncio.gather(self.expect_receipts(), *map(self.expect_whole, restored))
+
     async def read_back(self):
         self.record("effects", counts={"partition": self.network.relays.held.value})
         self.network.kill(self.everyone)
@@ -292,11 +331,16 @@ class Faults:
 
     async def read_all_from(self, node):
         """One log goes into the record whole, and the others as a hash."""
-        call, log, digest = self.network.call, [], hashlib.sha256()
+        call, log, digest, began = self.network.call, [], hashlib.sha256(), now()
         while True:
             page = await call(node, f"/v1/log?from={len(log)}&limit=1024", timeout_s=30)
             if page["status"] != 200:
-                raise RuntimeError(f"validator {node} is whole, but {page['path']} gave {page}")
+                # The run has failed. It reads on, so that the other promises get a verdict too.
+                self.record("page", **page, start=len(log), is_due=True)
+                if now() - began > READ_BACK_LIMIT_S * 1e6:
+                    raise RuntimeError(f"validator {node} is whole, but gave {page}")
+                await asyncio.sleep(0.5)
+                continue
             if not page["body"]["records"]:
                 break
             log += map(compact, page["body"]["records"])

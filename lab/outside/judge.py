@@ -13,6 +13,8 @@ from formats import address, key_of, outcome_code, u32, unhex
 from replay import Replay
 
 RECOVERY_LIMIT_US = 10_000_000
+# What F12 of docs/failover.md allows the Rust SDK. The others name no limit of their own.
+SDK_LIMIT_US = 20_000_000
 # The refusals of which docs/api.md says that the bytes can never take effect.
 FINAL_REFUSALS = set("memo_too_long too_many_legs wrong_network zero_amount weak_key".split())
 # A co-signer could correct these. Our clients never do, so such an order must stay out of the log.
@@ -31,6 +33,10 @@ def compact(record):
     """A log record as its position, height, time, outcome and bytes."""
     fields = [record[it] for it in ["position", "height", "timestamp"]]
     return [*fields, outcome_code(record["outcome"]), record["transfer"]["bytes"]]
+
+
+def reference_of(transfer):
+    return transfer.reference.rstrip(b"\0").decode(errors="replace")
 
 
 class Judge:
@@ -262,9 +268,14 @@ class Judge:
         for at, since in arrivals:
             if since > newest and at < self.events["signed"][-1]["time"]:
                 wait = at - max([last, marks[0]] + [it for it in marks if it < at])
-                if wait > RECOVERY_LIMIT_US:
+                if wait > RECOVERY_LIMIT_US and not self.is_in_outage(at):
                     yield f"receipts stopped for {wait / 1e6:.1f} s, until {at}"
                 newest, last = since, at
+
+    def is_in_outage(self, time):
+        """Whether more than f have old disks and are still catching up, so that P6 owes nothing."""
+        marks = [it for it in self.events["stable"] + self.events["outage"] if it["time"] < time]
+        return bool(marks) and max(marks, key=lambda it: it["time"])["kind"] == "outage"
 
     def honest_money(self):
         """P7: only valid, signed orders are in the log, with the outcomes that the rules give."""
@@ -363,15 +374,68 @@ class Judge:
         if late := sum(it["code"] < 0 for it in self.events["proven"]):
             yield f"{late} statements were not proved within 15 s"
         for told in (it["statement"] for it in self.events["proven"] if it["code"] == 0):
-            name = key_of(told["wallet"]), told["currency"]
-            listed = list(dict.fromkeys(it["position"] for it in told["lines"]))
-            closing = replay.get(name, self.heights[listed[-1]] if listed else 0).amount
             self.seen["statements proved by the SDK"] += 1
-            if (
-                listed != replay.movements[name][: len(listed)]
-                or Decimal(told["closing"]) * 100 != closing
-            ):
+            if not self.is_true_statement(told):
                 yield f"the SDK proved a wrong statement of {told['wallet']}"
+
+    def is_true_statement(self, told):
+        replay, name = self.replayed[0], (key_of(told["wallet"]), told["currency"])
+        listed = list(dict.fromkeys(it["position"] for it in told["lines"]))
+        closing = replay.get(name, self.heights[listed[-1]] if listed else 0).amount
+        is_gapless = listed == replay.movements[name][: len(listed)]
+        return is_gapless and Decimal(told["closing"]) * 100 == closing
+
+    def believed(self, *statuses):
+        return [it for it in self.events["sdk"] if it["status"] in statuses]
+
+    def sdks_believe_no_false_outcome(self):
+        """The Python and Java SDKs believe no false receipt, "expired" or refusal."""
+        paid = Counter(it.reference for it in self.transfers if it.reference.startswith(b"SDK-"))
+        yield from (f"{name} was paid {times} times" for name, times in paid.items() if times > 1)
+        for event in self.believed("receipt"):
+            at, told = self.positions.get(event["id"]), [event["position"], event["height"]]
+            if at is None or [*self.log[at][:2], self.log[at][3]] != [*told, event["outcome"]]:
+                yield f"the log does not bear out {event}"
+            elif event["subject"] not in (event["id"], reference_of(self.transfers[at])):
+                yield f"the receipt is for another transfer: {event}"
+        for event in self.believed("expired"):
+            if event["id"] in self.positions:
+                yield f"the transfer is in the log: {event}"
+        for event in self.believed("refused"):
+            was_acked = self.positions.get(event["id"], 2**63) < self.length_acked_before(event)
+            if was_acked or event["reason"] not in PASSING_REFUSALS:
+                yield f"the transfer is sound: {event}"
+
+    def sdks_believe_no_false_state(self):
+        """Their balances, settings and statements are true, and lack nothing that was acked."""
+        replay = self.replayed[0]
+        for event in self.believed("state"):
+            name, height = (key_of(event["subject"]), "USD"), event["height"]
+            account, wallet = (replay.get(it, height) for it in [name, name[0]])
+            truth = {"amount": str(account.amount), "count": account.count}
+            truth |= self.settings_of(wallet, account, name[0], height)
+            if truth | event["facts"] != truth:
+                yield f"the replay says {truth}: {event}"
+            if bisect_right(self.heights, height) < self.length_acked_before(event):
+                yield f"it is older than an earlier receipt: {event}"
+        for event in self.believed("statement"):
+            told, moves = event["statement"], replay.movements[key_of(event["subject"]), "USD"]
+            due = bisect_left(moves, self.length_acked_before(event))
+            is_current = len({it["position"] for it in told["lines"]}) >= due
+            if not (told["wallet"] == event["subject"] and is_current):
+                yield f"the statement lacks what was acked: {event}"
+            elif not self.is_true_statement(told):
+                yield f"the statement is wrong: {event}"
+
+    def sdks_get_past_liars(self):
+        """They never crash, and f liars alone keep them from no answer for over 20 s."""
+        yield from (f"the SDK failed: {it}" for it in self.believed("crashed"))
+        for event in self.events["sdk"]:
+            whom = "past liars" if event["liars"] else "under any faults"
+            self.seen[f"{event['sdk']} SDK, {whom}: {event['status']}"] += 1
+            is_late = event["time"] - event["sent"] > SDK_LIMIT_US
+            if event["liars"] and (is_late or event["status"] == "unknown"):
+                yield f"liars held it back: {event}"
 
     def catches_up_first(self):
         """After a start, on any disk, a latest balance is no older than the receipts before it."""
@@ -389,13 +453,30 @@ class Judge:
             if "height=" not in event["path"] and event["body"]["height"] < floor:
                 yield f"{event['node']} gave height {event['body']['height']}, below {floor}"
 
+    def no_epoch_is_revived(self):
+        """A quorum with data folders of an ended epoch is not ready while it is alone."""
+        for event in self.events["alone"]:
+            self.seen["old disks that said that they forgot"] += "forgot" in str(event["body"])
+            if event["status"] == 200:
+                yield f"{event['node']} was ready in an epoch that had ended"
+
     def nothing_is_stale(self):
         """No answer about the present lacks a transfer that anyone had a receipt for beforehand."""
-        acks = sorted((event["time"], entry["position"]) for event, entry, _ in self.receipts[0])
-        owed = list(accumulate((position + 1 for _, position in acks), max, initial=0))
         for event, length in self.lengths_implied():
-            if length < (due := owed[bisect_left(acks, (event["sent"], 0))]):
+            if length < (due := self.length_acked_before(event)):
                 yield f"{event['node']} knew {length} of {due} acked entries, in {event['path']}"
+
+    @cached_property
+    def acks(self):
+        """When each receipt came, and how long the log was known to be before and after it."""
+        acks = [(event["time"], entry["position"]) for event, entry, _ in self.receipts[0]]
+        acks += [(it["time"], it["position"]) for it in self.believed("receipt")]
+        acks.sort()
+        return acks, list(accumulate((position + 1 for _, position in acks), max, initial=0))
+
+    def length_acked_before(self, event):
+        acks, lengths = self.acks
+        return lengths[bisect_left(acks, (event["sent"], 0))]
 
     def lengths_implied(self):
         """Each answer about the present, with the longest log of which it is true."""
@@ -486,7 +567,11 @@ CHECKS = [
     Judge.true_reads,
     Judge.expired_is_safe,
     Judge.statements_are_complete,
+    Judge.sdks_believe_no_false_outcome,
+    Judge.sdks_believe_no_false_state,
+    Judge.sdks_get_past_liars,
     Judge.catches_up_first,
+    Judge.no_epoch_is_revived,
     Judge.nothing_is_stale,
     Judge.handovers,
     Judge.saved_proofs_stay_valid,

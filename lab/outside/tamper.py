@@ -124,6 +124,60 @@ def accuse_the_honest(judge):
     judge.events["evidence"][0]["body"] += [{"signer": it} for it in range(7)]
 
 
+def revive_an_epoch(judge):
+    judge.events["alone"][-1]["status"] = 200
+
+
+def last_belief(judge, ask, status):
+    return [it for it in judge.believed(status) if it["ask"] == ask][-1]
+
+
+def believe_a_false_outcome(judge):
+    last_belief(judge, "pay", "receipt")["outcome"] = 1
+
+
+def believe_a_borrowed_receipt(judge):
+    last_belief(judge, "lookup", "receipt")["subject"] = judge.transfers[0].id
+
+
+def believe_a_false_expiry(judge):
+    last_belief(judge, "submit", "receipt")["status"] = "expired"
+
+
+def believe_a_false_refusal(judge):
+    last_belief(judge, "submit", "receipt").update(status="refused", reason="zero_amount")
+
+
+def let_both_banks_pay(judge):
+    judge.log.append(judge.log[last_belief(judge, "pay", "receipt")["position"]])
+
+
+def believe_a_false_balance(judge):
+    last_belief(judge, "balance", "state")["facts"]["amount"] += "0"
+
+
+def believe_an_old_balance(judge):
+    first = next(it for it in judge.believed("state") if it["ask"] == "balance")
+    last_belief(judge, "balance", "state").update(height=first["height"], facts=first["facts"])
+
+
+def believe_a_false_freeze(judge):
+    last_belief(judge, "settings", "state")["facts"]["frozen"] ^= True
+
+
+def believe_a_short_statement(judge):
+    statements = (it["statement"] for it in judge.believed("statement"))
+    [it for it in statements if it["lines"]][-1].update(lines=[], closing="0.00")
+
+
+def give_up_on_a_liar(judge):
+    next(it for it in judge.events["sdk"] if it["liars"])["status"] = "unknown"
+
+
+def crash_an_sdk(judge):
+    judge.events["sdk"][-1]["status"] = "crashed"
+
+
 TAMPERINGS = [
     (fork_a_log, Judge.one_log),
     (lose_an_acked_transfer, Judge.acked_is_saved),
@@ -148,4 +202,16 @@ TAMPERINGS = [
     (alter_a_handover, Judge.handovers),
     (end_an_epoch_earlier, Judge.saved_proofs_stay_valid),
     (accuse_the_honest, Judge.nobody_honest_is_accused),
+    (revive_an_epoch, Judge.no_epoch_is_revived),
+    (believe_a_false_outcome, Judge.sdks_believe_no_false_outcome),
+    (believe_a_borrowed_receipt, Judge.sdks_believe_no_false_outcome),
+    (believe_a_false_expiry, Judge.sdks_believe_no_false_outcome),
+    (believe_a_false_refusal, Judge.sdks_believe_no_false_outcome),
+    (let_both_banks_pay, Judge.sdks_believe_no_false_outcome),
+    (believe_a_false_balance, Judge.sdks_believe_no_false_state),
+    (believe_an_old_balance, Judge.sdks_believe_no_false_state),
+    (believe_a_false_freeze, Judge.sdks_believe_no_false_state),
+    (believe_a_short_statement, Judge.sdks_believe_no_false_state),
+    (give_up_on_a_liar, Judge.sdks_get_past_liars),
+    (crash_an_sdk, Judge.sdks_get_past_liars),
 ]
