@@ -38,6 +38,7 @@ MUST_BE_SEEN = [
     "proofs from ended epochs",
     "statements proved by the SDK",
     "payers killed",
+    "effects of archiving",
     "effects of partition",
     "effects of power-loss",
     "effects of clock-skew",

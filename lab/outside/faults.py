@@ -125,7 +125,7 @@ class Faults:
             self.network.kill([node])
             self.replace_disk(node, with_backup=False)
             if turn == 1:
-                shutil.rmtree(self.network.home(node) / "archive", ignore_errors=True)
+                self.network.mount_empty_archive(node)
             self.network.start([node])
             await asyncio.gather(self.expect_receipts(), self.expect_whole(node))
 
@@ -152,7 +152,7 @@ class Faults:
         await self.network.wait_for("/safe-to-stop", [node])
         self.network.kill([node])
         self.replace_disk(node, with_backup=False)
-        shutil.rmtree(self.network.home(node) / "archive", ignore_errors=True)
+        self.network.mount_empty_archive(node)
         (self.network.home(node) / "validator.mark").unlink(missing_ok=True)
         self.network.start([node])
         await asyncio.gather(self.expect_receipts(), self.expect_whole(node))
@@ -318,6 +318,8 @@ class Faults:
 
     async def read_back(self):
         self.record("effects", counts={"partition": self.network.relays.held.value})
+        archived = list(self.network.folder.glob("validator-*/archive/*/segment-*"))
+        self.record("effects", counts={"archiving": len(archived)})
         self.network.kill(self.everyone)
         self.network.start(self.everyone)
         await self.network.wait_for("/whole", self.everyone)

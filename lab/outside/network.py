@@ -84,6 +84,14 @@ class Network:
             seeds = [f"127.0.0.1:{self.port(peer, PEERS)}" for peer in self.members]
             settings += f"peers.seeds = {json.dumps(seeds)}\n"
         (self.home(node) / "node.toml").write_text(settings)
+        self.mount_empty_archive(node)
+
+    def mount_empty_archive(self, node):
+        """With the marker by which an operator says that the right disk is mounted."""
+        archive = self.home(node) / "archive"
+        shutil.rmtree(archive, ignore_errors=True)
+        archive.mkdir()
+        (archive / "tidewater-archive").touch()
 
     async def found(self, charter):
         self.http = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
