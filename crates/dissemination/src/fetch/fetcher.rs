@@ -171,6 +171,13 @@ impl Fetcher {
         }
     }
 
+    /// Stops waiting for this peer, whose answers may have been lost.
+    pub fn ask_others_than(&mut self, peer: ValidatorIndex) {
+        for digest in self.asked.keys().copied().collect::<Vec<_>>() {
+            self.ask_another(&digest, |asked| asked == peer);
+        }
+    }
+
     pub fn next_wake(&self) -> Timestamp {
         let when = |is_needed: bool, time| if is_needed { time } else { Timestamp::NEVER };
         let due_at = self.waiting.first().map_or(Timestamp::NEVER, |&(due_at, _)| due_at);

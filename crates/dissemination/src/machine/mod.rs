@@ -31,6 +31,9 @@ use crate::{Action, Admission, ClientId, Config, Message, Outcome, Parcel};
 /// Declarations take turns like a client of their own, so that no backlog keeps them waiting (H7).
 const GOVERNANCE: ClientId = ClientId(u64::MAX);
 
+/// A validator that sees no commit refuses clients after 5 s (C5), and then empties its queue.
+const LONGEST_SEALING_WITHOUT_COMMITS: Duration = Duration::from_secs(7);
+
 /// What a validator's disk says about batches when it starts. The blocks that
 /// it has committed but not executed must then go through `on_committed` again.
 #[derive(Clone, Debug, Default)]
@@ -103,8 +106,10 @@ impl Dissemination {
         let is_ours = |header: &&BatchHeader| limits.is_ours(header);
         restored.executed.iter().filter(is_ours).for_each(|own| author.recall(&limits, own));
         // No peer has taken what we sealed by a clock that was far ahead, or noted its date (D6).
-        // What is less far ahead may be real, and our clock behind.
-        let latest = now + limits.batch_lifetime;
+        // What is less far ahead may be real, and our clock behind. But our time is at most one skew
+        // behind our last block (T3), which counts as fresh for two more (C5).
+        let skew = committee.parameters().max_clock_skew();
+        let latest = now + (3 * skew + LONGEST_SEALING_WITHOUT_COMMITS).min(limits.batch_lifetime);
         for own in restored.unexecuted.iter().filter(is_ours) {
             if own.not_before <= latest {
                 author.recall(&limits, own);
@@ -239,6 +244,10 @@ impl Dissemination {
         self.on_heard(now, peer);
         self.step(now, out, |this, step| {
             this.intake.on_connected(step, peer);
+            // A member's timeout follows the round trip, but a guest's can be half a minute (D13).
+            if step.limits.is_guest() {
+                this.fetcher.ask_others_than(peer);
+            }
             let digests = this.author.batches.uncertified();
             this.author.batches.offer(step, &this.collector, [peer].into_iter(), &digests);
         });

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidewater_dissemination::{Action, Config, Dissemination, Message, Restored};
-use tidewater_protocol::{Batch, SignerSet, ValidatorIndex};
+use tidewater_protocol::{Batch, Recipients, SignerSet, ValidatorIndex};
 
 use crate::certifying::forged;
 use crate::cluster::{Cluster, ms};
@@ -436,6 +436,28 @@ fn d13_a_guest_spreads_its_requests_over_members_that_it_has_not_heard_from() {
         _ => Vec::new(),
     });
     assert!(asked.collect::<SignerSet>().len() >= 3);
+}
+
+/// A guest knows no round trips, so with a long batch interval its timeout is over ten seconds.
+#[test]
+fn d13_a_guest_does_not_wait_for_an_answer_that_a_members_restart_has_lost() {
+    let mut cluster = Cluster::new(4);
+    certify_among(&mut cluster, 0..4, 1);
+    let (block, network, now) = (cluster.propose(), &cluster.network, cluster.now);
+    let (signer, out) = (network.signer_for(4, 0, ValidatorIndex(4)), &mut Vec::new());
+    let (committee, restored) = (network.committee.clone(), Restored::default());
+    let mut guest = Dissemination::new(committee, signer, Config::default(), restored, now, out);
+    let asked = |out: &mut Vec<Action>| {
+        out.drain(..).find_map(|action| match action {
+            Action::Send { to: Recipients::One(to), message: Message::Fetch(_) } => Some(to),
+            _ => None,
+        })
+    };
+    guest.on_committed(now, &block, out);
+    guest.tick(now + ms(400), out);
+    let first = asked(out).expect("it asks a member");
+    guest.on_connected(now + ms(450), first, out);
+    assert!(asked(out).is_some_and(|second| second != first), "it asks another");
 }
 
 /// Starts a guest that hears of `count` committed batches, and returns how many it asks for in 3 s.

@@ -306,6 +306,25 @@ fn d6_batches_that_a_wrong_clock_dated_far_ahead_never_fill_their_authors_window
 }
 
 #[test]
+fn d6_an_author_whose_clock_was_less_than_a_lifetime_ahead_seals_again_at_once() {
+    for (lifetime_ms, error_ms) in [(30_000, 20_000), (300_000, 100_000)] {
+        let mut cluster = Cluster::with(4, |limits| limits.max_batch_lifetime_ms = lifetime_ms);
+        let right_time = cluster.now;
+        cluster.now = right_time + ms(error_ms);
+        cluster.lose(|_| true);
+        cluster.submit_one(1);
+        assert_eq!(cluster.batches_by(1).len(), 1);
+
+        cluster.now = right_time;
+        cluster.heal();
+        (0..4).for_each(|at| cluster.restart(at));
+        let id = cluster.submit_one(1);
+        cluster.run(ms(200));
+        assert!(cluster.nodes.iter().all(|node| node.log == [id] && node.muted.is_empty()));
+    }
+}
+
+#[test]
 fn d10_a_clock_that_is_seconds_behind_at_a_restart_loses_no_batch() {
     let mut cluster = Cluster::new(4);
     cluster.wait(ms(5_000));

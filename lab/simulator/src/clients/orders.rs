@@ -56,7 +56,9 @@ impl Order {
         let (mut from, mut to) = (u64::from(payment.from), u64::from(payment.to));
         let mut amount = payment.amount;
         let roster = world.watch.newest_roster();
-        let mut lifetime = roster.committee.parameters().max_deadline_ahead() - DEADLINE_MARGIN;
+        let limits = roster.committee.parameters();
+        let skew = if world.scenario.is_wide() { limits.max_clock_skew() } else { Duration::ZERO };
+        let mut lifetime = limits.max_deadline_ahead() - DEADLINE_MARGIN.max(skew);
         let mut via: Vec<_> = payment.via.iter().copied().map(ValidatorIndex).collect();
         let random = &mut world.random;
         match if world.scenario.has_odd_clients { random.random_range(0..40) } else { u32::MAX } {
