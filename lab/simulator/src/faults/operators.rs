@@ -23,6 +23,7 @@ use crate::Widening;
 use crate::event::HostId;
 use crate::host::Host;
 use crate::roster::number_of;
+use crate::scenario::SKEWS_PER_LIFETIME;
 use crate::surroundings::Surroundings;
 
 /// An entry is submitted again, signed anew, after this long.
@@ -364,6 +365,8 @@ fn new_rules(governance: &Governance, world: &mut Surroundings<'_>) -> Vec<Chang
         parameters.block_interval_ms = pick(&[1, 50, 300]);
         parameters.batch_interval_ms = pick(&[1, 50, 300]);
     }
+    parameters.max_batch_lifetime_ms =
+        parameters.max_batch_lifetime_ms.max(SKEWS_PER_LIFETIME * parameters.max_clock_skew_ms);
     let mut changes = vec![Change::SetParameters(parameters)];
     let currency: Currency = "EUR".parse().expect("it is a currency code");
     if old.currencies.iter().all(|it| it.currency != currency) && world.random.random() {

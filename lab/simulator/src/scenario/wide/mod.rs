@@ -35,7 +35,7 @@ pub(crate) struct Wide {
     pub rotting_segments: Vec<u16>,
     /// Whose archives are out of reach, in which seconds of the load.
     pub archive_outages: Vec<(Vec<u16>, Range<f64>)>,
-    /// The seconds of the load in which threads run late, and the power fails without warning.
+    /// The seconds of the load in which threads run late, and reads or the power fail without warning.
     pub trouble_s: Range<f64>,
 }
 
@@ -63,7 +63,8 @@ impl Scenario {
         let timed = scenario.faults.faults.iter().filter(|it| it.at_s > 0.0);
         let first_s = timed.map(|it| it.at_s).reduce(f64::min).unwrap_or(0.0);
         scenario.wide_mut().trouble_s = first_s..first_s + TROUBLE_S;
-        if scenario.has(Widening::LateThreads) || scenario.has(Widening::SuddenPowerLoss) {
+        let troubles = [Widening::LateThreads, Widening::SuddenPowerLoss, Widening::FailingReads];
+        if troubles.into_iter().any(|it| scenario.has(it)) {
             scenario.last_until(first_s + TROUBLE_S);
         }
         if scenario.has(Widening::Tail) {

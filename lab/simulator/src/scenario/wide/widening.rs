@@ -75,9 +75,11 @@ widenings! {
     MixedFiles = "mixed-files", 20;
     /// The power fails at any write, also during a start.
     SuddenPowerLoss = "sudden-power-loss", 20;
+    /// A read fails now and then, at any validator, and works at the next try.
+    FailingReads = "failing-reads", 15;
     /// A job may wait up to 2.6 s for its thread.
     LateThreads = "late-threads", 15;
-    /// Old history moves to an archive, which is lost with half of all wiped or damaged disks.
+    /// Old history moves to an archive, which may be lost or damaged together with the disk.
     Archive = "archive", 40;
     /// Some archives, or all, are out of reach for up to 20 s.
     ArchiveOutages = "archive-outages", 50;
@@ -159,7 +161,7 @@ impl Widening {
             Tail => scenario.prepare_tail(),
             // The run itself asks for these.
             ManyChanges | Moves | OddAmendments | MixedFiles | SuddenPowerLoss | LateThreads
-            | Scrub => {}
+            | FailingReads | Scrub => {}
         }
         scenario
     }
