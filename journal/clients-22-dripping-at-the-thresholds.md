@@ -12,3 +12,5 @@ By reading, Python spends longer on parsing such padding, which it does not coun
 
 **Cost and limits.** A Java client that needs over 400 ms for a signature reads from up to f+1 validators at once. A liar can still slow a read by a bounded factor:
 a follower then gains one second each second, and a history in Java gets five records a second.
+
+**Review.** Rust's 4 MB bound a message, and not an answer: see [clients-34](clients-34-a-busy-rust-client-asks-nobody-else.md). Python could be frozen outright, which is [clients-31](clients-31-signers-that-collide.md).

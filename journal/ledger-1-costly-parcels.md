@@ -17,3 +17,5 @@ A reader for the four names alone, tried first, held the fault run but left 64 K
 **Tests.** `crates/protocol/tests/weighing.rs`, `no_length_in_a_message_is_believed` and `d18_a_parcel_is_weighed_by_a_worker…`. They count buffers and jobs, not time. In the fault run the longest gap is now 0.04 s.
 
 **Cost.** A large payload is read in three or four pieces. An entry takes more room than it needs while its parcel is checked, and in admission's groups.
+
+**Review.** We read the decoders of all three ports, and found no other work that outgrows its bytes. By the types' sizes, a peer's list of empty blocks takes 2.4 times its bytes until the core drops it. That was not measured, and the plan counts the bytes.

@@ -10,3 +10,5 @@ What is prepared of the next block was bounded only by weight, and is now bounde
 **Test.** `an_amendment_that_waits_for_execution_takes_no_more_memory_than_is_counted`.
 
 **Cost.** The executor decodes an entry itself, in at most 0.4 ms. A block with over about 90,000 orders is no longer executed ahead of its commit.
+
+**Review.** We measured a replica's resident size. The same 28 MiB of amendments now take 58 MiB, and 182 MiB take 237 MiB, their own bytes included.

@@ -10,3 +10,5 @@ After the restart it had nothing left to fill in, but the runs were nowhere. By 
 **Test.** `e14_a_join_makes_a_late_run_again_that_was_still_unwritten`, which failed before. It is also the first test that rebuilds a run that has no hash.
 
 **Cost.** Such a join reads a few more of its own blocks.
+
+**Review.** Eleven variants held: the run partly or wholly staged before the join, the keeper working on after it, and a second power loss during the refill.

@@ -21,3 +21,5 @@ Each is one run on a busy machine. The fault also crashes a leader. We did not r
 **Cost.** With fewer than 16 cores, a validator may serve refills and newcomers more slowly. The simulator does not model this budget.
 
 **Rejected.** A lower priority for the threads. It helped only in part, and honest catch-up shares those lines.
+
+**Review.** By reading only: the changed test is stricter than the one that it replaces, with both kinds of line and a limit of 0.14 of the CPU in place of 0.5.

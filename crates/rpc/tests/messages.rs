@@ -111,6 +111,14 @@ fn pages_survive_with_and_without_proofs() {
 }
 
 #[test]
+fn a_record_keeps_no_part_of_the_message_that_it_came_in() {
+    let wire = bytes::Bytes::from(proto::LogPage::from(two_blocks()).encode_to_vec());
+    let page = proto::LogPage::decode(wire.clone()).unwrap();
+    let records = Vec::<LogRecord>::try_from(page).unwrap();
+    assert!(wire.is_unique(), "{} records keep it alive", records.len());
+}
+
+#[test]
 fn a_missing_outcome_does_not_read_as_applied() {
     let mut page = proto::LogPage::from(two_blocks());
     page.records[0].outcome = 0;

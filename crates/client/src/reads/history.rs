@@ -4,6 +4,7 @@
 //! its receipt, must be all of them (docs/api.md).
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidewater_protocol::{Balance, Currency, Height, Timestamp, WalletId};
@@ -74,8 +75,9 @@ impl Client {
     /// Oldest first.
     async fn history(&self, start: Start, closing: Balance) -> Result<Vec<LogRecord>, ReadError> {
         let read = |roster: Arc<Roster>| async move {
-            let walk = |validator| history_from(&roster, validator, start, closing);
-            race(self.directory(), &roster, walk).await
+            let verified = AtomicU32::new(0);
+            let walk = |validator| history_from(&roster, validator, start, closing, &verified);
+            race(self.directory(), &roster, &verified, walk).await
         };
         self.in_newest_epoch(read).await
     }
@@ -86,8 +88,9 @@ async fn history_from(
     validator: &Validator,
     start: Start,
     closing: Balance,
+    verified: &AtomicU32,
 ) -> Result<Vec<LogRecord>, ReadError> {
-    let (mut records, older) = walk(validator, start, closing).await?;
+    let (mut records, older) = walk(validator, start, closing, verified).await?;
     records.reverse();
     let opening = match (start, older) {
         (Start::After(checkpoint), _) => checkpoint,
@@ -113,11 +116,13 @@ async fn walk(
     validator: &Validator,
     start: Start,
     closing: Balance,
+    verified: &AtomicU32,
 ) -> Result<(Vec<LogRecord>, Option<Height>), ReadError> {
     let newest = StatementQuery::newest(closing.wallet, closing.currency, PAGE_RECORDS);
     let (mut query, mut records) = (StatementQuery { proofs: true, ..newest }, Vec::new());
     loop {
         let page = with_retries(move || validator.statement(query)).await?;
+        verified.fetch_add(page.records.len() as u32, Relaxed);
         for record in page.records.into_iter().filter(|record| record.height <= closing.height) {
             let is_too_old = match start {
                 Start::Since(since) => record.timestamp < since,

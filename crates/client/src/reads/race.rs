@@ -5,6 +5,7 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures_util::stream::FuturesUnordered;
@@ -14,11 +15,15 @@ use crate::roster::{Directory, Roster};
 use crate::{ReadError, Validator};
 
 const PATIENCE: Duration = Duration::from_secs(2);
+/// No more counts as verifying, since a liar can keep the client decoding what it then throws away.
+const MOST_PER_RECORD: Duration = Duration::from_millis(200);
 
-/// The first good answer. Whoever gave it is asked first the next time.
+/// The first good answer. Whoever gave it is asked first the next time. `ask` adds each record that
+/// it has verified to `records`.
 pub(super) async fn race<'a, T, Asking>(
     directory: &Directory,
     roster: &'a Roster,
+    records: &AtomicU32,
     ask: impl Fn(&'a Validator) -> Asking,
 ) -> Result<T, ReadError>
 where
@@ -38,7 +43,8 @@ where
             }
             (Ok(Some((_, Err(error)))), _) => last_error = error,
             (Ok(None), _) => break,
-            (Err(_), busy) if busy > PATIENCE / 2 => {}
+            (Err(_), busy)
+                if busy.min(MOST_PER_RECORD * records.swap(0, Relaxed)) > PATIENCE / 2 => {}
             (Err(_), _) => wanted = roster.committee.one_honest().min(wanted + 1),
         }
     }
@@ -55,4 +61,30 @@ async fn with_busy_time<T>(future: impl Future<Output = T>) -> (T, Duration) {
         poll
     });
     (timed.await, busy)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_testkit::TestNetwork;
+
+    use super::*;
+    use crate::{Client, ClientConfig, Network};
+
+    /// gRPC decodes every message of an answer, and keeps only the first.
+    #[tokio::test]
+    async fn a_validator_that_keeps_the_client_busy_and_brings_nothing_keeps_no_other_out() {
+        let network = Network::of(TestNetwork::new(4).committee);
+        let client = Client::new(network, ClientConfig::new(Vec::new())).unwrap();
+        let (roster, records) = (client.directory().roster(), AtomicU32::new(0));
+        let liar = roster.validators[0].member;
+        let ask = async |validator: &Validator| {
+            for _ in (0..200).filter(|_| validator.member == liar) {
+                std::thread::sleep(PATIENCE / 20);
+                tokio::task::yield_now().await;
+            }
+            Ok(validator.member)
+        };
+        let winner = race(client.directory(), &roster, &records, ask).await;
+        assert_ne!(winner.unwrap(), liar);
+    }
 }

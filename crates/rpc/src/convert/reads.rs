@@ -44,7 +44,9 @@ impl TryFrom<proto::LogPage> for Vec<LogRecord> {
             results.insert(certified.height, certified.try_into()?);
         }
         let record = |line: proto::LogRecord| {
-            let transfer = Transfer::parse(line.transfer).map_err(|_| Malformed("transfer"))?;
+            // A copy, or each record would keep alive all that a liar has padded its page with.
+            let transfer =
+                Transfer::parse(copy(&line.transfer)).map_err(|_| Malformed("transfer"))?;
             let (position, outcome) = (Position(line.position), outcome(line.outcome, line.leg)?);
             let Some(path) = line.path else {
                 let (height, timestamp) = (Height(line.height), Timestamp(line.timestamp_us));
