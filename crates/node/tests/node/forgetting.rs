@@ -9,7 +9,7 @@ use tidewater_protocol::{Digest, Epoch};
 use crate::harness::{Testnet, wait_until};
 
 pub const BEHIND_MARK: &str = "forgot: its data folder is behind its mark, so it waits for peers";
-const WITHOUT_MARK: &str =
+pub const WITHOUT_MARK: &str =
     "forgot: its mark is lost, so it waits for a quorum of the other members";
 
 pub fn copy_folder(from: &Path, to: &Path) {
