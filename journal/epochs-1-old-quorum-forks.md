@@ -45,3 +45,7 @@ It is a known issue, with a test that is expected to fail.
 **Review.** That argument holds for disk images. It also holds if fewer than a quorum are rolled back and the rest of it sleeps or lies, and if the others are up but slow. A wait at each start would only make the fork less likely.
 It does not hold for a restore of files, which is now noticed: see [epochs-26](epochs-26-restored-marks.md). The same review found [epochs-24](epochs-24-ready-without-a-mark.md) and [epochs-25](epochs-25-own-answer-while-forgotten.md).
 The simulator now also checks that each new mark covers all that its validator has ever signed.
+
+We ran 400 drawn seeds with handovers, most with two to five more wipes and restores of f validators, and all held. In 500 more, any validators were struck, up to all but one at once.
+Of those 111 failed, as far as we looked with a log that ended short, which more than f losses allow. None showed a fork or a double payment.
+In 240 runs without liars, 2f validators were wiped or restored together, and every promise held.

@@ -11,3 +11,6 @@ In a network of two, no member could ever move. Before G13 both worked.
 
 **Rejected.** Counting newcomers as staying, while more than f members are whole. A newcomer that joins from a snapshot lacks blocks of its own epoch too, and we could not show that an honest member
 keeps each of those. A seat that is held for longer is a lesser harm than a lost block.
+
+**A second design, on paper.** Count as staying every member that declared itself ready before this epoch began, since it holds this epoch's blocks. For the older ones, let more than f staying members declare anew that they are whole.
+That frees the move in the test, but not after the committee has more than doubled, nor in a network of one. And a committee could then start with only f+1 whole members in place of a quorum, which is what [epochs-8](epochs-8-moves-lose-the-last-blocks.md) forbids. We did not build it.

@@ -17,3 +17,5 @@ In a trial, 720 simulated runs with handovers gave no newcomer a mark. Two ended
 and f others then lied or lost theirs. That is more than f, and S8's known price.
 
 **The cost.** Members answer one more small request from guests. No format has changed.
+
+**Review.** Four real nodes lost their marks one after another, half of them with their folders, during key changes and amendments and under load. Each was restarted as soon as it was ready, and nothing was lost. S9 now has three planted bugs.

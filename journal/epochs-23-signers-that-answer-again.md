@@ -11,3 +11,5 @@ So the share still need not be in the mark.
 **Test.** `s9_a_guest_that_has_executed_the_last_block_renews_no_mark_whoever_answers`, with its control.
 
 **Cost.** None: a declaration after the last block would come too late anyway.
+
+**Review.** We took the fix out, and the test noticed (`guest-renews-after-last-block`). A snapshot does not lead around it: one beyond the last block does not load without the handover. The simulator's new check of marks found nothing.

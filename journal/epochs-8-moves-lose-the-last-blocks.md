@@ -21,3 +21,5 @@ A network of one cannot move a member. The governance state in snapshots and in 
 
 **Review.** It found epochs-10 and epochs-11. One old test required the old key's declaration to be refused, which G13 now needs. Its successor is as strict about what matters:
 that declaration ends no epoch, even after the interval, and another member's key is refused. The helpers that declare with both keys do what a node does.
+
+G13 has three planted bugs, and the random mixes find each.
