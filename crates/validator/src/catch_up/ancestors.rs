@@ -60,6 +60,8 @@ impl AncestorFetcher {
         if now < self.next_attempt {
             return;
         }
+        // Our own disk may have brought the chain past an anchor.
+        self.anchors = self.anchors.split_off(&committed.next());
         let Some(heights) = self.wanted(committed) else {
             self.next_attempt = Timestamp::NEVER;
             return self.picker.narrow();

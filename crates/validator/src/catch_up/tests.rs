@@ -166,3 +166,14 @@ fn h5_damaged_blocks_of_an_ended_epoch_are_written_again() {
     assert_eq!(script.answer(script.at(&[4, 3, 2])), (3..=4, vec![3, 4]));
     assert_eq!(script.answer(script.at(&[1])), (1..=1, vec![1]));
 }
+
+/// Our own disk may bring the chain past an epoch's last block, before any peer has answered.
+#[test]
+fn h5_a_last_block_that_the_chain_has_passed_holds_up_no_later_one() {
+    let mut script = Ancestors::new(0);
+    let lasts = [2, 5].map(|height| (Height(height), script.blocks[height as usize - 1].digest()));
+    let committee = TestNetwork::new(10).committee;
+    script.fetcher = AncestorFetcher::new(&committee, ValidatorIndex(0), &lasts, Height(0));
+    script.committed = Height(3);
+    assert_eq!(script.answer(script.at(&[5, 4])), (4..=5, vec![4, 5]));
+}
