@@ -1,5 +1,6 @@
 //! The real server on loopback, in front of a backend that only takes notes.
 
+use std::io::Write;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,7 +17,7 @@ use tidewater_protocol::{
 };
 use tidewater_rpc::proto::SubmitRequest;
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
-use tidewater_testkit::{TestNetwork, claim_ports};
+use tidewater_testkit::{TestNetwork, claim_ports, expect_failure_async};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 
@@ -25,6 +26,7 @@ const BACKPRESSURE: Duration = Duration::from_millis(300);
 #[derive(Default)]
 struct Notes {
     submitted_at: Mutex<Vec<Instant>>,
+    pages_asked: Mutex<Vec<Position>>,
 }
 
 #[async_trait]
@@ -57,7 +59,8 @@ impl Backend for Notes {
     async fn settings(&self, _: &Caller, _: SettingsQuery) -> Result<SettingsAnswer, Unavailable> {
         unreachable!()
     }
-    async fn log(&self, _: &Caller, _: LogQuery) -> Result<Vec<LogRecord>, Unavailable> {
+    async fn log(&self, _: &Caller, query: LogQuery) -> Result<Vec<LogRecord>, Unavailable> {
+        self.pages_asked.lock().push(query.from);
         Err(Unavailable::Behind)
     }
     async fn wait_for_position(&self, _: Position) {}
@@ -139,6 +142,32 @@ async fn a_flood_of_connections_is_accepted_no_faster_than_evicted_ones_are_clos
     }
     // One task accepts, and one connection may be closing.
     assert!((5..=6).contains(&most_tasks), "{most_tasks}");
+}
+
+/// All have sent their requests before the server runs. The thread that accepts also writes each
+/// page as JSON, so where it is short of CPU, the credential waits for all pages that come first.
+#[tokio::test]
+async fn a_new_connection_with_a_credential_waits_for_no_crowd_of_strangers_pages() {
+    expect_failure_async("promises-6", "pages of strangers came first", async {
+        let clients = vec![Credential::new("bank", "secret", Limits::CREDENTIAL)];
+        let (address, notes, _) = serve(ApiConfig { clients, ..config() }).await;
+        let ask = |from: u64, headers: &str| {
+            let mut socket = std::net::TcpStream::connect(address).unwrap();
+            let request = format!("GET /v1/log?from={from}&proofs=true HTTP/1.1\r\n{headers}\r\n");
+            socket.write_all(request.as_bytes()).unwrap();
+            socket
+        };
+        let _strangers: Vec<_> = (0..100).map(|_| ask(0, "")).collect();
+        let _bank = ask(7, "authorization: Bearer secret\r\n");
+        let before = loop {
+            tokio::task::yield_now().await;
+            if let Some(at) = notes.pages_asked.lock().iter().position(|it| *it == Position(7)) {
+                break at;
+            }
+        };
+        assert!(before < 50, "{before} pages of strangers came first");
+    })
+    .await;
 }
 
 /// With so small a share, each call earns the longest wait of 2 s.
