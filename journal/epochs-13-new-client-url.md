@@ -1,9 +1,14 @@
-# epochs-13: clients lose a member that has published a new `client_url` and has not moved yet (open)
+# epochs-13: clients lost a member that had published a new `client_url` and had not moved yet
 
-**How it showed.** In the review of epochs-7, whose sibling it is. Peers now try a member's former addresses, but the SDKs do not.
+**How it showed.** In the review of epochs-7, whose sibling it is. Peers tried a member's former addresses, but the SDKs did not.
 
-**Cause.** Each SDK takes the URL from the newest committee alone. The guide says to have the new URL answer first, and nothing checks that.
+**Cause.** Each SDK took the URL from the newest committee alone.
 
-**Test.** `a_member_that_has_published_a_new_client_url_is_reached_at_the_old_one_until_it_moves` is expected to fail.
+**Fix.** If the published URL accepts no connection, all three SDKs try up to three former ones (K4). They try the published one again every 30 s, and once it has answered, they use no other.
+A URL is not tied to the member's keys, so three limits apply. A former URL gets no token. It counts only if the member had its present signing key then, since after a theft it is the thief's.
+And it does not count if another member has it now. Whoever else holds it can only speak, unsigned, for a member that is out of reach, and so already one of the f.
 
-**Not tried.** Falling back to the former URL in all three SDKs. After a theft that URL is the thief's, and unlike a peer's link, it is not tied to the member's keys.
+**Tests.** `a_member_that_has_published_a_new_client_url_is_reached_at_the_old_one_until_it_moves` and the two `k4` tests in Rust, and `a_member_is_reached_at_its_former_url_and_without_its_token` in Python and, in its spelling, in Java.
+
+**Cost.** At the former URL a client has a stranger's quota. Finding it takes 0.5 s in Rust, and up to 2 s in the others.
+A proxy that accepts connections at the new URL before the validator is behind it counts as the move.

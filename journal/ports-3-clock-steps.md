@@ -12,9 +12,8 @@ While its clock and its time disagree it votes, but fails `/ready` and says why.
 
 **Cost.** If nearly all clocks were slow and are corrected together, service waits for a quarter of the step, or for restarts. After an outage of over a day, f+1 operators must confirm the date.
 
-**Still open (outages-1, limits-1).** A quorum whose clocks go from right to wrong sees just what one sees whose clocks go from wrong to right, so no rule is right for both within 10 s.
-We chose the mistake that can be undone. A false date that is believed all the same still stops payments: blocks go on, at half speed, but clients' deadlines lie in the ledger's past.
-What is left to try is that the SDKs date their transfers by a block time that f+1 validators have signed.
+**What no rule can do.** A quorum whose clocks go from right to wrong sees just what one sees whose clocks go from wrong to right, so no rule is right for both within 10 s.
+We chose the mistake that can be undone. [A false date that is believed all the same](outages-1-blocks-dated-in-the-future.md) no longer stops payments.
 
 **What we rejected.** A fixed wait of some seconds, since a wrong time server stays wrong for minutes. And following a step whenever commits have stopped, since liars can stop them for a while.
 

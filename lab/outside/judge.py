@@ -495,7 +495,9 @@ class Judge:
         for event in self.honest("submit"):
             for number, answer in zip(event["numbers"], event["body"]["answers"], strict=False):
                 name = self.events["signed"][number]["id"]
-                if answer["status"] == "refused" and name in self.positions:
+                if answer["status"] == "pending" and name in self.positions:
+                    yield event, self.positions[name]
+                elif answer["status"] == "refused" and name in self.positions:
                     if answer["refusal"]["reason"] not in ("busy", "over_limit", "behind"):
                         yield event, self.positions[name]
 

@@ -96,6 +96,18 @@ def call_an_acked_transfer_pending(judge):
     event["body"] = {"status": "pending"}
 
 
+def call_a_repeat_pending(judge):
+    def is_repeat(event):
+        return first_acks.get(event["numbers"][0], event["sent"]) < event["sent"]
+
+    first_acks = {}
+    for event in judge.honest("submit"):
+        for number, answer in zip(event["numbers"], event["body"]["answers"], strict=False):
+            if answer.get("receipt"):
+                first_acks.setdefault(number, event["time"])
+    last(judge, "submit", is_repeat)["body"]["answers"][0] = {"status": "pending"}
+
+
 def end_the_log_early(judge):
     event = last(judge, "page")
     event["start"], event["body"]["records"] = 1000, []
@@ -196,6 +208,7 @@ TAMPERINGS = [
     (leave_out_of_a_statement, Judge.statements_are_complete),
     (answer_from_an_old_disk, Judge.catches_up_first),
     (call_an_acked_transfer_pending, Judge.nothing_is_stale),
+    (call_a_repeat_pending, Judge.nothing_is_stale),
     (end_the_log_early, Judge.nothing_is_stale),
     (hide_the_newest_movements, Judge.nothing_is_stale),
     (refuse_a_copy_for_good, Judge.every_answer_is_documented),

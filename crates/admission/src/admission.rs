@@ -13,7 +13,7 @@ use tidewater_validator::{self as validator, ClientId};
 
 use crate::backpressure::Backpressure;
 use crate::held::{Doubt, Held};
-use crate::job::{Clue, Finding, Sound};
+use crate::job::{Clue, Finding, Purpose, Sound};
 use crate::queue::{Origin, Queue, Submission};
 use crate::spare_room::SpareRoom;
 use crate::triage::Triage;
@@ -66,6 +66,10 @@ pub struct Admission<C> {
     backpressure: Backpressure,
     waiters: Waiters<C>,
     held: Held<C>,
+    /// When a sweep asked whether the validator is current, and the last ticket at that time.
+    question: Option<(Timestamp, u64)>,
+    /// The ledger holds all that was acked before this ticket was given (C9).
+    confirmed_ticket: u64,
     /// By ticket, what the validator has yet to give its verdict on. Never iterated.
     submitted: HashMap<u64, (Origin<C>, Vec<TransferId>)>,
     kept_apart_until: Timestamp,
@@ -84,6 +88,8 @@ impl<C: Clone> Admission<C> {
             backpressure: Backpressure::new(limits.refusals_per_s),
             waiters: Waiters::new(limits.waiting_transfers),
             held: Held::new(),
+            question: None,
+            confirmed_ticket: 0,
             submitted: HashMap::new(),
             kept_apart_until: Timestamp(0),
             actions: Vec::new(),
@@ -100,9 +106,9 @@ impl<C: Clone> Admission<C> {
         self.waiters.contains(id)
     }
 
-    /// Whether any refusal waits for [`Self::on_current`].
-    pub fn holds_refusals(&self) -> bool {
-        !self.held.is_empty()
+    /// Whether any answer waits for [`Self::on_current`].
+    pub fn awaits_confirmation(&self) -> bool {
+        !self.held.is_empty() || self.question.is_some()
     }
 
     /// How long the client's next request is to stay unread, because so many of its transfers have
@@ -191,7 +197,7 @@ impl<C: Clone> Admission<C> {
             }
         }
         if !repeats.is_empty() {
-            let look_up = LookUp { ticket: Some(ticket), repeats };
+            let look_up = LookUp { purpose: Purpose::Answer(ticket), repeats };
             self.actions.push(Action::LookUp(origin.connection.clone(), look_up));
         }
         if !doubted.is_empty() {
@@ -210,6 +216,9 @@ impl<C: Clone> Admission<C> {
 
     /// The validator, which is in `epoch`, has executed all that had been acked by `as_of`.
     pub fn on_current(&mut self, as_of: Timestamp, epoch: Epoch) {
+        if let Some((_, ticket)) = self.question.take_if(|(asked_at, _)| *asked_at <= as_of) {
+            self.confirmed_ticket = ticket;
+        }
         while let Some(doubt) = self.held.pop_since(as_of) {
             match doubt {
                 Doubt::Screened(Screen { ticket, origin, mut transfers, .. }) => {
@@ -222,7 +231,7 @@ impl<C: Clone> Admission<C> {
                 {
                     let repeats =
                         faults.into_iter().map(|(id, it)| (id, Clue::Unfit(it))).collect();
-                    let look_up = LookUp { ticket: Some(ticket), repeats };
+                    let look_up = LookUp { purpose: Purpose::Answer(ticket), repeats };
                     self.actions.push(Action::LookUp(origin.connection, look_up));
                 }
                 Doubt::Unfit { .. } => self.give_up(doubt),
@@ -236,19 +245,21 @@ impl<C: Clone> Admission<C> {
     }
 
     /// Repeats have been looked up.
-    pub fn on_looked_up(&mut self, LookedUp { ticket, findings }: LookedUp) {
+    pub fn on_looked_up(&mut self, LookedUp { purpose, findings }: LookedUp) {
         for (id, finding) in findings {
-            match (finding, ticket) {
+            match (finding, purpose) {
                 (Finding::Receipt(receipt), _) => self.settle(*receipt),
-                (_, None) => {}
-                (Finding::NotYet, Some(ticket)) => self.waiters.mark_as_repeat(id, ticket),
-                (Finding::Refused(reason), Some(ticket)) => {
+                (Finding::Open | Finding::Refused(_), Purpose::Again { confirmed_ticket }) => {
+                    self.waiters.mark_as_unacked(id, confirmed_ticket);
+                }
+                (_, Purpose::Again { .. }) | (Finding::Open | Finding::Unsigned, _) => {}
+                (Finding::Refused(reason), Purpose::Answer(ticket)) => {
                     self.withdraw(id, ticket, reason.into())
                 }
-                (Finding::Unreadable, Some(ticket)) => {
+                (Finding::Unreadable, Purpose::Answer(ticket)) => {
                     self.withdraw(id, ticket, Refusal::behind(RETRY_WHEN_BEHIND));
                 }
-                (Finding::NotLookedUp, Some(ticket)) => {
+                (Finding::NotLookedUp, Purpose::Answer(ticket)) => {
                     self.withdraw(id, ticket, Refusal::busy(RETRY_WHEN_BUSY));
                 }
             }
@@ -316,16 +327,19 @@ impl<C: Clone> Admission<C> {
         self.give_up_held_since(now - LONGEST_HOLD);
         self.backpressure.sweep(now);
         for (id, waiter) in self.waiters.sweep(now - WAIT_PAST_DEADLINE, is_closed) {
-            if waiter.is_repeat {
-                self.refuse(id, &waiter.connection, Refusal::behind(RETRY_WHEN_BEHIND));
-            } else {
-                self.actions.push(Action::Answer(waiter.connection, Answer::Pending(id)));
-            }
+            let answer = if waiter.is_unacked { Answer::Pending(id) } else { Answer::Behind(id) };
+            self.actions.push(Action::Answer(waiter.connection, answer));
         }
         let waiting = self.waiters.next_long_waiting(MAX_LOOKED_UP_AGAIN);
+        // C9: their waits will soon end. One poll for each sweep serves them all.
+        if waiting.iter().any(|id| id.deadline() < now) {
+            self.question.get_or_insert((now, self.waiters.last_ticket()));
+            self.actions.push(Action::ConfirmCurrent);
+        }
         if !waiting.is_empty() {
             let repeats = waiting.into_iter().map(|id| (id, Clue::None)).collect();
-            self.actions.push(Action::LookUpAgain(LookUp { ticket: None, repeats }));
+            let purpose = Purpose::Again { confirmed_ticket: self.confirmed_ticket };
+            self.actions.push(Action::LookUpAgain(LookUp { purpose, repeats }));
         }
     }
 
@@ -463,6 +477,39 @@ mod tests {
         let behind = Answer::refused(transfer.id(), Refusal::behind(RETRY_WHEN_BEHIND));
         assert!(matches!(admission.actions.last(), Some(Action::Answer((), it)) if *it == behind));
         assert_eq!(admission.waiting(), 0);
+    }
+
+    #[test]
+    fn c9_a_wait_ends_with_pending_only_if_the_log_lacked_the_transfer_after_a_poll() {
+        let network = TestNetwork::new(1);
+        let id = network.transfer(0, 1, 5).id();
+        // A poll that began at this time is complete, and from then on look-ups find this.
+        let ending = |polled_at: Timestamp, find: fn() -> Finding| {
+            let parameters = network.committee.parameters();
+            let mut admission = Admission::new(ValidatorIndex(0), parameters, Limits::default());
+            admission.waiters.add([id].into_iter(), &());
+            for now in (0..5).map(|count| id.deadline() + SWEEP_INTERVAL * count) {
+                admission.sweep(now, |_| false);
+                // Before the poll, the ledger of a validator that lags has never heard of it.
+                let find = if admission.confirmed_ticket > 0 { find } else { || Finding::Open };
+                admission.on_current(polled_at.min(now), Epoch(0));
+                for action in std::mem::take(&mut admission.actions) {
+                    match action {
+                        Action::LookUpAgain(LookUp { purpose, .. }) => {
+                            let findings = vec![(id, find())];
+                            admission.on_looked_up(LookedUp { purpose, findings });
+                        }
+                        Action::Answer((), answer) => return answer,
+                        _ => {}
+                    }
+                }
+            }
+            panic!("the wait has no end");
+        };
+        assert_eq!(ending(Timestamp::NEVER, || Finding::Open), Answer::Pending(id));
+        assert_eq!(ending(START, || Finding::Open), Answer::Behind(id));
+        assert_eq!(ending(Timestamp::NEVER, || Finding::Unsigned), Answer::Behind(id));
+        assert_eq!(ending(Timestamp::NEVER, || Finding::Unreadable), Answer::Behind(id));
     }
 
     #[test]

@@ -83,9 +83,17 @@ impl<C> Screen<C> {
 /// Finds the first receipts of transfers that were submitted again. It may read the disk.
 #[derive(Clone)]
 pub struct LookUp {
-    /// Whom to refuse, if anybody. Without it, only receipts count.
-    pub(crate) ticket: Option<u64>,
+    pub(crate) purpose: Purpose,
     pub(crate) repeats: Vec<(TransferId, Clue)>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    /// To answer those who have this ticket, if need be with a refusal.
+    Answer(u64),
+    /// To look again for some who have waited long, and refuse nobody. The ledger holds all that
+    /// was acked before this ticket was given.
+    Again { confirmed_ticket: u64 },
 }
 
 /// What is known of a transfer that is to be looked up.
@@ -99,15 +107,17 @@ pub(crate) enum Clue {
 
 /// The result of a [`LookUp`].
 pub struct LookedUp {
-    pub(crate) ticket: Option<u64>,
+    pub(crate) purpose: Purpose,
     pub(crate) findings: Vec<(TransferId, Finding)>,
 }
 
 pub(crate) enum Finding {
     Receipt(Box<Receipt>),
     Refused(Reason),
-    /// Its receipt is not signed yet, or its fate is still open.
-    NotYet,
+    /// It is in the log, and its receipt is not signed yet.
+    Unsigned,
+    /// It is not in the log, and may still enter it.
+    Open,
     Unreadable,
     NotLookedUp,
 }
@@ -117,7 +127,7 @@ impl LookUp {
     pub fn run(self, reader: &Reader) -> LookedUp {
         self.conclude(|id, clue| match find(reader, id, clue) {
             Ok(finding) => finding,
-            Err(ReadError::Uncertified) => Finding::NotYet,
+            Err(ReadError::Uncertified) => Finding::Unsigned,
             Err(_) => Finding::Unreadable,
         })
     }
@@ -134,7 +144,7 @@ impl LookUp {
 
     fn conclude(self, find: impl Fn(TransferId, Clue) -> Finding) -> LookedUp {
         let findings = self.repeats.into_iter().map(|(id, clue)| (id, find(id, clue)));
-        LookedUp { ticket: self.ticket, findings: findings.collect() }
+        LookedUp { purpose: self.purpose, findings: findings.collect() }
     }
 }
 
@@ -146,6 +156,6 @@ fn find(reader: &Reader, id: TransferId, clue: Clue) -> Result<Finding, ReadErro
         Lookup::Settled(entry) => Finding::Receipt(entry.receipt.into()),
         _ if let Clue::Unfit(reason) = clue => Finding::Refused(reason),
         Lookup::Expired(_) => Finding::Refused(Reason::DeadlinePassed),
-        Lookup::Pending => Finding::NotYet,
+        Lookup::Pending => Finding::Open,
     })
 }

@@ -9,8 +9,8 @@ use tidewater_protocol::{Timestamp, TransferId};
 pub(crate) struct Waiter<C> {
     ticket: u64,
     pub connection: C,
-    /// Whether the ledger has it already, or has passed its deadline.
-    pub is_repeat: bool,
+    /// Whether it is known that nobody had its receipt when it came (C9).
+    pub is_unacked: bool,
 }
 
 pub(crate) struct Waiters<C> {
@@ -48,7 +48,7 @@ impl<C: Clone> Waiters<C> {
             self.by_id.entry(id).or_default().push(Waiter {
                 ticket,
                 connection: connection.clone(),
-                is_repeat: false,
+                is_unacked: false,
             });
         }
         Some(ticket)
@@ -80,9 +80,14 @@ impl<C: Clone> Waiters<C> {
         ids.into_iter().flat_map(|id| self.take(id).map(move |it| (id, it))).collect()
     }
 
-    pub fn mark_as_repeat(&mut self, id: TransferId, ticket: u64) {
+    pub fn last_ticket(&self) -> u64 {
+        self.last_ticket
+    }
+
+    /// The log lacked `id` at a time when it held all that was acked before `last_ticket` was given.
+    pub fn mark_as_unacked(&mut self, id: TransferId, last_ticket: u64) {
         let waiters = self.by_id.get_mut(&id).into_iter().flatten();
-        waiters.filter(|it| it.ticket == ticket).for_each(|it| it.is_repeat = true);
+        waiters.filter(|it| it.ticket <= last_ticket).for_each(|it| it.is_unacked = true);
     }
 
     /// Up to `limit` of the ids that have been awaited at two sweeps. All get their turn.

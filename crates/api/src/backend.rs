@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use tidewater_protocol::{
-    Batch, BatchDigest, Epochs, Genesis, Governance, Height, Position, Transfer, TransferId,
+    Batch, BatchDigest, Epochs, Genesis, Governance, Height, Position, Timestamp, Transfer,
+    TransferId,
 };
 use tidewater_rpc::{
     BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
@@ -51,8 +52,18 @@ pub trait Backend: Send + Sync + 'static {
     /// What is in force and what is pending, after the last block that it has executed.
     fn governance(&self) -> Arc<Governance>;
 
-    /// Resolves once it has executed all that had been acked, anywhere, when this was called.
-    async fn confirm_current(&self) -> Result<(), Unavailable>;
+    /// The time on its own clock, which never goes back.
+    fn now(&self) -> Timestamp;
+
+    /// Resolves once it has executed all that had been acked, anywhere, by that time of its own.
+    async fn confirm_current(&self, as_of: Timestamp) -> Result<(), Unavailable>;
+
+    /// Those of `ids` that it can tell from memory are not in its log.
+    async fn unlogged(
+        &self,
+        caller: &Caller,
+        ids: Vec<TransferId>,
+    ) -> Result<Vec<TransferId>, Unavailable>;
 
     /// Every handover that it has synced.
     fn epochs(&self) -> Epochs;

@@ -2,7 +2,7 @@
 //!
 //! Answers name transfers by id, and an id leaves the signatures out. So of copies that are under way
 //! together, "bad signature" is said only to the last, and only if it is true of them all. The others
-//! that are badly signed hear "pending", which promises nothing.
+//! that are badly signed hear "behind", which promises nothing.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -40,7 +40,7 @@ impl Copies {
         group.unanswered -= 1;
         group.may_be_sound |= !is_bad;
         if is_bad && (group.may_be_sound || group.unanswered > 0) {
-            *answer = Answer::Pending(id);
+            *answer = Answer::Behind(id);
         }
         if group.unanswered == 0 {
             entry.remove();

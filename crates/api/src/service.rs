@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::{Stream, stream};
 use tidewater_protocol::{
     Batch, BatchDigest, CertifiedHandover, Currency, Epoch, Genesis, Governance, Height, Position,
-    TransferId, codec,
+    Timestamp, TransferId, codec,
 };
 use tidewater_rpc::{
     BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, MAX_PAGE_RECORDS,
@@ -56,6 +56,19 @@ impl Service {
         crate::access::wait(self.backend.backpressure(self.call.client())).await;
     }
 
+    /// The time on the validator's own clock.
+    pub fn now(&self) -> Timestamp {
+        self.backend.now()
+    }
+
+    /// Those of `ids` for which nobody had a receipt at `as_of`, if it can tell (C9).
+    pub async fn unacked(&self, as_of: Timestamp, ids: Vec<TransferId>) -> Option<Vec<TransferId>> {
+        if ids.is_empty() || self.backend.confirm_current(as_of).await.is_err() {
+            return None;
+        }
+        self.backend.unlogged(&self.caller, ids).await.ok()
+    }
+
     pub fn genesis(&self) -> Result<&Genesis, CallError> {
         let genesis = self.backend.genesis();
         self.call.pay_for_reads(1 + genesis.validators.len() / LOG_RECORDS_PER_READ)?;
@@ -84,7 +97,7 @@ impl Service {
     pub async fn governance(&self) -> Result<Arc<Governance>, CallError> {
         let size_bytes = codec::encoded_size(&self.backend.governance());
         self.call.pay_for_reads(1 + size_bytes / GOVERNANCE_BYTES_PER_READ)?;
-        self.backend.confirm_current().await?;
+        self.backend.confirm_current(self.now()).await?;
         Ok(self.backend.governance())
     }
 

@@ -48,10 +48,10 @@ impl Answers {
     }
 
     /// Says that a transfer has passed admission. It is not the transfer's one answer; it releases
-    /// a client that chose not to wait for the receipt.
+    /// a client that chose not to wait for the receipt, and says nothing of the log.
     pub fn accepted(&self, id: TransferId) {
         if !self.waits_for_receipts {
-            self.send(Answer::Pending(id));
+            self.send(Answer::Behind(id));
         }
     }
 

@@ -13,7 +13,8 @@ use tidewater_api::{
     SettingsQuery, SpareCpu, StatementPage, StatementQuery, Unavailable, async_trait,
 };
 use tidewater_protocol::{
-    Batch, BatchDigest, Epochs, Genesis, Governance, Height, Position, Transfer, TransferId,
+    Batch, BatchDigest, Epochs, Genesis, Governance, Height, Position, Timestamp, Transfer,
+    TransferId,
 };
 use tidewater_rpc::proto::SubmitRequest;
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
@@ -47,7 +48,19 @@ impl Backend for Notes {
     fn governance(&self) -> Arc<Governance> {
         unreachable!()
     }
-    async fn confirm_current(&self) -> Result<(), Unavailable> {
+    fn now(&self) -> Timestamp {
+        Timestamp(0)
+    }
+
+    async fn unlogged(
+        &self,
+        _: &Caller,
+        ids: Vec<TransferId>,
+    ) -> Result<Vec<TransferId>, Unavailable> {
+        Ok(ids)
+    }
+
+    async fn confirm_current(&self, _: Timestamp) -> Result<(), Unavailable> {
         Ok(())
     }
     fn epochs(&self) -> Epochs {

@@ -16,7 +16,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let client = Client::new(Network::new(&genesis)?, ClientConfig::of(&genesis))?;
 
     let cents = client.currency(Currency::USD).await?.parse_amount(amount)?;
-    let order = client.order(payee.parse()?, Currency::USD, cents);
+    let order = client.order(payee.parse()?, Currency::USD, cents).await;
     let transfer = read_key(key_file)?.sign(&order)?;
     // A real system pays through an `Outbox`, so that a crash here cannot make it pay twice.
     match client.submit(transfer).await {

@@ -1,11 +1,9 @@
 //! The client, and paying with it.
 
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use tidewater_protocol::{
-    Currency, Receipt, Reference, Timestamp, Transfer, TransferOrder, ValidatorIndex, Verified,
-    WalletId,
+    Currency, Receipt, Reference, Transfer, TransferOrder, ValidatorIndex, Verified, WalletId,
 };
 use tokio::sync::watch;
 
@@ -37,8 +35,8 @@ impl Client {
     }
 
     /// Asks the validators and the seeds for newer handovers, now. A client does that by itself
-    /// before it believes an answer, so call this only to have [`Self::network`],
-    /// [`Self::validators`] and the deadlines of new orders up to date before the first call.
+    /// before it believes an answer, so call this only to have [`Self::network`]
+    /// and [`Self::validators`] up to date before the first call.
     pub async fn refresh(&self) -> Result<(), ReadError> {
         self.directory().refresh().await;
         self.network().check_no_forgery()?;
@@ -48,18 +46,15 @@ impl Client {
     /// An order to sign, with a random reference, no memo, and a deadline half
     /// as far ahead as the network allows. Change any of them before signing.
     ///
-    /// This asks no validator. If the limit has been lowered since this client last heard of it, the
-    /// transfer is held back until its deadline is near enough. [`Self::refresh`] first avoids that.
-    pub fn order(&self, payee: WalletId, currency: Currency, amount: u64) -> TransferOrder {
-        let committee = self.network().committee();
-        let lifetime = committee.parameters().max_deadline_ahead() / 2;
+    /// A client that is new or has been idle first asks the validators for the limit and the time.
+    pub async fn order(&self, payee: WalletId, currency: Currency, amount: u64) -> TransferOrder {
         TransferOrder {
-            network: committee.network(),
+            network: self.network().committee().network(),
             payee,
             currency,
             amount,
             reference: Reference(rand::random()),
-            deadline: Timestamp::from(SystemTime::now()) + lifetime,
+            deadline: self.deadline().await,
             memo: Vec::new(),
         }
     }

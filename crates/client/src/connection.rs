@@ -8,9 +8,10 @@ use tidewater_protocol::{CertifiedHandover, Epoch, Epochs};
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
 use tidewater_rpc::{NodeStatus, proto};
 use tonic::metadata::AsciiMetadataValue;
-use tonic::transport::{self, Certificate, Channel, ClientTlsConfig};
+use tonic::transport::{self, Certificate, ClientTlsConfig};
 use tonic::{Request, Response, Status, Streaming};
 
+use crate::detour::Way;
 use crate::error::{bad, expect};
 use crate::{Network, ReadError};
 
@@ -31,6 +32,8 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) struct Address {
     pub url: String,
+    /// What the member has published before, newest first.
+    pub former_urls: Vec<String>,
     pub token: Option<String>,
     pub authority: Option<String>,
 }
@@ -42,7 +45,7 @@ pub(crate) struct Connection {
     /// A member may publish an address that cannot be used. It then counts as down.
     target: Result<Target, String>,
     timeout: Duration,
-    channel: OnceLock<Channel>,
+    channel: OnceLock<Way>,
 }
 
 struct Target {
@@ -62,6 +65,7 @@ impl Connection {
         let is_ours = status.network == self.network.committee().network();
         expect(is_ours, "it serves another network; check the genesis file")?;
         self.reach(status.epoch).await?;
+        self.network.clock.hint(status.executed_timestamp);
         Ok(status)
     }
 
@@ -128,12 +132,12 @@ impl Connection {
         Ok(self.stub()?.submit(self.request(requests)).await?.into_inner())
     }
 
-    pub fn stub(&self) -> Result<TidewaterClient<Channel>, Status> {
+    pub fn stub(&self) -> Result<TidewaterClient<Way>, Status> {
         let unusable = |why| Status::unavailable(format!("its address is unusable: {why}"));
         let target = self.target.as_ref().map_err(unusable)?;
-        Ok(TidewaterClient::new(
-            self.channel.get_or_init(|| target.endpoint.connect_lazy()).clone(),
-        ))
+        let former = self.address.former_urls.iter().flat_map(|url| self.address.endpoint(url));
+        let way = self.channel.get_or_init(|| Way::new(target.endpoint.clone(), former.collect()));
+        Ok(TidewaterClient::new(way.clone()))
     }
 
     pub fn request<T>(&self, message: T) -> Request<T> {
@@ -161,7 +165,11 @@ impl Address {
 
     fn target(&self) -> Result<Target, Box<dyn std::error::Error>> {
         let bearer = self.token.as_ref().map(|token| format!("Bearer {token}").parse());
-        let mut endpoint = transport::Endpoint::from_shared(self.url.clone())?
+        Ok(Target { endpoint: self.endpoint(&self.url)?, authorization: bearer.transpose()? })
+    }
+
+    fn endpoint(&self, url: &str) -> Result<transport::Endpoint, transport::Error> {
+        let mut endpoint = transport::Endpoint::from_shared(url.to_owned())?
             .connect_timeout(CONNECT_TIMEOUT)
             .http2_keep_alive_interval(PING_INTERVAL)
             .keep_alive_timeout(PING_TIMEOUT)
@@ -174,7 +182,7 @@ impl Address {
                 None => tls.with_native_roots(),
             })?;
         }
-        Ok(Target { endpoint, authorization: bearer.transpose()? })
+        Ok(endpoint)
     }
 }
 

@@ -141,6 +141,9 @@ impl Driver {
         }
         for (subject, refusal) in answers.refused {
             let Subject::Id(id) = subject else { continue };
+            if refusal.reason == Reason::DeadlinePassed {
+                self.directory.network.clock.hint(id.deadline());
+            }
             if refusal.reason == Reason::DeadlineTooFar
                 && let Some(wait) = self.directory.network.wait_for_lower_limit(id.deadline())
             {

@@ -13,7 +13,7 @@
 //! let genesis = Genesis::from_json(&std::fs::read_to_string("genesis.json")?)?;
 //! let client = Client::new(Network::new(&genesis)?, ClientConfig::of(&genesis))?;
 //!
-//! let transfer = key.sign(&client.order(payee, Currency::USD, 25_00))?;
+//! let transfer = key.sign(&client.order(payee, Currency::USD, 25_00).await)?;
 //! // Save the transfer here. After a crash, submit the saved one again.
 //! let receipt = client.submit(transfer).await?;
 //! println!("{:?} at position {}", receipt.entry().outcome, receipt.entry().position);
@@ -26,10 +26,12 @@
 mod client;
 mod config;
 mod connection;
+mod detour;
 pub mod dispatch;
 mod driver;
 mod durable;
 mod error;
+mod ledger_clock;
 mod link;
 mod network;
 mod orders;

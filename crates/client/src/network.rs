@@ -7,7 +7,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 use tidewater_protocol::{
@@ -15,6 +15,7 @@ use tidewater_protocol::{
     HandoverError, Height, Inclusion, Receipt, ReceiptError, Timestamp, TransferId, Verified,
 };
 
+use crate::ledger_clock::LedgerClock;
 use crate::refresh::Refreshes;
 use crate::{ConfigError, Forgery, ReadError, SavedHandovers};
 
@@ -42,6 +43,7 @@ pub struct Network {
     newest_height: AtomicU64,
     forgery: OnceLock<Forgery>,
     pub(crate) refreshes: Refreshes,
+    pub(crate) clock: LedgerClock,
 }
 
 #[derive(Debug)]
@@ -83,6 +85,7 @@ impl Network {
             newest_height: AtomicU64::default(),
             forgery: OnceLock::new(),
             refreshes: Refreshes::default(),
+            clock: LedgerClock::default(),
         })
     }
 
@@ -99,7 +102,7 @@ impl Network {
     /// How long a transfer must wait if an amendment has made its deadline too far, and this SDK may
     /// have chosen that deadline before it knew (G14). Any other deadline is the caller's mistake.
     pub(crate) fn wait_for_lower_limit(&self, deadline: Timestamp) -> Option<Duration> {
-        let (epochs, now) = (self.epochs(), Timestamp::from(SystemTime::now()));
+        let (epochs, now) = (self.epochs(), self.clock.estimate());
         let later = epochs.handovers_after(epochs.first().epoch()).iter();
         let all = later.map(|it| &it.statement.configuration.parameters);
         let highest = all.chain([epochs.first().parameters()]).map(|it| it.max_deadline_ahead());

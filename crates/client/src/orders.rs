@@ -4,8 +4,6 @@
 //! any of them, turn the order into an [`unsigned`] transfer, and let each party add its signature
 //! with [`WalletKey::cosign`](tidewater_protocol::WalletKey::cosign).
 
-use std::time::SystemTime;
-
 use tidewater_protocol::{
     Action, Currency, Leg, Order, Reference, Setting, Signatory, Timestamp, Transfer,
     TransferError, TransferOrder, WalletId,
@@ -14,18 +12,22 @@ use tidewater_protocol::{
 use crate::{Client, ReadError};
 
 impl Client {
-    /// An order for whatever these signers agree on. This asks no validator.
-    pub fn order_for(&self, signers: Vec<Signatory>, action: Action) -> Order {
-        let committee = self.network().committee();
-        let lifetime = committee.parameters().max_deadline_ahead() / 2;
+    /// An order for whatever these signers agree on.
+    pub async fn order_for(&self, signers: Vec<Signatory>, action: Action) -> Order {
         Order {
-            network: committee.network(),
+            network: self.network().committee().network(),
             reference: Reference(rand::random()),
-            deadline: Timestamp::from(SystemTime::now()) + lifetime,
+            deadline: self.deadline().await,
             signers,
             action,
             memo: Vec::new(),
         }
+    }
+
+    pub(crate) async fn deadline(&self) -> Timestamp {
+        // In this order, since asking for the time may bring news of a lower limit (G14).
+        let now = self.now().await;
+        now + self.network().committee().parameters().max_deadline_ahead() / 2
     }
 
     /// A payment whose legs all apply, or none. It asks the validators who must sign: each debited
@@ -41,7 +43,7 @@ impl Client {
                 signers.extend((is_debited || settings.consent).then_some(signer));
             }
         }
-        Ok(self.order_for(signers, Action::Pay { legs }))
+        Ok(self.order_for(signers, Action::Pay { legs }).await)
     }
 
     /// An order that changes a setting of a wallet. `owner` has its signing key or its recovery key,
@@ -58,7 +60,7 @@ impl Client {
         let sequence = if is_recovery { now.recovery_sequence } else { now.sequence };
         let new_key = setting.new_key().map(|key| Signatory { wallet, key });
         let signers = [owner].into_iter().chain(new_key).collect();
-        Ok(self.order_for(signers, Action::Change { wallet, currency, sequence, setting }))
+        Ok(self.order_for(signers, Action::Change { wallet, currency, sequence, setting }).await)
     }
 
     /// An order by which a currency's issuer freezes or thaws an account.
@@ -70,7 +72,9 @@ impl Client {
         frozen: bool,
     ) -> Result<Order, ReadError> {
         let sequence = self.confirmed_settings(wallet, currency).await?.statement.freeze_sequence;
-        Ok(self.order_for(vec![issuer], Action::Freeze { wallet, currency, sequence, frozen }))
+        Ok(self
+            .order_for(vec![issuer], Action::Freeze { wallet, currency, sequence, frozen })
+            .await)
     }
 }
 

@@ -8,11 +8,10 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use tidewater_protocol::{
-    Action, NetworkId, Order, Receipt, Timestamp, Transfer, TransferError, TransferId, Verified,
-    WalletId,
+    Action, NetworkId, Order, Receipt, Transfer, TransferError, TransferId, Verified, WalletId,
 };
 
 use crate::{Client, Resolution, SubmitError, sync_name, unsigned};
@@ -86,7 +85,7 @@ impl Outbox {
         order: &Order,
         sign: impl AsyncFn(&Transfer) -> Result<Transfer, E>,
     ) -> Result<(Transfer, Result<Verified<Receipt>, SubmitError>), E> {
-        let lifetime = order.deadline.since(now());
+        let lifetime = order.deadline.since(self.client.now().await);
         loop {
             let (stored, is_new) = match self.store_for(order, lifetime).await? {
                 Stored::Settled(transfer, receipt) => return Ok((transfer, Ok(receipt))),
@@ -111,13 +110,14 @@ impl Outbox {
 
     /// The order to sign under this reference, for parties that sign and submit by themselves.
     pub async fn store(&self, order: &Order) -> Result<Stored, OutboxError> {
-        self.store_for(order, order.deadline.since(now())).await
+        self.store_for(order, order.deadline.since(self.client.now().await)).await
     }
 
     /// Files the order under each of its wallets. All writers go through those in the same order, so
     /// an order that is found under one is under the earlier ones too, and can be taken up.
     async fn store_for(&self, order: &Order, lifetime: Duration) -> Result<Stored, OutboxError> {
-        let fresh = unsigned(&Order { deadline: now() + lifetime, ..order.clone() })?;
+        let deadline = self.client.now().await + lifetime;
+        let fresh = unsigned(&Order { deadline, ..order.clone() })?;
         let mut chosen = fresh.clone();
         for wallet in wallets_of(order) {
             let name = format!("{}-{wallet}-{}", order.network, order.reference);
@@ -182,8 +182,4 @@ fn write_if_absent(path: &Path, transfer: &Transfer) -> io::Result<Transfer> {
     sync_name(&path)?;
     let bytes = hex::decode(fs::read_to_string(&path)?.trim()).map_err(io::Error::other)?;
     Transfer::parse(bytes.into()).map_err(io::Error::other)
-}
-
-fn now() -> Timestamp {
-    SystemTime::now().into()
 }

@@ -2,7 +2,7 @@
 //! no task or future for each.
 
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use tidewater_protocol::{
     Receipt, Timestamp, Transfer, TransferError, TransferId, ValidatorIndex, Verified,
@@ -99,7 +99,7 @@ impl Submitter {
             let Ok(room) = self.room.acquire_many(count as u32).await else { return };
             let Ok(place) = self.client.orders().reserve().await else { return };
             room.forget();
-            let now = (Instant::now(), SystemTime::now().into());
+            let now = (Instant::now(), self.client.network().clock.estimate());
             let roster = self.client.directory().roster();
             let orders = submissions.by_ref().take(count);
             let orders = orders.filter_map(|each| self.order(each, &roster, now)).collect();
@@ -112,7 +112,7 @@ impl Submitter {
         &self,
         Submission { transfer, route, tag }: Submission,
         roster: &Roster,
-        (now, wall_clock): (Instant, Timestamp),
+        (now, ledger_time): (Instant, Timestamp),
     ) -> Option<Order<Waiter>> {
         let (id, committee) = (transfer.id(), &roster.committee);
         let waiter = Waiter { tag, completions: self.completions.clone() };
@@ -131,7 +131,7 @@ impl Submitter {
         }
         // Validators refuse a deadline that is further off than this.
         let longest = 2 * committee.parameters().max_deadline_ahead();
-        let mut left = id.deadline().since(wall_clock);
+        let mut left = id.deadline().since(ledger_time);
         if left > longest && self.client.network().wait_for_lower_limit(id.deadline()).is_none() {
             left = longest;
         }

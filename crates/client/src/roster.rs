@@ -4,11 +4,14 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_protocol::{Committee, PublicKey, ValidatorIndex};
+use tidewater_protocol::{Committee, Epochs, Member, PublicKey, ValidatorIndex};
 
 use crate::connection::{Address, Connection};
 use crate::dispatch::Slot;
 use crate::{ClientConfig, ConfigError, Endpoint, Network, Validator};
+
+/// How many of a member's former URLs are tried. It may have corrected a mistake or two.
+const FORMER_URLS: usize = 3;
 
 /// One epoch's validators. There is at least one, and each is another member.
 pub(crate) struct Roster {
@@ -95,11 +98,18 @@ impl Directory {
         members.sort_by_key(|(place, _, member)| {
             (place.unwrap_or(usize::MAX), self.shuffle.hash_one(member.governance_key))
         });
+        let epochs = self.network.epochs();
         let (mut validators, mut slots) = (Vec::new(), vec![None; committee.size()]);
         for (place, index, member) in members {
             let endpoint = place.map(|place| &self.config.endpoints[place]);
-            let url = endpoint.and_then(|it| it.url.as_ref()).unwrap_or(&member.client_url);
-            let (member, address) = (member.governance_key, address(&self.config, endpoint, url));
+            let address = match endpoint.and_then(|it| it.url.as_ref()) {
+                Some(url) => address(&self.config, endpoint, url),
+                None => Address {
+                    former_urls: former_urls(member, &committee, &epochs),
+                    ..address(&self.config, endpoint, &member.client_url)
+                },
+            };
+            let member = member.governance_key;
             let kept = former.iter().find(|it| it.member == member);
             let connection = match kept.filter(|it| it.connection.address == address) {
                 Some(validator) => validator.connection.clone(),
@@ -114,5 +124,52 @@ impl Directory {
 
 fn address(config: &ClientConfig, endpoint: Option<&Endpoint>, url: &str) -> Address {
     let authority = endpoint.and_then(|it| it.authority.clone()).or(config.authority.clone());
-    Address { url: url.into(), token: endpoint.and_then(|it| it.token.clone()), authority }
+    let token = endpoint.and_then(|it| it.token.clone());
+    Address { url: url.into(), former_urls: Vec::new(), token, authority }
+}
+
+/// Newest first, those that it has published with its present key, and nobody has now. A URL from
+/// before a change of keys may be a thief's.
+fn former_urls(member: &Member, committee: &Committee, epochs: &Epochs) -> Vec<String> {
+    let later = epochs.handovers_after(epochs.first().epoch()).iter().rev();
+    let all = later.map(|it| &it.statement.configuration).chain([epochs.first().configuration()]);
+    let entries = all.flat_map(|it| &it.validators).filter(|it| it.public_key == member.public_key);
+    let present = &committee.configuration().validators;
+    let mut urls = Vec::new();
+    for url in entries.map(|it| &it.client_url) {
+        let is_taken = present.iter().any(|it| it.client_url == *url);
+        if urls.len() < FORMER_URLS && !is_taken && !urls.contains(url) {
+            urls.push(url.clone());
+        }
+    }
+    urls
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_testkit::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn k4_a_former_url_counts_only_under_the_same_key_and_if_nobody_else_has_it() {
+        let keys = TestNetwork::new(4);
+        let founders = &keys.committee.configuration().validators;
+        let mut epochs = Epochs::new(keys.committee.clone());
+        let handover = keys.hand_over(epochs.newest(), 1, &[0, 1, 2, 4], |handover| {
+            let members = &mut handover.configuration.validators;
+            members[0].client_url = "https://new-0.example".into();
+            members[1].client_url = "https://new-1.example".into();
+            members[2].client_url = founders[1].client_url.clone();
+            members[3].client_url = "https://clean.example".into();
+            members[3].governance_key = founders[3].governance_key;
+        });
+        epochs.extend(handover).unwrap();
+        let committee = epochs.newest();
+        let members = &committee.configuration().validators;
+        let [first, second, _, rekeyed] =
+            [0, 1, 2, 3].map(|index| former_urls(&members[index], committee, &epochs));
+        assert_eq!(first, [founders[0].client_url.clone()]);
+        assert!(second.is_empty() && rekeyed.is_empty());
+    }
 }

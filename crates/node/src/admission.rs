@@ -88,7 +88,7 @@ impl AdmissionDriver {
 
     /// Screening may wait for the ledger's lock, which the core must not.
     pub(crate) fn on_current(self: &Arc<Self>, as_of: Timestamp, epoch: Epoch) {
-        if self.machine.lock().holds_refusals() {
+        if self.machine.lock().awaits_confirmation() {
             let this = self.clone();
             self.queries.run_blocking(move || this.step(|it, _| it.on_current(as_of, epoch)));
         }
@@ -127,7 +127,7 @@ impl AdmissionDriver {
         if self.waiting() == 0 {
             return;
         }
-        // If the block cannot be read back, its waiters hear "pending" and ask again.
+        // If the block cannot be read back, its waiters are looked up again.
         let inclusions =
             reader.inclusions(results.statement.height, |id| self.machine.lock().is_awaited(id));
         self.step(|machine, _| {
@@ -172,7 +172,7 @@ impl AdmissionDriver {
                 match &answer {
                     Answer::Settled(_) => _ = self.metrics.receipts.inc(),
                     Answer::Refused(_, refusal) => self.metrics.count_refusal(refusal.reason),
-                    Answer::Pending(_) => {}
+                    Answer::Pending(_) | Answer::Behind(_) => {}
                 }
                 answers.send(answer);
             }

@@ -13,7 +13,7 @@ use tidewater_api::{
 };
 use tidewater_protocol::{
     Batch, BatchDigest, EpochShare, Epochs, Genesis, Governance, Height, Position, Statement,
-    Transfer, TransferId,
+    Timestamp, Transfer, TransferId,
 };
 use tidewater_replica::{self as replica, Entry, ReadError, Reader};
 use tidewater_validator::Input;
@@ -40,17 +40,31 @@ impl Backend for NodeBackend {
         self.0.queries.reader.governance()
     }
 
-    async fn confirm_current(&self) -> Result<(), Unavailable> {
+    fn now(&self) -> Timestamp {
+        self.0.clock.now()
+    }
+
+    async fn confirm_current(&self, as_of: Timestamp) -> Result<(), Unavailable> {
         if !self.0.queries.seems_current() {
             return Err(Unavailable::Behind);
         }
-        let (asked_at, mut as_of) = (self.0.clock.now(), self.0.current_as_of.subscribe());
-        self.0.mailboxes.tell_core(Input::ConfirmCurrent);
-        let confirmed = as_of.wait_for(|as_of| *as_of >= asked_at);
+        let mut current_as_of = self.0.current_as_of.subscribe();
+        if *current_as_of.borrow() < as_of {
+            self.0.mailboxes.tell_core(Input::ConfirmCurrent);
+        }
+        let confirmed = current_as_of.wait_for(|current_as_of| *current_as_of >= as_of);
         match tokio::time::timeout(CONFIRMATION_WAIT, confirmed).await {
             Ok(Ok(_)) => Ok(()),
             _ => Err(Unavailable::Behind),
         }
+    }
+
+    async fn unlogged(
+        &self,
+        caller: &Caller,
+        ids: Vec<TransferId>,
+    ) -> Result<Vec<TransferId>, Unavailable> {
+        self.read(caller, move |reader, _| Ok(reader.unlogged(ids))).await
     }
 
     fn epochs(&self) -> Epochs {
@@ -69,7 +83,9 @@ impl Backend for NodeBackend {
         let look_up =
             async || Ok(once_signed(|| self.look_up(caller, id)).await?.unwrap_or(Lookup::Behind));
         match look_up().await? {
-            Lookup::Pending if self.confirm_current().await.is_err() => Ok(Lookup::Behind),
+            Lookup::Pending if self.confirm_current(self.now()).await.is_err() => {
+                Ok(Lookup::Behind)
+            }
             Lookup::Pending => look_up().await,
             lookup => Ok(lookup),
         }
@@ -81,7 +97,7 @@ impl Backend for NodeBackend {
         query: BalanceQuery,
     ) -> Result<BalanceAnswer, Unavailable> {
         if query.height.is_none() {
-            self.confirm_current().await?;
+            self.confirm_current(self.now()).await?;
         }
         self.read(caller, move |reader, seat| {
             let BalanceQuery { wallet, currency, height, next, .. } = query;
@@ -101,7 +117,7 @@ impl Backend for NodeBackend {
         query: SettingsQuery,
     ) -> Result<SettingsAnswer, Unavailable> {
         if query.height.is_none() {
-            self.confirm_current().await?;
+            self.confirm_current(self.now()).await?;
         }
         self.read(caller, move |reader, seat| {
             let settings = reader.settings(query.wallet, query.currency, query.height)?;
@@ -120,7 +136,7 @@ impl Backend for NodeBackend {
         if !page.is_empty() {
             return Ok(page);
         }
-        self.confirm_current().await?;
+        self.confirm_current(self.now()).await?;
         once_signed(|| self.read(caller, read)).await?.ok_or(Unavailable::Behind)
     }
 
@@ -140,7 +156,7 @@ impl Backend for NodeBackend {
     ) -> Result<StatementPage, Unavailable> {
         let StatementQuery { wallet, currency, mut cursor, limit, proofs, .. } = query;
         if cursor.is_none() {
-            self.confirm_current().await?;
+            self.confirm_current(self.now()).await?;
             // Fixed once, or a busy wallet would have a newer, unsigned entry at every poll.
             let latest = move |reader: &Reader, _: &_| reader.balance(wallet, currency, None);
             (_, cursor) = self.read(caller, latest).await?;

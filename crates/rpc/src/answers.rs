@@ -19,8 +19,11 @@ pub enum Answer {
     Settled(Receipt),
     /// It was not taken.
     Refused(Subject, Refusal),
-    /// The validator no longer waits for it. That says nothing of its fate.
+    /// The validator no longer waits for it, and knows that nobody had its receipt when it came (C9).
     Pending(TransferId),
+    /// The validator no longer waits for it, and cannot tell. It may have taken it. On a stream
+    /// this travels as the reason [`Behind`](crate::Reason::Behind).
+    Behind(TransferId),
 }
 
 impl Answer {
@@ -34,7 +37,7 @@ impl Answer {
         match self {
             Self::Settled(receipt) => Subject::Id(receipt.entry().id),
             Self::Refused(subject, _) => *subject,
-            Self::Pending(id) => Subject::Id(*id),
+            Self::Pending(id) | Self::Behind(id) => Subject::Id(*id),
         }
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::TransferError;
 
 /// One validator's "not taken". It is never final: the validator may lie, and
-/// another may have taken the same transfer.
+/// another may have taken the same transfer. With [`Reason::Behind`], so may this one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{reason}")]
 pub struct Refusal {
@@ -42,7 +42,9 @@ pub enum Reason {
     Busy,
     #[error("this client is over its limit; slow down, or ask the operator for a credential")]
     OverLimit,
-    #[error("the validator is catching up; send the same bytes to another")]
+    #[error(
+        "the validator is behind, and cannot tell whether this is paid or will be; send the same bytes to another, and do not sign anew"
+    )]
     Behind,
     #[error(
         "these bytes are not a transfer that the network takes now; see docs/formats.md. They may be a damaged copy of one, so wait until what you signed has expired before signing anew"

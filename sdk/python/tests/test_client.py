@@ -11,6 +11,7 @@ from contextlib import contextmanager, suppress
 from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
+from unittest import mock
 
 import pytest
 import urllib3
@@ -20,6 +21,7 @@ from tidewater import (
     Client,
     Endpoint,
     Expired,
+    Outbox,
     Outcome,
     Receipt,
     Refused,
@@ -225,3 +227,27 @@ def test_a_statement_from_which_a_validator_left_transfers_out_is_refused(
             assert [line.amount for line in lines] == [1, 50, -50, 2]
             assert len(next(localnet.client(url).follow_wallet(bob.address, "USD"))[0]) == 5
             assert any("/statement" in path for path in asked)
+
+
+def test_k7_an_order_is_dated_by_the_ledger_if_that_is_ahead(localnet: Localnet) -> None:
+    true_time, alice = time.time, localnet.alice
+    with mock.patch("time.time", lambda: true_time() - 3600):
+        client = localnet.client()
+        order = client.order(alice, localnet.bob.address, "USD", 1)
+        assert order.deadline_us / 1e6 > true_time() - 1800
+        outbox = Outbox(client, localnet.folder / "own")
+        first, again = (outbox.submit(order, lambda it: it.signed_by(alice)) for _ in range(2))
+    assert first.applied and first == again
+
+
+def test_k7_one_validator_cannot_move_a_deadline(localnet: Localnet) -> None:
+    def a_year_ahead(path: str) -> Any:
+        answer = urllib3.request("GET", localnet.genesis.urls[0] + path, retries=5).json()
+        later_us = int((time.time() + 365 * 86400) * 1e6)
+        return answer | {it: later_us for it in answer if it.endswith("timestamp")}
+
+    with liar(a_year_ahead) as (url, asked):
+        client = localnet.client(url)
+        while not any("signed=true" in path for path in asked):
+            assert client.now_us() / 1e6 < time.time() + 60
+            client = localnet.client(url)

@@ -236,3 +236,19 @@ def test_a_false_handover_or_receipt_leaves_nothing_in_memory_and_takes_little()
     finally:
         tracemalloc.stop()
     assert peak_bytes < 20 * len(megabyte)
+
+
+def test_a_member_is_reached_at_its_former_url_and_without_its_token(localnet: Localnet) -> None:
+    member, keys = localnet.genesis.members[3], "localnet/validator-3"
+    nowhere = "http://127.0.0.1:1"
+    entry = ["--member", "validator-3", "--keys", f"{keys}/validator.key"]
+    localnet.run("governance", "change-keys", *entry, "--client-url", nowhere, "--out", "move")
+    localnet.run("governance", "sign", "move", "--key", f"{keys}/governance.key", "--out", "signed")
+    localnet.run("governance", "submit", "move", "signed")
+    localnet.run("governance", "wait", "move")
+    epochs = (first := localnet.client()).epochs
+    while epochs.newest.urls[member] != nowhere:
+        first.submit(signed(first, localnet.alice, localnet.bob, 1))
+    # The validator knows no such token, and would refuse a call that carried it.
+    client = Client(epochs, [Endpoint(member, token="secret")], only_listed=True)
+    assert client.submit(signed(client, localnet.alice, localnet.bob, 1)).applied

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 
 use bytes::Bytes;
-use tidewater_protocol::Transfer;
+use tidewater_protocol::{Transfer, TransferId};
 use tidewater_rpc::{Answer, Reason, Subject};
 
 use super::json;
@@ -39,17 +39,38 @@ impl AnswerSheet {
                     continue;
                 }
             }
-            self.answers.insert(subject, answer);
+            if self.answers.get(&subject).is_none_or(|old| weight(old) <= weight(&answer)) {
+                self.answers.insert(subject, answer);
+            }
         }
     }
 
-    /// One answer for each place. What has none yet is pending.
+    /// The transfers of which nothing is known yet.
+    pub fn open_ids(&self) -> Vec<TransferId> {
+        let open = |subject: &Subject| match (self.answers.get(subject), *subject) {
+            (None | Some(Answer::Behind(_)), Subject::Id(id)) => Some(id),
+            _ => None,
+        };
+        self.places.iter().filter_map(open).collect()
+    }
+
+    /// One answer for each place. Of what has none yet, the validator cannot tell.
     pub fn finish(self) -> Vec<json::Answer> {
         let answer = |subject: &Subject| match (self.answers.get(subject), *subject) {
-            (Some(answer), _) => answer.clone().into(),
-            (None, Subject::Id(id)) => json::Answer::bare(Some(id), json::Status::Pending),
-            (None, Subject::Index(_)) => json::Answer::bare(None, json::Status::Pending),
+            (Some(answer), _) => answer.clone(),
+            (None, Subject::Id(id)) => Answer::Behind(id),
+            (None, Subject::Index(_)) => Answer::Refused(*subject, Reason::Malformed.into()),
         };
-        self.places.iter().map(answer).collect()
+        self.places.iter().map(answer).map(Into::into).collect()
+    }
+}
+
+/// An answer never replaces one that says more.
+fn weight(answer: &Answer) -> u8 {
+    match answer {
+        Answer::Behind(_) => 0,
+        Answer::Pending(_) => 1,
+        Answer::Refused(..) => 2,
+        Answer::Settled(_) => 3,
     }
 }

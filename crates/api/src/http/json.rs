@@ -45,9 +45,9 @@ pub enum Status {
     Expired,
     /// This validator did not take it.
     Refused,
-    /// No answer yet.
+    /// No answer yet, and nobody had its receipt when you asked.
     Pending,
-    /// This validator cannot tell.
+    /// This validator cannot tell. It may have been paid, or may yet be.
     Behind,
 }
 
@@ -114,6 +114,7 @@ impl From<rpc::Answer> for Answer {
                 Self { refusal: Some(refusal.into()), ..Self::bare(id, Status::Refused) }
             }
             rpc::Answer::Pending(_) => Self::bare(id, Status::Pending),
+            rpc::Answer::Behind(_) => Self::bare(id, Status::Behind),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! `POST /v1/transfers`.
 
 use std::fmt;
+use std::pin::pin;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -9,7 +10,8 @@ use bytes::Bytes;
 use futures_util::TryStreamExt;
 use serde::de::{IgnoredAny, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
-use tidewater_rpc::{MAX_REQUEST_BYTES, MAX_TRANSFERS_PER_REQUEST};
+use tidewater_rpc::{Answer, MAX_REQUEST_BYTES, MAX_TRANSFERS_PER_REQUEST};
+use tokio::time::{Instant, timeout_at};
 use tonic::Code;
 use utoipa::ToSchema;
 
@@ -17,6 +19,7 @@ use super::answer_sheet::AnswerSheet;
 use super::json;
 use crate::error::CallError;
 use crate::service::Service;
+use crate::session::Session;
 
 /// Hexadecimal doubles the bytes; the rest is room for JSON's punctuation.
 const MAX_BODY_BYTES: usize = 2 * MAX_REQUEST_BYTES + (64 << 10);
@@ -33,7 +36,7 @@ pub(super) struct Submission {
     #[serde(deserialize_with = "one_too_many_at_most")]
     transfers: Vec<String>,
     /// How long to wait for receipts: 10,000 by default, and at most 60,000.
-    /// With 0, each transfer is `pending` as soon as it has been taken.
+    /// With 0, each transfer is `pending` as soon as it has been taken and a quorum has been asked.
     wait_ms: Option<u64>,
 }
 
@@ -60,18 +63,44 @@ pub(super) async fn submit(
 ) -> Result<Json<Answers>, CallError> {
     service.backpressure().await;
     let (transfers, wait_ms) = read(&receive(body).await?)?;
+    let asked_at = service.now();
     let mut session = service.session(wait_ms > 0);
     let mut sheet = AnswerSheet::new(&transfers);
     sheet.note(session.submit(&transfers, false)?);
     // They no longer count as the client's memory, and the wait may be long.
     drop(transfers);
-    let wait = if wait_ms > 0 { Duration::from_millis(wait_ms) } else { ADMISSION_WAIT };
-    let deadline = tokio::time::Instant::now() + wait;
-    while session.is_waiting() {
-        let Ok(answers) = tokio::time::timeout_at(deadline, session.answers()).await else { break };
-        sheet.note(answers);
+    let (began, wait) = (Instant::now(), Duration::from_millis(wait_ms));
+    let end = began + if wait_ms > 0 { wait } else { ADMISSION_WAIT };
+    collect(&mut session, &mut sheet, began + wait / 2).await;
+    // C9. Any poll since `asked_at` will do, so one serves all the requests of half a wait.
+    let mut asking = pin!(timeout_at(end, service.unacked(asked_at, sheet.open_ids())));
+    let mut unacked = None;
+    tokio::select! {
+        () = collect(&mut session, &mut sheet, end) => {}
+        answer = &mut asking => unacked = Some(answer),
+    }
+    collect(&mut session, &mut sheet, end).await;
+    if unacked.is_none() && !sheet.open_ids().is_empty() {
+        unacked = Some(asking.await);
+    }
+    if let Some(Ok(Some(unacked))) = unacked {
+        sheet.note(unacked.into_iter().map(Answer::Pending).collect());
+        // The others have entered the log meanwhile, so their receipts are near.
+        while !sheet.open_ids().is_empty()
+            && let Ok(answers) = timeout_at(end, session.answers()).await
+        {
+            sheet.note(answers);
+        }
     }
     Ok(Json(Answers { answers: sheet.finish() }))
+}
+
+async fn collect(session: &mut Session, sheet: &mut AnswerSheet, until: Instant) {
+    while session.is_waiting()
+        && let Ok(answers) = timeout_at(until, session.answers()).await
+    {
+        sheet.note(answers);
+    }
 }
 
 /// An oversized body is read to its end and thrown away. Hanging up on a client

@@ -48,8 +48,8 @@ impl Send {
         let (client, sender) = (self.connection.client().await?, wallet_file::read(&self.from)?);
         let amount = terms::parse_amount(&client, self.currency, &self.amount)?;
         let legs = vec![Leg { from: sender.wallet, to: self.to, currency: self.currency, amount }];
-        let order = client.order_for(vec![sender.signatory()], Action::Pay { legs });
-        let order = self.terms.apply(order, &client)?;
+        let order = client.order_for(vec![sender.signatory()], Action::Pay { legs }).await;
+        let order = self.terms.apply(order, &client).await?;
         let outbox = self.terms.outbox(&client, &self.connection);
         let sign = |transfer: &Transfer| {
             let signed = terms::sign(transfer, &[&sender.key])?;

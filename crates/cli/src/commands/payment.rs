@@ -93,8 +93,8 @@ impl Draft {
         let legs = self.leg.as_chunks().0.iter().map(|words| parse_leg(words, &client));
         let mut order = client.draft(legs.collect::<Result<_, _>>()?).await?;
         let longest = client.network().committee().parameters().max_deadline_ahead();
-        order.deadline = now() + longest.mul_f64(SHARE_OF_LONGEST_LIFETIME);
-        let order = self.terms.apply(order, &client)?;
+        order.deadline = client.now().await + longest.mul_f64(SHARE_OF_LONGEST_LIFETIME);
+        let order = self.terms.apply(order, &client).await?;
         let transfer = match self.terms.outbox(&client, &self.connection) {
             Some(outbox) => outbox.store(&order).await?.into_transfer(),
             None => unsigned(&order)?,

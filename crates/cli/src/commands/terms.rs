@@ -1,13 +1,13 @@
 //! The options that every payment has, and the one way in which an order is signed and sent.
 
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
 use tidewater_client::{Client, Outbox, unsigned};
 use tidewater_protocol::{
-    Currency, CurrencyRules, Order, Reference, Timestamp, Transfer, TransferError, WalletKey,
+    Currency, CurrencyRules, Order, Reference, Transfer, TransferError, WalletKey,
 };
 
 use super::verdict::Verdict;
@@ -38,12 +38,12 @@ pub struct Terms {
 }
 
 impl Terms {
-    pub fn apply(&self, mut order: Order, client: &Client) -> anyhow::Result<Order> {
+    pub async fn apply(&self, mut order: Order, client: &Client) -> anyhow::Result<Order> {
         let limit = client.network().committee().parameters().max_deadline_ahead();
         if let Some(lifetime) = self.valid_for {
             let most = humantime::format_duration(limit);
             ensure!(lifetime <= limit, "--valid-for can be at most {most} on this network");
-            order.deadline = Timestamp::from(SystemTime::now()) + lifetime;
+            order.deadline = client.now().await + lifetime;
         }
         order.reference = self.reference.unwrap_or(order.reference);
         order.memo = self.memo.clone().into_bytes();

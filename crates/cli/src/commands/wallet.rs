@@ -248,7 +248,8 @@ impl Open {
     }
 
     async fn fund(&self, client: &Client, funder: &KeyFile, leg: Leg) -> anyhow::Result<Verdict> {
-        let mut order = client.order_for(vec![funder.signatory()], Action::Pay { legs: vec![leg] });
+        let mut order =
+            client.order_for(vec![funder.signatory()], Action::Pay { legs: vec![leg] }).await;
         order.reference = Reference::from_text(&format!("open {}", leg.to)).expect("it has text");
         let outbox = Outbox::new(client.clone(), self.connection.outbox());
         terms::settle(client, Some(outbox), &order, |it| terms::sign(it, &[&funder.key])).await

@@ -2,7 +2,7 @@
 //! one that could not be accepted, so that nobody fetches an offline key in vain.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
@@ -68,7 +68,8 @@ fn pair<T: std::str::FromStr<Err: std::fmt::Display>>(text: &str) -> Result<(Str
 
 impl Draft {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let governance = self.connection.client().await?.governance().await?;
+        let client = self.connection.client().await?;
+        let governance = client.governance().await?;
         let changes = self.changes(governance.configuration())?;
         match governance.pending_amendment().map(|it| it.amendment.number) {
             Some(number) => ensure!(
@@ -77,8 +78,7 @@ impl Draft {
             ),
             None => ensure!(!changes.is_empty(), "name a change; --help lists them"),
         }
-        let amendment =
-            governance.draft(changes, Timestamp::from(SystemTime::now()) + self.valid_for);
+        let amendment = governance.draft(changes, client.now().await + self.valid_for);
         governance.check_changes(&amendment)?;
         write(&governance, GovernanceEntry::Amend(Approved::new(amendment)), &self.out, output)
     }

@@ -1,7 +1,7 @@
 //! Judging a proposal against the running network, submitting it, and waiting for its effect.
 
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, bail};
 use clap::Args;
@@ -61,8 +61,8 @@ impl Proposal {
     }
 
     /// Missing signatures are reported last: a signer should hear first what else is wrong.
-    fn judge(&self, governance: &Governance) -> Result<(), GovernanceError> {
-        let verdict = governance.check(WalletId([0; 32]), &self.entry, SystemTime::now().into());
+    fn judge(&self, governance: &Governance, now: Timestamp) -> Result<(), GovernanceError> {
+        let verdict = governance.check(WalletId([0; 32]), &self.entry, now);
         if let Err(GovernanceError::ShortOfSignatures { .. }) = verdict {
             match &self.entry {
                 GovernanceEntry::Amend(it) => governance.check_changes(&it.document),
@@ -83,7 +83,7 @@ pub struct Show {
 
 impl Show {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let (proposal, _, governance) = self.signed.open().await?;
+        let (proposal, client, governance) = self.signed.open().await?;
         let current = governance.configuration();
         let approvals = proposal.entry.approvals();
         let has_signed =
@@ -102,7 +102,8 @@ impl Show {
             lines.push(format!("Not signed by: {}", list(unsigned)));
         }
         lines.extend(proposal.outsiders(current));
-        let problem = proposal.judge(&governance).err().map(|it| it.to_string());
+        let problem =
+            proposal.judge(&governance, client.now().await).err().map(|it| it.to_string());
         lines.push(match &problem {
             Some(problem) => format!("It would be rejected now: {problem}."),
             None => "It can be submitted.".into(),
@@ -142,9 +143,11 @@ impl Submit {
         proposal
             .outsiders(governance.configuration())
             .for_each(|line| output::note(format_args!("{line}\n")));
-        proposal.judge(&governance).context("not submitted, and nothing has changed")?;
+        proposal
+            .judge(&governance, client.now().await)
+            .context("not submitted, and nothing has changed")?;
         let lifetime = governance.configuration().parameters.max_deadline_ahead() / 2;
-        let transfer = proposal.transfer(Timestamp::from(SystemTime::now()) + lifetime)?;
+        let transfer = proposal.transfer(client.now().await + lifetime)?;
         let verdict = terms::submit(&client, transfer).await;
         // The exit code is the entry's, even if nothing can be printed.
         let ending = verdict.ending();

@@ -102,7 +102,8 @@ impl Localnet {
         let read = |name| wallet_file::read(&wallet_path(&self.dir, name));
         let (alice, to) = (read("alice")?, read("bob")?.wallet);
         let leg = Leg { from: alice.wallet, to, currency: Currency::USD, amount: FIRST_AMOUNT };
-        let mut order = client.order_for(vec![alice.signatory()], Action::Pay { legs: vec![leg] });
+        let mut order =
+            client.order_for(vec![alice.signatory()], Action::Pay { legs: vec![leg] }).await;
         order.reference = Reference(*b"first payment\0\0\0");
         let outbox = Some(Outbox::new(client.clone(), self.dir.join(OUTBOX)));
         let sign = |transfer: &_| terms::sign(transfer, &[&alice.key]);

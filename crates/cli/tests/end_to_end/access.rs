@@ -61,9 +61,13 @@ impl Guarded {
         Client::new(Network::new(&genesis).unwrap(), config).unwrap()
     }
 
-    fn transfers(&self, client: &Client, count: usize) -> Vec<Transfer> {
+    async fn transfers(&self, client: &Client, count: usize) -> Vec<Transfer> {
         let (alice, bob) = (self.folder.wallet(ALICE), self.folder.wallet(BOB).id());
-        (0..count).map(|_| alice.sign(&client.order(bob, Currency::USD, 1)).unwrap()).collect()
+        let mut transfers = Vec::new();
+        for _ in 0..count {
+            transfers.push(alice.sign(&client.order(bob, Currency::USD, 1).await).unwrap());
+        }
+        transfers
     }
 }
 
@@ -100,7 +104,8 @@ async fn a_stranger_is_served_within_its_limits_and_a_member_beyond_them() {
     let guarded = Guarded::start(false);
     for (token, settled) in [(None, 5), (Some(&*guarded.token), 40)] {
         let client = guarded.client(token);
-        let answers = client.validators()[0].submit(&guarded.transfers(&client, 40)).await.unwrap();
+        let answers =
+            client.validators()[0].submit(&guarded.transfers(&client, 40).await).await.unwrap();
         let over_limit = answers.iter().filter(|answer| {
             matches!(answer, Answer::Refused(_, refusal)
                 if refusal.reason == Reason::OverLimit && !refusal.retry_after.is_zero())
@@ -110,7 +115,8 @@ async fn a_stranger_is_served_within_its_limits_and_a_member_beyond_them() {
     }
 
     let stranger = guarded.client(None);
-    let paying = guarded.transfers(&stranger, 20).into_iter().map(|each| stranger.submit(each));
+    let paying =
+        guarded.transfers(&stranger, 20).await.into_iter().map(|each| stranger.submit(each));
     assert!(futures_util::future::join_all(paying).await.iter().all(Result::is_ok));
     assert!(stranger.counters().refusals > 0, "the SDK waited its turn");
 }
@@ -140,7 +146,8 @@ async fn garbage_idle_connections_and_unread_streams_do_not_keep_a_member_out() 
     });
 
     let member = guarded.client(Some(&guarded.token));
-    let answers = member.validators()[0].submit(&guarded.transfers(&member, 3000)).await.unwrap();
+    let answers =
+        member.validators()[0].submit(&guarded.transfers(&member, 3000).await).await.unwrap();
     assert!(answers.iter().all(|answer| matches!(answer, Answer::Settled(_))));
 
     drop(held);

@@ -103,9 +103,12 @@ async fn blocks_open_histories_have_pages_and_a_saved_receipt_verifies() {
     let folder = Folder::new();
     let localnet = folder.localnet(1);
     let (client, alice, bob) = (folder.client(), folder.wallet(ALICE), folder.wallet(BOB).id());
-    let sign = |_| alice.sign(&client.order(bob, Currency::USD, 1)).unwrap();
+    let mut transfers = Vec::new();
+    for _ in 0..13 {
+        transfers.push(alice.sign(&client.order(bob, Currency::USD, 1).await).unwrap());
+    }
     // One request becomes one batch, and so goes into one block.
-    let answers = client.validators()[0].submit(&[(); 13].map(sign)).await.unwrap();
+    let answers = client.validators()[0].submit(&transfers).await.unwrap();
     let Answer::Settled(receipt) = &answers[0] else { panic!("no receipt") };
     let height = receipt.results.statement.height;
     tokio::task::block_in_place(|| browse(&folder, &localnet, height));

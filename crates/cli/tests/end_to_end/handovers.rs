@@ -68,7 +68,7 @@ fn keep_paying(
     let (submitter, mut completions) = client.pipeline();
     let paying = async move {
         while !is_over.load(Ordering::Relaxed) {
-            let transfer = alice.sign(&client.order(bob, Currency::USD, 1)).unwrap();
+            let transfer = alice.sign(&client.order(bob, Currency::USD, 1).await).unwrap();
             submitter.submit(vec![Submission { transfer, route: Route::Any, tag: 0 }]).await;
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
@@ -208,8 +208,8 @@ fn a_retired_key_and_one_liar_cannot_forge_a_receipt() {
     let (folder, runtime) = (Folder::new(), Runtime::new().unwrap());
     let (localnet, _entered) = (folder.localnet(4), runtime.enter());
     let (genesis, honest) = (folder.genesis(), preferring_first(&folder, localnet.api(), 1));
-    let pay =
-        || folder.wallet(ALICE).sign(&honest.order(folder.wallet(BOB).id(), Currency::USD, 1));
+    let order = || runtime.block_on(honest.order(folder.wallet(BOB).id(), Currency::USD, 1));
+    let pay = || folder.wallet(ALICE).sign(&order());
     let block = runtime.block_on(honest.submit(pay().unwrap())).unwrap().results.statement.results;
     let (status, unsent) = (runtime.block_on(honest.validators()[0].status()), pay().unwrap());
     let forged = Lookup::Settled(unsent.clone(), forge(&folder, &unsent, block));
@@ -241,7 +241,7 @@ fn a_retired_key_and_one_liar_cannot_forge_a_receipt() {
     assert_eq!(is_deceived("after.json"), [false; 2]);
 
     // Nor can they say, in a saved proof, that a transfer which was made after their time expired.
-    let mut later = honest.order(folder.wallet(BOB).id(), Currency::USD, 1);
+    let mut later = order();
     later.deadline = later.deadline + Duration::from_secs(3_600);
     let id = folder.wallet(ALICE).sign(&later).unwrap().id();
     let proof = Confirmed { epoch: Epoch(0), certified: by_two_founders(&folder, Expired { id }) };

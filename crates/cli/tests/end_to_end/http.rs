@@ -14,8 +14,9 @@ async fn each_bad_transfer_gets_its_own_reason_and_harms_no_other() {
     let folder = Folder::new();
     let network = folder.localnet(1);
     let (client, alice, bob) = (folder.client(), folder.wallet(ALICE), folder.wallet(BOB).id());
+    let usual = client.order(bob, Currency::USD, 10).await;
     let signed = |change: fn(&mut TransferOrder)| {
-        let mut order = client.order(bob, Currency::USD, 10);
+        let mut order = TransferOrder { reference: Reference(rand::random()), ..usual.clone() };
         change(&mut order);
         alice.sign(&order).unwrap().bytes().to_vec()
     };
@@ -59,8 +60,10 @@ async fn a_badly_signed_copy_does_not_get_a_sound_transfer_refused() {
     let folder = Folder::new();
     let network = folder.localnet(2);
     let (client, alice, bob) = (folder.client(), folder.wallet(ALICE), folder.wallet(BOB).id());
+    let usual = client.order(bob, Currency::USD, 1).await;
     let [first, second, third] = [1, 2, 4].map(|amount| {
-        let sound = alice.sign(&client.order(bob, Currency::USD, amount)).unwrap().bytes().to_vec();
+        let sound =
+            alice.sign(&TransferOrder { amount, ..usual.clone() }).unwrap().bytes().to_vec();
         let mut copy = sound.clone();
         copy[sound.len() - 10] ^= 1;
         [sound, copy].map(hex::encode)
@@ -122,7 +125,11 @@ fn a_transfer_sent_without_waiting_shows_up_by_id_by_position_and_in_the_stream(
     let transfer = folder.run(&sign).json(0);
     let body = json!({ "transfers": [transfer["bytes"]], "wait_ms": 0 }).to_string();
     let (_, reply) = curl(&format!("{}/v1/transfers", network.api()), &[], Some(&body));
-    assert_eq!(reply["answers"], json!([{ "id": transfer["id"], "status": "pending" }]));
+    let is_pending = reply["answers"] == json!([{ "id": transfer["id"], "status": "pending" }]);
+    // On a busy machine it may be in the log before the validator has confirmed that it is current.
+    let answer = &reply["answers"][0];
+    let is_paid = answer["id"] == transfer["id"] && answer["status"] == "applied";
+    assert!(is_pending || is_paid, "{reply}");
 
     let line = BufReader::new(follow.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
     let streamed: Value = serde_json::from_str(&line).unwrap();
@@ -173,7 +180,7 @@ fn extreme_numbers_are_answered_like_any_others() {
         let body = json!({ "transfers": [transfer], "wait_ms": number }).to_string();
         let (_, reply) = curl(&format!("{}/v1/transfers", network.api()), &[], Some(&body));
         let status = reply["answers"][0]["status"].as_str().unwrap();
-        assert!(status == "refused" || (number, status) == (1, "pending"), "{reply}");
+        assert!(status == "refused" || (number, status) == (1, "behind"), "{reply}");
     }
     folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 0.01")).json(0);
 }

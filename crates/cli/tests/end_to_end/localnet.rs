@@ -72,7 +72,7 @@ async fn the_same_transfer_sent_to_every_validator_at_once_moves_money_once() {
     let folder = Folder::new();
     let _network = folder.localnet(4);
     let client = folder.client();
-    let order = client.order(folder.wallet(BOB).id(), Currency::USD, 1000);
+    let order = client.order(folder.wallet(BOB).id(), Currency::USD, 1000).await;
     let transfer = [folder.wallet(ALICE).sign(&order).unwrap()];
 
     let answers = join_all(client.validators().iter().map(|each| each.submit(&transfer))).await;

@@ -28,11 +28,11 @@ async fn a_pipeline_and_a_follower_lose_nothing_when_their_validator_is_killed()
     let network = folder.localnet(4);
     let client = preferring_first(&folder, network.api(), 1000);
     let (alice, bob) = (folder.wallet(ALICE), folder.wallet(BOB).id());
-    let submission = |tag| {
-        let transfer = alice.sign(&client.order(bob, Currency::USD, 1)).unwrap();
-        Submission { transfer, route: Route::Any, tag }
-    };
-    let submissions = (0..COUNT).map(submission).collect();
+    let mut submissions = Vec::new();
+    for tag in 0..COUNT {
+        let transfer = alice.sign(&client.order(bob, Currency::USD, 1).await).unwrap();
+        submissions.push(Submission { transfer, route: Route::Any, tag });
+    }
     let (submitter, mut completions) = client.pipeline();
     tokio::spawn(async move { submitter.submit(submissions).await });
 
@@ -86,7 +86,7 @@ async fn nothing_that_an_impostor_says_is_believed() {
     let client = preferring_first(&folder, impostor.api(), 1);
     let (alice, bob) = (folder.wallet(ALICE), folder.wallet(BOB).id());
 
-    let order = client.order(bob, Currency::USD, 7);
+    let order = client.order(bob, Currency::USD, 7).await;
     let transfer = alice.sign(&order).unwrap();
     let receipt = client.submit(transfer.clone()).await.unwrap();
     assert_eq!(client.counters().refusals, 1, "the impostor called it invalid");
@@ -113,7 +113,7 @@ async fn on_a_stream_a_sound_transfer_never_gets_the_bad_signature_of_its_copy()
     let client = preferring_first(&folder, network.api(), 1);
     let (alice, bob) = (folder.wallet(ALICE), folder.wallet(BOB).id());
     for soundness in [[true, false], [false, true], [false, false]] {
-        let sound = alice.sign(&client.order(bob, Currency::USD, 1)).unwrap();
+        let sound = alice.sign(&client.order(bob, Currency::USD, 1).await).unwrap();
         let spoiled = sound.with_signature(alice.id(), &[1; 64]).unwrap();
         let copies = soundness.map(|is_sound| if is_sound { &sound } else { &spoiled }.clone());
         let answers = client.validators()[0].submit(&copies).await.unwrap();

@@ -38,7 +38,7 @@ async fn a_page_with_a_rejected_transfer_or_from_another_place_is_refused() {
     let (client, alice, bob) = (folder.client(), folder.wallet(ALICE), folder.wallet(BOB).id());
     let mut records = Vec::new();
     for amount in [1, u64::MAX] {
-        let transfer = alice.sign(&client.order(bob, Currency::USD, amount)).unwrap();
+        let transfer = alice.sign(&client.order(bob, Currency::USD, amount).await).unwrap();
         let receipt = client.submit(transfer.clone()).await.unwrap();
         records.push(LogRecord::proven(transfer, receipt.into_inner()));
     }
@@ -77,7 +77,7 @@ async fn no_transfer_can_be_left_out_of_a_statement() {
     let (client, alice, bob) = (folder.client(), folder.wallet(ALICE), folder.wallet(BOB));
     let mut records = client.log(Position(0), 1).await.unwrap();
     for (from, to, amount) in [(&alice, &bob, 1), (&alice, &bob, 50), (&bob, &alice, 50)] {
-        let transfer = from.sign(&client.order(to.id(), Currency::USD, amount)).unwrap();
+        let transfer = from.sign(&client.order(to.id(), Currency::USD, amount).await).unwrap();
         let receipt = client.submit(transfer.clone()).await.unwrap();
         records.push(LogRecord::proven(transfer, receipt.into_inner()));
     }

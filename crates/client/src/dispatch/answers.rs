@@ -26,6 +26,13 @@ impl<W> Dispatcher<W> {
         self.heard(slot, now);
         let Some(flight) = self.flights.get_mut(&id) else { return };
         let is_current = flight.is_at(slot);
+        // That is how a wait ends at a validator that lags. It may well have taken the transfer.
+        if refusal.reason == Reason::Behind
+            && refusal.retry_after.is_zero()
+            && flight.deadline <= now
+        {
+            return self.dropped(slot, id, now);
+        }
         self.counters.refusals += 1;
         if is_current {
             flight.refusal = Some(refusal);

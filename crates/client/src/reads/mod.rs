@@ -9,7 +9,7 @@ mod history;
 mod race;
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use tidewater_protocol::{
     Committee, Confirmed, Expired, Position, Receipt, SignerSet, Statement, Tally, Transfer,
@@ -56,7 +56,7 @@ impl Client {
             }
         };
         let longest = self.network().committee().parameters().max_deadline_ahead();
-        let until_deadline = id.deadline().since(SystemTime::now().into()).min(longest);
+        let until_deadline = id.deadline().since(self.network().clock.estimate()).min(longest);
         let timeout = self.directory().config.resolve_timeout;
         let outcome = tokio::time::timeout(until_deadline + timeout, asking).await;
         outcome.unwrap_or(Err(SubmitError::Unknown(id)))

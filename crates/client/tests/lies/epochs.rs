@@ -13,7 +13,8 @@ use tidewater_client::{
 };
 use tidewater_protocol::{
     CertifiedHandover, Committee, Currency, Epoch, EpochShare, Epochs, Expired, Handover, Height,
-    Outcome, Parameters, Receipt, ReceiptError, Rejection, ResultsVote, Transfer, ValidatorIndex,
+    Outcome, Parameters, Receipt, ReceiptError, Rejection, ResultsVote, Timestamp, Transfer,
+    TransferOrder, ValidatorIndex,
 };
 use tidewater_rpc::proto;
 use tidewater_testkit::TestNetwork;
@@ -364,7 +365,9 @@ async fn g14_a_new_clients_first_transfer_is_paid_after_the_limit_was_lowered() 
         });
     let config = config_of(&story.keys, vec![validator; 4]).await;
     let client = Client::new(Network::of(story.committee(0)), config).unwrap();
-    let mut order = client.order(story.keys.wallet(1), Currency::USD, 1);
+    // As a client would have chosen it, just before it learned of the handover.
+    let deadline = Timestamp::from(SystemTime::now()) + Duration::from_secs(12);
+    let mut order = TransferOrder { deadline, ..story.keys.order(1, 1) };
     client.submit(story.keys.sign(0, &order)).await.unwrap();
 
     order.deadline = order.deadline + Duration::from_secs(3600);

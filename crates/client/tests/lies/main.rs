@@ -6,3 +6,4 @@ mod epochs;
 mod pace;
 mod receipts;
 mod script;
+mod time;

@@ -45,7 +45,7 @@ async fn a_pipeline_verifies_no_results_that_nobody_asked_for() {
     for message in [settled(&[&other]), bare] {
         let liar = Script::default().always("Submit", message).at_height(&keys, 1);
         let client = client_of(&keys, [liar]).await;
-        let order = client.order(keys.wallet(1), Currency::USD, 1);
+        let order = client.order(keys.wallet(1), Currency::USD, 1).await;
         let caught = async {
             while client.counters().bad_answers == 0 {
                 tokio::time::sleep(Duration::from_millis(10)).await;

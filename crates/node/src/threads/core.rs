@@ -258,6 +258,9 @@ impl<'a> Core<'a> {
         let fault = self.parts.clock.fault();
         match (std::mem::replace(&mut self.is_clock_wrong, fault.is_some()), fault) {
             (false, Some(fault)) => tracing::error!("not serving clients: {fault}"),
+            (true, None) if self.parts.clock.timekeeper().is_far_ahead() => {
+                tracing::warn!("serving by the ledger's time, which is ahead of the system clock");
+            }
             (true, None) => tracing::info!("the system clock agrees with the ledger's time again"),
             _ => {}
         }

@@ -1,4 +1,4 @@
-//! System clocks that are wrong for a while (T1 to T5).
+//! System clocks that are wrong for a while (T1 to T6).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use tidewater_client::Reason;
 use tidewater_node::{Date, Hooks, NodeError};
-use tidewater_protocol::TransferOrder;
+use tidewater_protocol::{Receipt, Transfer, TransferOrder};
 use tidewater_testkit::expect_failure;
 
 use crate::harness::{Testnet, now, payer, wait_until};
@@ -138,7 +138,7 @@ fn t4_a_validator_that_boots_before_its_clock_is_set_serves_as_soon_as_it_is() {
     testnet.stop(0);
     server.set_ahead(Duration::ZERO);
     testnet.start(0, server.hooks());
-    wait_for_complaint(&testnet, 0);
+    wait_for_more_blocks(&testnet, 0);
     server.set_ahead(9 * HOUR);
     wait_for_service(&testnet, 0, 9 * HOUR);
 }
@@ -167,6 +167,16 @@ fn assert_ready_within_ten_seconds(testnet: &Testnet) {
     assert_eq!(code, 200, "{reason}");
 }
 
+/// A new client, whose clock is right, pays through the SDK alone.
+fn pay_with_sdk(testnet: &Testnet) -> Option<(Transfer, Receipt)> {
+    let usual = testnet.order();
+    testnet.with_client(async |client| {
+        let transfer = payer().sign(&client.order(usual.payee, usual.currency, 1).await).unwrap();
+        let receipt = client.submit(transfer.clone()).await.ok()?;
+        Some((transfer, receipt.into_inner()))
+    })
+}
+
 #[test]
 fn p6_receipts_resume_after_blocks_were_dated_an_hour_ahead() {
     let (mut testnet, server) = (Testnet::write(1), TimeServer::default());
@@ -174,10 +184,51 @@ fn p6_receipts_resume_after_blocks_were_dated_an_hour_ahead() {
     testnet.start(0, server.hooks());
     wait_for_service(&testnet, 0, HOUR);
     server.set_ahead(Duration::ZERO);
-    expect_failure("outages-1", "behind the ledger's time", || {
-        assert_ready_within_ten_seconds(&testnet);
-        wait_for_service(&testnet, 0, Duration::ZERO);
+    assert_ready_within_ten_seconds(&testnet);
+    assert!(pay_with_sdk(&testnet).is_some());
+}
+
+#[test]
+fn t6_all_serve_and_pay_nothing_twice_while_the_ledger_is_a_year_ahead() {
+    let (mut testnet, server) = (Testnet::write(4), TimeServer::default());
+    server.set_ahead(YEAR);
+    (0..4).for_each(|index| testnet.start(index, server.hooks()));
+    wait_for_service(&testnet, 0, YEAR);
+    let (paid, first) = pay_with_sdk(&testnet).unwrap();
+    (0..4).for_each(|index| testnet.stop(index));
+    (0..4).for_each(|index| testnet.start(index, Hooks::default()));
+
+    for index in 0..4 {
+        wait_until("it pays by the ledger's time", || {
+            let usual = testnet.order();
+            let order =
+                testnet.with_client(async |it| it.order(usual.payee, usual.currency, 1).await);
+            let receipt = testnet.pay(index, &payer().sign(&order).unwrap());
+            let time = |receipt: &Receipt| receipt.results.statement.timestamp;
+            receipt.is_ok_and(|it| time(&it) > time(&first))
+        });
+        wait_until("it repeats the first receipt", || {
+            testnet.pay(index, &paid).is_ok_and(|it| it.entry() == first.entry())
+        });
+    }
+    let by_the_clock = testnet.transfer();
+    wait_until("that is too late", || testnet.pay(0, &by_the_clock) == Err(Reason::DeadlinePassed));
+}
+
+/// The ledger's time cannot go back, so only the SDKs' own deadlines are met until the clocks reach it.
+#[test]
+fn p6_a_deadline_by_the_true_time_is_met_after_blocks_were_dated_an_hour_ahead() {
+    let (mut testnet, server) = (Testnet::write(1), TimeServer::default());
+    server.set_ahead(HOUR);
+    testnet.start(0, server.hooks());
+    wait_for_service(&testnet, 0, HOUR);
+    server.set_ahead(Duration::ZERO);
+    let mut answer = Err(Reason::Behind);
+    wait_until("an answer", || {
+        answer = testnet.pay(0, &testnet.transfer());
+        !answer.as_ref().is_err_and(|reason| reason.is_temporary())
     });
+    expect_failure("outages-10", "DeadlinePassed", || _ = answer.unwrap());
 }
 
 #[test]
@@ -187,7 +238,7 @@ fn p6_receipts_resume_unattended_after_an_outage_of_two_days() {
     testnet.stop(0);
     server.set_ahead(48 * HOUR);
     testnet.start(0, server.hooks());
-    expect_failure("limits-1", "ahead of the ledger's time", || {
+    expect_failure("outages-11", "ahead of the ledger's time", || {
         assert_ready_within_ten_seconds(&testnet);
         wait_for_service(&testnet, 0, 48 * HOUR);
     });

@@ -148,7 +148,7 @@ impl Testnet {
             match answers.remove(answers.iter().position(|it| it.subject() == subject).unwrap()) {
                 Answer::Settled(receipt) => Ok(receipt),
                 Answer::Refused(_, refusal) => Err(refusal.reason),
-                Answer::Pending(_) => panic!("the validator stopped waiting"),
+                Answer::Pending(_) | Answer::Behind(_) => panic!("the validator stopped waiting"),
             }
         };
         transfers.iter().map(answer_to).collect()

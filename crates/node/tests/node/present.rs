@@ -2,14 +2,13 @@
 
 use std::io::Read;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::thread;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, SystemTime};
+use std::{slice, thread};
 
-use tidewater_client::{Lookup, Reason};
+use tidewater_client::{Answer, Lookup, Reason};
 use tidewater_node::Hooks;
-use tidewater_protocol::{Height, Timestamp, TransferOrder, WalletKey};
-use tidewater_testkit::expect_failure;
+use tidewater_protocol::{Height, Timestamp, Transfer, TransferOrder, WalletKey};
 use tidewater_validator::{Action, Event, Input, Machine, Message, Status};
 
 use crate::harness::{Testnet, get, payer, request, response_on, wait_until};
@@ -121,13 +120,54 @@ fn c9_a_validator_that_has_yet_to_notice_its_lag_calls_no_repeat_of_an_acked_tra
     let (testnet, _) = with_defect(4, Defect::Ignores(is_lost));
     let acked = testnet.transfer();
     wait_until("a receipt", || testnet.pay(0, &acked).is_ok());
-    let body = format!(r#"{{"transfers":["{}"],"wait_ms":300}}"#, hex::encode(acked.bytes()));
-    let headers = "Content-Type: application/json\r\n";
-    let call = request(testnet.configs[3].api.listen, "POST /v1/transfers", headers, &body);
-    let (_, answer) = response_on(call);
-    expect_failure("answers-20", r#""status":"pending""#, || {
-        assert!(answer.contains("behind"), "it answers {answer}");
+    for wait_ms in [0, 300] {
+        let answer = post(&testnet, 3, &acked, wait_ms);
+        assert!(answer.contains(r#""status":"behind""#), "it answers {answer}");
+    }
+}
+
+#[test]
+fn c9_nor_on_a_stream() {
+    let is_lost = |input: &Input| is_about_blocks(input) || matches!(input, Input::Submit { .. });
+    let (testnet, _) = with_defect(4, Defect::Ignores(is_lost));
+    let mut acked = testnet.transfer();
+    wait_until("a receipt", || {
+        let deadline = Timestamp::from(SystemTime::now()) + Duration::from_secs(3);
+        acked = payer().sign(&TransferOrder { deadline, ..testnet.order() }).unwrap();
+        matches!(submit(&testnet, 0, &acked), Answer::Settled(_))
     });
+    let answer = submit(&testnet, 3, &acked);
+    assert!(matches!(answer, Answer::Refused(_, it) if it.reason == Reason::Behind), "{answer:?}");
+}
+
+#[test]
+fn c9_requests_that_wait_together_share_one_poll() {
+    static POLLS: AtomicUsize = AtomicUsize::new(0);
+    let is_lost = |input: &Input| {
+        POLLS.fetch_add(matches!(input, Input::ConfirmCurrent).into(), SeqCst);
+        matches!(input, Input::Submit { .. })
+    };
+    let (testnet, _) = with_defect(1, Defect::Ignores(is_lost));
+    let is_pending = |wait_ms| post(&testnet, 0, &testnet.transfer(), wait_ms).contains("pending");
+    wait_until("four requests are called pending after one poll", || {
+        POLLS.store(0, SeqCst);
+        let waits = thread::scope(|scope| {
+            let calls = [1000, 1400, 1800, 2200].map(|it| scope.spawn(move || is_pending(it)));
+            calls.map(|call| call.join().unwrap())
+        });
+        waits == [true; 4] && POLLS.load(SeqCst) == 1
+    });
+}
+
+fn submit(testnet: &Testnet, index: usize, transfer: &Transfer) -> Answer {
+    testnet.ask(index, async |it| it.submit(slice::from_ref(transfer)).await.unwrap()).remove(0)
+}
+
+fn post(testnet: &Testnet, index: usize, transfer: &Transfer, wait_ms: u64) -> String {
+    let body =
+        format!(r#"{{"transfers":["{}"],"wait_ms":{wait_ms}}}"#, hex::encode(transfer.bytes()));
+    let (api, headers) = (testnet.configs[index].api.listen, "Content-Type: application/json\r\n");
+    response_on(request(api, "POST /v1/transfers", headers, &body)).1
 }
 
 #[test]

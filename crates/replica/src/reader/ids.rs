@@ -37,6 +37,13 @@ impl Reader {
         }
     }
 
+    /// Those of `ids` that are not in the log, as far as that can be told without the disk.
+    pub fn unlogged(&self, mut ids: Vec<TransferId>) -> Vec<TransferId> {
+        let ledger = self.shared.ledger.read();
+        ids.retain(|id| matches!(ledger.sight(id), Sighting::NotYet | Sighting::Never));
+        ids
+    }
+
     fn find_archived(
         &self,
         bucket: Bucket,

@@ -35,7 +35,7 @@ const REASONS: [(Reason, proto::Reason); 18] = [
 pub struct Replies {
     /// Each block's results, with the inclusions that lead to them.
     pub receipts: Vec<(CertifiedResults, Vec<Inclusion>)>,
-    /// What was not taken.
+    /// What was not taken, or of which the validator cannot tell, as it is behind.
     pub refused: Vec<(Subject, Refusal)>,
     /// What the validator no longer waits for.
     pub pending: Vec<TransferId>,
@@ -50,6 +50,9 @@ impl From<&[Answer]> for proto::SubmitResponse {
                 Answer::Settled(receipt) => receipts.push(receipt),
                 Answer::Refused(subject, refusal) => message.refused.push(refuse(subject, refusal)),
                 Answer::Pending(id) => message.pending.push(copy(&id.0)),
+                Answer::Behind(id) => {
+                    message.refused.push(refuse(&Subject::Id(*id), &Reason::Behind.into()));
+                }
             }
         }
         receipts.sort_by_key(|receipt| receipt.results.statement.height);

@@ -1,4 +1,4 @@
-//! The time that a validator is told, made from a system clock that may jump either way (T1 to T5).
+//! The time that a validator is told, made from a system clock that may jump either way (T1 to T6).
 //!
 //! It never goes back and never stands still. Block time cannot go back either, so a false step
 //! forward that a quorum follows cannot be undone. That is why such a step must earn its belief.
@@ -24,6 +24,8 @@ const MAX_LEAD: Duration = Duration::from_secs(4);
 const LEAD_PATIENCE: Duration = Duration::from_secs(3);
 /// After a suspension of this length, the validator's last commit no longer counts (C5).
 const FAULT_AHEAD: Duration = Duration::from_secs(5);
+/// A commit this recent shows that the others are going on.
+const COMMIT_AGE: Duration = Duration::from_secs(1);
 /// Half of the time that clients usually give a transfer.
 const FAULT_BEHIND: Duration = Duration::from_secs(15);
 
@@ -36,9 +38,10 @@ pub enum ClockFault {
         .0.as_secs()
     )]
     Ahead(Duration),
-    /// The system clock has stepped back, or blocks are dated in its future.
+    /// The system clock has stepped back or blocks are dated in its future, and no quorum has been
+    /// heard to share the validator's time.
     #[error(
-        "the system clock is {} s behind the ledger's time; correct it, or if it is right, wait until they meet",
+        "the system clock is {} s behind the ledger's time, and no quorum shares that time yet; if the clock is wrong, correct it",
         .0.as_secs()
     )]
     Behind(Duration),
@@ -62,11 +65,17 @@ pub struct Timekeeper {
     believed: Timestamp,
     /// If the system clock was unset at the start, the latest time to which it may be set.
     unset_until: Timestamp,
-    /// The time in each member's last ping.
+    /// The time in each member's last ping, since the system clock stepped forward.
     peers: Vec<Timestamp>,
     /// The latest time that f+1 of those have reached.
     vouched: Timestamp,
+    /// The time in each member's last ping.
+    pings: Vec<Timestamp>,
+    /// How many others make a quorum with this validator.
+    enough_others: usize,
     committed_at: Timestamp,
+    /// When the newest block came, unless it was there at the start.
+    commit_seen_at: Option<Duration>,
     /// Since when the system clock has been ahead, and not believed.
     ahead_since: Option<Duration>,
     /// Since when a restart would help.
@@ -94,11 +103,15 @@ impl Timekeeper {
             unset_until: limit,
             peers: Vec::new(),
             vouched: Timestamp(0),
+            pings: Vec::new(),
+            enough_others: 0,
             committed_at: Timestamp(0),
+            commit_seen_at: None,
             ahead_since: None,
             leading_since: None,
         };
         timekeeper.on_committed(newest, committee);
+        timekeeper.commit_seen_at = None;
         if timekeeper.now <= first.wall {
             timekeeper.unset_until = Timestamp(0);
         }
@@ -116,13 +129,15 @@ impl Timekeeper {
         self.believed = self.believed + passed;
         let believed = self.believed.max(self.unset_until);
         let limit = steady.max(believed).max(self.vouched + PING_AGE) + FREE_STEP;
+        // Up to the newest block it keeps full speed, or it would trail its peers for good.
+        let slowed = (self.now + passed / 2).max(steady.min(self.committed_at));
         let lasted = lasted(&mut self.ahead_since, wall > limit, elapsed);
         if lasted.is_some_and(|lasted| lasted < wall.since(steady) / STEP_PER_WAIT) {
             self.now = steady;
-        } else if wall >= self.now + passed / 2 {
+        } else if wall >= slowed {
             (self.now, self.believed, self.unset_until) = (wall, wall, Timestamp(0));
         } else {
-            (self.now, self.believed) = (self.now + passed / 2, self.believed.max(wall));
+            (self.now, self.believed) = (slowed, self.believed.max(wall));
         }
         self.now
     }
@@ -131,16 +146,22 @@ impl Timekeeper {
     /// that, and no liar gains by it.
     pub fn on_committed(&mut self, timestamp: Timestamp, committee: &Committee) {
         self.committed_at = self.committed_at.max(timestamp);
+        self.commit_seen_at = Some(self.last.elapsed);
+        self.enough_others = committee.quorum() - 1;
         self.now = self.now.max(timestamp - committee.parameters().max_clock_skew());
     }
 
-    /// Notes members' clocks, while there is a step that they could bear out (T2).
+    /// Notes members' times, which may bear out a step (T2) or a lead over the system clock (T6).
     pub fn hear(&mut self, input: &Input, committee: &Committee) {
         let Input::Message { from, message: Message::Ordering(ordering::Message::Ping(time)) } =
             input
         else {
             return;
         };
+        self.pings.resize(committee.size(), Timestamp(0));
+        if let Some(last) = self.pings.get_mut(from.as_usize()) {
+            *last = *time;
+        }
         if self.ahead_since.is_none() {
             (self.peers, self.vouched) = (Vec::new(), Timestamp(0));
         } else if committee.contains(*from) {
@@ -152,11 +173,15 @@ impl Timekeeper {
         }
     }
 
-    /// T5: whether the system clock has been set back, and has left us alone in the future. Timers
-    /// lie there too, so only a restart brings the validator back. Ask at least once a second.
+    /// T5: whether we are alone in the future, since the system clock has been set back or the others
+    /// have gone on from an earlier time. Timers lie there too, so only a restart brings the
+    /// validator back. Ask at least once a second.
     pub fn must_restart(&mut self) -> bool {
         let ClockReading { elapsed, wall } = self.last;
-        let lead = self.now.min(self.believed).since(wall).min(self.now.since(self.committed_at));
+        // Without either sign, a restart would only lead to the next one.
+        let others_go_on = self.commit_seen_at.is_some_and(|at| elapsed <= at + COMMIT_AGE);
+        let time = if others_go_on { self.now } else { self.now.min(self.believed) };
+        let lead = time.since(wall).min(self.now.since(self.committed_at));
         lasted(&mut self.leading_since, lead > MAX_LEAD, elapsed) >= Some(LEAD_PATIENCE)
     }
 
@@ -164,9 +189,24 @@ impl Timekeeper {
     pub fn fault(&self) -> Option<ClockFault> {
         match (self.last.wall.since(self.now), self.now.since(self.last.wall)) {
             (ahead, _) if ahead > FAULT_AHEAD => Some(ClockFault::Ahead(ahead)),
-            (_, behind) if behind > FAULT_BEHIND => Some(ClockFault::Behind(behind)),
+            (_, behind) if behind > FAULT_BEHIND && !self.is_shared() => {
+                Some(ClockFault::Behind(behind))
+            }
             _ => None,
         }
+    }
+
+    /// Whether the time is so far ahead of the system clock that the operator should know.
+    pub fn is_far_ahead(&self) -> bool {
+        self.now.since(self.last.wall) > FAULT_BEHIND
+    }
+
+    /// T6: whether a quorum has about our time. It is then the network's, whatever the clocks say.
+    /// Blocks alone cannot show that: to a validator that is catching up, each looks new (T3).
+    fn is_shared(&self) -> bool {
+        // In a large committee the last ping may be several seconds old.
+        let near = self.now - FAULT_BEHIND..=self.now + FAULT_AHEAD;
+        self.pings.iter().filter(|time| near.contains(time)).count() >= self.enough_others
     }
 }
 

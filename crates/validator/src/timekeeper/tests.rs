@@ -136,3 +136,38 @@ fn t5_only_a_validator_that_is_alone_in_the_future_restarts() {
         );
     }
 }
+
+#[test]
+fn t1_it_keeps_full_speed_until_it_has_reached_the_newest_block() {
+    let mut rig = Rig::started(-HOUR, None);
+    rig.run(0, -HOUR);
+    assert_eq!(rig.timekeeper.now, at(-1));
+    rig.run(1, -HOUR);
+    assert_eq!(rig.timekeeper.now, at(0));
+    rig.run(2, -HOUR);
+    assert_eq!(rig.timekeeper.now, at(1));
+}
+
+#[test]
+fn t5_so_does_one_whose_peers_have_gone_on_from_an_earlier_time() {
+    let mut rig = Rig::started(-HOUR, None);
+    rig.run(600, -HOUR);
+    let mut step = |_| {
+        rig.run(1, -HOUR);
+        rig.commit(-600);
+        rig.timekeeper.must_restart()
+    };
+    assert_eq!((0..30).position(&mut step), Some(3));
+}
+
+#[test]
+fn t6_a_lead_over_the_system_clock_is_no_fault_while_a_quorum_shares_it() {
+    let mut rig = Rig::started(-HOUR, None);
+    // A guest does not count, nor does a member whose time shows that we have yet to catch up.
+    for (member, error, is_fault) in [(1, 0, true), (9, 0, true), (2, 60, true), (3, 0, false)] {
+        rig.ping(member, error);
+        assert_eq!(rig.timekeeper.fault().is_some(), is_fault, "after {member}");
+    }
+    rig.run(40, -HOUR);
+    assert!(matches!(rig.timekeeper.fault(), Some(ClockFault::Behind(_))), "they are silent");
+}

@@ -11,8 +11,8 @@ use tidewater_api::{
     Unavailable, async_trait,
 };
 use tidewater_protocol::{
-    Batch, BatchDigest, EpochShare, Epochs, Genesis, Governance, Height, Position, Transfer,
-    TransferId,
+    Batch, BatchDigest, EpochShare, Epochs, Genesis, Governance, Height, Position, Timestamp,
+    Transfer, TransferId,
 };
 
 /// Stands between an honest backend and its clients.
@@ -54,8 +54,20 @@ impl Backend for LyingBackend {
         self.honest.governance()
     }
 
-    async fn confirm_current(&self) -> Result<(), Unavailable> {
-        self.honest.confirm_current().await
+    fn now(&self) -> Timestamp {
+        self.honest.now()
+    }
+
+    async fn confirm_current(&self, as_of: Timestamp) -> Result<(), Unavailable> {
+        self.honest.confirm_current(as_of).await
+    }
+
+    async fn unlogged(
+        &self,
+        caller: &Caller,
+        ids: Vec<TransferId>,
+    ) -> Result<Vec<TransferId>, Unavailable> {
+        self.honest.unlogged(caller, ids).await
     }
 
     /// The transfers still go into the log, so that a client who believed the lie would be wrong.

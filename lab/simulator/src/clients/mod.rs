@@ -15,7 +15,7 @@ use std::iter::Peekable;
 use std::time::Duration;
 
 use rand::RngExt;
-use tidewater_checker::{Ending, Record, Submission};
+use tidewater_checker::{Ending, Promise, Record, Submission};
 use tidewater_client::{Failure, Reason, Refusal};
 use tidewater_protocol::{
     Action, Outcome, SignerSet, Timestamp, Transfer, TransferId, ValidatorIndex,
@@ -50,6 +50,8 @@ pub struct Flight {
     silences: u32,
     is_open: bool,
     is_with_sdk: bool,
+    /// Whether it repeats a transfer that had its receipt already.
+    was_acked: bool,
     pub submission: Submission,
     pub was_told_busy: bool,
     pub is_repeat: bool,
@@ -237,6 +239,8 @@ impl Clients {
                     hosts,
                     world,
                 );
+                let was_acked = self.flights[flight].submission.position().is_some();
+                self.flights.last_mut().expect("it was just launched").was_acked = was_acked;
             }
         }
     }
@@ -267,6 +271,7 @@ impl Clients {
             silences: 0,
             is_open: true,
             is_with_sdk,
+            was_acked: false,
             submission: Submission { id, home: home.0, sent_at: now, ended_at: now, ending },
             was_told_busy: false,
             is_repeat,
@@ -437,6 +442,15 @@ impl Clients {
     ) {
         let is_latest = self.is_latest(caller);
         let flight = &mut self.flights[caller.flight];
+        let is_denial = match &answer {
+            Answer::Receipt(_) => false,
+            Answer::Refused(refusal) => !refusal.reason.is_temporary(),
+            Answer::Pending => true,
+        };
+        if flight.was_acked && is_denial {
+            let detail = format!("answered {answer:?} to the acked {:?}", flight.submission.id);
+            world.watch.accuse(from, Promise::AckedIsSaved, &detail);
+        }
         let least_pause = match answer {
             Answer::Receipt(receipt) => {
                 if let Some(ending) = believe(*receipt, flight.submission.id, from, world) {

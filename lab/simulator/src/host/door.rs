@@ -6,6 +6,7 @@ use tidewater_admission::{Action, Admission, Checked, SWEEP_INTERVAL};
 use tidewater_adversary::{ClientLies, Kit, Plot};
 use tidewater_protocol::{Block, CertifiedResults, Committee, Epoch, Receipt, Timestamp};
 use tidewater_replica::Reader;
+use tidewater_rpc::Reason;
 use tidewater_validator::{Input, Refusal};
 
 use crate::event::{Answer, Caller, HostId, Request, Task};
@@ -151,6 +152,7 @@ impl Door {
                 Answer::Refused(refusal)
             }
             tidewater_rpc::Answer::Pending(_) => Answer::Pending,
+            tidewater_rpc::Answer::Behind(_) => Answer::Refused(Reason::Behind.into()),
         };
         self.answer(caller, answer, world);
     }

@@ -37,6 +37,17 @@ class Accounts:
             raise Unavailable(f"the newest answer is {age_s:.0f} s old: {why}")
         return answer
 
+    def now_s(self) -> float:
+        """The time by which to choose a deadline (K7)."""
+        self.roster.stay_current()
+        return self.roster.clock.now_s(self._block_time_s)
+
+    def _block_time_s(self) -> float:
+        """Any balance shows the time of its block."""
+        for it in self.roster.epochs.newest.currencies.values():
+            return self.recent(Balance, it.issuer, it.code).timestamp_us / 1e6
+        raise Unavailable("the network has no currency")
+
     def confirm(self, kind: type[T], wallet: str, currency: str, height: int, more: str = "") -> T:
         query = f"height={height}{more}"
         path = f"{self.path(wallet, currency)}{kind.__name__.lower()}?{query}&signed=true"

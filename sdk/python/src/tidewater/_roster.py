@@ -11,6 +11,7 @@ from functools import partial
 from typing import TypeVar
 
 from ._address import canonical
+from ._clock import LedgerClock
 from ._codec import Json, uint, untrusted
 from .committee import Committee
 from .configuration import Currency
@@ -47,6 +48,7 @@ class Roster:
             raise ValueError("list no member twice")
         self._seeds = [Connection(Endpoint("", url, authority=authority)) for url in seeds]
         self._lock, self._refreshing = threading.Lock(), threading.Lock()
+        self.clock = LedgerClock()
         self._line: list[Connection] = []
         self._line_epoch = -1
         self._refreshed_at, self._refresh_after_s = 0.0, 0
@@ -128,6 +130,9 @@ class Roster:
     def status(self, connection: Connection) -> Json:
         status = connection.call("status")
         self.reach(connection, status["epoch"])
+        with suppress(TidewaterError), untrusted("status"):
+            uint(status["executed_timestamp"], 8)
+            self.clock.hint(status["executed_timestamp"] / 1e6)
         return status
 
     def record(self, connection: Connection, line: Json) -> Record:
@@ -206,12 +211,15 @@ class Roster:
             others = [it for it in committee.urls if it not in self._listed]
             members += random.sample(others, len(others))
         kept = {it.endpoint: it for it in self._line}
+        earlier = self.epochs.chain.committees[: committee.epoch]
 
         def connect(member: str) -> Connection:
             given = self._listed.get(member, Endpoint(member))
             url, authority = given.url or committee.urls[member], given.authority or self._authority
             endpoint = replace(given, member=member, url=url, authority=authority)
-            return kept.get(endpoint) or Connection(endpoint)
+            former = [] if given.url else committee.former_urls(member, earlier)
+            old = kept.get(endpoint)
+            return old if old and old.former_urls == former else Connection(endpoint, former)
 
         return [connect(member) for member in members]
 

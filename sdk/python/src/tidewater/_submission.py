@@ -14,9 +14,9 @@ from contextlib import suppress
 from dataclasses import dataclass
 from queue import Empty, Queue
 
+from ._accounts import Accounts
 from ._codec import Json, untrusted
 from ._faults import permanent_faults
-from ._roster import Roster
 from .endpoint import CallFailed, Connection
 from .errors import InvalidProof, Refused, TidewaterError
 from .proofs import Receipt
@@ -47,10 +47,10 @@ class _Call:
 
 
 class Submission:
-    def __init__(self, transfers: Sequence[Transfer], roster: Roster) -> None:
-        self._roster = roster
+    def __init__(self, transfers: Sequence[Transfer], accounts: Accounts) -> None:
+        self._accounts, self._roster = accounts, accounts.roster
         self._open = {transfer.id: transfer for transfer in transfers}
-        self._committee = roster.epochs.newest
+        self._committee = self._roster.epochs.newest
         # By reason, or liars could add theirs to an honest validator's milder one.
         self._objectors: dict[tuple[bytes, str], set[str]] = defaultdict(set)
         self._enough_objectors = 0
@@ -74,6 +74,7 @@ class Submission:
                 return self._results
             if self._is_outdated():
                 continue
+            self._accounts.now_s()  # The deadlines may have passed by the ledger's time.
             # Everybody has been tried, and is left alone for as long as any of them asked.
             time.sleep(min(self._pause_s, _LONGEST_PAUSE_S))
             self._pause_s = min(2 * self._pause_s, _LONGEST_PAUSE_S)
@@ -88,7 +89,7 @@ class Submission:
             while last_first and len(calls) < min(at_once, self._enough_objectors):
                 calls.append(self._start(last_first.pop()))
             ended = self._await_one(min(calls, key=lambda call: call.due))
-            now = time.time()
+            now = self._roster.clock.estimate_s()
             self._open = {id: it for id, it in self._open.items() if deadline_s(id) > now}
             if ended in calls:
                 calls.remove(ended)
@@ -133,7 +134,7 @@ class Submission:
             for transfer, each in zip(call.transfers, answer["answers"], strict=True):
                 if transfer.id not in self._results:
                     self._take(transfer, each, call.connection.member)
-            if any(each["status"] == "pending" for each in answer["answers"]):
+            if any(each["status"] in ("pending", "behind") for each in answer["answers"]):
                 self._wait_s = max(self._wait_s, min(1.5 * call.wait_s, _LONGEST_WAIT_S))
 
     def _take(self, transfer: Transfer, answer: Json, member: str) -> None:
@@ -142,6 +143,8 @@ class Submission:
             self._results[id] = Receipt.answered(answer["receipt"], id, self._roster.epochs)
         elif refusal := answer.get("refusal"):
             self._pause_s = max(self._pause_s, refusal.get("retry_after_ms", 0) / 1000)
+            if refusal["reason"] == "deadline_passed":
+                self._roster.clock.hint(deadline_s(id))
             is_member = member in self._committee.urls and not self._is_outdated()
             if is_member and (reason := refusal["reason"]) not in _ABOUT_TIMING:
                 if not _REASON.fullmatch(reason):

@@ -73,6 +73,13 @@ class Client:
         """A currency of the newest epoch, for reading and writing its amounts."""
         return self._roster.currency(code)
 
+    def now_us(self) -> int:
+        """The time from which to count a deadline.
+
+        It is this machine's, unless f+1 validators sign that the ledger's time is ahead of that.
+        """
+        return int(self._accounts.now_s() * 1e6)
+
     def order(self, wallet: Wallet, payee: str, currency: str, amount: int) -> Order:
         """A payment of one leg, which only the sender signs."""
         leg = Leg(wallet.address, payee, self.currency(currency).code, amount)
@@ -208,7 +215,7 @@ class Client:
     def _order(self, signers: list[Party], action: Action) -> Order:
         return Order(
             network=self.genesis.network,
-            deadline_us=int((time.time() + self.epochs.newest.max_deadline_ahead_s / 2) * 1e6),
+            deadline_us=self.now_us() + int(self.epochs.newest.max_deadline_ahead_s / 2 * 1e6),
             signers=tuple(signers),
             action=action,
         )
@@ -216,7 +223,7 @@ class Client:
     def _submit(self, group: list[Transfer]) -> list[Receipt | NoReceipt]:
         sent = {it.id: it for it in reversed(group)}
         firsts = [it for it in group if sent[it.id] is it]
-        results = Submission(firsts, self._roster).run()
+        results = Submission(firsts, self._accounts).run()
         now = time.time()
 
         def result(transfer: Transfer) -> Receipt | NoReceipt:
@@ -229,7 +236,8 @@ class Client:
         return [result(it) for it in group]
 
     def _resolve(self, id: bytes, since: float) -> Receipt | NoReceipt:
-        deadline = min(deadline_s(id), since + self.epochs.newest.max_deadline_ahead_s)
+        lead_s = self._roster.clock.estimate_s() - time.time()
+        deadline = min(deadline_s(id) - lead_s, since + self.epochs.newest.max_deadline_ahead_s)
         while time.time() < max(deadline, since) + self._resolve_timeout_s:
             try:
                 if record := self.lookup(id):

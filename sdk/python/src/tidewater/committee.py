@@ -1,6 +1,6 @@
 """The one place that knows which keys verify an answer, and how many must sign it."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 
 from py_arkworks_bls12381 import G2Point
@@ -11,6 +11,8 @@ from ._codec import Json, amount, uint, unhex
 from .configuration import Currency
 from .errors import InvalidProof
 
+# A member may have corrected a mistake or two before it moves.
+_FORMER_URLS = 3
 _REMEMBERED_SIGNATURES = 1024
 _REMEMBERED_KEYS = 2048
 
@@ -47,6 +49,13 @@ class Committee:
             known = ", ".join(self.currencies)
             raise ValueError(f"this network has no currency {code}, only {known}")
         return self.currencies[code]
+
+    def former_urls(self, member: str, earlier: Sequence["Committee"]) -> list[str]:
+        """Newest first, those that it has published with its present key, and nobody has now."""
+        key, taken = self._keys[self.index_of(member)], set(self.urls.values())
+        entries = (zip(it._keys, it.urls.values(), strict=True) for it in reversed(earlier))
+        urls = (url for each in entries for owner, url in each if owner == key and url not in taken)
+        return list(dict.fromkeys(urls))[:_FORMER_URLS]
 
     def index_of(self, member: str) -> int:
         """Raises `ValueError` for one who is no member."""

@@ -2,8 +2,8 @@
 
 import json
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 
 import urllib3
@@ -23,6 +23,9 @@ _MAX_MESSAGE_CHARACTERS = 500
 _CHUNK_BYTES = 64 << 10
 # The pool does not block when it is full; it only keeps this many for reuse.
 _KEPT_CONNECTIONS = 4
+# While a member answers at a former URL, the published one is tried again this often.
+_DETOUR_S = 30
+_NO_CONNECTION = (urllib3.exceptions.ConnectTimeoutError, urllib3.exceptions.SSLError)
 
 
 @dataclass(frozen=True)
@@ -48,11 +51,14 @@ class CallFailed(Unavailable):
 
 
 class Connection:
-    def __init__(self, endpoint: Endpoint) -> None:
+    def __init__(self, endpoint: Endpoint, former_urls: Sequence[str] = ()) -> None:
+        """`former_urls` are tried, without the token, until the endpoint's own answers (K4)."""
         self.endpoint, self.member = endpoint, endpoint.member
-        self._url = (endpoint.url or "").rstrip("/") + "/v1/"
+        self.former_urls = list(former_urls)
+        self._has_moved = False
+        # The former URL that answered last, and until when it is tried first.
+        self._detour = ("", time.monotonic())
         self._pool = urllib3.PoolManager(
-            headers={"authorization": f"Bearer {endpoint.token}"} if endpoint.token else {},
             ca_certs=endpoint.authority,
             retries=False,
             maxsize=_KEPT_CONNECTIONS,
@@ -89,21 +95,41 @@ class Connection:
     @contextmanager
     def _open(self, path: str, body: Json, timeout_s: float) -> Iterator[urllib3.BaseHTTPResponse]:
         try:
-            response = self._pool.request(
-                "GET" if body is None else "POST",
-                self._url + path,
-                body=None if body is None else json.dumps(body),
-                timeout=urllib3.Timeout(connect=_CONNECT_TIMEOUT_S, read=timeout_s),
-                redirect=False,
-                preload_content=False,
-                decode_content=False,
-            )
-            with response:
+            with self._request(path, body, timeout_s) as response:
                 if response.status != 200:
                     raise _failure(_read_json(response))
                 yield response
         except (urllib3.exceptions.HTTPError, OSError, RecursionError) as error:
             raise CallFailed(f"{self.endpoint.url}: {error}") from error
+
+    def _request(self, path: str, body: Json, timeout_s: float) -> urllib3.BaseHTTPResponse:
+        def at(url: str, token: str | None = None) -> urllib3.BaseHTTPResponse:
+            return self._pool.request(
+                "GET" if body is None else "POST",
+                f"{url.rstrip('/')}/v1/{path}",
+                body=None if body is None else json.dumps(body),
+                headers={"authorization": f"Bearer {token}"} if token else {},
+                timeout=urllib3.Timeout(connect=_CONNECT_TIMEOUT_S, read=timeout_s),
+                redirect=False,
+                preload_content=False,
+                decode_content=False,
+            )
+
+        detour, until = self._detour
+        if time.monotonic() < until and not self._has_moved:
+            with suppress(*_NO_CONNECTION):
+                return at(detour)
+        try:
+            response = at(self.endpoint.url or "", self.endpoint.token)
+        except (*_NO_CONNECTION, urllib3.exceptions.LocationValueError):
+            for url in [] if self._has_moved else self.former_urls:
+                with suppress(*_NO_CONNECTION):
+                    response = at(url)
+                    self._detour = (url, time.monotonic() + _DETOUR_S)
+                    return response
+            raise
+        self._has_moved = True
+        return response
 
 
 def _failure(problem: Json) -> CallFailed:

@@ -7,7 +7,6 @@ folder, also with the other SDKs and the command line (docs/formats.md).
 
 import os
 import tempfile
-import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
@@ -33,9 +32,9 @@ class Outbox:
 
         Raises as `Client.submit` does, or `ReferenceInUse` if the reference names other contents.
         """
-        lifetime_us = order.deadline_us - _now_us()
+        lifetime_us = order.deadline_us - self._client.now_us()
         while True:
-            fresh = replace(order, deadline_us=_now_us() + lifetime_us).signed_by()
+            fresh = replace(order, deadline_us=self._client.now_us() + lifetime_us).signed_by()
             stored: Transfer | Receipt = fresh
             # All writers go through the wallets in the same order. So an order that is found
             # under one is under the earlier ones too, and can be taken up.
@@ -99,7 +98,3 @@ class Outbox:
 def _wallets_of(order: Order) -> list[str]:
     """Those for which the order uses up its reference: the debited ones, and the first signer."""
     return sorted({order.signers[0].wallet, *(leg.sender for leg in order.legs)})
-
-
-def _now_us() -> int:
-    return time.time_ns() // 1000

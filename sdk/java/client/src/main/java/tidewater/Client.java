@@ -2,6 +2,7 @@ package tidewater;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,8 +34,12 @@ public final class Client implements AutoCloseable {
 
   /** Use {@link Epochs#open} to keep the handovers in a file, or to start from a recent one. */
   public Client(Epochs epochs, Options options) {
+    this(epochs, options, InstantSource.system());
+  }
+
+  Client(Epochs epochs, Options options, InstantSource clock) {
     this.epochs = epochs;
-    this.roster = new Roster(epochs, options, threads);
+    this.roster = new Roster(epochs, options, threads, new LedgerClock(clock));
     this.reads = new Reads(roster, options.resolveTimeout());
     this.pipeline = new Pipeline(roster, reads);
   }
@@ -63,6 +68,19 @@ public final class Client implements AutoCloseable {
       Thread.currentThread().interrupt();
     }
     return epochs.newest().maxDeadlineAhead();
+  }
+
+  /**
+   * The time from which to count a deadline. It is this machine's, unless f+1 validators sign that
+   * the ledger's time is ahead of that.
+   */
+  public Instant now() {
+    try {
+      return reads.now();
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      return roster.clock.estimate();
+    }
   }
 
   /** A payment of one leg, which only the sender signs. */
@@ -190,7 +208,7 @@ public final class Client implements AutoCloseable {
   }
 
   private Order order(List<Party> signers, Action action) {
-    Instant deadline = Instant.now().plus(maxDeadlineAhead().dividedBy(2));
+    Instant deadline = now().plus(maxDeadlineAhead().dividedBy(2));
     Bytes network = genesis().network();
     return new Order(network, Reference.random(), deadline, Bytes.EMPTY, signers, action);
   }

@@ -24,6 +24,9 @@ final class Committee {
   private static final String[] RESULTS_FIELDS = {
     "height", "block", "timestamp", "first_position", "entry_count", "root", "basis", "epoch"
   };
+  /** A member may have corrected a mistake or two before it moves. */
+  private static final int FORMER_URLS = 3;
+
   private static final int REMEMBERED_RESULTS = 1024;
   private static final int REMEMBERED_KEYS = 4096;
   /** Decoding a key takes milliseconds, and most keys last for many epochs. */
@@ -75,6 +78,21 @@ final class Committee {
   }
 
   /** Null for one who is no member. */
+  /** Newest first, those that it has published with its present key, and nobody has now. */
+  List<String> formerUrlsOf(Address member, List<Committee> earlier) {
+    Bytes key = keys.get(members().indexOf(member));
+    var former = new ArrayList<String>();
+    for (int epoch = earlier.size() - 1; epoch >= 0 && former.size() < FORMER_URLS; epoch--) {
+      Committee then = earlier.get(epoch);
+      int index = then.keys.indexOf(key);
+      String url = index < 0 ? null : then.urlOf(then.members().get(index));
+      if (url != null && !urls.containsValue(url) && !former.contains(url)) {
+        former.add(url);
+      }
+    }
+    return former;
+  }
+
   String urlOf(Address member) {
     return urls.get(member);
   }

@@ -2,15 +2,21 @@ package tidewater;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.NoRouteToHostException;
 import java.net.ProxySelector;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import org.apache.hc.client5.http.ConnectTimeoutException;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
@@ -51,14 +57,39 @@ final class Connection {
   private static final Map<Optional<SSLContext>, CloseableHttpClient> CLIENTS =
       new ConcurrentHashMap<>();
 
+  /** While a member answers at a former URL, the published one is tried again this often. */
+  private static final Duration DETOUR_TIME = Duration.ofSeconds(30);
+
   final Endpoint endpoint;
+  /** These are tried, without the token, until the endpoint's own URL answers (K4). */
+  final List<String> formerUrls;
+
   private final CloseableHttpClient http;
+  private volatile boolean hasMoved;
+  private volatile Detour detour = new Detour(null, System.nanoTime());
+
+  /** The former URL that answered last, and until when it is tried first. */
+  private record Detour(String url, long untilNanos) {}
+
+  /** No connection could be made, as far as can be told. */
+  private static final class Unreachable extends Exception {
+    private static final long serialVersionUID = 1;
+
+    Unreachable(String why) {
+      super(why);
+    }
+  }
 
   private record Reply(int status, byte[] body) {}
 
   /** The URL is null if the member has published one that cannot be used. */
   Connection(Endpoint endpoint) {
+    this(endpoint, List.of());
+  }
+
+  Connection(Endpoint endpoint, List<String> formerUrls) {
     this.endpoint = endpoint;
+    this.formerUrls = formerUrls;
     this.http = CLIENTS.computeIfAbsent(Optional.ofNullable(endpoint.tls()), Connection::http);
   }
 
@@ -67,7 +98,7 @@ final class Connection {
   }
 
   JsonNode get(String path) throws InterruptedException {
-    return call(request("GET", path), Duration.ZERO, MAX_VALUES);
+    return call(path, null, Duration.ZERO);
   }
 
   /** As {@link #get}, but it waits, a few times, when the validator asks for that. */
@@ -86,42 +117,85 @@ final class Connection {
 
   /** The validator may take {@code wait} longer than usual. */
   JsonNode post(String path, JsonNode body, Duration wait) throws InterruptedException {
-    var request = request("POST", path);
-    request.setEntity(new StringEntity(body.toString(), ContentType.APPLICATION_JSON));
-    int transfers = body.path("transfers").size();
-    return call(request, wait, MAX_VALUES + MORE_VALUES_PER_TRANSFER * transfers);
+    return call(path, body, wait);
   }
 
-  private HttpUriRequestBase request(String method, String path) {
+  private Reply exchange(String path, JsonNode body, Duration wait) throws Unreachable {
+    Detour last = detour;
     try {
-      String base = String.valueOf(endpoint.url()).replaceAll("/$", "");
-      var request = new HttpUriRequestBase(method, URI.create(base + "/v1/" + path));
-      if (endpoint.token() != null) {
-        request.setHeader("authorization", "Bearer " + endpoint.token());
+      if (!hasMoved && System.nanoTime() - last.untilNanos < 0) {
+        return send(request(last.url, null, path, body), wait);
+      }
+    } catch (Unreachable gone) {
+      // It may have moved by now.
+    }
+    try {
+      Reply reply = send(request(String.valueOf(endpoint.url()), endpoint.token(), path, body), wait);
+      hasMoved = true;
+      return reply;
+    } catch (Unreachable published) {
+      for (String url : hasMoved ? List.<String>of() : formerUrls) {
+        try {
+          Reply reply = send(request(url, null, path, body), wait);
+          detour = new Detour(url, System.nanoTime() + DETOUR_TIME.toNanos());
+          return reply;
+        } catch (Unreachable former) {
+          // The published URL's fault is the one to report.
+        }
+      }
+      throw published;
+    }
+  }
+
+  /** A GET, or with a {@code body} a POST. */
+  private static HttpUriRequestBase request(String url, String token, String path, JsonNode body)
+      throws Unreachable {
+    try {
+      URI target = URI.create(url.replaceAll("/$", "") + "/v1/" + path);
+      var request = new HttpUriRequestBase(body == null ? "GET" : "POST", target);
+      if (token != null) {
+        request.setHeader("authorization", "Bearer " + token);
+      }
+      if (body != null) {
+        request.setEntity(new StringEntity(body.toString(), ContentType.APPLICATION_JSON));
       }
       return request;
     } catch (IllegalArgumentException error) {
-      throw new UnavailableException(endpoint + ": its address is unusable");
+      throw new Unreachable("its address is unusable");
     }
   }
 
-  private JsonNode call(HttpUriRequestBase request, Duration wait, int maxValues)
-      throws InterruptedException {
-    if (Thread.interrupted()) {
-      throw new InterruptedException();
-    }
+  private Reply send(HttpUriRequestBase request, Duration wait) throws Unreachable {
     long limitMs = wait.plus(READ_TIMEOUT).toMillis();
     var alarm = WATCHDOG.schedule(request::cancel, limitMs, TimeUnit.MILLISECONDS);
-    Reply reply;
     try {
-      reply = http.execute(request, response -> read(request, response));
+      return http.execute(request, response -> read(request, response));
+    } catch (ConnectException
+        | ConnectTimeoutException
+        | NoRouteToHostException
+        | UnknownHostException
+        | SSLException error) {
+      throw new Unreachable(error.toString());
     } catch (IOException | RuntimeException error) {
       String why = alarm.getDelay(TimeUnit.MILLISECONDS) > 0 ? error.toString() : "it is too slow";
       throw new UnavailableException(endpoint + ": " + shortened(why));
     } finally {
       alarm.cancel(false);
     }
-    if (Json.mostValuesIn(reply.body) > maxValues) {
+  }
+
+  private JsonNode call(String path, JsonNode body, Duration wait) throws InterruptedException {
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+    Reply reply;
+    try {
+      reply = exchange(path, body, wait);
+    } catch (Unreachable error) {
+      throw new UnavailableException(endpoint + ": " + shortened(error.getMessage()));
+    }
+    int transfers = body == null ? 0 : body.path("transfers").size();
+    if (Json.mostValuesIn(reply.body) > MAX_VALUES + MORE_VALUES_PER_TRANSFER * transfers) {
       throw new UnavailableException(endpoint + ": the answer has too many values");
     }
     JsonNode answer = Json.parse(reply.body);

@@ -9,7 +9,6 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
@@ -44,9 +43,9 @@ public final class Outbox {
    */
   public Receipt submit(Order order, UnaryOperator<Transfer> sign)
       throws NoReceiptException, IOException, InterruptedException {
-    Duration lifetime = Duration.between(Instant.now(), order.deadline());
+    Duration lifetime = Duration.between(client.now(), order.deadline());
     while (true) {
-      Transfer fresh = order.withDeadline(Instant.now().plus(lifetime)).signedBy();
+      Transfer fresh = order.withDeadline(client.now().plus(lifetime)).signedBy();
       Transfer stored = fresh;
       // All writers go through the wallets in the same order. So an order that is found under one
       // is under the earlier ones too, and can be taken up.

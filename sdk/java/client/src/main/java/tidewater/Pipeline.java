@@ -78,7 +78,7 @@ final class Pipeline {
     try {
       List<Item> unanswered;
       try {
-        unanswered = new Submission(group, roster).run();
+        unanswered = new Submission(group, roster, reads).run();
       } finally {
         groups.release();
       }

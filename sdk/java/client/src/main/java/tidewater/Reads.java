@@ -79,7 +79,8 @@ final class Reads {
   /** Asks until the answer is final, or the timeout has passed after the deadline and since. */
   Receipt resolve(TransferId id, Instant since) throws NoReceiptException, InterruptedException {
     Instant latest = since.plus(roster.epochs.newest().maxDeadlineAhead());
-    Instant due = Collections.max(List.of(since, Collections.min(List.of(id.deadline(), latest))));
+    Instant deadline = Instant.now().plus(Duration.between(roster.clock.estimate(), id.deadline()));
+    Instant due = Collections.max(List.of(since, Collections.min(List.of(deadline, latest))));
     while (Instant.now().isBefore(due.plus(resolveTimeout))) {
       try {
         Optional<LogRecord> record = lookup(id);
@@ -99,6 +100,20 @@ final class Reads {
   Balance balance(Address wallet, String currency) throws InterruptedException {
     long height = presentHeight(wallet, currency);
     return recent(balanceAt(wallet, currency, height, ""), Balance::time);
+  }
+
+  /** The time by which to choose a deadline (K7). */
+  Instant now() throws InterruptedException {
+    roster.refresher.stayCurrent();
+    return roster.clock.now(this::blockTime);
+  }
+
+  /** Any balance shows the time of its block. */
+  private Instant blockTime() throws InterruptedException {
+    for (Currency currency : roster.epochs.newest().currencies().values()) {
+      return balance(currency.issuer(), currency.code()).time();
+    }
+    throw new UnavailableException("the network has no currency");
   }
 
   /** {@code more} is the rest of the query. */

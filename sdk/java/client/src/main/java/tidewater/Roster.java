@@ -28,6 +28,7 @@ final class Roster {
   final Epochs epochs;
   final Executor threads;
   final Refresher refresher;
+  final LedgerClock clock;
   private final Options options;
   private final Map<Address, Endpoint> listed = new LinkedHashMap<>();
   private List<Connection> line = new ArrayList<>();
@@ -41,7 +42,7 @@ final class Roster {
     T from(Committee committee) throws InterruptedException;
   }
 
-  Roster(Epochs epochs, Options options, Executor threads) {
+  Roster(Epochs epochs, Options options, Executor threads, LedgerClock clock) {
     options.endpoints().forEach(endpoint -> listed.put(endpoint.member(), endpoint));
     if (listed.size() < options.endpoints().size()) {
       throw new IllegalArgumentException("list no member twice");
@@ -49,6 +50,7 @@ final class Roster {
     this.epochs = epochs;
     this.options = options;
     this.threads = threads;
+    this.clock = clock;
     var seeds = options.seeds().stream().map(url -> new Endpoint(null, url, null, options.tls()));
     this.refresher = new Refresher(this, seeds.map(Connection::new).toList());
   }
@@ -143,6 +145,9 @@ final class Roster {
   JsonNode status(Connection connection) throws InterruptedException {
     JsonNode status = connection.get("status");
     reach(connection, Json.epoch(status));
+    if (status.has("executed_timestamp")) {
+      clock.hint(Json.time(status.get("executed_timestamp")));
+    }
     return status;
   }
 
@@ -163,8 +168,12 @@ final class Roster {
     URI url = given.url() == null ? parse(seated.urlOf(member)) : given.url();
     var tls = given.tls() == null ? options.tls() : given.tls();
     var endpoint = new Endpoint(member, url, given.token(), tls);
-    var kept = line.stream().filter(it -> it.endpoint.equals(endpoint)).findAny();
-    return kept.orElseGet(() -> new Connection(endpoint));
+    List<Committee> earlier = epochs.chain().committees().subList(0, seated.epoch());
+    List<String> former = given.url() == null ? seated.formerUrlsOf(member, earlier) : List.of();
+    return line.stream()
+        .filter(it -> it.endpoint.equals(endpoint) && it.formerUrls.equals(former))
+        .findAny()
+        .orElseGet(() -> new Connection(endpoint, former));
   }
 
   private static URI parse(String published) {

@@ -53,6 +53,7 @@ final class Submission {
   private record Proven(Item item, Receipt receipt) {}
 
   private final Roster roster;
+  private final Reads reads;
   private final List<Item> items;
   private final Map<Objection, Set<Address>> objectors = new HashMap<>();
   private final List<Proven> proven = new ArrayList<>();
@@ -66,8 +67,9 @@ final class Submission {
   private Committee committee;
   private int enoughObjectors;
 
-  Submission(List<Item> items, Roster roster) {
+  Submission(List<Item> items, Roster roster, Reads reads) {
     this.roster = roster;
+    this.reads = reads;
     this.items = items;
     this.open = items;
   }
@@ -89,6 +91,7 @@ final class Submission {
       } else if (isOutdated()) {
         continue;
       }
+      reads.now(); // The deadlines may have passed by the ledger's time.
       // Everybody has been tried, and is left alone for as long as any of them asked.
       Thread.sleep(Math.min(pauseMs, LONGEST_PAUSE_MS));
       pauseMs = 2 * Math.min(pauseMs, LONGEST_PAUSE_MS);
@@ -111,7 +114,7 @@ final class Submission {
       proven.forEach(it -> it.item.ending.complete(it.receipt));
       proven.clear();
       calls.removeIf(each -> each == call);
-      Instant now = Instant.now();
+      Instant now = roster.clock.estimate();
       open = open.stream().filter(item -> isOpen(item, now)).toList();
       if (!open.isEmpty()) {
         roster.demote(call.connection);
@@ -180,6 +183,9 @@ final class Submission {
       waitMs = Math.max(waitMs, Math.min(call.waitMs * 3 / 2, LONGEST_WAIT_MS));
     } else if (ABOUT_TIMING.contains(Json.text(refusal.path("reason")))) {
       pauseMs = Math.max(pauseMs, refusal.path("retry_after_ms").asLong());
+      if (Json.text(refusal.path("reason")).equals("deadline_passed")) {
+        roster.clock.hint(id.deadline());
+      }
     } else if (!isOutdated() && committee.urlOf(call.connection.member()) != null) {
       var objection = new Objection(item, Json.text(refusal.path("reason")));
       InvalidProofException.unless(objection.reason.matches(REASON), "the reason is no name");

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,25 @@ class HandoversTest extends NetworkTest {
     network.amend("--set", "max_deadline_ahead_ms=10000");
     Order order = network.client().order(alice, bob.address(), cents(1));
     assertTrue(order.deadline().isBefore(Instant.now().plusSeconds(10)), "it is too far");
+  }
+
+  @Test
+  void aMemberIsReachedAtItsFormerUrlAndWithoutItsToken() throws Exception {
+    String keys = "localnet/validator-3";
+    String change = "governance change-keys --member validator-3 --keys %s/validator.key";
+    network.run((change.formatted(keys) + " --client-url http://127.0.0.1:1 --out move").split(" "));
+    network.run("governance", "sign", "move", "--key", keys + "/governance.key", "--out", "signed");
+    network.run("governance", "submit", "move", "signed");
+    network.run("governance", "wait", "move");
+    while (client.epochs().newest().epoch() == 0) {
+      client.submit(aliceToBob(1));
+    }
+    // The validator knows no such token, and would refuse a call that carried it.
+    var member = new Endpoint(network.genesis.endpoints().get(3).member(), null, "secret", null);
+    var options = Options.DEFAULT.withEndpoints(List.of(member));
+    var clock = new LedgerClock(InstantSource.system());
+    Connection moving = new Roster(client.epochs(), options, Runnable::run, clock).line().get(0);
+    assertTrue(moving.getPatiently("status").has("epoch"));
   }
 
   @Test

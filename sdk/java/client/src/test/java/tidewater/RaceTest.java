@@ -2,6 +2,7 @@ package tidewater;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.time.InstantSource;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 
@@ -12,7 +13,7 @@ class RaceTest {
     var vectors = Json.MAPPER.readTree(Localnet.ROOT.resolve("docs/vectors.json").toFile());
     Executor threads = task -> Client.daemon(task).start();
     var epochs = new Epochs(new Genesis(vectors.get("genesis")));
-    var roster = new Roster(epochs, Options.DEFAULT, threads);
+    var roster = new Roster(epochs, Options.DEFAULT, threads, new LedgerClock(InstantSource.system()));
     Connection liar = roster.line().get(0);
     Roster.Question<Void> slowRecord =
         connection -> {

@@ -1,7 +1,6 @@
 package tidewater.iso20022;
 
 import java.io.IOException;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -82,7 +81,7 @@ record Bank(
     }
     try {
       var order = client.draft(legs).withReference(reference).withMemo(memo);
-      order = order.withDeadline(Instant.now().plus(provider.quoteLife()));
+      order = order.withDeadline(client.now().plus(provider.quoteLife()));
       return Status.of(outbox.submit(order, this::collectSignatures));
     } catch (NoReceiptException.ReferenceInUse conflict) {
       // It is this payment at an earlier rate, unless another gateway has just taken the UETR.

@@ -116,7 +116,8 @@ public final class Gateway {
             client.currency(get(settings, "provider.buys")),
             client.currency(get(settings, "provider.sells")),
             new BigDecimal(get(settings, "provider.rate")),
-            Duration.ofSeconds(Long.parseLong(get(settings, "provider.quote_seconds"))));
+            Duration.ofSeconds(Long.parseLong(get(settings, "provider.quote_seconds"))),
+            client::now);
     var outbox = new Outbox(client, Path.of(get(settings, "outbox")));
     var wallet = Wallet.load(Path.of(get(settings, "key")));
     var memos = new Memo(get(settings, "salt"));

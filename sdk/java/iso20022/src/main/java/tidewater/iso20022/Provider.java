@@ -3,7 +3,7 @@ package tidewater.iso20022;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import tidewater.Address;
 import tidewater.Amount;
@@ -16,7 +16,13 @@ import tidewater.Wallet;
  * A liquidity provider, which sells one currency for another at a fixed rate. It trusts nothing that
  * the bank says, and reads the payment from the very bytes that it is asked to sign.
  */
-record Provider(Wallet wallet, Currency buys, Currency sells, BigDecimal rate, Duration quoteLife) {
+record Provider(
+    Wallet wallet,
+    Currency buys,
+    Currency sells,
+    BigDecimal rate,
+    Duration quoteLife,
+    InstantSource clock) {
   static final class Declined extends RuntimeException {
     Declined() {
       super("the provider declined to sign");
@@ -39,7 +45,7 @@ record Provider(Wallet wallet, Currency buys, Currency sells, BigDecimal rate, D
   /** It signs last, since whoever does can choose until the deadline whether to go ahead. */
   String cosign(String partlySigned) {
     Transfer transfer = Transfer.parse(partlySigned);
-    boolean isInTime = transfer.order().deadline().isBefore(Instant.now().plus(quoteLife));
+    boolean isInTime = transfer.order().deadline().isBefore(clock.instant().plus(quoteLife));
     boolean isLast = transfer.missing().equals(List.of(wallet.party()));
     if (!isInTime || !isLast || !isAtMyRate(transfer.order().action().legs())) {
       throw new Declined();

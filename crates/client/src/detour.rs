@@ -1,0 +1,134 @@
+//! Reaches a member that has published a new URL and has not moved yet (K4).
+//!
+//! Its former URLs are tried until the published one has answered once. They get no token, since
+//! they may have passed into other hands.
+
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, select_ok};
+use parking_lot::Mutex;
+use tonic::body::Body;
+use tonic::codegen::{Service, http};
+use tonic::transport::{Channel, Endpoint, Error};
+
+/// The published URL gets this long to answer first.
+const HEAD_START: Duration = Duration::from_millis(500);
+/// While a member answers at a former URL, the published one is tried again this often.
+const DETOUR_TIME: Duration = Duration::from_secs(30);
+
+/// A channel to one member, wherever it answers.
+#[derive(Clone)]
+pub(crate) struct Way(Arc<Endpoints>);
+
+struct Endpoints {
+    published: Endpoint,
+    former: Vec<Endpoint>,
+    chosen: Mutex<Option<Chosen>>,
+}
+
+#[derive(Clone)]
+struct Chosen {
+    channel: Channel,
+    /// Only for a former URL.
+    until: Option<Instant>,
+}
+
+impl Way {
+    pub fn new(published: Endpoint, former: Vec<Endpoint>) -> Self {
+        let direct = || Chosen { channel: published.connect_lazy(), until: None };
+        let chosen = former.is_empty().then(direct).into();
+        Self(Arc::new(Endpoints { published, former, chosen }))
+    }
+
+    async fn choose(&self) -> Result<Chosen, Error> {
+        let is_good = |it: &Chosen| it.until.is_none_or(|until| Instant::now() < until);
+        let kept = self.0.chosen.lock().clone().filter(is_good);
+        if let Some(chosen) = kept {
+            return Ok(chosen);
+        }
+        let published =
+            async { Ok(Chosen { channel: self.0.published.connect().await?, until: None }) };
+        let former = self.0.former.iter().map(|endpoint| {
+            let attempt = async {
+                tokio::time::sleep(HEAD_START).await;
+                let channel = endpoint.connect().await?;
+                Ok::<_, Error>(Chosen { channel, until: Some(Instant::now() + DETOUR_TIME) })
+            };
+            attempt.boxed()
+        });
+        let (found, _) = select_ok(former.chain([published.boxed()])).await?;
+        let mut chosen = self.0.chosen.lock();
+        chosen.take_if(|it| it.until.is_some());
+        Ok(chosen.get_or_insert(found).clone())
+    }
+
+    async fn send(self, mut request: http::Request<Body>) -> Result<http::Response<Body>, Error> {
+        let Chosen { mut channel, until } = self.choose().await?;
+        if until.is_some() {
+            request.headers_mut().remove(http::header::AUTHORIZATION);
+        }
+        std::future::poll_fn(|context| channel.poll_ready(context)).await?;
+        let response = channel.call(request).await;
+        if response.is_err() {
+            // It may have moved by now.
+            self.0.chosen.lock().take_if(|it| it.until.is_some());
+        }
+        response
+    }
+}
+
+impl Service<http::Request<Body>> for Way {
+    type Response = http::Response<Body>;
+    type Error = Error;
+    type Future = BoxFuture<'static, Result<Self::Response, Error>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Error>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, request: http::Request<Body>) -> Self::Future {
+        self.clone().send(request).boxed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpSocket;
+
+    use super::*;
+
+    /// Answers with its name, and with whether it was given a token.
+    fn serve(socket: TcpSocket, name: &'static str) {
+        let answer = async move |headers: http::HeaderMap| {
+            let has_token = headers.contains_key(http::header::AUTHORIZATION);
+            [("seen", format!("{name} {has_token}"))]
+        };
+        let router = axum::Router::new().fallback(answer);
+        tokio::spawn(axum::serve(socket.listen(8).unwrap(), router).into_future());
+    }
+
+    #[tokio::test]
+    async fn k4_a_former_url_gets_no_token_and_no_call_once_the_member_has_moved() {
+        let [old, new] = [(); 2].map(|()| TcpSocket::new_v4().unwrap());
+        let [former, published] = [&old, &new].map(|socket| {
+            socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+            Endpoint::from_shared(format!("http://{}", socket.local_addr().unwrap())).unwrap()
+        });
+        let way = Way::new(published, vec![former]);
+        let seen = async || {
+            let request = http::Request::post("/").header(http::header::AUTHORIZATION, "secret");
+            let response = way.clone().send(request.body(Body::empty()).unwrap()).await.unwrap();
+            response.headers()["seen"].clone()
+        };
+        serve(old, "old");
+        assert_eq!(seen().await, "old false");
+        serve(new, "new");
+        while seen().await != "new true" {
+            way.0.chosen.lock().take_if(|it| it.until.is_some());
+        }
+        assert!(way.0.chosen.lock().as_ref().is_some_and(|it| it.until.is_none()));
+    }
+}

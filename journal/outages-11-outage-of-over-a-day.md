@@ -1,0 +1,12 @@
+# outages-11: after an outage of over a day, the network waits for its operators (open)
+
+**How it showed.** It is the price of T4, and was first listed under limits-1. The network waits until f+1 operators confirm the date, or for a quarter of the outage.
+
+**Cause.** A start two days after the newest block looks just like a start with clocks that are two days ahead.
+
+**Why T4 stays.** Since [outages-1](outages-1-blocks-dated-in-the-future.md) was mended, a false date no longer stops the SDKs. So we weighed two ways to drop the wait, and built neither.
+
+- *Believe the clocks.* A time server that is ten years ahead at one start would then misdate twenty years of receipts and statements, and shut out clients without an SDK for as long. Nothing could undo that. A wait can be ended.
+- *Serve from the newest block's time.* Receipts would be dated days in the past, and a transfer could be paid days after its deadline. Clients would have to accept balances of any age, and clients without an SDK would hear `deadline_too_far`.
+
+**Test.** `p6_receipts_resume_unattended_after_an_outage_of_two_days` is expected to fail.
