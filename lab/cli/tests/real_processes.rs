@@ -3,7 +3,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use tempfile::TempDir;
@@ -16,17 +16,27 @@ const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater-lab");
 /// A folder to work in, and a share of the machine: each run takes about two cores.
 struct Lab {
     folder: TempDir,
-    _turn: Option<MutexGuard<'static, ()>>,
+    _share: Option<RwLockReadGuard<'static, ()>>,
+    _whole: Option<RwLockWriteGuard<'static, ()>>,
 }
 
 impl Lab {
     fn new() -> Self {
-        static SMALL_MACHINE: Mutex<()> = Mutex::new(());
-        let is_small = std::thread::available_parallelism().unwrap().get() < 8;
-        let turn = is_small.then(|| SMALL_MACHINE.lock().unwrap_or_else(PoisonError::into_inner));
+        Self::open(std::thread::available_parallelism().unwrap().get() < 8)
+    }
+
+    /// No other test of this file runs meanwhile.
+    fn alone() -> Self {
+        Self::open(true)
+    }
+
+    fn open(is_alone: bool) -> Self {
+        static MACHINE: RwLock<()> = RwLock::new(());
+        let _whole = is_alone.then(|| MACHINE.write().unwrap_or_else(PoisonError::into_inner));
+        let _share = (!is_alone).then(|| MACHINE.read().unwrap_or_else(PoisonError::into_inner));
         let shipped = Path::new(PROGRAM).with_file_name("tidewater");
         assert!(shipped.exists(), "run `cargo build -p tidewater` first, or test the workspace");
-        Self { folder: tempfile::tempdir().unwrap(), _turn: turn }
+        Self { folder: tempfile::tempdir().unwrap(), _share, _whole }
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -363,10 +373,11 @@ fn hosts_that_send_a_trace_agree_on_the_next_leaders() {
 }
 
 /// It also replays the log, and would rightly drop the snapshot if that were done first.
-/// So its peers serve it no batches until it has joined.
+/// So its peers serve it no batches until it has joined. Its load is five times that of the others,
+/// with short deadlines, so it runs alone.
 #[test]
 fn a_wiped_validator_joins_from_a_snapshot_and_ends_with_the_whole_log() {
-    let hosts = Hosts(Lab::new());
+    let hosts = Hosts(Lab::alone());
     let (lab, fine) = (&hosts.0, [Some(0); 2]);
     lab.write("faults.toml", "[[fault]]\nkind = 'wipe'\nwho = [3]\nat_s = 12\nfor_s = 0.5");
     let port = Site::on_loopback(4).unwrap()[0].first_port;
@@ -400,12 +411,6 @@ fn a_wiped_validator_joins_from_a_snapshot_and_ends_with_the_whole_log() {
 
     lab.expect(0, "merge 0.json 1.json --json report.json");
     let report: Report = files::read_json(&lab.path("report.json")).unwrap();
-    // With so short a deadline, a pipeline gives up on some that get in, but only if all are slow.
-    let mut seconds = report.timeline.iter().filter(|second| second.offered > 0);
-    let was_starved = seconds.any(|second| second.p50_ms.is_none_or(|ms| ms > 2_000.0))
-        || report.generator_lag_ms.max > Some(2_000.0);
-    assert!(was_starved || report.log_length == report.acked, "{report}");
-    let receipts = report.acked + report.clients["late_receipts"];
-    assert_eq!((report.log_length, report.logs_compared), (receipts, 4), "{report}");
-    assert_eq!(receipts + report.clients["proven_expiries"], report.offered, "{report}");
+    assert_eq!((report.log_length, report.logs_compared), (report.acked, 4), "{report}");
+    assert_eq!(report.acked + report.clients["proven_expiries"], report.offered, "{report}");
 }
