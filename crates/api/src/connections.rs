@@ -24,6 +24,10 @@ const GLANCE_BYTES: usize = 2 << 10;
 /// A stranger who owes more than this has not waited for its answers, and loses the connection.
 /// Otherwise many connections could run up a debt that outlasts them by minutes.
 const MAX_STRANGERS_DEBT: Duration = Duration::from_secs(2);
+/// One of this many parts of all connections is kept for those that are closing, so that a busy
+/// server need not wait for each. As many may be strangers', however many credentials want, or new
+/// connections would push each other out before any could show one.
+const PARTS: usize = 16;
 
 /// One open connection, and who pays for what arrives on it: the first credential that it has
 /// shown, or else its address.
@@ -141,19 +145,20 @@ impl Drop for Connection {
 
 pub(crate) struct Connections {
     table: Arc<Mutex<Table>>,
-    capacity: usize,
+    max_connections: usize,
     opened: u64,
 }
 
 impl Connections {
-    pub fn new(capacity: usize) -> Self {
-        Self { table: Arc::default(), capacity, opened: 0 }
+    pub fn new(max_connections: usize) -> Self {
+        Self { table: Arc::default(), max_connections, opened: 0 }
     }
 
     pub fn open(&mut self, stranger: Arc<Account>) -> Arc<Connection> {
         let (mut table, eviction) = (self.table.lock(), Arc::<Notify>::default());
-        if table.count >= self.capacity {
-            table.evict_one();
+        let part = self.max_connections / PARTS;
+        if table.count >= self.max_connections - part {
+            table.evict_one(part);
         }
         self.opened += 1;
         table.insert(Some(stranger.id()), self.opened, eviction.clone());
@@ -208,8 +213,11 @@ impl Table {
         self.change(owner, |owned| owned.remove(&serial))
     }
 
-    fn evict_one(&mut self) {
-        if let Some(&Rank { owner, oldest, .. }) = self.ranks.last() {
+    fn evict_one(&mut self, strangers_kept: usize) {
+        let strangers = self.count - self.owned.get(&None).map_or(0, Owned::len);
+        let victim =
+            if strangers < strangers_kept { self.ranks.first() } else { self.ranks.last() };
+        if let Some(&Rank { owner, oldest, .. }) = victim {
             self.remove(owner, oldest.0).expect("it has a rank").notify_one();
         }
     }
@@ -252,6 +260,21 @@ mod tests {
             [babbler, stranger, bank].map(|it| it.readable_bytes()),
             [Some(0), Some(0), None]
         );
+    }
+
+    #[test]
+    fn new_connections_do_not_push_each_other_out_of_a_table_that_credentials_fill() {
+        let (gate, mut table) = (Gate::new(&ApiConfig::default()), Connections::new(160));
+        let mut open = || table.open(gate.stranger(([10, 0, 0, 1], 1).into()));
+        let old: Vec<_> = (0..150).map(|_| open()).collect();
+        old.iter().for_each(|connection| connection.note_credential(&connection.stranger));
+        let evicted = |all: &[Arc<Connection>]| {
+            all.iter().filter(|it| it.evicted().now_or_never().is_some()).count()
+        };
+        let new: Vec<_> = (0..10).map(|_| open()).collect();
+        assert_eq!((evicted(&old), evicted(&new)), (10, 0));
+        let flood: Vec<_> = (0..1_000).map(|_| open()).collect();
+        assert_eq!((evicted(&old[10..]), evicted(&flood)), (0, 990));
     }
 
     #[test]

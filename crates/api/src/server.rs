@@ -94,8 +94,7 @@ impl Server {
         let mut connections = Connections::new(self.max_connections);
         let mut tasks = JoinSet::new();
         loop {
-            // Open connections go first, and one that has been evicted must really be closed.
-            tokio::task::yield_now().await;
+            // A connection that has been evicted counts until it is really closed.
             while tasks.try_join_next().is_some() {}
             while tasks.len() > self.max_connections {
                 tasks.join_next().await;
