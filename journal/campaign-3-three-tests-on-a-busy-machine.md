@@ -52,3 +52,7 @@ unless the run shows starvation: a second whose median wait was over 2 s, or a g
 **Cost.** None to the product.
 
 A second check found the single run with an embargo sound, and stricter than four tries. Only a starved run is excused from the first version's equality, and it must still account for every transfer.
+
+**The excuse is gone again.** The test requires every receipt in time, as its first version did, and a proof of expiry for every other transfer. It now runs alone, since the other tests of its file were the load that we can control.
+It passed on two cores and on one, each shared with other work. It is still a test against the clock: a machine that leaves it a quarter of a core fails it.
+We found no form that is as strict and cannot fail so. Its short deadlines are what seals buckets of ids before the snapshot, and under overload a pipeline rightly gives up on a transfer whose copy may still get in.

@@ -1,6 +1,6 @@
 # campaign-5: after a long outage, a flood of lookups kept receipts from resuming
 
-Mended in part: receipts resume, but starved validators are slow to answer all the lookups.
+Mended in part. Reads no longer take the CPU that checks need, but the checker's run still fails.
 
 **How it showed.** In [the outside review's checker](../results/promise-runs.md), all four disks were full for over a minute, and all validators restarted. The next receipt took 22 s, and in other runs 35 and 21 s. P6 allows 10 s.
 Over 20,000 overdue transfers were each looked up twice a second, and the validators got 0.7 of a core between them. At a tenth of the rate, the same fault costs 1.7 s.
@@ -26,6 +26,18 @@ A client whose refused calls cost more than such a part has the connections that
 
 The machine was very busy, and the checker itself stalled for up to 6 s. The load alone needs 0.8 of a core in this build, so these validators were overloaded without any fault.
 In all three runs the checker also found sums of balances wrong. It adds up only the accounts that its receipts name, and it lacked many receipts.
+
+**On a whole core the run still fails.** These are all our runs, each on a busy machine, with the checker on three shared cores. It also relays the validators' links, unless we say "direct".
+
+| code | longest gap of each run |
+|---|---|
+| before | 3.4 s (without the 30 s more), 19.6 s, and direct 4.3 s |
+| the fix | 30.1 s, and direct 15.0 s and 15.5 s |
+| with ports-19 | direct, about 18 s by our probe |
+
+So these figures are no better than before, and may be worse. But in the long gaps the validators' core was mostly half idle. In the last two runs a probe of our own watched them. They were ready within about 5 s of the restart.
+During the gaps they answered its submissions at once, or in 1 s at worst, and their counters showed almost none from the checker. The checker also needed up to 48 s to see on the admin port that they were ready.
+We believe that it is itself overloaded, since it verifies a signature for each answer. We have not proved that. The next step is a run in which the checker has cores to spare, and a second, modest client is the judge.
 
 **What we did not do.** A lower priority for these threads. A reader that starves while it holds the ledger's lock stops execution, and the API's thread also carries submissions and receipts.
 

@@ -6,8 +6,8 @@ and takes the files that the store needs. Over half of the API thread's time wen
 **Cause.** An evicted connection was only told to close. The loop that accepts did not wait for that, and on a busy thread it ran far more often than the evicted tasks did.
 Each new connection also walked through all open ones to find a victim, and through all strangers' accounts, which the unclosed connections kept alive.
 
-**Fix.** The loop accepts nothing while over `max_connections` are really open, and lets other tasks run before each accept. The table keeps its owners in order, so an eviction
-takes logarithmic time. Accounts are swept only when their number has doubled. Who is evicted has not changed.
+**Fix.** The loop accepts nothing while over `max_connections` are really open. The table keeps its owners in order, so an eviction
+takes logarithmic time. Accounts are swept only when their number has doubled. The first form of this fix caused [ports-19](ports-19-new-connections-kept-out.md).
 
 **Test.** `a_flood_of_connections_is_accepted_no_faster_than_evicted_ones_are_closed`. In the same run again, no validator had over 2,200 files.
 
