@@ -9,3 +9,5 @@
 **Test.** `greed::d9_proven_liars_get_no_more_of_the_uplink_than_one_rate_cap_between_them`.
 
 **Cost.** An author that reconnects several times in a second may wait one more offer interval for a lost share.
+
+**Review.** f liars sent offers of 1 to 1,024 headers every 3 ms and reconnected every 300 ms, among 4, 31 and 100 validators. They drew less than half of one rate cap.

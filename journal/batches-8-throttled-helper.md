@@ -9,3 +9,5 @@
 **Test.** `greed::d20_one_liars_parcels_do_not_have_an_honest_helper_muted`.
 
 **Cost.** With all clients at one of 16 validators on one core each, p99 went from 2.04 to 2.12 s.
+
+**Review.** Liars that looked busy only to the helper got round the fix. That is [batches-10](batches-10-liars-raise-a-helpers-limit.md).

@@ -33,6 +33,9 @@ pub(crate) struct Throttle {
     dates: Vec<Timestamp>,
     /// What the author in place f+1 has sent: f flooders cannot raise it above an honest one's.
     usual_bytes: f64,
+    /// What the author in place 2f+1 has sent. Liars may have shown their batches only to us, and
+    /// our peers' usual is still no less than this.
+    least_usual_bytes: f64,
     max_faulty: usize,
     counted_at: Timestamp,
 }
@@ -41,7 +44,8 @@ impl Throttle {
     pub fn new(committee_size: usize, max_faulty: usize) -> Self {
         let recent_bytes = vec![0.0; committee_size];
         let dates = vec![Timestamp(0); committee_size];
-        Self { recent_bytes, dates, usual_bytes: 0.0, max_faulty, counted_at: Timestamp(0) }
+        let (usual_bytes, least_usual_bytes, counted_at) = Default::default();
+        Self { recent_bytes, dates, usual_bytes, least_usual_bytes, max_faulty, counted_at }
     }
 
     /// Notes a push, and judges its author.
@@ -49,7 +53,7 @@ impl Throttle {
         self.recount(step.now);
         let is_too_fast = self.note_date(&step.limits, header);
         let size_bytes = f64::from(header.size_bytes);
-        let fair_bytes = self.fair_bytes(&step.limits);
+        let fair_bytes = fair_bytes(self.usual_bytes, &step.limits);
         let recent_bytes = &mut self.recent_bytes[header.author.as_usize()];
         *recent_bytes += size_bytes;
         if step.limits.slowdown <= 1.0 {
@@ -74,13 +78,8 @@ impl Throttle {
     pub fn has_room_to_help(&mut self, step: &Step, size_bytes: u64) -> bool {
         self.recount(step.now);
         let own_bytes = self.recent_bytes.get(step.limits.me.as_usize()).unwrap_or(&0.0);
-        step.limits.slowdown <= 1.0
-            || own_bytes + size_bytes as f64 <= self.fair_bytes(&step.limits) / 2.0
-    }
-
-    /// What an author may have sent lately without being held back.
-    fn fair_bytes(&self, limits: &Limits) -> f64 {
-        (TIMES_THE_USUAL * self.usual_bytes).max(limits.bytes_in(FREE) as f64)
+        let fair_bytes = fair_bytes(self.least_usual_bytes, &step.limits);
+        step.limits.slowdown <= 1.0 || own_bytes + size_bytes as f64 <= fair_bytes / 2.0
     }
 
     /// Whether a batch is dated sooner after the last than an honest author's could be. Only a
@@ -103,8 +102,14 @@ impl Throttle {
             let remembered = MEMORY.div_duration_f64(MEMORY + time);
             self.recent_bytes.iter_mut().for_each(|bytes| *bytes *= remembered);
             let mut ranked = self.recent_bytes.clone();
-            let most_first = |one: &f64, other: &f64| other.total_cmp(one);
-            self.usual_bytes = *ranked.select_nth_unstable_by(self.max_faulty, most_first).1;
+            ranked.sort_unstable_by(|one, other| other.total_cmp(one));
+            self.usual_bytes = ranked[self.max_faulty];
+            self.least_usual_bytes = ranked[2 * self.max_faulty];
         }
     }
+}
+
+/// What an author may have sent lately without being held back.
+fn fair_bytes(usual_bytes: f64, limits: &Limits) -> f64 {
+    (TIMES_THE_USUAL * usual_bytes).max(limits.bytes_in(FREE) as f64)
 }
