@@ -19,3 +19,6 @@ A dealer does not hold its announcements against the next winner, since peers ma
 `l4_nor_does_a_hoard_that_its_authors_announce_bit_by_bit` shows that, and stays. Dealing only twice as fast as batches are made left one waiting for 5.2 s.
 
 **What is left.** A deal reaches a follower that the leader heeds only one time in three at worst, so the waits are measured and not proven. The lab has no adversary for this attack.
+
+**Review.** With 5, 7, 13 and 16 validators, the leader ignored the author and f−1 relays for 20 s, dragged by up to 400 ms, and changed the relays every 1.5 or 2.5 s. Nothing waited over 3.7 s.
+The changed test has the same workload, lost messages and assertion as the expected failure.

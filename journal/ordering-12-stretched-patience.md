@@ -4,6 +4,10 @@ Still open. It was first listed as a part of campaign-4.
 
 **How it showed.** With seven validators, 9 of 200 seeds missed the limit, with up to 4.1 s. With ten, 1 to 6 of 150 did.
 
-**Cause.** [As before](attacking-the-new-rules.md#leaders-stretch-patience-a-wrong-guess), we believe: a liar's client waits 1.5 s, and its copy then meets a dragging leader and an election. We did not trace these seeds.
+**Cause.** There are two, and neither is a wrong rule. A leader that drags is deposed after about 1.2 s, and an honest winner then needs 0.75 s. Either a liar's client has [waited 1.5 s before that](attacking-the-new-rules.md#leaders-stretch-patience-a-wrong-guess),
+or a liar wins the election and has its own 1.2 s, as in seed 9. Both sums pass 3 s, and the timeouts in them are only about two round trips long.
+
+**What failed.** We also held against a winner the announced batches that were in force at its own date, however new. With that, 14 of 400 seeds missed the limit, and the first five were the same as without it.
+The dragging leader had proposed those batches, and the winner held back later ones. So we undid it.
 
 **Test.** `leaders_that_stretch_the_patience_keep_nobody_waiting_for_3_s_in_any_seed` is expected to fail. It runs seeds until one misses, since any change of timing picks others.

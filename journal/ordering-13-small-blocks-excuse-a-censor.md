@@ -11,3 +11,5 @@ It did not quite: it took each author's by their expiry, and a liar could have u
 **Tests.** `l4_blocks_that_are_too_small_for_every_author_do_not_excuse_a_censor` failed before. `l4_but_they_excuse_a_leader_that_takes_the_oldest_first` is its control.
 
 **Cost.** A leader sorts each author's waiting certificates for each block.
+
+**Review.** A leader that gave every author its share of full blocks could still hold all of them back, or one batch for good. That is [ordering-15](ordering-15-full-blocks-excuse-a-slow-leader.md).

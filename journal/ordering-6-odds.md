@@ -1,6 +1,6 @@
 # ordering-6, limits-7: against active liars, recovery within 10 s is only likely
 
-Still open. The odds for a day of attack are far better, but nowhere near one breach in ten years.
+Still open. In a committee of at most 15, liars now win no more than f elections in a row. In a larger one the odds are nowhere near one breach in ten years.
 
 **How it showed.** By arithmetic. Liars win a third of all elections, and an honest winner gave them the lead again after 128 s: over 600 tries a day.
 
@@ -30,12 +30,30 @@ That leaves about six tries a day. [The odds](../docs/ordering.md#how-long-a-rec
 We traced the three breaches. Liars won every election in them: eight in a row in seed 1001184 of `leaders-hurry-one`, seven in its seed 1002046, and six in seed 1000029 of `backoff`.
 In the first and the last, one of those elections was patient, and cost as much as three. So the target of no breach in 3,000 seeds is missed, and the full campaigns with 31 and 100 validators have not been run.
 
+**A second attempt** made three changes, and none of them to a safety rule.
+
+- A committee of at most 15 takes turns. It is split into f+1 groups, and each draw favours the next. One group has no faulty member. Test: `l5_in_a_small_committee_no_f_validators_win_more_than_f_elections_in_a_row`.
+  The cost is that liars who fill a group are sure of its turn. In a large committee they could so be sure of enough turns to break P6, and smaller turns gain nothing, so there the draw is as before.
+- An election ends as soon as its votes show that nobody can win. That saves up to 0.45 s, or 2.25 s in a patient one, but nothing if liars mislead f voters or fewer. Test: `l5_an_election_ends_as_soon_as_its_votes_show_that_nobody_can_win`.
+- [A handover no longer gives liars new tries](ordering-16-handovers-gave-liars-more-tries.md), except through its own election.
+
+With seeds from 2,000,000:
+
+| situation | validators | runs | longest | over 10 s |
+|---|--:|--:|--:|--:|
+| `leaders-hurry-one` | 10 | 3,000 | 5.2 | 0 |
+| `leaders-stall-closely`, `-split-votes` | 10 | 1,000 each | 4.6 | 0 |
+| `leaders-hurry-one` | 31 | 150 | 9.3 | 0 |
+
+Seeds 1001184 and 1002046 now take 2.0 and 3.7 s. **Seed 1000029 of `backoff` with 31 validators still breaks P6,** with 10.3 s. Its liars split the honest votes so that the election is never seen to be lost,
+and the patient one takes 3.5 s. A shorter patient election would pass that seed, but would shut out slow voters that get in now (limits-19).
+
 **What we weighed, on paper only.**
 
 | idea | why not |
 |---|---|
-| end an election once its votes show that no QC is possible | The liars' votes are always still possible. If one honest voter of 67 is misled, the other 66 see only what a liar could feign. |
 | send the next ticket with the timeout | Voters need the candidate too, and a liar shows that at the last moment, so the window is no shorter. Sending the candidate early saves one delay of seven, but its parent is not known before the TC. |
+| agree on the candidate by unsigned messages before the vote | A try takes about 0.7 s in place of 1.2 s, but every election gets longer. A liar that wins can then behave in the election, and waste its first turn as leader. |
 | bar the winners of failed elections | Validators differ on who they were, which splits every vote. And with 33 liars it changes little. |
 | keep the lead among those that have served well | A liar can serve well first. |
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewater_protocol::{
     BatchDigest, Block, Certificate, Commit, CommitCertificate, Height, Recipients, Round,
-    ValidatorIndex, Verified,
+    Timestamp, ValidatorIndex, Verified,
 };
 
 use crate::{DoubleVote, Job, Message, Past, VotingRecord};
@@ -60,6 +60,9 @@ pub struct Restored {
     pub proof: Option<CommitCertificate>,
     /// What its mark says, which is kept apart from all this.
     pub past: Past,
+    /// What [`crate::Ordering::deposed_at`] said as the epoch before ended. A liar can force a
+    /// handover, and must not get the lead more often by that.
+    pub deposed_at: Vec<Timestamp>,
 }
 
 /// A view of ordering for operators.

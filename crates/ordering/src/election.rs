@@ -5,14 +5,17 @@
 //! another's. Crashed and silent validators draw none. Liars can foresee their own, so draws are
 //! numbered by failed rounds and not by all rounds: a leader could close rounds until a draw came
 //! that another liar would win.
+//!
+//! A small committee is also split into f+1 groups that have priority in turn. One group has no
+//! faulty member, so there liars cannot win more than f elections in a row.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use tidewater_protocol::{
-    Block, BlockHeader, BlockRef, Digest, Kind, Recipients, Signature, SignerSet, Statement,
-    Threshold, ValidatorIndex, Verified,
+    Block, BlockHeader, BlockRef, Committee, Digest, Kind, Recipients, Signature, SignerSet,
+    Statement, Threshold, ValidatorIndex, Verified,
 };
 
 use crate::blocks::{BlockStore, Gap};
@@ -25,6 +28,10 @@ use crate::{Message, Proposal};
 /// About this many candidates, those with the lowest lots, carry certificates. With f validators
 /// down, about one election in 40,000 has no such candidate, which costs one more election.
 const FULL_CANDIDATES: usize = 16;
+
+/// The most groups that take turns. With more, the wins that liars are still allowed would already
+/// break P6, and liars that filled whole groups would be sure of them.
+pub(crate) const MAX_GROUPS: usize = 5;
 
 /// What a validator signs to draw its lot: the number of the draw. Keys cannot be chosen to suit
 /// it: the network's name, and the first draw of each later epoch, are fixed only after the keys.
@@ -41,6 +48,20 @@ impl Ticket {
     pub fn lot(signature: &Signature) -> Digest {
         Digest::of("ticket", signature)
     }
+
+    /// Whether a validator has priority in this draw, and so beats all that have none.
+    pub fn favours(self, validator: ValidatorIndex, committee: &Committee) -> bool {
+        let groups = committee.one_honest();
+        groups > MAX_GROUPS || validator.as_usize() % groups == (self.0 % groups as u64) as usize
+    }
+}
+
+/// Where a candidate stands. The least is the best.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Standing {
+    is_out_of_turn: bool,
+    lot: Digest,
+    proposer: ValidatorIndex,
 }
 
 /// One round's candidates, at most one from each validator.
@@ -48,7 +69,7 @@ impl Ticket {
 pub(crate) struct Election {
     entered: SignerSet,
     /// Best first, and unchecked.
-    candidates: BTreeMap<(Digest, ValidatorIndex), Proposal>,
+    candidates: BTreeMap<Standing, Proposal>,
     is_checking: bool,
     /// Whether this validator has sent everyone the TC.
     is_announced: bool,
@@ -64,10 +85,12 @@ impl Election {
     }
 
     /// Takes a proposer's first candidate.
-    pub fn enter(&mut self, ticket: &Signature, proposal: Proposal) {
-        let proposer = proposal.block.header().proposer;
+    pub fn enter(&mut self, ticket: &Signature, proposal: Proposal, view: &View) {
+        let BlockHeader { proposer, draw, .. } = *proposal.block.header();
         if self.entered.insert(proposer) {
-            self.candidates.insert((Ticket::lot(ticket), proposer), proposal);
+            let is_out_of_turn = !Ticket(draw).favours(proposer, &view.committee);
+            let standing = Standing { is_out_of_turn, lot: Ticket::lot(ticket), proposer };
+            self.candidates.insert(standing, proposal);
         }
     }
 
@@ -120,7 +143,7 @@ impl Election {
         let candidate = Proposal { ticket: Some(ticket), ..proposal };
         out.send(Recipients::All, Message::Proposal(candidate.clone()));
         self.is_announced = true;
-        self.enter(&ticket, candidate);
+        self.enter(&ticket, candidate, view);
     }
 
     /// Shows the TC, unless our candidate has. Liars may have completed it for us alone, and if
@@ -181,7 +204,7 @@ impl Election {
                 Err(Gap::Missing(_)) => return None,
                 Err(Gap::OnAnotherBranch) => false,
             };
-        self.candidates.retain(|&(_, proposer), _| proposer != block.header().proposer);
+        self.candidates.retain(|it, _| it.proposer != block.header().proposer);
         self.favourite.take().filter(|_| is_valid)
     }
 }

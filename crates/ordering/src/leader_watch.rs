@@ -229,14 +229,18 @@ impl LeaderWatch {
 
     /// When a candidate should have its QC, or with that, should be final.
     fn election_deadline(&self, findings: Findings<'_>, view: &View) -> Timestamp {
-        let timeout = view.timing.leader_timeout();
+        if view.leader.is_none() && findings.votes.is_deadlocked(view) {
+            return view.now;
+        }
+        let timeout = view.timing.election_timeout();
         let closes_at = view.window_closes_at().unwrap_or(view.now);
         // Liars can make one validator vote before its window ends. The others will not have.
         let voted_at = self.oldest_vote_at().unwrap_or(closes_at).max(closes_at);
         // A split vote shows early, so the QC gets less time than the commit.
         let for_qc = timeout * 3 / 5;
         if is_worth_waiting_for(findings, view) {
-            self.led_since.unwrap_or(voted_at) + for_qc.max(view.timing.long_timeout())
+            let patience = view.timing.long_timeout().max(view.timing.leader_timeout() * 3 / 5);
+            self.led_since.unwrap_or(voted_at) + patience
         } else if view.leader.is_some() {
             voted_at + timeout
         } else {

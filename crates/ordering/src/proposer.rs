@@ -19,7 +19,7 @@ pub(crate) const MAX_UNPROVEN: u64 = 2 * MAX_UNCERTIFIED;
 /// or in the shortest tenure: whoever has just started must not wait long.
 const MIN_ROUND_BLOCKS: u32 = 20;
 /// The most that slow commits can stretch the time between blocks to, less two round trips.
-const LONGEST_NEAR_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const LONGEST_NEAR_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub(crate) struct Proposer {

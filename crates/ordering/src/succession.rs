@@ -30,17 +30,18 @@ pub(crate) type Contender = (ValidatorIndex, Duration);
 #[derive(Debug)]
 pub(crate) struct Succession {
     failed_at: Vec<Option<Timestamp>>,
-    /// The last few leaders to be deposed, newest first, and when.
-    deposed: VecDeque<(ValidatorIndex, Timestamp)>,
+    /// The last few leaders to be deposed, newest first, and when. Those of an earlier epoch have no index.
+    deposed: VecDeque<(Option<ValidatorIndex>, Timestamp)>,
     /// When the present leader took the lead, and whether by an election.
     leading_since: Timestamp,
     was_elected: bool,
 }
 
 impl Succession {
-    pub fn new(committee: &Committee, now: Timestamp) -> Self {
+    pub fn new(committee: &Committee, deposed_at: &[Timestamp], now: Timestamp) -> Self {
+        let deposed = deposed_at.iter().map(|&then| (None, then)).collect();
         let failed_at = vec![None; committee.size()];
-        Self { failed_at, deposed: VecDeque::new(), leading_since: now, was_elected: true }
+        Self { failed_at, deposed, leading_since: now, was_elected: true }
     }
 
     pub fn on_lead_passed(&mut self, now: Timestamp) {
@@ -60,7 +61,7 @@ impl Succession {
             self.failed_at[leader.as_usize()] = Some(now);
             if !was_electing {
                 self.deposed.truncate(STAYS.len() - 1);
-                self.deposed.push_front((leader, now));
+                self.deposed.push_front((Some(leader), now));
             }
         }
     }
@@ -87,15 +88,21 @@ impl Succession {
         others.next().filter(|_| served >= tenure || !may_stay)
     }
 
-    /// One leader that has simply died is no sign of liars, so it is not counted.
     fn least_stay(&self, view: &View) -> Duration {
         if !self.was_elected {
             return view.timing.config().tenure.min(MIN_TENURE);
         }
-        let has_died = |&(it, then): &_| !view.peers.has_answered_since(it, then);
+        STAYS[self.deposed_at(view).count().min(STAYS.len() - 1)]
+    }
+
+    /// When leaders were deposed in the last day, newest first. One leader that has simply died is
+    /// no sign of liars, so it is not counted.
+    pub fn deposed_at(&self, view: &View) -> impl Iterator<Item = Timestamp> {
+        let has_died = |&(leader, then): &(Option<_>, _)| {
+            leader.is_some_and(|it| !view.peers.has_answered_since(it, then))
+        };
         let deposed = self.deposed.iter().skip(self.deposed.front().is_some_and(has_died).into());
-        let count = deposed.filter(|&&(_, then)| view.now.since(then) < DAY).count();
-        STAYS[count.min(STAYS.len() - 1)]
+        deposed.map(|&(_, then)| then).filter(move |&then| view.now.since(then) < DAY)
     }
 
     fn has_failed(&self, validator: ValidatorIndex, now: Timestamp) -> bool {

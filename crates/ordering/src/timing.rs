@@ -12,12 +12,19 @@ use std::time::Duration;
 use tidewater_protocol::{Committee, Timestamp};
 
 use crate::Config;
+use crate::election::MAX_GROUPS;
 use crate::lag::Lag;
+use crate::proposer::LONGEST_NEAR_INTERVAL;
 
 /// Of the elections that fail in a row, every one of this many is *patient*. Liars can spoil a few,
 /// and can make any number fail during an outage. If all were patient from then on, two or three
-/// that liars won after the outage would break P6.
+/// that liars won after the outage would break P6. In a small committee it is every (f+2)th, since
+/// liars cannot win that many in a row.
 const ROUNDS_PER_PATIENT_ELECTION: u32 = 8;
+/// The most time that a candidate may need to reach everyone, for each member of the committee.
+const LONGEST_WINDOW_PER_VALIDATOR: Duration = Duration::from_millis(50);
+/// A leader may be late by a block interval, but by no more than this.
+const LONGEST_GRACE: Duration = Duration::from_millis(500);
 /// Empty blocks are most of what an idle validator does, and cost more in a larger committee.
 const IDLE_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(20);
 /// The most by which the idle interval is multiplied. An idle network must still replace a dead
@@ -31,7 +38,11 @@ const LONG_TIMEOUT_FACTOR: u32 = 3;
 #[derive(Debug)]
 pub(crate) struct Timing {
     config: Config,
-    batch_interval: Duration,
+    least_window: Duration,
+    rounds_per_patient_election: u32,
+    /// The least time between an author's batches, and how many of each author's fill a block.
+    batch_spacing: Duration,
+    batches_per_block: f64,
     least_block_interval: Duration,
     idle_interval: Duration,
     quorum_round_trip: Duration,
@@ -46,10 +57,25 @@ impl Timing {
     pub fn new(config: Config, committee: &Committee) -> Self {
         let idle_interval = (IDLE_INTERVAL_PER_VALIDATOR * committee.size() as u32)
             .clamp(config.idle_interval, config.idle_interval * MAX_IDLE_STRETCH);
+        let (parameters, size) = (committee.parameters(), committee.size());
+        // A candidate holds about one certificate of each author, and pings do not show how long it
+        // takes to send that to everyone. But any machine that can lead does so in a batch interval.
+        let sending_time =
+            parameters.batch_interval().min(LONGEST_WINDOW_PER_VALIDATOR * size as u32);
+        let rounds_per_patient_election = if committee.one_honest() <= MAX_GROUPS {
+            committee.one_honest() as u32 + 1
+        } else {
+            ROUNDS_PER_PATIENT_ELECTION
+        };
         Self {
             config,
-            batch_interval: committee.parameters().batch_interval(),
-            least_block_interval: committee.parameters().block_interval(),
+            least_window: config.election_window.max(sending_time),
+            rounds_per_patient_election,
+            batch_spacing: parameters
+                .batch_interval()
+                .max(parameters.batch_spacing_for_blocks(size)),
+            batches_per_block: parameters.block_capacity(size) as f64 / size as f64,
+            least_block_interval: parameters.block_interval(),
             idle_interval,
             quorum_round_trip: Duration::ZERO,
             is_quorum_in_reach: true,
@@ -123,7 +149,36 @@ impl Timing {
 
     /// How long a leader has to propose a certificate, and then again to get it committed.
     pub fn leader_timeout(&self) -> Duration {
-        self.back_off(self.config.leader_timeout.max((self.step() + self.block_interval()) * 2))
+        let grace = self.least_block_interval.min(LONGEST_GRACE).max(self.step() / BLOCKS_PER_STEP);
+        self.timeout_with(self.block_interval() + grace)
+    }
+
+    /// The same for a candidate, which waits for no block interval.
+    pub fn election_timeout(&self) -> Duration {
+        self.timeout_with(self.step() / BLOCKS_PER_STEP * 2)
+    }
+
+    fn timeout_with(&self, pause: Duration) -> Duration {
+        self.back_off(self.config.leader_timeout.max(self.step() * 2 + pause))
+    }
+
+    /// The time that a leader gets for each certificate of an author's backlog. It must verify
+    /// them first, which takes about as long as our own checks.
+    pub fn time_for_a_certificate(&self) -> Duration {
+        self.pace().max(self.job_lag.average() * 2 / BLOCKS_PER_STEP).min(self.block_interval())
+    }
+
+    /// The time that it earns with a full block.
+    pub fn time_for_a_full_block(&self) -> Duration {
+        let longest_interval = self.block_interval().max(LONGEST_NEAR_INTERVAL);
+        self.pace().mul_f64(self.batches_per_block).max(longest_interval * 3 / 2)
+    }
+
+    /// A leader must order an author's batches faster than that can make them, or it could let a
+    /// backlog grow for ever. On slow machines this stretches as the timeout does.
+    fn pace(&self) -> Duration {
+        let stretch = self.election_timeout().div_duration_f64(self.config.leader_timeout);
+        self.batch_spacing.mul_f64(stretch) * 3 / 4
     }
 
     /// How long a slow voter is waited for. It does not stretch with our own slowness.
@@ -132,11 +187,8 @@ impl Timing {
     }
 
     /// How long candidates are collected.
-    ///
-    /// A candidate holds about one certificate of each author, and pings do not show how long it
-    /// takes to send that to everyone. But any machine that can lead does so in a batch interval.
     pub fn election_window(&self) -> Duration {
-        let least = self.config.election_window.max(self.batch_interval);
+        let least = self.least_window;
         let patient = least * if self.is_patient() { LONG_TIMEOUT_FACTOR } else { 1 };
         self.back_off(least.max(self.step())).max(patient)
     }
@@ -144,7 +196,7 @@ impl Timing {
     /// Whether this election waits for slow candidates and voters, whatever anyone says of it.
     pub fn is_patient(&self) -> bool {
         let count = self.rounds_without_commit;
-        count > 0 && count.is_multiple_of(ROUNDS_PER_PATIENT_ELECTION)
+        count > 0 && count.is_multiple_of(self.rounds_per_patient_election)
     }
 
     /// If rounds go on failing while no quorum answers pings in time, messages do arrive, but take

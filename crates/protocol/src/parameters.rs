@@ -26,6 +26,10 @@ const LONGEST_INTERVAL_MS: u32 = 2_000;
 /// its timeouts would otherwise last for minutes.
 const MOST_SLOWDOWN: f64 = 16.0;
 
+/// A batch must outlive the clocks' skew this many times. A leader is not blamed for one that may have
+/// expired on its clock (L4), and that must leave most of the life.
+const SKEWS_IN_A_LIFETIME: u32 = 6;
+
 /// The limits that genesis sets.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -162,6 +166,11 @@ impl Parameters {
         Duration::from_millis(self.max_batch_lifetime_ms.into())
     }
 
+    /// The least [`Self::max_batch_lifetime_ms`] that this skew allows.
+    pub fn least_batch_lifetime_ms(&self) -> u32 {
+        self.max_clock_skew_ms.saturating_mul(SKEWS_IN_A_LIFETIME)
+    }
+
     /// Refuses limits that could keep out the amendment that would correct them, in a committee of
     /// `size` (G5).
     pub(crate) fn check_room_to_amend(&self, size: usize) -> Result<(), String> {
@@ -187,6 +196,10 @@ impl Parameters {
                      max_block_certificates, or lower block_interval_ms"
                 ))
             }
+            None if self.max_batch_lifetime_ms < self.least_batch_lifetime_ms() => Err(format!(
+                "max_batch_lifetime_ms must be at least {SKEWS_IN_A_LIFETIME} times \
+                     max_clock_skew_ms"
+            )),
             None => Ok(()),
         }
     }

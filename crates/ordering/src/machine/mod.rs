@@ -97,7 +97,7 @@ impl Ordering {
             votes,
             timeouts: TimeoutCollector::default(),
             sync_inbox: SyncInbox::default(),
-            succession: Succession::new(&view.committee, now),
+            succession: Succession::new(&view.committee, &restored.deposed_at, now),
             failed_rounds: 0,
             proposer: Proposer::new(now),
             watch: LeaderWatch::new(now),
@@ -141,6 +141,11 @@ impl Ordering {
     /// The shortest recent round trip to a quorum, if a quorum answers.
     pub fn quorum_round_trip(&self) -> Option<Duration> {
         self.view.peers.quorum_round_trip().map(|measured| measured.best)
+    }
+
+    /// When leaders were lately deposed, for the next epoch's [`Restored`] (L3).
+    pub fn deposed_at(&self) -> Vec<Timestamp> {
+        self.succession.deposed_at(&self.view).collect()
     }
 
     /// A view for operators.

@@ -116,7 +116,7 @@ impl Ordering {
             return (rank.round > view.round).then_some(proposal);
         } else if let Some(ticket) = proposal.ticket {
             let Some(election) = &mut self.election else { return Some(proposal) };
-            election.enter(&ticket, proposal);
+            election.enter(&ticket, proposal, view);
         } else if view.leader.is_none() || rank.height > view.certified_height() + MAX_UNPROVEN {
             return Some(proposal);
         } else {

@@ -60,6 +60,9 @@ pub(crate) struct Pool {
     /// When this validator last had a new certificate of its own, and last announced one at once.
     offered_at: Timestamp,
     announced_at: Timestamp,
+    /// Its last announcement to all, and from when peers are sure to take that batch.
+    last_announced: Option<(BatchKey, Timestamp)>,
+    heeded_from: Timestamp,
     /// When a new certificate was last taken from each peer's announcements.
     taken_at: BTreeMap<ValidatorIndex, Timestamp>,
 }
@@ -79,6 +82,8 @@ impl Pool {
             decoy: None,
             offered_at: Timestamp(0),
             announced_at: Timestamp(0),
+            last_announced: None,
+            heeded_from: Timestamp(0),
             taken_at: BTreeMap::new(),
         }
     }
@@ -138,7 +143,7 @@ impl Pool {
             && now.since(self.announced_at) >= ANNOUNCEMENT_SPACING * size
         {
             self.announced_at = now;
-            self.note_announced(certificate, now);
+            self.note_announced(certificate, view);
             out.send(Recipients::All, Message::Waiting(certificate.clone()));
         }
     }
@@ -146,7 +151,7 @@ impl Pool {
     /// Announces one certificate as this validator gives up a round.
     pub fn announce_one(&mut self, view: &View, out: &mut Outbox) {
         if let Some(certificate) = self.queues.next_to_announce(view.me).cloned() {
-            self.note_announced(&certificate, view.now);
+            self.note_announced(&certificate, view);
             out.send(Recipients::All, Message::Waiting(certificate));
         }
     }
@@ -157,13 +162,20 @@ impl Pool {
         if overdue.statement.author == view.me {
             self.dealer.on_complaint(BatchKey::of(&overdue.statement), view.now);
         }
-        self.note_announced(overdue, view.now);
+        self.note_announced(overdue, view);
         self.queues.pass_again();
     }
 
-    /// While we deal, peers may pass an announcement over, so the next leader may not have had it.
-    fn note_announced(&mut self, certificate: &Certificate, now: Timestamp) {
-        if !self.dealer.is_dealing(now) {
+    /// Peers may pass an announcement over while we deal, or if it follows soon on another. The next
+    /// leader may then not have had it.
+    fn note_announced(&mut self, certificate: &Certificate, view: &View) {
+        let (batch, now) = (BatchKey::of(&certificate.statement), view.now);
+        if let Some((_, then)) =
+            self.last_announced.replace((batch, now)).filter(|it| it.0 != batch)
+        {
+            self.heeded_from = then + view.timing.config().leader_timeout;
+        }
+        if now >= self.heeded_from && !self.dealer.is_dealing(now) {
             self.queues.note_announced(certificate, now);
         }
     }
@@ -244,7 +256,7 @@ impl Pool {
         // A leader dates its blocks ahead by half the skew at most, and must wait out the rest.
         let skew = view.committee.parameters().max_clock_skew();
         let clock_lag = view.peers.clock_lag(proposer).min(skew).saturating_sub(skew / 2);
-        let terms = Terms { spacing: view.timing.block_interval(), head_start, clock_lag };
+        let terms = Terms { spacing: view.timing.time_for_a_certificate(), head_start, clock_lag };
         let mut unpassed = self.queues.pass(owed_from, terms);
         // The leader takes only so many from one peer, and others' are mostly repeats.
         unpassed.sort_by_key(|certificate| certificate.statement.author != view.me);
@@ -294,7 +306,7 @@ impl Pool {
         let skew = view.committee.parameters().max_clock_skew();
         self.queues.on_joined(block, view.now.min(block.timestamp() + skew / 2));
         if block.certificates().len() >= view.block_capacity() {
-            self.queues.excuse(block, view.now);
+            self.queues.excuse(block, view.timing.time_for_a_full_block(), view.now);
         }
     }
 

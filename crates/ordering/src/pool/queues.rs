@@ -220,22 +220,23 @@ impl Queues {
         }
     }
 
-    /// The block is full, which excuses the leader toward each author that had its turn in it.
-    /// It may be too small to give each a turn, and then the oldest certificates go first.
-    pub fn excuse(&mut self, block: &Block, now: Timestamp) {
-        let mut turns = BTreeMap::<_, usize>::new();
-        for certificate in block.certificates() {
-            *turns.entry(certificate.statement.author).or_default() += 1;
+    /// The block is full, which earns the leader `credit` with each author that had its turn in it.
+    /// It may be too small to give each a turn. The oldest certificates go first, so it is no excuse
+    /// for one that was passed over.
+    pub fn excuse(&mut self, block: &Block, credit: Duration, now: Timestamp) {
+        let mut dates = BTreeMap::<_, Vec<_>>::new();
+        for header in block.certificates().iter().map(|certificate| &certificate.statement) {
+            dates.entry(header.author).or_default().push(header.not_before);
         }
-        let most = turns.values().copied().max().unwrap_or(0);
-        let had_turn = |author| turns.get(author).copied().unwrap_or(0) + 1 >= most;
-        let newest = block.certificates().iter().map(|it| it.statement.not_before).max();
+        let most = dates.values().map(Vec::len).max().unwrap_or(0);
+        let had_turn = |author| dates.get(author).map_or(0, Vec::len) + 1 >= most;
+        let newest_of_all = dates.values().flatten().max();
         for (author, queue) in self.waiting.iter_mut().filter(|(author, _)| had_turn(*author)) {
-            let is_excused = |entry: &&mut Entry| {
-                turns.contains_key(author) || newest <= Some(entry.certificate.statement.not_before)
-            };
-            for entry in queue.values_mut().filter(is_excused) {
-                (entry.since, entry.announced_at) = (entry.since.map(|since| now.max(since)), None);
+            let newest = dates.get(author).map_or(newest_of_all, |own| own.iter().max());
+            let is_later = |it: &&mut Entry| newest <= Some(&it.certificate.statement.not_before);
+            for entry in queue.values_mut().filter(is_later) {
+                entry.since = entry.since.map(|since| now.clamp(since, since + credit));
+                entry.announced_at = None;
             }
         }
     }

@@ -124,12 +124,17 @@ impl<S: Ballot> Ballots<S> {
     /// Whether all who have voted in this round have voted for its lowest block.
     /// Candidates differ in height, so their votes may be in different contests.
     pub fn is_unanimous(&self, round: Round) -> bool {
-        let contests = self.contests.range(Rank { round, height: Height(0) }..);
-        let contests = contests.take_while(|(rank, _)| rank.round == round);
-        let mut counts = contests.flat_map(|(_, contest)| &contest.counts);
+        let mut counts = self.counts_in(round);
         let Some(voters) = counts.next().map(|lowest| lowest.tally.signers()) else { return true };
         let agrees = |count: &Count<S>| count.tally.signers().iter().all(|it| voters.contains(it));
         counts.by_ref().take(MAX_IN_AN_ELECTION).all(agrees) && counts.next().is_none()
+    }
+
+    /// The counts of a round, lowest first.
+    fn counts_in(&self, round: Round) -> impl Iterator<Item = &Count<S>> {
+        let contests = self.contests.range(Rank { round, height: Height(0) }..);
+        let contests = contests.take_while(move |(rank, _)| rank.round == round);
+        contests.flat_map(|(_, contest)| &contest.counts)
     }
 
     pub fn finish_check(&mut self, statement: &S) {
@@ -178,6 +183,20 @@ impl<S: Ballot> Ballots<S> {
     fn count_mut(&mut self, statement: &S) -> Option<&mut Count<S>> {
         let contest = self.contests.get_mut(&statement.block().rank())?;
         contest.counts.iter_mut().find(|count| count.tally.statement() == statement)
+    }
+}
+
+impl Ballots<Vote> {
+    /// How many of this round's voters are against the proposer that has the most votes. A winner's
+    /// later blocks count for it too.
+    pub fn dissenters(&self, round: Round) -> usize {
+        let (mut voters, mut by_proposer) = (SignerSet::default(), BTreeMap::<_, SignerSet>::new());
+        for Count { tally, .. } in self.counts_in(round).take(self.held.len()) {
+            voters.extend(tally.signers().iter());
+            let proposer = tally.statement().next_proposer;
+            by_proposer.entry(proposer).or_default().extend(tally.signers().iter());
+        }
+        voters.len() - by_proposer.values().map(SignerSet::len).max().unwrap_or(0)
     }
 }
 

@@ -116,6 +116,12 @@ impl VoteCollector {
         self.votes.is_unanimous(round)
     }
 
+    /// Whether so many have voted against each candidate that none can have a quorum. Liars are too
+    /// few to make it so by themselves.
+    pub fn is_deadlocked(&self, view: &View) -> bool {
+        self.votes.dissenters(view.round) > view.committee.size() - view.committee.quorum()
+    }
+
     /// A validator's votes of both kinds for blocks that are not proven final.
     pub fn cast_by(&self, voter: ValidatorIndex) -> impl Iterator<Item = Message> {
         let votes = self.votes.cast_by(voter).map(Message::Vote);

@@ -46,7 +46,7 @@ fn rounds_lost_to_feigned_dissent() -> u64 {
 
 #[test]
 fn l5_a_liar_that_feigns_dissent_cannot_keep_a_slow_voter_out_of_every_election() {
-    assert!(rounds_lost_to_feigned_dissent() <= 8);
+    assert!(rounds_lost_to_feigned_dissent() <= 3);
 }
 
 #[test]

@@ -13,6 +13,9 @@ use tidewater_testkit::TestNetwork;
 
 use crate::network::{Letter, Network, ms};
 
+/// The one of seven validators whose clock is behind. It does not win the first election.
+const SLOW: u16 = 5;
+
 /// Whether any message since this call has been of the kind that `is_wanted` looks for.
 fn watch_for(
     network: &mut Network,
@@ -161,11 +164,11 @@ fn l4_a_liars_timeout_does_not_depose_a_leader_that_waits_for_a_slow_voter() {
 /// Seven validators, of which the leader and one more are down.
 fn bare_quorum_with_a_slow_clock() -> (Network, u16) {
     let mut network = Network::unstarted(TestNetwork::new(7));
-    network.node_mut(6).clock_lag = ms(950);
+    network.node_mut(SLOW).clock_lag = ms(950);
     let mut network = network.started();
     network.run(ms(2_000));
     let leader = network.leader();
-    assert_ne!(leader, 6);
+    assert_ne!(leader, SLOW);
     network.order_within(ms(100), leader);
     network.run(ms(50));
     network.crash(leader);
@@ -175,7 +178,7 @@ fn bare_quorum_with_a_slow_clock() -> (Network, u16) {
 
 /// Has the leader resign, and requires that the first election succeeds without waiting for a clock.
 fn assert_elects_at_once(network: &mut Network, leader: u16) {
-    let round = network.machine(6).status().round;
+    let round = network.machine(SLOW).status().round;
     network.inject_everywhere(leader, bare_timeout(network, leader));
     network.within(ms(450), |network| network.log.last().unwrap().header().round > round);
     assert_eq!(network.log.last().unwrap().header().round, round.next());
@@ -236,7 +239,9 @@ fn l5_a_validator_that_votes_early_waits_for_the_others() {
 #[test]
 fn l5_nor_does_it_hold_a_certificate_against_the_winner_meanwhile() {
     let parameters = Parameters { batch_interval_ms: 1_000, ..Parameters::for_committee_of(7) };
-    let mut network = Network::unstarted(TestNetwork::with(7, 1, parameters)).started();
+    let mut network = Network::unstarted(TestNetwork::with(7, 1, parameters));
+    network.config.election_window = ms(1_000);
+    let mut network = network.started();
     let (followers, round) = (network.followers(), network.machine(0).status().round);
     let (deposed, liar, victim) = (network.leader(), followers[0], followers[2]);
     let has_complained = Rc::new(Cell::new(false));
@@ -303,19 +308,19 @@ fn l7_a_candidate_that_f_plus_one_have_voted_for_is_fetched_before_the_next_elec
 fn l4_a_slow_clock_does_not_blame_the_leader_for_dating_blocks_ahead() {
     let parameters = Parameters { block_interval_ms: 200, ..Parameters::for_committee_of(7) };
     let mut network = Network::unstarted(TestNetwork::with(7, 1, parameters));
-    network.node_mut(6).clock_lag = ms(950);
+    network.node_mut(SLOW).clock_lag = ms(950);
     let mut network = network.started();
     let leader = network.leader();
-    assert_ne!(leader, 6);
-    let silent: Vec<_> = (0..6).filter(|&it| it != leader).take(2).collect();
+    assert_ne!(leader, SLOW);
+    let silent: Vec<_> = (0..SLOW).filter(|&it| it != leader).take(2).collect();
     let has_complained = Rc::new(Cell::new(false));
     let noted = has_complained.clone();
     network.meddle(move |letter| {
         let is_complaint = matches!(letter.message, Message::Complaint { .. });
-        noted.set(noted.get() || (letter.from == 6 && is_complaint));
+        noted.set(noted.get() || (letter.from == SLOW && is_complaint));
         letter.is_lost = matches!(letter.message, Message::Vote(_))
             && [letter.from, letter.to].iter().any(|it| silent.contains(it));
-        if (letter.from, letter.to) == (6, leader) {
+        if (letter.from, letter.to) == (SLOW, leader) {
             letter.delay = ms(175);
         }
     });
@@ -328,7 +333,7 @@ fn l4_a_slow_clock_does_not_blame_the_leader_for_dating_blocks_ahead() {
         };
         dated(leader, now + ms(500));
         if turn % 51 == 0 {
-            dated(6, now - ms(950));
+            dated(SLOW, now - ms(950));
         }
         network.run(ms(20));
     }

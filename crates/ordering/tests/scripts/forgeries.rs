@@ -170,7 +170,11 @@ fn a_flood_of_forged_certificates_costs_a_bounded_number_of_checks() {
 #[test]
 fn l5_a_forged_ticket_wins_nothing() {
     let mut network = Network::local(7);
-    let (failed_rounds, liar) = (network.failed_rounds(), network.followers()[0]);
+    // A liar that is out of turn would lose with any ticket.
+    let ticket = Ticket(network.log.last().unwrap().header().draw + 1);
+    let is_in_turn = |&it: &u16| ticket.favours(ValidatorIndex(it), &network.keys.committee);
+    let liar = network.followers().into_iter().find(is_in_turn).unwrap();
+    let failed_rounds = network.failed_rounds();
     let signature = |number: u16| Signature(std::array::from_fn(|at| number.to_le_bytes()[at % 2]));
     let best = (0..u16::MAX).map(signature).min_by_key(Ticket::lot).unwrap();
     network.meddle(move |letter| match &mut letter.message {

@@ -10,7 +10,7 @@ use tidewater_ordering::{Message, SyncInfo};
 use tidewater_protocol::{
     BatchHeader, Block, BlockHeader, Certificate, Parameters, Signed, ValidatorIndex, Verified,
 };
-use tidewater_testkit::{TestNetwork, expect_failure};
+use tidewater_testkit::TestNetwork;
 
 use crate::network::{Network, ms};
 
@@ -174,13 +174,15 @@ fn l4_even_the_greatest_skew_and_the_shortest_lifetime_let_no_leader_censor() {
     network.order_within(ms(5_000), author);
 }
 
-/// The margin before a certificate's expiry is then less than the skew.
+/// The greatest skew, with the shortest life of batches that a ceremony or an amendment accepts.
 #[test]
 fn l4_nor_let_a_liar_frame_one_with_a_certificate_that_has_expired_on_its_clock() {
-    let usual = Parameters::for_committee_of(4);
-    let parameters =
-        Parameters { max_clock_skew_ms: 5_000, max_batch_lifetime_ms: 10_000, ..usual };
-    let keys = TestNetwork::with(4, 1, parameters);
+    let usual = Parameters { max_clock_skew_ms: 5_000, ..Parameters::for_committee_of(4) };
+    let with_life = |max_batch_lifetime_ms| {
+        TestNetwork::with(4, 1, Parameters { max_batch_lifetime_ms, ..usual })
+    };
+    let is_accepted = |keys: &TestNetwork| keys.committee.configuration().check_workable().is_ok();
+    let keys = (10_000..=300_000).step_by(1_000).map(with_life).find(is_accepted).unwrap();
     let [leader, liar, slow, _] = Network::unstarted(keys.clone()).started().leaders()[..] else {
         unreachable!("there are four")
     };
@@ -197,15 +199,13 @@ fn l4_nor_let_a_liar_frame_one_with_a_certificate_that_has_expired_on_its_clock(
             letter.delay = ms(175);
         }
     });
-    for _ in 0..30 {
+    for life_ms in [4_700; 30].into_iter().chain((1_000..10_000).step_by(250)) {
         let (header, not_before) = (network.certificate(liar).statement, network.now - lag);
-        let dying = BatchHeader { not_before, expiry: not_before + ms(4_700), ..header };
+        let dying = BatchHeader { not_before, expiry: not_before + ms(life_ms), ..header };
         network.inject(liar, slow, Message::Waiting(network.keys.certify(dying).into_inner()));
         network.run(ms(610));
     }
-    expect_failure("ordering-14", "complaints of an honest leader", || {
-        assert!(complaints.get() == 0, "{} complaints of an honest leader", complaints.get());
-    });
+    assert!(complaints.get() == 0, "{} complaints of an honest leader", complaints.get());
 }
 
 /// Has everyone but the leader complain, and runs until `witness` has begun the election.
@@ -258,4 +258,36 @@ fn l5_a_validator_that_cannot_stand_does_not_begin_the_election_alone() {
     network.run(ms(3));
     depose(&mut network, victim);
     network.within(ms(20), |network| network.machine(witness).status().round > header.round);
+}
+
+/// A lying leader makes it complain of two certificates in turn, and its peers take only the first.
+#[test]
+fn l5_a_winner_is_not_blamed_for_an_announcement_that_it_had_to_pass_over() {
+    for victim in 0..5 {
+        let mut network = Network::local(7);
+        let (leader, round) = (network.leader(), network.machine(0).status().round);
+        let (liar, victim) = (network.followers()[5], network.followers()[victim]);
+        let has_complained = Rc::new(Cell::new(false));
+        let noted = has_complained.clone();
+        network.meddle(move |letter| match letter.message {
+            Message::Certificates(_) => letter.is_lost = letter.to == leader,
+            Message::Complaint { round: of, .. } => noted.set(noted.get() || of > round),
+            _ => {}
+        });
+        for author in [leader, liar] {
+            let header = network.certificate(author).statement;
+            let (not_before, expiry) = (header.not_before - ms(2_000), header.expiry - ms(2_000));
+            let old = network.keys.certify(BatchHeader { not_before, expiry, ..header });
+            network.inject(author, victim, Message::Waiting(old.into_inner()));
+            network.run(ms(100));
+        }
+        network.run(ms(1_270));
+        network.offer(victim);
+        for from in [leader, liar] {
+            network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+        }
+        network.run(ms(500));
+        assert_ne!(network.leader(), leader);
+        assert!(!has_complained.get());
+    }
 }

@@ -123,20 +123,22 @@ fn l3_after_three_leaders_have_been_deposed_the_next_stays_for_an_hour() {
     network.within(ms(20_000), |network| network.leader() != winner);
 }
 
-/// The liars are the f validators that happen to draw the lowest tickets next.
-fn recovery_if_liars_win(mut network: Network) -> Duration {
+/// The liars are the leader, and others that happen to win the next draws: `count` in all.
+fn recovery_if_liars_win(mut network: Network, count: usize) -> Duration {
     network.load(&network.everyone(), ms(3_000));
     let parent = network.sync_info(0).certified.as_ref().unwrap().statement;
     let (keys, leader) = (network.keys.clone(), network.leader());
-    let lot =
-        |it, draw| Ticket::lot(&keys.signer(it).share(&keys.committee, &Ticket(draw)).signature);
-    let winner = |draw| keys.committee.members().min_by_key(|&it| lot(it, draw)).unwrap().0;
+    let standing = |it, ticket: Ticket| {
+        let lot = Ticket::lot(&keys.signer(it).share(&keys.committee, &ticket).signature);
+        (!ticket.favours(it, &keys.committee), lot)
+    };
+    let winner = |draw| keys.committee.members().min_by_key(|&it| standing(it, Ticket(draw)));
     let mut liars = BTreeSet::from([leader]);
     for draw in parent.draw + 1.. {
-        if liars.len() == keys.committee.max_faulty() {
+        if liars.len() == count {
             break;
         }
-        liars.insert(winner(draw));
+        liars.insert(winner(draw).unwrap().0);
     }
     let honest: Vec<_> = network.everyone().into_iter().filter(|it| !liars.contains(it)).collect();
     let misled = honest[0];
@@ -156,23 +158,65 @@ fn recovery_if_liars_win(mut network: Network) -> Duration {
 
 #[test]
 fn p6_holds_even_if_liars_win_every_election() {
-    let took = recovery_if_liars_win(Network::worldwide(31));
+    let took = recovery_if_liars_win(Network::worldwide(31), 10);
     expect_failure("ordering-6", "recovery took", || {
         assert!(took < ms(10_000), "recovery took {took:?}")
     });
 }
 
+fn with_the_longest_intervals(size: usize) -> Network {
+    let usual = Parameters::for_committee_of(size);
+    let longest = Parameters { batch_interval_ms: 2_000, block_interval_ms: 2_000, ..usual };
+    Network::unstarted(TestNetwork::with(size, 1, longest)).started()
+}
+
 #[test]
 fn p6_holds_against_a_few_wins_also_at_the_longest_intervals() {
-    let usual = Parameters::for_committee_of(13);
-    let longest = Parameters { batch_interval_ms: 2_000, block_interval_ms: 2_000, ..usual };
-    let [usually, took] = [usual, longest].map(|parameters| {
-        recovery_if_liars_win(Network::unstarted(TestNetwork::with(13, 1, parameters)).started())
-    });
-    assert!(usually < ms(10_000), "{usually:?}");
+    for network in [Network::local(13), with_the_longest_intervals(13)] {
+        let took = recovery_if_liars_win(network, 4);
+        assert!(took < ms(10_000), "recovery took {took:?}");
+    }
+}
+
+#[test]
+fn p6_and_in_a_large_committee_too() {
+    assert!(recovery_if_liars_win(Network::local(40), 4) < ms(10_000));
+    let took = recovery_if_liars_win(with_the_longest_intervals(40), 4);
     expect_failure("epochs-12", "recovery took", || {
         assert!(took < ms(10_000), "recovery took {took:?}")
     });
+}
+
+#[test]
+fn l5_in_a_small_committee_no_f_validators_win_more_than_f_elections_in_a_row() {
+    for size in [4, 7, 10, 15] {
+        let mut network = Network::local(size);
+        let max_faulty = network.keys.committee.max_faulty();
+        let winners = [(); 60].map(|()| depose_by_all(&mut network));
+        for run in winners.windows(max_faulty + 1) {
+            assert_eq!(BTreeSet::from_iter(run).len(), run.len(), "{winners:?} among {size}");
+        }
+    }
+}
+
+/// Has a leader of any committee deposed, and returns who wins the election.
+fn depose_by_all(network: &mut Network) -> u16 {
+    let round = network.machine(0).status().round;
+    for from in network.followers() {
+        network.inject_everywhere(from, Message::Complaint { round, overdue: None });
+    }
+    network.run(ms(100));
+    network.leader()
+}
+
+/// Each validator sees only its own candidate.
+#[test]
+fn l5_an_election_ends_as_soon_as_its_votes_show_that_nobody_can_win() {
+    let mut network = Network::local(7);
+    network.meddle(|letter| letter.is_lost = matches!(letter.message, Message::Proposal(_)));
+    depose_by_all(&mut network);
+    let round = network.machine(0).status().round;
+    network.within(ms(350), |network| network.machine(0).status().round > round);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The ordering protocol, tried on small networks in virtual time.
 //! Each test is a short script, and cites the rule of `docs/ordering.md` that it holds.
 
+mod backlogs;
 mod backoff;
 mod complaints;
 mod equivocation;

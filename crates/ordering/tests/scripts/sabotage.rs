@@ -1,5 +1,7 @@
 //! Liars that never lead, and try to have an honest leader or candidate thrown out.
 
+use std::time::Duration;
+
 use tidewater_ordering::{Message, Ticket};
 use tidewater_protocol::{Certificate, Round, Signature, ValidatorIndex};
 
@@ -58,32 +60,42 @@ fn l4_a_hoard_of_certificates_dealt_out_among_the_followers_does_not_depose_the_
     }
 }
 
-/// Each liar announces its hoard as fast as the followers will take it, and to each another part.
+/// Each liar announces a part of its hoard to each follower, and does so again after every `pause`.
+fn assert_hoard_deposes_nobody(size: usize, pause: Duration) {
+    let mut network = Network::worldwide(size);
+    let (failed_rounds, followers) = (network.failed_rounds(), network.followers());
+    let (liars, honest) = followers.split_at(network.keys.committee.max_faulty());
+    let round = network.machine(0).status().round;
+    let window = network.keys.committee.parameters().author_window_batches;
+    let mut hoard = |liar| (0..window).map(|_| network.certificate(liar)).collect::<Vec<_>>();
+    let hoards: Vec<_> = liars.iter().map(|&liar| hoard(liar)).collect();
+    let turns_in = |time: Duration| time.div_duration_f64(pause).round() as usize;
+    for turn in 0..turns_in(ms(2_400)) {
+        for (&liar, hoard) in liars.iter().zip(&hoards) {
+            let part = hoard.iter().skip(turn * honest.len());
+            let part = part.chain(hoard.iter().cycle());
+            for (&follower, certificate) in honest.iter().zip(part) {
+                network.inject(liar, follower, Message::Waiting(certificate.clone().into_inner()));
+            }
+            if turn % turns_in(ms(320)) == 0 {
+                network.inject_everywhere(liar, Message::Complaint { round, overdue: None });
+            }
+        }
+        network.run(pause);
+    }
+    assert_eq!(network.failed_rounds(), failed_rounds, "among {size}");
+}
+
 #[test]
 fn l4_nor_does_a_hoard_that_its_authors_announce_bit_by_bit() {
-    for size in [31, 49, 100] {
-        let mut network = Network::worldwide(size);
-        let (failed_rounds, followers) = (network.failed_rounds(), network.followers());
-        let (liars, honest) = followers.split_at(network.keys.committee.max_faulty());
-        let round = network.machine(0).status().round;
-        let window = network.keys.committee.parameters().author_window_batches;
-        let mut hoard = |liar| (0..window).map(|_| network.certificate(liar)).collect::<Vec<_>>();
-        let hoards: Vec<_> = liars.iter().map(|&liar| hoard(liar)).collect();
-        for turn in 0..60 {
-            for (&liar, hoard) in liars.iter().zip(&hoards) {
-                let part = hoard.iter().skip(turn * honest.len());
-                let part = part.chain(hoard.iter().cycle());
-                for (&follower, certificate) in honest.iter().zip(part) {
-                    let message = Message::Waiting(certificate.clone().into_inner());
-                    network.inject(liar, follower, message);
-                }
-                if turn % 8 == 0 {
-                    network.inject_everywhere(liar, Message::Complaint { round, overdue: None });
-                }
-            }
-            network.run(ms(40));
-        }
-        assert_eq!(network.failed_rounds(), failed_rounds, "among {size}");
+    [31, 49, 100].into_iter().for_each(|size| assert_hoard_deposes_nobody(size, ms(40)));
+}
+
+/// There followers take announcements more often, and the leader has less time for each.
+#[test]
+fn l4_nor_in_a_small_committee() {
+    for (size, pause_ms) in [(4, 2), (7, 6), (10, 10), (16, 24)] {
+        assert_hoard_deposes_nobody(size, ms(pause_ms));
     }
 }
 

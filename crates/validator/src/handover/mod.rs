@@ -49,6 +49,8 @@ pub struct Carryover {
     pub(crate) turn: Turn,
     /// The least lag since a join, and when it was reached.
     pub(crate) least_lag: Option<(Duration, Timestamp)>,
+    /// When leaders were lately deposed (L3).
+    pub(crate) deposed_at: Vec<Timestamp>,
 }
 
 #[cfg(test)]

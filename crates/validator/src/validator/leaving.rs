@@ -79,6 +79,7 @@ impl Validator {
             refill_blocks: self.wholeness.refill_blocks(),
             turn: self.wholeness.turn.clone(),
             least_lag: self.joiner.least_lag,
+            deposed_at: self.ordering.iter().flat_map(|it| it.deposed_at()).collect(),
         }
     }
 }

@@ -131,5 +131,6 @@ fn for_ordering(restored: &Restored, epoch: Epoch) -> ordering::Restored {
         blocks: restored.commits.iter().flat_map(|commit| &commit.blocks).cloned().collect(),
         proof: restored.commits.last().map(|commit| commit.proof.clone()),
         past: restored.mark.past_in(epoch),
+        deposed_at: restored.carryover.deposed_at.clone(),
     }
 }

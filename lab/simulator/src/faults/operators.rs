@@ -23,7 +23,6 @@ use crate::Widening;
 use crate::event::HostId;
 use crate::host::Host;
 use crate::roster::number_of;
-use crate::scenario::SKEWS_PER_LIFETIME;
 use crate::surroundings::Surroundings;
 
 /// An entry is submitted again, signed anew, after this long.
@@ -366,7 +365,7 @@ fn new_rules(governance: &Governance, world: &mut Surroundings<'_>) -> Vec<Chang
         parameters.batch_interval_ms = pick(&[1, 50, 300]);
     }
     parameters.max_batch_lifetime_ms =
-        parameters.max_batch_lifetime_ms.max(SKEWS_PER_LIFETIME * parameters.max_clock_skew_ms);
+        parameters.max_batch_lifetime_ms.max(parameters.least_batch_lifetime_ms());
     let mut changes = vec![Change::SetParameters(parameters)];
     let currency: Currency = "EUR".parse().expect("it is a currency code");
     if old.currencies.iter().all(|it| it.currency != currency) && world.random.random() {

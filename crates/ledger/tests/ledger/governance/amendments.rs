@@ -104,6 +104,10 @@ fn an_amendment_that_could_not_work_is_rejected() {
         (parameters(|it| it.max_deadline_ahead_ms = 1), Unworkable),
         (parameters(|it| it.max_deadline_ahead_ms = 9_999), Unworkable),
         (parameters(|it| it.max_clock_skew_ms = 0), Unworkable),
+        (
+            parameters(|it| (it.max_clock_skew_ms, it.max_batch_lifetime_ms) = (5_000, 29_999)),
+            Unworkable,
+        ),
         (parameters(|it| it.max_batch_bytes = 8_000), Unworkable),
         (parameters(|it| it.author_rate_bytes_per_s = 1), Unworkable),
         (parameters(|it| it.key_change_interval_ms = 9_999), Unworkable),

@@ -6,6 +6,7 @@ use tidewater_testkit::{START, TestNetwork};
 use super::*;
 
 const SPACING: Duration = Duration::from_millis(50);
+const CREDIT: Duration = Duration::from_secs(1);
 const HEAD_START: Duration = Duration::from_millis(150);
 
 const TERMS: Terms = Terms { spacing: SPACING, head_start: HEAD_START, clock_lag: Duration::ZERO };
@@ -114,9 +115,9 @@ fn a_new_leader_has_less_time_for_what_was_announced() {
 #[test]
 fn a_full_block_is_an_excuse_only_if_the_author_had_its_turn() {
     let mut pool = passed(&[(0, 9)]);
-    pool.excuse(&block(&[(0, 0), (1, 0), (1, 1), (1, 2)]), at(500));
+    pool.excuse(&block(&[(0, 0), (1, 0), (1, 1), (1, 2)]), CREDIT, at(500));
     assert_eq!(waiting_since(&pool), Some(START));
-    pool.excuse(&block(&[(0, 0), (1, 0), (1, 1)]), at(600));
+    pool.excuse(&block(&[(0, 0), (1, 0), (1, 1)]), CREDIT, at(600));
     assert_eq!(waiting_since(&pool), Some(at(600)));
 }
 

@@ -68,7 +68,8 @@ pub struct Network {
     pub log: Vec<Arc<Block>>,
     /// For each batch that its author has seen committed: when it was offered, and the wait.
     pub waits: Vec<(Timestamp, Duration)>,
-    config: Config,
+    /// For each validator's next start.
+    pub config: Config,
     delays: Vec<Vec<Duration>>,
     meddler: Box<dyn FnMut(&mut Letter)>,
     events: BTreeMap<(Timestamp, u64), (u16, u32, Event)>,
@@ -173,7 +174,8 @@ impl Network {
         let Disk { records, commits } = self.node(index).disk.clone();
         let blocks = commits.iter().flat_map(|commit| commit.blocks.clone()).collect();
         let proof = commits.last().map(|it| it.proof.clone());
-        let restored = Restored { records, blocks, proof, past: self.node(index).past };
+        let past = self.node(index).past;
+        let restored = Restored { records, blocks, proof, past, ..Restored::default() };
         let (committee, signer) =
             (self.keys.committee.clone(), self.keys.signer(ValidatorIndex(index)));
         let now = self.now - self.node(index).clock_lag;

@@ -1,5 +1,7 @@
 //! Situations in which the leader must be replaced, under the conditions that suit the attack best.
 
+use std::time::Duration;
+
 use tidewater_scenario::FaultKind::*;
 use tidewater_scenario::{Fault, Wan, Who};
 
@@ -48,6 +50,7 @@ pub fn full_decoy(scenario: Scenario) -> Scenario {
 pub fn hurry_one(scenario: Scenario) -> Scenario {
     let mut scenario = next_leaders(scenario, HurryOne);
     scenario.parameters.batch_interval_ms = 500;
+    scenario.validator.ordering.election_window = Duration::from_millis(500);
     scenario.workload.seconds = 20.0;
     scenario
 }

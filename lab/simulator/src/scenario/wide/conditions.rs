@@ -8,8 +8,8 @@ use tidewater_scenario::FaultKind::{ClockSkew, SlowDisk};
 use tidewater_scenario::{Fault, Who};
 use tidewater_storage::Options;
 
+use super::super::Scenario;
 use super::super::drawn::{Draw, pick};
-use super::super::{SKEWS_PER_LIFETIME, Scenario};
 
 /// With the jitter, this is the longest round trip that P6 allows.
 const LONGEST_TRIP_MS: u32 = 346;
@@ -31,9 +31,8 @@ impl Scenario {
     pub(super) fn use_odd_limits(&mut self, draw: &mut Draw) {
         let (limits, random) = (&mut self.parameters, &mut draw.random);
         limits.max_clock_skew_ms = *pick(&[250, 1_000, 5_000], random);
-        let lifetime_ms = *pick(&[10_000, 30_000, 300_000], random);
         limits.max_batch_lifetime_ms =
-            lifetime_ms.max(SKEWS_PER_LIFETIME * limits.max_clock_skew_ms);
+            limits.least_batch_lifetime_ms().max(*pick(&[10_000, 30_000, 300_000], random));
         limits.max_deadline_ahead_ms = *pick(&[10_000, 60_000, 600_000], random);
         limits.author_window_batches = *pick(&[16, 16, limits.author_window_batches], random);
     }
