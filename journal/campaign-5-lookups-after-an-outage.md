@@ -33,11 +33,11 @@ In all three runs the checker also found sums of balances wrong. It adds up only
 |---|---|
 | before | 3.4 s (without the 30 s more), 19.6 s, and direct 4.3 s |
 | the fix | 30.1 s, and direct 15.0 s and 15.5 s |
-| with ports-19 | direct, about 18 s by our probe |
+| with ports-19 | direct, 9.4 s; but our probe saw no new submission arrive for 19 s |
 
-So these figures are no better than before, and may be worse. But in the long gaps the validators' core was mostly half idle. In the last two runs a probe of our own watched them. They were ready within about 5 s of the restart.
+So these figures are no better than before, and may be worse. But in the long gaps the validators' checks were idle, and their core was not full. In the last two runs a probe of our own watched them. They were ready within about 5 s of the restart.
 During the gaps they answered its submissions at once, or in 1 s at worst, and their counters showed almost none from the checker. The checker also needed up to 48 s to see on the admin port that they were ready.
-We believe that it is itself overloaded, since it verifies a signature for each answer. We have not proved that. The next step is a run in which the checker has cores to spare, and a second, modest client is the judge.
+We believe that it is itself overloaded, since it verifies a signature for each answer. We have not proved that. Its submissions may also have been lost with its own connections, which the flood has evicted or paused. The next step is a run in which the checker has cores to spare, and a second, modest client is the judge.
 
 **What we did not do.** A lower priority for these threads. A reader that starves while it holds the ledger's lock stops execution, and the API's thread also carries submissions and receipts.
 
