@@ -11,3 +11,5 @@ By reading, the same happened if all that it took for a batch was past its deadl
 **Test.** `d3_a_batch_that_becomes_due_by_a_hand_off_is_sealed_in_the_same_step`.
 
 **Cost.** None.
+
+**Review.** With 2 to 16 validators, we mixed transfers that expire at once or within 40 ms with sound ones, in three sizes, and lost the parcels or not. No step left anything due, and none spun.

@@ -43,6 +43,7 @@ With seeds from 2,000,000:
 |---|--:|--:|--:|--:|
 | `leaders-hurry-one` | 10 | 3,000 | 5.2 | 0 |
 | `leaders-stall-closely`, `-split-votes` | 10 | 1,000 each | 4.6 | 0 |
+| `backoff` | 10 | 300 | 6.0 | 0 |
 | `leaders-hurry-one` | 31 | 150 | 9.3 | 0 |
 
 Seeds 1001184 and 1002046 now take 2.0 and 3.7 s. **Seed 1000029 of `backoff` with 31 validators still breaks P6,** with 10.3 s. Its liars split the honest votes so that the election is never seen to be lost,
