@@ -1,4 +1,4 @@
-# answers-11: old receipts starved when the cores were full
+# answers-11: old receipts starved when the cores were full (mended in part)
 
 **How it showed.** `scripts/independent-check` [failed three times](../results/promise-runs.md) on slow reads of receipts from before a handover. In two of those runs, 35 and 8 statements took over 15 s.
 In the last, the validators' threads waited for a core 26 times as long as they ran. Payments went on, and no answer was wrong. Four runs with less load beside them passed.
@@ -10,6 +10,9 @@ the checks of every peer's batches. Nothing kept a share of the CPU for them.
 stand between each two certificates. While checks are late ([campaign-5](campaign-5-lookups-after-an-outage.md)), each rests after a job until it has used no more than an eighth of the validator's cores.
 
 **Tests.** `h8_an_old_receipt_is_signed_again_while_the_checkers_get_no_cpu` holds up the only checker of three real nodes, and reads an old receipt. `a_renewal_rests_until_it_has_had_no_more_than_its_part` has the bound.
-We have not repeated `scripts/independent-check` on full cores. The simulator's hosts still give these jobs to their checkers.
+The simulator's hosts still give these jobs to their checkers.
 
 **Cost.** Readers and lying peers can now take up to a quarter of a busy validator's cores with such requests, ahead of the checks of batches. Certificates that a peer sends for recent blocks go the same way.
+
+**Review.** We [repeated the check](../results/promise-runs.md#since-ac13dcf) on full cores, and it still fails, so the bug stays open. A whole newcomer answered "behind" for 3 of 8 old pages, where it had for all 8 before the fix.
+Six statements took over 15 s, where seven had. In a second run with less load beside it, one statement did, and every page came. A page of the log waits for signatures even if no proofs are asked for. No small test shows what is left.

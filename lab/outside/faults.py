@@ -113,6 +113,7 @@ class Faults:
             await self.clients.read_log(node, self.clients.log_length * tenth // 10, is_due=True)
 
     def replace_disk(self, node, with_backup):
+        self.record_saved_evidence(node)
         home = self.network.home(node)
         shutil.rmtree(home / "data")
         if with_backup:
