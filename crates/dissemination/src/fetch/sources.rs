@@ -150,11 +150,13 @@ impl Sources {
         // Guests may outnumber the members, and only the usual wait tells a guest by how much.
         let crowding = if step.limits.is_guest() { self.usual_lateness } else { Duration::ZERO };
         let longest = longest + (crowding * LATENESS_TOLERANCE).min(LONGEST_CROWDING);
-        let Some(round_trip) = round_trip else { return longest };
+        let margin = step.limits.scaled(MIN_MARGIN) + self.usual_lateness * LATENESS_TOLERANCE;
+        // Slow machines do not lengthen the way, so only the margin grows with them.
+        let unmeasured = LONGEST_TIMEOUT - MIN_MARGIN + margin + queueing;
+        let Some(round_trip) = round_trip else { return longest.min(unmeasured) };
         let sending = Duration::from_secs_f64(source.asked_bytes as f64 / POOR_LINK_BYTES_PER_S);
         // While nothing at all arrives, it may be our own link that is slow.
         let receiving = if self.delivered_at > asked_at { Duration::ZERO } else { queueing };
-        let margin = step.limits.scaled(MIN_MARGIN) + self.usual_lateness * LATENESS_TOLERANCE;
         longest.min(round_trip * 2 + margin + sending.max(receiving))
     }
 

@@ -244,7 +244,7 @@ impl Dissemination {
         self.on_heard(now, peer);
         self.step(now, out, |this, step| {
             this.intake.on_connected(step, peer);
-            // A member's timeout follows the round trip, but a guest's can be half a minute (D13).
+            // A member's timeout follows the round trip, but a guest's takes seconds (D13).
             if step.limits.is_guest() {
                 this.fetcher.ask_others_than(peer);
             }

@@ -438,7 +438,32 @@ fn d13_a_guest_spreads_its_requests_over_members_that_it_has_not_heard_from() {
     assert!(asked.collect::<SignerSet>().len() >= 3);
 }
 
-/// A guest knows no round trips, so with a long batch interval its timeout is over ten seconds.
+/// The first member that these actions ask for a batch.
+fn asked(out: &mut Vec<Action>) -> Option<ValidatorIndex> {
+    out.drain(..).find_map(|action| match action {
+        Action::Send { to: Recipients::One(to), message: Message::Fetch(_) } => Some(to),
+        _ => None,
+    })
+}
+
+#[test]
+fn d13_a_silent_peer_whose_round_trip_is_unknown_costs_seconds_at_the_longest_interval() {
+    let mut cluster = Cluster::new(4);
+    certify_among(&mut cluster, 0..4, 1);
+    let (block, now) = (cluster.propose(), cluster.now);
+    let network = Cluster::with(4, |limits| limits.batch_interval_ms = 2_000).network;
+    let (signer, out) = (network.signer_for(4, 0, ValidatorIndex(4)), &mut Vec::new());
+    let (committee, restored) = (network.committee.clone(), Restored::default());
+    let mut guest = Dissemination::new(committee, signer, Config::default(), restored, now, out);
+    guest.on_committed(now, &block, out);
+    let ask_at = |step: u64| {
+        guest.tick(now + ms(100 * step), out);
+        asked(out).map(|_| 100 * step)
+    };
+    let times_ms: Vec<_> = (0..300).filter_map(ask_at).take(2).collect();
+    assert!((1_500..2_500).contains(&(times_ms[1] - times_ms[0])), "{times_ms:?}");
+}
+
 #[test]
 fn d13_a_guest_does_not_wait_for_an_answer_that_a_members_restart_has_lost() {
     let mut cluster = Cluster::new(4);
@@ -447,12 +472,6 @@ fn d13_a_guest_does_not_wait_for_an_answer_that_a_members_restart_has_lost() {
     let (signer, out) = (network.signer_for(4, 0, ValidatorIndex(4)), &mut Vec::new());
     let (committee, restored) = (network.committee.clone(), Restored::default());
     let mut guest = Dissemination::new(committee, signer, Config::default(), restored, now, out);
-    let asked = |out: &mut Vec<Action>| {
-        out.drain(..).find_map(|action| match action {
-            Action::Send { to: Recipients::One(to), message: Message::Fetch(_) } => Some(to),
-            _ => None,
-        })
-    };
     guest.on_committed(now, &block, out);
     guest.tick(now + ms(400), out);
     let first = asked(out).expect("it asks a member");
