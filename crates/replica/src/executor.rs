@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Instruction, Sighting};
 use tidewater_protocol::{Block, BlockResults, Certificate, Digest, Epoch, Handover, codec};
-use tidewater_storage::Error;
+use tidewater_storage::{Error, VotingEntry};
 use tidewater_validator::{Assignment, Carryover, Executed, Execution, Restored};
 
 use crate::record::{BatchRecord, Record};
@@ -31,6 +31,8 @@ pub struct Executor {
     epoch: Epoch,
     /// The ledger's tentative blocks, oldest first.
     tentative: VecDeque<Tentative>,
+    /// The voting records of later epochs, which a start finds if a handover's file was lost.
+    later_votes: Vec<VotingEntry>,
 }
 
 /// What came of a block that is not final yet.
@@ -40,8 +42,18 @@ struct Tentative {
 }
 
 impl Executor {
-    pub(crate) fn new(shared: Arc<Shared>, schedule: Schedule) -> Self {
-        Self { epoch: shared.store.epoch(), shared, schedule, tentative: VecDeque::new() }
+    pub(crate) fn new(
+        shared: Arc<Shared>,
+        schedule: Schedule,
+        later_votes: Vec<VotingEntry>,
+    ) -> Self {
+        Self {
+            epoch: shared.store.epoch(),
+            shared,
+            schedule,
+            tentative: VecDeque::new(),
+            later_votes,
+        }
     }
 
     /// Whose assignments it carries out. Those of an earlier epoch must be dropped.
@@ -57,7 +69,13 @@ impl Executor {
         carryover.transfers.retain(|transfer| !is_executed(transfer.id()));
         self.epoch = self.shared.store.epoch();
         let just_executed = self.shared.fresh.read().results();
-        Ok(Restored { carryover, just_executed, ..recovery::restore(&self.shared, None)? })
+        let voting_records = recovery::take_votes(&mut self.later_votes, self.epoch);
+        Ok(Restored {
+            voting_records,
+            carryover,
+            just_executed,
+            ..recovery::restore(&self.shared, None)?
+        })
     }
 
     /// Says how long [`Self::execute`] has just taken. A start would have to repeat that work, so

@@ -12,7 +12,7 @@ use tidewater_ledger::Ledger;
 use tidewater_protocol::{
     Block, Commit, Committee, Epoch, Epochs, Height, OpeningBalances, Timestamp, Verified, codec,
 };
-use tidewater_storage::{Error, Store, Uncommitted};
+use tidewater_storage::{Error, Store, Uncommitted, VotingEntry};
 use tidewater_validator::Restored;
 
 use crate::patrol::{Rounds, SpotCheck};
@@ -118,9 +118,8 @@ impl Replica {
             late_runs: Default::default(),
             trouble: Mutex::default(),
         });
-        let votes =
-            voting_history.entries.into_iter().filter(|it| it.epoch == shared.store.epoch());
-        let voting_records = votes.map(|entry| entry.body).collect();
+        let mut votes = voting_history.entries;
+        let voting_records = take_votes(&mut votes, shared.store.epoch());
         let restored = restore(&shared, commit)?;
         let is_partial = restored.is_partial || lacks_batches;
         Ok(Self {
@@ -133,7 +132,7 @@ impl Replica {
             },
             votes: VoteWriter::new(shared.clone(), voting_log),
             writer: LogWriter::new(shared.clone()),
-            executor: Executor::new(shared.clone(), schedule),
+            executor: Executor::new(shared.clone(), schedule, votes),
             reader: Reader::new(shared.clone()),
             keeper: Keeper::new(shared),
         })
@@ -247,4 +246,10 @@ fn add_stored_blocks(store: &Store, restored: &mut Restored) -> Result<Height, E
     }
     restored.is_partial = true;
     Ok(newest)
+}
+
+/// Gives the bodies of the records of `epoch`, and leaves only those of later epochs.
+pub(crate) fn take_votes(votes: &mut Vec<VotingEntry>, epoch: Epoch) -> Vec<Vec<u8>> {
+    let due = votes.extract_if(.., |entry| entry.epoch <= epoch);
+    due.filter(|entry| entry.epoch == epoch).map(|entry| entry.body).collect()
 }

@@ -144,6 +144,22 @@ fn h2_a_synced_handover_takes_the_later_blocks_and_the_votes_of_its_epoch_away_f
 }
 
 #[test]
+fn s7_a_lost_handover_file_costs_none_of_the_votes_of_its_epoch() {
+    let history = history();
+    let (mut rig, handover) = at_the_end(&history);
+    enter(&mut rig, &handover);
+    let vote = VotingRecord { epoch: Epoch(1), sequence: 1, body: vec![7], ..Default::default() };
+    assert_eq!(rig.replica.votes.persist(vec![vote]).unwrap(), Some(1));
+    rig.disk.remove("handover-0000000001").unwrap();
+
+    let mut rig = Rig::open(&history, rig.disk.clone());
+    assert!(rig.replica.restored.voting_records.is_empty(), "it is in the epoch before");
+    assert!(rig.write([Write::Handovers(vec![handover])]));
+    let restored = rig.replica.executor.enter_epoch(Carryover::default()).unwrap();
+    assert_eq!(restored.voting_records, [[7]]);
+}
+
+#[test]
 fn h2_a_power_loss_at_any_step_leaves_one_epoch_or_the_other() {
     let history = history();
     let mut epochs = Vec::new();
