@@ -1,0 +1,30 @@
+# Wide seeds: the simulator was narrower than the fault model
+
+**The problem.** 126,540 drawn seeds found almost none of the bugs that an outside review then did. The review listed 25 ways in which the seeds were narrower than the promises.
+
+**What we chose.** A second family of seeds, in which each [widening](../docs/simulator.md#wide-seeds) has its own stream of randomness. To widen the drawn seeds themselves would have changed every
+seed that a test or the register names. 300 drawn seeds and 34 situations had the same fingerprints before and after. The later fixes below change the product, and so some of them.
+
+**Of the 25,** 19 are lifted. Four are lifted in part: clocks (no quorum is less than a day ahead), the validators that P6 counts (loss and slow syncs still excuse),
+liars (no raw bytes or retired keys) and hosts (no limit on the receiver). Two are not: the node's own threads and links, and the excuses for a transfer that was told "busy" or a change that is impossible.
+The simulator's page gives the reason for each excuse.
+
+**What about 12,000 wide seeds found.** They ran on 11 builds, as the fixes came in. Nearly all had four validators, and 1,600 were of `amnesia` with handovers and cuts. None forked the log, gave a wrong answer or lost a transfer within the promises.
+
+| seeds | cause | now |
+|---|---|---|
+| 440 | [limits-34](limits-34-author-waited-for-false-dates.md) | mended |
+| 696, 30386 | [limits-35](limits-35-guest-waited-for-a-lost-answer.md) | mended |
+| 20330, 20773 | [limits-36](limits-36-stuck-behind-a-passed-handover.md) | mended |
+| 40434 | [limits-37](limits-37-lost-handover-cost-the-votes.md) | mended |
+| 3415, 4367, 20036, 20078 | With a batch interval of 2 s, restarts cost two elections, and 10.4 to 11.4 s. That is epochs-12, without a liar's win. | They hold since small committees take turns, but any such change gives a seed another course. |
+| 1486 | Full disks, a restart, and archives that were out of reach. It looks like outages-2. | It takes another course. |
+| 60177 | After an outage, 100 transfers a second met syncs of 100 ms and a window of 8 batches. Validators said "busy" 2,200 times, but not of one transfer that waited 28 s. It looks like batches-4. | It fails. |
+| 564 | A newcomer was not ready after 40 s. | Not traced. |
+
+**What was the harness's own fault.**
+
+- The operators did not wait as G14 says, and did not replace an archive that was lost. Until they do, a validator can call itself whole and still answer "behind" to a look-up (seeds 3025 and 3245 of that build).
+- Damage at every validator destroyed all three copies of one batch (2142). The promises count those validators among the f, so damage now leaves one honest copy.
+- Damaged validators could not start while their archives were down (3212, 4118, 4701, 4818). They count among the f until they have rejoined, so P6 now excuses exactly that.
+- A turn's 90 s began at the start of the load. A client's deadline left no room for a skew of 5 s. The liar with tiny batches panicked at a batch interval of 1 ms.
