@@ -5,8 +5,8 @@
 **What we chose.** A second family of seeds, in which each [widening](../docs/simulator.md#wide-seeds) has its own stream of randomness. To widen the drawn seeds themselves would have changed every
 seed that a test or the register names. 300 drawn seeds and 34 situations had the same fingerprints before and after. The later fixes below change the product, and so some of them.
 
-**Of the 25,** 19 are lifted. Four are lifted in part: clocks (no quorum is less than a day ahead), the validators that P6 counts (loss and slow syncs still excuse),
-liars (no raw bytes or retired keys) and hosts (no limit on the receiver). Two are not: the node's own threads and links, and the excuses for a transfer that was told "busy" or a change that is impossible.
+**Of the 25,** 17 are lifted. Five are lifted in part: damage (a folder without its identity is emptied), clocks (no quorum is less than a day ahead), the validators that P6 counts (loss and slow syncs still excuse),
+liars (no raw bytes or retired keys) and hosts (no limit on the receiver). Three are not: the node's own threads and links, the wait of a single transfer, and changes that are given up.
 The simulator's page gives the reason for each excuse.
 
 **What about 12,000 wide seeds found.** They ran on 11 builds, as the fixes came in. Nearly all had four validators, and 1,600 were of `amnesia` with handovers and cuts. None forked the log, gave a wrong answer or lost a transfer within the promises.
@@ -20,7 +20,7 @@ The simulator's page gives the reason for each excuse.
 | 3415, 4367, 20036, 20078 | With a batch interval of 2 s, restarts cost two elections, and 10.4 to 11.4 s. That is epochs-12, without a liar's win. | They hold since small committees take turns, but any such change gives a seed another course. |
 | 1486 | Full disks, a restart, and archives that were out of reach. It looks like outages-2. | It takes another course. |
 | 60177 | After an outage, 100 transfers a second met syncs of 100 ms and a window of 8 batches. Validators said "busy" 2,200 times, but not of one transfer that waited 28 s. It looks like batches-4. | It fails. |
-| 564 | A newcomer was not ready after 40 s. | Not traced. |
+| 564 | A newcomer was not ready after 40 s. | Not traced. It takes another course. |
 
 **What was the harness's own fault.**
 
