@@ -9,7 +9,7 @@ seed that a test or the register names. 300 drawn seeds and 34 situations had th
 liars (no raw bytes or retired keys) and hosts (no limit on the receiver). Three are not: the node's own threads and links, the wait of a single transfer, and changes that are given up.
 The simulator's page gives the reason for each excuse.
 
-**What about 12,000 wide seeds found.** They ran on 11 builds, as the fixes came in. Nearly all had four validators, and 1,600 were of `amnesia` with handovers and cuts. None forked the log, gave a wrong answer or lost a transfer within the promises.
+**What about 13,000 wide seeds found.** They ran on 11 builds, as the fixes came in. Nearly all had four validators, and 1,600 were of `amnesia` with handovers and cuts. None forked the log, gave a wrong answer or lost a transfer within the promises.
 
 | seeds | cause | now |
 |---|---|---|
@@ -27,4 +27,5 @@ The simulator's page gives the reason for each excuse.
 - The operators did not wait as G14 says, and did not replace an archive that was lost. Until they do, a validator can call itself whole and still answer "behind" to a look-up (seeds 3025 and 3245 of that build).
 - Damage at every validator destroyed all three copies of one batch (2142). The promises count those validators among the f, so damage now leaves one honest copy.
 - Damaged validators could not start while their archives were down (3212, 4118, 4701, 4818). They count among the f until they have rejoined, so P6 now excuses exactly that.
+- A host with cores dropped the keeper's count of blocks to refill at a handover, which the node does not (71096, with seven validators).
 - A turn's 90 s began at the start of the load. A client's deadline left no room for a skew of 5 s. The liar with tiny batches panicked at a batch interval of 1 ms.
