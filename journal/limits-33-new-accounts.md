@@ -1,8 +1,17 @@
-# limits-33: the bound on memory leaves out new accounts
+# limits-33: the bound on memory left out new accounts
 
-**It is open.** The plan has room for a million new accounts, or a quarter more than genesis has. Only the rate caps and the reserve limit how many are opened, and none is ever closed.
+**How it showed.** By arithmetic. The plan had room for a million new accounts, or a quarter more than genesis has. An issuer can mint its own reserves, so at the rate caps it could open enough accounts in an hour to pass any bound.
 
-**Why it is not fixed.** Every validator must accept the same accounts, so a limit must be a rule of the ledger, which the members can amend. Whoever reached it would then keep
-every honest newcomer out. The other way is to keep accounts on disk. We have tried neither. Until then, set each currency's reserve so that a million of them are dear.
+**Cause.** Only the reserve limited how many accounts are opened, and none is ever closed.
 
-**Test.** `the_bound_has_room_for_the_accounts_that_can_be_opened_in_an_hour`, which is expected to fail. It compares the plan with the rate caps, and opens no accounts.
+**Fix.** A new parameter, `max_new_accounts`, limits the accounts that credits open in each currency (E20). One more is rejected with `too_many_accounts`. The plan counts the limit times the currencies.
+So a validator is not ready for an amendment that raises the limit or adds a currency until it has the memory. The limit cannot be lowered, or the plan would count fewer accounts than exist.
+Settings and freezes need no limit of their own: each needs an account, and the plan counts one of each for every account.
+
+**Designs that lost.** With one limit for all currencies, a hostile issuer uses up everybody's room for nothing. With equal shares of one total, a new currency shrinks shares that are used already.
+A limit in each currency's rules would waste less memory, but needs a new kind of amendment and changes what issuers sign.
+
+**Tests.** Those named `e20_*`, in the ledger and in the plan. They replace the expected failure `the_bound_has_room_for_the_accounts_that_can_be_opened_in_an_hour`, which assumed that no limit exists.
+
+**Cost.** The parameters grow by four bytes, so every genesis has a new hash, and the vectors and samples were made again. There is one more outcome.
+Each currency adds 141 MiB to the plan at the default, used or not. Whoever gives up 500,000 reserves, or the issuer, can keep newcomers out of that currency until an amendment raises the limit. Accounts that exist go on working.

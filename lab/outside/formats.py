@@ -16,12 +16,13 @@ PAY, CHANGE, FREEZE, GOVERN = range(4)
 SIGNING_KEY, RECOVERY_KEY, CONSENT = range(3)
 REJECTIONS = (
     "insufficient_funds overflow below_reserve wrong_key frozen consent_required wrong_sequence "
-    "no_account short_of_signatures lapsed key_reused unworkable not_awaited not_a_member"
+    "no_account short_of_signatures lapsed key_reused unworkable not_awaited not_a_member "
+    "too_many_accounts"
 ).split()
 PARAMETERS = (
     "max_deadline_ahead_ms max_clock_skew_ms max_batch_lifetime_ms max_batch_bytes "
     "max_block_certificates author_rate_bytes_per_s author_window_bytes author_window_batches "
-    "batch_interval_ms block_interval_ms key_change_interval_ms"
+    "batch_interval_ms block_interval_ms key_change_interval_ms max_new_accounts"
 ).split()
 
 unhex = bytes.fromhex
@@ -128,7 +129,7 @@ def outcome_code(outcome):
 
 def rules_bytes(rules):
     data = u32(rules["version"])
-    data += struct.pack("<5I2Q4I", *(rules["parameters"][name] for name in PARAMETERS))
+    data += struct.pack("<5I2Q5I", *(rules["parameters"][name] for name in PARAMETERS))
     data += u32(len(rules["currencies"]))
     for it in rules["currencies"]:
         data += it["currency"].encode() + bytes([it["exponent"]])

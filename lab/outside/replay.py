@@ -1,7 +1,7 @@
 """The rules of docs/ledger.md, written from that page alone, one transfer after another."""
 
 from bisect import bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass, replace
 
 from formats import CHANGE, CONSENT, FREEZE, PAY, RECOVERY_KEY, REJECTIONS, key_of
@@ -40,6 +40,7 @@ class Replay:
         self.history = defaultdict(list)  # for an account or a wallet: each height and new value
         self.movements = defaultdict(list)  # for an account: the positions that moved it
         self.supply = defaultdict(int)
+        self.opened, self.max_opened = Counter(), 0  # for a currency: its new accounts
         for wallet, currency, amount in opening:
             self.put((key_of(wallet), currency), Account(amount, exists=True))
             self.supply[currency] += amount
@@ -59,6 +60,7 @@ class Replay:
 
     def enter_epoch(self, height, configuration, resets):
         self.height = height
+        self.max_opened = configuration["parameters"]["max_new_accounts"]
         for rules in configuration["currencies"]:
             issuer = key_of(rules["issuer"])
             if rules["currency"] not in self.currencies:
@@ -78,6 +80,7 @@ class Replay:
 
     def pay(self, position, signers, legs):
         keys, moved, supply = dict(signers), {}, dict(self.supply)
+        opened = self.opened.copy()
         for index, (source, target, currency, amount) in enumerate(legs):
             issuer, reserve = self.currencies[currency]
             names = (source, currency), (target, currency)
@@ -92,9 +95,11 @@ class Replay:
                 insufficient_funds=source != issuer and debited.amount - debited.locked < amount,
                 overflow=source == issuer and supply.get(currency, 0) + amount >= 2**64,
                 below_reserve=opens and amount < reserve,
+                too_many_accounts=opens and opened[currency] >= self.max_opened,
             )
             if failures:
                 return failures[:1]
+            opened[currency] += opens
             for name, change in zip(names, [-amount, amount], strict=True):
                 account = moved.get(name) or self.get(name)
                 if name[0] == issuer:
@@ -106,6 +111,7 @@ class Replay:
                     )
                 moved[name] = account
         self.supply.update(supply)
+        self.opened = opened
         for name, account in moved.items():
             self.put(name, replace(account, count=account.count + 1))
             self.movements[name].append(position)

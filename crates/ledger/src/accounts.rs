@@ -4,6 +4,7 @@
 //! and redeeming are then ordinary movements, each currency's accounts always add up to exactly
 //! `u64::MAX`, and so no sum can overflow (E6).
 
+use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::hint::black_box;
 
@@ -62,6 +63,8 @@ pub(crate) struct Accounts {
     /// How many accounts genesis opened.
     pub opening_count: AccountNumber,
     pub currencies: Vec<CurrencyRules>,
+    /// How many accounts have been opened since, apart from the issuer's (E20).
+    new_counts: BTreeMap<Currency, u32>,
 }
 
 impl Accounts {
@@ -79,12 +82,28 @@ impl Accounts {
         for (issuer, balance) in (0..).zip(unissued) {
             table[issuer].standing.balance = balance;
         }
-        Self { opening_count: table.len(), table, currencies: currencies.to_vec() }
+        let (opening_count, currencies) = (table.len(), currencies.to_vec());
+        Self { table, opening_count, currencies, new_counts: BTreeMap::new() }
     }
 
     pub fn open(&mut self, wallet: WalletId, currency: Currency) -> AccountNumber {
-        let balance = if self.issues(wallet, currency) { u64::MAX } else { 0 };
-        self.table.push(Account::new(wallet, currency, balance))
+        let is_issuer = self.issues(wallet, currency);
+        *self.new_counts.entry(currency).or_default() += u32::from(!is_issuer);
+        self.table.push(Account::new(wallet, currency, if is_issuer { u64::MAX } else { 0 }))
+    }
+
+    /// Takes back the opening of all but the first `count` accounts.
+    pub fn truncate(&mut self, count: AccountNumber) {
+        for account in count..self.table.len() {
+            let (currency, is_issuer) = (self.table[account].currency, self.is_issuer(account));
+            *self.new_counts.entry(currency).or_default() -= u32::from(!is_issuer);
+        }
+        self.table.pop_while(|number, _| number >= count);
+    }
+
+    /// How many accounts credits have opened in this currency.
+    pub fn new_count(&self, currency: Currency) -> u32 {
+        self.new_counts.get(&currency).copied().unwrap_or(0)
     }
 
     pub fn find(&self, wallet: &WalletId, currency: Currency) -> Option<AccountNumber> {

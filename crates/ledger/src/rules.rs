@@ -89,10 +89,14 @@ impl Entry<'_> {
         }
     }
 
-    /// E7.
+    /// E7, E20.
     fn open(&mut self, credit: &Leg) -> Result<AccountNumber, Rejection> {
         if self.accounts.reserve(credit.currency).is_none_or(|reserve| credit.amount < reserve) {
             return Err(Rejection::BelowReserve);
+        }
+        let max_new_accounts = self.governance.configuration().parameters.max_new_accounts;
+        if self.accounts.new_count(credit.currency) >= max_new_accounts {
+            return Err(Rejection::TooManyAccounts);
         }
         Ok(self.accounts.open(credit.to, credit.currency))
     }

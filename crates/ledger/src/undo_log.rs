@@ -123,7 +123,7 @@ impl UndoLog {
             let standing = &mut accounts.table[movement.account].standing;
             *standing = movement.undo(*standing);
         }
-        accounts.table.pop_while(|number, _| number >= count);
+        accounts.truncate(count);
     }
 
     /// The index of the account's first movement in this block, given where its latest is.

@@ -12,6 +12,9 @@ pub const FIRST_VERSION: u32 = 1;
 /// The newest protocol version that this build supports. It supports all from the first.
 pub const NEWEST_VERSION: u32 = 1;
 
+/// The most new accounts in all currencies together. The ledger numbers its accounts in 32 bits.
+const MAX_NEW_ACCOUNTS: u64 = 2_000_000_000;
+
 /// One epoch's members and rules. Genesis holds the first, and each handover the next.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -47,6 +50,11 @@ impl Configuration {
         self.currencies.iter().any(|rules| rules.issuer == wallet)
     }
 
+    /// The most accounts that credits may ever open, in all currencies together (E20).
+    pub fn most_new_accounts(&self) -> u64 {
+        u64::from(self.parameters.max_new_accounts) * self.currencies.len() as u64
+    }
+
     /// Checks that a network could run with it, and could amend it again (G5). The ceremony and
     /// every amendment are held to this. Only test networks make do with [`Self::check`].
     pub fn check_workable(&self) -> Result<(), GenesisError> {
@@ -69,6 +77,8 @@ impl Configuration {
             format!("anyone could sign with the governance key of {}", member.name)
         } else if !distinct(currencies.clone().map(|rules| rules.currency)) {
             "a currency is listed twice".into()
+        } else if self.most_new_accounts() > MAX_NEW_ACCOUNTS {
+            format!("max_new_accounts times the currencies must be at most {MAX_NEW_ACCOUNTS}")
         } else if let Some(rule) =
             currencies.clone().find_map(|it| it.broken_rule(&self.currencies))
         {

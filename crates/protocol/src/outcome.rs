@@ -56,11 +56,14 @@ pub enum Rejection {
     /// A key that should be a member's is not.
     #[error("a key is not a member's")]
     NotAMember = 14,
+    /// The credit would open an account, and the currency has as many new ones as it may.
+    #[error("the currency has no room for another account")]
+    TooManyAccounts = 15,
 }
 
 impl Rejection {
     /// Every reason, in the order of their numbers.
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::InsufficientFunds,
         Self::Overflow,
         Self::BelowReserve,
@@ -75,6 +78,7 @@ impl Rejection {
         Self::Unworkable,
         Self::NotAwaited,
         Self::NotAMember,
+        Self::TooManyAccounts,
     ];
 }
 

@@ -57,6 +57,8 @@ pub struct Parameters {
     pub block_interval_ms: u32,
     /// The least time between two handovers that only change members' own keys or addresses.
     pub key_change_interval_ms: u32,
+    /// The most accounts that credits may ever open in each currency. Bounds the ledger's memory.
+    pub max_new_accounts: u32,
 }
 
 impl Parameters {
@@ -82,6 +84,7 @@ impl Parameters {
             batch_interval_ms,
             block_interval_ms: (batch_interval_ms / 2).max(MIN_BLOCK_INTERVAL_MS),
             key_change_interval_ms: 600_000,
+            max_new_accounts: 500_000,
         }
     }
 

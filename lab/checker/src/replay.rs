@@ -38,6 +38,8 @@ pub(crate) struct Replay {
     wallets: HashMap<WalletId, Wallet>,
     /// All that has been issued. Wider than a balance, so that an overflow can be seen.
     totals: HashMap<Currency, u128>,
+    /// How many accounts credits have opened.
+    opened: HashMap<Currency, usize>,
 }
 
 /// What a payment has done so far. It is kept only if every leg passes.
@@ -45,6 +47,7 @@ pub(crate) struct Replay {
 struct Draft {
     accounts: Vec<(AccountId, Account)>,
     issued: Vec<(Currency, i128)>,
+    opened: Vec<Currency>,
 }
 
 /// The leg that fails, and every reason that is true of it.
@@ -59,8 +62,8 @@ impl Replay {
     pub fn new(committee: &Committee, opening: &OpeningBalances) -> Self {
         let accounts = HashMap::with_capacity(opening.iter().len());
         let governance = Governance::new(committee);
-        let mut replay =
-            Self { governance, accounts, wallets: HashMap::new(), totals: HashMap::new() };
+        let (wallets, totals, opened) = Default::default();
+        let mut replay = Self { governance, accounts, wallets, totals, opened };
         for it in opening.iter() {
             replay.accounts.insert(
                 (it.wallet, it.currency),
@@ -220,6 +223,9 @@ impl Replay {
         for (id, account) in draft.accounts {
             self.accounts.insert(id, Account { count: account.count + 1, ..account });
         }
+        for currency in draft.opened {
+            *self.opened.entry(currency).or_default() += 1;
+        }
         for (currency, change) in draft.issued {
             let total = self.totals.entry(currency).or_default();
             *total = total.strict_add_signed(change);
@@ -241,6 +247,9 @@ impl Replay {
         let issued: i128 = draft.issued.iter().filter(|it| it.0 == currency).map(|it| it.1).sum();
         let total = self.totals.get(&currency).copied().unwrap_or(0).strict_add_signed(issued);
         let payee_is_listed = signers.iter().any(|signer| signer.wallet == to);
+        let opened = self.opened.get(&currency).unwrap_or(&0)
+            + draft.opened.iter().filter(|&&it| it == currency).count();
+        let max_opened = self.governance.configuration().parameters.max_new_accounts as usize;
         let faults = [
             (!self.is_signed_by(from, signers), WrongKey),
             (payee_is_listed && !self.is_signed_by(to, signers), WrongKey),
@@ -249,8 +258,10 @@ impl Replay {
             (mints && total + u128::from(amount) > u128::from(u64::MAX), Overflow),
             (!mints && payer.map_or(0, |it| it.balance - it.locked) < amount, InsufficientFunds),
             (payee.is_none() && amount < rules.reserve, BelowReserve),
+            (payee.is_none() && opened >= max_opened, TooManyAccounts),
         ];
         unless_any(index, faults)?;
+        draft.opened.extend(payee.is_none().then_some(currency));
 
         for (wallet, change, is_issuer) in
             [(from, -i128::from(amount), mints), (to, amount.into(), redeems)]

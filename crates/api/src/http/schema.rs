@@ -63,6 +63,7 @@ pub enum Rejection {
     Unworkable,
     NotAwaited,
     NotAMember,
+    TooManyAccounts,
 }
 
 /// A key that signs, and the wallet for which it does.

@@ -6,14 +6,14 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidewater_checker::{Entry, Log, Record, judge};
 use tidewater_ledger::ChunkError;
-use tidewater_protocol::{Currency, Height, Outcome, Rejection};
+use tidewater_protocol::{Currency, Height, Outcome, Parameters, Rejection};
 use tidewater_testkit::TestNetwork;
 
 use crate::books::Books;
 
 /// Executes random blocks, and every so often carries on from a snapshot of them.
-fn run(seed: u64) -> (Books, Vec<Entry>, Record) {
-    let (mut books, mut random) = (Books::new(), ChaCha8Rng::seed_from_u64(seed));
+fn run(seed: u64, genesis: &Books) -> (Books, Vec<Entry>, Record) {
+    let (mut books, mut random) = (genesis.clone(), ChaCha8Rng::seed_from_u64(seed));
     let (mut entries, mut record) = (Vec::new(), Record::default());
     for at_ms in (0..40).map(|block| block * 700) {
         let orders: Vec<_> =
@@ -36,17 +36,17 @@ fn run(seed: u64) -> (Books, Vec<Entry>, Record) {
         }
         if height.0 % 16 == 0 {
             let chunks = books.snapshot(|_| {}).into_iter().map(Ok::<_, ChunkError>);
-            books.ledger = Books::new().ledger.restore(*books.ledger.head(), chunks).unwrap();
+            books.ledger = genesis.ledger.clone().restore(*books.ledger.head(), chunks).unwrap();
         }
     }
     (books, entries, record)
 }
 
-#[test]
-fn outcomes_balances_and_settings_are_those_of_an_independent_replay() {
+/// The outcomes of so many runs, each of which the checker agrees with.
+fn replayed_outcomes(seeds: u64, genesis: &Books) -> HashSet<Outcome> {
     let mut outcomes = HashSet::new();
-    for seed in 0..200 {
-        let (Books { network, .. }, entries, record) = run(seed);
+    for seed in 0..seeds {
+        let (Books { network, .. }, entries, record) = run(seed, genesis);
         outcomes.extend(entries.iter().map(|entry| entry.outcome));
         let logs = [Log { validator: 0, entries, must_be_complete: true }];
         assert_eq!(
@@ -55,6 +55,19 @@ fn outcomes_balances_and_settings_are_those_of_an_independent_replay() {
             "{seed}"
         );
     }
+    outcomes
+}
+
+#[test]
+fn e20_the_independent_replay_agrees_on_when_a_currency_is_full() {
+    let parameters = Parameters { max_new_accounts: 1, ..Parameters::for_committee_of(4) };
+    let outcomes = replayed_outcomes(40, &Books::on(TestNetwork::with(4, 16, parameters)));
+    assert!(outcomes.contains(&Outcome::rejected(Rejection::TooManyAccounts)));
+}
+
+#[test]
+fn outcomes_balances_and_settings_are_those_of_an_independent_replay() {
+    let outcomes = replayed_outcomes(200, &Books::new());
     let of_payments = Rejection::ALL.into_iter().take(Rejection::NoAccount as usize);
     assert!(of_payments.map(Outcome::rejected).all(|it| outcomes.contains(&it)));
     assert!(outcomes.iter().any(|it| matches!(it, Outcome::Rejected { leg: 4.., .. })));
@@ -63,7 +76,7 @@ fn outcomes_balances_and_settings_are_those_of_an_independent_replay() {
 #[test]
 fn each_currency_changes_only_by_what_its_issuer_mints_and_redeems() {
     for seed in 0..50 {
-        let (books, entries, _) = run(seed);
+        let (books, entries, _) = run(seed, &Books::new());
         for (currency, issuer) in
             [(Currency::USD, TestNetwork::ISSUER), (Currency::MXN, TestNetwork::PESO_ISSUER)]
         {

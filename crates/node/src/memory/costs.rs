@@ -13,8 +13,6 @@ const PROGRAM_BYTES: u64 = 160 * MIB;
 
 /// The account, and its wallet's settings, which any wallet may change, with a freeze.
 const ACCOUNT_BYTES: u64 = 88 + 208;
-/// Accounts are never closed. This many may be opened, or a quarter more than at genesis.
-const MIN_NEW_ACCOUNTS: u64 = 1_000_000;
 /// In its bucket, and in the order by which a large bucket is written.
 const ID_BYTES: u64 = 45 + 8;
 /// The most that the undo log holds of a transfer, which is for a change of settings. It is kept for
@@ -45,10 +43,11 @@ pub(super) fn by_part(
     configuration: &Configuration,
     opening_accounts: u64,
 ) -> [(&'static str, u64); 7] {
-    let new_accounts = MIN_NEW_ACCOUNTS.max(opening_accounts / 4);
+    let issuers = configuration.currencies.len() as u64;
+    let accounts = opening_accounts + issuers + configuration.most_new_accounts();
     [
         ("program", PROGRAM_BYTES),
-        ("accounts", ACCOUNT_BYTES * (opening_accounts + new_accounts)),
+        ("accounts", ACCOUNT_BYTES * accounts),
         ("recent_transfers", recent_transfers_bytes(configuration)),
         ("batches", batches_bytes(sizes, configuration)),
         ("peers", peers_bytes(sizes, configuration)),

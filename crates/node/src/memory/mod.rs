@@ -198,15 +198,15 @@ mod tests {
         });
     }
 
-    /// Nothing but the rate caps and the reserve, which an issuer can mint, limits new accounts.
+    /// The ledger's tests show that no more can be opened.
     #[test]
-    fn the_bound_has_room_for_the_accounts_that_can_be_opened_in_an_hour() {
-        let genesis = TestNetwork::new(100).genesis;
-        let per_s = 100 * genesis.parameters.author_rate_bytes_per_s / 400;
-        let bound_bytes = fit(0, &genesis).unwrap().bound_bytes;
-        expect_failure("limits-33", "outgrow the bound", || {
-            assert!(3_600 * per_s * 88 <= bound_bytes, "new accounts alone outgrow the bound");
-        });
+    fn e20_the_bound_has_room_for_all_the_accounts_that_can_be_opened() {
+        let mut genesis = TestNetwork::new(100).genesis;
+        let (before, running) = (genesis.configuration(), fit(0, &genesis).unwrap());
+        let running = fit(running.total_mib(), &genesis).unwrap();
+        genesis.parameters.max_new_accounts = 100_000_000;
+        assert!(fit(0, &genesis).unwrap().bound_bytes >= 204_000_000 * (88 + 208));
+        assert!(running.mib_lacking_for(&before, &genesis.configuration()).is_some());
     }
 
     #[test]

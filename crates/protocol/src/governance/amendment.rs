@@ -148,6 +148,12 @@ impl Change {
                          paused by changing its keys again and again"
                     )));
                 }
+                if parameters.max_new_accounts < next.parameters.max_new_accounts {
+                    return Err(unworkable(
+                        "max_new_accounts cannot be lowered: accounts are never closed, so \
+                         validators must keep the memory for them",
+                    ));
+                }
                 next.parameters = parameters.clone();
             }
             Self::RaiseVersion(version) => {

@@ -46,6 +46,7 @@ fn genesis() -> Genesis {
         batch_interval_ms: 125,
         block_interval_ms: 62,
         key_change_interval_ms: 600_000,
+        max_new_accounts: 500_000,
     };
     let rules = |currency, issuer: u8, reserve| CurrencyRules {
         currency,

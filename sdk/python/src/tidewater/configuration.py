@@ -20,6 +20,7 @@ _PARAMETERS = {
     "batch_interval_ms": 4,
     "block_interval_ms": 4,
     "key_change_interval_ms": 4,
+    "max_new_accounts": 4,
 }
 
 

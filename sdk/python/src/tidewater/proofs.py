@@ -40,6 +40,7 @@ class Outcome(Enum):
     UNWORKABLE = 12
     NOT_AWAITED = 13
     NOT_A_MEMBER = 14
+    TOO_MANY_ACCOUNTS = 15
 
 
 @dataclass(frozen=True)

@@ -110,6 +110,8 @@ fn an_amendment_that_could_not_work_is_rejected() {
         ),
         (parameters(|it| it.max_batch_bytes = 8_000), Unworkable),
         (parameters(|it| it.author_rate_bytes_per_s = 1), Unworkable),
+        (parameters(|it| it.max_new_accounts -= 1), Unworkable),
+        (parameters(|it| it.max_new_accounts = 1_000_000_001), Unworkable),
         (parameters(|it| it.key_change_interval_ms = 9_999), Unworkable),
         (parameters(|it| it.author_window_bytes = it.max_batch_bytes.into()), Unworkable),
         (vec![Change::RaiseVersion(1)], Unworkable),

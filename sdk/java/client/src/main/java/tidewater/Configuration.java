@@ -19,7 +19,8 @@ final class Configuration {
           Map.entry("author_window_batches", 4),
           Map.entry("batch_interval_ms", 4),
           Map.entry("block_interval_ms", 4),
-          Map.entry("key_change_interval_ms", 4));
+          Map.entry("key_change_interval_ms", 4),
+          Map.entry("max_new_accounts", 4));
 
   private Configuration() {}
 

@@ -21,7 +21,8 @@ public enum Outcome {
   KEY_REUSED,
   UNWORKABLE,
   NOT_AWAITED,
-  NOT_A_MEMBER;
+  NOT_A_MEMBER,
+  TOO_MANY_ACCOUNTS;
 
   static Outcome rejection(String name) {
     for (Outcome outcome : values()) {

@@ -1,0 +1,75 @@
+//! E20: each currency has room for only so many new accounts, until an amendment gives it more.
+
+use super::*;
+
+const USD: Currency = Currency::USD;
+const RESERVE: u64 = TestNetwork::RESERVE;
+
+fn room_for(max_new_accounts: u32) -> Parameters {
+    Parameters { max_new_accounts, ..Parameters::for_committee_of(4) }
+}
+
+impl Council {
+    fn with_room_for(accounts: u32) -> Self {
+        let network = TestNetwork::with(4, 16, room_for(accounts));
+        Self { books: Books::on(network.clone()), network, now_ms: 0 }
+    }
+
+    /// How many of ten new wallets, from `first` on, the payer can open an account for.
+    fn fill(&mut self, payer: u64, currency: Currency, first: u64) -> usize {
+        let results = (first..first + 10).map(|to| self.pay((payer, payer), to, currency, RESERVE));
+        results.filter(|it| it.inspect_err(|it| assert_eq!(*it, TooManyAccounts)).is_ok()).count()
+    }
+}
+
+#[test]
+fn e20_a_hostile_issuer_fills_only_its_own_currency_and_every_account_goes_on_working() {
+    let mut it = Council::with_room_for(3);
+    assert_eq!(it.fill(TestNetwork::PESO_ISSUER, Currency::MXN, 100), 3);
+    assert_eq!(it.fill(0, USD, 100), 3);
+    assert_eq!(it.fill(ISSUER, USD, 200), 0);
+    assert_eq!(it.pay((0, 0), 200, USD, RESERVE - 1), Err(BelowReserve));
+    assert_eq!([it.pay((0, 0), 100, USD, 5), it.pay((100, 100), ISSUER, USD, 5)], [Ok(()); 2]);
+}
+
+#[test]
+fn e20_an_amendment_makes_more_room_and_a_new_currency_has_its_own() {
+    let mut it = Council::with_room_for(2);
+    assert_eq!(it.fill(0, USD, 100), 2);
+    let add_euro = it.network.add_currency(it.euro(EURO_ISSUER), EURO_ISSUER);
+    it.amend(&[Change::SetParameters(room_for(5)), add_euro]).unwrap();
+    assert_eq!(it.fill(0, USD, 200), 0);
+    it.all_ready();
+    assert_eq!([it.fill(0, USD, 200), it.fill(EURO_ISSUER, euro(), 200)], [3, 5]);
+}
+
+#[test]
+fn e20_an_account_that_is_undone_gives_its_room_back() {
+    let mut it = Council::with_room_for(2);
+    let legs = (100..103).map(|to| it.network.leg(0, to, USD, RESERVE)).collect();
+    assert_eq!(it.order(&[(0, 0)], Action::Pay { legs }), Err(TooManyAccounts));
+    let opening = it.books.transfer((0, 100, RESERVE), 0, 30_000);
+    let tip = it.books.tip;
+    it.books.execute_tentatively(it.now_ms + 1, &[&[opening]]);
+    it.books.ledger.roll_back();
+    it.books.tip = tip;
+    assert_eq!(it.fill(0, USD, 200), 2);
+}
+
+#[test]
+fn e20_a_snapshot_restores_the_room_that_is_left_whichever_state_it_is_put_on() {
+    let mut it = Council::with_room_for(3);
+    let genesis = it.books.ledger.clone();
+    it.pay((0, 0), 100, USD, RESERVE).unwrap();
+    let earlier = it.books.ledger.clone();
+    it.amend(&[it.network.add_currency(it.euro(EURO_ISSUER), EURO_ISSUER)]).unwrap();
+    it.all_ready();
+    it.pay((0, 0), 101, USD, RESERVE).unwrap();
+    it.pay((EURO_ISSUER, EURO_ISSUER), 101, euro(), RESERVE).unwrap();
+    for base in [genesis, earlier] {
+        let mut it = it.clone();
+        let chunks = it.books.snapshot(|_| {}).into_iter().map(Ok::<_, ChunkError>);
+        it.books.ledger = base.restore(*it.books.ledger.head(), chunks).unwrap();
+        assert_eq!([it.fill(0, USD, 200), it.fill(EURO_ISSUER, euro(), 200)], [1, 2]);
+    }
+}
