@@ -6,4 +6,4 @@
 
 **Test.** `g14_the_plan_keeps_room_for_a_former_limit_on_deadlines_while_that_is_honoured`.
 
-**Cost.** The room is given back only at the next handover or start. A start within that time sizes the cache for the lower limit, and logs an error if the rest cannot make up for it (limits-27).
+**Cost.** The room is given back only at the next handover or start.

@@ -11,4 +11,4 @@ A start plans for the newest handover in the data folder, and refuses only genes
 
 **Cost.** An amendment waits for operators to raise their setting.
 
-**What remains.** The cache, the links' queues and admission keep their sizes until a restart. If the worst case then passes the setting, `TidewaterMemoryTooLow` fires. Guests are still not in the plan.
+The other sizes, and guests, followed [later](limits-27-sizes-fixed-at-the-start.md).

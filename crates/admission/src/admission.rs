@@ -298,6 +298,12 @@ impl<C: Clone> Admission<C> {
         (self.me, self.spare_room) = (me, SpareRoom::new(parameters));
     }
 
+    /// Changes its room. What is held beyond a lower limit is still dealt with.
+    pub fn resize(&mut self, limits: Limits) {
+        self.queue.capacity_bytes = limits.queue_bytes;
+        self.waiters.capacity = limits.waiting_transfers;
+    }
+
     /// The validator has committed a block.
     pub fn on_committed(&mut self, now: Timestamp, block: &Block) {
         let headers = block.certificates().iter().map(|certificate| &certificate.statement);
@@ -463,6 +469,26 @@ mod tests {
     use tidewater_testkit::{START, TestNetwork};
 
     use super::*;
+
+    #[test]
+    fn lower_limits_keep_new_transfers_out_and_drop_none_that_are_held() {
+        let (network, usual) = (TestNetwork::new(1), Limits::default());
+        for lower in [Limits { queue_bytes: 1, ..usual }, Limits { waiting_transfers: 1, ..usual }]
+        {
+            let mut admission =
+                Admission::new(ValidatorIndex(0), network.committee.parameters(), usual);
+            for amount in 1..4 {
+                let transfer = network.transfer(0, 1, amount);
+                admission.submit(START, ClientId(1), (), vec![(transfer.id(), transfer)], false);
+                let checked = admission.next_check(START).run(&network.committee, START);
+                admission.on_checked(START, checked);
+                if amount == 2 {
+                    admission.resize(lower);
+                }
+            }
+            assert_eq!(admission.waiting(), 2);
+        }
+    }
 
     #[test]
     fn a_validator_that_leaves_the_committee_answers_all_who_wait() {

@@ -84,7 +84,8 @@ fn first_group(transfers: &[(TransferId, Transfer)]) -> &[(TransferId, Transfer)
 }
 
 pub(crate) struct Queue<C> {
-    free_bytes: usize,
+    pub capacity_bytes: usize,
+    used_bytes: usize,
     waiting: Turns<ClientId, Submission<C>>,
     /// Only clients that have something waiting are listed.
     waiting_bytes: HashMap<ClientId, usize>,
@@ -95,7 +96,14 @@ pub(crate) struct Queue<C> {
 impl<C: Clone> Queue<C> {
     pub fn new(capacity_bytes: usize) -> Self {
         let (waiting, waiting_bytes, paused_until, is_worker_called) = Default::default();
-        Self { free_bytes: capacity_bytes, waiting, waiting_bytes, paused_until, is_worker_called }
+        Self {
+            capacity_bytes,
+            used_bytes: 0,
+            waiting,
+            waiting_bytes,
+            paused_until,
+            is_worker_called,
+        }
     }
 
     /// Queues as many as there is room for, and returns the rest.
@@ -116,10 +124,10 @@ impl<C: Clone> Queue<C> {
             let part = first_group(rest.as_slice());
             let size_bytes: usize = part.iter().map(|(_, transfer)| transfer.bytes().len()).sum();
             let held_bytes = size_bytes + self.waiting_bytes.get(&client).unwrap_or(&0);
-            if held_bytes + size_bytes > self.free_bytes {
+            if held_bytes + size_bytes > self.capacity_bytes.saturating_sub(self.used_bytes) {
                 break;
             }
-            self.free_bytes -= size_bytes;
+            self.used_bytes += size_bytes;
             self.waiting_bytes.insert(client, held_bytes);
             let origin =
                 Origin { client, connection: connection.clone(), arrived_at: now, size_bytes };
@@ -132,7 +140,7 @@ impl<C: Clone> Queue<C> {
 
     /// Gives back the room of a submission that has been dealt with.
     pub fn release(&mut self, origin: &Origin<C>) {
-        self.free_bytes += origin.size_bytes;
+        self.used_bytes -= origin.size_bytes;
     }
 
     /// Whether something waits that no worker has been called for. The caller must then call one.
@@ -262,7 +270,7 @@ mod tests {
             queue.release(&origin);
         }
         assert_eq!(clients[..3], [1, 2, 1]);
-        assert_eq!(queue.free_bytes, CAPACITY_BYTES);
+        assert_eq!(queue.used_bytes, 0);
         assert!(!queue.needs_worker());
     }
 }

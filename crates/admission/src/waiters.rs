@@ -17,7 +17,7 @@ pub(crate) struct Waiters<C> {
     by_id: HashMap<TransferId, SmallVec<[Waiter<C>; 1]>>,
     count: usize,
     /// Clients' own limits bind long before this, unless they keep reconnecting.
-    capacity: usize,
+    pub capacity: usize,
     last_ticket: u64,
     /// The last ticket at the time of the previous sweep, and of the one before.
     swept_tickets: [u64; 2],

@@ -154,6 +154,15 @@ impl Connections {
         Self { table: Arc::default(), max_connections, opened: 0 }
     }
 
+    /// Evicts those that no longer fit.
+    pub fn resize(&mut self, max_connections: usize) {
+        self.max_connections = max_connections;
+        let (mut table, part) = (self.table.lock(), max_connections / PARTS);
+        while table.count > max_connections - part {
+            table.evict_one(part);
+        }
+    }
+
     pub fn open(&mut self, stranger: Arc<Account>) -> Arc<Connection> {
         let (mut table, eviction) = (self.table.lock(), Arc::<Notify>::default());
         let part = self.max_connections / PARTS;

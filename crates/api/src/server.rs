@@ -14,6 +14,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -51,7 +52,7 @@ pub enum BindError {
 /// The client API, listening but not yet answering.
 pub struct Server {
     gate: Gate,
-    max_connections: usize,
+    max_connections: watch::Sender<usize>,
     listener: TcpListener,
     address: SocketAddr,
     tls: Option<TlsAcceptor>,
@@ -67,7 +68,8 @@ impl Server {
         let failed = |error| BindError::Listen(config.listen, error);
         let listener = TcpListener::bind(config.listen).await.map_err(failed)?;
         let address = listener.local_addr().map_err(failed)?;
-        let (gate, max_connections) = (Gate::new(&config), config.max_connections);
+        let (gate, max_connections) =
+            (Gate::new(&config), watch::Sender::new(config.max_connections));
         Ok(Self { gate, max_connections, listener, address, tls })
     }
 
@@ -81,6 +83,11 @@ impl Server {
         self.gate.spare_cpu.clone()
     }
 
+    /// The way to change [`ApiConfig::max_connections`] while it serves.
+    pub fn max_connections(&self) -> watch::Sender<usize> {
+        self.max_connections.clone()
+    }
+
     /// Answers clients until `shutdown` resolves, then closes every connection.
     pub async fn serve(self, backend: Arc<dyn Backend>, shutdown: impl Future<Output = ()>) {
         tokio::select! {
@@ -91,15 +98,25 @@ impl Server {
 
     async fn accept_forever(self, backend: Arc<dyn Backend>) {
         let door = Arc::new(Door::new(self.gate, backend));
-        let mut connections = Connections::new(self.max_connections);
+        let (mut limit, mut max_connections) =
+            (self.max_connections.subscribe(), *self.max_connections.borrow());
+        let mut connections = Connections::new(max_connections);
         let mut tasks = JoinSet::new();
         loop {
             // A connection that has been evicted counts until it is really closed.
             while tasks.try_join_next().is_some() {}
-            while tasks.len() > self.max_connections {
+            while tasks.len() > max_connections {
                 tasks.join_next().await;
             }
-            match self.listener.accept().await {
+            let accepted = tokio::select! {
+                accepted = self.listener.accept() => accepted,
+                _ = limit.changed() => {
+                    max_connections = *limit.borrow_and_update();
+                    connections.resize(max_connections);
+                    continue;
+                }
+            };
+            match accepted {
                 Ok((socket, address)) => {
                     let connection = connections.open(door.gate.stranger(address));
                     tasks.spawn(attend(socket, self.tls.clone(), door.clone(), connection));

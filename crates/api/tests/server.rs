@@ -145,6 +145,26 @@ async fn each_request_of_a_stream_waits_for_the_backends_backpressure() {
 }
 
 #[tokio::test]
+async fn a_lower_limit_closes_the_connections_that_no_longer_fit() {
+    let server = Server::bind(config()).await.unwrap();
+    let (address, max_connections) = (server.local_addr(), server.max_connections());
+    tokio::spawn(server.serve(Arc::<Notes>::default(), std::future::pending()));
+    let mut sockets = Vec::new();
+    for _ in 0..3 {
+        sockets.push(TcpStream::connect(address).await.unwrap());
+        assert_eq!(call(sockets.last_mut().unwrap(), "GET /v1/log?from=0", "").await, 503);
+    }
+    max_connections.send_replace(1);
+    for socket in &mut sockets[..2] {
+        // Idle connections are closed anyway, but only after 30 s.
+        let mut rest = Vec::new();
+        let end = tokio::time::timeout(Duration::from_secs(25), socket.read_to_end(&mut rest));
+        assert!(end.await.is_ok(), "the connection stays open");
+    }
+    assert_eq!(call(&mut sockets[2], "GET /v1/log?from=0", "").await, 503);
+}
+
+#[tokio::test]
 async fn a_flood_of_connections_is_accepted_no_faster_than_evicted_ones_are_closed() {
     let (address, ..) = serve(ApiConfig { max_connections: 4, ..config() }).await;
     let _flood: Vec<_> = (0..100).map(|_| std::net::TcpStream::connect(address).unwrap()).collect();

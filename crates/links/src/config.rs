@@ -34,8 +34,8 @@ pub struct Roster {
     pub secret_key: [u8; 32],
     /// The whole committee in order, and then any guests. This validator is one or the other.
     pub peers: Vec<Peer>,
-    /// The bounds of each lane, in the order of `Lane::ALL`. Of a peer that stays, only the rate
-    /// changes.
+    /// The bounds of each lane, in the order of `Lane::ALL`. They apply to peers that stay too, apart
+    /// from the largest frame.
     pub limits: [LaneLimits; 3],
 }
 

@@ -1,6 +1,7 @@
 //! The way in: each frame is paid for with credit before it is read.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -66,7 +67,10 @@ pub struct Credit {
 /// One peer's allowance on one lane. It outlives connections, so reconnecting earns nothing.
 pub(crate) struct Allowance {
     available: Arc<Semaphore>,
-    total_bytes: usize,
+    /// How many permits there are, which never changes. They stand for `limit_bytes`, so a new limit
+    /// changes only their price, and no reader waits for more than there are.
+    permits: usize,
+    limit_bytes: AtomicUsize,
     rate: Mutex<Rate>,
     /// When the bytes read so far would have been through, had they come at exactly the rate.
     paid_until: Mutex<Instant>,
@@ -76,10 +80,11 @@ pub(crate) struct Allowance {
 
 impl Allowance {
     pub(crate) fn new(limits: &LaneLimits) -> Self {
-        let total_bytes = limits.intake_bytes.min(u32::MAX as usize);
+        let permits = limits.intake_bytes.min(u32::MAX as usize);
         Self {
-            available: Arc::new(Semaphore::new(total_bytes)),
-            total_bytes,
+            available: Arc::new(Semaphore::new(permits)),
+            permits,
+            limit_bytes: permits.into(),
             rate: Mutex::new(limits.intake_rate),
             paid_until: Mutex::new(Instant::now()),
             invited_bytes: Mutex::new(0),
@@ -118,7 +123,8 @@ impl Allowance {
     }
 
     pub(crate) fn taken_bytes(&self) -> usize {
-        self.total_bytes - self.available.available_permits()
+        let taken = self.permits - self.available.available_permits();
+        taken * self.limit_bytes.load(Relaxed) / self.permits
     }
 
     fn delay(&self, now: Instant) -> Duration {
@@ -131,8 +137,9 @@ impl Allowance {
         rate.time_for(rate.burst_bytes)
     }
 
-    pub(crate) fn set_rate(&self, rate: Rate) {
-        *self.rate.lock() = rate;
+    pub(crate) fn set_limits(&self, limits: &LaneLimits) {
+        *self.rate.lock() = limits.intake_rate;
+        self.limit_bytes.store(limits.intake_bytes.min(u32::MAX as usize), Relaxed);
     }
 
     fn grant(&self, permit: OwnedSemaphorePermit, size_bytes: usize, now: Instant) -> Credit {
@@ -147,6 +154,8 @@ impl Allowance {
     }
 
     fn charge(&self, size_bytes: usize) -> u32 {
-        size_bytes.max(MIN_CHARGE_BYTES).min(self.total_bytes) as u32
+        let limit_bytes = self.limit_bytes.load(Relaxed);
+        let charged_bytes = size_bytes.max(MIN_CHARGE_BYTES).min(limit_bytes);
+        (charged_bytes * self.permits).div_ceil(limit_bytes) as u32
     }
 }

@@ -90,7 +90,8 @@ impl PeerLinks {
         (place.epoch, place.index) = (epoch, index);
         drop(place);
         for (link, limits) in self.lanes.iter().zip(limits) {
-            link.allowance.set_rate(limits.intake_rate);
+            link.outbox.set_limit(limits.outbox_bytes);
+            link.allowance.set_limits(&limits);
         }
     }
 

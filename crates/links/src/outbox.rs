@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -18,7 +19,7 @@ const FRAME_OVERHEAD_BYTES: usize = 2 * size_of::<Frame>() + 32;
 pub(crate) struct Outbox {
     queue: Mutex<Queue>,
     filled: Notify,
-    limit_bytes: usize,
+    limit_bytes: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -31,14 +32,19 @@ struct Queue {
 
 impl Outbox {
     pub(crate) fn new(limit_bytes: usize) -> Self {
-        Self { queue: Mutex::default(), filled: Notify::new(), limit_bytes }
+        Self { queue: Mutex::default(), filled: Notify::new(), limit_bytes: limit_bytes.into() }
+    }
+
+    /// What waits beyond a lower limit is still sent.
+    pub(crate) fn set_limit(&self, limit_bytes: usize) {
+        self.limit_bytes.store(limit_bytes, Relaxed);
     }
 
     /// Queues `frame` unless the link is down or the queue full, and says whether it did.
     pub(crate) fn push(&self, frame: &Frame) -> bool {
         let mut queue = self.queue.lock();
         let held_bytes = queue.size_bytes + FRAME_OVERHEAD_BYTES * queue.frames.len();
-        if !queue.is_open || held_bytes >= self.limit_bytes {
+        if !queue.is_open || held_bytes >= self.limit_bytes.load(Relaxed) {
             return false;
         }
         // One answers all pings so far. More would let a peer crowd out the messages for it.

@@ -103,6 +103,10 @@ impl AdmissionDriver {
         });
     }
 
+    pub(crate) fn resize(self: &Arc<Self>, limits: tidewater_admission::Limits) {
+        self.step(|machine, _| machine.resize(limits));
+    }
+
     pub(crate) fn on_committed(self: &Arc<Self>, block: &Block) {
         self.step(|machine, now| machine.on_committed(now, block));
     }

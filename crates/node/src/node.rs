@@ -20,7 +20,7 @@ use crate::clock::Clock;
 use crate::evidence::EvidenceLocker;
 use crate::mailboxes::{Mailboxes, Renewal};
 use crate::metrics::Metrics;
-use crate::parts::Parts;
+use crate::parts::{Parts, guests_of};
 use crate::ports::Ports;
 use crate::queries::{Progress, Queries};
 use crate::roster::Rosters;
@@ -56,12 +56,11 @@ impl Node {
         before_joining: impl FnOnce() -> std::io::Result<T>,
     ) -> Result<(Self, T), NodeError> {
         let (identity, opening_balances) = Identity::read(config)?;
-        let accounts = opening_balances.iter().len();
         let founding = identity.seat_in(Epochs::new(identity.founders.clone()));
         // The folder's lock comes before the ports, because it tells a second process more.
         let folder = Arc::new(Folder::open(&config.data)?);
         let disk = (hooks.disk)(folder, &founding.committee, &founding.signer);
-        let memory = plan_memory(&disk, &identity, config, accounts)?;
+        let memory = plan_memory(&disk, &identity, config, opening_balances.iter().len())?;
         let cores = config.resources.planned_cores().ceil() as usize;
         let runtime = client_runtime(cores).map_err(NodeError::System)?;
         let ports = runtime.block_on(Ports::bind(config, &memory.sizes))?;
@@ -77,11 +76,10 @@ impl Node {
         let evidence = EvidenceLocker::open(disk, &committee).map_err(NodeError::System)?;
         let clocks = (hooks.steady_clock, hooks.wall_clock);
         let clock = Arc::new(Clock::new(clocks, &restored, &seat, config.confirmed_date));
-        let settings = validator_settings(config);
-        let newest_version = hooks.newest_version;
+        let (settings, newest_version) = (validator_settings(config), hooks.newest_version);
         let mut machines =
             Machines { settings, wrap: hooks.machine, newest_version, mark: mark.clone() };
-        let memory = memory.for_epoch(&committee, clock.now());
+        let memory = memory.for_epoch(&committee, guests_of(&seat, &reader).len(), clock.now());
         let machine = machines.make(&seat, &memory, restored, clock.now());
 
         let made = runtime.block_on(async { before_joining() }).map_err(NodeError::System)?;
@@ -91,17 +89,18 @@ impl Node {
         let admission = Admission::new(seat.me(), committee.parameters(), memory.sizes.admission);
         let admission = AdmissionDriver::new(admission, &clock, &queries, &mailboxes, &metrics);
         let decoder = Decoder { mailboxes: mailboxes.clone(), metrics: metrics.clone() };
-        let rosters = Rosters::new(&identity.genesis, &config.peers, &memory.sizes);
-        let links =
-            threads::connect(rosters.make(&seat, &[]), &config.peers, ports.peers, decoder)?;
+        let rosters = Rosters::new(&identity.genesis, &config.peers);
+        let roster = rosters.make(&seat, &[], &memory.sizes);
+        let links = threads::connect(roster, &config.peers, ports.peers, decoder)?;
         let parts = Arc::new(Parts {
             identity,
             newest_version,
             seat: RwLock::new(seat),
             rosters,
-            roster: Mutex::new((committee.epoch(), Vec::new())),
+            roster: Mutex::new(None),
             executor: Mutex::new(executor),
             memory: RwLock::new(memory),
+            max_client_connections: ports.api.max_connections(),
             current_as_of: watch::Sender::default(),
             clock,
             mailboxes,
@@ -113,6 +112,7 @@ impl Node {
             queries,
             store,
         });
+        parts.update_roster()?;
 
         let mut group = ThreadGroup::new(parts.clone());
         group.spawn("core", |parts| Core::new((machine, machines), parts, publisher).run())?;

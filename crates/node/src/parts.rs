@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use tidewater_links::Links;
 use tidewater_protocol::{Epoch, Member, Timestamp};
-use tidewater_replica::Executor;
+use tidewater_replica::{Executor, Reader};
 use tidewater_storage::Store;
 use tidewater_validator::HistoryStatus;
 use tokio::sync::watch;
@@ -15,6 +15,7 @@ use crate::clock::Clock;
 use crate::evidence::EvidenceLocker;
 use crate::mailboxes::Mailboxes;
 use crate::metrics::Metrics;
+use crate::ports::max_client_connections;
 use crate::queries::Queries;
 use crate::roster::Rosters;
 use crate::setup::{Identity, MarkFile, Seat};
@@ -27,12 +28,13 @@ pub(crate) struct Parts {
     /// Replaced by the core thread, at each handover.
     pub(crate) seat: RwLock<Arc<Seat>>,
     pub(crate) rosters: Rosters,
-    /// The epoch and the guests that the links were last given.
-    pub(crate) roster: Mutex<(Epoch, Vec<Member>)>,
+    /// The epoch and the guests for which the links and the sizes were last set.
+    pub(crate) roster: Mutex<Option<(Epoch, Vec<Member>)>>,
     /// Held by its thread for each block, and by the core between two epochs.
     pub(crate) executor: Mutex<Executor>,
-    /// Replaced with the seat.
+    /// Replaced with the seat, and when the guests change. Both happen under the lock of `roster`.
     pub(crate) memory: RwLock<MemoryPlan>,
+    pub(crate) max_client_connections: watch::Sender<usize>,
     /// All that had been acked by this time has been executed here (C9).
     pub(crate) current_as_of: watch::Sender<Timestamp>,
     pub(crate) clock: Arc<Clock>,
@@ -55,24 +57,32 @@ impl Parts {
     /// Moves every part but the machine and the executor on to the newest synced handover.
     pub(crate) fn enter_epoch(&self) -> Result<Arc<Seat>, NodeError> {
         let seat = Arc::new(self.identity.seat_in(self.queries.reader.epochs()));
+        let told = self.roster.lock();
         *self.seat.write() = seat.clone();
-        let memory = self.memory.read().for_epoch(&seat.committee, self.clock.now());
+        let guests = guests_of(&seat, &self.queries.reader).len();
+        let memory = self.memory.read().for_epoch(&seat.committee, guests, self.clock.now());
         *self.memory.write() = memory;
+        drop(told);
         self.admission.enter_epoch(&seat);
         self.evidence.enter_epoch(seat.committee.epoch());
         self.update_roster().map(|()| seat)
     }
 
-    /// Tells the links if the epoch or the guests have changed. Only a member has guests.
+    /// If the epoch or the guests have changed, tells the links, and gives every part its new size.
     pub(crate) fn update_roster(&self) -> Result<(), NodeError> {
         let (mut told, seat) = (self.roster.lock(), self.seat());
-        let guests =
-            if seat.is_member() { self.queries.reader.guests(&seat.epochs) } else { Vec::new() };
-        let current = (seat.committee.epoch(), guests);
-        if *told != current {
-            self.links.set_roster(self.rosters.make(&seat, &current.1))?;
-            *told = current;
+        let (epoch, guests) = (seat.committee.epoch(), guests_of(&seat, &self.queries.reader));
+        if told.as_ref().is_some_and(|it| it.0 == epoch && it.1 == guests) {
+            return Ok(());
         }
+        let memory = self.memory.read().for_guests(guests.len());
+        let (sizes, let_in) = (&memory.sizes, &guests[..guests.len().min(memory.guests)]);
+        self.queries.reader.resize_caches(sizes.cache_bytes);
+        self.admission.resize(sizes.admission);
+        self.max_client_connections.send_replace(max_client_connections(sizes));
+        self.links.set_roster(self.rosters.make(&seat, let_in, sizes))?;
+        *self.memory.write() = memory;
+        *told = Some((epoch, guests));
         Ok(())
     }
 
@@ -89,4 +99,9 @@ impl Parts {
             ..said
         }
     }
+}
+
+/// Only a member has guests.
+pub(crate) fn guests_of(seat: &Seat, reader: &Reader) -> Vec<Member> {
+    if seat.is_member() { reader.guests(&seat.epochs) } else { Vec::new() }
 }

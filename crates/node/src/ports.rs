@@ -22,10 +22,8 @@ pub(crate) struct Ports {
 
 impl Ports {
     pub(crate) async fn bind(config: &NodeConfig, sizes: &Sizes) -> Result<Self, NodeError> {
-        // Clients must never take the files that the store and the peers need.
-        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize);
-        let max_connections = sizes.client_connections.min(files / 4);
-        let api = ApiConfig { max_connections, ..config.api.clone() };
+        let api =
+            ApiConfig { max_connections: max_client_connections(sizes), ..config.api.clone() };
         let peers = listen("peers.listen", config.peers.listen)?;
         Ok(Self {
             peers: peers.into_std().map_err(NodeError::System)?,
@@ -35,6 +33,12 @@ impl Ports {
                 .map_err(NodeError::System)?,
         })
     }
+}
+
+/// Clients must never take the files that the store and the peers need.
+pub(crate) fn max_client_connections(sizes: &Sizes) -> usize {
+    let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize);
+    sizes.client_connections.min(files / 4)
 }
 
 fn listen(setting: &'static str, address: SocketAddr) -> Result<TcpListener, NodeError> {

@@ -23,19 +23,14 @@ pub(crate) struct Rosters {
     founders: Vec<Member>,
     /// By member's name, the address that the operator wants dialled instead of the published one.
     detours: BTreeMap<String, String>,
-    lanes: [LaneSizes; 3],
 }
 
 impl Rosters {
-    pub(crate) fn new(genesis: &Genesis, settings: &PeersConfig, sizes: &Sizes) -> Self {
-        Self {
-            founders: genesis.validators.clone(),
-            detours: settings.addresses.clone(),
-            lanes: sizes.lanes,
-        }
+    pub(crate) fn new(genesis: &Genesis, settings: &PeersConfig) -> Self {
+        Self { founders: genesis.validators.clone(), detours: settings.addresses.clone() }
     }
 
-    pub(crate) fn make(&self, seat: &Seat, guests: &[Member]) -> Roster {
+    pub(crate) fn make(&self, seat: &Seat, guests: &[Member], sizes: &Sizes) -> Roster {
         let committee = &seat.committee;
         let seniorities = self.seniorities(seat);
         let addresses = self.addresses(seat);
@@ -62,7 +57,7 @@ impl Rosters {
             me: seat.me(),
             secret_key: seat.keys.link_secret().to_bytes(),
             peers,
-            limits: Lane::ALL.map(|lane| self.limits(lane, committee)),
+            limits: Lane::ALL.map(|lane| Self::limits(lane, committee, sizes)),
         }
     }
 
@@ -95,8 +90,8 @@ impl Rosters {
         seniorities
     }
 
-    fn limits(&self, lane: Lane, committee: &Committee) -> LaneLimits {
-        let LaneSizes { outbox_bytes, intake_bytes } = self.lanes[lane as usize];
+    fn limits(lane: Lane, committee: &Committee, sizes: &Sizes) -> LaneLimits {
+        let LaneSizes { outbox_bytes, intake_bytes } = sizes.lanes[lane as usize];
         let intake_rate = match lane {
             Lane::Control => control_rate(committee.size()),
             Lane::Batches => batch_rate(committee.parameters()),

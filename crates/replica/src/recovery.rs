@@ -19,7 +19,7 @@ use crate::patrol::{Rounds, SpotCheck};
 use crate::record::Record;
 use crate::shared::{Shared, unless_fatal};
 use crate::snapshot::{Progress, Schedule, State};
-use crate::upcoming::Upcoming;
+use crate::upcoming::{PARTS_OF_CACHE, Upcoming};
 use crate::{Executor, Keeper, LogWriter, Reader, VoteWriter, snapshot};
 
 /// The most blocks and certificates to load. There are far fewer after a snapshot, unless the
@@ -101,7 +101,7 @@ impl Replica {
         let filled = if unfilled.is_empty() { head.height } else { unfilled.start - 1 };
         let shared = Arc::new(Shared {
             epochs: RwLock::new(epochs),
-            upcoming: Upcoming::new(store.options().cache_bytes / 4),
+            upcoming: Upcoming::new(store.options().cache_bytes / PARTS_OF_CACHE),
             rounds: Mutex::new(Rounds::load(&store, &head, &unfilled)?),
             spot_check: SpotCheck::up_to(filled),
             store,

@@ -11,15 +11,27 @@ use tidewater_protocol::{Batch, BatchDigest};
 
 /// What an entry costs beside its instructions, so that tiny batches are bounded too.
 const OVERHEAD_BYTES: usize = 128;
+/// It may take this part of the size of the store's cache, on top of that.
+pub(crate) const PARTS_OF_CACHE: usize = 4;
 
 pub(crate) struct Upcoming {
-    budget_bytes: usize,
     held: Mutex<Held>,
 }
 
 struct Held {
     batches: LruCache<BatchDigest, Vec<Instruction>>,
     used_bytes: usize,
+    budget_bytes: usize,
+}
+
+impl Held {
+    fn trim(&mut self) {
+        while self.used_bytes > self.budget_bytes
+            && let Some((_, oldest)) = self.batches.pop_lru()
+        {
+            self.used_bytes -= cost_bytes(&oldest);
+        }
+    }
 }
 
 fn cost_bytes(instructions: &[Instruction]) -> usize {
@@ -28,8 +40,14 @@ fn cost_bytes(instructions: &[Instruction]) -> usize {
 
 impl Upcoming {
     pub fn new(budget_bytes: usize) -> Self {
-        let held = Held { batches: LruCache::unbounded(), used_bytes: 0 };
-        Self { budget_bytes, held: Mutex::new(held) }
+        let held = Held { batches: LruCache::unbounded(), used_bytes: 0, budget_bytes };
+        Self { held: Mutex::new(held) }
+    }
+
+    pub fn resize(&self, budget_bytes: usize) {
+        let mut held = self.held.lock();
+        held.budget_bytes = budget_bytes;
+        held.trim();
     }
 
     /// Takes note of a batch that has just been synced. The oldest make way, since some are never
@@ -37,18 +55,14 @@ impl Upcoming {
     pub fn add(&self, batch: &Batch) {
         let instructions = Instruction::all_of(batch);
         let needed_bytes = cost_bytes(&instructions);
-        if needed_bytes > self.budget_bytes {
+        let mut held = self.held.lock();
+        if needed_bytes > held.budget_bytes {
             return;
         }
-        let mut held = self.held.lock();
         if held.batches.put(batch.digest(), instructions).is_none() {
             held.used_bytes += needed_bytes;
         }
-        while held.used_bytes > self.budget_bytes
-            && let Some((_, oldest)) = held.batches.pop_lru()
-        {
-            held.used_bytes -= cost_bytes(&oldest);
-        }
+        held.trim();
     }
 
     /// Hands a batch's instructions out, once.
@@ -83,5 +97,8 @@ mod tests {
             assert_eq!(upcoming.take(&gone.digest()), None);
         }
         assert_eq!(upcoming.held.lock().used_bytes, 0);
+        upcoming.add(&first);
+        upcoming.resize(0);
+        assert_eq!(upcoming.take(&first.digest()), None);
     }
 }

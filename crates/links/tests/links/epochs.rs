@@ -90,6 +90,25 @@ fn a_connection_that_stays_is_read_at_the_rate_of_the_new_epoch() {
 }
 
 #[test]
+fn a_connection_that_stays_is_held_to_the_smaller_queues_of_a_new_roster() {
+    let configs = configs::<2>();
+    let rosters = configs.each_ref().map(|it| it.roster.clone());
+    let members = connect(configs);
+    for (member, mut roster) in members.iter().zip(rosters) {
+        let limits = &mut roster.limits[Lane::Batches as usize];
+        (limits.outbox_bytes, limits.intake_bytes) = (150_000, 250_000);
+        member.links.set_roster(roster).unwrap();
+    }
+    let ([flooder, target], batch) = (members, vec![0; 100_000]);
+    wait_until("the target has stopped reading", || {
+        while flooder.send(1, Lane::Batches, &batch) {}
+        assert!(flooder.lane(1, Lane::Batches).outbox_bytes < 250_000);
+        target.mailbox.deliveries.lock().len() == 2
+    });
+    assert!((199_990..=200_010).contains(&target.lane(0, Lane::Batches).intake_bytes));
+}
+
+#[test]
 fn a_guest_is_heard_but_is_no_member_and_can_be_sent_away() {
     let [mut host, mut guest] = configs::<2>();
     (host.roster.epochs, guest.roster.epochs) = (epochs(1, 0), epochs(1, 0));

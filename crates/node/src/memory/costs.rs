@@ -42,6 +42,7 @@ pub(super) fn by_part(
     config: &NodeConfig,
     configuration: &Configuration,
     opening_accounts: u64,
+    guests: u64,
 ) -> [(&'static str, u64); 7] {
     let issuers = configuration.currencies.len() as u64;
     let accounts = opening_accounts + issuers + configuration.most_new_accounts();
@@ -50,7 +51,7 @@ pub(super) fn by_part(
         ("accounts", ACCOUNT_BYTES * accounts),
         ("recent_transfers", recent_transfers_bytes(configuration)),
         ("batches", batches_bytes(sizes, configuration)),
-        ("peers", peers_bytes(sizes, configuration)),
+        ("peers", peers_bytes(sizes, configuration, guests)),
         ("clients", clients_bytes(sizes, config)),
         ("archive", archive_bytes(config)),
     ]
@@ -79,9 +80,10 @@ fn batches_bytes(sizes: &Sizes, configuration: &Configuration) -> u64 {
 }
 
 /// A frame that is larger than a lane's intake is read all the same, and f peers may send such.
-fn peers_bytes(sizes: &Sizes, configuration: &Configuration) -> u64 {
-    let peers = configuration.validators.len() as u64 - 1;
-    let liars = peers / 3;
+/// So may every guest.
+fn peers_bytes(sizes: &Sizes, configuration: &Configuration, guests: u64) -> u64 {
+    let members = configuration.validators.len() as u64 - 1;
+    let (peers, liars) = (members + guests, members / 3 + guests);
     let lane_bytes = |lane: Lane| {
         let (limits, frame_bytes) = (sizes.lanes[lane as usize], HONEST_FRAME_BYTES[lane as usize]);
         peers * (LINK_BYTES + limits.outbox_bytes as u64 + frame_bytes)

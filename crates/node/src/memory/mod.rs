@@ -3,12 +3,15 @@
 //! Some memory follows from the network's configuration and cannot be cut: the accounts, the ids that the rate caps let
 //! through, the largest frames. All the rest is scaled by one factor, from full size down to a
 //! quarter, until the sum of everything at its fullest fits the setting. The plan is made again
-//! for each epoch.
+//! for each epoch, and when guests come or go.
 
 mod costs;
 mod sizes;
 
+use std::sync::Arc;
+
 use tidewater_protocol::{Committee, Configuration, Genesis, Timestamp};
+use tidewater_validator::DisseminationConfig;
 
 pub(crate) use self::sizes::{LaneSizes, Sizes};
 use crate::{NodeConfig, NodeError};
@@ -16,6 +19,8 @@ use crate::{NodeConfig, NodeError};
 const MIB: u64 = 1 << 20;
 /// How many sizes there are between the smallest and the full one.
 const STEPS: u32 = 96;
+/// Even the smallest plan has room for these: a member that moves, and one that joins or has left.
+const MIN_GUESTS: usize = 2;
 
 /// What a validator may use, and for what.
 #[derive(Clone, Debug)]
@@ -24,7 +29,16 @@ pub struct MemoryPlan {
     pub(crate) bound_bytes: u64,
     /// The most that each part may take.
     pub(crate) parts: [(&'static str, u64); 7],
+    /// How many guests it has room for.
+    pub(crate) guests: usize,
+    needs: Arc<Needs>,
+}
+
+/// What a plan is made for.
+#[derive(Clone, Debug)]
+struct Needs {
     config: NodeConfig,
+    configuration: Configuration,
     opening_accounts: usize,
 }
 
@@ -40,8 +54,8 @@ impl MemoryPlan {
         configuration: &Configuration,
         opening_accounts: usize,
     ) -> u64 {
-        let sizes = Sizes::new(0.0, config, configuration);
-        Self::with(sizes, config, configuration, opening_accounts).total_mib()
+        let needs = Needs::new(config, configuration, opening_accounts);
+        Self::with(&needs, 0.0, MIN_GUESTS, None).total_mib()
     }
 
     /// The most generous plan that the setting allows, or else the smallest.
@@ -50,14 +64,11 @@ impl MemoryPlan {
         configuration: &Configuration,
         opening_accounts: usize,
     ) -> Self {
-        Self::best(|generosity| {
-            let sizes = Sizes::new(generosity, config, configuration);
-            Self::with(sizes, config, configuration, opening_accounts)
-        })
+        Self::best(&Needs::new(config, configuration, opening_accounts), 0, None)
     }
 
     /// The plan for an epoch that begins. It warns if that does not fit.
-    pub(crate) fn for_epoch(&self, committee: &Committee, now: Timestamp) -> Self {
+    pub(crate) fn for_epoch(&self, committee: &Committee, guests: usize, now: Timestamp) -> Self {
         let mut configuration = committee.configuration().clone();
         // While a former limit on deadlines is honoured, its ids must be remembered too (G14).
         if committee.latest_deadline(now) > now + configuration.parameters.max_deadline_ahead() {
@@ -65,20 +76,30 @@ impl MemoryPlan {
             let former = committee.latest_deadline(began).since(began);
             configuration.parameters.max_deadline_ahead_ms = former.as_millis() as u32;
         }
-        let plan = self.fit_again(&configuration);
+        let plan = self.fit_again(&configuration, guests);
         if let Err(error) = plan.check(&configuration) {
-            tracing::error!("{error}; restart the validator, with a higher setting if this recurs");
+            tracing::error!("{error}; restart the validator with a higher setting");
         }
         plan
     }
 
-    /// Of a running process's sizes, only dissemination's can change: each epoch has its own.
-    fn fit_again(&self, configuration: &Configuration) -> Self {
-        Self::best(|generosity| {
-            let dissemination = Sizes::new(generosity, &self.config, configuration).dissemination;
-            let sizes = Sizes { dissemination, ..self.sizes.clone() };
-            Self::with(sizes, &self.config, configuration, self.opening_accounts)
-        })
+    fn fit_again(&self, configuration: &Configuration, guests: usize) -> Self {
+        let Needs { config, opening_accounts, .. } = &*self.needs;
+        Self::best(&Needs::new(config, configuration, *opening_accounts), guests, None)
+    }
+
+    /// The plan for as many of these guests as fit. Dissemination keeps its sizes for the epoch.
+    pub(crate) fn for_guests(&self, guests: usize) -> Self {
+        let plan = Self::best(&self.needs, guests, Some(self.sizes.dissemination));
+        if plan.guests < guests {
+            tracing::warn!(
+                "there is memory for only {} of {guests} guests: restart the validator with a \
+                 resources.memory_mib of {} or more",
+                plan.guests,
+                Self::with(&self.needs, 0.0, guests, None).total_mib(),
+            );
+        }
+        plan
     }
 
     /// The setting that `next` needs, if that is more than both this one and what `current` needs.
@@ -87,9 +108,10 @@ impl MemoryPlan {
         current: &Configuration,
         next: &Configuration,
     ) -> Option<u64> {
+        let Needs { config, opening_accounts, .. } = &*self.needs;
         let [current_mib, next_mib] =
-            [current, next].map(|it| Self::least_mib_in(&self.config, it, self.opening_accounts));
-        let allowed_mib = self.config.resources.memory_mib;
+            [current, next].map(|it| Self::least_mib_in(config, it, *opening_accounts));
+        let allowed_mib = config.resources.memory_mib;
         (allowed_mib > 0 && next_mib > allowed_mib.max(current_mib)).then_some(next_mib)
     }
 
@@ -99,26 +121,33 @@ impl MemoryPlan {
             return Ok(());
         }
         Err(NodeError::TooLittleMemory {
-            allowed_mib: self.config.resources.memory_mib,
+            allowed_mib: self.needs.config.resources.memory_mib,
             least_mib: self.total_mib(),
             validators: configuration.validators.len(),
-            opening_accounts: self.opening_accounts,
+            opening_accounts: self.needs.opening_accounts,
         })
     }
 
-    fn best(plan: impl Fn(f64) -> Self) -> Self {
-        let mut plans = (0..=STEPS).rev().map(|step| plan(f64::from(step) / f64::from(STEPS)));
-        plans.find(Self::fits).unwrap_or_else(|| plan(0.0))
+    /// Guests come before generosity, since a change of members waits for them.
+    fn best(needs: &Arc<Needs>, guests: usize, kept: Option<DisseminationConfig>) -> Self {
+        let has_room = |guests: &usize| Self::with(needs, 0.0, *guests, kept).fits();
+        let guests = (MIN_GUESTS..=guests).rev().find(has_room).unwrap_or(MIN_GUESTS);
+        let plan = |step| Self::with(needs, f64::from(step) / f64::from(STEPS), guests, kept);
+        (0..=STEPS).rev().map(plan).find(Self::fits).unwrap_or_else(|| plan(0))
     }
 
     fn with(
-        sizes: Sizes,
-        config: &NodeConfig,
-        configuration: &Configuration,
-        opening_accounts: usize,
+        needs: &Arc<Needs>,
+        generosity: f64,
+        guests: usize,
+        kept: Option<DisseminationConfig>,
     ) -> Self {
-        let parts = costs::by_part(&sizes, config, configuration, opening_accounts as u64);
-        let plan = Self { sizes, bound_bytes: 0, parts, config: config.clone(), opening_accounts };
+        let Needs { config, configuration, opening_accounts } = &**needs;
+        let mut sizes = Sizes::new(generosity, config, configuration);
+        sizes.dissemination = kept.unwrap_or(sizes.dissemination);
+        let parts =
+            costs::by_part(&sizes, config, configuration, *opening_accounts as u64, guests as u64);
+        let plan = Self { sizes, bound_bytes: 0, parts, guests, needs: needs.clone() };
         let allowed_mib = Some(config.resources.memory_mib).filter(|&mib| mib > 0);
         Self { bound_bytes: allowed_mib.unwrap_or(plan.total_mib()).saturating_mul(MIB), ..plan }
     }
@@ -132,12 +161,23 @@ impl MemoryPlan {
     }
 }
 
+impl Needs {
+    fn new(
+        config: &NodeConfig,
+        configuration: &Configuration,
+        opening_accounts: usize,
+    ) -> Arc<Self> {
+        let (config, configuration) = (config.clone(), configuration.clone());
+        Arc::new(Self { config, configuration, opening_accounts })
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
 
     use tidewater_protocol::{Epochs, Handover};
-    use tidewater_testkit::{TestNetwork, expect_failure};
+    use tidewater_testkit::TestNetwork;
 
     use super::*;
 
@@ -154,7 +194,7 @@ mod tests {
         let full = fit(fit(0, &genesis).unwrap().total_mib(), &genesis).unwrap();
         let mut amended = genesis.configuration();
         amended.parameters.max_deadline_ahead_ms += 5_000;
-        let plan = full.fit_again(&amended);
+        let plan = full.fit_again(&amended, 0);
         assert!(plan.fits() && plan.bound_bytes == full.bound_bytes);
         assert!(plan.sizes.dissemination.queue_bytes < full.sizes.dissemination.queue_bytes);
     }
@@ -168,7 +208,7 @@ mod tests {
         let (before, committee) = (fit(0, &network.genesis).unwrap(), epochs.newest());
         let bound_after = |seconds| {
             let now = committee.root_timestamp() + Duration::from_secs(seconds);
-            before.for_epoch(committee, now).bound_bytes
+            before.for_epoch(committee, 0, now).bound_bytes
         };
         assert_eq!([0, 100].map(bound_after), [before.bound_bytes; 2]);
         assert!(bound_after(120) < before.bound_bytes);
@@ -193,9 +233,21 @@ mod tests {
         let least_mib = MemoryPlan::least_mib_in(&NodeConfig::default(), &amended, 4_000_000);
         let running = fit(least_mib, &genesis).unwrap();
         assert_eq!(running.mib_lacking_for(&genesis.configuration(), &amended), None);
-        expect_failure("limits-27", "over its bound", || {
-            assert!(running.fit_again(&amended).fits(), "it is over its bound until a restart");
-        });
+        assert!(running.fit_again(&amended, 0).fits(), "it is over its bound until a restart");
+    }
+
+    #[test]
+    fn guests_are_planned_for_and_only_those_that_fit_are_let_in() {
+        let genesis = TestNetwork::new(4).genesis;
+        let unlimited = fit(0, &genesis).unwrap();
+        assert!(unlimited.for_guests(12).bound_bytes >= unlimited.bound_bytes + 10 * 21 * MIB);
+        let full = fit(unlimited.total_mib(), &genesis).unwrap();
+        let [crowded, overrun] = [12, 499].map(|guests| full.for_guests(guests));
+        assert!(crowded.fits() && crowded.guests == 12);
+        assert!(overrun.fits() && (13..499).contains(&overrun.guests));
+        assert!(crowded.sizes.cache_bytes < full.sizes.cache_bytes);
+        assert_eq!(overrun.sizes.dissemination, full.sizes.dissemination);
+        assert_eq!(overrun.for_guests(0).parts, full.parts);
     }
 
     /// The ledger's tests show that no more can be opened.

@@ -79,6 +79,12 @@ pub enum Screening {
 }
 
 impl Reader {
+    /// Resizes the store's cache, and with it the room for batches that are prepared ahead.
+    pub fn resize_caches(&self, cache_bytes: usize) {
+        self.shared.store.resize_cache(cache_bytes);
+        self.shared.upcoming.resize(cache_bytes / crate::upcoming::PARTS_OF_CACHE);
+    }
+
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         Self { history: Arc::new(History::new(shared.clone())), shared, asker: None }
     }

@@ -81,6 +81,10 @@ impl Log {
         &self.damage
     }
 
+    pub fn resize_read_ahead(&self, cache_bytes: usize) {
+        self.segments.read_ahead.resize(cache_bytes);
+    }
+
     pub fn options(&self) -> &Options {
         &self.options
     }

@@ -6,6 +6,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -13,6 +14,8 @@ use parking_lot::Mutex;
 use crate::Archive;
 
 const WINDOW_BYTES: u64 = 1 << 20;
+/// There is room for one window for each so many bytes of the cache.
+const CACHE_BYTES_PER_WINDOW: usize = 16 * WINDOW_BYTES as usize;
 
 /// An object, and an offset in it.
 type Place = (String, u64);
@@ -20,15 +23,20 @@ type Place = (String, u64);
 /// The last few windows that were read.
 pub struct ReadAhead {
     windows: Mutex<LruCache<Place, Arc<Vec<u8>>>>,
-    capacity: usize,
+    capacity: AtomicUsize,
 }
 
 impl ReadAhead {
-    pub fn new(budget_bytes: usize) -> Self {
+    pub fn new(cache_bytes: usize) -> Self {
         Self {
             windows: Mutex::new(LruCache::unbounded()),
-            capacity: budget_bytes / WINDOW_BYTES as usize,
+            capacity: (cache_bytes / CACHE_BYTES_PER_WINDOW).into(),
         }
+    }
+
+    pub fn resize(&self, cache_bytes: usize) {
+        self.capacity.store(cache_bytes / CACHE_BYTES_PER_WINDOW, Relaxed);
+        self.forget();
     }
 
     /// The part of `range` that the object has.
@@ -38,7 +46,7 @@ impl ReadAhead {
         object: &str,
         range: Range<u64>,
     ) -> io::Result<Vec<u8>> {
-        if self.capacity == 0 {
+        if self.capacity.load(Relaxed) == 0 {
             return archive.get_range(object, range);
         }
         let mut bytes = Vec::new();
@@ -66,7 +74,7 @@ impl ReadAhead {
         let window = Arc::new(archive.get_range(object, start..start + WINDOW_BYTES)?);
         let mut windows = self.windows.lock();
         windows.put(key, window.clone());
-        if windows.len() > self.capacity {
+        if windows.len() > self.capacity.load(Relaxed) {
             windows.pop_lru();
         }
         Ok(window)

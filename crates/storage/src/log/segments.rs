@@ -34,7 +34,7 @@ pub struct Segments {
     volume: Volume,
     archive: Option<Arc<dyn Archive>>,
     objects: Arc<Objects>,
-    read_ahead: ReadAhead,
+    pub(super) read_ahead: ReadAhead,
     full_bytes: u64,
     open_files: Mutex<LruCache<u64, RecordFile>>,
 }
@@ -45,7 +45,7 @@ impl Segments {
             volume,
             archive: options.archive.clone(),
             objects,
-            read_ahead: ReadAhead::new(options.cache_bytes / 16),
+            read_ahead: ReadAhead::new(options.cache_bytes),
             full_bytes: options.segment_bytes,
             open_files: Mutex::new(LruCache::new(MAX_OPEN_FILES)),
         }

@@ -16,8 +16,15 @@ pub struct BatchCache {
 
 impl BatchCache {
     pub fn new(budget_bytes: usize) -> Self {
+        let cache = Self { written: Shelf::new(), read: Shelf::new() };
+        cache.resize(budget_bytes);
+        cache
+    }
+
+    pub fn resize(&self, budget_bytes: usize) {
         let read_bytes = budget_bytes / 4;
-        Self { written: Shelf::new(budget_bytes - read_bytes), read: Shelf::new(read_bytes) }
+        self.written.lock().resize(budget_bytes - read_bytes);
+        self.read.lock().resize(read_bytes);
     }
 
     pub fn get(&self, digest: &BatchDigest) -> Option<Batch> {
@@ -50,14 +57,23 @@ fn cost_bytes(batch: &Batch) -> usize {
 }
 
 impl Shelf {
-    fn new(budget_bytes: usize) -> Mutex<Self> {
-        Mutex::new(Self { batches: LruCache::unbounded(), used_bytes: 0, budget_bytes })
+    fn new() -> Mutex<Self> {
+        Mutex::new(Self { batches: LruCache::unbounded(), used_bytes: 0, budget_bytes: 0 })
+    }
+
+    fn resize(&mut self, budget_bytes: usize) {
+        self.budget_bytes = budget_bytes;
+        self.trim();
     }
 
     fn add(&mut self, batch: &Batch) {
         if self.batches.put(batch.digest(), batch.clone()).is_none() {
             self.used_bytes += cost_bytes(batch);
         }
+        self.trim();
+    }
+
+    fn trim(&mut self) {
         while self.used_bytes > self.budget_bytes
             && let Some((_, oldest)) = self.batches.pop_lru()
         {

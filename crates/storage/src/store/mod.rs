@@ -61,6 +61,12 @@ impl Store {
         self.log.options()
     }
 
+    /// Replaces [`Options::cache_bytes`], and drops what no longer fits.
+    pub fn resize_cache(&self, cache_bytes: usize) {
+        self.cache.resize(cache_bytes);
+        self.log.resize_read_ahead(cache_bytes);
+    }
+
     /// What opening had to do.
     pub fn recovery(&self) -> Recovery {
         self.recovery

@@ -144,4 +144,6 @@ fn the_cache_holds_the_newest_batches_and_old_reads_do_not_push_them_out() {
     };
     assert!(bytes_read_for(&batches[..80]) > 80 * 800);
     assert_eq!(bytes_read_for(&batches[90..]), 0);
+    store.resize_cache(0);
+    assert!((0..2).all(|_| bytes_read_for(&batches[90..]) > 10 * 800));
 }
