@@ -1,7 +1,7 @@
 //! What validators say to each other about batches.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Lane, Signature, Transfer};
+use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Lane, Signature, Transfer, codec};
 
 /// One message. Its sender is known from the link that it came by.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -9,18 +9,20 @@ pub enum Message {
     /// "Store and sign this batch of mine."
     Push(Batch),
     /// "I have synced these batches."
-    Shares(Vec<BatchShare>),
+    Shares(#[borsh(deserialize_with = "codec::read_list")] Vec<BatchShare>),
     /// "I still lack your share for these batches of mine."
-    Offer(Vec<BatchHeader>),
+    Offer(#[borsh(deserialize_with = "codec::read_list")] Vec<BatchHeader>),
     /// "I lack these offered batches, and have room for them."
-    Credit(Vec<BatchDigest>),
+    Credit(#[borsh(deserialize_with = "codec::read_list")] Vec<BatchDigest>),
     /// "Send me these certified batches." Headers, so that the cost is known before any read.
-    Fetch(Vec<BatchHeader>),
+    Fetch(#[borsh(deserialize_with = "codec::read_list")] Vec<BatchHeader>),
     /// The answer to a [`Self::Fetch`].
     Served {
         /// What the sender had.
+        #[borsh(deserialize_with = "codec::read_list")]
         batches: Vec<Batch>,
         /// What it did not have, or has no time for.
+        #[borsh(deserialize_with = "codec::read_list")]
         lacking: Vec<BatchDigest>,
     },
     /// "I have more than my share: put these in a batch of yours."
@@ -44,6 +46,7 @@ pub struct Parcel {
     /// Tells it from the sender's other parcels.
     pub number: u64,
     /// The transfers, which the receiver checks for itself.
+    #[borsh(deserialize_with = "codec::read_list")]
     pub transfers: Vec<Transfer>,
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
     Block, BlockDigest, BlockRef, Certificate, CommitVote, Committee, Height, Kind, Lane, Round,
-    Share, Signature, Signed, Signer, Statement, Timestamp, ValidatorIndex, Vote,
+    Share, Signature, Signed, Signer, Statement, Timestamp, ValidatorIndex, Vote, codec,
 };
 
 use crate::{DoubleProposal, SyncInfo, Timeout};
@@ -38,7 +38,7 @@ pub enum Message {
     /// Sent in place of a vote that a certificate has made needless.
     SyncInfo(Arc<SyncInfo>),
     /// Certificates that wait for a block.
-    Certificates(Vec<Certificate>),
+    Certificates(#[borsh(deserialize_with = "codec::read_list")] Vec<Certificate>),
     /// A certificate for everyone to watch, and for every candidate to carry.
     Waiting(Certificate),
     /// Asks for a [`Pong`], and says when by the sender's clock.
@@ -48,7 +48,7 @@ pub enum Message {
     /// Asks for a block that is not known to be committed, and its ancestors.
     Fetch(Fetch),
     /// Answers a fetch: newest first.
-    Blocks(Vec<Arc<Block>>),
+    Blocks(#[borsh(deserialize_with = "codec::read_list")] Vec<Arc<Block>>),
     /// Answers a vote: "The leader signed this other block for the same rank."
     Rival(Signed<Proposed>),
     /// Proof that the leader has equivocated.

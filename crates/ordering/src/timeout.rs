@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
     Certified, Claim, Committee, Kind, Rank, Round, SignatureError, Signed, SignerSet, Statement,
-    Tally, Threshold, Verified,
+    Tally, Threshold, Verified, codec,
 };
 
 /// "I will sign no more votes or commit votes up to this round" (S3).
@@ -29,6 +29,7 @@ pub struct TimeoutCertificate {
     /// The round given up.
     pub round: Round,
     /// The timeouts, summed for each rank reported. No group need be a quorum by itself.
+    #[borsh(deserialize_with = "codec::read_list")]
     pub groups: Vec<Certified<Timeout>>,
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::codec::byte_string;
+use crate::codec::{self, byte_string};
 use crate::{
     Certificate, Certified, Committee, Digest, Epoch, Height, Kind, Round, SignatureError,
     Statement, Threshold, Timestamp, ValidatorIndex, Verified,
@@ -138,8 +138,8 @@ impl BorshSerialize for Block {
 
 impl BorshDeserialize for Block {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-        let (header, certificates) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self::new(header, certificates))
+        let header = BlockHeader::deserialize_reader(reader)?;
+        Ok(Self::new(header, codec::read_list(reader)?))
     }
 }
 
@@ -215,6 +215,7 @@ pub type CommitCertificate = Certified<CommitVote>;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Commit {
     /// Oldest first.
+    #[borsh(deserialize_with = "codec::read_list")]
     pub blocks: Vec<Arc<Block>>,
     /// For the last block.
     pub proof: CommitCertificate,

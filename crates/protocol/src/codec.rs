@@ -9,6 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 const FIRST_PIECE_BYTES: usize = 1_024;
 /// After that, so many times what has been read. Honest payloads are then hardly copied twice.
 const GROWTH: usize = 16;
+/// The same first step for a list, which then doubles.
+const FIRST_ITEMS: usize = 32;
 
 /// Bytes that are not the encoding of the expected type.
 #[derive(Debug, thiserror::Error)]
@@ -49,6 +51,20 @@ pub fn read_bytes(reader: &mut impl Read) -> io::Result<Vec<u8>> {
         reader.read_exact(&mut bytes[read_bytes..])?;
     }
     Ok(bytes)
+}
+
+/// Reads a list that takes no more room than its items. Whatever list a peer can send is read this
+/// way: Borsh itself may leave half of it empty.
+pub fn read_list<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<Vec<T>> {
+    let (count, mut list) = (u32::deserialize_reader(reader)? as usize, Vec::new());
+    while list.len() < count {
+        let item = T::deserialize_reader(reader)?;
+        if list.len() == list.capacity() {
+            list.reserve_exact(list.len().max(FIRST_ITEMS).min(count - list.len()));
+        }
+        list.push(item);
+    }
+    Ok(list)
 }
 
 /// Like [`read_bytes`], for text.

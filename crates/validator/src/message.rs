@@ -62,6 +62,15 @@ impl Message {
         codec::decode::<Self>(bytes).ok().filter(|message| message.lane() == lane)
     }
 
+    /// The most memory that so many bytes from `lane` take once they are decoded. Lists of empty
+    /// blocks or batches take the most, and on the batch lane lists of the smallest transfers.
+    pub fn most_decoded_bytes(lane: Lane, encoded_bytes: u64) -> u64 {
+        match lane {
+            Lane::Control | Lane::Repair => encoded_bytes * 5 / 2,
+            Lane::Batches => encoded_bytes * 3 / 2,
+        }
+    }
+
     /// The header of the batch, if these are the first bytes of a push.
     pub fn pushed_header(opening: &[u8]) -> Option<BatchHeader> {
         BatchHeader::deserialize(&mut opening.strip_prefix(&PUSH_TAGS)?).ok()
@@ -188,8 +197,15 @@ mod tests {
 
     #[test]
     fn a_reply_of_countless_empty_records_is_malformed() {
-        for (count, is_sound) in [(HistoryReply::MAX_RECORDS, true), (1 << 20, false)] {
-            let reply = HistoryMessage::Reply(HistoryReply::Records(vec![Vec::new(); count]));
+        let (most, shortest) = (HistoryReply::MAX_RECORDS, HistoryReply::MIN_RECORD_BYTES);
+        for (count, size_bytes, is_sound) in [
+            (most, shortest, true),
+            (most + 1, shortest, false),
+            (1, shortest - 1, false),
+            (1 << 20, 0, false),
+        ] {
+            let records = vec![vec![0; size_bytes]; count];
+            let reply = HistoryMessage::Reply(HistoryReply::Records(records));
             let bytes = codec::encode(&Message::from(reply));
             assert_eq!(Message::decode(Lane::Repair, &bytes).is_some(), is_sound);
         }

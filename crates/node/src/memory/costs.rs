@@ -4,6 +4,7 @@
 //! estimate, rounded up, and `tidewater-lab bench` holds the sum against the real process.
 
 use tidewater_protocol::{CAP_BYTES_PER_TRANSFER, Configuration, Lane};
+use tidewater_validator::Message;
 
 use super::{MIB, Sizes};
 use crate::NodeConfig;
@@ -86,9 +87,13 @@ fn peers_bytes(sizes: &Sizes, configuration: &Configuration, guests: u64) -> u64
     let (peers, liars) = (members + guests, members / 3 + guests);
     let lane_bytes = |lane: Lane| {
         let (limits, frame_bytes) = (sizes.lanes[lane as usize], HONEST_FRAME_BYTES[lane as usize]);
+        let (largest_bytes, intake_bytes) =
+            (lane.max_message_bytes() as u64, limits.intake_bytes as u64);
+        let taken_bytes = (peers - liars) * frame_bytes.max(intake_bytes)
+            + liars * largest_bytes.max(intake_bytes);
+        // The lane's thread holds one frame beside what it decodes to, and a list while that grows.
         peers * (LINK_BYTES + limits.outbox_bytes as u64 + frame_bytes)
-            + (peers - liars) * frame_bytes.max(limits.intake_bytes as u64)
-            + liars * lane.max_message_bytes().max(limits.intake_bytes) as u64
+            + Message::most_decoded_bytes(lane, taken_bytes + largest_bytes)
     };
     Lane::ALL.into_iter().map(lane_bytes).sum()
 }

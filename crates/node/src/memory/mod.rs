@@ -236,6 +236,15 @@ mod tests {
         assert!(running.fit_again(&amended, 0).fits(), "it is over its bound until a restart");
     }
 
+    /// A list of empty blocks takes 2.33 times its bytes.
+    #[test]
+    fn the_largest_frames_of_liars_are_counted_at_what_they_decode_to() {
+        let genesis = TestNetwork::new(100).genesis;
+        let needs = Needs::new(&NodeConfig::default(), &genesis.configuration(), 0);
+        let [with_liar, without] = [1, 0].map(|guests| MemoryPlan::with(&needs, 0.0, guests, None));
+        assert!(with_liar.total_mib() - without.total_mib() >= (1 + 16) * 233 / 100 + 4);
+    }
+
     #[test]
     fn guests_are_planned_for_and_only_those_that_fit_are_let_in() {
         let genesis = TestNetwork::new(4).genesis;

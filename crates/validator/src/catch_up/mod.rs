@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{Block, Commit, Committee, Height, ValidatorIndex, Verified};
+use tidewater_protocol::{Block, Commit, Committee, Height, ValidatorIndex, Verified, codec};
 
 pub(crate) use ancestors::AncestorFetcher;
 pub(crate) use own_log::OwnLogReader;
@@ -30,11 +30,11 @@ pub enum CatchUpMessage {
     /// Send me commits, starting with the one that holds this height.
     Request(Height),
     /// Consecutive commits, as many as I choose to send.
-    Reply(Vec<Commit>),
+    Reply(#[borsh(deserialize_with = "codec::read_list")] Vec<Commit>),
     /// Send me these blocks of ended epochs, starting with the highest.
     AncestorsRequest(RangeInclusive<Height>),
     /// Consecutive blocks, newest first, as many as I choose to send.
-    Ancestors(Vec<Arc<Block>>),
+    Ancestors(#[borsh(deserialize_with = "codec::read_list")] Vec<Arc<Block>>),
 }
 
 /// Checks the proofs in one peer's reply.

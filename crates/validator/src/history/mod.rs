@@ -70,7 +70,7 @@ pub enum HistoryRequest {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum HistoryReply {
     /// Newest first.
-    Offers(Vec<Offer>),
+    Offers(#[borsh(deserialize_with = "codec::read_list")] Vec<Offer>),
     /// One snapshot's contents.
     Description(Box<Description>),
     /// The snapshot's height, and the piece's number and bytes.
@@ -82,8 +82,11 @@ pub enum HistoryReply {
 }
 
 impl HistoryReply {
-    /// The most records in one reply. An empty one takes six times its encoding in memory.
+    /// The most records in one reply.
     pub const MAX_RECORDS: usize = 1_024;
+    /// No true record is shorter, since it holds its block's results. An empty one would take six
+    /// times its encoding in memory.
+    pub const MIN_RECORD_BYTES: usize = 24;
 }
 
 fn read_records(reader: &mut impl io::Read) -> io::Result<Vec<Vec<u8>>> {
@@ -91,7 +94,15 @@ fn read_records(reader: &mut impl io::Read) -> io::Result<Vec<Vec<u8>>> {
     if count > HistoryReply::MAX_RECORDS {
         return Err(io::ErrorKind::InvalidData.into());
     }
-    (0..count).map(|_| codec::read_bytes(reader)).collect()
+    let mut records = Vec::with_capacity(count);
+    for _ in 0..count {
+        let record = codec::read_bytes(reader)?;
+        if record.len() < HistoryReply::MIN_RECORD_BYTES {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        records.push(record);
+    }
+    Ok(records)
 }
 
 /// "I hold this snapshot, and it is the state that the log leads to."
@@ -113,6 +124,7 @@ pub struct Manifest {
     /// The hash of that block's execution record.
     pub record: Digest,
     /// The BLAKE3 hash of each piece. Only the replica knows what is in them.
+    #[borsh(deserialize_with = "codec::read_list")]
     pub pieces: Vec<Digest>,
 }
 

@@ -17,6 +17,7 @@ pub struct RecordPiece {
     /// Which piece, from 0.
     pub index: u32,
     /// The subtree hash of every piece.
+    #[borsh(deserialize_with = "codec::read_list")]
     pub hashes: Vec<[u8; 32]>,
     /// The piece itself.
     #[borsh(deserialize_with = "codec::read_bytes")]

@@ -22,7 +22,7 @@ mod shares;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
     Certified, CertifiedResults, Committee, Height, ResultsVote, Signed, SignerSet, Tally,
-    ValidatorIndex, Verified,
+    ValidatorIndex, Verified, codec,
 };
 
 pub(crate) use collector::Collector;
@@ -38,11 +38,11 @@ const MAX_HEIGHTS: usize = 256;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ResultsMessage {
     /// This is what I got by executing these blocks.
-    Shares(Vec<Signed<ResultsVote>>),
+    Shares(#[borsh(deserialize_with = "codec::read_list")] Vec<Signed<ResultsVote>>),
     /// I lack the signatures for these blocks.
-    Request(Vec<Height>),
+    Request(#[borsh(deserialize_with = "codec::read_list")] Vec<Height>),
     /// Here are some of those that you lack.
-    Certificates(Vec<CertifiedResults>),
+    Certificates(#[borsh(deserialize_with = "codec::read_list")] Vec<CertifiedResults>),
 }
 
 /// Checks signatures on results.
