@@ -38,6 +38,6 @@ Seven validators on half a core carry 2,000 a second with a p99 of 1 s, and two 
 The remedy is a rate cap in genesis that the machines can carry.
 
 **limits-32.** Liars can fill every disk at their rate caps. A lower cap for an author whose batches add nothing to the log would stop repeats only.
-There are no fees, so a liar can as well pay itself, and those payments look like a bank's. We see no fix short of fees, or of members voting the author out.
+There are no fees, so a liar can as well pay itself, and those payments look like a bank's. We see no fix short of fees, or of members voting the author out. [A later attempt](limits-32-junk-at-the-cap.md) confirmed that.
 
 A second check found the changed test stricter: it now forbids the gap in receipts that it used to expect.
