@@ -14,5 +14,6 @@ Both seeds are in the simulator's tests, but other fixes have changed their cour
 
 **Cost.** A member that withholds a batch holds a guest up for about three times as long. A validator that is cut off just after a join waits 20 s for the next.
 
-**Still open (limits-24).** Guests fetch all that members get by push, out of the members' budgets for serving. No timeout helps once they need more than those budgets hold.
-That takes pushes to guests, which we did not build.
+**Afterwards.** No timeout helps once guests need more than the members' budgets for serving hold. See [limits-24](limits-24-guests-share-one-floor.md).
+
+**Review.** In 24 seeds a wiped validator came back, with a lead of 2 s for joins, and was crashed or cut off again at each of three handovers. All held.

@@ -44,6 +44,7 @@ struct Request {
 struct Read {
     digests: Vec<BatchDigest>,
     cost_bytes: u64,
+    cost_to_budget_bytes: u64,
     cost_to_floor_bytes: u64,
 }
 
@@ -64,6 +65,8 @@ pub(crate) struct Server {
     /// The most of it that those who get no pushes (D9) may have, all together.
     liars_budget: Bucket,
     yields_until: Timestamp,
+    /// When each guest last asked.
+    guests: BTreeMap<ValidatorIndex, Timestamp>,
     reads: BTreeMap<ValidatorIndex, Vec<Read>>,
 }
 
@@ -76,6 +79,7 @@ impl Server {
             floor: Bucket::new(limits.backlog_floor_bytes_per_s(), BURST),
             liars_budget: Bucket::new(limits.rate_bytes_per_s, BURST),
             yields_until: Timestamp(0),
+            guests: BTreeMap::new(),
             reads: BTreeMap::new(),
         }
     }
@@ -90,6 +94,9 @@ impl Server {
     ) {
         if super::request_length(headers) != headers.len() {
             return;
+        }
+        if peer.as_usize() >= step.limits.size {
+            self.guests.insert(peer, step.now);
         }
         let named = headers.iter().map(|header| (header.digest(), header));
         // A liar can have its batch ordered late, so the date alone does not make a backlog.
@@ -138,8 +145,9 @@ impl Server {
         let found_bytes: u64 = found.iter().map(|batch| cost_bytes(step, batch.header())).sum();
         let used_bytes = found_bytes + lacking * step.limits.config.least_read_bytes;
         let unused_bytes = read.cost_bytes.saturating_sub(used_bytes);
-        self.budget.refund(unused_bytes);
-        self.floor.refund(read.cost_to_floor_bytes * unused_bytes / read.cost_bytes.max(1));
+        let unused_of = |charged_bytes| charged_bytes * unused_bytes / read.cost_bytes.max(1);
+        self.budget.refund(unused_of(read.cost_to_budget_bytes));
+        self.floor.refund(unused_of(read.cost_to_floor_bytes));
     }
 
     /// Whether a fresh request, and one of the backlog, wait for a peer that may have another read.
@@ -163,19 +171,37 @@ impl Server {
             let Request { peer, digests, cost_bytes, asked_at } =
                 queue.pop(has_room(&self.reads)).expect("nothing is due unless a request waits");
             if step.now.since(asked_at) < STALE_AFTER {
-                let cost_to_floor_bytes =
-                    if is_owed { self.cost_to_floor(step, cost_bytes) } else { 0 };
-                self.budget.spend(step.now, cost_bytes);
+                let cost_to_budget_bytes = self.cost_to_budget(step, cost_bytes);
+                let cost_to_floor_bytes = if is_owed {
+                    self.cost_to_floor(step, cost_bytes, cost_to_budget_bytes)
+                } else {
+                    0
+                };
+                self.budget.spend(step.now, cost_to_budget_bytes);
                 self.floor.spend(step.now, cost_to_floor_bytes);
-                let read = Read { digests: digests.clone(), cost_bytes, cost_to_floor_bytes };
+                let read = Read {
+                    digests: digests.clone(),
+                    cost_bytes,
+                    cost_to_budget_bytes,
+                    cost_to_floor_bytes,
+                };
                 self.reads.entry(peer).or_default().push(read);
                 step.out.push(Action::Serve { peer, digests });
             }
         }
     }
 
+    /// Each guest needs all of the log (H6). So for each, the budget holds at least the rate cap
+    /// that we will push to it once it is a member, and outside hard times one more to catch up.
+    fn cost_to_budget(&mut self, step: &Step, cost_bytes: u64) -> u64 {
+        self.guests.retain(|_, asked_at| step.now < *asked_at + STALE_AFTER);
+        let caps = self.guests.len() as u64 * if step.now < self.yields_until { 1 } else { 2 };
+        let usual_bytes_per_s = step.limits.serve_bytes_per_s();
+        cost_bytes * usual_bytes_per_s / usual_bytes_per_s.max(caps * step.limits.rate_bytes_per_s)
+    }
+
     /// Liars can ask for fresh batches without end, so outside hard times the floor goes further.
-    fn cost_to_floor(&self, step: &Step, cost_bytes: u64) -> u64 {
+    fn cost_to_floor(&self, step: &Step, cost_bytes: u64, cost_to_budget_bytes: u64) -> u64 {
         let limits = &step.limits;
         if step.now < self.yields_until {
             // All floors together carry a full log once, and each guest needs all of it (H6).
@@ -184,7 +210,8 @@ impl Server {
             };
             cost_bytes / self.backlog.named.iter().filter(is_guest).count().max(1) as u64
         } else {
-            cost_bytes * 2 * limits.backlog_floor_bytes_per_s() / limits.serve_bytes_per_s()
+            cost_to_budget_bytes * 2 * limits.backlog_floor_bytes_per_s()
+                / limits.serve_bytes_per_s()
         }
     }
 }
