@@ -49,3 +49,7 @@ The simulator now also checks that each new mark covers all that its validator h
 We ran 400 drawn seeds with handovers, most with two to five more wipes and restores of f validators, and all held. In 500 more, any validators were struck, up to all but one at once.
 Of those 111 failed, as far as we looked with a log that ended short, which more than f losses allow. None showed a fork or a double payment.
 In 240 runs without liars, 2f validators were wiped or restored together, and every promise held.
+
+**Those runs, traced.** Their wrong balances are the checker's: it replays the log that it could read back, and that was short. In the seeds that we looked at, the network stood still because more than f members had forgotten, as S7 and S8 require.
+We then kept all marks, and drew no lying faults. Of 200 seeds 32 stood still. In 21, nobody held some committed batch any more. In 9, nobody held a certificate that the marks named. In 2, only a guest or a former member
+had executed that far, and members do not fetch from those. Each had lost the data of more than f members, which is outside the promises. No false answer was reported before they stopped.

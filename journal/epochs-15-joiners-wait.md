@@ -11,3 +11,5 @@
 **Tests.** `only_the_first_start_from_a_peers_snapshot_counts_as_a_join`, and `a_handover_does_not_end_the_wait_between_two_joins`.
 
 **Cost.** A validator that crashes just after a join may join once more. One that is stopped between the download and its first block still replays.
+
+**Review.** In 24 seeds a wiped validator came back, with a lead of 2 s for joins, and was crashed or cut off again at each of three handovers. All held.

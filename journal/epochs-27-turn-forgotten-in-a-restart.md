@@ -1,10 +1,14 @@
-# epochs-27: a validator forgets its turn at maintenance when it restarts (open)
+# epochs-27: a validator forgot its turn at maintenance when it restarted
 
-**How it shows.** By reading C10, and in a script. An operator is told "safe", and has 60 s to stop its validator. If that crashes, comes back and is whole within that time, it tells the next asker that it stays.
-Both operators may then act. Of four members two are down, so payments stop until one is back. If both are wiped, two copies of the history are left, and one of them may be a liar's.
+**How it showed.** By reading C10, and then on four real nodes. An operator is told "safe", and has 60 s to stop its validator. If that crashed, came back and was whole within that time, it told the next asker that it stays.
+Both operators might then act. Of four members two are down, so payments stop until one is back. If both are wiped, two copies of the history are left, and one of them may be a liar's.
 
-**Cause.** A turn is kept only in memory.
+**Cause.** A turn was kept only in memory.
 
-**Why it is open.** A start cannot tell a crash from the operator's own `kill`. So a turn that outlasts a restart would make each step of a rolling restart wait for up to 90 s. We weighed that, and did not build it.
+**Fix.** The turn is synced to the mark's file before the operator is told, and a start takes it up. That file needs no new room, so the operator of a full disk still gets a turn.
+A stop by a signal ends the turn, and so does an empty data folder: both are what the turn was for. So a rolling restart or wipe takes no longer.
 
-**The test** that is expected to fail is `c10_a_turn_outlasts_a_restart`.
+**Tests.** `c10_a_turn_outlasts_a_restart`, now on real nodes, and `c10_a_turn_ends_with_a_stop_a_wipe_or_its_time_but_not_with_a_crash`. The planted bug is `turn-forgotten-in-a-crash`.
+
+**Cost.** After `kill -9` without a wipe, the next operator waits for up to 70 s. A turn costs one sync in 5 s while it is asked for. If the mark cannot be written, the answer is "not safe".
+A validator cannot tell who has sent a signal. So if somebody else restarts it, its operator must still ask again.

@@ -10,3 +10,5 @@ what the folder lacks. Clients, the audit and greetings must verify, so a commit
 **Test.** `p6_a_start_builds_one_committee_however_many_handovers_there_have_been` (replica).
 
 **Cost.** None. A start still reads every handover, about 40 KB each with 100 members.
+
+**Review.** In 24 seeds a wiped validator came back, with a lead of 2 s for joins, and was crashed or cut off again at each of three handovers. All held.

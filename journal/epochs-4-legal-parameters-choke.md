@@ -21,3 +21,5 @@ for the ceremony and for every amendment: it refuses what would need a spacing o
 
 **Afterwards.** Of 700 seeds with the lowest rate cap and intervals from 1 ms to 2 s, one still broke P6, for another reason. With both intervals at 2 s an election takes over 4 s,
 so two that failed under a liar made a gap of 13 s. That is epochs-12.
+
+**Review.** 90 simulated networks of 1 to 13 members drew nine parameters from the ends of their ranges, and each then changed its members or keys. All held.

@@ -17,6 +17,7 @@
 **Fix.** The budget is at least two rate caps for each guest that has asked in the last 10 s. One is what a member will push to that guest anyway, once it is seated. The other is for catching up, and is left out while the server's own batches are late.
 
 **Test.** `a_crowd_of_newcomers_catches_up_under_a_heavy_load`, with one more seed. The crowd also caught up in 8 seeds of 8, in 3 of 3 at nearly the full caps, and in 3 of 3 with a member that withholds.
+Seven newcomers to seven members were seated too, with limits shrunk 1,024 times. Shrunk 4,096 times they caught up, but the member that had authored the amendment sent nothing more for 40 s. Its cap was a tenth of the lowest that is allowed.
 
 **Tried.** One cap for each guest that is waiting, and one more. That passed the test's seed, and failed the next that we tried: guests that have caught up are seldom waiting, but need as much.
 

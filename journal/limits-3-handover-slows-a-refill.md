@@ -9,3 +9,5 @@
 **Test.** `a_refill_keeps_its_pace_across_a_handover`. All ten seeds hold.
 
 **Cost.** Up to 1,024 more reads of blocks in every 20 steps of a refill or a scrub.
+
+**Review.** In 24 seeds a wiped validator came back, with a lead of 2 s for joins, and was crashed or cut off again at each of three handovers. All held.

@@ -23,7 +23,7 @@ pub fn accept_loss(config: &NodeConfig, newest: Digest) -> Result<Epoch, NodeErr
     let (epoch, founders) = (store.epoch(), &identity.founders);
     let held = store.handovers().last().map(|it| it.statement.hash(founders.network()));
     let held = held.unwrap_or(founders.genesis_hash());
-    if mark.get() >= Mark::entering(epoch.next()) {
+    if mark.at_least() >= Mark::entering(epoch.next()) {
         return Err(NodeError::EndedEpoch(epoch));
     }
     if held != newest {

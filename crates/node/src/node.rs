@@ -39,7 +39,7 @@ pub struct Node {
     // Dropped in this order: first nothing more is decided, then clients go, then peers.
     group: ThreadGroup,
     runtime: Runtime,
-    _admin_runtime: Runtime,
+    admin_runtime: Runtime,
     parts: Arc<Parts>,
 }
 
@@ -68,7 +68,7 @@ impl Node {
         let store = open_store(disk.clone(), &identity, config, memory.sizes.cache_bytes)?;
         let snapshot_interval_bytes = u64::from(config.snapshots.interval_mb.get()) * 1_000_000;
         let settings = tidewater_replica::Config { snapshot_interval_bytes };
-        let Replica { restored, votes, writer, executor, reader, keeper } =
+        let Replica { mut restored, votes, writer, executor, reader, keeper } =
             Replica::open(store.clone(), founding.committee, &opening_balances, settings)?;
         let mark = Arc::new(identity.open_mark(config, restored.has_history())?);
         let seat = Arc::new(identity.seat_in(reader.epochs()));
@@ -76,6 +76,7 @@ impl Node {
         let evidence = EvidenceLocker::open(disk, &committee).map_err(NodeError::System)?;
         let clocks = (hooks.steady_clock, hooks.wall_clock);
         let clock = Arc::new(Clock::new(clocks, &restored, &seat, config.confirmed_date));
+        restored.carryover.hold_turn_until(mark.on_start(clock.now())?);
         let (settings, newest_version) = (validator_settings(config), hooks.newest_version);
         let mut machines =
             Machines { settings, wrap: hooks.machine, newest_version, mark: mark.clone() };
@@ -126,9 +127,9 @@ impl Node {
         let backend: Arc<dyn Backend> = Arc::new(NodeBackend(parts.clone()));
         let backend = (hooks.backend)(backend, &committee, &signer);
         runtime.spawn(ports.api.serve(backend, std::future::pending()));
-        let _admin_runtime = admin::start(ports.admin, parts.clone()).map_err(NodeError::System)?;
+        let admin_runtime = admin::start(ports.admin, parts.clone()).map_err(NodeError::System)?;
         log_start(config, &parts);
-        Ok((Self { group, runtime, _admin_runtime, parts }, made))
+        Ok((Self { group, runtime, admin_runtime, parts }, made))
     }
 
     /// Runs until `stop` resolves or the validator fails, and then stops it.
@@ -140,6 +141,9 @@ impl Node {
             }
         })?;
         drop(self.group);
+        // It would record a turn anew.
+        drop(self.admin_runtime);
+        self.parts.mark.on_stop()?;
         // Nothing depends on this, but it spares the next start some signing and fetching.
         match self.parts.store.raise_watermark() {
             Err(error) if error.is_fatal() => Err(error.into()),

@@ -4,6 +4,7 @@
 //! cost next to nothing. The shipped binary does not depend on this crate.
 
 mod chosen_key;
+mod creation_times;
 mod expected_failure;
 mod false_lengths;
 mod governance;
@@ -14,6 +15,7 @@ mod ports;
 mod s3;
 pub mod stand_in;
 
+pub use creation_times::lacks_creation_times;
 pub use expected_failure::{expect_failure, expect_failure_async};
 pub use false_lengths::largest_buffer_for_a_false_length;
 pub use network::{OPENING_BALANCE, START, TestNetwork};

@@ -19,6 +19,7 @@ use crate::backend::NodeBackend;
 use crate::console;
 use crate::metrics::Readings;
 use crate::parts::Parts;
+use crate::setup::FileError;
 use crate::threads::TooOld;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -111,11 +112,13 @@ async fn safe_to_stop(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
     let count = format!("{whole} other members are whole, and {quorum} are needed");
     let refusal = if whole < quorum {
         format!("not safe: {count}\n")
-    } else if take_turn(&admin.parts).await {
+    } else if !take_turn(&admin.parts).await {
+        "not safe: too few members stay, as when it is another's turn\n".into()
+    } else if let Err(error) = record_turn(admin.parts.clone()).await {
+        format!("not safe: a crash would lose the turn: {error}\n")
+    } else {
         let seconds = TIME_TO_STOP.as_secs();
         return (StatusCode::OK, format!("safe: {count}. Stop it within {seconds} s\n"));
-    } else {
-        "not safe: too few members stay, as when it is another's turn\n".into()
     };
     (StatusCode::SERVICE_UNAVAILABLE, refusal)
 }
@@ -130,6 +133,11 @@ async fn take_turn(parts: &Parts) -> bool {
         progress.wait_for(|it| it.status.history.has_turn).await.map(drop)
     };
     matches!(tokio::time::timeout(LONGEST_ATTEMPT, offered).await, Ok(Ok(())))
+}
+
+async fn record_turn(parts: Arc<Parts>) -> Result<(), FileError> {
+    let record = tokio::task::spawn_blocking(move || parts.mark.on_turn(parts.clock.now()));
+    record.await.expect("a panic stops the process")
 }
 
 async fn status(State(admin): State<Arc<Admin>>) -> Json<NodeStatus> {

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use tidewater_node::{Hooks, Node, NodeError, accept_loss};
 use tidewater_protocol::{Digest, Epoch};
+use tidewater_testkit::lacks_creation_times;
 
 use crate::harness::{Testnet, wait_until};
 
@@ -86,12 +87,40 @@ fn assert_a_restored_mark_is_lost(choose: fn([Vec<u8>; 2]) -> Vec<u8>) {
 
 #[test]
 fn s10_a_backup_that_holds_the_mark_too_does_not_hide_the_loss() {
+    if lacks_creation_times() {
+        return;
+    }
     assert_a_restored_mark_is_lost(|[_, of_the_backup]| of_the_backup);
 }
 
 #[test]
 fn s10_nor_does_the_mark_of_the_ceremony() {
     assert_a_restored_mark_is_lost(|[of_the_ceremony, _]| of_the_ceremony);
+}
+
+/// The operators' guide says to stop the validator, move the mark, and start it.
+#[test]
+fn s10_founders_who_have_started_without_their_marks_can_still_bring_them() {
+    for (size, late) in [(1, 1), (4, 2)] {
+        let mut testnet = Testnet::write(size);
+        let paths = Vec::from_iter(testnet.configs[..late].iter().map(|it| it.mark_path()));
+        let marks = Vec::from_iter(paths.iter().map(|it| fs::read(it).unwrap()));
+        paths.iter().for_each(|it| fs::remove_file(it).unwrap());
+        (0..size).for_each(|index| testnet.start(index, Hooks::default()));
+        (0..late).for_each(|index| testnet.wait_for_readiness(index, WITHOUT_MARK));
+        (0..late).for_each(|index| testnet.stop(index));
+        paths.iter().zip(marks).for_each(|(path, mark)| fs::write(path, mark).unwrap());
+        testnet.start_the_rest();
+    }
+}
+
+#[test]
+fn s10_a_loss_that_is_not_accepted_leaves_the_mark_of_the_ceremony_as_it_was() {
+    let mut testnet = Testnet::write(1);
+    let (config, first) = (&testnet.configs[0], fs::read(testnet.configs[0].mark_path()).unwrap());
+    assert!(matches!(accept_loss(config, Digest::default()), Err(NodeError::OtherHandover(..))));
+    assert!(fs::read(config.mark_path()).unwrap() == first, "the mark has changed");
+    testnet.start_the_rest();
 }
 
 #[test]

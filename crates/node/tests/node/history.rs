@@ -3,11 +3,12 @@
 use std::fs;
 use std::num::NonZeroU32;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 use tidewater_client::Lookup;
 use tidewater_node::NodeError;
 use tidewater_protocol::{Committee, Height, Recipients, Signer};
-use tidewater_validator::{Action, HistoryMessage, HistoryRequest, Message};
+use tidewater_validator::{Action, HistoryMessage, HistoryRequest, Message, TIME_TO_STOP};
 
 use crate::faults::editing;
 use crate::harness::{Testnet, request, response_on, wait_until};
@@ -153,4 +154,27 @@ fn c10_of_operators_who_ask_at_once_only_as_many_get_a_turn_as_leave_a_whole_quo
     testnet.start_the_rest();
     wait_until("it is the next one's turn", || ask_all(&testnet, &others).len() == 1);
     assert_eq!(testnet.admin(first, "/whole").0, 200);
+}
+
+/// Nobody has told it to stop: it has crashed, and its operator is still about to wipe it.
+#[test]
+fn c10_a_turn_outlasts_a_restart() {
+    let mut testnet = Testnet::running(4);
+    let mut asked_at = Instant::now();
+    wait_until("it has the turn", || {
+        asked_at = Instant::now();
+        testnet.admin(0, "/safe-to-stop").0 == 200
+    });
+    drop(testnet.nodes[0].take());
+    testnet.start_the_rest();
+    wait_until("it is whole", || testnet.admin(0, "/whole").0 == 200);
+    wait_until("all are", || testnet.metric(1, "tidewater_whole_members") == Some(4.0));
+    for _ in 0..2 {
+        let is_told = testnet.admin(1, "/safe-to-stop").0 == 200;
+        assert!(!is_told || asked_at.elapsed() > TIME_TO_STOP, "both were told that it is safe");
+    }
+
+    testnet.stop(0);
+    testnet.start_the_rest();
+    wait_until("it is the next one's turn", || testnet.admin(1, "/safe-to-stop").0 == 200);
 }

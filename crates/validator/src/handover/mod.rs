@@ -57,6 +57,11 @@ pub struct Carryover {
 mod tests;
 
 impl Carryover {
+    /// After a crash: until when the operator may still stop this validator, if at all (C10).
+    pub fn hold_turn_until(&mut self, end: Option<Timestamp>) {
+        self.turn = Turn::held_until(end);
+    }
+
     /// The stored batches that no block up to `executed` names. The executor may have got further
     /// than the old validator heard, and an executed batch in this list would be erased.
     pub(crate) fn unexecuted_batches(&self, executed: Height) -> impl Iterator<Item = BatchHeader> {

@@ -41,6 +41,11 @@ pub(crate) struct Turn {
 }
 
 impl Turn {
+    /// What is left after a crash: no offer, but an operator who may have been told.
+    pub fn held_until(end: Option<Timestamp>) -> Self {
+        Self { held_until: end, ..Self::default() }
+    }
+
     /// The answers of one epoch offer nothing in the next. But an operator may have been told already.
     pub fn end_epoch(&mut self) {
         (self.attempt, self.offered_until) = (None, None);

@@ -5,7 +5,7 @@ use tidewater_protocol::{BlockDigest, BlockResults, Epoch, Handover};
 use tidewater_testkit::{START, TestNetwork, expect_failure};
 
 use super::*;
-use crate::{Config, HistoryMessage, Mark, Message, ReadIndexMessage, Restored};
+use crate::{Config, Mark, Message, ReadIndexMessage, Restored};
 
 const GUEST: u16 = 4;
 
@@ -139,20 +139,5 @@ fn a_validator_signs_nothing_in_ordering_until_it_holds_the_whole_history() {
             let signs = actions.iter().any(|action| matches!(action, Action::Persist(_)));
             assert!(!signs, "it signs with 1000 blocks to refill");
         }
-    });
-}
-
-/// Nobody has told it to stop: it has crashed, and its operator is still about to wipe it.
-#[test]
-fn c10_a_turn_outlasts_a_restart() {
-    let mut validator = start(0, Restored::default());
-    handle(&mut validator, Input::TurnWanted);
-    for member in 1..4 {
-        hear(&mut validator, member, Message::History(HistoryMessage::Staying(START)));
-    }
-    assert!(validator.status().history.has_turn && !validator.wholeness.turn.is_staying());
-    let restarted = start(0, Restored::default());
-    expect_failure("epochs-27", "it would stay", || {
-        assert!(!restarted.wholeness.turn.is_staying(), "it would stay for another's turn");
     });
 }
