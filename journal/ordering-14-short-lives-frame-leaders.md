@@ -15,3 +15,5 @@ The table of unworkable amendments has a new row.
 
 **What we weighed, on paper only.** Without the cap a leader can censor for good, which is worse. The old margin with no allowance for a leader's slow clock only trades this way of framing for another.
 Judging expiry by the leader's last block lets a liar censor by dating its blocks ahead.
+
+**Review.** With the limit on the life removed, the rewritten test fails with 27 complaints.

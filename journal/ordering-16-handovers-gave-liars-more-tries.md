@@ -10,4 +10,6 @@
 
 **Cost.** After a bad day, a handover no longer moves the lead to a validator that is well placed.
 
-**What is left.** Each epoch still begins with an election, and liars win a third of those. That is part of ordering-6.
+**What is left.** See [ordering-18](ordering-18-each-handover-was-a-draw.md).
+
+**Review.** We went on to the election that begins each epoch, and found ordering-18 and ordering-19.

@@ -61,3 +61,6 @@ and the patient one takes 3.5 s. A shorter patient election would pass that seed
 Ten years needs either a win that wastes under 0.6 s, or an honest leader that never hands the lead on. The first is another kind of election, such as several graded votes in one round.
 The choice between two draws is still there. Counting draws from the round after a closing block only moves it: the liars then hide the closing block's QC in place of the opening one's.
 To remove it, a TC would have to prove the draw, which changes the timeout's format.
+
+**Review.** In scripts with every message at 175 ms and one honest batch waiting, liars had everyone announce junk, and won with candidates that held only that. Each win took 1.5 s with 31 validators,
+and 1.7 s with 13. Four such wins and the first leader took 9.0 s before the honest election began, so a committee of 13 to 15 is at the limit. We found no rule against it: nobody can tell junk from a bank's batch.

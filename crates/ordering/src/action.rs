@@ -63,6 +63,8 @@ pub struct Restored {
     /// What [`crate::Ordering::deposed_at`] said as the epoch before ended. A liar can force a
     /// handover, and must not get the lead more often by that.
     pub deposed_at: Vec<Timestamp>,
+    /// Who proposed the last block of that epoch, if the members are still the same (L5).
+    pub incumbent: Option<ValidatorIndex>,
 }
 
 /// A view of ordering for operators.

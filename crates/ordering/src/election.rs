@@ -7,14 +7,15 @@
 //! that another liar would win.
 //!
 //! A small committee is also split into f+1 groups that have priority in turn. One group has no
-//! faulty member, so there liars cannot win more than f elections in a row.
+//! faulty member, so there liars cannot win more than f elections in a row. A larger one keeps its
+//! leader at a handover, since a liar can force those, and must not get a draw each time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use tidewater_protocol::{
-    Block, BlockHeader, BlockRef, Committee, Digest, Kind, Recipients, Signature, SignerSet,
+    Block, BlockHeader, BlockRef, Committee, Digest, Kind, Recipients, Round, Signature, SignerSet,
     Statement, Threshold, ValidatorIndex, Verified,
 };
 
@@ -31,7 +32,15 @@ const FULL_CANDIDATES: usize = 16;
 
 /// The most groups that take turns. With more, the wins that liars are still allowed would already
 /// break P6, and liars that filled whole groups would be sure of them.
-pub(crate) const MAX_GROUPS: usize = 5;
+const MAX_GROUPS: usize = 5;
+
+/// Everyone gives up an epoch's first two rounds (S6), so this is its first election.
+const FIRST_ELECTION: Round = Round(3);
+
+/// Whether the committee is small enough to be split into groups that take turns.
+pub(crate) fn takes_turns(committee: &Committee) -> bool {
+    committee.one_honest() <= MAX_GROUPS
+}
 
 /// What a validator signs to draw its lot: the number of the draw. Keys cannot be chosen to suit
 /// it: the network's name, and the first draw of each later epoch, are fixed only after the keys.
@@ -51,8 +60,8 @@ impl Ticket {
 
     /// Whether a validator has priority in this draw, and so beats all that have none.
     pub fn favours(self, validator: ValidatorIndex, committee: &Committee) -> bool {
-        let groups = committee.one_honest();
-        groups > MAX_GROUPS || validator.as_usize() % groups == (self.0 % groups as u64) as usize
+        let groups = committee.one_honest() as u64;
+        !takes_turns(committee) || u64::from(validator.0) % groups == self.0 % groups
     }
 }
 
@@ -68,6 +77,8 @@ struct Standing {
 #[derive(Debug)]
 pub(crate) struct Election {
     entered: SignerSet,
+    /// The leader of the epoch before, if it alone is in turn.
+    incumbent: Option<ValidatorIndex>,
     /// Best first, and unchecked.
     candidates: BTreeMap<Standing, Proposal>,
     is_checking: bool,
@@ -79,16 +90,28 @@ pub(crate) struct Election {
 
 impl Election {
     /// An election in which `barred` may not stand.
-    pub fn new(barred: Option<ValidatorIndex>) -> Self {
-        let (entered, candidates) = (barred.into_iter().collect(), BTreeMap::new());
-        Self { entered, candidates, is_checking: false, is_announced: false, favourite: None }
+    pub fn new(
+        barred: Option<ValidatorIndex>,
+        incumbent: Option<ValidatorIndex>,
+        view: &View,
+    ) -> Self {
+        Self {
+            entered: barred.into_iter().collect(),
+            incumbent: incumbent
+                .filter(|_| view.round == FIRST_ELECTION && !takes_turns(&view.committee)),
+            candidates: BTreeMap::new(),
+            is_checking: false,
+            is_announced: false,
+            favourite: None,
+        }
     }
 
     /// Takes a proposer's first candidate.
     pub fn enter(&mut self, ticket: &Signature, proposal: Proposal, view: &View) {
         let BlockHeader { proposer, draw, .. } = *proposal.block.header();
         if self.entered.insert(proposer) {
-            let is_out_of_turn = !Ticket(draw).favours(proposer, &view.committee);
+            let is_out_of_turn = !Ticket(draw).favours(proposer, &view.committee)
+                || self.incumbent.is_some_and(|it| it != proposer);
             let standing = Standing { is_out_of_turn, lot: Ticket::lot(ticket), proposer };
             self.candidates.insert(standing, proposal);
         }
@@ -127,7 +150,7 @@ impl Election {
         let ticket = view.safety.ticket(draw);
         // A candidate is never dated ahead, or a validator with a slow clock would pass it over.
         let (timestamp, mut certificates) = pool.fill_at(view.now, &parent, view);
-        if !is_likely_to_win(&ticket, view.committee.size()) {
+        if self.incumbent != Some(view.me) && !is_likely_to_win(&ticket, view.committee.size()) {
             certificates.clear();
         }
         let header = BlockHeader {

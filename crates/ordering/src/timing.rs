@@ -12,7 +12,7 @@ use std::time::Duration;
 use tidewater_protocol::{Committee, Timestamp};
 
 use crate::Config;
-use crate::election::MAX_GROUPS;
+use crate::election::takes_turns;
 use crate::lag::Lag;
 use crate::proposer::LONGEST_NEAR_INTERVAL;
 
@@ -62,7 +62,7 @@ impl Timing {
         // takes to send that to everyone. But any machine that can lead does so in a batch interval.
         let sending_time =
             parameters.batch_interval().min(LONGEST_WINDOW_PER_VALIDATOR * size as u32);
-        let rounds_per_patient_election = if committee.one_honest() <= MAX_GROUPS {
+        let rounds_per_patient_election = if takes_turns(committee) {
             committee.one_honest() as u32 + 1
         } else {
             ROUNDS_PER_PATIENT_ELECTION

@@ -56,6 +56,8 @@ pub struct Ordering {
     // These two start afresh in each round.
     proposer: Proposer,
     election: Option<Election>,
+    /// See [`Restored::incumbent`].
+    incumbent: Option<ValidatorIndex>,
 }
 
 impl Ordering {
@@ -102,6 +104,7 @@ impl Ordering {
             proposer: Proposer::new(now),
             watch: LeaderWatch::new(now),
             election: None,
+            incumbent: restored.incumbent,
             view,
         }
     }

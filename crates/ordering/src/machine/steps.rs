@@ -95,7 +95,8 @@ impl Ordering {
         self.watch.on_election(view.safety.certified().draw_in(view.round), view);
         // L5: the leader that has failed sits out this one election. Validators can differ on who
         // that is, and a longer bar would split every vote for as long as it lasted.
-        self.election = Some(Election::new(blamed.filter(|_| view.committee.max_faulty() > 0)));
+        let barred = blamed.filter(|_| view.committee.max_faulty() > 0);
+        self.election = Some(Election::new(barred, self.incumbent, view));
     }
 
     fn place_proposals(&mut self) {

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use tidewater_ordering::{Message, Proposal, Ticket};
 use tidewater_protocol::{
-    Block, BlockDigest, BlockHeader, BlockResults, Certificate, Handover, Height, Parameters,
-    Round, ValidatorIndex, Vote,
+    Block, BlockDigest, BlockHeader, BlockResults, Certificate, Committee, Digest, Handover,
+    Height, Parameters, Round, ValidatorIndex, Vote,
 };
 use tidewater_testkit::{START, TestNetwork, expect_failure};
 
@@ -401,22 +401,63 @@ fn l5_if_the_best_candidate_repeats_a_batch_the_next_wins_the_same_round() {
     }
 }
 
+/// The first draw of the epoch that follows a block with this digest.
+fn first_draw_after(committee: &Committee, last_block: u64) -> u64 {
+    let last = BlockResults {
+        height: Height(7),
+        block: BlockDigest(Digest::of("block", &last_block).0),
+        timestamp: START,
+        first_position: Default::default(),
+        entry_count: 0,
+        root: Default::default(),
+    };
+    let configuration = committee.configuration().clone();
+    let handover = Handover { epoch: committee.epoch().next(), last, configuration };
+    Vote::root(&committee.after(&handover).unwrap()).draw_in(Round(3))
+}
+
 /// A validator may change its key for the next epoch, and could try keys until its tickets win.
 #[test]
 fn l5_the_draws_of_an_epoch_are_unknown_while_its_keys_are_chosen() {
     let committee = TestNetwork::new(4).committee;
-    let first_draw_after = |last_block: u8| {
-        let last = BlockResults {
-            height: Height(7),
-            block: BlockDigest([last_block; 32]),
-            timestamp: START,
-            first_position: Default::default(),
-            entry_count: 0,
-            root: Default::default(),
-        };
-        let configuration = committee.configuration().clone();
-        let handover = Handover { epoch: committee.epoch().next(), last, configuration };
-        Vote::root(&committee.after(&handover).unwrap()).draw_in(Round(2))
+    assert!(first_draw_after(&committee, 1).abs_diff(first_draw_after(&committee, 2)) > 1 << 40);
+}
+
+/// A leader can try many dates for an epoch's last block, and liars know their own tickets.
+#[test]
+fn l5_nor_can_the_leader_choose_them_to_suit_the_liars() {
+    const HANDOVERS: u64 = 12;
+    const TRIES: u64 = 200;
+    const DRAWS: u64 = 4;
+    let keys = TestNetwork::new(16);
+    let committee = &keys.committee;
+    let members = Vec::from_iter(committee.members());
+    let (liars, honest) = members.split_at(committee.max_faulty());
+    let best_lot = |among: &[ValidatorIndex], draw| {
+        let lot = |&it| Ticket::lot(&keys.signer(it).share(committee, &Ticket(draw)).signature);
+        among.iter().map(lot).min()
     };
-    assert!(first_draw_after(1).abs_diff(first_draw_after(2)) > 1 << 40);
+    let wins_after = |handover| {
+        let firsts = (0..TRIES).map(|it| first_draw_after(committee, handover * TRIES + it));
+        let worst_lot = |draws: &Range<u64>| draws.clone().map(|it| best_lot(liars, it)).max();
+        let chosen = firsts.map(|first| first..first + DRAWS).min_by_key(worst_lot).unwrap();
+        chosen.filter(|&draw| best_lot(liars, draw) < best_lot(honest, draw)).count() as u64
+    };
+    let wins: u64 = (0..HANDOVERS).map(wins_after).sum();
+    expect_failure("ordering-19", "liars won", || {
+        assert!(wins <= HANDOVERS * DRAWS / 2, "liars won {wins} of {} draws", HANDOVERS * DRAWS);
+    });
+}
+
+/// It may be a liar, so it must not be sure of a second.
+#[test]
+fn l5_the_leader_of_the_epoch_before_is_favoured_in_one_election_only() {
+    for incumbent in [2, 9] {
+        let mut network = Network::unstarted(TestNetwork::new(16));
+        network.incumbent = Some(ValidatorIndex(incumbent));
+        let mut network = network.started();
+        assert_eq!(network.leader(), incumbent);
+        let winners = [(); 20].map(|()| depose_by_all(&mut network));
+        assert!(winners.iter().filter(|&&it| it == incumbent).count() <= 5, "{winners:?}");
+    }
 }

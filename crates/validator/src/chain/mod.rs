@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::{BatchDigest, Block, Commit, Height, Timestamp, Verified};
+use tidewater_protocol::{BatchDigest, Block, Commit, Height, Timestamp, ValidatorIndex, Verified};
 
 pub(crate) use self::early::EarlyCommits;
 use self::tentative::TentativeBlocks;
@@ -74,6 +74,8 @@ struct Unwritten {
 pub(crate) struct Chain {
     committed: Tip,
     executed: Tip,
+    /// Of the last block that has been executed since the start.
+    executed_proposer: Option<ValidatorIndex>,
     unexecuted: VecDeque<Unexecuted>,
     /// How many at the front of `unexecuted` the executor has been given.
     executing: usize,
@@ -106,6 +108,7 @@ impl Chain {
         let mut chain = Self {
             committed: executed,
             executed,
+            executed_proposer: None,
             unexecuted: VecDeque::new(),
             executing: 0,
             tentative: TentativeBlocks::default(),
@@ -145,6 +148,12 @@ impl Chain {
 
     pub fn unexecuted(&self) -> impl Iterator<Item = &Arc<Block>> {
         self.unexecuted.iter().map(|waiting| &waiting.block)
+    }
+
+    /// Who proposed the newest block up to `height`, which must not be below the executed one.
+    pub fn last_proposer_by(&self, height: Height) -> Option<ValidatorIndex> {
+        let newest = self.unexecuted().take_while(|block| block.height() <= height).last();
+        newest.map(|block| block.header().proposer).or(self.executed_proposer)
     }
 
     pub fn has_room(&self) -> bool {
@@ -242,6 +251,7 @@ impl Chain {
         assert_eq!(block.height(), height, "blocks must execute in order");
         self.executing = self.executing.saturating_sub(1);
         self.executed = Tip::of(&block);
+        self.executed_proposer = Some(block.header().proposer);
         self.backlog -= weight(&block);
         block
     }

@@ -19,6 +19,10 @@ impl Departure {
         Self { handovers, write_at: now }
     }
 
+    pub fn handovers(&self) -> &[Arc<CertifiedHandover>] {
+        &self.handovers
+    }
+
     pub fn advance(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
         if self.write_at <= now {
             self.write_at = Timestamp::NEVER;

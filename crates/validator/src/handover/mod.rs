@@ -17,7 +17,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{BatchHeader, Block, Height, Signature, Timestamp, Transfer, Verified};
+use tidewater_protocol::{
+    BatchHeader, Block, Height, Signature, Timestamp, Transfer, ValidatorIndex, Verified,
+};
 
 pub(crate) use self::collector::Collector;
 pub use self::collector::{CheckedHandover, HandoverCheck};
@@ -51,6 +53,8 @@ pub struct Carryover {
     pub(crate) least_lag: Option<(Duration, Timestamp)>,
     /// When leaders were lately deposed (L3).
     pub(crate) deposed_at: Vec<Timestamp>,
+    /// Who proposed the epoch's last block, if the members stay the same (L5).
+    pub(crate) incumbent: Option<ValidatorIndex>,
 }
 
 #[cfg(test)]

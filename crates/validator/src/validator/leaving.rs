@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::{CertifiedHandover, Timestamp};
+use tidewater_protocol::{CertifiedHandover, Configuration, Timestamp, ValidatorIndex};
 
 use super::Validator;
 use crate::handover::Departure;
@@ -80,6 +80,16 @@ impl Validator {
             turn: self.wholeness.turn.clone(),
             least_lag: self.joiner.least_lag,
             deposed_at: self.ordering.iter().flat_map(|it| it.deposed_at()).collect(),
+            incumbent: self.incumbent(),
         }
+    }
+
+    /// A newcomer may not know who led, and would split the vote. So the members must be the same.
+    fn incumbent(&self) -> Option<ValidatorIndex> {
+        let [only] = self.departure.as_ref()?.handovers() else { return None };
+        let names =
+            |of: &Configuration| Vec::from_iter(of.validators.iter().map(|it| it.name.clone()));
+        let is_same = names(&only.statement.configuration) == names(self.committee.configuration());
+        self.chain.last_proposer_by(only.statement.last.height).filter(|_| is_same)
     }
 }

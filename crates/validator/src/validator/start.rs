@@ -132,5 +132,6 @@ fn for_ordering(restored: &Restored, epoch: Epoch) -> ordering::Restored {
         proof: restored.commits.last().map(|commit| commit.proof.clone()),
         past: restored.mark.past_in(epoch),
         deposed_at: restored.carryover.deposed_at.clone(),
+        incumbent: restored.carryover.incumbent,
     }
 }

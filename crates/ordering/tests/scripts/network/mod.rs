@@ -70,6 +70,7 @@ pub struct Network {
     pub waits: Vec<(Timestamp, Duration)>,
     /// For each validator's next start.
     pub config: Config,
+    pub incumbent: Option<ValidatorIndex>,
     delays: Vec<Vec<Duration>>,
     meddler: Box<dyn FnMut(&mut Letter)>,
     events: BTreeMap<(Timestamp, u64), (u16, u32, Event)>,
@@ -113,6 +114,7 @@ impl Network {
             log: Vec::new(),
             waits: Vec::new(),
             config: Config::default(),
+            incumbent: None,
             delays: vec![vec![ms(5); size]; size],
             meddler: Box::new(|_| {}),
             events: BTreeMap::new(),
@@ -174,8 +176,8 @@ impl Network {
         let Disk { records, commits } = self.node(index).disk.clone();
         let blocks = commits.iter().flat_map(|commit| commit.blocks.clone()).collect();
         let proof = commits.last().map(|it| it.proof.clone());
-        let past = self.node(index).past;
-        let restored = Restored { records, blocks, proof, past, ..Restored::default() };
+        let (past, incumbent) = (self.node(index).past, self.incumbent);
+        let restored = Restored { records, blocks, proof, past, incumbent, ..Restored::default() };
         let (committee, signer) =
             (self.keys.committee.clone(), self.keys.signer(ValidatorIndex(index)));
         let now = self.now - self.node(index).clock_lag;
