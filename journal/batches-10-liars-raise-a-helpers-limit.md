@@ -9,3 +9,5 @@
 **Test.** `greed::d20_nor_do_those_of_f_liars_that_look_busy_only_to_the_helper` failed before.
 
 **Cost.** On small machines, a hot spot gets more than the least help only once 2f+1 validators are busy with it. We did not measure that.
+
+**Review.** With 16 simulated validators on half a core, a third down and four fifths of the load at one of them, five seeds carried 8,600 to 12,900 transfers a second, and 6,500 to 13,000 before.

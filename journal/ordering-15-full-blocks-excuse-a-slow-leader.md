@@ -14,3 +14,6 @@ and only for certificates that are no older than the author's newest in it.
 **Cost.** An honest leader that cannot order batches as fast as the parameters let authors make them is now deposed, unless its followers are slow too.
 
 **What failed.** We first stretched the pace only as the timeout is stretched. Machines on which every check takes 1.2 s then deposed honest leaders. So the time for a certificate is at least a third of the time of one's own checks.
+
+**Review.** We ran the same seeds before and after, with 10 to 100 simulated validators: heals, overload and half a core each. Leaders were deposed about as often, and never without end.
+In scripts with 7, 16 and 31, hoards of liars deposed the leader in just the same cases with and without the pace: once each, and only if every check took 80 ms longer or more.

@@ -64,3 +64,4 @@ To remove it, a TC would have to prove the draw, which changes the timeout's for
 
 **Review.** In scripts with every message at 175 ms and one honest batch waiting, liars had everyone announce junk, and won with candidates that held only that. Each win took 1.5 s with 31 validators,
 and 1.7 s with 13. Four such wins and the first leader took 9.0 s before the honest election began, so a committee of 13 to 15 is at the limit. We found no rule against it: nobody can tell junk from a bank's batch.
+We also ran twelve situations with 4 and 13 validators before and after the turns, eight seeds each. None failed, and the longest gap was 5.8 s, against 5.1 s before.
