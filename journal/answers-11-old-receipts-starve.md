@@ -15,4 +15,10 @@ The simulator's hosts still give these jobs to their checkers.
 **Cost.** Readers and lying peers can now take up to a quarter of a busy validator's cores with such requests, ahead of the checks of batches. Certificates that a peer sends for recent blocks go the same way.
 
 **Review.** We [repeated the check](../results/promise-runs.md#since-ac13dcf) on full cores, and it still fails, so the bug stays open. A whole newcomer answered "behind" for 3 of 8 old pages, where it had for all 8 before the fix.
-Six statements took over 15 s, where seven had. In a second run with less load beside it, one statement did, and every page came. A page of the log waits for signatures even if no proofs are asked for. No small test shows what is left.
+Six statements took over 15 s, where seven had. In a second run with less load beside it, one statement did, and every page came. A page of the log waited for signatures even if no proofs were asked for.
+
+**Second fix.** A page of the log or of a statement without proofs no longer waits for the signatures of an ended epoch's blocks, and no longer asks for them. The handover has made those blocks final.
+Tests: `h8_old_entries_without_proofs_need_no_new_signatures` and, on real nodes, `h8_an_old_page_without_proofs_is_given_while_nobody_can_sign_it_again`. We have not repeated the check on full cores since.
+
+**What is left.** A statement with proofs needs a new certificate for each block that it touches, up to 200 for a page, and each takes a signature from every member. More CPU for those would come out of payments.
+A real remedy is one certificate for many blocks, which changes what a receipt is. We did not try it. `h8_an_old_statement_with_proofs_needs_no_new_certificate_for_each_block` is expected to fail. It shows that count, and not the time.

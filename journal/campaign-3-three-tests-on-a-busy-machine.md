@@ -56,3 +56,5 @@ A second check found the single run with an embargo sound, and stricter than fou
 **The excuse is gone again.** The test requires every receipt in time, as its first version did, and a proof of expiry for every other transfer. It now runs alone, since the other tests of its file were the load that we can control.
 It passed on two cores and on one, each shared with other work. It is still a test against the clock: a machine that leaves it a quarter of a core fails it.
 We found no form that is as strict and cannot fail so. Its short deadlines are what seals buckets of ids before the snapshot, and under overload a pipeline rightly gives up on a transfer whose copy may still get in.
+
+**Review.** This form is as strict as the first. Its load, fault and equality are the same, `--resolve` adds nothing to `acked`, and the log line is still required. The file's other tests wait for its lock, and none takes it twice.

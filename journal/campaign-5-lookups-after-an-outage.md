@@ -39,9 +39,26 @@ So these figures are no better than before, and may be worse. But in the long ga
 During the gaps they answered its submissions at once, or in 1 s at worst, and their counters showed almost none from the checker. The checker also needed up to 48 s to see on the admin port that they were ready.
 We believe that it is itself overloaded, since it verifies a signature for each answer. We have not proved that. Its submissions may also have been lost with its own connections, which the flood has evicted or paused. The next step is a run in which the checker has cores to spare, and a second, modest client is the judge.
 
+**Review: the checker is overloaded.** We made it count what it sends, and added a second client as a process of its own. That one pays four times a second with the checker's token, and four times without.
+In the long gaps the checker used over 2 of its 3 cores, opened up to 14,000 connections a second and ran out of files. Its calls to submit fell from 130 a second to between 0 and 10, with the fix and without it.
+So on a whole core its gaps say little about the validators. On a third of a core the bug is real.
+
+| four validators, one run each | the second client's longest wait after the restart, with a token | without |
+|---|--:|--:|
+| one core, before any fix; the checker was overloaded | under 2 s | 3.3 s |
+| one core, with ports-20 and ports-21 | under 2 s | under 2 s |
+| the same, and the checker was overloaded on two cores | 2.4 s | under 2 s |
+| the same, on 0.35 of a core, which is under half of what the load needs | **11.0 s** | **24.9 s** |
+
+We watched the last run for only 30 s after the restart. The API's threads took a third of the CPU in it, and reads almost none.
+
+The review also found [ports-20](ports-20-credentials-evicted-each-other.md) and [ports-21](ports-21-reads-limited-beside-idle-cores.md).
+
 **What we did not do.** A lower priority for these threads. A reader that starves while it holds the ledger's lock stops execution, and the API's thread also carries submissions and receipts.
 
 **What is left.** The API's thread keeps its priority, and a connection is never left unread for over 2 s. So a flood on many connections still takes that one thread's part of a full core, which was a third in these runs.
+`refused_calls_on_many_connections_get_no_more_than_the_share` shows that, and is expected to fail. A crowd of strangers gets past the share of reads in the same way, as far as their quota allows.
+A longer pause would hold up the submissions on those connections past their clients' timeouts.
 
 **Tests.** `lookups_get_only_a_share_of_the_cpu_while_checks_are_late` on real nodes, `lookups_and_refused_calls_wait_while_there_is_no_cpu_to_spare`, and those in `spare_cpu.rs`.
 

@@ -27,7 +27,11 @@ The cost: a client that is refused in bulk hears its answers up to 1 s later, an
 Tests: `p6_receipts_go_on…`, `a_slow_refusal_is_repeated_unchecked…` and `d2_clients_are_refused_while_over_a_batch_is_late…`. `an_http_submission_waits…` and `each_request_of_a_stream_waits…` show that the real API obeys the wait.
 The simulator's hosts model it as they do a busy API: a simple client's request is lost, and the SDK's is read later. A second reader found that model of a busy API fair, since a real socket fills too.
 
-**Review.** Those two tests were added, and the API passed both as it was. By reading, the 50,000 a second holds only for clients with few calls: each call waits at most 1 s, so a client with 256 can still have 256 requests read each second. We did not mend that.
+**Review.** Those two tests were added, and the API passed both as it was. By reading, the 50,000 a second holds only for clients with few calls: each call waits at most 1 s, so a client with 256 can still have 256 requests read each second.
+
+That is mended. A request that has been read now waits in a line of its client's, whose head takes the wait that is due at that moment. So each refusal is paid for before the next request is let in.
+`a_clients_parallel_submissions_wait_for_the_backpressure_one_after_another` failed before. The cost: while a client is over its share, a call of its can wait up to 1 s for each that is ahead of it.
+The simulator has no such line, so the figures above are unchanged.
 
 **limits-17.** In a glut, clients that repeat after 1.5 s have a transfer sealed by several authors: 82% of the caps go to distinct transfers with seven validators, where 90% must.
 We did not build the remedy, which is to skip a transfer that is in a peer's batch. It must count only certified batches, or a liar could keep any transfer out by naming it.

@@ -34,3 +34,6 @@ A larger limit would only move the threshold. A fix needs something that tells c
 **Tests.** `without_tls_a_strangers_connections_leave_a_credential_at_its_address_a_way_in` and `a_connection_that_must_show_a_credential…`. `a_strangers_tls_handshakes_leave_a_credential_at_its_address_a_way_in` is the old test, and is still expected to fail.
 
 **Cost.** Without TLS, an address may open six seconds' worth of connections at once. During a flood, a first request whose head is over 2 KiB is still closed.
+
+**Review.** `a_crowd_of_strangers_is_bounded…` is as strict with 14 and 70: it still asks for exact figures, and they are lower. `eight_addresses…` only lost its mark, and the test of ports-17 asks the same as before.
+By reading, a few addresses can use the rule for stocks to turn out an honest stranger that holds more than each of them, where before they could only keep newcomers out. The README now says so.

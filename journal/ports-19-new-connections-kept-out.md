@@ -10,3 +10,5 @@ in a table that credentials fill, the only stranger is the last newcomer, so eac
 **Test.** `new_connections_do_not_push_each_other_out_of_a_table_that_credentials_fill`. The wait itself has no test. In one more run every probe was answered, the slowest in 1.0 s, but that run's flood was weaker.
 
 **Cost.** 1,920 connections stay open in place of 2,048. Strangers can push credentials down to 1,792.
+
+**Review.** We attacked the choice of a victim among credentials, and found [ports-20](ports-20-credentials-evicted-each-other.md).

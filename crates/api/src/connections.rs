@@ -7,7 +7,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -28,6 +28,8 @@ const MAX_STRANGERS_DEBT: Duration = Duration::from_secs(2);
 /// server need not wait for each. As many may be strangers', however many credentials want, or new
 /// connections would push each other out before any could show one.
 const PARTS: usize = 16;
+/// Added to the serial number of a credential's connection that has carried a submission.
+const SUBMITTING: u64 = 1 << 63;
 
 /// One open connection, and who pays for what arrives on it: the first credential that it has
 /// shown, or else its address.
@@ -42,17 +44,37 @@ pub(crate) struct Connection {
     /// Set when a call is turned away, if the payer has too many of those for the CPU.
     unread_until: Mutex<Option<Instant>>,
     eviction: Arc<Notify>,
-    serial: u64,
+    /// Its place among its owner's connections. It changes only under the table's lock.
+    serial: AtomicU64,
     table: Arc<Mutex<Table>>,
 }
 
 impl Connection {
     pub fn note_credential(&self, account: &Arc<Account>) {
         if self.credential.set(account.clone()).is_ok() {
-            let mut table = self.table.lock();
-            if let Some(eviction) = table.remove(Some(self.stranger.id()), self.serial) {
-                table.insert(None, self.serial, eviction);
-            }
+            self.move_from(Owner::Stranger(self.stranger.id()), 0);
+        }
+    }
+
+    /// A credential loses its other connections first, so that its reads cannot cut off its payments.
+    pub fn note_submission(&self) {
+        if self.is_authenticated() && self.serial.load(Relaxed) < SUBMITTING {
+            self.move_from(self.owner(), SUBMITTING);
+        }
+    }
+
+    fn move_from(&self, former_owner: Owner, flag: u64) {
+        let mut table = self.table.lock();
+        let serial = self.serial.fetch_or(flag, Relaxed);
+        if let Some(eviction) = table.remove(former_owner, serial) {
+            table.insert(self.owner(), serial | flag, eviction);
+        }
+    }
+
+    fn owner(&self) -> Owner {
+        match self.credential.get() {
+            Some(credential) => Owner::Credential(credential.id()),
+            None => Owner::Stranger(self.stranger.id()),
         }
     }
 
@@ -138,8 +160,7 @@ impl Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        let owner = (!self.is_authenticated()).then(|| self.stranger.id());
-        self.table.lock().remove(owner, self.serial);
+        self.table.lock().remove(self.owner(), self.serial.load(Relaxed));
     }
 }
 
@@ -158,7 +179,7 @@ impl Connections {
     pub fn resize(&mut self, max_connections: usize) {
         self.max_connections = max_connections;
         let (mut table, part) = (self.table.lock(), max_connections / PARTS);
-        while table.count > max_connections - part {
+        while table.count() > max_connections - part {
             table.evict_one(part);
         }
     }
@@ -166,11 +187,11 @@ impl Connections {
     pub fn open(&mut self, stranger: Arc<Account>) -> Arc<Connection> {
         let (mut table, eviction) = (self.table.lock(), Arc::<Notify>::default());
         let part = self.max_connections / PARTS;
-        if table.count >= self.max_connections - part {
+        if table.count() >= self.max_connections - part {
             table.evict_one(part);
         }
         self.opened += 1;
-        table.insert(Some(stranger.id()), self.opened, eviction.clone());
+        table.insert(Owner::Stranger(stranger.id()), self.opened, eviction.clone());
         Arc::new(Connection {
             stranger,
             credential: OnceLock::new(),
@@ -178,29 +199,39 @@ impl Connections {
             requires_credential: AtomicBool::new(false),
             unread_until: Mutex::default(),
             eviction,
-            serial: self.opened,
+            serial: self.opened.into(),
             table: self.table.clone(),
         })
     }
 }
 
-/// A stranger, or `None` for all connections that have shown a credential.
-type Owner = Option<ClientId>;
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Owner {
+    Credential(ClientId),
+    Stranger(ClientId),
+}
+
 /// What ends each of an owner's connections, by serial number.
 type Owned = BTreeMap<u64, Arc<Notify>>;
 
 #[derive(Debug, Default)]
 struct Table {
     owned: HashMap<Owner, Owned>,
+    credentials: Ranking,
+    strangers: Ranking,
+}
+
+#[derive(Debug, Default)]
+struct Ranking {
     /// The last gives way first.
     ranks: BTreeSet<Rank>,
+    /// The connections of all of them.
     count: usize,
 }
 
-/// With only clients that have a credential left, the oldest goes: its host may be long dead.
+/// Whoever has the most connections loses its oldest, whose host may be long dead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
-    is_stranger: bool,
     count: usize,
     oldest: Reverse<u64>,
     owner: Owner,
@@ -209,11 +240,15 @@ struct Rank {
 impl Rank {
     fn of(owner: Owner, owned: &Owned) -> Option<Self> {
         let oldest = Reverse(*owned.keys().next()?);
-        Some(Self { is_stranger: owner.is_some(), count: owned.len(), oldest, owner })
+        Some(Self { count: owned.len(), oldest, owner })
     }
 }
 
 impl Table {
+    fn count(&self) -> usize {
+        self.credentials.count + self.strangers.count
+    }
+
     fn insert(&mut self, owner: Owner, serial: u64, eviction: Arc<Notify>) {
         self.change(owner, |owned| owned.insert(serial, eviction));
     }
@@ -223,9 +258,11 @@ impl Table {
     }
 
     fn evict_one(&mut self, strangers_kept: usize) {
-        let strangers = self.count - self.owned.get(&None).map_or(0, Owned::len);
-        let victim =
-            if strangers < strangers_kept { self.ranks.first() } else { self.ranks.last() };
+        let [credential, stranger] = [&self.credentials, &self.strangers].map(|it| it.ranks.last());
+        let victim = match self.strangers.count < strangers_kept {
+            true => credential.or(stranger),
+            false => stranger.or(credential),
+        };
         if let Some(&Rank { owner, oldest, .. }) = victim {
             self.remove(owner, oldest.0).expect("it has a rank").notify_one();
         }
@@ -233,14 +270,18 @@ impl Table {
 
     fn change<T>(&mut self, owner: Owner, change: impl FnOnce(&mut Owned) -> T) -> T {
         let mut owned = self.owned.remove(&owner).unwrap_or_default();
+        let ranking = match owner {
+            Owner::Credential(_) => &mut self.credentials,
+            Owner::Stranger(_) => &mut self.strangers,
+        };
         if let Some(rank) = Rank::of(owner, &owned) {
-            self.ranks.remove(&rank);
-            self.count -= rank.count;
+            ranking.ranks.remove(&rank);
+            ranking.count -= rank.count;
         }
         let outcome = change(&mut owned);
         if let Some(rank) = Rank::of(owner, &owned) {
-            self.ranks.insert(rank);
-            self.count += rank.count;
+            ranking.ranks.insert(rank);
+            ranking.count += rank.count;
             self.owned.insert(owner, owned);
         }
         outcome
@@ -252,8 +293,8 @@ mod tests {
     use futures_util::FutureExt;
 
     use super::*;
-    use crate::ApiConfig;
     use crate::access::Gate;
+    use crate::{ApiConfig, Credential, Limits};
 
     #[test]
     fn a_connection_that_must_show_a_credential_is_read_no_further_without_one() {
@@ -284,6 +325,23 @@ mod tests {
         assert_eq!((evicted(&old), evicted(&new)), (10, 0));
         let flood: Vec<_> = (0..1_000).map(|_| open()).collect();
         assert_eq!((evicted(&old[10..]), evicted(&flood)), (0, 990));
+    }
+
+    #[test]
+    fn a_credentials_connections_push_out_none_of_another_that_has_fewer() {
+        let tokens = ["modest", "greedy"];
+        let clients = tokens.map(|it| Credential::new(it, it, Limits::CREDENTIAL)).into();
+        let gate = Gate::new(&ApiConfig { clients, ..ApiConfig::default() });
+        let mut table = Connections::new(160);
+        let mut open = |token: &str| {
+            let connection = table.open(gate.stranger(([10, 0, 0, 1], 1).into()));
+            connection.note_credential(&gate.credential(token.as_bytes()).unwrap());
+            connection
+        };
+        let modest = open("modest");
+        let flood: Vec<_> = (0..1_000).map(|_| open("greedy")).collect();
+        assert!(modest.evicted().now_or_never().is_none());
+        assert!(flood[0].evicted().now_or_never().is_some());
     }
 
     #[test]

@@ -41,7 +41,7 @@ impl Tidewater for Grpc {
     ) -> Reply<Self::SubmitStream> {
         let (service, requests) = open(request);
         let session = service.session(true).telling_copies_apart();
-        let exchange = Exchange { session, requests, is_open: true };
+        let exchange = Exchange { session, requests, waiting: None, is_open: true };
         let responses = stream::try_unfold(exchange, |mut exchange| async move {
             Ok(exchange.next().await?.map(|response| (response, exchange)))
         });
@@ -144,26 +144,31 @@ impl Tidewater for Grpc {
 struct Exchange {
     session: Session,
     requests: Streaming<proto::SubmitRequest>,
+    /// A request that has been read, and waits for its turn.
+    waiting: Option<proto::SubmitRequest>,
     is_open: bool,
 }
 
 impl Exchange {
     async fn next(&mut self) -> Result<Option<proto::SubmitResponse>, Status> {
         loop {
-            let paid = self.session.overhead_paid();
+            // No place in the line is kept past an answer, which its client may never take.
+            let (paid, turn) = (self.session.overhead_paid(), self.session.turn());
             let request = async {
                 paid.await;
                 self.requests.message().await
             };
             let answers = tokio::select! {
                 answers = self.session.answers(), if self.session.is_waiting() => answers,
-                request = request, if self.is_open => match request? {
-                    Some(request) => self.session.submit(&request.transfers, request.sheddable)?,
-                    None => {
-                        self.is_open = false;
-                        continue;
-                    }
-                },
+                request = request, if self.is_open && self.waiting.is_none() => {
+                    self.waiting = request?;
+                    self.is_open = self.waiting.is_some();
+                    continue;
+                }
+                _turn = turn, if self.waiting.is_some() => {
+                    let request = self.waiting.take().expect("it has waited");
+                    self.session.submit(&request.transfers, request.sheddable)?
+                }
                 else => return Ok(None),
             };
             if !answers.is_empty() {

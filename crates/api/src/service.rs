@@ -14,7 +14,7 @@ use tidewater_rpc::{
     NodeStatus, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
 };
 
-use crate::access::Call;
+use crate::access::{Call, Turn};
 use crate::error::CallError;
 use crate::session::Session;
 use crate::{Backend, Caller, Unavailable};
@@ -24,6 +24,8 @@ const GOVERNANCE_BYTES_PER_READ: usize = 16 << 10;
 /// A statement's records lie far apart, so each is a read of its own.
 const MAX_STATEMENT_RECORDS: usize = 200;
 const MAX_PAGE_BYTES: usize = 1 << 20;
+/// About what a record with its receipt takes in memory, beside its transfer.
+const RECORD_BYTES: usize = 1 << 10;
 /// A page of handovers ends once it is this large. Even as JSON it stays under gRPC's usual 4 MB.
 const FULL_HANDOVER_PAGE_BYTES: usize = 256 << 10;
 const LOG_RECORDS_PER_READ: usize = 16;
@@ -56,6 +58,31 @@ impl Service {
         crate::access::wait(self.backend.backpressure(self.call.client())).await;
     }
 
+    /// Resolves when a request of this size, which has been read, may be submitted.
+    pub async fn turn_to_submit(&self, size_bytes: usize) -> Result<Turn, CallError> {
+        let _request = self.call.hold(size_bytes)?;
+        Ok(self.call.turn_to_submit(|| self.backend.backpressure(self.call.client())).await)
+    }
+
+    /// Writes out an answer that can be large, on a thread that the client pays for.
+    pub async fn write<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, CallError> {
+        Ok(self.caller.write(work).await?)
+    }
+
+    /// The same for records, which count as the client's memory meanwhile.
+    pub async fn write_records<T: Send + 'static>(
+        &self,
+        records: Vec<LogRecord>,
+        work: impl FnOnce(Vec<LogRecord>) -> T + Send + 'static,
+    ) -> Result<T, CallError> {
+        let size_bytes = records.iter().map(|it| RECORD_BYTES + it.transfer.bytes().len()).sum();
+        let _records = self.call.hold(size_bytes)?;
+        self.write(move || work(records)).await
+    }
+
     /// The time on the validator's own clock.
     pub fn now(&self) -> Timestamp {
         self.backend.now()
@@ -69,10 +96,13 @@ impl Service {
         self.backend.unlogged(&self.caller, ids).await.ok()
     }
 
-    pub fn genesis(&self) -> Result<&Genesis, CallError> {
-        let genesis = self.backend.genesis();
-        self.call.pay_for_reads(1 + genesis.validators.len() / LOG_RECORDS_PER_READ)?;
-        Ok(genesis)
+    pub async fn genesis<T: Send + 'static>(
+        &self,
+        write: impl FnOnce(&Genesis) -> T + Send + 'static,
+    ) -> Result<T, CallError> {
+        let backend = self.backend.clone();
+        self.call.pay_for_reads(1 + backend.genesis().validators.len() / LOG_RECORDS_PER_READ)?;
+        self.write(move || write(backend.genesis())).await
     }
 
     /// The next few handovers. A validator serves them even while it is behind, or is no member.

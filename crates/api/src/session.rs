@@ -12,7 +12,7 @@ use tidewater_protocol::{Transfer, TransferId};
 use tidewater_rpc::{Answer, MAX_TRANSFERS_PER_REQUEST, Reason, Refusal, Subject};
 use tokio::sync::mpsc;
 
-use crate::access::{Call, wait};
+use crate::access::{Call, Turn, wait};
 use crate::copies::Copies;
 use crate::error::CallError;
 use crate::{Backend, Caller};
@@ -156,6 +156,12 @@ impl Session {
             wait(backpressure).await;
             call.overhead_paid().await;
         }
+    }
+
+    /// Resolves when a request that has been read may be submitted.
+    pub fn turn(&self) -> impl Future<Output = Turn> + use<> {
+        let (call, backend) = (self.call.clone(), self.backend.clone());
+        async move { call.turn_to_submit(|| backend.backpressure(call.client())).await }
     }
 
     /// Waits for one answer and takes those that are ready with it, so that messages grow with the

@@ -2,23 +2,24 @@
 
 use std::io::Write;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tidewater_api::{
     Answer, Answers, ApiConfig, Backend, BalanceAnswer, BalanceQuery, BlockPage, Caller, ClientId,
     Credential, Limits, LogQuery, LogRecord, Lookup, NodeStatus, Server, SettingsAnswer,
-    SettingsQuery, SpareCpu, StatementPage, StatementQuery, Unavailable, async_trait,
+    SettingsQuery, SpareCpu, StatementPage, StatementQuery, Unavailable, async_trait, json,
 };
 use tidewater_protocol::{
-    Batch, BatchDigest, Epochs, Genesis, Governance, Height, Position, Timestamp, Transfer,
-    TransferId,
+    Batch, BatchDigest, Epochs, Genesis, Governance, Height, Outcome, Position, Timestamp,
+    Transfer, TransferId,
 };
 use tidewater_rpc::proto::SubmitRequest;
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
-use tidewater_testkit::{TestNetwork, claim_ports, expect_failure_async};
+use tidewater_testkit::{TestNetwork, claim_ports};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 
@@ -27,7 +28,8 @@ const BACKPRESSURE: Duration = Duration::from_millis(300);
 #[derive(Default)]
 struct Notes {
     submitted_at: Mutex<Vec<Instant>>,
-    pages_asked: Mutex<Vec<Position>>,
+    /// What it gives for any page of the log. Without one, it is behind.
+    page: OnceLock<Arc<[LogRecord]>>,
 }
 
 #[async_trait]
@@ -72,9 +74,9 @@ impl Backend for Notes {
     async fn settings(&self, _: &Caller, _: SettingsQuery) -> Result<SettingsAnswer, Unavailable> {
         unreachable!()
     }
-    async fn log(&self, _: &Caller, query: LogQuery) -> Result<Vec<LogRecord>, Unavailable> {
-        self.pages_asked.lock().push(query.from);
-        Err(Unavailable::Behind)
+    async fn log(&self, caller: &Caller, _: LogQuery) -> Result<Vec<LogRecord>, Unavailable> {
+        let page = self.page.get().ok_or(Unavailable::Behind)?.clone();
+        caller.read(move || page.to_vec()).await
     }
     async fn wait_for_position(&self, _: Position) {}
     async fn statement(&self, _: &Caller, _: StatementQuery) -> Result<StatementPage, Unavailable> {
@@ -165,6 +167,29 @@ async fn a_lower_limit_closes_the_connections_that_no_longer_fit() {
 }
 
 #[tokio::test]
+async fn a_clients_parallel_submissions_wait_for_the_backpressure_one_after_another() {
+    let clients = vec![Credential::new("bank", "secret", Limits::CREDENTIAL)];
+    let (address, notes, _) = serve(ApiConfig { clients, ..config() }).await;
+    let over_http = async || {
+        let body = serde_json::json!({ "transfers": [hex::encode(transfer().bytes())] });
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        let token = "authorization: Bearer secret\r\n";
+        call_with(&mut socket, "POST /v1/transfers", token, &body.to_string()).await
+    };
+    let over_grpc = async || {
+        let mut client = TidewaterClient::connect(format!("http://{address}")).await.unwrap();
+        let transfers = vec![transfer().bytes().clone()];
+        let mut request =
+            tonic::Request::new(stream::iter([SubmitRequest { transfers, sheddable: false }]));
+        request.metadata_mut().insert("authorization", "Bearer secret".parse().unwrap());
+        client.submit(request).await.unwrap().into_inner().message().await.unwrap()
+    };
+    tokio::join!(over_http(), over_grpc(), over_http(), over_grpc());
+    let times = notes.submitted_at.lock().clone();
+    assert!(times.len() == 4 && times.is_sorted_by(|one, next| *next >= *one + BACKPRESSURE));
+}
+
+#[tokio::test]
 async fn a_flood_of_connections_is_accepted_no_faster_than_evicted_ones_are_closed() {
     let (address, ..) = serve(ApiConfig { max_connections: 4, ..config() }).await;
     let _flood: Vec<_> = (0..100).map(|_| std::net::TcpStream::connect(address).unwrap()).collect();
@@ -177,30 +202,41 @@ async fn a_flood_of_connections_is_accepted_no_faster_than_evicted_ones_are_clos
     assert!((5..=6).contains(&most_tasks), "{most_tasks}");
 }
 
-/// All have sent their requests before the server runs. The thread that accepts also writes each
-/// page as JSON, so where it is short of CPU, the credential waits for all pages that come first.
+/// The server runs on this thread, so a new client waits for whatever this thread does.
 #[tokio::test]
 async fn a_new_connection_with_a_credential_waits_for_no_crowd_of_strangers_pages() {
-    expect_failure_async("promises-6", "pages of strangers came first", async {
-        let clients = vec![Credential::new("bank", "secret", Limits::CREDENTIAL)];
-        let (address, notes, _) = serve(ApiConfig { clients, ..config() }).await;
-        let ask = |from: u64, headers: &str| {
+    const STRANGERS: u32 = 40;
+    let cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let clients = vec![Credential::new("bank", "secret", Limits::CREDENTIAL)];
+    let (address, notes, _) = serve(ApiConfig { clients, ..config() }).await;
+    let record = LogRecord {
+        transfer: transfer(),
+        position: Position(0),
+        outcome: Outcome::Applied,
+        height: Height(1),
+        timestamp: Timestamp(0),
+        receipt: None,
+    };
+    let (page, token) =
+        (notes.page.get_or_init(|| vec![record; 1_024].into()), "authorization: Bearer secret\r\n");
+    call_with(&mut TcpStream::connect(address).await.unwrap(), "GET /nothing", token, "").await;
+    let started = cpu_time();
+    serde_json::to_vec(&json::Page::new(page.to_vec(), None)).unwrap();
+    let one_page = cpu_time() - started;
+
+    for path in ["log?limit=1024", "log/stream"] {
+        let ask = |_| {
             let mut socket = std::net::TcpStream::connect(address).unwrap();
-            let request = format!("GET /v1/log?from={from}&proofs=true HTTP/1.1\r\n{headers}\r\n");
-            socket.write_all(request.as_bytes()).unwrap();
+            write!(socket, "GET /v1/{path} HTTP/1.1\r\n\r\n").unwrap();
             socket
         };
-        let _strangers: Vec<_> = (0..100).map(|_| ask(0, "")).collect();
-        let _bank = ask(7, "authorization: Bearer secret\r\n");
-        let before = loop {
-            tokio::task::yield_now().await;
-            if let Some(at) = notes.pages_asked.lock().iter().position(|it| *it == Position(7)) {
-                break at;
-            }
-        };
-        assert!(before < 50, "{before} pages of strangers came first");
-    })
-    .await;
+        let _strangers: Vec<_> = (0..STRANGERS).map(ask).collect();
+        let started = cpu_time();
+        let mut bank = TcpStream::connect(address).await.unwrap();
+        assert_eq!(call_with(&mut bank, "GET /nothing", token, "").await, 404);
+        let pages = (cpu_time() - started).div_duration_f64(one_page);
+        assert!(pages < f64::from(STRANGERS / 2), "{pages} pages of strangers came first");
+    }
 }
 
 /// With so small a share, each call earns the longest wait of 2 s.
@@ -234,6 +270,23 @@ async fn a_stranger_with_the_most_calls_loses_its_connection_to_a_newcomer() {
     let mut news = stream::select_all(streams);
     let loss = tokio::time::timeout(Duration::from_secs(60), news.next()).await;
     assert!(matches!(loss, Ok(Some(Err(_)))), "{loss:?}");
+}
+
+#[tokio::test]
+async fn a_credentials_reads_push_out_no_connection_on_which_it_submits() {
+    let clients = vec![Credential::new("bank", "secret", Limits::CREDENTIAL)];
+    let (address, ..) = serve(ApiConfig { clients, max_connections: 16, ..config() }).await;
+    let token = "authorization: Bearer secret\r\n";
+    let body = serde_json::json!({ "transfers": [hex::encode(transfer().bytes())] }).to_string();
+    let (mut payer, mut readers) = (TcpStream::connect(address).await.unwrap(), Vec::new());
+    assert_eq!(call_with(&mut payer, "POST /v1/transfers", token, &body).await, 200);
+    let lookup = format!("GET /v1/transfers/{}", transfer().id());
+    for _ in 0..40 {
+        let mut reader = TcpStream::connect(address).await.unwrap();
+        assert_eq!(call_with(&mut reader, &lookup, token, "").await, 200);
+        readers.push(reader);
+    }
+    assert_eq!(call_with(&mut payer, "POST /v1/transfers", token, &body).await, 200);
 }
 
 /// On loopback a stranger is an address and a port.

@@ -15,7 +15,7 @@ use tidewater_protocol::{
     Batch, BatchDigest, EpochShare, Epochs, Genesis, Governance, Height, Position, Statement,
     Timestamp, Transfer, TransferId,
 };
-use tidewater_replica::{self as replica, Entry, ReadError, Reader};
+use tidewater_replica::{self as replica, Entry, ReadError, Reader, UnprovenEntry};
 use tidewater_validator::Input;
 
 use crate::history;
@@ -128,9 +128,11 @@ impl Backend for NodeBackend {
     }
 
     async fn log(&self, caller: &Caller, query: LogQuery) -> Result<Vec<LogRecord>, Unavailable> {
-        let read = move |reader: &Reader, _: &_| match reader.log(query.from, query.limit) {
-            Err(ReadError::Uncertified) => Ok(None),
-            entries => Ok(Some(records(entries?, query.proofs))),
+        let read = move |reader: &Reader, _: &_| {
+            if_signed(match query.proofs {
+                true => reader.log(query.from, query.limit).map(proven),
+                false => reader.unproven_log(query.from, query.limit).map(unproven),
+            })
         };
         let page = once_signed(|| self.read(caller, read)).await?.ok_or(Unavailable::Behind)?;
         if !page.is_empty() {
@@ -166,10 +168,12 @@ impl Backend for NodeBackend {
         }
         let read = |limit| {
             self.read(caller, move |reader, _| {
-                match reader.statement(wallet, currency, cursor, limit) {
-                    Err(ReadError::Uncertified) => Ok(None),
-                    page => page.map(Some),
-                }
+                if_signed(match proofs {
+                    true => (reader.statement(wallet, currency, cursor, limit))
+                        .map(|page| (proven(page.entries), page.next)),
+                    false => (reader.unproven_statement(wallet, currency, cursor, limit))
+                        .map(|page| (unproven(page.entries), page.next)),
+                })
             })
         };
         let mut page = read(limit).await?;
@@ -177,8 +181,8 @@ impl Backend for NodeBackend {
         if page.is_none() && once_signed(|| read(1)).await?.is_some() {
             page = read(limit).await?;
         }
-        let page = page.ok_or(Unavailable::Behind)?;
-        Ok(StatementPage { records: records(page.entries, proofs), next_cursor: page.next })
+        let (records, next_cursor) = page.ok_or(Unavailable::Behind)?;
+        Ok(StatementPage { records, next_cursor })
     }
 
     async fn blocks(&self, caller: &Caller, from: Height) -> Result<BlockPage, Unavailable> {
@@ -275,11 +279,25 @@ async fn once_signed<T, Read: Future<Output = Result<Option<T>, Unavailable>>>(
     Ok(None)
 }
 
-fn records(entries: Vec<Entry>, with_proofs: bool) -> Vec<LogRecord> {
-    let record = |Entry { transfer, receipt }| {
-        let mut record = LogRecord::proven(transfer, receipt);
-        record.receipt.take_if(|_| !with_proofs);
-        record
+fn if_signed<T>(read: Result<T, ReadError>) -> Result<Option<T>, ReadError> {
+    match read {
+        Err(ReadError::Uncertified) => Ok(None),
+        read => read.map(Some),
+    }
+}
+
+fn proven(entries: Vec<Entry>) -> Vec<LogRecord> {
+    entries.into_iter().map(|it| LogRecord::proven(it.transfer, it.receipt)).collect()
+}
+
+fn unproven(entries: Vec<UnprovenEntry>) -> Vec<LogRecord> {
+    let record = |UnprovenEntry { transfer, entry, results }| LogRecord {
+        transfer,
+        position: entry.position,
+        outcome: entry.outcome,
+        height: results.height,
+        timestamp: results.timestamp,
+        receipt: None,
     };
     entries.into_iter().map(record).collect()
 }

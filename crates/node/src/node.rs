@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_admission::Admission;
-use tidewater_api::Backend;
+use tidewater_api::{Backend, SpareCpu};
 use tidewater_protocol::Epochs;
 use tidewater_replica::{Keeper, LogWriter, Replica, VoteWriter};
 use tidewater_storage::{Disk, Folder, Options, Store};
@@ -120,9 +120,7 @@ impl Node {
         spawn_disk_threads(&mut group, votes, writer, keeper, config)?;
         group.spawn("receipts", |parts| parts.admission.hand_out_receipts())?;
         group.spawn("membership", threads::tend_membership)?;
-        spawn_workers(&mut group, config.resources.planned_cores())?;
-        let spare_cpu = ports.api.spare_cpu();
-        group.spawn("lookout", move |parts| threads::look_out(parts, &spare_cpu))?;
+        spawn_workers(&mut group, config.resources.planned_cores(), ports.api.spare_cpu())?;
 
         let backend: Arc<dyn Backend> = Arc::new(NodeBackend(parts.clone()));
         let backend = (hooks.backend)(backend, &committee, &signer);
@@ -224,8 +222,14 @@ fn spawn_disk_threads(
     Ok(())
 }
 
-fn spawn_workers(group: &mut ThreadGroup, cores: f64) -> Result<(), NodeError> {
-    for _ in 0..(cores.ceil() as usize).clamp(1, MAX_WORKERS) {
+fn spawn_workers(
+    group: &mut ThreadGroup,
+    cores: f64,
+    spare_cpu: SpareCpu,
+) -> Result<(), NodeError> {
+    let checkers = (cores.ceil() as usize).clamp(1, MAX_WORKERS);
+    group.spawn("lookout", move |parts| threads::look_out(parts, &spare_cpu, checkers))?;
+    for _ in 0..checkers {
         group.spawn_at(Priority::Checks, "verifier", threads::work_urgently)?;
         group.spawn_at(Priority::Background, "checker", threads::work_in_bulk)?;
     }

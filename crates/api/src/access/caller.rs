@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::{Account, SpareCpu, wait};
 use crate::{ClientId, Limits, Unavailable};
@@ -59,6 +60,29 @@ impl Caller {
                 wait(self.0.spare_cpu.reads.debt(&self.0, Instant::now())).await;
             }
         }
+        self.run(permits, work).await
+    }
+
+    /// Runs `work`, which turns what was read into text. That can take far longer than the read,
+    /// and on the API's own thread it would keep every other client waiting.
+    pub(crate) async fn write<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Unavailable> {
+        let semaphores: Vec<_> =
+            self.0.quotas().iter().map(|quota| quota.write_threads.clone()).collect();
+        let mut permits = Vec::new();
+        for threads in semaphores {
+            permits.push(threads.acquire_owned().await.map_err(|_| Unavailable::Busy)?);
+        }
+        self.run(permits, work).await
+    }
+
+    async fn run<T: Send + 'static>(
+        &self,
+        permits: Vec<OwnedSemaphorePermit>,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Unavailable> {
         let account = self.0.clone();
         let running = tokio::task::spawn_blocking(move || {
             let (_until_done, started, cpu_before) = (permits, Instant::now(), cpu_time());

@@ -62,6 +62,9 @@ impl Door {
         let account = token.and_then(|token| self.gate.credential(token));
         let account = account.ok_or(CallError::UnknownCredential)?;
         connection.note_credential(&account);
+        if is_submission(head) {
+            connection.note_submission();
+        }
         account.begin_call()
     }
 
@@ -86,6 +89,11 @@ impl Door {
         }
         response.map(|body| counted(body, call, is_grpc))
     }
+}
+
+fn is_submission(head: &Parts) -> bool {
+    let path = head.uri.path();
+    path == "/v1/transfers" || grpc::is_routed_here(path) && path.ends_with("/Submit")
 }
 
 fn is_grpc(head: &Parts) -> bool {

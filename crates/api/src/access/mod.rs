@@ -26,7 +26,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use sha2::{Digest, Sha256};
-use tokio::sync::Notify;
+use tokio::sync::{Mutex as Line, Notify, OwnedMutexGuard};
 
 pub use self::caller::Caller;
 pub(crate) use self::door::Door;
@@ -136,6 +136,8 @@ pub(crate) struct Account {
     own: Mutex<Quota>,
     shared: Option<Arc<Mutex<Quota>>>,
     spare_cpu: SpareCpu,
+    /// Its submissions line up here while it is under backpressure.
+    line: Arc<Line<()>>,
     /// Ends a stranger's connections, when another needs what it holds.
     pub eviction: Arc<Notify>,
 }
@@ -158,6 +160,7 @@ impl Account {
             own,
             shared,
             spare_cpu: spare_cpu.clone(),
+            line: Arc::default(),
             eviction: Arc::default(),
         })
     }
@@ -244,6 +247,9 @@ impl Account {
     }
 }
 
+/// The head of a client's line of submissions, if it has one.
+pub(crate) type Turn = Option<OwnedMutexGuard<()>>;
+
 /// One open request or stream. It holds its place in the quota until dropped.
 #[derive(Debug)]
 pub(crate) struct Call {
@@ -318,6 +324,17 @@ impl Call {
         {
             wait(debt).await;
         }
+    }
+
+    /// Resolves when the client may pass on one submission, which it must do before it drops the turn.
+    /// Calls that waited side by side would all be let in after one wait, however many they are.
+    pub async fn turn_to_submit(&self, backpressure: impl Fn() -> Duration) -> Turn {
+        if backpressure().is_zero() && self.account.line.try_lock().is_ok() {
+            return None;
+        }
+        let turn = self.account.line.clone().lock_owned().await;
+        wait(backpressure()).await;
+        Some(turn)
     }
 
     /// Counts memory against the client, unless it ties up too much already.

@@ -14,6 +14,8 @@ use crate::Limits;
 /// A submission can leave reads behind after its call has ended, so a call may have several.
 const READS_PER_CALL: usize = 4;
 const MAX_READS: usize = 1_024;
+/// Writing never waits for a disk, so more threads would only take the CPU from the API's own.
+const WRITE_THREADS: usize = 2;
 /// However low its limits are, a client may open 20 connections a second, and send 2 MiB.
 const MIN_INPUT_PER_S: u32 = 1_000;
 
@@ -43,6 +45,8 @@ pub(super) struct Quota {
     pub read_places: Arc<Semaphore>,
     /// One permit for each read that may run at once.
     pub read_threads: Arc<Semaphore>,
+    /// One permit for each answer that may be written out at once.
+    pub write_threads: Arc<Semaphore>,
     held: Held,
     crowd: Option<Crowd>,
 }
@@ -61,6 +65,7 @@ impl Quota {
             overhead: Meter::new(overhead_per_s, max_debt, now),
             read_places: Arc::new(Semaphore::new(read_places)),
             read_threads: Arc::new(Semaphore::new(read_threads)),
+            write_threads: Arc::new(Semaphore::new(WRITE_THREADS)),
             held: Held::default(),
             crowd: None,
         }

@@ -81,6 +81,8 @@ impl Debts {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_testkit::expect_failure;
+
     use super::*;
     use crate::access::Gate;
     use crate::{ApiConfig, Credential, Limits};
@@ -120,6 +122,24 @@ mod tests {
         for part in [reads[0], reads[1], reads[2..].iter().sum()] {
             assert!((10_000..10_200).contains(&part), "{reads:?}");
         }
+    }
+
+    /// Each connection brings a call that is turned away, as soon as its pause is over.
+    #[test]
+    fn refused_calls_on_many_connections_get_no_more_than_the_share() {
+        let (share, start, client) = (CpuShare::default(), Instant::now(), &clients(&["a"], 0)[0]);
+        share.limit_to(Some(0.05));
+        let (mut unread_until, mut cpu) = (vec![start; 1_792], Duration::ZERO);
+        for now in (0..10_000).map(|step| start + step * Duration::from_millis(10)) {
+            for until in unread_until.iter_mut().filter(|until| **until <= now) {
+                share.charge(client, Duration::ZERO, now);
+                (*until, cpu) = (now + share.debt(client, now), cpu + CALL_CPU);
+            }
+        }
+        let cores = cpu.as_secs_f64() / 100.0;
+        expect_failure("campaign-5", "cores of 0.05", || {
+            assert!(cores < 0.06, "they took {cores} cores of 0.05");
+        });
     }
 
     #[test]

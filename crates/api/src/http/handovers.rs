@@ -2,6 +2,7 @@
 
 use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{CertifiedHandover, Epoch};
@@ -41,7 +42,11 @@ pub(super) struct Handovers {
 pub(super) async fn handovers(
     Extension(service): Extension<Service>,
     options: Result<Query<HandoverOptions>, QueryRejection>,
-) -> Result<Json<Handovers>, CallError> {
+) -> Result<Response, CallError> {
     let page = service.handovers(Epoch(options?.after))?;
-    Ok(Json(Handovers { handovers: page.iter().map(|it| CertifiedHandover::clone(it)).collect() }))
+    let write = move || {
+        let handovers = page.iter().map(|it| CertifiedHandover::clone(it)).collect();
+        Json(Handovers { handovers }).into_response()
+    };
+    service.write(write).await
 }

@@ -148,13 +148,13 @@ pub(super) async fn statement(
     Extension(service): Extension<Service>,
     account: InPath<Account>,
     options: InQuery<StatementOptions>,
-) -> Reply<json::Page> {
+) -> Result<Response, CallError> {
     let Account { wallet, currency } = account?.0;
     let StatementOptions { since, until, cursor, limit, proofs } = options?.0;
     let (cursor, since, until) = (cursor.map(Position), since.map(Timestamp), until.map(Timestamp));
     let query = StatementQuery { wallet, currency, cursor, limit, proofs, since, until };
     let page = service.statement(query).await?;
-    Ok(Json(json::Page::new(page.records, page.next_cursor)))
+    page_of(&service, page.records, page.next_cursor).await
 }
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -180,11 +180,20 @@ pub(super) struct LogOptions {
 pub(super) async fn log(
     Extension(service): Extension<Service>,
     options: InQuery<LogOptions>,
-) -> Reply<json::Page> {
+) -> Result<Response, CallError> {
     let LogOptions { from, limit, proofs } = options?.0;
     let records = service.log(LogQuery { from: Position(from), limit, proofs }).await?;
     let next = Position(from) + records.len() as u64;
-    Ok(Json(json::Page::new(records, Some(next))))
+    page_of(&service, records, Some(next)).await
+}
+
+async fn page_of(
+    service: &Service,
+    records: Vec<LogRecord>,
+    next: Option<Position>,
+) -> Result<Response, CallError> {
+    let write = move |records| Json(json::Page::new(records, next)).into_response();
+    service.write_records(records, write).await
 }
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -215,7 +224,11 @@ pub(super) async fn follow(
     options: InQuery<FollowOptions>,
 ) -> Result<Response, CallError> {
     let FollowOptions { from, proofs } = options?.0;
-    let body = Body::from_stream(service.follow(Position(from), proofs).map_ok(lines));
+    let body =
+        Body::from_stream(service.clone().follow(Position(from), proofs).and_then(move |page| {
+            let service = service.clone();
+            async move { service.write_records(page, lines).await }
+        }));
     Ok(([(CONTENT_TYPE, "application/x-ndjson")], body).into_response())
 }
 
@@ -253,7 +266,8 @@ pub(super) async fn status(Extension(service): Extension<Service>) -> Reply<Node
 pub(super) async fn governance(
     Extension(service): Extension<Service>,
 ) -> Result<Response, CallError> {
-    Ok(Json(&*service.governance().await?).into_response())
+    let governance = service.governance().await?;
+    service.write(move || Json(&*governance).into_response()).await
 }
 
 /// Read the genesis file.
@@ -268,5 +282,5 @@ pub(super) async fn governance(
     ),
 )]
 pub(super) async fn genesis(Extension(service): Extension<Service>) -> Result<Response, CallError> {
-    Ok(Json(service.genesis()?).into_response())
+    service.genesis(|genesis| Json(genesis).into_response()).await
 }

@@ -62,13 +62,15 @@ pub(super) async fn submit(
     body: Body,
 ) -> Result<Json<Answers>, CallError> {
     service.backpressure().await;
-    let (transfers, wait_ms) = read(&receive(body).await?)?;
+    let body = receive(body).await?;
+    let turn = service.turn_to_submit(body.capacity()).await?;
+    let (transfers, wait_ms) = read(&body)?;
     let asked_at = service.now();
     let mut session = service.session(wait_ms > 0);
     let mut sheet = AnswerSheet::new(&transfers);
     sheet.note(session.submit(&transfers, false)?);
     // They no longer count as the client's memory, and the wait may be long.
-    drop(transfers);
+    drop((body, transfers, turn));
     let (began, wait) = (Instant::now(), Duration::from_millis(wait_ms));
     let end = began + if wait_ms > 0 { wait } else { ADMISSION_WAIT };
     collect(&mut session, &mut sheet, began + wait / 2).await;

@@ -56,8 +56,8 @@ pub(crate) struct Workers {
     pub(crate) renewals: [Mailbox<Tasks>; 2],
     /// The urgent and bulk tasks that wait or run.
     unfinished: AtomicUsize,
-    /// Whether there has always been one since the last look.
-    has_been_busy: AtomicBool,
+    /// The fewest that there have been since the last look.
+    fewest_unfinished: AtomicUsize,
     is_short_of_cpu: AtomicBool,
 }
 
@@ -82,15 +82,13 @@ impl Workers {
 
     /// An urgent or bulk task is done.
     pub(crate) fn on_checked(&self) {
-        if self.unfinished.fetch_sub(1, Relaxed) == 1 {
-            self.has_been_busy.store(false, Relaxed);
-        }
+        self.fewest_unfinished.fetch_min(self.unfinished.fetch_sub(1, Relaxed) - 1, Relaxed);
     }
 
-    /// Whether checks have waited or run all the time since this was last asked.
-    pub(crate) fn have_been_busy(&self) -> bool {
-        let is_busy = self.unfinished.load(Relaxed) > 0;
-        self.has_been_busy.swap(is_busy, Relaxed) && is_busy
+    /// Whether there has been a check for each of these cores all the time since this was last asked.
+    /// Fewer leave a core free, however long they take.
+    pub(crate) fn have_filled(&self, cores: usize) -> bool {
+        self.fewest_unfinished.swap(self.unfinished.load(Relaxed), Relaxed) >= cores
     }
 
     pub(crate) fn is_short_of_cpu(&self) -> bool {
@@ -105,5 +103,23 @@ impl Workers {
         self.renewals.iter().for_each(Mailbox::close);
         self.urgent.close();
         self.bulk.close();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn checks_are_late_only_while_there_is_one_for_every_core() {
+        let workers = Workers::default();
+        let two_looks = || [(); 2].map(|()| workers.have_filled(8));
+        (0..7).for_each(|_| workers.push_admission());
+        assert_eq!(two_looks(), [false, false], "a steady load that leaves a core free");
+        workers.push_admission();
+        assert_eq!(two_looks(), [false, true]);
+        workers.on_checked();
+        workers.push_admission();
+        assert_eq!(two_looks(), [false, true]);
     }
 }

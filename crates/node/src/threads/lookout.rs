@@ -12,8 +12,8 @@ use tidewater_api::SpareCpu;
 use super::Stop;
 use crate::parts::Parts;
 
-/// Checks are late if the pools have not been idle since the look before. The API is late if it has
-/// not got to a task that it was given then.
+/// Checks are late if each core has had one to do ever since the look before. The API is late if it
+/// has not got to a task that it was given then.
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// A shortage lasts this many looks after work was last late, since it is the limit that lets the
 /// work catch up.
@@ -26,7 +26,7 @@ const MIN_SHARE_CORES: f64 = 0.02;
 const SMOOTHING: f64 = 0.1;
 
 /// The main loop of the thread that looks.
-pub(crate) fn look_out(parts: &Parts, spare: &SpareCpu) -> Result<(), Stop> {
+pub(crate) fn look_out(parts: &Parts, spare: &SpareCpu, checkers: usize) -> Result<(), Stop> {
     let (workers, probe, mut usual_cores) = (&parts.mailboxes.workers, Arc::new(()), 0.0);
     let [mut of_checks, mut of_api] = <[Shortage; 2]>::default();
     loop {
@@ -39,7 +39,7 @@ pub(crate) fn look_out(parts: &Parts, spare: &SpareCpu) -> Result<(), Stop> {
         let cores = (process_cpu_time() - cpu_before).div_duration_f64(started.elapsed());
         usual_cores += SMOOTHING * (cores - usual_cores);
         let share = Some((SHARE * usual_cores).max(MIN_SHARE_CORES));
-        let are_checks_short = of_checks.lasts(workers.have_been_busy());
+        let are_checks_short = of_checks.lasts(workers.have_filled(checkers));
         let is_api_short = of_api.lasts(Arc::strong_count(&probe) > 1);
         workers.set_short_of_cpu(are_checks_short);
         spare.reads.limit_to(share.filter(|_| are_checks_short));

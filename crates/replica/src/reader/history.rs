@@ -48,6 +48,17 @@ impl StoredBatch {
         (position.0 - self.place.first_position.0) as usize
     }
 
+    /// The offsets of up to `limit` entries from `position` on.
+    pub fn offsets(&self, position: Position, limit: usize) -> impl Iterator<Item = usize> {
+        (self.offset_of(position)..self.transfers.len()).take(limit)
+    }
+
+    /// A copy, so that one transfer does not keep its whole batch in memory.
+    pub fn transfer(&self, offset: usize) -> Transfer {
+        Transfer::parse(self.transfers[offset].bytes().to_vec().into())
+            .expect("it was a transfer before")
+    }
+
     pub fn inclusion(&self, offset: usize) -> Inclusion {
         self.executed.inclusion(offset, &self.block.top, self.place.leaf)
     }

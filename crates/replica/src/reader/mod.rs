@@ -15,8 +15,8 @@ use std::sync::Arc;
 
 use tidewater_ledger::Sighting;
 use tidewater_protocol::{
-    BlockResults, CertifiedResults, Currency, Epochs, Governance, Height, Position, Receipt,
-    Settings, Transfer, TransferId, Verified, WalletId,
+    BlockResults, CertifiedResults, Currency, Epochs, Governance, Height, LogEntry, Position,
+    Receipt, Settings, Transfer, TransferId, Verified, WalletId,
 };
 use tidewater_validator::Asker;
 
@@ -42,6 +42,17 @@ pub struct Entry {
     pub transfer: Transfer,
     /// What became of it.
     pub receipt: Receipt,
+}
+
+/// A transfer in the log, on this validator's word alone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UnprovenEntry {
+    /// Its own bytes.
+    pub transfer: Transfer,
+    /// Its position and outcome.
+    pub entry: LogEntry,
+    /// Those of its block.
+    pub results: BlockResults,
 }
 
 /// Why there is no answer here. Another validator may have one.

@@ -7,12 +7,12 @@ use std::time::Duration;
 use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::{
     Basis, Block, BlockHeader, CertifiedHandover, Change, Claim, Commit, CommitVote, Committee,
-    Document, Epoch, Epochs, GenesisError, Governance, GovernanceEntry, Height, Member, Parameters,
-    Position, Ready, Signature, Transfer, Verified, Verifier,
+    Currency, Document, Epoch, Epochs, GenesisError, Governance, GovernanceEntry, Height, Member,
+    Parameters, Position, Ready, Signature, Transfer, Verified, Verifier,
 };
-use tidewater_replica::{Error, ReadError, Replica};
+use tidewater_replica::{Entry, Error, ReadError, Replica, UnprovenEntry};
 use tidewater_storage::{Disk, Identity, Options, Store};
-use tidewater_testkit::TestNetwork;
+use tidewater_testkit::{TestNetwork, expect_failure};
 use tidewater_validator::{Asker, Carryover, Missing, SnapshotWrite, VotingRecord, Write};
 
 use crate::history::{BLOCKS, History};
@@ -211,6 +211,40 @@ fn h8_an_old_receipt_is_given_only_once_the_newest_committee_has_signed_it() {
         assert_eq!(new.inclusion, old.inclusion);
         new.verify(old.entry().id, epochs.newest()).unwrap();
     }
+}
+
+#[test]
+fn h8_old_entries_without_proofs_need_no_new_signatures() {
+    let history = history();
+    let (mut rig, handover) = at_the_end(&history);
+    let wallet = history.network.wallet(4);
+    let unproven = |entries: Vec<Entry>| -> Vec<_> {
+        let strip = |Entry { transfer, receipt }| {
+            let (entry, results) = (receipt.inclusion.entry, receipt.results.statement.results);
+            UnprovenEntry { transfer, entry, results }
+        };
+        entries.into_iter().map(strip).collect()
+    };
+    let log = unproven(rig.reader().log(Position(0), 1_024).unwrap());
+    let statement = rig.reader().statement(wallet, Currency::USD, None, 200).unwrap();
+    enter(&mut rig, &handover);
+    assert_eq!(rig.reader().unproven_log(Position(0), 1_024), Ok(log));
+    let page = rig.reader().unproven_statement(wallet, Currency::USD, None, 200).unwrap();
+    assert_eq!((page.entries, page.next), (unproven(statement.entries), None));
+    assert_eq!(rig.replica.keeper.take_missing(), []);
+}
+
+/// Each is a signature by every member, which a machine with full cores makes only slowly.
+#[test]
+fn h8_an_old_statement_with_proofs_needs_no_new_certificate_for_each_block() {
+    let history = history();
+    let (mut rig, handover) = at_the_end(&history);
+    enter(&mut rig, &handover);
+    _ = rig.reader().statement(history.network.wallet(4), Currency::USD, None, 200);
+    let blocks = rig.replica.keeper.take_missing().len();
+    expect_failure("answers-11", "must be signed again", || {
+        assert!(blocks <= 1, "{blocks} blocks must be signed again");
+    });
 }
 
 #[test]

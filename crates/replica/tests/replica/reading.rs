@@ -97,6 +97,7 @@ fn a_block_without_signatures_is_uncertified_and_ends_the_log() {
     assert_eq!(reader.transfer(waiting.id()), Err(ReadError::Uncertified));
     assert_eq!(rig.whole_log().len(), 4);
     assert_eq!(reader.log(Position(4), 9), Err(ReadError::Uncertified), "that is not its end");
+    assert_eq!(reader.unproven_log(Position(4), 9), Err(ReadError::Uncertified));
     let statement = |cursor| reader.statement(history.network.wallet(4), Currency::USD, cursor, 9);
     assert_eq!(statement(None), Err(ReadError::Uncertified), "others may have acked the latest");
     let older = statement(Some(Position(0))).unwrap();

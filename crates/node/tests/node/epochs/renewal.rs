@@ -7,6 +7,7 @@ use tidewater_protocol::Epoch;
 
 use super::operators::{Operators, pay};
 use super::other_skew;
+use crate::harness::get;
 use crate::trap::{Trap, catch_checkers, trapping};
 
 #[test]
@@ -30,4 +31,20 @@ fn h8_an_old_receipt_is_signed_again_while_the_checkers_get_no_cpu() {
     catch_checkers(&operators.testnet, &traps);
     assert_eq!(receipt.results.statement.epoch, Epoch(0));
     operators.read_back(1, 1, &[(old, receipt)]);
+}
+
+#[test]
+fn h8_an_old_page_without_proofs_is_given_while_nobody_can_sign_it_again() {
+    let mut operators = Operators::found([1; 4]);
+    let (api, old) = (operators.testnet.configs[0].api.listen, operators.testnet.transfer());
+    let position = pay(api, &old).entry().position.0;
+    // The last seconds of an epoch are signed again unasked.
+    std::thread::sleep(Duration::from_secs(4));
+    operators.amend(vec![other_skew(&operators)]);
+    operators.wait_for_epoch(1);
+    (1..4).for_each(|node| operators.testnet.stop(node));
+    let page = |proofs| get(api, &format!("/v1/log?from={position}&limit=1&proofs={proofs}"));
+    let (status, body) = page(false);
+    assert!(status == 200 && body.contains(&old.id().to_string()), "{body}");
+    assert_eq!(page(true).0, 503);
 }
