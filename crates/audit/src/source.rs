@@ -41,10 +41,12 @@ pub trait Source {
 }
 
 impl Source for Store {
-    /// Batches are fetched after their commit, so only an executed block is sure to have them.
+    /// Batches are fetched after their commit, so only an executed block is sure to have them. A
+    /// snapshot shows that its block was executed, even if the log has lost its end since.
     fn height(&mut self) -> Result<Height, SourceError> {
         let committed = self.last_commit()?.map_or(Height(0), |commit| commit.tip().height);
-        Ok(self.last_execution_height(committed.max(self.root_height()))?.unwrap_or_default())
+        let executed = self.last_execution_height(committed.max(self.root_height()))?;
+        Ok(executed.max(self.snapshots()?.pop()).unwrap_or_default())
     }
 
     fn stretch(&mut self, first: Height) -> Result<Option<Stretch>, SourceError> {

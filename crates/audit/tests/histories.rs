@@ -242,3 +242,15 @@ fn every_signature_of_a_payment_is_checked_and_authority_is_replayed() {
         assert!(finding.to_string().contains(&flaw.to_string()), "{finding}");
     }
 }
+
+/// As when the newest segments are missing from a backup.
+#[test]
+fn a_folder_whose_log_ends_below_its_snapshot_is_incomplete() {
+    let History { mut store, .. } = History::new();
+    store.put_execution(Height(1), Vec::new()).unwrap();
+    store.write_snapshot(Height(2)).unwrap().finish().unwrap();
+    let audit = Audit::new(NETWORK.committee.clone(), &NETWORK.opening_balances);
+    let last = store.height().unwrap();
+    let error = audit.run(&mut store, last, |_| {}).unwrap_err();
+    assert!(matches!(error.finding, Finding::MissingBlock) && error.height == Height(2));
+}
