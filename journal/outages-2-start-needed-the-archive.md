@@ -14,12 +14,21 @@ never looked again. It also read two batch lifetimes of blocks below the snapsho
 - A start that could not load all its blocks reads them from its own log later, until it reaches the end.
 - A validator without peers lets the executor try an unreadable batch again. It used to wait for a fetch, for ever.
 
-Below the reserve those segments go anyway, but only if that gives room for snapshots again. A local snapshot follows as soon as there is room.
-A start in between still has to wait for the store, or for a peer. That is in the known issues: keeping the segments would leave the disk full for good.
+At first those segments went anyway below the reserve, since snapshots were refused there. So a disk that was full for a moment still made the next start depend on the store. Now:
 
-**Tests:** `w12_a_start_needs_no_archive_however_little_stays_in_the_data_folder`, `w5_a_lone_validator_without_a_snapshot_replays_its_archive_once_that_is_there`.
+- If nothing else can make room, a snapshot may use half of the reserve. On a full disk the older snapshots are removed first.
+- The keeper begins that snapshot itself. A full disk refuses batches, so the executor, which begins all others, may be waiting for room too.
+- The segments go without a snapshot only if the disk has stayed full for 30 s and execution is over 40 blocks behind. A local snapshot follows as soon as there is room.
+
+**What is left** is that last case. The disk is then full of blocks and batches that are not executed yet, or the validator is in an epoch that has ended, or one snapshot does not fit.
+Execution needs room for a batch, and nothing can go that a start does not need. So either the validator stays behind until an operator adds room, or its start depends on the store or a peer until it has caught up. We chose the second.
+Expected to fail: `w12_nor_does_a_start_need_the_archive_if_no_snapshot_could_make_room`.
+
+**Tests:** `w12_a_start_needs_no_archive_just_after_the_disk_was_full`, `w12_a_disk_that_its_replay_keeps_full_makes_room_with_a_snapshot`,
+`w12_a_start_needs_no_archive_however_little_stays_in_the_data_folder`, `w5_a_lone_validator_without_a_snapshot_replays_its_archive_once_that_is_there`.
 
 **Cost:** with a small `local_segments`, or little space, a snapshot as often as every 3 s. An uncommitted batch that expired before the snapshot, and
-whose release was lost, now keeps its space.
+whose release was lost, now keeps its space. A full disk may leave a validator with one snapshot, and none to offer, until the next shared one.
+If something else fills the disk so far that no commit is taken, the replay no longer makes room, and the operator has to.
 
 **Review of the changed tests.** `wait_until_archived` still waits for every segment that was closed at the call, and `wiped_with_archive` asserts what it did. Both are as strict.

@@ -22,3 +22,5 @@ on the mounted disk. Test: `w11_a_very_first_start_moves_nothing_under_a_mount_p
 
 We did not compare file systems instead. A mount point can lie on any disk, and in a container every volume looks mounted.
 An operator who puts the marker under the mount point still gets the old behaviour: the validator says so once the mount hides its objects.
+
+**Review.** We looked for the marker in every guide. The ceremony's lacked it. The rewritten test is as strict.

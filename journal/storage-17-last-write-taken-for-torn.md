@@ -18,3 +18,5 @@ A batch that the validator has signed for can still be damaged, like any record.
 **Tests:** `w10_damage_to_the_last_synced_write_is_noted`, `w14_no_harm_to_the_end_of_the_log_hides_the_loss_of_a_repair` and the other `w14_` tests.
 
 **Cost:** a new empty file, and one more sync of the folder for each snapshot and each finished check. A lost header in the newest segment, if a start meets it, costs a scrub of all history.
+
+**Review.** We read each step of the watermark's move against a power cut and a full disk, and a copy whose watermark is newer than its log. Each ends in a check of too much, never of too little. The audit of such a copy was wrong (storage-25).

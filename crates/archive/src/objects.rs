@@ -19,6 +19,9 @@ const RECORD_TIMEOUT: Duration = Duration::from_secs(2);
 /// For this long after a call has timed out, the others fail at once. Readers of old history
 /// can then keep the validator's few reading threads waiting only a small part of the time.
 const REST_AFTER_TIMEOUT: Duration = Duration::from_secs(8);
+/// A store that refuses calls takes a while to do so, with the retries. So after a read of a record
+/// has failed, the next ones fail at once for this many times as long as it took.
+const REST_PER_FAILED_READ: u32 = 4;
 /// A wait is counted in steps, so that a freeze of our own process uses up only one, and is not
 /// taken for the store's silence.
 const WAIT_STEP: Duration = Duration::from_millis(100);
@@ -27,6 +30,8 @@ pub struct ObjectArchive {
     objects: Arc<dyn ObjectStore>,
     driver: Mutex<Driver>,
     last_timeout: Mutex<Option<Instant>>,
+    /// Until then, or until any call succeeds, no record is asked for.
+    reads_rest_until: Mutex<Option<Instant>>,
 }
 
 /// What runs the calls. It is started on first use, because a young validator never needs it.
@@ -38,7 +43,8 @@ enum Driver {
 
 impl ObjectArchive {
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
-        Self { objects, driver: Mutex::new(Driver::Unstarted), last_timeout: Mutex::default() }
+        let (last_timeout, reads_rest_until) = Default::default();
+        Self { objects, driver: Mutex::new(Driver::Unstarted), last_timeout, reads_rest_until }
     }
 
     fn runtime(&self) -> io::Result<Handle> {
@@ -69,7 +75,10 @@ impl ObjectArchive {
         let task = self.runtime()?.spawn(async move { sender.send(call.await).is_ok() });
         for _ in 0..timeout.as_millis() / WAIT_STEP.as_millis() {
             match receiver.recv_timeout(WAIT_STEP) {
-                Ok(outcome) => return Ok(outcome?),
+                Ok(outcome) => {
+                    self.reads_rest_until.lock().take_if(|_| outcome.is_ok());
+                    return Ok(outcome?);
+                }
                 Err(RecvTimeoutError::Disconnected) => return Err(closed()),
                 Err(RecvTimeoutError::Timeout) => {}
             }
@@ -101,13 +110,22 @@ impl Archive for ObjectArchive {
 
     fn get_range(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
         let (objects, path) = (self.objects.clone(), Path::from(name));
-        self.wait_for(RECORD_TIMEOUT, async move {
+        let started = Instant::now();
+        if self.reads_rest_until.lock().is_some_and(|until| started < until) {
+            return Err(io::Error::other("the archive has just failed"));
+        }
+        let read = self.wait_for(RECORD_TIMEOUT, async move {
             match objects.get_range(&path, range.clone()).await {
                 // Stores refuse a range that starts at or beyond the end, each in its own words.
                 Err(_) if objects.head(&path).await?.size <= range.start => Ok(Vec::new()),
                 outcome => outcome.map(Vec::from),
             }
-        })
+        });
+        if read.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
+            let rest = (started.elapsed() * REST_PER_FAILED_READ).min(REST_AFTER_TIMEOUT);
+            *self.reads_rest_until.lock() = Some(Instant::now() + rest);
+        }
+        read
     }
 
     fn close(&self) {

@@ -170,6 +170,18 @@ fn a_server_that_hangs_is_given_up_on_and_left_alone() {
     assert!(matches!(validator.read_all(), Err(Error::Unavailable(_))), "it is not asked yet");
 }
 
+/// The retries of a refused call take at least 100 ms.
+#[test]
+fn a_server_that_refuses_calls_is_not_asked_for_one_record_after_another() {
+    let root = tempfile::tempdir().unwrap();
+    fs::write(root.path().join("s3.key"), S3Server::CREDENTIALS).unwrap();
+    let mut config = s3_config(free_port());
+    config.resolve_paths(root.path());
+    let archive = config.store_options().unwrap().archive.unwrap();
+    let read = |_| archive.get_range("object", 0..1).unwrap_err().to_string();
+    assert!((0..20).map(read).any(|error| error.contains("has just failed")));
+}
+
 #[test]
 fn closing_the_archive_ends_an_upload_that_hangs() {
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();

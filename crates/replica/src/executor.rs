@@ -20,7 +20,7 @@ use tidewater_validator::{Assignment, Carryover, Executed, Execution, Restored};
 
 use crate::record::{BatchRecord, Record};
 use crate::shared::{Shared, unless_fatal};
-use crate::snapshot::{Pinned, Schedule};
+use crate::snapshot::Schedule;
 use crate::{Prepared, recovery};
 
 /// Executes blocks, in order.
@@ -235,17 +235,10 @@ impl Executor {
         if is_snapshot_due && self.schedule.is_last_local() {
             ledger.give_up_pin();
         }
-        // A snapshot needs a commit of the newest epoch, for ordering to start from.
-        if (is_snapshot_due || progress.is_some())
-            && results.height > self.shared.store.root_height()
-            && let Some(capture) = ledger.pin()
-        {
+        if (is_snapshot_due || progress.is_some()) && self.shared.pin(&mut ledger, progress) {
             self.schedule.on_taken(results.timestamp, progress.is_some());
-            let (_, record) = *self.shared.last_record.lock();
-            // After an epoch's last block, the ledger has the next epoch's parameters already.
-            let lifetime = self.shared.epochs.read().newest().parameters().max_batch_lifetime();
-            *self.shared.pinned.lock() = Some(Pinned { capture, record, lifetime, progress });
         }
+        *self.shared.progress.lock() = self.schedule.progress();
         let handover = ledger.head_handover().inspect(|it| self.compare_with_certified(it));
         let is_certified = certified.is_some_and(|it| it.statement.epoch == self.epoch);
         Executed { results, is_certified, handover: handover.map(Box::new) }

@@ -15,13 +15,22 @@ use crate::sweep::Sweep;
 
 /// The newest, and one to fall back on.
 const SNAPSHOTS_KEPT: usize = 2;
-/// Sweeps over old history wait while execution is this many blocks behind the present.
-const MAX_LAG_WHILE_SWEEPING: u64 = 40;
+/// Execution lags if it is more blocks than this behind the present. Sweeps over old history then wait.
+const MAX_LAG_BLOCKS: u64 = 40;
+/// About 3 s. A snapshot that has not made room must not be followed by another at once.
+const STEPS_BETWEEN_SNAPSHOTS_FOR_ROOM: u32 = 30;
+/// About 30 s. Snapshots have then had their chance to make room.
+const STEPS_UNTIL_REPLAY_GOES: u32 = 300;
 
 /// Does background work in short steps.
 pub struct Keeper {
     shared: Arc<Shared>,
     taking: Option<Taking>,
+    /// The snapshot that a start would load, and the steps since one was last being taken.
+    snapshot_height: Height,
+    steps_since_taking: u32,
+    /// The steps between snapshots for which the replay has kept the disk full.
+    steps_without_room: u32,
     late_run: Option<Writing>,
     /// Over the blocks below the snapshot that this validator joined from.
     refill: Option<Sweep>,
@@ -43,6 +52,9 @@ impl Keeper {
         let (taking, late_run, rebuild, scrub, salvage, reported_refill) = Default::default();
         let overdue_blocks = 0;
         Self {
+            snapshot_height: shared.executed_height(),
+            steps_since_taking: 0,
+            steps_without_room: 0,
             shared,
             taking,
             late_run,
@@ -62,6 +74,7 @@ impl Keeper {
         self.shared.loans.lock().expire(&self.shared.store, head.timestamp);
         unless_fatal(self.watch_slow_scrub(&head))?;
         unless_fatal(self.take_up_archive())?;
+        unless_fatal(self.make_room())?;
         let written =
             unless_fatal(self.shared.late_runs.step(&self.shared.store, &mut self.late_run))?;
         let is_busy = unless_fatal(self.step_snapshot())? == Some(true)
@@ -158,8 +171,11 @@ impl Keeper {
     /// Without its archive a validator can pass nothing on, so old history must not fill the disk.
     fn may_sweep(&self) -> bool {
         let Shared { store, .. } = &*self.shared;
-        self.shared.executed_height() + MAX_LAG_WHILE_SWEEPING >= self.shared.durable_height()
-            && !(self.salvage.is_some() && store.is_short_of_space())
+        !(self.is_lagging() || (self.salvage.is_some() && store.is_short_of_space()))
+    }
+
+    fn is_lagging(&self) -> bool {
+        self.shared.executed_height() + MAX_LAG_BLOCKS < self.shared.durable_height()
     }
 
     fn step_sweeps(&mut self) -> Result<bool, Error> {
@@ -192,6 +208,39 @@ impl Keeper {
         Ok(has_advanced)
     }
 
+    /// A full disk takes no batches, so execution may have stopped, and then it begins no snapshot.
+    /// If nothing else can make room, one is begun here, in the place of the older ones (W12).
+    fn make_room(&mut self) -> Result<(), Error> {
+        let Shared { store, turn, ledger, progress, .. } = &*self.shared;
+        self.steps_since_taking = self.steps_since_taking.saturating_add(1);
+        if !store.is_full() {
+            self.steps_without_room = 0;
+            return Ok(());
+        }
+        if !store.can_only_a_snapshot_make_room() {
+            return Ok(());
+        }
+        self.steps_without_room =
+            self.steps_without_room.saturating_add(self.taking.is_none().into());
+        if self.steps_without_room >= STEPS_UNTIL_REPLAY_GOES && self.is_lagging() {
+            // Otherwise it would stay behind for good.
+            tracing::warn!("no snapshot makes room, so what a start replays goes to the archive");
+            store.give_up_replay();
+        }
+        if self.steps_since_taking < STEPS_BETWEEN_SNAPSHOTS_FOR_ROOM {
+            return Ok(());
+        }
+        let mut older = store.snapshots()?.into_iter().filter(|&it| it < self.snapshot_height);
+        older.try_for_each(|height| store.remove_snapshot(height))?;
+        if self.shared.executed_height() > self.snapshot_height
+            && let Some(_turn) = turn.try_lock()
+        {
+            let progress = *progress.lock();
+            self.shared.pin(&mut ledger.write(), Some(progress));
+        }
+        Ok(())
+    }
+
     fn step_snapshot(&mut self) -> Result<bool, Error> {
         // A start from this snapshot would not seal the buckets below it again.
         let Shared { pinned, late_runs, .. } = &*self.shared;
@@ -202,10 +251,12 @@ impl Keeper {
             self.taking = Some(Taking::begin(&self.shared, pinned)?);
         }
         let Some(mut taking) = self.taking.take() else { return Ok(false) };
+        self.steps_since_taking = 0;
         let step = taking.step(&self.shared)?;
         if step == Step::Complete {
             let checkpoint = taking.publish(&self.shared)?;
             tracing::info!(height = checkpoint.height.0, "took a snapshot");
+            self.snapshot_height = checkpoint.height;
             let store = &self.shared.store;
             remove_old_snapshots(store, checkpoint.height)?;
             if self.blocks_to_refill() == 0 {

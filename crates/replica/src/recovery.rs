@@ -110,12 +110,14 @@ impl Replica {
             fresh: RwLock::default(),
             durable_height: AtomicU64::default(),
             turn: Mutex::default(),
+            progress: Mutex::new(progress),
             pinned: Mutex::default(),
             is_taking: false.into(),
             unfilled: Mutex::new(unfilled),
             installing: Mutex::default(),
             loans: Mutex::default(),
             late_runs: Default::default(),
+            allowance: Mutex::default(),
             trouble: Mutex::default(),
         });
         let mut votes = voting_history.entries;

@@ -12,11 +12,12 @@ use tidewater_protocol::{
 use tidewater_storage::{Error, Store};
 use tidewater_validator::{Missing, Places, RecordsWanted};
 
+use crate::allowance::Allowance;
 use crate::fresh::FreshBlocks;
 use crate::late_runs::LateRuns;
 use crate::patrol::{Rounds, SpotCheck};
 use crate::record::Record;
-use crate::snapshot::{Installing, Loans, Pinned};
+use crate::snapshot::{Installing, Loans, Pinned, Progress};
 use crate::upcoming::Upcoming;
 
 /// The most missing things to remember. Others are reported by the next reader that meets them.
@@ -31,7 +32,7 @@ pub(crate) struct Shared {
     pub store: Store,
     /// Filled by the log writer, and emptied as blocks are prepared.
     pub upcoming: Upcoming,
-    /// Written by the executor, one batch at a time. The keeper only unpins it.
+    /// Written by the executor, one batch at a time. The keeper only pins and unpins it.
     pub ledger: RwLock<Ledger>,
     /// Held by the executor for a whole block, and by the keeper for one chunk of a snapshot.
     /// The ledger's own lock is released after each batch, for readers. Without this one, the
@@ -51,6 +52,8 @@ pub(crate) struct Shared {
     pub loans: Mutex<Loans>,
     /// Filled by the executor, and emptied by the keeper.
     pub late_runs: LateRuns,
+    /// How near the next shared snapshot is, after the last final block. Written by the executor.
+    pub progress: Mutex<Progress>,
     /// Our own next snapshot, on its way from the executor to the keeper.
     pub pinned: Mutex<Option<Pinned>>,
     /// Whether the keeper is writing it.
@@ -59,6 +62,8 @@ pub(crate) struct Shared {
     pub rounds: Mutex<Rounds>,
     /// Written by the same readers.
     pub spot_check: SpotCheck,
+    /// Used by any worker that finds history out of reach.
+    pub allowance: Mutex<Allowance>,
     /// On its way from any worker to the keeper.
     pub trouble: Mutex<Trouble>,
 }
@@ -87,6 +92,18 @@ impl Shared {
         Height(self.durable_height.load(Ordering::Acquire))
     }
 
+    /// Pins the ledger for a snapshot of its last final block, and says whether it could.
+    pub fn pin(&self, ledger: &mut Ledger, progress: Option<Progress>) -> bool {
+        // A snapshot needs a commit of the newest epoch, for ordering to start from.
+        let has_commit = ledger.head().height > self.store.root_height();
+        let Some(capture) = has_commit.then(|| ledger.pin()).flatten() else { return false };
+        let (_, record) = *self.last_record.lock();
+        // After an epoch's last block, the ledger has the next epoch's parameters already.
+        let lifetime = self.epochs.read().newest().parameters().max_batch_lifetime();
+        *self.pinned.lock() = Some(Pinned { capture, record, lifetime, progress });
+        true
+    }
+
     pub fn report(&self, lost: Missing) {
         let missing = &mut self.trouble.lock().missing;
         if missing.len() < MAX_MISSING && !missing.contains(&lost) {
@@ -102,6 +119,16 @@ impl Shared {
     /// What a read found. The store itself takes note of damage to history.
     pub fn found<T>(&self, read: Result<Option<T>, Error>) -> Option<T> {
         read.inspect_err(|error| tracing::debug!(%error, "a read failed")).ok().flatten()
+    }
+
+    /// Whether peers may be asked for what a read has not found. What is only out of reach is
+    /// fetched while there is room to spare (W16).
+    pub fn may_fetch<T>(&self, read: &Result<T, Error>) -> bool {
+        if !matches!(read, Err(Error::Unavailable(_))) {
+            return true;
+        }
+        let (now, free_bytes) = (self.head().timestamp, self.store.available_bytes().unwrap_or(0));
+        self.allowance.lock().permits(now, free_bytes) && !self.store.is_short_of_space()
     }
 
     /// A committed batch.
@@ -123,8 +150,8 @@ impl Shared {
         certificate: &Certificate,
         read: Result<Option<Batch>, Error>,
     ) -> Option<Batch> {
-        let batch = self.found(read);
-        if batch.is_none() {
+        let (may_fetch, batch) = (self.may_fetch(&read), self.found(read));
+        if batch.is_none() && may_fetch {
             self.report(Missing::Batch(certificate.clone()));
         }
         batch
@@ -198,8 +225,10 @@ impl Shared {
 
     /// The record of an executed block. One that a join jumped over is left to the refill.
     pub fn record(&self, height: Height) -> Option<Record> {
-        let record = self.stored_record(height);
-        if record.is_none() && !self.unfilled.lock().contains(&height) {
+        let read = self.store.execution(height);
+        let may_fetch = self.may_fetch(&read);
+        let record = self.found(read).and_then(|bytes| codec::decode(&bytes).ok());
+        if record.is_none() && may_fetch && !self.unfilled.lock().contains(&height) {
             self.report_lost_records(height..=height);
         }
         record

@@ -35,7 +35,7 @@ impl SnapshotWriter {
 
     /// Adds the next chunk.
     pub fn write_chunk(&mut self, chunk: Vec<u8>) -> Result<(), Error> {
-        self.store.require_room_for_bulk(chunk.len() as u64)?;
+        self.store.require_room_for_snapshot(chunk.len() as u64)?;
         let key = Key::numbered(Kind::SnapshotChunk, self.chunks.len() as u64);
         let writer = &mut self.draft.writer;
         self.chunks.extend(writer.append(&[&Record::new(key, chunk)])?);

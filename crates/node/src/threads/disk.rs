@@ -17,6 +17,8 @@ const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// The slow scrub's least pace, which is 8 MiB a second, and its rest after a start and after a round.
 const PATROL_STEP_INTERVAL: Duration = Duration::from_secs(1);
 const PATROL_REST: Duration = Duration::from_secs(60);
+/// Between two blocks of a later sample. All of one is then read in about 17 minutes.
+const RESAMPLING_INTERVAL: Duration = Duration::from_secs(4);
 
 pub(crate) fn persist_votes(parts: &Parts, mut writer: VoteWriter) -> Result<(), Stop> {
     let Parts { mailboxes, metrics, mark, .. } = parts;
@@ -110,7 +112,12 @@ pub(crate) fn patrol(parts: &Parts, mut patrol: Patrol, is_first: bool) -> Resul
         parts.mailboxes.rest(Duration::ZERO)?;
     }
     let mut resting_since = Instant::now();
+    let mut resample_at = resting_since + PATROL_REST;
     loop {
+        if is_first && Instant::now() >= resample_at {
+            patrol.resample()?;
+            resample_at = Instant::now() + RESAMPLING_INTERVAL;
+        }
         let is_late = patrol.is_late();
         let is_due = is_late || (is_first && resting_since.elapsed() >= PATROL_REST);
         if is_due && patrol.step()? {

@@ -13,6 +13,7 @@ use tidewater_storage::Error;
 use tidewater_validator::Missing;
 
 pub(crate) use self::rounds::Rounds;
+use self::spot_check::Resampling;
 pub(crate) use self::spot_check::SpotCheck;
 use crate::record::Record;
 use crate::shared::{Shared, unless_fatal};
@@ -25,17 +26,33 @@ const STEP_BYTES: usize = 8 << 20;
 pub struct Patrol {
     shared: Arc<Shared>,
     is_stalled: bool,
+    resampling: Resampling,
 }
 
 impl Patrol {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, is_stalled: false }
+        Self { shared, is_stalled: false, resampling: Resampling::default() }
     }
 
     /// Reads one block of the sample that comes first after a start, and says whether one was left.
     /// History is not whole until none is (W15).
     pub fn spot_check(&mut self) -> Result<bool, Error> {
         self.shared.spot_check.step(&self.shared)
+    }
+
+    /// Reads one block of the samples that follow that one. The caller sets the pace.
+    pub fn resample(&mut self) -> Result<(), Error> {
+        let newest = self.newest();
+        if self.is_nothing_lacking() { self.resampling.step(&self.shared, newest) } else { Ok(()) }
+    }
+
+    fn newest(&self) -> Height {
+        self.shared.executed_height().min(self.shared.durable_height())
+    }
+
+    /// While anything is known to be lacking, the keeper is reading history already.
+    fn is_nothing_lacking(&self) -> bool {
+        self.shared.store.damage().is_empty() && self.shared.unfilled.lock().is_empty()
     }
 
     /// Whether history gets too old to count as whole unless steps come faster (W15).
@@ -72,14 +89,10 @@ impl Patrol {
 
     /// Reads the first of these blocks, and returns the rest.
     fn read_some(&self, mut heights: Range<Height>) -> Result<Range<Height>, Error> {
-        let Shared { store, unfilled, .. } = &*self.shared;
-        let newest = self.shared.executed_height().min(self.shared.durable_height());
-        // While anything is known to be lacking, the keeper is reading history already.
-        let is_whole = || store.damage().is_empty() && unfilled.lock().is_empty();
-        let mut read_bytes = 0;
+        let (newest, mut read_bytes) = (self.newest(), 0);
         while heights.start < heights.end.min(newest.next())
             && read_bytes < STEP_BYTES
-            && is_whole()
+            && self.is_nothing_lacking()
         {
             // What is only out of reach is read again later.
             let Some(bytes) = check(&self.shared, heights.start)? else { break };

@@ -1,7 +1,8 @@
 //! A sample of history, which a start reads before it calls its history whole (W15).
 //!
 //! Operators maintain one validator after another, and may make the same mistake on each, such as
-//! removing old files. The slow scrub would find that only after the last copy had gone.
+//! removing old files. The slow scrub would find that only after the last copy had gone. For the same
+//! reason it is then [read again and again](Resampling).
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -20,11 +21,8 @@ pub(crate) struct SpotCheck {
 }
 
 impl SpotCheck {
-    /// Spreads evenly from the first block up to `newest`.
     pub fn up_to(newest: Height) -> Self {
-        let stride = newest.0.div_ceil(BLOCKS).max(1) as usize;
-        let heights = (1..=newest.0).step_by(stride).map(Height).collect();
-        Self { heights, begun: 0.into(), finished: 0.into() }
+        Self { heights: spread_up_to(newest), begun: 0.into(), finished: 0.into() }
     }
 
     /// Ask this before the notes of damage, which a read adds to before it counts as finished.
@@ -40,4 +38,28 @@ impl SpotCheck {
         self.finished.fetch_add(1, Ordering::Release);
         Ok(true)
     }
+}
+
+/// Reads one sample after another. Much can go at once under a running validator too, as when a
+/// bucket lets old objects expire. And a start passes over what is out of reach.
+#[derive(Default)]
+pub(super) struct Resampling {
+    unread: Vec<Height>,
+}
+
+impl Resampling {
+    /// Reads a block up to `newest`.
+    pub fn step(&mut self, shared: &Shared, newest: Height) -> Result<(), Error> {
+        if self.unread.is_empty() {
+            shared.store.forget_reads();
+            self.unread = spread_up_to(newest);
+        }
+        self.unread.pop().map_or(Ok(()), |height| super::check(shared, height).map(drop))
+    }
+}
+
+/// Evenly, from the first block on.
+fn spread_up_to(newest: Height) -> Vec<Height> {
+    let stride = newest.0.div_ceil(BLOCKS).max(1) as usize;
+    (1..=newest.0).step_by(stride).map(Height).collect()
 }

@@ -204,7 +204,11 @@ impl History {
             _ => {}
         }
         // If they are only out of reach, nobody should wait while they are gathered again.
-        let stored = shared.stored_signatures(height).map_err(|_| ReadError::Behind)?;
+        let stored = shared.stored_signatures(height);
+        if stored.is_err() && shared.may_fetch(&stored) {
+            self.report_unsigned(height, height, asker);
+        }
+        let stored = stored.map_err(|_| ReadError::Behind)?;
         stored.filter(|certified| shared.is_current(certified)).ok_or_else(|| {
             // Signing an old block again takes work from the whole committee.
             let ahead = if is_of_newest_epoch || is_reading_on { UNSIGNED_LOOK_AHEAD } else { 0 };

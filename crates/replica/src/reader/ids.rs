@@ -66,7 +66,9 @@ impl Reader {
         if let Err(Error::Damaged { .. }) = lookup {
             self.shared.store.damage().add(sealer);
         }
-        self.shared.trouble.lock().lost_run = Some(sealer);
+        if self.shared.may_fetch(&lookup) {
+            self.shared.trouble.lock().lost_run = Some(sealer);
+        }
         Err(ReadError::Behind)
     }
 }

@@ -84,6 +84,10 @@ impl Schedule {
         self.progress.work_bytes >= interval_bytes / if is_overdue { MIN_SHARE } else { 1 }
     }
 
+    pub fn progress(&self) -> Progress {
+        self.progress
+    }
+
     pub fn count_time(&mut self, spent: Duration) {
         self.replay += spent;
     }

@@ -136,37 +136,121 @@ fn w12_a_start_needs_no_archive_however_little_stays_in_the_data_folder() {
     }
 }
 
-/// Whether a start without the archive reaches the last block. The disk was below its reserve
-/// `later` blocks before that, and only the segments of the replay could make room.
-fn replays_after_a_full_disk(later: u64) -> bool {
-    const FULL_AT: u64 = 33;
-    let history = History::new();
-    let (archive, mut rig) = archiving(&history);
-    rig.run_to(FULL_AT);
-    let reserve_bytes = rig.store.options().reserve_bytes;
-    // The older segments go first, and something else takes their room.
+/// The older segments have gone, and something else has taken their room.
+fn full_with_only_its_replay(
+    history: &History,
+    height: u64,
+    free_bytes: u64,
+) -> (Arc<MemoryArchive>, Rig<'_>) {
+    let (archive, mut rig) = archiving(history);
+    rig.run_to(height);
     for _ in 0..3 {
-        rig.disk.set_capacity(Some(rig.disk.used_bytes() + reserve_bytes - 1));
+        rig.disk.set_capacity(Some(rig.disk.used_bytes() + free_bytes));
         while rig.store.archive_one_segment().unwrap() {}
     }
-    rig.disk.set_capacity(None);
-    while rig.store.archive_one_segment().unwrap() {}
-    rig.run_to(FULL_AT + later);
-    rig.disk.sync_names().unwrap();
-    *archive.health.lock() = Health::Unreachable;
-    let restored = rig.after_power_loss(0).replica.restored;
-    restored.blocks().any(|block| block.height().0 == FULL_AT + later) && !restored.is_partial
+    (archive, rig)
 }
 
-#[test]
-fn w12_a_full_disk_that_gave_up_its_replay_takes_a_snapshot_as_soon_as_it_has_room() {
-    assert!(replays_after_a_full_disk(1));
+#[track_caller]
+fn assert_starts_without(archive: &MemoryArchive, rig: Rig) {
+    let head = rig.reader().head();
+    rig.disk.set_capacity(None);
+    rig.disk.sync_names().unwrap();
+    *archive.health.lock() = Health::Unreachable;
+    let mut rig = rig.after_power_loss(0);
+    let restored = rig.replica.restored.clone();
+    assert!(restored.blocks().any(|it| it.height() == head.height), "the replay is in the archive");
+    assert!(!restored.is_partial);
+    for height in restored.executed_height.0 + 1..=head.height.0 {
+        rig.execute_and_certify(Height(height));
+    }
+    assert_eq!(rig.reader().head(), head);
 }
 
 #[test]
 fn w12_a_start_needs_no_archive_just_after_the_disk_was_full() {
+    let (history, reserve_bytes) = (History::new(), Options::tiny().reserve_bytes);
+    for free_bytes in [0, reserve_bytes / 2, reserve_bytes - 1] {
+        for (steps, later) in [(0, 0), (0, 1), (400, 0)] {
+            let (archive, mut rig) = full_with_only_its_replay(&history, 33, free_bytes);
+            for _ in 0..steps {
+                rig.keep();
+                rig.store.archive_one_segment().unwrap();
+            }
+            rig.disk.set_capacity(None);
+            while rig.store.archive_one_segment().unwrap() {}
+            rig.run_to(33 + later);
+            assert_starts_without(&archive, rig);
+        }
+    }
+}
+
+/// No block is executed meanwhile, since its batches would be refused.
+#[test]
+fn w12_a_disk_that_its_replay_keeps_full_makes_room_with_a_snapshot() {
+    let (history, reserve_bytes) = (History::new(), Options::tiny().reserve_bytes);
+    let peer = Rig::at(&history, BLOCKS);
+    for height in [13, 33, 53] {
+        let (archive, mut rig) = full_with_only_its_replay(&history, height, reserve_bytes - 1);
+        assert!(rig.store.is_full());
+        for _ in 0..100 {
+            rig.keep();
+            while rig.store.archive_one_segment().unwrap() {}
+        }
+        assert!(!rig.store.is_full(), "at {height}");
+        rig.disk.set_capacity(None);
+        rig = rig.after_power_loss(0);
+        rig.run_to(BLOCKS);
+        assert_eq!(rig.ask(HistoryRequest::Offers), peer.ask(HistoryRequest::Offers), "E13");
+        assert!(rig.answers_like(&peer));
+        assert_starts_without(&archive, rig);
+    }
+}
+
+/// What fills the disk lies above the last executed block, so no snapshot lets it go.
+fn full_and_far_behind(history: &History) -> (Arc<MemoryArchive>, Rig<'_>) {
+    let (archive, mut rig) = archiving(history);
+    rig.run_to(33);
+    (34..=90).for_each(|height| assert!(rig.store_block(Height(height))));
+    let reserve_bytes = rig.store.options().reserve_bytes;
+    for _ in 0..100 {
+        rig.disk.set_capacity(Some(rig.disk.used_bytes() + reserve_bytes * 3 / 4));
+        rig.keep();
+        while rig.store.archive_one_segment().unwrap() {}
+    }
+    assert!(rig.store.is_full() && rig.store.snapshots().unwrap() == [Height(33)]);
+    for _ in 0..300 {
+        rig.keep();
+        while rig.store.archive_one_segment().unwrap() {}
+    }
+    (archive, rig)
+}
+
+#[test]
+fn w12_a_full_disk_that_gave_up_its_replay_takes_a_snapshot_as_soon_as_it_has_room() {
+    let history = History::new();
+    let (archive, mut rig) = full_and_far_behind(&history);
+    assert!(!rig.store.is_full());
+    for height in (34..=90).map(Height) {
+        rig.execute_and_certify(height);
+        rig.keep();
+        assert!(height.0 < 36 || rig.store.snapshots().unwrap().last() > Some(&Height(33)));
+    }
+    // Only a snapshot above all that has gone ends the need for the archive.
+    rig.disk.set_capacity(None);
+    rig.run_to(BLOCKS);
+    assert_starts_without(&archive, rig);
+}
+
+#[test]
+fn w12_nor_does_a_start_need_the_archive_if_no_snapshot_could_make_room() {
     tidewater_testkit::expect_failure("outages-2", "the replay is in the archive", || {
-        assert!(replays_after_a_full_disk(0), "the replay is in the archive");
+        let history = History::new();
+        let (archive, rig) = full_and_far_behind(&history);
+        rig.disk.sync_names().unwrap();
+        *archive.health.lock() = Health::Unreachable;
+        let restored = rig.after_power_loss(0).replica.restored;
+        assert!(restored.blocks().any(|it| it.height().0 == 90), "the replay is in the archive");
     });
 }
 

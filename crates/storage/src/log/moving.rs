@@ -20,6 +20,8 @@ pub struct Moving {
     replayed_from: Option<u64>,
     /// Whether any of those has been due since the last snapshot, be it gone by now or not.
     is_held_for_replay: bool,
+    /// Whether no other was due when that was last looked at.
+    is_only_replay_due: bool,
 }
 
 impl Log {
@@ -47,11 +49,22 @@ impl Log {
         // Without a snapshot a start replays everything, and there is no need to list that.
         let oldest = if height == Height(0) { 0 } else { oldest().unwrap_or(0) };
         let mut moving = self.moving.lock();
-        (moving.replayed_from, moving.is_held_for_replay) = (Some(oldest), false);
+        moving.replayed_from = Some(oldest);
+        (moving.is_held_for_replay, moving.is_only_replay_due) = (false, false);
+    }
+
+    pub fn give_up_replay(&self) {
+        let mut moving = self.moving.lock();
+        (moving.replayed_from, moving.is_only_replay_due) = (None, false);
     }
 
     pub fn is_held_for_replay(&self) -> bool {
         self.moving.lock().is_held_for_replay
+    }
+
+    pub fn can_only_a_snapshot_make_room(&self) -> bool {
+        let is_only_replay_due = self.moving.lock().is_only_replay_due;
+        is_only_replay_due && self.is_short_of_space()
     }
 
     /// Moves the oldest local segment that is due and that no other thread is moving.
@@ -73,7 +86,7 @@ impl Log {
     }
 
     /// When the disk is nearly full, every segment but the newest is due. Those that a start would
-    /// replay stay, unless they are what keeps the disk too full for the next snapshot (W12).
+    /// replay stay all the same (W12).
     fn due_segments(&self, moving: &mut Moving) -> Result<Vec<u64>, Error> {
         let keep = if self.is_short_of_space() { 1 } else { self.options.local_segments.max(1) };
         let mut due = self.volume.list_numbered(FILE_PREFIX)?;
@@ -81,25 +94,9 @@ impl Log {
         let first_replayed =
             due.partition_point(|&it| it < moving.replayed_from.unwrap_or(u64::MAX));
         moving.is_held_for_replay |= first_replayed < due.len();
-        if first_replayed > 0 || !self.would_end_a_full_disk(&due)? {
-            due.truncate(first_replayed);
-        }
+        moving.is_only_replay_due = first_replayed == 0 && !due.is_empty();
+        due.truncate(first_replayed);
         Ok(due)
-    }
-
-    fn would_end_a_full_disk(&self, segments: &[u64]) -> Result<bool, Error> {
-        let mut lacking = self.options.reserve_bytes.saturating_sub(self.volume.available_bytes()?);
-        let mut segments = segments.iter();
-        while lacking > 0
-            && let Some(&segment) = segments.next()
-        {
-            let file = self.segments.local(segment)?;
-            lacking = lacking.saturating_sub(file.map_or(Ok(0), |file| file.size_bytes())?);
-            if lacking == 0 {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     fn move_segment(&self, archive: &dyn Archive, segment: u64) -> Result<(), Error> {

@@ -36,9 +36,20 @@ impl Store {
         self.log.keep_for_replay((head.height, head.timestamp), |key| spent.contains(key));
     }
 
+    /// Lets those segments go after all. A start needs the archive or a peer until a snapshot is
+    /// above them.
+    pub fn give_up_replay(&self) {
+        self.log.give_up_replay();
+    }
+
     /// Whether a newer snapshot would let segments go that are due for the archive.
     pub fn is_waiting_for_a_snapshot(&self) -> bool {
         self.log.is_held_for_replay()
+    }
+
+    /// Whether the disk is short of space, and those segments are all that is left to go.
+    pub fn can_only_a_snapshot_make_room(&self) -> bool {
+        self.log.can_only_a_snapshot_make_room()
     }
 
     /// Whether the archive was last seen to be another than the one that holds the old history,

@@ -126,8 +126,16 @@ impl Store {
         self.log.is_short_of_space()
     }
 
-    pub(crate) fn require_room_for_bulk(&self, bytes: u64) -> Result<(), Error> {
+    fn require_room_for_bulk(&self, bytes: u64) -> Result<(), Error> {
         self.log.volume().require_space(self.log.options().reserve_bytes.saturating_add(bytes))
+    }
+
+    /// A snapshot that is how the disk gets room may go as far into the reserve as commits (W12).
+    pub(crate) fn require_room_for_snapshot(&self, bytes: u64) -> Result<(), Error> {
+        if !self.can_only_a_snapshot_make_room() {
+            return self.require_room_for_bulk(bytes);
+        }
+        self.log.volume().require_space((self.options().reserve_bytes / 2).saturating_add(bytes))
     }
 
     /// Starts the snapshot of the state after the block at `height`.
