@@ -15,3 +15,5 @@ A limit in each currency's rules would waste less memory, but needs a new kind o
 
 **Cost.** The parameters grow by four bytes, so every genesis has a new hash, and the vectors and samples were made again. There is one more outcome.
 Each currency adds 141 MiB to the plan at the default, used or not. Whoever gives up 500,000 reserves, or the issuer, can keep newcomers out of that currency until an amendment raises the limit. Accounts that exist go on working.
+
+**Review.** We undid a tentative last block that opened accounts, raised the limit and added a currency, and paid one new wallet in two legs. The counts were right, and both are now tests. By reading, every account is made by `Accounts::open`, which snapshots and the audit use too.

@@ -19,8 +19,6 @@ use crate::{NodeConfig, NodeError};
 const MIB: u64 = 1 << 20;
 /// How many sizes there are between the smallest and the full one.
 const STEPS: u32 = 96;
-/// Even the smallest plan has room for these: a member that moves, and one that joins or has left.
-const MIN_GUESTS: usize = 2;
 
 /// What a validator may use, and for what.
 #[derive(Clone, Debug)]
@@ -55,7 +53,7 @@ impl MemoryPlan {
         opening_accounts: usize,
     ) -> u64 {
         let needs = Needs::new(config, configuration, opening_accounts);
-        Self::with(&needs, 0.0, MIN_GUESTS, None).total_mib()
+        Self::with(&needs, 0.0, needs.least_guests(), None).total_mib()
     }
 
     /// The most generous plan that the setting allows, or else the smallest.
@@ -131,7 +129,8 @@ impl MemoryPlan {
     /// Guests come before generosity, since a change of members waits for them.
     fn best(needs: &Arc<Needs>, guests: usize, kept: Option<DisseminationConfig>) -> Self {
         let has_room = |guests: &usize| Self::with(needs, 0.0, *guests, kept).fits();
-        let guests = (MIN_GUESTS..=guests).rev().find(has_room).unwrap_or(MIN_GUESTS);
+        let least = needs.least_guests();
+        let guests = (least..=guests).rev().find(has_room).unwrap_or(least);
         let plan = |step| Self::with(needs, f64::from(step) / f64::from(STEPS), guests, kept);
         (0..=STEPS).rev().map(plan).find(Self::fits).unwrap_or_else(|| plan(0))
     }
@@ -169,6 +168,12 @@ impl Needs {
     ) -> Arc<Self> {
         let (config, configuration) = (config.clone(), configuration.clone());
         Arc::new(Self { config, configuration, opening_accounts })
+    }
+
+    /// Every plan has room for these. Each liar can hold a place for ever with a pending key
+    /// change. That must leave one for a member that moves, and one for a newcomer (H6).
+    fn least_guests(&self) -> usize {
+        self.configuration.max_faulty() + 2
     }
 }
 
@@ -257,6 +262,20 @@ mod tests {
         assert!(crowded.sizes.cache_bytes < full.sizes.cache_bytes);
         assert_eq!(overrun.sizes.dissemination, full.sizes.dissemination);
         assert_eq!(overrun.for_guests(0).parts, full.parts);
+    }
+
+    #[test]
+    fn h6_every_plan_has_room_for_a_newcomer_and_one_more_key_change_than_there_are_liars() {
+        for (validators, liars) in [(1, 0), (4, 1), (7, 2), (31, 10), (100, 33)] {
+            let genesis = TestNetwork::new(validators).genesis;
+            let least_mib = MemoryPlan::least_mib(&NodeConfig::default(), &genesis, 4_000_000);
+            for mib in [least_mib, least_mib + 100, least_mib + 2_000] {
+                let plan = fit(mib, &genesis).unwrap();
+                let [quiet, crowded] = [0, liars + 2].map(|guests| plan.for_guests(guests));
+                assert!(crowded.fits() && crowded.guests == liars + 2, "{validators} in {mib}");
+                assert_eq!(crowded.parts, quiet.parts, "liars can make it close connections");
+            }
+        }
     }
 
     /// The ledger's tests show that no more can be opened.

@@ -73,3 +73,31 @@ fn e20_a_snapshot_restores_the_room_that_is_left_whichever_state_it_is_put_on() 
         assert_eq!([it.fill(0, USD, 200), it.fill(EURO_ISSUER, euro(), 200)], [1, 2]);
     }
 }
+
+#[test]
+fn e20_a_handover_that_is_undone_leaves_the_counts_as_they_were() {
+    let mut it = Council::with_room_for(2);
+    let add_euro = it.network.add_currency(it.euro(EURO_ISSUER), EURO_ISSUER);
+    it.amend(&[Change::SetParameters(room_for(4)), add_euro]).unwrap();
+    // The third account is one too many: the last block runs under the old limit.
+    let openings = [100, 101, 102].map(|to| it.books.transfer((0, to, RESERVE), 0, 30_000));
+    let declarations = it.network.declarations(it.state(), it.deadline());
+    let tip = it.books.tip;
+    let lines = it.books.execute_tentatively(it.now_ms + 1, &[&declarations, &openings]).1;
+    assert_eq!(lines.last().unwrap().outcome(), Some(Outcome::rejected(TooManyAccounts)));
+    assert!(it.books.ledger.tip_handover().is_some());
+    it.books.ledger.roll_back();
+    it.books.tip = tip;
+
+    assert_eq!(it.fill(0, USD, 200), 2);
+    it.all_ready();
+    assert_eq!([it.fill(0, USD, 300), it.fill(EURO_ISSUER, euro(), 300)], [2, 4]);
+}
+
+#[test]
+fn e20_two_legs_to_one_new_wallet_take_one_place() {
+    let mut it = Council::with_room_for(2);
+    let legs = [100, 100, 101].map(|to| it.network.leg(0, to, USD, RESERVE)).into();
+    assert_eq!(it.order(&[(0, 0)], Action::Pay { legs }), Ok(()));
+    assert_eq!(it.fill(0, USD, 200), 0);
+}
