@@ -13,3 +13,7 @@ After later, unrelated changes the first seed waited 26.8 s again, so that it he
 `p6_no_transfer_waits_long_without_a_refusal_after_a_burst` is expected to fail.
 
 **Cost.** Liars among the checkers can hold a batch up for 2.25 s in place of 0.75 s, once in a batch lifetime.
+
+**Wide seed 60177** is the same bug without a burst. After an outage, syncs of 100 ms and a window of 8 batches carried about half of the 100 transfers a second.
+The transfer that waited 28 s never reached a validator: it stood in the SDK's queue, behind others that were called busy, until it had expired.
+`p6_nor_while_slow_disks_and_small_windows_carry_less_than_is_offered` is expected to fail. We tried no fix.

@@ -11,3 +11,6 @@ were over a batch lifetime ahead. That is 30 s by default, and may be 300 s.
 **Test.** `d6_an_author_whose_clock_was_less_than_a_lifetime_ahead_seals_again_at_once`.
 
 **Cost.** None that we know of. An author may still wait for that much, which is 10 s by default.
+
+**Review.** By reading, and by the wide seeds in [the register](wide-seeds.md). An author can seal again later than 7 s after a commit (D8), so a true date can lie beyond the bound.
+That matters only if its clock is also over 10 s behind at the restart. It then counts among the f for P6, and no client has a receipt for those transfers. We did not run that case.

@@ -12,3 +12,5 @@ Seed 30386 showed the same wait with a member that lied. A guest forgets who was
 **Tests.** `d13_a_silent_peer_whose_round_trip_is_unknown_costs_seconds_at_the_longest_interval`, `d13_a_guest_does_not_wait_for_an_answer_that_a_members_restart_has_lost`.
 
 **Cost.** A guest may get those batches twice. On slow machines, its first requests may time out before it has learnt how late answers are.
+
+**Review.** By reading, and by the wide seeds in [the register](wide-seeds.md): an answer that comes after the shorter timeout still lengthens the next one, and a liar that reconnects moves only its own requests to others. We found no sibling.

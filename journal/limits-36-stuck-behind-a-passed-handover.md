@@ -11,3 +11,5 @@ Here the validator's own disk brought the chain past it first. From then on it a
 **Test.** `h5_a_last_block_that_the_chain_has_passed_holds_up_no_later_one`.
 
 **Cost.** None.
+
+**Review.** By reading, and by the wide seeds in [the register](wide-seeds.md): a late reply for a last block that was given up proves nothing, and the next request follows within its timeout. We found no sibling.

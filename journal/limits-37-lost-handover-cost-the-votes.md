@@ -10,3 +10,7 @@ and said `forgot`, because no peer knew the newest certificate that it had signe
 **Test.** `s7_a_lost_handover_file_costs_none_of_the_votes_of_its_epoch`.
 
 **Cost.** None.
+
+**Review.** We lost the file four times over, with votes in both epochs and restarts between: no record reached the wrong epoch, or was missing
+(`h2_the_votes_of_two_epochs_never_mix_however_often_a_handover_file_is_lost`). The restored records are the ones that a start with the file would have had, and S6 and S7 still apply.
+With the edit of the planted bug `old-voting-records-kept`, 5 of 40 seeds with handovers failed.

@@ -35,6 +35,20 @@ fn p6_no_transfer_waits_long_without_a_refusal_after_a_burst() {
     expect_failure("batches-4", "on a stable network", || assert_sound(&run));
 }
 
+/// The same backlog without a burst: small windows and slow disks carry less than is offered.
+#[test]
+fn p6_nor_while_slow_disks_and_small_windows_carry_less_than_is_offered() {
+    let slow = "[[fault]]\nat_s = 0.0\nkind = 'slow-disk'\nwho = 'all'\namount = 100.0";
+    let mut scenario = Scenario::calm(4, 0).with_faults(FaultPlan::parse_for(slow, 4).unwrap());
+    let limits = &mut scenario.parameters;
+    (limits.author_window_batches, limits.batch_interval_ms) = (8, 4);
+    (limits.max_batch_bytes, limits.author_rate_bytes_per_s) = (8_192, 8_000);
+    (scenario.workload.rate_per_s, scenario.workload.seconds) = (400.0, 20.0);
+    scenario.uses_sdk = true;
+    let run = simulate(&scenario, None);
+    expect_failure("batches-4", "on a stable network", || assert_sound(&run));
+}
+
 /// Seven validators with the caps of a hundred, each offered twelve times its cap as in `glut`.
 #[test]
 fn p5_clients_that_repeat_themselves_early_do_not_waste_the_caps_in_a_glut() {

@@ -159,6 +159,34 @@ fn s7_a_lost_handover_file_costs_none_of_the_votes_of_its_epoch() {
     assert_eq!(restored.voting_records, [[7]]);
 }
 
+/// Without its mark, a validator may sign again in the epoch that it has fallen back to.
+#[test]
+fn h2_the_votes_of_two_epochs_never_mix_however_often_a_handover_file_is_lost() {
+    let history = history();
+    let (mut rig, handover) = at_the_end(&history);
+    let mut votes = [Vec::new(), Vec::new()];
+    for number in 1..=4 {
+        for (epoch, votes) in (0..).map(Epoch).zip(&mut votes) {
+            let restored = if epoch == Epoch(0) {
+                std::mem::take(&mut rig.replica.restored)
+            } else {
+                assert!(rig.write([Write::Handovers(vec![handover.clone()])]));
+                rig.replica.executor.enter_epoch(Carryover::default()).unwrap()
+            };
+            assert_eq!(restored.voting_records, *votes, "in epoch {epoch}");
+            let (body, keep_until) = (vec![epoch.0 as u8, number], LAST + 10);
+            votes.push(body.clone());
+            let vote = VotingRecord { epoch, keep_until, body, ..Default::default() };
+            assert!(rig.replica.votes.persist(vec![vote]).unwrap().is_some());
+        }
+        rig = rig.after_power_loss(number.into());
+        assert_eq!(rig.replica.restored.voting_records, votes[1]);
+        rig.disk.remove("handover-0000000001").unwrap();
+        rig.disk.sync_names().unwrap();
+        rig = rig.after_power_loss(0).after_power_loss(1);
+    }
+}
+
 #[test]
 fn h2_a_power_loss_at_any_step_leaves_one_epoch_or_the_other() {
     let history = history();

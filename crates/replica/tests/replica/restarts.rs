@@ -254,6 +254,30 @@ fn w12_nor_does_a_start_need_the_archive_if_no_snapshot_could_make_room() {
     });
 }
 
+/// A snapshot can be made again, so its loss should make nobody wait for an archive.
+#[test]
+fn w12_a_start_that_has_lost_its_newest_snapshot_needs_no_archive() {
+    let history = History::new();
+    let replays = |is_snapshot_lost: bool| {
+        let (archive, mut rig) = archiving(&history);
+        for reached in 1..=BLOCKS {
+            rig.run_to(reached);
+            while rig.store.archive_one_segment().unwrap() {}
+        }
+        if is_snapshot_lost {
+            rig.store.remove_snapshot(rig.store.snapshots().unwrap().pop().unwrap()).unwrap();
+        }
+        rig.disk.sync_names().unwrap();
+        *archive.health.lock() = Health::Unreachable;
+        let restored = rig.after_power_loss(0).replica.restored;
+        restored.blocks().any(|block| block.height().0 == BLOCKS)
+    };
+    assert!(replays(false));
+    tidewater_testkit::expect_failure("limits-39", "the replay is in the archive", || {
+        assert!(replays(true), "the replay is in the archive");
+    });
+}
+
 #[test]
 fn w5_a_start_without_a_snapshot_lists_only_the_newest_batches_and_reads_the_rest_later() {
     let history = History::new();

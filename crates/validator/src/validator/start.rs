@@ -123,7 +123,7 @@ fn for_ordering(restored: &Restored, epoch: Epoch) -> ordering::Restored {
     };
     let mut records: Vec<ordering::VotingRecord> =
         restored.voting_records.iter().map(decode).collect();
-    // A validator that lost a handover file has entered this epoch twice, and counted from 1 twice.
+    // A start that could not read the newest records has counted on from an older one.
     let restart = records.windows(2).rposition(|pair| pair[1].sequence <= pair[0].sequence);
     records.drain(..restart.map_or(0, |before| before + 1));
     ordering::Restored {
