@@ -19,3 +19,6 @@ and `c9_a_wait_ends_with_pending_only_if_the_log_lacked_the_transfer_after_a_pol
 So do the waits on streams that a sweep has no room to look up, which is beyond 1,024 a second.
 
 **Rejected.** A poll at the end of each wait: it would overrun `wait_ms`, and a stall would cause polls without a pause.
+
+**Review.** The paths from "behind" to the caller were read in the Rust SDK and the gateway, and none ends in a final answer. The proto now says at `Refused` that no refusal is final,
+and `c9_behind_at_the_end_of_a_wait_is_no_refusal` tests the dispatcher.

@@ -11,3 +11,5 @@ Each pair gave two references, so an outbox would pay both. Spreadsheets, web pa
 
 **Cost and limits.** Text that needs a joiner, as some Persian words and emoji do, cannot be a reference. The protocol crate uses `icu_normalizer`, which the program held already.
 Different characters that look alike, such as a hyphen and a dash, still make different references.
+
+**Review.** No SDK changes a text, so two Unicode versions never make two references of one text. An older one may accept a decomposed form of a newer character, which a newer one refuses.

@@ -11,3 +11,5 @@ Python also says outright that it follows no redirect, which `urllib3` before 2.
 **Tests.** `anAnswerIsNotParsedIfThatWouldFillTheMemory`, its namesake in Python, and `so_is_one_that_hides_them_in_a_nested_list`. All failed before.
 
 **Cost and limits.** One more pass over each answer. While it is read, a liar's answer can still take its 16 MiB a few times over, and about 100 bytes for each value that is allowed.
+
+**Review.** Counted, not run: the fullest answer is a statement's page of 200 records, which stays under the limit with 300 validators, and the SDKs read the log line by line. `holds_a_list` names every nested list of the proto.

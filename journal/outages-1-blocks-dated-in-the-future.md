@@ -7,7 +7,7 @@
 **Fix.** Block time still never goes back, and ids and batches are still dropped by it. So nothing can be paid twice, and the bound on ids holds, since the rate caps and the deadlines go by the same time.
 
 - A validator serves if a quorum's pings show about its own time (T6). Blocks cannot show that, since to a validator that is catching up, each looks new.
-- Clocks no longer keep the validators together then, so two rules do. One that trails the newest block runs at full speed (T1). One that is over 4 s ahead of the blocks that are coming restarts (T5).
+- Clocks no longer keep the validators together then, so two rules do. One that trails the newest block runs faster (T1). One that is over 4 s ahead of the blocks that are coming restarts (T5).
 - The three SDKs, the command and the gateway count deadlines from the ledger's time if that is ahead (K7). A status or a refusal is only a hint. The time comes from a balance that f+1 have signed.
   An outbox still signs again only after "expired".
 
@@ -19,3 +19,6 @@ While the ledger is ahead, timeouts take twice as long, the rate caps are halved
 A validator that is between 1 and 4 s ahead of the blocks stays so until it leads or restarts, and counts as one with a wrong clock.
 
 **What is left.** [outages-10](outages-10-deadlines-by-the-true-time.md) and [outages-11](outages-11-outage-of-over-a-day.md).
+
+**Review.** With the ledger ahead, a liar's dates, a change of members, an outage and an order from another client each broke something: [outages-12](outages-12-liar-keeps-up-a-lead.md),
+[outages-13](outages-13-no-newcomer-while-ahead.md), [clients-40](clients-40-estimate-runs-on-in-an-outage.md) and [clients-41](clients-41-outbox-adds-the-lead-twice.md).

@@ -15,6 +15,8 @@ use crate::Client;
 const HARMLESS_LEAD: Duration = Duration::from_secs(1);
 /// So a liar's hints cost no more than one read in this time.
 const LEAST_GAP: Duration = Duration::from_secs(2);
+/// The most that a deadline adds to a signed time: half of the longest time between refreshes (K3).
+const MOST_GUESSED: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
 pub(crate) struct LedgerClock {
@@ -28,13 +30,25 @@ pub(crate) struct LedgerClock {
 impl LedgerClock {
     /// While the ledger is ahead of the clocks, its time runs at half speed.
     pub fn estimate(&self) -> Timestamp {
-        let ledgers = self.signed.lock().map(|(time, got_at)| time + got_at.elapsed() / 2);
+        self.guess(Duration::MAX)
+    }
+
+    /// The ledger's time stands still during an outage. A deadline that is too early only expires,
+    /// but one that is too late keeps a signed payment alive.
+    fn for_a_deadline(&self) -> Timestamp {
+        self.guess(MOST_GUESSED)
+    }
+
+    fn guess(&self, most_added: Duration) -> Timestamp {
+        let signed = *self.signed.lock();
+        let ledgers = signed.map(|(time, got_at)| time + most_added.min(got_at.elapsed() / 2));
         ledgers.unwrap_or_default().max(SystemTime::now().into())
     }
 
-    /// One validator says that the ledger has come this far. That is only a reason to ask.
+    /// One validator says that the ledger has come this far. That is only a reason to ask. So is an
+    /// estimate that is ahead of our clock, which an outage may have made wrong.
     pub fn hint(&self, time: Timestamp) {
-        if time.since(SystemTime::now().into()) > HARMLESS_LEAD {
+        if time.max(self.estimate()).since(SystemTime::now().into()) > HARMLESS_LEAD {
             self.is_in_doubt.store(true, Ordering::Relaxed);
         }
     }
@@ -56,7 +70,7 @@ impl Client {
             clock.is_in_doubt.store(false, Ordering::Relaxed);
             *read_at = Some(Instant::now());
         }
-        clock.estimate()
+        clock.for_a_deadline()
     }
 
     /// Any balance shows the time of its block.
@@ -64,5 +78,32 @@ impl Client {
         let any = *self.network().committee().configuration().currencies.first()?;
         let balance = self.confirmed_balance(any.issuer, any.currency).await.ok()?;
         Some(balance.statement.timestamp)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR: Duration = Duration::from_secs(3600);
+
+    /// The ledger was at this time when the network stopped, four hours ago.
+    fn after_an_outage(signed: Timestamp) -> LedgerClock {
+        let signed = Mutex::new(Some((signed, Instant::now() - 4 * HOUR)));
+        LedgerClock { signed, ..LedgerClock::default() }
+    }
+
+    #[test]
+    fn k7_an_outage_does_not_carry_a_deadline_away_from_the_ledger() {
+        let signed = Timestamp::from(SystemTime::now()) + 24 * HOUR;
+        assert_eq!(after_an_outage(signed).for_a_deadline(), signed + MOST_GUESSED);
+    }
+
+    #[test]
+    fn k7_a_client_asks_again_when_only_its_own_estimate_is_ahead() {
+        let now = Timestamp::from(SystemTime::now());
+        let clock = after_an_outage(now - HOUR);
+        clock.hint(now);
+        assert!(clock.is_in_doubt.load(Ordering::Relaxed));
     }
 }

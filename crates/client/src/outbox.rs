@@ -85,7 +85,7 @@ impl Outbox {
         order: &Order,
         sign: impl AsyncFn(&Transfer) -> Result<Transfer, E>,
     ) -> Result<(Transfer, Result<Verified<Receipt>, SubmitError>), E> {
-        let lifetime = order.deadline.since(self.client.now().await);
+        let lifetime = self.lifetime_of(order).await;
         loop {
             let (stored, is_new) = match self.store_for(order, lifetime).await? {
                 Stored::Settled(transfer, receipt) => return Ok((transfer, Ok(receipt))),
@@ -110,7 +110,14 @@ impl Outbox {
 
     /// The order to sign under this reference, for parties that sign and submit by themselves.
     pub async fn store(&self, order: &Order) -> Result<Stored, OutboxError> {
-        self.store_for(order, order.deadline.since(self.client.now().await)).await
+        self.store_for(order, self.lifetime_of(order).await).await
+    }
+
+    /// No more than the network allows. The order may have been dated by a later time than this
+    /// client knows (K7), and a stored deadline holds the reference until it has passed.
+    async fn lifetime_of(&self, order: &Order) -> Duration {
+        let left = order.deadline.since(self.client.now().await);
+        left.min(self.client.network().committee().parameters().max_deadline_ahead())
     }
 
     /// Files the order under each of its wallets. All writers go through those in the same order, so

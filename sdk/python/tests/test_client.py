@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
@@ -30,6 +31,7 @@ from tidewater import (
     UnknownOutcome,
     Wallet,
 )
+from tidewater._clock import LedgerClock
 from tidewater.endpoint import Connection
 
 BOBS_BALANCE = 100_002_500
@@ -251,3 +253,29 @@ def test_k7_one_validator_cannot_move_a_deadline(localnet: Localnet) -> None:
         while not any("signed=true" in path for path in asked):
             assert client.now_us() / 1e6 < time.time() + 60
             client = localnet.client(url)
+
+
+def test_k7_an_outage_does_not_carry_a_deadline_away_from_the_ledger() -> None:
+    now, hour = 0.0, 3600.0
+    with mock.patch("tidewater._clock.time", time=lambda: now, monotonic=lambda: now):
+        clock = LedgerClock()
+        clock.hint(3 * hour)
+        assert clock.now_s(lambda: 3 * hour) == 3 * hour
+        now = 2 * hour
+        assert clock.now_s(lambda: 3 * hour) == 3 * hour + 30
+        now = 4 * hour  # The network is back, at the true time.
+        clock.hint(now)
+        assert clock.now_s(lambda: now) == clock.estimate_s() == now
+
+
+def test_k7_an_outbox_signs_no_deadline_that_is_further_off_than_the_network_allows(
+    localnet: Localnet,
+) -> None:
+    client = localnet.client()
+    usual = client.order(localnet.alice, localnet.bob.address, "USD", 1)
+    order = replace(usual, deadline_us=usual.deadline_us + 365 * 86400 * 10**6)
+    sign = mock.Mock(side_effect=InterruptedError)
+    with pytest.raises(InterruptedError):
+        Outbox(client, localnet.folder / "far").submit(order, sign)
+    ahead_us = sign.call_args.args[0].order.deadline_us - client.now_us()
+    assert ahead_us / 1e6 <= client.epochs.newest.max_deadline_ahead_s

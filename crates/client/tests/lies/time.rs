@@ -2,7 +2,8 @@
 
 use std::time::{Duration, SystemTime};
 
-use tidewater_protocol::{Balance, Height, Timestamp};
+use tidewater_client::Outbox;
+use tidewater_protocol::{Balance, Height, Order, Timestamp};
 use tidewater_rpc::{BalanceAnswer, BalanceQuery, NodeStatus, proto};
 use tidewater_testkit::TestNetwork;
 
@@ -40,4 +41,18 @@ async fn k7_it_takes_f_plus_one_signatures_to_move_a_deadline() {
         let lead = client.now().await.since(now);
         assert_eq!(lead.as_secs() / YEAR.as_secs(), years, "{first:?} and {others:?}");
     }
+}
+
+/// The order was dated by a client that knew of a lead, or by a clock that has since come right.
+#[tokio::test]
+async fn k7_an_outbox_stores_no_deadline_that_is_further_off_than_the_network_allows() {
+    let (keys, now) = (TestNetwork::new(4), Timestamp::from(SystemTime::now()));
+    let client = client_of(&keys, (0..4).map(|at| telling(at, now, now))).await;
+    let usual = keys.transfer(0, 1, 5);
+    let order = client.order_for(usual.signers().collect(), usual.action().unwrap()).await;
+    let folder = tempfile::tempdir().unwrap();
+    let outbox = Outbox::new(client.clone(), folder.path());
+    let stored = outbox.store(&Order { deadline: now + YEAR, ..order }).await.unwrap();
+    let ahead = stored.into_transfer().deadline().since(client.now().await);
+    assert!(ahead <= keys.committee.parameters().max_deadline_ahead(), "{ahead:?}");
 }

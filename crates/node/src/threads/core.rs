@@ -264,6 +264,10 @@ impl<'a> Core<'a> {
             (true, None) => tracing::info!("the system clock agrees with the ledger's time again"),
             _ => {}
         }
+        if !self.seat.is_member() {
+            let question = self.parts.clock.timekeeper().guests_question();
+            question.into_iter().for_each(|action| self.carry_out(action, &None));
+        }
         if self.parts.clock.timekeeper().must_restart() {
             tracing::warn!("the system clock has been set back, which takes a restart");
             self.ending.get_or_insert(NodeError::Restart);

@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use tidewater_ordering as ordering;
-use tidewater_protocol::{Committee, Timestamp};
+use tidewater_protocol::{Committee, Recipients, Timestamp};
 
-use crate::{Input, Message, Restored};
+use crate::{Action, Input, Message, Restored};
 
 /// A step forward of this size is followed at once.
 const FREE_STEP: Duration = Duration::from_secs(2);
@@ -26,6 +26,8 @@ const LEAD_PATIENCE: Duration = Duration::from_secs(3);
 const FAULT_AHEAD: Duration = Duration::from_secs(5);
 /// A commit this recent shows that the others are going on.
 const COMMIT_AGE: Duration = Duration::from_secs(1);
+/// How often a guest asks the members for their time, while it is far ahead of its system clock.
+const QUESTION_GAP: Duration = Duration::from_secs(1);
 /// Half of the time that clients usually give a transfer.
 const FAULT_BEHIND: Duration = Duration::from_secs(15);
 
@@ -73,6 +75,8 @@ pub struct Timekeeper {
     pings: Vec<Timestamp>,
     /// How many others make a quorum with this validator.
     enough_others: usize,
+    /// When a guest may next ask for the members' time.
+    ask_at: Duration,
     committed_at: Timestamp,
     /// When the newest block came, unless it was there at the start.
     commit_seen_at: Option<Duration>,
@@ -105,6 +109,7 @@ impl Timekeeper {
             vouched: Timestamp(0),
             pings: Vec::new(),
             enough_others: 0,
+            ask_at: Duration::ZERO,
             committed_at: Timestamp(0),
             commit_seen_at: None,
             ahead_since: None,
@@ -129,8 +134,10 @@ impl Timekeeper {
         self.believed = self.believed + passed;
         let believed = self.believed.max(self.unset_until);
         let limit = steady.max(believed).max(self.vouched + PING_AGE) + FREE_STEP;
-        // Up to the newest block it keeps full speed, or it would trail its peers for good.
-        let slowed = (self.now + passed / 2).max(steady.min(self.committed_at));
+        // Up to the newest block it is faster, or it would trail its peers for good. It never has
+        // full speed, since one liar can have every block dated a little ahead.
+        let hurried = self.committed_at.min(self.now + passed * 3 / 4);
+        let slowed = hurried.max(self.now + passed / 2);
         let lasted = lasted(&mut self.ahead_since, wall > limit, elapsed);
         if lasted.is_some_and(|lasted| lasted < wall.since(steady) / STEP_PER_WAIT) {
             self.now = steady;
@@ -171,6 +178,14 @@ impl Timekeeper {
             times.sort_unstable();
             self.vouched = times[committee.size() - committee.one_honest()];
         }
+    }
+
+    /// T6: members ping a guest only in answer to its own ping. This is that ping, if one is due.
+    pub fn guests_question(&mut self) -> Option<Action> {
+        (self.is_far_ahead() && self.ask_at <= self.last.elapsed).then(|| {
+            self.ask_at = self.last.elapsed + QUESTION_GAP;
+            Action::send(Recipients::All, Message::Ordering(ordering::Message::Ping(self.now)))
+        })
     }
 
     /// T5: whether we are alone in the future, since the system clock has been set back or the others

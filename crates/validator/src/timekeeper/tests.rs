@@ -138,14 +138,12 @@ fn t5_only_a_validator_that_is_alone_in_the_future_restarts() {
 }
 
 #[test]
-fn t1_it_keeps_full_speed_until_it_has_reached_the_newest_block() {
+fn t1_it_is_faster_until_it_has_reached_the_newest_block() {
     let mut rig = Rig::started(-HOUR, None);
-    rig.run(0, -HOUR);
-    assert_eq!(rig.timekeeper.now, at(-1));
-    rig.run(1, -HOUR);
-    assert_eq!(rig.timekeeper.now, at(0));
-    rig.run(2, -HOUR);
-    assert_eq!(rig.timekeeper.now, at(1));
+    for (seconds, gained_ms) in [(0, 0), (1, 750), (1, 1250), (2, 2250)] {
+        rig.run(seconds, -HOUR);
+        assert_eq!(rig.timekeeper.now, at(-1) + Duration::from_millis(gained_ms));
+    }
 }
 
 #[test]
@@ -170,4 +168,16 @@ fn t6_a_lead_over_the_system_clock_is_no_fault_while_a_quorum_shares_it() {
     }
     rig.run(40, -HOUR);
     assert!(matches!(rig.timekeeper.fault(), Some(ClockFault::Behind(_))), "they are silent");
+}
+
+/// A leader dates its block a little ahead to take in any author's batch, so one liar is enough.
+#[test]
+fn t1_blocks_that_are_dated_a_little_ahead_cannot_keep_up_a_lead() {
+    let mut rig = Rig::started(-HOUR, None);
+    for _ in 0..4 * HOUR {
+        let timestamp = rig.timekeeper.now + Duration::from_secs(1);
+        rig.timekeeper.on_committed(timestamp, &rig.committee);
+        rig.run(1, -HOUR);
+    }
+    assert_eq!(rig.run(0, -HOUR), -HOUR, "it has not met the system clock");
 }

@@ -1,6 +1,7 @@
 //! Which part hears of each message, and who may send which.
 
 use tidewater_dissemination as dissemination;
+use tidewater_ordering as ordering;
 use tidewater_protocol::{Timestamp, ValidatorIndex};
 
 use super::Validator;
@@ -53,6 +54,11 @@ impl Validator {
                 if !self.handover.is_epoch_over() =>
             {
                 self.on_poll(guest, poll, actions);
+            }
+            // T6: it asks for our time.
+            Message::Ordering(ordering::Message::Ping(_)) if self.ordering.is_some() => {
+                let ping = Message::Ordering(ordering::Message::Ping(now));
+                actions.push(Action::send_to(guest, ping));
             }
             Message::Dissemination(dissemination::Message::Fetch(headers)) => {
                 self.dissemination.on_guest_fetch(now, guest, &headers, out);

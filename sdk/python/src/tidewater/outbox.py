@@ -32,7 +32,10 @@ class Outbox:
 
         Raises as `Client.submit` does, or `ReferenceInUse` if the reference names other contents.
         """
-        lifetime_us = order.deadline_us - self._client.now_us()
+        # The order may have been dated by a later time than this client knows (K7), and a stored
+        # deadline holds the reference until it has passed.
+        left_us = order.deadline_us - self._client.now_us()
+        lifetime_us = min(left_us, int(self._client.epochs.newest.max_deadline_ahead_s * 1e6))
         while True:
             fresh = replace(order, deadline_us=self._client.now_us() + lifetime_us).signed_by()
             stored: Transfer | Receipt = fresh

@@ -351,3 +351,12 @@ fn f1_a_quick_first_receipt_does_not_make_a_wait_for_the_intervals_look_like_a_f
     world.offer(1, 5_000);
     assert!(world.sendings.iter().all(|&(_, slot)| slot == 0));
 }
+
+#[test]
+fn c9_behind_at_the_end_of_a_wait_is_no_refusal() {
+    let mut world = World::new(1, 0);
+    world.conduct[0] = Conduct::RefusesAfterMs(LIFETIME_MS + 1, Reason::Behind.into());
+    world.offer(1, 1);
+    world.drain();
+    assert_eq!(world.endings[&0], Err(Failure::Unanswered));
+}

@@ -39,7 +39,7 @@ public final class Client implements AutoCloseable {
 
   Client(Epochs epochs, Options options, InstantSource clock) {
     this.epochs = epochs;
-    this.roster = new Roster(epochs, options, threads, new LedgerClock(clock));
+    this.roster = new Roster(epochs, options, threads, new LedgerClock(clock, System::nanoTime));
     this.reads = new Reads(roster, options.resolveTimeout());
     this.pipeline = new Pipeline(roster, reads);
   }

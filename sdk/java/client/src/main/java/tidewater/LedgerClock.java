@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 
 /** The time by which deadlines are chosen: ours, or the ledger's if that is ahead (K7). */
 final class LedgerClock {
@@ -12,6 +13,8 @@ final class LedgerClock {
   private static final Duration HARMLESS_LEAD = Duration.ofSeconds(1);
   /** So a liar's hints cost no more than one read in this time. */
   private static final Duration LEAST_GAP = Duration.ofSeconds(2);
+  /** The most that a deadline adds to a signed time: half of the longest time between refreshes. */
+  private static final Duration MOST_GUESSED = Duration.ofSeconds(30);
 
   /** A block time that f+1 members have signed, and when we got it. */
   private record Signed(Instant time, long gotAtNanos) {}
@@ -21,46 +24,62 @@ final class LedgerClock {
   }
 
   private final InstantSource own;
+  private final LongSupplier nanos;
   private final Lock turn = new ReentrantLock();
-  private volatile Signed signed = new Signed(Instant.EPOCH, System.nanoTime());
+  private volatile Signed signed;
   private volatile boolean isInDoubt;
-  private long nextReadAtNanos = System.nanoTime();
+  private long nextReadAtNanos;
 
-  LedgerClock(InstantSource own) {
+  LedgerClock(InstantSource own, LongSupplier nanos) {
     this.own = own;
+    this.nanos = nanos;
+    this.nextReadAtNanos = nanos.getAsLong();
+    this.signed = new Signed(Instant.EPOCH, nextReadAtNanos);
   }
 
   /** While the ledger is ahead of the clocks, its time runs at half speed. */
   Instant estimate() {
+    return guess(Long.MAX_VALUE);
+  }
+
+  private Instant guess(long mostAddedNanos) {
     Signed last = signed;
-    Instant ledgers = last.time.plusNanos((System.nanoTime() - last.gotAtNanos) / 2);
+    long addedNanos = Math.min(mostAddedNanos, (nanos.getAsLong() - last.gotAtNanos) / 2);
+    Instant ledgers = last.time.plusNanos(addedNanos);
     Instant ours = own.instant();
     return ledgers.isAfter(ours) ? ledgers : ours;
   }
 
-  /** One validator says that the ledger has come this far. That is only a reason to ask. */
+  /**
+   * One validator says that the ledger has come this far. That is only a reason to ask. So is an
+   * estimate that is ahead of our clock, which an outage may have made wrong.
+   */
   void hint(Instant time) {
-    if (time.isAfter(own.instant().plus(HARMLESS_LEAD))) {
+    Instant harmless = own.instant().plus(HARMLESS_LEAD);
+    if (time.isAfter(harmless) || estimate().isAfter(harmless)) {
       isInDoubt = true;
     }
   }
 
-  /** The estimate, after a new reading if there has been a hint. */
+  /**
+   * The time for a deadline, after a new reading if there has been a hint. The ledger's time stands
+   * still during an outage, and a deadline that is too late keeps a signed payment alive.
+   */
   Instant now(Reading reading) throws InterruptedException {
     turn.lockInterruptibly();
     try {
-      if (isInDoubt && System.nanoTime() - nextReadAtNanos >= 0) {
+      if (isInDoubt && nanos.getAsLong() - nextReadAtNanos >= 0) {
         try {
-          signed = new Signed(reading.signedTime(), System.nanoTime());
+          signed = new Signed(reading.signedTime(), nanos.getAsLong());
         } catch (TidewaterException unconfirmed) {
           // The next hint brings another try.
         }
         isInDoubt = false;
-        nextReadAtNanos = System.nanoTime() + LEAST_GAP.toNanos();
+        nextReadAtNanos = nanos.getAsLong() + LEAST_GAP.toNanos();
       }
     } finally {
       turn.unlock();
     }
-    return estimate();
+    return guess(MOST_GUESSED.toNanos());
   }
 }

@@ -43,7 +43,7 @@ public final class Outbox {
    */
   public Receipt submit(Order order, UnaryOperator<Transfer> sign)
       throws NoReceiptException, IOException, InterruptedException {
-    Duration lifetime = Duration.between(client.now(), order.deadline());
+    Duration lifetime = lifetimeOf(order);
     while (true) {
       Transfer fresh = order.withDeadline(client.now().plus(lifetime)).signedBy();
       Transfer stored = fresh;
@@ -67,6 +67,16 @@ public final class Outbox {
         // The next attempt takes its place.
       }
     }
+  }
+
+  /**
+   * No more than the network allows. The order may have been dated by a later time than this client
+   * knows (K7), and a stored deadline holds the reference until it has passed.
+   */
+  private Duration lifetimeOf(Order order) {
+    Duration left = Duration.between(client.now(), order.deadline());
+    Duration longest = client.maxDeadlineAhead();
+    return left.compareTo(longest) < 0 ? left : longest;
   }
 
   /**

@@ -68,7 +68,7 @@ class HandoversTest extends NetworkTest {
     // The validator knows no such token, and would refuse a call that carried it.
     var member = new Endpoint(network.genesis.endpoints().get(3).member(), null, "secret", null);
     var options = Options.DEFAULT.withEndpoints(List.of(member));
-    var clock = new LedgerClock(InstantSource.system());
+    var clock = new LedgerClock(InstantSource.system(), System::nanoTime);
     Connection moving = new Roster(client.epochs(), options, Runnable::run, clock).line().get(0);
     assertTrue(moving.getPatiently("status").has("epoch"));
   }

@@ -13,7 +13,8 @@ class RaceTest {
     var vectors = Json.MAPPER.readTree(Localnet.ROOT.resolve("docs/vectors.json").toFile());
     Executor threads = task -> Client.daemon(task).start();
     var epochs = new Epochs(new Genesis(vectors.get("genesis")));
-    var roster = new Roster(epochs, Options.DEFAULT, threads, new LedgerClock(InstantSource.system()));
+    var clock = new LedgerClock(InstantSource.system(), System::nanoTime);
+    var roster = new Roster(epochs, Options.DEFAULT, threads, clock);
     Connection liar = roster.line().get(0);
     Roster.Question<Void> slowRecord =
         connection -> {
