@@ -180,7 +180,9 @@ fn extreme_numbers_are_answered_like_any_others() {
         let body = json!({ "transfers": [transfer], "wait_ms": number }).to_string();
         let (_, reply) = curl(&format!("{}/v1/transfers", network.api()), &[], Some(&body));
         let status = reply["answers"][0]["status"].as_str().unwrap();
-        assert!(status == "refused" || (number, status) == (1, "behind"), "{reply}");
+        // A wait of 1 ms can end before the refusal, with or without a poll (C9).
+        let is_cut_short = number == 1 && ["pending", "behind"].contains(&status);
+        assert!(status == "refused" || is_cut_short, "{reply}");
     }
     folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 0.01")).json(0);
 }
