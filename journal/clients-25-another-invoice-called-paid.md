@@ -10,3 +10,5 @@
 **Test.** `anotherInvoiceUnderTheSameUetrIsNotCalledPaid`, which failed before.
 
 **Cost.** The memo has 72 bytes in place of 64. A repeat whose remittance text was edited gets `AM05`. A valid repeat of a payment with a shorter memo is still recognized, which no test shows.
+
+**Review.** Older memos are still recognized. A UETR without a letter got past the fix: [clients-42](clients-42-uetr-without-a-letter.md).

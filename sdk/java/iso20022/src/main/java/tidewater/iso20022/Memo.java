@@ -34,8 +34,9 @@ record Memo(String salt) {
 
   /** An outbox may hold one with fewer short hashes, or one made from a UETR in capitals. */
   boolean isOf(Instruction it, Bytes memo) {
+    String capitals = it.uetr().toUpperCase(Locale.ROOT);
     return (memo.size() >= HASH_BYTES && holds(of(it), 0, memo.toArray()))
-        || holds(memo, 0, hash(it.uetr().toUpperCase(Locale.ROOT), it.terms()));
+        || (!capitals.equals(it.uetr()) && holds(memo, 0, hash(capitals, it.terms())));
   }
 
   /** Whether each term that the transaction gives, however often, is that of the payment. */
