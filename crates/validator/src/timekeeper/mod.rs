@@ -24,8 +24,6 @@ const MAX_LEAD: Duration = Duration::from_secs(4);
 const LEAD_PATIENCE: Duration = Duration::from_secs(3);
 /// After a suspension of this length, the validator's last commit no longer counts (C5).
 const FAULT_AHEAD: Duration = Duration::from_secs(5);
-/// A commit this recent shows that the others are going on.
-const COMMIT_AGE: Duration = Duration::from_secs(1);
 /// How often a guest asks the members for their time, while it is far ahead of its system clock.
 const QUESTION_GAP: Duration = Duration::from_secs(1);
 /// Half of the time that clients usually give a transfer.
@@ -78,8 +76,8 @@ pub struct Timekeeper {
     /// When a guest may next ask for the members' time.
     ask_at: Duration,
     committed_at: Timestamp,
-    /// When the newest block came, unless it was there at the start.
-    commit_seen_at: Option<Duration>,
+    /// Whether the newest block came since the start, and was far behind our time already then.
+    is_newest_late: bool,
     /// Since when the system clock has been ahead, and not believed.
     ahead_since: Option<Duration>,
     /// Since when a restart would help.
@@ -111,12 +109,12 @@ impl Timekeeper {
             enough_others: 0,
             ask_at: Duration::ZERO,
             committed_at: Timestamp(0),
-            commit_seen_at: None,
+            is_newest_late: false,
             ahead_since: None,
             leading_since: None,
         };
         timekeeper.on_committed(newest, committee);
-        timekeeper.commit_seen_at = None;
+        timekeeper.is_newest_late = false;
         if timekeeper.now <= first.wall {
             timekeeper.unset_until = Timestamp(0);
         }
@@ -153,7 +151,7 @@ impl Timekeeper {
     /// that, and no liar gains by it.
     pub fn on_committed(&mut self, timestamp: Timestamp, committee: &Committee) {
         self.committed_at = self.committed_at.max(timestamp);
-        self.commit_seen_at = Some(self.last.elapsed);
+        self.is_newest_late = self.now.since(self.committed_at) > MAX_LEAD;
         self.enough_others = committee.quorum() - 1;
         self.now = self.now.max(timestamp - committee.parameters().max_clock_skew());
     }
@@ -194,8 +192,7 @@ impl Timekeeper {
     pub fn must_restart(&mut self) -> bool {
         let ClockReading { elapsed, wall } = self.last;
         // Without either sign, a restart would only lead to the next one.
-        let others_go_on = self.commit_seen_at.is_some_and(|at| elapsed <= at + COMMIT_AGE);
-        let time = if others_go_on { self.now } else { self.now.min(self.believed) };
+        let time = if self.is_newest_late { self.now } else { self.now.min(self.believed) };
         let lead = time.since(wall).min(self.now.since(self.committed_at));
         lasted(&mut self.leading_since, lead > MAX_LEAD, elapsed) >= Some(LEAD_PATIENCE)
     }

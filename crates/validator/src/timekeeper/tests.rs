@@ -181,3 +181,18 @@ fn t1_blocks_that_are_dated_a_little_ahead_cannot_keep_up_a_lead() {
     }
     assert_eq!(rig.run(0, -HOUR), -HOUR, "it has not met the system clock");
 }
+
+/// Blocks are rare while the validators' times are apart. A stall alone is no reason to restart.
+#[test]
+fn t5_one_block_from_an_earlier_time_is_enough() {
+    for (error, restart) in [(-600, Some(3)), (-301, None)] {
+        let mut rig = Rig::started(-HOUR, None);
+        rig.run(600, -HOUR);
+        rig.commit(error);
+        let mut step = |_| {
+            rig.run(1, -HOUR);
+            rig.timekeeper.must_restart()
+        };
+        assert_eq!((0..30).position(&mut step), restart, "{error}");
+    }
+}
