@@ -20,5 +20,6 @@ A validator that is between 1 and 4 s ahead of the blocks stays so until it lead
 
 **What is left.** [outages-10](outages-10-deadlines-by-the-true-time.md) and [outages-11](outages-11-outage-of-over-a-day.md).
 
-**Review.** With the ledger ahead, a liar's dates, a change of members, an outage and an order from another client each broke something: [outages-12](outages-12-liar-keeps-up-a-lead.md),
-[outages-13](outages-13-no-newcomer-while-ahead.md), [clients-40](clients-40-estimate-runs-on-in-an-outage.md) and [clients-41](clients-41-outbox-adds-the-lead-twice.md).
+**Review.** With the ledger ahead, a liar's dates, a change of members, a staggered start, an outage and an order from another client each broke something: [outages-12](outages-12-liar-keeps-up-a-lead.md),
+[outages-13](outages-13-no-newcomer-while-ahead.md), [outages-14](outages-14-staggered-start-while-ahead.md), [clients-40](clients-40-estimate-runs-on-in-an-outage.md) and [clients-41](clients-41-outbox-adds-the-lead-twice.md).
+The command and the gateway paid each reference once with the ledger an hour ahead, and under load with kills and a pause the balance matched the receipts.
