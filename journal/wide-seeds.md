@@ -19,13 +19,43 @@ The simulator's page gives the reason for each excuse.
 | 40434 | [limits-37](limits-37-lost-handover-cost-the-votes.md) | mended |
 | 3415, 4367, 20036, 20078 | With a batch interval of 2 s, restarts cost two elections, and 10.4 to 11.4 s. That is epochs-12, without a liar's win. | They hold since small committees take turns, but any such change gives a seed another course. |
 | 1486 | Full disks, a restart, and archives that were out of reach. It looks like outages-2. | It takes another course. |
-| 60177 | After an outage, 100 transfers a second met syncs of 100 ms and a window of 8 batches. Validators said "busy" 2,200 times, but not of one transfer that waited 28 s. It looks like batches-4. | It fails. |
+| 60177 | After an outage, 100 transfers a second met syncs of 100 ms and a window of 8 batches. Validators said "busy" 2,200 times, but not of one transfer that waited 28 s. That is [batches-4](batches-4-slow-checkers.md). | It failed at 9a68ad6, and the bug is open. |
 | 564 | A newcomer was not ready after 40 s. | Not traced. It takes another course. |
 
 **What was the harness's own fault.**
 
-- The operators did not wait as G14 says, and did not replace an archive that was lost. Until they do, a validator can call itself whole and still answer "behind" to a look-up (seeds 3025 and 3245 of that build).
+- The operators did not wait as G14 says, and did not replace an archive that was lost. Until they do, a validator can call itself whole and still answer "behind" to a look-up (seeds 3025 and 3245 of that build). That was a bug of the product: [limits-38](limits-38-whole-with-a-gap-in-the-index.md).
 - Damage at every validator destroyed all three copies of one batch (2142). The promises count those validators among the f, so damage now leaves one honest copy.
 - Damaged validators could not start while their archives were down (3212, 4118, 4701, 4818). They count among the f until they have rejoined, so P6 now excuses exactly that.
 - A host with cores dropped the keeper's count of blocks to refill at a handover, which the node does not (71096, with seven validators).
 - A turn's 90 s began at the start of the load. A client's deadline left no room for a skew of 5 s. The liar with tiny batches panicked at a batch interval of 1 ms.
+
+## A second campaign, with fresh seeds
+
+Each cell gives the seeds that ran, and in brackets those that failed. Wide seeds began at 200000, 210000 and 220000, and drawn ones at 2000000, 2010000 and 2020000.
+
+| commit | wide, 4 | wide, 7 | wide, 10 | drawn, 4 | drawn, 7 |
+|---|--:|--:|--:|--:|--:|
+| 9a68ad6 | 1,010 (2) | 280 | 93 | 390 | 140 |
+| a32f49e, with the first fix of limits-38, which was dropped | 890 | 205 | 102 | 360 | 100 |
+| a048d67 | 1,620 (3) | 435 | 186 | 600 | 300 |
+
+None forked the log, lost data or gave a wrong answer. All five failures broke P6, and are open:
+
+| seeds | cause |
+|---|---|
+| 200341, 200407, 220167 | One transfer waited 25, 38 and 52 s in a backlog, with windows of 8 or 16 batches. Receipts went on. That looks like [batches-4](batches-4-slow-checkers.md). |
+| 220689, 221147 | [limits-40](limits-40-skew-uses-up-the-deadline.md) |
+
+On the second build, 400 more seeds were aimed at limits-34 to limits-37, with jumps of clocks, small hosts, mixed files and amnesia. None failed.
+
+**Review of the changes to the harness.**
+
+| change | verdict |
+|---|---|
+| Damage leaves one honest copy. | Right. It still strikes twice as many as the promises allow. |
+| P6 excuses a damaged validator that waits for its archive. | Right for P6, but it hid [limits-39](limits-39-older-snapshot-needs-an-archive.md). Without it, 3 of 150 aimed seeds failed at 9a68ad6. |
+| Operators replace lost archives. | It hid limits-38. Without it, 4 of 150 aimed seeds failed at 9a68ad6, and none at a048d67. |
+| Operators wait as G14 says. | Right. The wait is a documented rule. |
+| Clients leave room for the skew. | Right: the SDKs leave more. At the extremes no room is left, which is limits-40. |
+| A host keeps the keeper's count across a handover. | Right. The node hands it to its core whatever the epoch. |

@@ -1,6 +1,8 @@
 //! A slice of the campaign's wide seeds.
 
+use tidewater_protocol::Parameters;
 use tidewater_simulator::{Scenario, Summary, Trace, Widening, run_seeds, simulate};
+use tidewater_testkit::{TestNetwork, expect_failure};
 
 fn passing(count: u64, scenario: impl Fn(u64) -> Scenario + Sync) -> Summary {
     let summary = run_seeds(0..count, |seed| simulate(&scenario(seed), None), |_| {});
@@ -38,4 +40,18 @@ fn a_wide_seed_always_takes_the_same_course_even_when_traced() {
     let run = simulate(&scenario, None);
     assert!(run == simulate(&scenario, Some(&trace)));
     assert!(run.reached.contains_key("sudden losses of power"));
+}
+
+/// A deadline is chosen at half of the limit. With these, one skew either way leaves it no time.
+#[test]
+fn p6_a_limit_on_deadlines_that_the_skew_can_use_up_is_refused() {
+    let is_accepted = |max_deadline_ahead_ms| {
+        let usual = Parameters { max_clock_skew_ms: 5_000, ..Parameters::for_committee_of(4) };
+        let network = TestNetwork::with(4, 1, Parameters { max_deadline_ahead_ms, ..usual });
+        network.committee.configuration().check_workable().is_ok()
+    };
+    assert!(is_accepted(60_000));
+    expect_failure("limits-40", "are accepted", || {
+        assert!(!is_accepted(10_000), "deadlines of two skews are accepted");
+    });
 }
