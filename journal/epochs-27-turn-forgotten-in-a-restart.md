@@ -12,3 +12,5 @@ A stop by a signal ends the turn, and so does an empty data folder: both are wha
 
 **Cost.** After `kill -9` without a wipe, the next operator waits for up to 70 s. A turn costs one sync in 5 s while it is asked for. If the mark cannot be written, the answer is "not safe".
 A validator cannot tell who has sent a signal. So if somebody else restarts it, its operator must still ask again.
+
+**Review,** by reading only: no order of `on_turn`, a vote, a stop and a failed rename lowers the mark or makes a copy count. The test on real nodes asks more than the one that it replaced.

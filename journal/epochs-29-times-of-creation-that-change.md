@@ -10,3 +10,5 @@ A mark never fitted its own file there. After a power cut of more than f such va
 **Test.** `s10_no_mark_is_lost_because_times_of_creation_are_missing_or_follow_each_write`.
 
 **Cost.** None. A file system that changes the time only when it is mounted again would still lose the mark. We know of none that could hold a validator.
+
+**Review of the changed tests.** They are as strict where the file system keeps times of creation. Elsewhere four of them pass without checking anything.

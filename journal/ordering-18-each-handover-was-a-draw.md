@@ -16,3 +16,6 @@ A validator that restarts just then does not know the incumbent. If the quorum n
 
 **What is left.** If the first election fails, the second is open. By reading, liars can bring that about if f+1 honest validators are much nearer to each other than to the rest:
 they hurry those into round 2, so that the others give up round 3 (S6). Favouring the incumbent twice would give a lying one two sure wins.
+
+**Review.** Validators can differ on the incumbent, since one that lags takes the proposer of its own newest block. That only ranks candidates, so it cannot fork the log.
+With 1 to 15 of 16 believing in another, in none or in a non-member, one election failed at most (`l5_validators_that_differ_on_the_leader_of_the_epoch_before_lose_one_election_at_most`). The next is open, as above.

@@ -32,3 +32,8 @@ whose release was lost, now keeps its space. A full disk may leave a validator w
 If something else fills the disk so far that no commit is taken, the replay no longer makes room, and the operator has to.
 
 **Review of the changed tests.** `wait_until_archived` still waits for every segment that was closed at the call, and `wiped_with_archive` asserts what it did. Both are as strict.
+
+**Review of the snapshot that makes room.** It found [storage-26](storage-26-full-just-above-the-reserve.md). Begun under two tentative blocks at each of 108 heights, and followed by a power loss, it changed no answer
+(`w12_a_snapshot_that_makes_room_holds_nothing_of_tentative_blocks` keeps six). Networks of one and of four real nodes had all their disks filled four times. They had room again within 4 s, restarted without their archives, and lost nothing.
+By reading: a shared snapshot that falls due meanwhile may be skipped. And if a whole quorum is full and no snapshot fits, nobody is behind, so the replay stays and operators must add room.
+The changed tests are as strict, but for that case: no test now asks that a validator that is not behind gets room without a snapshot.

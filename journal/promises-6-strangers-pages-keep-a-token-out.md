@@ -20,3 +20,5 @@ With four validators on one core, the same two faults then left the client with 
 It now uses real pages, and measures the CPU time of the API's thread until the credential has its answer. That is as much as writing 155 pages takes without the fix, and under 2 with it.
 
 **Cost.** Each such answer changes threads once more. A stranger's page can wait behind those of all other strangers.
+
+**Review of the changed test.** It no longer asks in which order requests are read, and its client asks for no page. It measures what that client waits for on the API's thread, and passed 24 times at once on one core.

@@ -10,3 +10,5 @@ What is really lost is fetched as before.
 **Tests:** `w16_readers_of_an_archive_that_is_out_of_reach_do_not_fill_the_disk`, `w16_an_outage_has_one_allowance_however_long_it_lasts`.
 
 **Cost:** beyond the limit, a scrub or a refill that needs an archived batch waits for the archive. A restart grants another eighth.
+
+**Review.** The limit does not stop the fetching of a lost archive (W11), with a quarter of the free space gone. By reading, no caller of `may_fetch` holds the ledger's lock.

@@ -461,3 +461,18 @@ fn l5_the_leader_of_the_epoch_before_is_favoured_in_one_election_only() {
         assert!(winners.iter().filter(|&&it| it == incumbent).count() <= 5, "{winners:?}");
     }
 }
+
+/// One that lags or restarts at a handover may take another for that leader, or know of none.
+#[test]
+fn l5_validators_that_differ_on_the_leader_of_the_epoch_before_lose_one_election_at_most() {
+    for (other, doubters) in [(None, 1), (None, 8), (Some(9), 6), (Some(9), 8), (Some(40), 6)] {
+        let mut network = Network::unstarted(TestNetwork::new(16));
+        for index in network.everyone() {
+            network.incumbent = if index < doubters { other } else { Some(2) }.map(ValidatorIndex);
+            network.start(index);
+        }
+        network.within(ms(5_000), Network::have_all_rejoined);
+        network.order_within(ms(1_000), 0);
+        assert!(network.failed_rounds() <= 1, "{doubters} believe in {other:?}");
+    }
+}

@@ -7,7 +7,9 @@ use tidewater_lab_disk::{Health, MemoryArchive, MemoryDisk};
 use tidewater_protocol::Height;
 use tidewater_replica::Replica;
 use tidewater_storage::{Disk, Options};
-use tidewater_validator::{HistoryRequest, Loaded, Read, VotingRecord, Write};
+use tidewater_validator::{
+    Assignment, Execution, HistoryRequest, Loaded, Read, VotingRecord, Write,
+};
 
 use crate::history::{BLOCKS, History};
 use crate::rig::{CONFIG, Rig};
@@ -204,6 +206,52 @@ fn w12_a_disk_that_its_replay_keeps_full_makes_room_with_a_snapshot() {
         assert_eq!(rig.ask(HistoryRequest::Offers), peer.ask(HistoryRequest::Offers), "E13");
         assert!(rig.answers_like(&peer));
         assert_starts_without(&archive, rig);
+    }
+}
+
+/// The reserve is untouched, and stays so, since what would go into it is refused.
+#[test]
+fn w12_so_does_one_that_only_lacks_room_for_the_next_batches() {
+    let (history, reserve_bytes) = (History::new(), Options::tiny().reserve_bytes);
+    let (archive, mut rig) = full_with_only_its_replay(&history, 33, reserve_bytes + 1);
+    let batches = history.batches_of(&history.block(Height(34)));
+    let refusals = (0..100).position(|_| {
+        rig.keep();
+        while rig.store.archive_one_segment().unwrap() {}
+        rig.write(batches.iter().cloned().map(Write::Batch))
+    });
+    assert!(refusals.is_some_and(|it| it > 0), "it takes batches after {refusals:?} refusals");
+    assert_starts_without(&archive, rig);
+}
+
+/// The keeper begins it between two assignments, and the blocks on top are never committed.
+#[test]
+fn w12_a_snapshot_that_makes_room_holds_nothing_of_tentative_blocks() {
+    let (history, reserve_bytes) = (History::new(), Options::tiny().reserve_bytes);
+    let peer = Rig::at(&history, BLOCKS);
+    for height in (9..BLOCKS - 3).step_by(20) {
+        let (_, mut rig) = archiving(&history);
+        rig.run_to(height);
+        let mut parent = history.block(Height(height));
+        for later in [3, 2] {
+            let batches = history.batches_of(&history.block(Height(height + later)));
+            rig.write(batches.iter().cloned().map(Write::Batch));
+            let time = parent.timestamp() + Duration::from_secs(3);
+            parent = history.network.block(parent.reference(), time, &batches);
+            let rival = rig.reader().prepare(Assignment::Tentative(parent.clone()));
+            let outcome = rig.replica.executor.execute(rival).unwrap();
+            assert!(matches!(outcome, Some(Execution::Tentative(Some(_)))));
+        }
+        for _ in 0..40 {
+            rig.disk.set_capacity(Some(rig.disk.used_bytes() + reserve_bytes - 1));
+            while rig.store.archive_one_segment().unwrap() {}
+            rig.keep();
+        }
+        rig.disk.set_capacity(None);
+        rig = rig.after_power_loss(height);
+        assert_eq!(rig.reader().head().height.0, height);
+        rig.run_to(BLOCKS);
+        assert!(rig.whole_log() == peer.whole_log() && rig.answers_like(&peer), "at {height}");
     }
 }
 

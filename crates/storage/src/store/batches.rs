@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use borsh::BorshDeserialize;
 use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Block, Height, Timestamp};
@@ -36,7 +37,10 @@ impl Store {
     /// Makes `batches` durable, and all that is staged with them, in one sync.
     /// After [`Error::Full`] none of them is stored.
     pub fn write_batches(&self, batches: &[Batch]) -> Result<(), Error> {
-        self.require_room_for_bulk(batches.iter().map(|batch| batch.payload().len() as u64).sum())?;
+        let size_bytes = batches.iter().map(|batch| batch.payload().len() as u64).sum();
+        let room = self.require_room_for_bulk(size_bytes);
+        self.refused_bytes.store(if room.is_ok() { 0 } else { size_bytes }, Ordering::Relaxed);
+        room?;
         let to_record = |batch: &Batch| Record {
             bulk: batch.payload().clone(),
             ..Record::new(key(batch.digest()), batch.encoding_before_payload())

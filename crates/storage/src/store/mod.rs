@@ -10,6 +10,7 @@ mod marks;
 mod scrubbing;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::BorshDeserialize;
 use parking_lot::RwLock;
@@ -41,6 +42,8 @@ pub struct Store {
     log: Arc<Log>,
     cache: Arc<BatchCache>,
     handovers: Arc<RwLock<Vec<CertifiedHandover>>>,
+    /// The size of the last write of batches, if it was refused for lack of space.
+    refused_bytes: Arc<AtomicU64>,
     recovery: Recovery,
 }
 
@@ -53,7 +56,7 @@ impl Store {
         let cache = Arc::new(BatchCache::new(options.cache_bytes));
         let (log, recovery) = Log::open(Volume::new(disk, key), options)?;
         let handovers = Arc::new(RwLock::new(handovers::load(log.volume())?));
-        Ok(Self { log: Arc::new(log), cache, handovers, recovery })
+        Ok(Self { log: Arc::new(log), cache, handovers, refused_bytes: Arc::default(), recovery })
     }
 
     /// What it was opened with.
@@ -116,9 +119,9 @@ impl Store {
         self.log.volume().available_bytes()
     }
 
-    /// Whether batches would be refused for lack of space.
+    /// Whether any batch would be refused for lack of space, or the last ones would be again.
     pub fn is_full(&self) -> bool {
-        self.require_room_for_bulk(0).is_err()
+        self.require_room_for_bulk(self.refused_bytes.load(Ordering::Relaxed)).is_err()
     }
 
     /// Whether the disk is close to full, so that whatever can go should go.
