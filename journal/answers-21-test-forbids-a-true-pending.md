@@ -5,3 +5,5 @@
 **Cause.** That fix changed the test to allow "behind" in place of "pending". But a lone validator can complete its poll within the wait, before the refusal is ready. "Pending" is then true: nobody has a receipt.
 
 **Fix.** The test allows both for that wait, and still only a refusal for every other. The validator is unchanged.
+
+**Review.** The test again allows what it did before answers-20, and "behind". It passed 36 times, twelve at once on one core. With a wait of 0 it still needs the refusal within 2 s.

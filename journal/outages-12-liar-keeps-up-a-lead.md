@@ -12,3 +12,5 @@ So one lying author can keep every validator behind the newest block, and then t
 **Cost.** A validator that trails by 1 s needs 4 s to reach its peers, not 2 s. One whose clock alone is set back trails the blocks by the skew, and counts as one with a wrong clock.
 
 **Rejected.** Full speed while f+1 pings are ahead: pings are seconds old, so honest validators would overtake each other in turn.
+
+**Review of the changed test.** `t1_it_is_faster_until_it_has_reached_the_newest_block` still demands exact times, and at one more point. It is as strict, for the new speed.
