@@ -45,3 +45,5 @@ The remedy is a rate cap in genesis that the machines can carry.
 There are no fees, so a liar can as well pay itself, and those payments look like a bank's. We see no fix short of fees, or of members voting the author out. [A later attempt](limits-32-junk-at-the-cap.md) confirmed that.
 
 A second check found the changed test stricter: it now forbids the gap in receipts that it used to expect.
+
+**Review.** A stream that was not read could keep its place in the line for good. That is [ports-22](ports-22-unread-stream-keeps-a-turn.md), which is mended.

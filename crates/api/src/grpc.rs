@@ -2,7 +2,7 @@
 
 use axum::Router;
 use futures_util::stream::{self, BoxStream};
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::{Stream, StreamExt, TryStreamExt};
 use tidewater_protocol::{Epoch, Height, Position, TransferId};
 use tidewater_rpc::proto::tidewater_server::{SERVICE_NAME, Tidewater, TidewaterServer};
 use tidewater_rpc::{MAX_REQUEST_BYTES, Malformed, proto};
@@ -30,6 +30,20 @@ fn open<T>(request: Request<T>) -> (Service, T) {
     (extensions.remove().expect("every request has passed the gate"), message)
 }
 
+/// Begins no message before the last one has left. `tonic` asks for the next while it still holds
+/// one, and then waits for the client to make room. Work that it had begun would stand still
+/// meanwhile, and keep turns and threads that other calls need.
+fn one_by_one<T: 'static>(
+    messages: impl Stream<Item = T> + Send + 'static,
+) -> BoxStream<'static, T> {
+    let paced = stream::unfold(Box::pin(messages), |mut messages| async move {
+        // `tonic` passes on what it holds as soon as it has to wait.
+        tokio::task::yield_now().await;
+        Some((messages.next().await?, messages))
+    });
+    paced.fuse().boxed()
+}
+
 #[tonic::async_trait]
 impl Tidewater for Grpc {
     type SubmitStream = BoxStream<'static, Result<proto::SubmitResponse, Status>>;
@@ -45,7 +59,7 @@ impl Tidewater for Grpc {
         let responses = stream::try_unfold(exchange, |mut exchange| async move {
             Ok(exchange.next().await?.map(|response| (response, exchange)))
         });
-        Ok(Response::new(responses.boxed()))
+        Ok(Response::new(one_by_one(responses)))
     }
 
     async fn get_transfer(
@@ -87,7 +101,7 @@ impl Tidewater for Grpc {
     ) -> Reply<Self::FollowLogStream> {
         let (service, message) = open(request);
         let pages = service.follow(Position(message.from_position), message.proofs);
-        Ok(Response::new(pages.map_ok(Into::into).err_into().boxed()))
+        Ok(Response::new(one_by_one(pages.map_ok(Into::into).err_into())))
     }
 
     async fn get_statement(

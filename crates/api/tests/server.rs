@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, future, stream};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tidewater_api::{
@@ -17,26 +17,33 @@ use tidewater_protocol::{
     Batch, BatchDigest, Epochs, Genesis, Governance, Height, Outcome, Position, Timestamp,
     Transfer, TransferId,
 };
-use tidewater_rpc::proto::SubmitRequest;
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
+use tidewater_rpc::proto::{FollowLogRequest, SubmitRequest};
 use tidewater_testkit::{TestNetwork, claim_ports};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
+use tonic::transport::{Channel, Endpoint};
 
 const BACKPRESSURE: Duration = Duration::from_millis(300);
+/// A call that takes this long will never end.
+const HANG: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 struct Notes {
     submitted_at: Mutex<Vec<Instant>>,
     /// What it gives for any page of the log. Without one, it is behind.
     page: OnceLock<Arc<[LogRecord]>>,
+    /// How long it takes to answer a transfer. Without it, it answers at once.
+    delay: OnceLock<Duration>,
 }
 
 #[async_trait]
 impl Backend for Notes {
     fn submit(&self, _: ClientId, transfers: Vec<Transfer>, answers: Answers) {
         self.submitted_at.lock().push(Instant::now());
-        transfers.iter().for_each(|transfer| answers.send(Answer::Pending(transfer.id())));
+        let answer = move || transfers.iter().for_each(|it| answers.send(Answer::Pending(it.id())));
+        let Some(&delay) = self.delay.get() else { return answer() };
+        tokio::spawn(tokio::time::sleep(delay).map(move |()| answer()));
     }
     fn backpressure(&self, _: ClientId) -> Duration {
         BACKPRESSURE
@@ -107,6 +114,29 @@ async fn serve(config: ApiConfig) -> (SocketAddr, Arc<Notes>, SpareCpu) {
 
 fn transfer() -> Transfer {
     TestNetwork::new(1).transfer(0, 1, 5)
+}
+
+fn record() -> LogRecord {
+    LogRecord {
+        transfer: transfer(),
+        position: Position(0),
+        outcome: Outcome::Applied,
+        height: Height(1),
+        timestamp: Timestamp(0),
+        receipt: None,
+    }
+}
+
+/// A gRPC client that leaves the server no room for answers, like one that has stopped reading.
+async fn deaf_client(address: SocketAddr) -> TidewaterClient<Channel> {
+    let endpoint = Endpoint::new(format!("http://{address}")).unwrap();
+    TidewaterClient::new(endpoint.initial_stream_window_size(0).connect().await.unwrap())
+}
+
+fn from_the_bank<T>(message: T) -> tonic::Request<T> {
+    let mut request = tonic::Request::new(message);
+    request.metadata_mut().insert("authorization", "Bearer secret".parse().unwrap());
+    request
 }
 
 /// Makes one HTTP call, and gives its status code. The connection stays open.
@@ -189,6 +219,43 @@ async fn a_clients_parallel_submissions_wait_for_the_backpressure_one_after_anot
     assert!(times.len() == 4 && times.is_sorted_by(|one, next| *next >= *one + BACKPRESSURE));
 }
 
+/// The answer to the stream's first request comes while its second has the turn.
+#[tokio::test]
+async fn a_stream_that_is_not_read_keeps_no_turn_to_submit() {
+    let clients = vec![Credential::new("bank", "secret", Limits::CREDENTIAL)];
+    let (address, notes, _) = serve(ApiConfig { clients, ..config() }).await;
+    notes.delay.set(BACKPRESSURE * 3 / 2).unwrap();
+    let request = SubmitRequest { transfers: vec![transfer().bytes().clone()], sheddable: false };
+    let mut deaf = deaf_client(address).await;
+    let _unread = deaf.submit(from_the_bank(stream::iter(vec![request; 2]))).await.unwrap();
+    tokio::time::sleep(5 * BACKPRESSURE).await;
+
+    let body = serde_json::json!({ "transfers": [hex::encode(transfer().bytes())] }).to_string();
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    let token = "authorization: Bearer secret\r\n";
+    let payment = call_with(&mut socket, "POST /v1/transfers", token, &body);
+    assert_eq!(tokio::time::timeout(HANG, payment).await, Ok(200));
+}
+
+#[tokio::test]
+async fn streams_of_the_log_that_are_not_read_keep_no_thread_for_reads() {
+    let clients = vec![Credential::new("bank", "secret", Limits::CREDENTIAL)];
+    let (address, notes, _) = serve(ApiConfig { clients, ..config() }).await;
+    notes.page.get_or_init(|| [record()].into());
+    let deaf = deaf_client(address).await;
+    let follow = async |_| {
+        let request = from_the_bank(FollowLogRequest::default());
+        deaf.clone().follow_log(request).await.unwrap()
+    };
+    let _unread = future::join_all((0..60).map(follow)).await;
+    tokio::time::sleep(BACKPRESSURE).await;
+
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    let line = format!("GET /v1/transfers/{}", transfer().id());
+    let lookup = call_with(&mut socket, &line, "authorization: Bearer secret\r\n", "");
+    assert_eq!(tokio::time::timeout(HANG, lookup).await, Ok(200));
+}
+
 #[tokio::test]
 async fn a_flood_of_connections_is_accepted_no_faster_than_evicted_ones_are_closed() {
     let (address, ..) = serve(ApiConfig { max_connections: 4, ..config() }).await;
@@ -209,16 +276,10 @@ async fn a_new_connection_with_a_credential_waits_for_no_crowd_of_strangers_page
     let cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
     let clients = vec![Credential::new("bank", "secret", Limits::CREDENTIAL)];
     let (address, notes, _) = serve(ApiConfig { clients, ..config() }).await;
-    let record = LogRecord {
-        transfer: transfer(),
-        position: Position(0),
-        outcome: Outcome::Applied,
-        height: Height(1),
-        timestamp: Timestamp(0),
-        receipt: None,
-    };
-    let (page, token) =
-        (notes.page.get_or_init(|| vec![record; 1_024].into()), "authorization: Bearer secret\r\n");
+    let (page, token) = (
+        notes.page.get_or_init(|| vec![record(); 1_024].into()),
+        "authorization: Bearer secret\r\n",
+    );
     call_with(&mut TcpStream::connect(address).await.unwrap(), "GET /nothing", token, "").await;
     let started = cpu_time();
     serde_json::to_vec(&json::Page::new(page.to_vec(), None)).unwrap();
