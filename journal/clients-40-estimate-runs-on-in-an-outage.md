@@ -11,3 +11,5 @@ And if the clocks had reached the ledger meanwhile, no status was ahead, so the 
 **Tests.** `k7_an_outage_does_not_carry_a_deadline_away_from_the_ledger`, also in Python and Java, and `k7_a_client_asks_again_when_only_its_own_estimate_is_ahead`.
 
 **Cost.** While the ledger is ahead, a client that has had no signed time for over a minute signs deadlines that may have passed. Those transfers expire.
+
+**Review.** In real outages of 25 and 60 s with the ledger ahead, the Java client's deadlines stayed near the ledger's time, and the balance matched its receipts.

@@ -11,3 +11,6 @@ An order from a clock that has since come right does the same harm: the referenc
 **Tests.** `k7_an_outbox_stores_no_deadline_that_is_further_off_than_the_network_allows`, and one like it in Python and Java. They give the outbox such an order, and do not stage the race.
 
 **Cost.** An outbox now pays an order whose deadline is too far, where it was refused before.
+
+**Review.** With the ledger an hour ahead, Python, Java and the command raced for 20 references in one folder, with deadlines from 5 s past to a year away. Signers that had failed sent their copies later.
+Each reference was paid once, and none of the first stored orders changed. The limit only dates a new order, and a stored one still gives way only to a signed expiry.

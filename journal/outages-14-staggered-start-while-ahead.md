@@ -13,4 +13,7 @@ Blocks are rarer than that in just this state.
 **Cost.** While the ledger is ahead, a validator may restart needlessly after a stall, if an old block is the only one for 3 s.
 
 **Not tried.** Letting a late validator jump to the time of f+1 pings. It needs no restart, but one that is catching up would then meet T5 again and again.
-With only a quorum running and restarts that take over 10 s, the others can get ahead of each restarting validator in turn. That was not seen.
+With only a quorum running and restarts that take over 10 s, the others can get ahead of each restarting validator in turn. That is [outages-15](outages-15-a-bare-quorum-restarts-in-turn.md).
+
+**Review.** Four real validators, started in this way, took 2,750 transfers through kills and a pause. With the fix all were applied, and receipts resumed within 10 s of each quorum's return.
+Without it 827 were not applied. All were signed while no validator would sign the ledger's time, so the client dated them by its own clock. It reported 655 as expired and 172 as unknown, and the balance matched the receipts.

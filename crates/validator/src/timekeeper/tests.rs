@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use tidewater_protocol::ValidatorIndex;
-use tidewater_testkit::{START, TestNetwork};
+use tidewater_testkit::{START, TestNetwork, expect_failure};
 
 use super::*;
 
@@ -195,4 +195,51 @@ fn t5_one_block_from_an_earlier_time_is_enough() {
         };
         assert_eq!((0..30).position(&mut step), restart, "{error}");
     }
+}
+
+/// How often three validators of four restart in ten minutes, with the ledger an hour ahead. One of
+/// them starts late. They make a block each second while all run, dated by the earliest time.
+fn restarts_of_a_bare_quorum(restart_s: i64) -> usize {
+    let (mut starts_at, mut newest, mut restarts) = ([0, 0, 25], START, 0);
+    let mut rigs: [Option<Rig>; 3] = [None, None, None];
+    for second in 0..600 {
+        let mut pings = Vec::new();
+        for (index, rig) in rigs.iter_mut().enumerate() {
+            if second == starts_at[index] {
+                let started = rig.insert(Rig::started(-HOUR, None));
+                let restored = Restored { executed_timestamp: newest, ..Restored::default() };
+                let first = started.timekeeper.last;
+                started.timekeeper = Timekeeper::new(first, &restored, &started.committee, None);
+            }
+            if let Some(rig) = rig {
+                rig.run(1, -HOUR);
+                pings.push((ValidatorIndex(index as u16), rig.timekeeper.now));
+            }
+        }
+        let block = pings.iter().map(|ping| ping.1).min().filter(|_| pings.len() == rigs.len());
+        newest = newest.max(block.unwrap_or_default());
+        for (index, slot) in rigs.iter_mut().enumerate() {
+            let Some(Rig { timekeeper, committee, .. }) = slot else { continue };
+            for &(from, time) in pings.iter().filter(|ping| ping.0.as_usize() != index) {
+                let message = Message::Ordering(ordering::Message::Ping(time));
+                timekeeper.hear(&Input::Message { from, message }, committee);
+            }
+            if block.is_some() {
+                timekeeper.on_committed(newest, committee);
+            }
+            if timekeeper.must_restart() {
+                (*slot, starts_at[index], restarts) = (None, second + restart_s, restarts + 1);
+            }
+        }
+    }
+    restarts
+}
+
+#[test]
+fn t5_a_bare_quorum_comes_to_one_time_however_long_a_restart_takes() {
+    assert_eq!(restarts_of_a_bare_quorum(2), 2);
+    expect_failure("outages-15", "restarts in turn", || {
+        let restarts = restarts_of_a_bare_quorum(12);
+        assert!(restarts <= 3, "{restarts} restarts in turn");
+    });
 }
