@@ -103,9 +103,10 @@ fn a_connection_that_stays_is_held_to_the_smaller_queues_of_a_new_roster() {
     wait_until("the target has stopped reading", || {
         while flooder.send(1, Lane::Batches, &batch) {}
         assert!(flooder.lane(1, Lane::Batches).outbox_bytes < 250_000);
-        target.mailbox.deliveries.lock().len() == 2
+        // A reader that waits for credit holds all that is left.
+        target.lane(0, Lane::Batches).intake_bytes == 250_000
     });
-    assert!((199_990..=200_010).contains(&target.lane(0, Lane::Batches).intake_bytes));
+    assert_eq!(target.mailbox.deliveries.lock().len(), 2);
 }
 
 #[test]
