@@ -114,6 +114,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 
 - [A simulator that can fail](simulator.md)
 - [A simulator that sees what real hosts see](simulating-hosts.md)
+- [Wide seeds: the simulator was narrower than the fault model](wide-seeds.md)
 - [Finding the checks that no test would miss](mutation-testing.md)
 - [A load generator that leaves the machine to the validators](load-generator.md)
 - [Checking a run that is too large to move](checking-from-outside.md)
@@ -138,7 +139,12 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [ordering-11: a leader could order only what an author complained of, and keep the lead](ordering-11-trickling-censor.md)
 - [ordering-12: `leaders-stretch-patience` misses its p99 of 3 s in a few seeds](ordering-12-stretched-patience.md)
 - [ordering-13: full blocks excused a censor, if a block could not hold one batch of every author](ordering-13-small-blocks-excuse-a-censor.md)
-- [ordering-14: with a great skew and a short life of batches, liars can still frame an honest leader](ordering-14-short-lives-frame-leaders.md)
+- [ordering-14: with a great skew and a short life of batches, liars could frame an honest leader](ordering-14-short-lives-frame-leaders.md)
+- [ordering-15: a leader could let a backlog grow for ever, and keep the lead](ordering-15-full-blocks-excuse-a-slow-leader.md)
+- [ordering-16: each handover made validators forget the leaders that they had deposed](ordering-16-handovers-gave-liars-more-tries.md)
+- [ordering-17: an honest winner was blamed for an announcement that it had to pass over](ordering-17-announcement-passed-over.md)
+- [ordering-18: each handover was a new draw, and a liar could force one every 10 minutes](ordering-18-each-handover-was-a-draw.md)
+- [ordering-19: the leader of an epoch's last block can choose the next epoch's draws](ordering-19-last-block-chooses-the-draws.md)
 
 ### Epochs and forgetting
 
@@ -150,10 +156,11 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [epochs-6, limits-27: validators declared themselves ready for parameters with which they could not start again](epochs-6-ready-without-the-memory.md)
 - [epochs-7: two of four members that announced new addresses halted the network](epochs-7-new-addresses-halt.md)
 - [epochs-8: members that moved to clean machines together left acked blocks on no member's disk](epochs-8-moves-lose-the-last-blocks.md)
+- [epochs-9: retired keys can still sign for their own epoch (open)](epochs-9-retired-keys.md)
 - [epochs-10: an amendment counted a clean machine as holding the whole history](epochs-10-clean-machine-counted-as-whole.md)
 - [epochs-11: G13 keeps a thief in his seat while other members refill (open in part)](epochs-11-moves-wait-for-refills.md)
-- [epochs-12: at the longest intervals, two elections that liars win break P6 (open)](epochs-12-slow-elections.md)
-- [epochs-13: clients lose a member that has published a new `client_url` and has not moved yet (open)](epochs-13-new-client-url.md)
+- [epochs-12: at the longest intervals, a few elections that liars win break P6](epochs-12-slow-elections.md)
+- [epochs-13: clients lost a member that had published a new `client_url` and had not moved yet](epochs-13-new-client-url.md)
 - [epochs-14: after the limit on deadlines was more than halved, a new client's first transfers were refused](epochs-14-first-deadline-too-far.md)
 - [epochs-15, epochs-16: the wait between two joins began at the wrong starts, and ended at a handover](epochs-15-joiners-wait.md)
 - [epochs-17: the memory plan assumed a lower limit on deadlines while the former one was still honoured](epochs-17-memory-during-the-grace.md)
@@ -161,6 +168,12 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [epochs-21: the mark's file could say too little, or stop a validator on a full disk](epochs-21-the-marks-file.md)
 - [epochs-22: a wiped validator votes before it holds the history (open)](epochs-22-votes-before-it-is-whole.md)
 - [epochs-23: a guest could renew its mark in an epoch that had ended](epochs-23-signers-that-answer-again.md)
+- [epochs-24: a validator that had lost its mark said "ready" before it had a new one](epochs-24-ready-without-a-mark.md)
+- [epochs-25: a validator that had forgotten counted its own answer in the read index](epochs-25-own-answer-while-forgotten.md)
+- [epochs-26: a backup of files that held the mark hid the loss, although a rule could see it](epochs-26-restored-marks.md)
+- [epochs-27: a validator forgot its turn at maintenance when it restarted](epochs-27-turn-forgotten-in-a-restart.md)
+- [epochs-28: `accept-loss` ignored what a copied mark knew, and spoiled the ceremony's mark](epochs-28-accept-loss-and-copied-marks.md)
+- [epochs-29: where a file's time of creation follows each write, every restart lost the mark](epochs-29-times-of-creation-that-change.md)
 
 ### The ledger
 
@@ -184,6 +197,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [batches-7: key changes under load caused one handover after another, and each threw the work in flight away](batches-7-one-handover-after-another.md)
 - [batches-8: one liar's parcels got an honest helper throttled by all its peers](batches-8-throttled-helper.md)
 - [batches-9: an author ended a step with a batch due and not sealed](batches-9-due-batch-left-unsealed.md)
+- [batches-10: f liars could still get an honest helper throttled by its peers](batches-10-liars-raise-a-helpers-limit.md)
 
 ### Answers
 
@@ -193,8 +207,9 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [answers-5: after a handover a validator withheld receipts from clients that waited for them](answers-5-receipts-withheld.md)
 - [answers-6: `GetBlocks` gave two different blocks for one height](answers-6-blocks-beyond-last.md)
 - [answers-9: a validator that restarted told clients that it could not read its data](answers-9-stop-blamed-on-disk.md)
-- [answers-11: old receipts starve when the cores are full](answers-11-old-receipts-starve.md)
-- [answers-20: a validator that has not noticed its lag calls the repeat of an acked transfer "pending" (open)](answers-20-pending-for-a-repeat.md)
+- [answers-11: old receipts starved when the cores were full (mended in part)](answers-11-old-receipts-starve.md)
+- [answers-20: a validator that had not noticed its lag called the repeat of an acked transfer "pending"](answers-20-pending-for-a-repeat.md)
+- [answers-21: a test forbade an answer that is true, and would have failed now and then](answers-21-test-forbids-a-true-pending.md)
 
 ### SDKs and the command
 
@@ -220,6 +235,19 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [clients-22: a liar that dripped just above the thresholds still set the pace](clients-22-dripping-at-the-thresholds.md)
 - [clients-23: in Java, two texts could give one reference](clients-23-half-a-surrogate-in-a-reference.md)
 - [clients-24: Java and Python kept a liar's reasons, whatever their size](clients-24-endless-reasons.md)
+- [clients-25: the gateway called a second invoice paid if it had the first one's UETR](clients-25-another-invoice-called-paid.md)
+- [clients-26: two references that look just the same were two payments](clients-26-references-that-look-the-same.md)
+- [clients-27: `payment draft --out` replaced another payment that had been signed](clients-27-draft-replaces-a-signed-payment.md)
+- [clients-28: one rare character made the gateway's whole report unreadable, after it had paid](clients-28-report-that-is-not-xml.md)
+- [clients-29: one liar's answer took 800 MiB of a client's memory](clients-29-answers-that-swell.md)
+- [clients-30: Java kept a liar's field names for good](clients-30-java-keeps-field-names.md)
+- [clients-31: one liar froze a Python program with signers whose hashes collide](clients-31-signers-that-collide.md)
+- [clients-32: Python kept a liar's false handovers](clients-32-python-keeps-false-handovers.md)
+- [clients-33: in Rust, each record of a statement kept its whole page in memory](clients-33-rust-keeps-padded-pages.md)
+- [clients-34: a liar that kept the Rust client busy set the pace of a statement](clients-34-a-busy-rust-client-asks-nobody-else.md)
+- [clients-40: after an outage, the SDKs signed deadlines that were hours ahead of the ledger](clients-40-estimate-runs-on-in-an-outage.md)
+- [clients-41: an outbox could store and sign a deadline that was a year away](clients-41-outbox-adds-the-lead-twice.md)
+- [clients-42: the gateway called a second invoice paid if the UETR had no letter](clients-42-uetr-without-a-letter.md)
 
 ### Storage
 
@@ -242,15 +270,20 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [storage-14: a scrub took batches in the cache for batches on the disk](storage-14-scrub-read-the-cache.md)
 - [storage-15: a sector that failed only now and then still put zeros in the archive](storage-15-sector-that-fails-now-and-then.md)
 - [storage-16: a damaged `inherited` or `versions` file stopped every start](storage-16-inherited-or-versions-lost.md)
-- [storage-17: damage to the last synced write is dropped without a note (open)](storage-17-last-write-taken-for-torn.md)
-- [storage-18: archived history cannot be read while the object store is down (open)](storage-18-archive-out-of-reach.md)
+- [storage-17: damage to the last synced write was dropped without a note](storage-17-last-write-taken-for-torn.md)
+- [storage-18: archived history cannot be read while the object store is down (mended in part)](storage-18-archive-out-of-reach.md)
 - [storage-19: an object's name might never be synced, if the process that put it was killed](storage-19-name-of-an-object-not-synced.md)
 - [storage-20: local snapshots could keep every shared one from being taken](storage-20-local-snapshots-displaced-shared-ones.md)
 - [storage-21: after a start with unreadable batches, execution went at two blocks a second](storage-21-own-log-vouched-for-lost-batches.md)
 - [storage-22: a log that ended below its snapshot went unnoticed if the index was incomplete](storage-22-log-end-lost-with-the-index.md)
+- [storage-23: clients that read old history could fill the disk while the archive was down](storage-23-readers-filled-the-disk.md)
+- [storage-24: a start's sample passed over what was out of reach, and was never read again](storage-24-sample-was-never-repeated.md)
+- [storage-25: the audit called a data folder sound that had lost its newest segments](storage-25-audit-of-a-cut-folder.md)
+- [storage-26: a disk that refused batches just above its reserve made no room, and raised no alert](storage-26-full-just-above-the-reserve.md)
 
 ### Clocks and outages
 
+- [outages-1, limits-1: once blocks were dated in the future, payments stopped for twice the error](outages-1-blocks-dated-in-the-future.md)
 - [outages-2, limits-2: a start needed the object store, if the disk had been short of space](outages-2-start-needed-the-archive.md)
 - [outages-3, limits-23: after its clock was far ahead twice, a validator took transfers and never batched them](outages-3-window-full-of-tomorrow.md)
 - [outages-4: a validator that started before its archive was mounted moved history under the mount point](outages-4-history-under-the-mount-point.md)
@@ -259,6 +292,12 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [outages-7: a handshake could count answers that were meant for an earlier process](outages-7-pongs-of-an-earlier-process.md)
 - [outages-8: a guest on a folder that was over a day old took old blocks for the present](outages-8-guest-on-an-old-folder.md)
 - [outages-9: the answer to the ping on a new link was ignored](outages-9-ping-on-a-new-link.md)
+- [outages-10: while the ledger's time is ahead, a deadline by the true time cannot be met (open)](outages-10-deadlines-by-the-true-time.md)
+- [outages-11: after an outage of over a day, the network waits for its operators (open)](outages-11-outage-of-over-a-day.md)
+- [outages-12: one liar could keep the ledger's time ahead for good](outages-12-liar-keeps-up-a-lead.md)
+- [outages-13: no validator could join while the ledger's time was ahead](outages-13-no-newcomer-while-ahead.md)
+- [outages-14: with the ledger ahead, a network whose validators started seconds apart did not serve](outages-14-staggered-start-while-ahead.md)
+- [outages-15: with the ledger ahead, a bare quorum recovers late, or restarts in turn without end](outages-15-a-bare-quorum-restarts-in-turn.md)
 
 ### The API and the process
 
@@ -274,7 +313,14 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [ports-13: refused and cancelled calls held memory that no limit counted](ports-13-memory-that-h2-kept.md)
 - [ports-14: three buffers of a call did not count as its client's memory](ports-14-buffers-not-counted.md)
 - [ports-15: one or two strangers could put all strangers in debt for reads](ports-15-dear-pages.md)
-- [ports-16 and ports-17: strangers can still keep out other strangers, and new connections from their own address](ports-16-strangers-share.md)
+- [ports-16 and ports-17: strangers could keep out other strangers, and new connections from their own address](ports-16-strangers-share.md)
+- [ports-18: a flood of connections passed `max_connections` sixfold, and each new one cost more CPU than the last](ports-18-evicted-connections-stayed-open.md)
+- [ports-19: under a flood, new connections waited for seconds, or pushed each other out](ports-19-new-connections-kept-out.md)
+- [ports-20: a flood of connections with a token closed other clients' connections, and its own payments'](ports-20-credentials-evicted-each-other.md)
+- [ports-21: one busy checker was enough to limit all reads, however many cores were idle](ports-21-reads-limited-beside-idle-cores.md)
+- [ports-22, ports-23: a gRPC stream that was not read made its client's other calls hang](ports-22-unread-stream-keeps-a-turn.md)
+- [ports-28: a stranger's connection could hold six times what the plan allows](ports-28-heads-that-repeat-the-request.md)
+- [promises-6: strangers' pages kept a client with a token out of a validator that was short of CPU](promises-6-strangers-pages-keep-a-token-out.md)
 
 ### Limits that stood in for a fix
 
@@ -282,6 +328,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [limits-5: one lost record at the top of a refill stopped it for good](limits-5-refill-stuck-at-a-lost-record.md)
 - [limits-9: a restart of all took over 10 s unless the executor was three times as fast as the load](limits-9-replay-longer-than-promised.md)
 - [limits-10: two operators could both be told that it was safe to wipe](limits-10-two-operators-both-safe.md)
+- [limits-11: a validator was whole although history that nothing had read was damaged (mended in part)](limits-11-whole-on-unread-history.md)
 - [limits-12: on a raw gRPC stream, a sound transfer could get its copy's `bad_signature`](limits-12-bad-signature-of-a-copy.md)
 - [limits-14: `max_deadline_ahead_ms` could never be lowered, so one mistaken amendment raised the memory needed for good](limits-14-deadline-limit-could-not-fall.md)
 - [limits-16, limits-17, limits-18, limits-32: what overload and junk still cost](limits-16-overload.md)
@@ -291,10 +338,22 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [limits-24: two guests under a full log shared one floor, and hardly gained](limits-24-guests-share-one-floor.md)
 - [limits-25: one stranger could take all 256 places for signing old blocks](limits-25-places-for-old-blocks.md)
 - [limits-26: two addresses could hold up all strangers' reads](limits-26-strangers-reads.md)
+- [limits-27: after an amendment, caches and queues kept their sizes, and guests were in no plan](limits-27-sizes-fixed-at-the-start.md)
 - [limits-28: the bound on memory left out clients with a credential](limits-28-untaken-answers.md)
 - [limits-30: a client that met two valid handovers for one epoch kept the first, and said nothing](limits-30-rival-handovers.md)
 - [limits-31: validators that differed in `snapshots.interval_mb` had no snapshot in common](limits-31-no-snapshot-in-common.md)
-- [limits-33: the bound on memory leaves out new accounts](limits-33-new-accounts.md)
+- [limits-32: liars can fill every disk at their rate caps](limits-32-junk-at-the-cap.md)
+- [limits-33: the bound on memory left out new accounts](limits-33-new-accounts.md)
+- [limits-34: after its clock was a little ahead, a validator sealed nothing until that time came](limits-34-author-waited-for-false-dates.md)
+- [limits-35: a newcomer waited 24 s for an answer that a member's restart had lost](limits-35-guest-waited-for-a-lost-answer.md)
+- [limits-36: a validator that read its own log past a handover never fetched the epochs after it](limits-36-stuck-behind-a-passed-handover.md)
+- [limits-37: one damaged handover file made a validator forget its sound voting log](limits-37-lost-handover-cost-the-votes.md)
+- [limits-38: a validator without its archive said "whole", and answered "behind" for acked transfers](limits-38-whole-with-a-gap-in-the-index.md)
+- [limits-39: a validator that has lost its newest snapshot waits for an archive](limits-39-older-snapshot-needs-an-archive.md)
+- [limits-40: the skew can use up all the time that a deadline may have](limits-40-skew-uses-up-the-deadline.md)
+- [limits-50: peers' messages took more memory than the plan counted](limits-50-decoded-messages.md)
+- [limits-51: liars' pending key changes could keep an honest member from moving](limits-51-liars-take-the-guests-places.md)
+- [limits-52: the test of smaller queues failed now and then](limits-52-racy-test-of-smaller-queues.md)
 
 ### Fault tests
 

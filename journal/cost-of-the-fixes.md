@@ -19,3 +19,17 @@ The only cost that stands out from the noise is in the API's threads, which take
 
 **These runs cannot see most of the cost.** The data was in memory, so the extra syncs of [the mark](epochs-1-old-quorum-forks.md) were free. There was no distance, so neither the quorum's round trip
 before [a read of the present](answers-2-old-state-as-present.md) nor the extra message delay after a dead leader shows. Nothing was run with 100 validators. Each bug's entry gives its own cost.
+
+## The second set of fixes
+
+We ran ac13dcf and 3ceebc6 in the same way. Between them lie the watermark, the scrub's rounds, the clients' shares of the CPU and the limit on new accounts, but not the fixes for ports-22 and ports-23.
+Again every transfer was acked, and every promise held. The host was noisier than before, above all in the first pair of runs, so compare only within this table.
+
+| | 4 validators, ac13dcf | 3ceebc6 | 16 validators, ac13dcf | 3ceebc6 |
+|---|---|---|---|---|
+| p50, ms | 83, 73, 75 | 78, 67, 69 | 130, 98, 84 | 125, 96, 90 |
+| p99, ms | 141, 110, 126 | 122, 110, 105 | 192, 144, 119 | 192, 137, 128 |
+| the API's threads, µs for a transfer | 1.2, 1.2, 1.2 | 1.2, 1.3, 1.1 | 1.8, 1.6, 1.6 | 1.9, 1.8, 1.7 |
+
+No cost stands out from the noise, except perhaps another tenth in the API's threads with 16 validators. These runs have the same blind spots, and no old history to scrub.
+The largest costs are elsewhere: [the scrub](limits-11-whole-on-unread-history.md) reads all history every 30 days, and the least `memory_mib` rose from 7,695 to 8,117 with 4 validators, and from 7,301 to 10,557 with 100.
