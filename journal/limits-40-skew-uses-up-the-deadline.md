@@ -1,13 +1,24 @@
-# limits-40: the skew can use up all the time that a deadline may have
+# limits-40: the skew could use up all the time that a deadline may have
 
 **How it showed.** Two wide seeds with four validators, at a048d67. Both had a `max_deadline_ahead_ms` of 10 s and a `max_clock_skew_ms` of 5 s.
 
-- In 221147 two clocks were 5 s ahead, and block time followed them. Transfers expired, and no receipt came for 16.7 s. It holds without `odd-amendments`.
-- In 220689 the founders' clocks were 2.5 s behind. Two newcomers were whole and kept declaring, but never counted as ready. It holds without `odd-limits`, and without `clock-offsets`.
+- In 221147 two clocks were 5 s ahead, and block time followed them. Transfers expired, and no receipt came for 16.7 s.
+- In 220689 the founders' clocks were 2.5 s behind. Two newcomers were whole and kept declaring, but never counted as ready.
+  The simulator's declarations last for 8 s, which was probably too far for those founders.
 
-**Cause.** A deadline is chosen at half of the limit, so here 5 s ahead. One skew later it has passed, and one skew earlier it is at the very limit. `check_workable` does not compare the two parameters.
-We did not trace the declarations of 220689 to their end. The simulator's clients date by the true time, and the SDKs may do better.
+**Cause.** Clients, amendments and declarations date their deadline at half of the limit. Nothing compared that with the skew, or with the time that ordering takes.
 
-**It is open,** and we tried no fix. The likely one is to demand a limit of several skews, as for the lifetime of batches.
+**Fix (G5).** `check_workable`, which judges genesis and every amendment, demands that half of the limit covers all of these:
 
-**Test.** `p6_a_limit_on_deadlines_that_the_skew_can_use_up_is_refused` is expected to fail. It shows that these parameters are accepted, and not the halt.
+| part | why |
+|---|---|
+| two skews | A voter's clock may be one ahead of the sender's, and a lying leader may date its block another ahead of that. |
+| two orderings, each of both intervals and 1 s | The deadline is compared with the date of the block that takes the batch in. A handover drops the blocks after the last, so the transfer begins again. |
+
+That is 8.1 s with the defaults for four validators, 9 s for 100, and 40 s at the most. The deadline is then never too far for a clock that is one skew behind, either.
+The 30 s at which a declaration's lifetime is capped cover the largest need, which is 20 s. A change of leader is left out: a transfer may expire then, and declarations are repeated every 2 s.
+
+**Tests.** `p6_a_limit_on_deadlines_that_the_skew_can_use_up_is_refused`, and a row in the ledger's table of unworkable amendments.
+Wide seeds and the simulator's amendments raise a limit that would now be refused to the least that is accepted, so they run at the very margin. Both seeds hold with that.
+
+**Cost.** Fewer parameters are accepted. An amendment that adds members to a network at the margin may have to raise the limit too.

@@ -30,6 +30,10 @@ const MOST_SLOWDOWN: f64 = 16.0;
 /// expired on its clock (L4), and that must leave most of the life.
 const SKEWS_IN_A_LIFETIME: u32 = 6;
 
+/// What ordering a transfer takes beside the intervals: three trips on the slowest stable network,
+/// and the syncs and checks between them.
+const ORDERING_TRIPS: Duration = Duration::from_secs(1);
+
 /// The limits that genesis sets.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -174,6 +178,18 @@ impl Parameters {
         self.max_clock_skew_ms.saturating_mul(SKEWS_IN_A_LIFETIME)
     }
 
+    /// The least [`Self::max_deadline_ahead_ms`] that leaves a transfer time to be ordered, in a
+    /// committee of `size`. Clients and declarations use half of that limit.
+    ///
+    /// A voter's clock may be one skew ahead of the sender's, and a block another ahead of that (V2).
+    /// What is left must last for two orderings, since a handover makes a transfer begin again (H4).
+    pub fn least_deadline_ahead_ms(&self, size: usize) -> u32 {
+        let batch_wait = self.batch_interval().max(self.batch_spacing_for_blocks(size));
+        let ordering = batch_wait + self.block_interval() + ORDERING_TRIPS;
+        let lifetime = 2 * self.max_clock_skew() + 2 * ordering;
+        (2 * lifetime).as_millis().try_into().unwrap_or(u32::MAX)
+    }
+
     /// Refuses limits that could keep out the amendment that would correct them, in a committee of
     /// `size` (G5).
     pub(crate) fn check_room_to_amend(&self, size: usize) -> Result<(), String> {
@@ -203,6 +219,13 @@ impl Parameters {
                 "max_batch_lifetime_ms must be at least {SKEWS_IN_A_LIFETIME} times \
                      max_clock_skew_ms"
             )),
+            None if self.max_deadline_ahead_ms < self.least_deadline_ahead_ms(size) => {
+                Err(format!(
+                    "max_deadline_ahead_ms must be at least {} with this max_clock_skew_ms and \
+                     these intervals, or transfers could expire before they are ordered",
+                    self.least_deadline_ahead_ms(size)
+                ))
+            }
             None => Ok(()),
         }
     }

@@ -2,7 +2,7 @@
 
 use tidewater_protocol::Parameters;
 use tidewater_simulator::{Scenario, Summary, Trace, Widening, run_seeds, simulate};
-use tidewater_testkit::{TestNetwork, expect_failure};
+use tidewater_testkit::TestNetwork;
 
 fn passing(count: u64, scenario: impl Fn(u64) -> Scenario + Sync) -> Summary {
     let summary = run_seeds(0..count, |seed| simulate(&scenario(seed), None), |_| {});
@@ -42,16 +42,23 @@ fn a_wide_seed_always_takes_the_same_course_even_when_traced() {
     assert!(run.reached.contains_key("sudden losses of power"));
 }
 
-/// A deadline is chosen at half of the limit. With these, one skew either way leaves it no time.
+/// A deadline is chosen at half of the limit. The skew and the intervals must leave it time.
 #[test]
 fn p6_a_limit_on_deadlines_that_the_skew_can_use_up_is_refused() {
-    let is_accepted = |max_deadline_ahead_ms| {
-        let usual = Parameters { max_clock_skew_ms: 5_000, ..Parameters::for_committee_of(4) };
-        let network = TestNetwork::with(4, 1, Parameters { max_deadline_ahead_ms, ..usual });
-        network.committee.configuration().check_workable().is_ok()
-    };
-    assert!(is_accepted(60_000));
-    expect_failure("limits-40", "are accepted", || {
-        assert!(!is_accepted(10_000), "deadlines of two skews are accepted");
-    });
+    for (max_clock_skew_ms, interval_ms, least_ms) in
+        [(5_000, 10, 24_080), (1_000, 300, 10_400), (250, 2_000, 21_000)]
+    {
+        let is_accepted = |max_deadline_ahead_ms| {
+            let parameters = Parameters {
+                max_deadline_ahead_ms,
+                max_clock_skew_ms,
+                batch_interval_ms: interval_ms,
+                block_interval_ms: interval_ms,
+                ..Parameters::for_committee_of(4)
+            };
+            TestNetwork::with(4, 1, parameters).committee.configuration().check_workable().is_ok()
+        };
+        let verdicts = [10_000, least_ms - 1, least_ms, 60_000].map(is_accepted);
+        assert_eq!(verdicts, [false, false, true, true], "with a skew of {max_clock_skew_ms} ms");
+    }
 }

@@ -366,6 +366,8 @@ fn new_rules(governance: &Governance, world: &mut Surroundings<'_>) -> Vec<Chang
     }
     parameters.max_batch_lifetime_ms =
         parameters.max_batch_lifetime_ms.max(parameters.least_batch_lifetime_ms());
+    let least_ms = parameters.least_deadline_ahead_ms(world.scenario.hosts());
+    parameters.max_deadline_ahead_ms = parameters.max_deadline_ahead_ms.max(least_ms);
     let mut changes = vec![Change::SetParameters(parameters)];
     let currency: Currency = "EUR".parse().expect("it is a currency code");
     if old.currencies.iter().all(|it| it.currency != currency) && world.random.random() {

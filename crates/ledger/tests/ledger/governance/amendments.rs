@@ -108,6 +108,10 @@ fn an_amendment_that_could_not_work_is_rejected() {
             parameters(|it| (it.max_clock_skew_ms, it.max_batch_lifetime_ms) = (5_000, 29_999)),
             Unworkable,
         ),
+        (
+            parameters(|it| (it.max_clock_skew_ms, it.max_deadline_ahead_ms) = (5_000, 24_000)),
+            Unworkable,
+        ),
         (parameters(|it| it.max_batch_bytes = 8_000), Unworkable),
         (parameters(|it| it.author_rate_bytes_per_s = 1), Unworkable),
         (parameters(|it| it.max_new_accounts -= 1), Unworkable),

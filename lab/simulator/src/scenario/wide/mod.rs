@@ -60,6 +60,11 @@ impl Scenario {
             let mut draw = Draw::new(validators, widening.random(validators, seed));
             scenario = widening.apply(scenario, &mut draw);
         }
+        if scenario.has(Widening::OddLimits) || scenario.has(Widening::OddIntervals) {
+            let (most_members, limits) = (scenario.hosts(), &mut scenario.parameters);
+            limits.max_deadline_ahead_ms =
+                limits.max_deadline_ahead_ms.max(limits.least_deadline_ahead_ms(most_members));
+        }
         let timed = scenario.faults.faults.iter().filter(|it| it.at_s > 0.0);
         let first_s = timed.map(|it| it.at_s).reduce(f64::min).unwrap_or(0.0);
         scenario.wide_mut().trouble_s = first_s..first_s + TROUBLE_S;
