@@ -1,19 +1,31 @@
-# outages-15: with the ledger ahead, a bare quorum recovers late, or restarts in turn without end
+# outages-15: with the ledger ahead, a bare quorum recovered late, or restarted in turn without end
 
-It is open.
+**How it showed.** In the review of [outages-14](outages-14-staggered-start-while-ahead.md). Three real validators of four ran with the ledger an hour ahead. One was stopped, and started again.
+Each cell is one run, on a busy machine. The first runs were of processes under load. The later ones were of nodes in one process, with one client.
 
-**How it showed.** In the review of [outages-14](outages-14-staggered-start-while-ahead.md). Three real validators of four ran with the ledger an hour ahead. One was killed under load, and started again. Each row is one run, on a busy machine.
+| down for | a restart by T5 takes | before | after the fix |
+|--:|--:|---|---|
+| 25 s | under 1 s | The first receipt came about 9 s after the start. | 3.1 s, and nobody restarted. |
+| 60 s | under 1 s | It came after about 12 s, which breaks P6. | 3.2 s, and nobody restarted. |
+| 13 s | 12 s | Each validator restarted twice in 100 s, and the cycle had not ended. Receipts came for a few seconds in every 45. | 3.1 s, and nobody restarted. |
+| 25 s, and its note is removed | 12 s | | 30 s. The two others restarted once, and no gap followed. |
 
-| down for | a start takes | what followed |
-|--:|--:|---|
-| 25 s | under 1 s | The first receipt came about 9 s after the start. All 425 transfers were applied. |
-| 60 s | under 1 s | It came after about 12 s, which breaks P6. 422 of 475 were applied, and the SDK called the others unknown. The balance matched. |
-| 13 s | 12 s | Each validator restarted twice in 100 s, and the cycle had not ended. Receipts came for a few seconds in every 45. |
+**Cause.** A validator started from its newest block, while the others' time had run on. T5 restarted the early ones, and then it was they who had lost time.
 
-**Cause.** A validator starts from its newest block, while the others' time has run on. Only T5 brings them together, by restarting the early ones. That needs a block first, and timeouts run at half speed.
-If the restart takes over about 10 s and no block can be made without them, they come back over 4 s behind the one that waited, which then restarts.
-It should end once enough validators run to make blocks during a restart, or the clocks reach the ledger. Before outages-14's fix, validators whose times were apart did not serve either, so that fix stays.
+**Fix (T7).** While the ledger is ahead, a validator notes when its newest block came, in the name of an empty file. A start adds half of the time since then, as a running validator would have.
+So a restart costs no time, however long it takes, and one by T5 leads to the time of whoever dated the late block. Only time that both of the machine's clocks have counted is added.
+No start is thus later than if the process had kept running, and no peer has a say.
 
-**Test.** `t5_a_bare_quorum_comes_to_one_time_however_long_a_restart_takes` shows the cycle, and is expected to fail.
+A validator can now start well beyond its newest block, and must not take catching up for a reason to restart. So T5 spares it while the blocks' dates outrun any clock, or f+1 pings are ahead of it.
+Liars cannot make either true for the latest honest validator.
 
-**Not tried.** A late validator could take the time of f+1 pings. T5 must then spare one that is catching up, and the step needs a bound, since block time cannot go back.
+**Tests.** `t5_a_bare_quorum_comes_to_one_time_however_long_a_restart_takes`, whose model now carries the note over a restart, and demands exactly two restarts for up to 400 s each.
+The `t7` tests of the `Timekeeper` and of the node, and `t5_a_validator_that_is_catching_up_does_not_restart_again_and_again`.
+
+**Cost.** A thread, and a new file while the ledger is ahead. An outage of all validators no longer shortens the lead by more than running would have. A validator that catches up slowly may restart once.
+
+**Rejected.** Taking the time of f+1 pings. Liars could then hand the time of one early validator on to the next, each just before it restarts, and keep up the cycle themselves.
+To spare from T5 whoever has a quorum's pings near its time would let liars keep two groups apart for good.
+
+**What is left** is the last row. A wipe loses the note, and after a reboot only the system clock could say how long it took. That clock is just the one that has been wrong, and block time cannot go back.
+Expected to fail: `t7_nor_for_one_that_comes_back_without_its_note`.

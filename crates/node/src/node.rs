@@ -119,6 +119,7 @@ impl Node {
         group.spawn("core", |parts| Core::new((machine, machines), parts, publisher).run())?;
         spawn_disk_threads(&mut group, votes, writer, keeper, config)?;
         group.spawn("receipts", |parts| parts.admission.hand_out_receipts())?;
+        group.spawn("time", threads::note_time)?;
         group.spawn("membership", threads::tend_membership)?;
         spawn_workers(&mut group, config.resources.planned_cores(), ports.api.spare_cpu())?;
 

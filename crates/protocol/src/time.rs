@@ -11,6 +11,17 @@ use serde::{Deserialize, Serialize};
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Timestamp(pub u64);
 
+/// The ledger's time at one moment, and what a machine's two clocks showed then (T7).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TimeNote {
+    /// The ledger's time.
+    pub time: Timestamp,
+    /// The system clock.
+    pub wall: Timestamp,
+    /// The time since the machine booted.
+    pub elapsed: Duration,
+}
+
 impl Timestamp {
     /// Later than any other: the wake-up time of something with nothing to do.
     pub const NEVER: Self = Self(u64::MAX);

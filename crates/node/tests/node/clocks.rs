@@ -1,4 +1,4 @@
-//! System clocks that are wrong for a while (T1 to T6).
+//! System clocks that are wrong for a while (T1 to T7).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -213,6 +213,39 @@ fn t6_all_serve_and_pay_nothing_twice_while_the_ledger_is_a_year_ahead() {
     }
     let by_the_clock = testnet.transfer();
     wait_until("that is too late", || testnet.pay(0, &by_the_clock) == Err(Reason::DeadlinePassed));
+}
+
+/// Both clocks go on by twenty hours while it is down, and the ledger stays far ahead.
+#[test]
+fn t7_the_ledgers_time_runs_on_at_half_speed_while_a_validator_is_down() {
+    let (mut testnet, server) = (Testnet::write(1), TimeServer::default());
+    server.set_ahead(YEAR);
+    testnet.start(0, server.hooks());
+    wait_for_service(&testnet, 0, YEAR);
+    testnet.stop(0);
+    server.set_ahead(Duration::ZERO);
+    let booted = Instant::now();
+    let start = |testnet: &mut Testnet| {
+        let skipped = server.error();
+        let steady_clock = Arc::new(move || booted.elapsed() + skipped);
+        testnet.start(0, Hooks { steady_clock, ..server.hooks() });
+        testnet.wait_for_readiness(0, "ready");
+        let mut paid = None;
+        wait_until("a receipt", || {
+            paid = pay_with_sdk(testnet);
+            paid.is_some()
+        });
+        paid.unwrap().1.results.statement.timestamp
+    };
+    let before = start(&mut testnet);
+    wait_until("a note", || {
+        let mut files = std::fs::read_dir(&testnet.configs[0].data).unwrap().flatten();
+        files.any(|it| it.file_name().to_string_lossy().starts_with("time-"))
+    });
+    testnet.stop(0);
+    server.set_ahead(20 * HOUR);
+    let passed = start(&mut testnet).since(before);
+    assert!((9 * HOUR..11 * HOUR).contains(&passed), "{passed:?}");
 }
 
 /// The ledger's time cannot go back, so only the SDKs' own deadlines are met until the clocks reach it.

@@ -8,6 +8,7 @@ mod handovers;
 mod ids;
 mod marks;
 mod scrubbing;
+mod time_note;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

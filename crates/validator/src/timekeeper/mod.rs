@@ -1,4 +1,4 @@
-//! The time that a validator is told, made from a system clock that may jump either way (T1 to T6).
+//! The time that a validator is told, made from a system clock that may jump either way (T1 to T7).
 //!
 //! It never goes back and never stands still. Block time cannot go back either, so a false step
 //! forward that a quorum follows cannot be undone. That is why such a step must earn its belief.
@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tidewater_ordering as ordering;
-use tidewater_protocol::{Committee, Recipients, Timestamp};
+use tidewater_protocol::{Committee, Recipients, TimeNote, Timestamp};
 
 use crate::{Action, Input, Message, Restored};
 
@@ -26,6 +26,8 @@ const LEAD_PATIENCE: Duration = Duration::from_secs(3);
 const FAULT_AHEAD: Duration = Duration::from_secs(5);
 /// How often a guest asks the members for their time, while it is far ahead of its system clock.
 const QUESTION_GAP: Duration = Duration::from_secs(1);
+/// A saved note is replaced once it is off by this much, which is the least skew that genesis allows.
+const NOTE_TOLERANCE: Duration = Duration::from_millis(250);
 /// Half of the time that clients usually give a transfer.
 const FAULT_BEHIND: Duration = Duration::from_secs(15);
 
@@ -73,15 +75,20 @@ pub struct Timekeeper {
     pings: Vec<Timestamp>,
     /// How many others make a quorum with this validator.
     enough_others: usize,
+    one_honest: usize,
     /// When a guest may next ask for the members' time.
     ask_at: Duration,
     committed_at: Timestamp,
+    /// Of the moment when the newest block came, and the last that was given out to be saved.
+    note: TimeNote,
+    saved_note: TimeNote,
     /// Whether the newest block came since the start, and was far behind our time already then.
     is_newest_late: bool,
     /// Since when the system clock has been ahead, and not believed.
     ahead_since: Option<Duration>,
-    /// Since when a restart would help.
+    /// Since when a restart would help, and the newest block's date then.
     leading_since: Option<Duration>,
+    committed_before: Timestamp,
 }
 
 impl Timekeeper {
@@ -98,20 +105,25 @@ impl Timekeeper {
         let newest = dates.fold(restored.executed_timestamp, Timestamp::max);
         let limit = newest.max(confirmed.unwrap_or_default()) + LONGEST_OUTAGE;
         let is_believed = newest == Timestamp(0) || first.wall <= limit;
+        let note = restored.time_note.unwrap_or_default();
         let mut timekeeper = Self {
             last: first,
-            now: if is_believed { first.wall } else { newest },
+            now: if is_believed { time_to_start_from(note, first) } else { newest },
             believed: if is_believed { first.wall } else { limit },
             unset_until: limit,
             peers: Vec::new(),
             vouched: Timestamp(0),
             pings: Vec::new(),
             enough_others: 0,
+            one_honest: 0,
             ask_at: Duration::ZERO,
-            committed_at: Timestamp(0),
+            committed_at: newest,
+            note,
+            saved_note: note,
             is_newest_late: false,
             ahead_since: None,
             leading_since: None,
+            committed_before: newest,
         };
         timekeeper.on_committed(newest, committee);
         timekeeper.is_newest_late = false;
@@ -150,10 +162,24 @@ impl Timekeeper {
     /// T3: an honest voter's clock has shown a block's date, less the skew. So the time is at least
     /// that, and no liar gains by it.
     pub fn on_committed(&mut self, timestamp: Timestamp, committee: &Committee) {
-        self.committed_at = self.committed_at.max(timestamp);
-        self.is_newest_late = self.now.since(self.committed_at) > MAX_LEAD;
-        self.enough_others = committee.quorum() - 1;
+        (self.enough_others, self.one_honest) = (committee.quorum() - 1, committee.one_honest());
         self.now = self.now.max(timestamp - committee.parameters().max_clock_skew());
+        if timestamp > self.committed_at {
+            let ClockReading { elapsed, wall } = self.last;
+            self.committed_at = timestamp;
+            self.note = TimeNote { time: timestamp.min(self.now), wall, elapsed };
+        }
+        self.is_newest_late = self.now.since(self.committed_at) > MAX_LEAD;
+    }
+
+    /// T7: the note that the next start must be given, if the last would lead it to another time.
+    /// There is none while the system clock keeps up with the ledger. Ask at least once a second.
+    pub fn take_note(&mut self) -> Option<TimeNote> {
+        let [new, old] = [self.note, self.saved_note].map(|it| time_to_start_from(it, self.last));
+        (new.since(old).max(old.since(new)) > NOTE_TOLERANCE).then(|| {
+            self.saved_note = self.note;
+            self.note
+        })
     }
 
     /// Notes members' times, which may bear out a step (T2) or a lead over the system clock (T6).
@@ -191,8 +217,14 @@ impl Timekeeper {
     /// validator back. Ask at least once a second.
     pub fn must_restart(&mut self) -> bool {
         let ClockReading { elapsed, wall } = self.last;
+        // Blocks are late too while we catch up. Their dates then outrun any clock, or peers lead us.
+        if self.leading_since.is_none() || self.committed_at > self.committed_before + MAX_LEAD {
+            (self.leading_since, self.committed_before) = (None, self.committed_at);
+        }
+        let leaders = self.pings.iter().filter(|&&time| time > self.now + MAX_LEAD).count();
+        let are_blocks_late = self.is_newest_late && leaders < self.one_honest;
         // Without either sign, a restart would only lead to the next one.
-        let time = if self.is_newest_late { self.now } else { self.now.min(self.believed) };
+        let time = if are_blocks_late { self.now } else { self.now.min(self.believed) };
         let lead = time.since(wall).min(self.now.since(self.committed_at));
         lasted(&mut self.leading_since, lead > MAX_LEAD, elapsed) >= Some(LEAD_PATIENCE)
     }
@@ -220,6 +252,14 @@ impl Timekeeper {
         let near = self.now - FAULT_BEHIND..=self.now + FAULT_AHEAD;
         self.pings.iter().filter(|time| near.contains(time)).count() >= self.enough_others
     }
+}
+
+/// T7: the others' time runs on at half speed while a validator is down, so its own does too. No clock
+/// alone is trusted with that: one may have been set, and the other may be another machine's. So
+/// the time is never later than if the process had kept running.
+fn time_to_start_from(note: TimeNote, ClockReading { elapsed, wall }: ClockReading) -> Timestamp {
+    let passed = wall.since(note.wall).min(elapsed.saturating_sub(note.elapsed));
+    wall.max(note.time + passed / 2)
 }
 
 /// For how long something has held without a break, if it holds now.

@@ -1,3 +1,4 @@
+use std::ops::Range;
 use std::sync::Arc;
 
 use tidewater_protocol::ValidatorIndex;
@@ -27,6 +28,19 @@ impl Rig {
         let restored = Restored { executed_timestamp: START, ..Restored::default() };
         let timekeeper = Timekeeper::new(first, &restored, &committee, confirmed);
         Self { timekeeper, committee, elapsed: 0 }
+    }
+
+    /// A start at this second since the boot, with this error in the system clock.
+    fn restarted((elapsed, error): (i64, i64), newest: Timestamp, note: Option<TimeNote>) -> Self {
+        let committee = TestNetwork::new(4).committee;
+        let first = ClockReading {
+            elapsed: Duration::from_secs(elapsed as u64),
+            wall: at(elapsed + error),
+        };
+        let restored =
+            Restored { executed_timestamp: newest, time_note: note, ..Restored::default() };
+        let timekeeper = Timekeeper::new(first, &restored, &committee, None);
+        Self { timekeeper, committee, elapsed }
     }
 
     /// Lets time pass with this error in the system clock, and returns the validator's own error.
@@ -197,19 +211,20 @@ fn t5_one_block_from_an_earlier_time_is_enough() {
     }
 }
 
-/// How often three validators of four restart in ten minutes, with the ledger an hour ahead. One of
-/// them starts late. They make a block each second while all run, dated by the earliest time.
-fn restarts_of_a_bare_quorum(restart_s: i64) -> usize {
-    let (mut starts_at, mut newest, mut restarts) = ([0, 0, 25], START, 0);
-    let mut rigs: [Option<Rig>; 3] = [None, None, None];
+/// How often three validators of four restart in ten minutes, with the ledger an hour ahead. They make a
+/// block each second while all run, dated by the earliest time. The last is down for the seconds of
+/// its `outage`, and has no note if that begins at once.
+fn restarts_of_a_bare_quorum(restart_s: i64, outage: Range<i64>) -> usize {
+    let (mut starts_at, mut newest, mut restarts) = ([0; 3], START, 0);
+    let (mut rigs, mut notes): ([Option<Rig>; 3], _) = ([None, None, None], [None; 3]);
     for second in 0..600 {
+        if second == outage.start {
+            (rigs[2], starts_at[2]) = (None, outage.end);
+        }
         let mut pings = Vec::new();
         for (index, rig) in rigs.iter_mut().enumerate() {
             if second == starts_at[index] {
-                let started = rig.insert(Rig::started(-HOUR, None));
-                let restored = Restored { executed_timestamp: newest, ..Restored::default() };
-                let first = started.timekeeper.last;
-                started.timekeeper = Timekeeper::new(first, &restored, &started.committee, None);
+                *rig = Some(Rig::restarted((second, -HOUR), newest, notes[index]));
             }
             if let Some(rig) = rig {
                 rig.run(1, -HOUR);
@@ -227,19 +242,92 @@ fn restarts_of_a_bare_quorum(restart_s: i64) -> usize {
             if block.is_some() {
                 timekeeper.on_committed(newest, committee);
             }
+            notes[index] = timekeeper.take_note().or(notes[index]);
             if timekeeper.must_restart() {
                 (*slot, starts_at[index], restarts) = (None, second + restart_s, restarts + 1);
             }
         }
     }
+    let times = rigs.map(|rig| rig.expect("all run in the end").timekeeper.now);
+    assert!(times.iter().all(|time| time.since(newest) <= Duration::from_secs(1)), "{times:?}");
     restarts
 }
 
 #[test]
 fn t5_a_bare_quorum_comes_to_one_time_however_long_a_restart_takes() {
-    assert_eq!(restarts_of_a_bare_quorum(2), 2);
-    expect_failure("outages-15", "restarts in turn", || {
-        let restarts = restarts_of_a_bare_quorum(12);
-        assert!(restarts <= 3, "{restarts} restarts in turn");
+    for restart_s in [2, 12, 60, 400] {
+        assert_eq!(restarts_of_a_bare_quorum(restart_s, 0..25), 2, "of {restart_s} s");
+    }
+}
+
+#[test]
+fn t7_nobody_restarts_for_a_validator_that_was_down() {
+    for outage_s in [13, 60, 400] {
+        assert_eq!(restarts_of_a_bare_quorum(12, 100..100 + outage_s), 0, "for {outage_s} s");
+    }
+}
+
+/// It starts ten minutes beyond its newest block, and the others have made blocks meanwhile.
+#[test]
+fn t5_a_validator_that_is_catching_up_does_not_restart_again_and_again() {
+    let note = TimeNote { time: START, wall: at(-HOUR), elapsed: Duration::ZERO };
+    for (speed, leaders, restart) in [(2, 0, None), (1, 1, Some(3)), (1, 2, None)] {
+        let mut rig = Rig::restarted((1200, -HOUR), START, Some(note));
+        (1..=leaders).for_each(|member| rig.ping(member, 0));
+        let mut step = |second: i64| {
+            rig.run(1, -HOUR);
+            rig.timekeeper.on_committed(at(second * speed), &rig.committee);
+            rig.timekeeper.must_restart()
+        };
+        assert_eq!((1..30).position(&mut step), restart, "{speed} {leaders}");
+    }
+}
+
+/// A wipe loses the note, and after a reboot it no longer tells how much time has passed.
+#[test]
+fn t7_nor_for_one_that_comes_back_without_its_note() {
+    expect_failure("outages-15", "the others restart", || {
+        assert!(restarts_of_a_bare_quorum(12, 0..25) == 0, "the others restart");
     });
+}
+
+/// Block time cannot go back, so a start must not run ahead on the word of one clock.
+#[test]
+fn t7_a_start_counts_only_the_time_that_both_clocks_have_seen_pass() {
+    let note = TimeNote { time: START, wall: at(100 - YEAR), elapsed: Duration::from_secs(100) };
+    for (elapsed, wall, time) in [
+        (160, 160 - YEAR, 30),
+        // The system clock has been set, forward or back.
+        (160, -HOUR, 30),
+        (160, -2 * YEAR, 0),
+        // The machine has booted again, or is another.
+        (10, -HOUR, 0),
+        (YEAR, 160 - YEAR, 30),
+        // The system clock has reached the ledger.
+        (160, 31, 31),
+    ] {
+        let rig = Rig::restarted((elapsed, wall - elapsed), START, Some(note));
+        assert_eq!(rig.timekeeper.now, at(time), "{elapsed} {wall}");
+    }
+}
+
+/// Otherwise a restart by T5 would lead back to the time that it was to leave.
+#[test]
+fn t7_a_note_is_saved_only_for_a_lead_and_replaced_when_that_ends() {
+    let mut rig = Rig::started(0, None);
+    let notes = [0, 0, HOUR, 0].map(|blocks| {
+        rig.run(2, 0);
+        rig.commit(blocks);
+        rig.timekeeper.take_note().is_some()
+    });
+    assert_eq!(notes, [false, false, true, false]);
+
+    let note = TimeNote { time: at(60), wall: START, elapsed: Duration::ZERO };
+    let mut rig = Rig::restarted((0, 0), START, Some(note));
+    assert_eq!((rig.run(2, 0), rig.timekeeper.take_note()), (59, None));
+    rig.commit(0);
+    assert_eq!(
+        Rig::restarted((9, 0), at(2), rig.timekeeper.take_note().or(Some(note))).run(0, 0),
+        0
+    );
 }
