@@ -18,7 +18,7 @@ At first those segments went anyway below the reserve, since snapshots were refu
 
 - If nothing else can make room, a snapshot may use half of the reserve. On a full disk the older snapshots are removed first.
 - The keeper begins that snapshot itself. A full disk refuses batches, so the executor, which begins all others, may be waiting for room too.
-- The segments go without a snapshot only if the disk has stayed full for 30 s and execution is over 40 blocks behind. A local snapshot follows as soon as there is room.
+- The segments go without a snapshot only if the disk has stayed full for 30 s, and execution is over 40 blocks behind and has gained nothing in that time. A local snapshot follows as soon as there is room.
 
 **What is left** is that last case. The disk is then full of blocks and batches that are not executed yet, or the validator is in an epoch that has ended, or one snapshot does not fit.
 Execution needs room for a batch, and nothing can go that a start does not need. So either the validator stays behind until an operator adds room, or its start depends on the store or a peer until it has caught up. We chose the second.
@@ -37,3 +37,13 @@ If something else fills the disk so far that no commit is taken, the replay no l
 (`w12_a_snapshot_that_makes_room_holds_nothing_of_tentative_blocks` keeps six). Networks of one and of four real nodes had all their disks filled four times. They had room again within 4 s, restarted without their archives, and lost nothing.
 By reading: a shared snapshot that falls due meanwhile may be skipped. And if a whole quorum is full and no snapshot fits, nobody is behind, so the replay stays and operators must add room.
 The changed tests are as strict, but for that case: no test now asks that a validator that is not behind gets room without a snapshot.
+
+**A second attempt at what is left.** The replay also went while execution was catching up, and needed no more room. It now stays for as long as the lag shrinks: `w12_a_full_disk_keeps_its_replay_while_execution_is_catching_up`.
+For the rest we found no rule that keeps both promises. The next batch needs room, and all that could go is needed by a start. The expected failure and
+`w12_a_full_disk_that_gave_up_its_replay_takes_a_snapshot_as_soon_as_it_has_room` begin from the same disk, and ask for the two outcomes. We weighed, and did not build:
+
+- Letting the batches of committed blocks use the reserve. That only moves the limit, since any number of them may be missing.
+- Giving up the replay only if peers are ahead. If all are behind, the network would then halt with its object store up, which is worse.
+
+**A whole quorum full, and no snapshot fits.** The network goes on by itself once there is room, also after a restart, so that needed no fix.
+`w12_a_disk_on_which_no_snapshot_fits_goes_on_by_itself_once_it_has_room` shows it for one validator with an archive, and `a_network_whose_disks_were_all_full_goes_on_by_itself_once_there_is_room` for four real nodes.

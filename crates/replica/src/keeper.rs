@@ -29,8 +29,10 @@ pub struct Keeper {
     /// The snapshot that a start would load, and the steps since one was last being taken.
     snapshot_height: Height,
     steps_since_taking: u32,
-    /// The steps between snapshots for which the replay has kept the disk full.
+    /// The steps between snapshots for which the replay has kept the disk full, since execution
+    /// last came nearer to the newest block than it had been in that time.
     steps_without_room: u32,
+    least_lag_blocks: u64,
     late_run: Option<Writing>,
     /// Over the blocks below the snapshot that this validator joined from.
     refill: Option<Sweep>,
@@ -40,6 +42,8 @@ pub struct Keeper {
     scrub: Option<Sweep>,
     /// Over all history, for as long as the archive is missing (W11). It stays when it is done.
     salvage: Option<Sweep>,
+    /// While it is missing: how often it had come back before, and the newest block that it may hold.
+    archive_loss: Option<(u64, Height)>,
     /// What the slow scrub must read before history counts as whole again (W15).
     overdue_blocks: u64,
     /// What [`Self::take_refill`] last said.
@@ -55,6 +59,7 @@ impl Keeper {
             snapshot_height: shared.executed_height(),
             steps_since_taking: 0,
             steps_without_room: 0,
+            least_lag_blocks: u64::MAX,
             shared,
             taking,
             late_run,
@@ -62,6 +67,7 @@ impl Keeper {
             rebuild,
             scrub,
             salvage,
+            archive_loss: None,
             overdue_blocks,
             reported_refill,
         }
@@ -157,10 +163,14 @@ impl Keeper {
             self.rebuild.get_or_insert_with(|| Sweep::over(sealer..sealer.next()));
         }
         let newest = shared.executed_height().min(shared.durable_height());
-        if !shared.store.is_archive_missing() {
+        let loss = shared.store.is_archive_missing().then(|| shared.store.archive_returns());
+        if loss != self.archive_loss.map(|(returns, _)| returns) {
+            self.archive_loss = loss.map(|returns| (returns, shared.durable_height()));
             self.salvage = None;
-        } else if self.salvage.is_none() {
-            self.salvage = Some(Sweep::over(Height(1)..newest.next()));
+        }
+        // A sweep covers only executed blocks, and a start may have read later ones from the archive.
+        if self.archive_loss.is_some_and(|(_, top)| top.min(shared.durable_height()) <= newest) {
+            self.salvage.get_or_insert_with(|| Sweep::over(Height(1)..newest.next()));
         }
         // The damage may lie below the blocks that a join jumped over, so those come first.
         if self.scrub.is_none() && self.refill.is_none() {
@@ -171,11 +181,15 @@ impl Keeper {
     /// Without its archive a validator can pass nothing on, so old history must not fill the disk.
     fn may_sweep(&self) -> bool {
         let Shared { store, .. } = &*self.shared;
-        !(self.is_lagging() || (self.salvage.is_some() && store.is_short_of_space()))
+        !(self.is_lagging() || (self.archive_loss.is_some() && store.is_short_of_space()))
     }
 
     fn is_lagging(&self) -> bool {
-        self.shared.executed_height() + MAX_LAG_BLOCKS < self.shared.durable_height()
+        self.lag_blocks() > MAX_LAG_BLOCKS
+    }
+
+    fn lag_blocks(&self) -> u64 {
+        self.shared.durable_height().0.saturating_sub(self.shared.executed_height().0)
     }
 
     fn step_sweeps(&mut self) -> Result<bool, Error> {
@@ -214,11 +228,14 @@ impl Keeper {
         let Shared { store, turn, ledger, progress, .. } = &*self.shared;
         self.steps_since_taking = self.steps_since_taking.saturating_add(1);
         if !store.is_full() {
-            self.steps_without_room = 0;
+            (self.steps_without_room, self.least_lag_blocks) = (0, u64::MAX);
             return Ok(());
         }
         if !store.can_only_a_snapshot_make_room() {
             return Ok(());
+        }
+        if self.lag_blocks() < self.least_lag_blocks {
+            (self.steps_without_room, self.least_lag_blocks) = (0, self.lag_blocks());
         }
         self.steps_without_room =
             self.steps_without_room.saturating_add(self.taking.is_none().into());

@@ -139,6 +139,35 @@ fn a_full_disk_stops_admitting_but_not_reading() {
     wait_until("it takes transfers again", || testnet.pay(0, &testnet.transfer()).is_ok());
 }
 
+/// Not even a snapshot fits, and one of them is restarted meanwhile.
+#[test]
+fn a_network_whose_disks_were_all_full_goes_on_by_itself_once_there_is_room() {
+    let controls = [(); 4].map(|()| Controls::default());
+    let hooks = |index: usize| {
+        let switches = controls[index].clone();
+        let disk =
+            Box::new(move |disk, _: &_, _: &_| Arc::new(FaultyDisk::new(disk, &switches)) as _);
+        Hooks { disk, ..Hooks::default() }
+    };
+    let mut testnet = Testnet::write(4);
+    (0..4).for_each(|index| testnet.start(index, hooks(index)));
+    testnet.start_the_rest();
+    let earlier = testnet.transfer();
+    wait_until("a receipt", || testnet.pay(0, &earlier).is_ok());
+
+    controls.iter().for_each(|it| it.set_space_left(Some(0)));
+    (0..4).for_each(|index| wait_until("it stops", || testnet.admin(index, "/ready").0 == 503));
+    testnet.stop(3);
+    testnet.start(3, hooks(3));
+
+    controls.iter().for_each(|it| it.set_space_left(None));
+    for index in 0..4 {
+        testnet.wait_for_readiness(index, "ready");
+        wait_until("a new receipt", || testnet.pay(index, &testnet.transfer()).is_ok());
+        wait_until("the earlier one", || testnet.pay(index, &earlier).is_ok());
+    }
+}
+
 #[test]
 fn one_broken_thread_stops_the_whole_node_and_frees_its_folder() {
     let mut testnet = Testnet::write(1);

@@ -163,8 +163,8 @@ fn wiped_with_archive<'a>(peer: &Rig<'a>, height: u64, finish: impl Fn(&Rig)) ->
         rig.store.sync().unwrap();
         rig = rig.after_power_loss(0);
     }
-    // As if it had a snapshot of its head, so that no segment stays for a replay (W12).
-    rig.store.keep_for_replay(&head, &peer.history.blocks[..height as usize]);
+    // As if it had two snapshots of its head, so that no segment stays for a replay (W12).
+    (0..2).for_each(|_| rig.store.keep_for_replay(&head, &peer.history.blocks[..height as usize]));
     while rig.store.archive_one_segment().unwrap() | rig.store.archive_index().unwrap() {}
 
     let rig = join(Rig::open_with(peer.history, MemoryDisk::new(1), options), peer);

@@ -290,6 +290,51 @@ fn w12_a_full_disk_that_gave_up_its_replay_takes_a_snapshot_as_soon_as_it_has_ro
     assert_starts_without(&archive, rig);
 }
 
+/// It has all the batches, and executes a block each second.
+#[test]
+fn w12_a_full_disk_keeps_its_replay_while_execution_is_catching_up() {
+    let history = History::new();
+    let (archive, mut rig) = archiving(&history);
+    rig.run_to(33);
+    (34..=BLOCKS).for_each(|height| assert!(rig.store_block(Height(height))));
+    for height in (34..=BLOCKS).map(Height) {
+        for _ in 0..10 {
+            // There is room for what execution writes, and then for no snapshot.
+            rig.disk.set_capacity(Some(rig.disk.used_bytes()));
+            rig.keep();
+            while rig.store.archive_one_segment().unwrap() {}
+        }
+        rig.disk.set_capacity(None);
+        rig.execute_and_certify(height);
+    }
+    assert_starts_without(&archive, rig);
+}
+
+/// All are in this state if a whole quorum's disks are full: nobody is behind, so the replay stays.
+#[test]
+fn w12_a_disk_on_which_no_snapshot_fits_goes_on_by_itself_once_it_has_room() {
+    let history = History::new();
+    let peer = Rig::at(&history, BLOCKS);
+    for is_restarted in [false, true] {
+        let (archive, mut rig) = full_with_only_its_replay(&history, 33, 0);
+        for step in 0..1_000 {
+            rig.keep();
+            assert!(!rig.store.archive_one_segment().unwrap() && rig.store.is_full());
+            if step == 500 && is_restarted {
+                rig = rig.after_power_loss(0);
+            }
+        }
+        rig.disk.set_capacity(None);
+        for height in rig.reader().head().height.0 + 1..=BLOCKS {
+            rig.run_to(height);
+            while rig.store.archive_one_segment().unwrap() {}
+        }
+        assert_eq!(rig.ask(HistoryRequest::Offers), peer.ask(HistoryRequest::Offers), "E13");
+        assert!(rig.answers_like(&peer));
+        assert_starts_without(&archive, rig);
+    }
+}
+
 #[test]
 fn w12_nor_does_a_start_need_the_archive_if_no_snapshot_could_make_room() {
     tidewater_testkit::expect_failure("outages-2", "the replay is in the archive", || {
@@ -302,27 +347,39 @@ fn w12_nor_does_a_start_need_the_archive_if_no_snapshot_could_make_room() {
     });
 }
 
-/// A snapshot can be made again, so its loss should make nobody wait for an archive.
-#[test]
-fn w12_a_start_that_has_lost_its_newest_snapshot_needs_no_archive() {
+/// It is restarted after each of these heights, and in the end its newest snapshots are lost.
+fn assert_starts_without_archive_or_snapshots(heights: &[u64], lost_count: usize) {
     let history = History::new();
-    let replays = |is_snapshot_lost: bool| {
-        let (archive, mut rig) = archiving(&history);
-        for reached in 1..=BLOCKS {
+    let (archive, mut rig) = archiving(&history);
+    for &height in heights {
+        rig = rig.after_power_loss(0);
+        while rig.store.archive_one_segment().unwrap() {}
+        for reached in rig.reader().head().height.0 + 1..=height {
             rig.run_to(reached);
             while rig.store.archive_one_segment().unwrap() {}
         }
-        if is_snapshot_lost {
-            rig.store.remove_snapshot(rig.store.snapshots().unwrap().pop().unwrap()).unwrap();
-        }
-        rig.disk.sync_names().unwrap();
-        *archive.health.lock() = Health::Unreachable;
-        let restored = rig.after_power_loss(0).replica.restored;
-        restored.blocks().any(|block| block.height().0 == BLOCKS)
-    };
-    assert!(replays(false));
+    }
+    assert!(rig.reader().head().height.0 < 50 || archive.objects.lock().len() > 1, "none leave");
+    for lost in rig.store.snapshots().unwrap().into_iter().rev().take(lost_count) {
+        rig.store.remove_snapshot(lost).unwrap();
+    }
+    assert_starts_without(&archive, rig);
+}
+
+/// A snapshot can be made again, so its loss should make nobody wait for an archive.
+#[test]
+fn w12_a_start_that_has_lost_its_newest_snapshot_needs_no_archive() {
+    assert_starts_without_archive_or_snapshots(&[BLOCKS], 0);
+    for height in (30..=BLOCKS).rev().step_by(7) {
+        assert_starts_without_archive_or_snapshots(&[height], 1);
+        assert_starts_without_archive_or_snapshots(&[height - 1, height], 1);
+    }
+}
+
+#[test]
+fn w12_nor_does_one_that_has_lost_the_snapshot_before_it_too() {
     tidewater_testkit::expect_failure("limits-39", "the replay is in the archive", || {
-        assert!(replays(true), "the replay is in the archive");
+        assert_starts_without_archive_or_snapshots(&[BLOCKS], 2);
     });
 }
 

@@ -238,6 +238,10 @@ impl Log {
         self.stamp.is_missing() && (self.inherited().is_some() || has_archived())
     }
 
+    pub fn archive_returns(&self) -> u64 {
+        self.stamp.returns()
+    }
+
     pub fn offered(&self) -> Option<Checkpoint> {
         self.archiving.offered.lock().as_ref().map(|offered| offered.checkpoint)
     }

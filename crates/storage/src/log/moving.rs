@@ -12,12 +12,17 @@ use crate::record::{Key, Kind, Location};
 use crate::record_file::RecordFile;
 use crate::{Archive, Error};
 
+/// With less free space than so many reserves, only the newest snapshot's replay stays.
+const RESERVES_FOR_FALLBACK: u64 = 2;
+
 #[derive(Default)]
 pub struct Moving {
     /// The segments that are on their way now.
     under_way: BTreeSet<u64>,
     /// The oldest segment that a start would replay.
     replayed_from: Option<u64>,
+    /// The same, if it had to fall back on the snapshot before. That is not known just after a start.
+    fallback_from: u64,
     /// Whether any of those has been due since the last snapshot, be it gone by now or not.
     is_held_for_replay: bool,
     /// Whether no other was due when that was last looked at.
@@ -49,7 +54,7 @@ impl Log {
         // Without a snapshot a start replays everything, and there is no need to list that.
         let oldest = if height == Height(0) { 0 } else { oldest().unwrap_or(0) };
         let mut moving = self.moving.lock();
-        moving.replayed_from = Some(oldest);
+        moving.fallback_from = moving.replayed_from.replace(oldest).unwrap_or(0).min(oldest);
         (moving.is_held_for_replay, moving.is_only_replay_due) = (false, false);
     }
 
@@ -86,13 +91,16 @@ impl Log {
     }
 
     /// When the disk is nearly full, every segment but the newest is due. Those that a start would
-    /// replay stay all the same (W12).
+    /// replay stay all the same, and while there is room also if its snapshot were damaged (W12).
     fn due_segments(&self, moving: &mut Moving) -> Result<Vec<u64>, Error> {
         let keep = if self.is_short_of_space() { 1 } else { self.options.local_segments.max(1) };
         let mut due = self.volume.list_numbered(FILE_PREFIX)?;
         due.truncate(due.len().saturating_sub(keep as usize));
-        let first_replayed =
-            due.partition_point(|&it| it < moving.replayed_from.unwrap_or(u64::MAX));
+        let has_room =
+            self.volume.require_space(RESERVES_FOR_FALLBACK * self.options.reserve_bytes).is_ok();
+        let kept_from =
+            moving.replayed_from.map(|it| if has_room { moving.fallback_from } else { it });
+        let first_replayed = due.partition_point(|&it| it < kept_from.unwrap_or(u64::MAX));
         moving.is_held_for_replay |= first_replayed < due.len();
         moving.is_only_replay_due = first_replayed == 0 && !due.is_empty();
         due.truncate(first_replayed);

@@ -7,7 +7,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use crate::archive::put_and_compare;
 use crate::volume::Volume;
@@ -26,13 +26,16 @@ pub struct Stamp {
     is_made: AtomicBool,
     /// What the archive said when it last answered.
     is_missing: AtomicBool,
+    /// How often it has been found again after it was missing.
+    returns: AtomicU64,
 }
 
 impl Stamp {
     pub fn load(volume: Volume, options: &Options) -> Result<Self, Error> {
         let is_made = volume.open(FILE)?.is_some().into();
         let (archive, needs_marker) = (options.archive.clone(), options.archive_needs_marker);
-        Ok(Self { volume, archive, needs_marker, is_made, is_missing: false.into() })
+        let (is_missing, returns) = Default::default();
+        Ok(Self { volume, archive, needs_marker, is_made, is_missing, returns })
     }
 
     /// Whether a segment that is not in the data folder may be elsewhere.
@@ -44,7 +47,11 @@ impl Stamp {
         self.is_missing.load(Ordering::Acquire)
     }
 
-    /// The same, but unless the stamp is known to be missing, the archive is asked.
+    pub fn returns(&self) -> u64 {
+        self.returns.load(Ordering::Acquire)
+    }
+
+    /// Like [`Self::is_missing`], but unless the stamp is known to be missing, the archive is asked.
     pub fn turns_out_missing(&self) -> bool {
         // A reader is waiting, and the archive gives up on a range much sooner.
         let look = || self.look(|archive, object| archive.get_range(object, 0..1));
@@ -67,7 +74,9 @@ impl Stamp {
             }
             _ => false,
         };
-        self.is_missing.store(!is_there, Ordering::Release);
+        if self.is_missing.swap(!is_there, Ordering::AcqRel) && is_there {
+            self.returns.fetch_add(1, Ordering::AcqRel);
+        }
         if is_there { Ok(()) } else { Err(Error::Unavailable(MISSING.into())) }
     }
 

@@ -31,6 +31,9 @@ impl Store {
 
     /// Keeps in the data folder what a start from the snapshot after `head` would replay, so that
     /// it needs no archive (W12). `recent` are the blocks of the batch lifetime up to there.
+    ///
+    /// While there is room, what the call before has kept stays too, in case this snapshot is
+    /// damaged. At the first call that is everything.
     pub fn keep_for_replay(&self, head: &BlockResults, recent: &[Arc<Block>]) {
         let spent: BTreeSet<_> = recent.iter().flat_map(|block| batches::keys_in(block)).collect();
         self.log.keep_for_replay((head.height, head.timestamp), |key| spent.contains(key));
@@ -56,6 +59,11 @@ impl Store {
     /// as when its mount is missing (W11).
     pub fn is_archive_missing(&self) -> bool {
         self.log.is_history_stranded()
+    }
+
+    /// How often a missing archive has come back since the start. Segments may have moved each time.
+    pub fn archive_returns(&self) -> u64 {
+        self.log.archive_returns()
     }
 
     /// Gives up an archive that is lost for good, so that the next start uses whichever it is
