@@ -9,3 +9,5 @@ We did not make "whole" wait for the store. What is out of reach is not lost, an
 **Test:** `w15_a_later_sample_finds_a_loss_that_the_starts_could_not`.
 
 **Cost:** one more block is read every 4 s, mostly from the archive. The caches of the archive are dropped before each sample.
+
+**Review,** by reading only. A sample reads nothing above the synced and executed blocks, and rests during a refill, so it notes no false damage. Nothing was found.

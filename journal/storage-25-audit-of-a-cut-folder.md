@@ -10,3 +10,5 @@ A loss above that snapshot, which is some seconds of traffic, still shows only i
 **Test:** `a_folder_whose_log_ends_below_its_snapshot_is_incomplete`.
 
 **Cost:** none.
+
+**Review,** by reading only. A folder that has just joined from a peer's snapshot now claims that block too, and is incomplete, which is true. Nothing was found.

@@ -10,3 +10,5 @@ Until commits had used up the difference, the keeper began no snapshot and kept 
 **Test:** `w12_so_does_one_that_only_lacks_room_for_the_next_batches`.
 
 **Cost:** such a disk drops its older snapshots a little sooner.
+
+**Review.** It found [storage-27](storage-27-small-batches-hid-a-full-disk.md). By reading, making room never removes the snapshot that a start would load, nor one that a join has just written.

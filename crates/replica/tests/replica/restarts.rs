@@ -224,6 +224,22 @@ fn w12_so_does_one_that_only_lacks_room_for_the_next_batches() {
     assert_starts_without(&archive, rig);
 }
 
+/// Execution waits for a large batch, while nearly idle authors go on sending small ones.
+#[test]
+fn w12_even_if_smaller_batches_still_fit_between_the_refusals() {
+    let (history, reserve_bytes) = (History::new(), Options::tiny().reserve_bytes);
+    let (_, mut rig) = full_with_only_its_replay(&history, 33, reserve_bytes + 30_000);
+    let (now, transfer) = (history.block(Height(34)).timestamp(), &history.logged[0]);
+    let batch = |count| Write::Batch(history.network.batch(1, now, &vec![transfer.clone(); count]));
+    assert!(!rig.write([batch(400)]) && rig.write([batch(1)]));
+    assert!(rig.store.is_full(), "it makes no room for the large one");
+
+    rig.disk.set_capacity(None);
+    assert!(!rig.store.is_full());
+    rig.disk.set_capacity(Some(rig.disk.used_bytes() + reserve_bytes + 30_000));
+    assert!(!rig.store.is_full(), "a refusal is forgotten once there has been room");
+}
+
 /// The keeper begins it between two assignments, and the blocks on top are never committed.
 #[test]
 fn w12_a_snapshot_that_makes_room_holds_nothing_of_tentative_blocks() {

@@ -38,9 +38,8 @@ impl Store {
     /// After [`Error::Full`] none of them is stored.
     pub fn write_batches(&self, batches: &[Batch]) -> Result<(), Error> {
         let size_bytes = batches.iter().map(|batch| batch.payload().len() as u64).sum();
-        let room = self.require_room_for_bulk(size_bytes);
-        self.refused_bytes.store(if room.is_ok() { 0 } else { size_bytes }, Ordering::Relaxed);
-        room?;
+        self.require_room_for_bulk(size_bytes)
+            .inspect_err(|_| self.refused_bytes.store(size_bytes, Ordering::Relaxed))?;
         let to_record = |batch: &Batch| Record {
             bulk: batch.payload().clone(),
             ..Record::new(key(batch.digest()), batch.encoding_before_payload())

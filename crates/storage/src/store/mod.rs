@@ -43,7 +43,7 @@ pub struct Store {
     log: Arc<Log>,
     cache: Arc<BatchCache>,
     handovers: Arc<RwLock<Vec<CertifiedHandover>>>,
-    /// The size of the last write of batches, if it was refused for lack of space.
+    /// The size of the last write of batches that was refused, until there has been room for it.
     refused_bytes: Arc<AtomicU64>,
     recovery: Recovery,
 }
@@ -120,9 +120,15 @@ impl Store {
         self.log.volume().available_bytes()
     }
 
-    /// Whether any batch would be refused for lack of space, or the last ones would be again.
+    /// Whether any batch would be refused for lack of space, or the last that were would be again.
+    /// Smaller ones may still fit meanwhile.
     pub fn is_full(&self) -> bool {
-        self.require_room_for_bulk(self.refused_bytes.load(Ordering::Relaxed)).is_err()
+        let is_full =
+            self.require_room_for_bulk(self.refused_bytes.load(Ordering::Relaxed)).is_err();
+        if !is_full {
+            self.refused_bytes.store(0, Ordering::Relaxed);
+        }
+        is_full
     }
 
     /// Whether the disk is close to full, so that whatever can go should go.
