@@ -7,3 +7,5 @@
 **Test.** `g14_the_plan_keeps_room_for_a_former_limit_on_deadlines_while_that_is_honoured`.
 
 **Cost.** The room is given back only at the next handover or start.
+
+**Review.** Readiness still counted on that room: [epochs-30](epochs-30-ready-for-a-trade.md).

@@ -12,3 +12,5 @@ A start plans for the newest handover in the data folder, and refuses only genes
 **Cost.** An amendment waits for operators to raise their setting.
 
 The other sizes, and guests, followed [later](limits-27-sizes-fixed-at-the-start.md).
+
+**Review.** It found [epochs-30](epochs-30-ready-for-a-trade.md).

@@ -124,8 +124,9 @@ impl Show {
 fn more_memory(entry: &GovernanceEntry, current: &Configuration) -> Option<String> {
     let GovernanceEntry::Amend(amendment) = entry else { return None };
     let next = amendment.document.applied_to(current).ok().filter(|it| it.check().is_ok())?;
-    let least_mib = |it| MemoryPlan::least_mib_in(&NodeConfig::default(), it, 0);
-    let more_mib = least_mib(&next).saturating_sub(least_mib(current));
+    let [before_mib, after_mib] =
+        MemoryPlan::least_mib_around(&NodeConfig::default(), [current, &next], 0);
+    let more_mib = after_mib.saturating_sub(before_mib);
     (more_mib > 0).then(|| {
         format!("It raises the least resources.memory_mib of every validator by {more_mib}.")
     })

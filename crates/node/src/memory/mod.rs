@@ -56,6 +56,19 @@ impl MemoryPlan {
         Self::with(&needs, 0.0, needs.least_guests(), None).total_mib()
     }
 
+    /// The same before and just after an amendment. A lower limit on deadlines saves nothing at
+    /// first, since the former is still honoured (G14).
+    pub fn least_mib_around(
+        config: &NodeConfig,
+        [current, next]: [&Configuration; 2],
+        opening_accounts: usize,
+    ) -> [u64; 2] {
+        let mut next = next.clone();
+        let limit_ms = &mut next.parameters.max_deadline_ahead_ms;
+        *limit_ms = current.parameters.max_deadline_ahead_ms.max(*limit_ms);
+        [current, &next].map(|it| Self::least_mib_in(config, it, opening_accounts))
+    }
+
     /// The most generous plan that the setting allows, or else the smallest.
     pub(crate) fn fit(
         config: &NodeConfig,
@@ -108,7 +121,7 @@ impl MemoryPlan {
     ) -> Option<u64> {
         let Needs { config, opening_accounts, .. } = &*self.needs;
         let [current_mib, next_mib] =
-            [current, next].map(|it| Self::least_mib_in(config, it, *opening_accounts));
+            Self::least_mib_around(config, [current, next], *opening_accounts);
         let allowed_mib = config.resources.memory_mib;
         (allowed_mib > 0 && next_mib > allowed_mib.max(current_mib)).then_some(next_mib)
     }
@@ -239,6 +252,28 @@ mod tests {
         let running = fit(least_mib, &genesis).unwrap();
         assert_eq!(running.mib_lacking_for(&genesis.configuration(), &amended), None);
         assert!(running.fit_again(&amended, 0).fits(), "it is over its bound until a restart");
+    }
+
+    /// The room that the lower limit saves is not free until the former is no longer honoured.
+    #[test]
+    fn g14_nor_is_it_ready_to_trade_a_lower_limit_on_deadlines_for_more_accounts() {
+        let network = TestNetwork::new(4);
+        let mut epochs = Epochs::new(network.committee.clone());
+        let trade = |Handover { configuration, .. }: &mut Handover| {
+            configuration.parameters.max_deadline_ahead_ms = 10_000;
+            configuration.parameters.max_new_accounts += 1_000_000;
+        };
+        epochs.extend(network.hand_over(epochs.newest(), 1, &[0, 1, 2, 3], trade)).unwrap();
+        let (genesis, next) = (&network.genesis, epochs.newest());
+        let lacking = |plan: &MemoryPlan| {
+            let fits = plan.for_epoch(next, 0, next.root_timestamp()).fits();
+            let lacking = plan.mib_lacking_for(&genesis.configuration(), next.configuration());
+            assert_eq!(lacking.is_none(), fits, "it is ready, and then over its bound");
+            lacking
+        };
+        let least_mib = MemoryPlan::least_mib(&NodeConfig::default(), genesis, 4_000_000);
+        let asked_mib = lacking(&fit(least_mib, genesis).unwrap()).unwrap();
+        assert_eq!(lacking(&fit(asked_mib, genesis).unwrap()), None);
     }
 
     /// A list of empty blocks takes 2.33 times its bytes.
