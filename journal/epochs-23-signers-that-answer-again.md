@@ -13,3 +13,5 @@ So the share still need not be in the mark.
 **Cost.** None: a declaration after the last block would come too late anyway.
 
 **Review.** We took the fix out, and the test noticed (`guest-renews-after-last-block`). A snapshot does not lead around it: one beyond the last block does not load without the handover. The simulator's new check of marks found nothing.
+
+**A second review,** by reading only. The poll is closed in the step that executes the last block, before it can complete, and a start from that block closes it too. Nothing was found.

@@ -14,3 +14,5 @@ A stop by a signal ends the turn, and so does an empty data folder: both are wha
 A validator cannot tell who has sent a signal. So if somebody else restarts it, its operator must still ask again.
 
 **Review,** by reading only: no order of `on_turn`, a vote, a stop and a failed rename lowers the mark or makes a copy count. The test on real nodes asks more than the one that it replaced.
+
+**A second review,** by reading only. A validator that restarts itself, for a join or for its clock, does not pass through the stop that ends a turn. Nothing was found.

@@ -12,3 +12,5 @@
 **Tests.** `s10_a_copied_mark_still_keeps_an_ended_epoch_from_being_revived`, and `s10_a_loss_that_is_not_accepted_leaves_the_mark_of_the_ceremony_as_it_was`. The planted bug is `copy-hides-its-epoch`.
 
 **Cost.** The mark's format has changed. `a_slot_keeps_its_format` now pins it, and the test of the stored sample requires that its mark can be read.
+
+**Review,** by reading only. A copy stays flagged through starts, stops and turns, and only a new mark clears that. Nothing was found.

@@ -26,3 +26,6 @@ Expected to fail: `c7_a_validator_is_not_whole_while_it_lacks_what_nothing_has_r
 handovers wait. We have not measured how fast the readers are. A start is whole later, by 256 reads of old blocks. A round follows the last after a minute, and not an hour. Three more threads mostly sleep.
 
 **Review.** We read the rounds against joins, several readers, restarts, and block time that jumps or stands still, and found no false "whole" there. A test of the sample found storage-24. The changed tests are as strict.
+
+**A second review** ran the rounds with four readers that overtake each other and give up halfway, through power losses, older snapshots and joins.
+No block was last read earlier than they say: `w15_no_block_was_last_read_earlier_than_the_rounds_say`. It fails if a round looks at its last stretch in place of its first.

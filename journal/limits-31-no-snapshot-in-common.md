@@ -11,3 +11,6 @@
 **Cost.** At most one more snapshot in 4,096 blocks: half a minute at the shortest default block interval, and 68 minutes in an idle network. A join among unequal settings waits for that long.
 
 **Rejected.** Moving the interval into genesis. It bounds how long a restart replays, which depends on each member's machine.
+
+**Review,** by reading only. The schedule is the same after a start from either kind of snapshot. A validator that is still reading its last shared snapshot at such a block takes none there, so a join can have to wait for the next.
+To abandon the earlier one would leave a slow machine without any.

@@ -17,3 +17,6 @@ A limit in each currency's rules would waste less memory, but needs a new kind o
 Each currency adds 141 MiB to the plan at the default, used or not. Whoever gives up 500,000 reserves, or the issuer, can keep newcomers out of that currency until an amendment raises the limit. Accounts that exist go on working.
 
 **Review.** We undid a tentative last block that opened accounts, raised the limit and added a currency, and paid one new wallet in two legs. The counts were right, and both are now tests. By reading, every account is made by `Accounts::open`, which snapshots and the audit use too.
+
+**A second review** found nothing. A ledger that also runs rival blocks, and restarts from snapshots that were read under them, gives the same lines as one that does not: `e20_neither_rival_blocks_nor_snapshots_change_who_gets_the_last_place`.
+A refused transfer has used up its id, so it cannot be paid once there is room: `e20_a_refusal_stands_when_there_is_room_again_even_after_a_snapshot`.

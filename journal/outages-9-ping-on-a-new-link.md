@@ -10,3 +10,5 @@ A peer whose link had come back counted as silent for up to one more ping interv
 **Test.** `s6_the_answer_to_the_ping_on_a_new_link_counts`.
 
 **Cost.** None.
+
+**Review,** by reading only. A greeting counts only for its own peer, and is forgotten with the process and the epoch, so no earlier process's answer can end a handshake. Nothing was found.

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use rand::SeedableRng;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_checker::{Entry, Log, Record, judge};
 use tidewater_ledger::ChunkError;
@@ -63,6 +63,40 @@ fn e20_the_independent_replay_agrees_on_when_a_currency_is_full() {
     let parameters = Parameters { max_new_accounts: 1, ..Parameters::for_committee_of(4) };
     let outcomes = replayed_outcomes(40, &Books::on(TestNetwork::with(4, 16, parameters)));
     assert!(outcomes.contains(&Outcome::rejected(Rejection::TooManyAccounts)));
+}
+
+/// The second ledger also runs blocks that are never committed, and restarts from snapshots that
+/// were read while those lay on top.
+#[test]
+fn e20_neither_rival_blocks_nor_snapshots_change_who_gets_the_last_place() {
+    let mut refusals = 0;
+    for seed in 0..60 {
+        let max_new_accounts = 1 + seed as u32 % 3;
+        let parameters = Parameters { max_new_accounts, ..Parameters::for_committee_of(4) };
+        let genesis = Books::on(TestNetwork::with(4, 16, parameters));
+        let (mut calm, mut shaken) = (genesis.clone(), genesis.clone());
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        for at_ms in (1..20).map(|block| block * 700) {
+            let [orders, rivals @ ..] = [(); 3].map(|()| {
+                Vec::from_iter((0..5).map(|_| calm.random_order(at_ms + 3_000, &mut random)))
+            });
+            for (at_ms, rival) in (at_ms..).zip(&rivals) {
+                shaken.execute_tentatively(at_ms, &[rival]);
+            }
+            if random.random_bool(0.3) {
+                let chunks = shaken.snapshot(|_| {}).into_iter().map(Ok::<_, ChunkError>);
+                let head = *shaken.ledger.head();
+                shaken.ledger = genesis.ledger.clone().restore(head, chunks).unwrap();
+            }
+            shaken.ledger.roll_back();
+            shaken.tip = calm.tip;
+            let lines = calm.execute(at_ms, &[&orders]).1;
+            assert_eq!(shaken.execute(at_ms, &[&orders]).1, lines, "seed {seed}");
+            let refusal = Some(Outcome::rejected(Rejection::TooManyAccounts));
+            refusals += lines.iter().filter(|it| it.outcome() == refusal).count();
+        }
+    }
+    assert!(refusals > 30, "only {refusals} refusals");
 }
 
 #[test]

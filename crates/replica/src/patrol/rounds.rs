@@ -150,3 +150,78 @@ impl Rounds {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+    use tidewater_lab_disk::MemoryDisk;
+    use tidewater_storage::{Identity, Options};
+    use tidewater_testkit::{START, TestNetwork};
+
+    use super::*;
+
+    /// A block a second.
+    fn head_at(height: u64) -> BlockResults {
+        BlockResults {
+            height: Height(height),
+            block: tidewater_protocol::BlockDigest([0; 32]),
+            timestamp: START + Duration::from_secs(height),
+            first_position: Default::default(),
+            entry_count: 0,
+            root: Default::default(),
+        }
+    }
+
+    /// Readers overtake each other and give up halfway, through power losses and joins.
+    #[test]
+    fn w15_no_block_was_last_read_earlier_than_the_rounds_say() {
+        let identity = Identity { network: TestNetwork::new(1).committee.network(), owner: 0 };
+        let mut ended = 0;
+        for seed in 0..40 {
+            let (mut random, disk) = (ChaCha8Rng::seed_from_u64(seed), MemoryDisk::new(0));
+            let open = || Store::open(Arc::new(disk.clone()), identity, Options::tiny()).unwrap();
+            let (mut store, none) = (open(), Height(0)..Height(0));
+            let mut rounds = Rounds::load(&store, &head_at(0), &none).unwrap();
+            // For each block, the height of the head when it was last read or written.
+            let (mut read_at, mut taken) = (vec![u64::MAX], Vec::<Range<Height>>::new());
+            for _ in 0..1_000 {
+                let height = read_at.len() as u64 - 1;
+                let (head, later) = (head_at(height), height + random.random_range(1..100));
+                match random.random_range(0..100) {
+                    0..2 => {
+                        disk.power_loss(random.random());
+                        (store, taken) = (open(), Vec::new());
+                        let (head, unfilled) = if random.random_bool(0.2) {
+                            read_at.resize(later as usize + 1, later);
+                            (head_at(later), Height(height + 1)..Height(later + 1))
+                        } else {
+                            (head_at(random.random_range(0..=height)), none.clone())
+                        };
+                        rounds = Rounds::load(&store, &head, &unfilled).unwrap();
+                    }
+                    2..20 => read_at.extend(height + 1..=later),
+                    20..50 if taken.len() < 4 => {
+                        rounds.begin(&head);
+                        taken.extend(rounds.take());
+                    }
+                    _ if !taken.is_empty() => {
+                        let Range { start, end } =
+                            taken.swap_remove(random.random_range(0..taken.len()));
+                        let stop = end.min(start + random.random_range(0..2 * STRETCH_BLOCKS));
+                        read_at[start.0 as usize..stop.0 as usize].fill(height);
+                        rounds.give_back(stop..end);
+                    }
+                    _ => {}
+                }
+                ended += usize::from(rounds.settle(&head_at(height.min(1))));
+                rounds.save(&store).unwrap();
+                let oldest = read_at.iter().min().filter(|_| height > 0);
+                assert!(oldest.is_none_or(|&it| rounds.read_since <= Some(head_at(it).timestamp)));
+            }
+        }
+        assert!(ended > 400, "only {ended} rounds ended");
+    }
+}

@@ -101,3 +101,23 @@ fn e20_two_legs_to_one_new_wallet_take_one_place() {
     assert_eq!(it.order(&[(0, 0)], Action::Pay { legs }), Ok(()));
     assert_eq!(it.fill(0, USD, 200), 0);
 }
+
+/// A payer who was refused may pay anew, so the refused transfer must never take effect.
+#[test]
+fn e20_a_refusal_stands_when_there_is_room_again_even_after_a_snapshot() {
+    let mut it = Council::with_room_for(1);
+    let genesis = it.books.ledger.clone();
+    let refused = it.books.transfer((0, 200, RESERVE), 0, 50_000);
+    assert_eq!(it.fill(0, USD, 100), 1);
+    assert_eq!(it.execute(refused.clone()), Err(TooManyAccounts));
+    it.amend(&[Change::SetParameters(room_for(5))]).unwrap();
+    it.all_ready();
+    let chunks = it.books.snapshot(|_| {}).into_iter().map(Ok::<_, ChunkError>);
+    let restored = genesis.restore(*it.books.ledger.head(), chunks).unwrap();
+    for ledger in [it.books.ledger.clone(), restored] {
+        let mut it = Council { books: Books { ledger, ..it.books.clone() }, ..it.clone() };
+        it.now_ms += 1;
+        let lines = it.books.execute(it.now_ms, &[std::slice::from_ref(&refused)]).1;
+        assert_eq!((lines[0].outcome(), it.fill(0, USD, 200)), (None, 4));
+    }
+}
