@@ -65,7 +65,8 @@ async fn health(State(admin): State<Arc<Admin>>) -> (StatusCode, &'static str) {
     }
 }
 
-/// Succeeds while clients should be sent here.
+/// Succeeds while clients should be sent here. Tools that replace one machine after another wait
+/// for this, so it must fail until a wiped validator is a copy of the history again.
 async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
     let parts = &admin.parts;
     if let Some(too_old) = TooOld::for_epoch(&parts.seat().committee, parts.newest_version) {
@@ -87,6 +88,7 @@ async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
         Readiness::DiskFull => "disk full\n",
         Readiness::Ready if !admin.parts.queries.is_caught_up() => "behind\n",
         Readiness::Ready if !admin.parts.seat().is_member() => "following\n",
+        Readiness::Ready if admin.parts.queries.reader.is_refilling() => "refilling\n",
         Readiness::Ready => return (StatusCode::OK, "ready\n".into()),
     };
     (StatusCode::SERVICE_UNAVAILABLE, obstacle.into())

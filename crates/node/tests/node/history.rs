@@ -32,7 +32,7 @@ fn hold_the_catch_up(action: &mut Action, _: &Committee, _: &dyn Signer) {
 }
 
 #[test]
-fn a_validator_that_joined_from_a_snapshot_is_ready_but_not_whole_until_it_has_refilled() {
+fn a_validator_that_joined_from_a_snapshot_is_neither_ready_nor_whole_until_it_has_refilled() {
     let mut testnet = Testnet::write(4);
     for config in &mut testnet.configs {
         config.snapshots.interval_mb = NonZeroU32::MIN;
@@ -58,7 +58,12 @@ fn a_validator_that_joined_from_a_snapshot_is_ready_but_not_whole_until_it_has_r
     // With so short a lead it could choose to join again, and here no process would restart it.
     testnet.configs[3].snapshots.join_lead_s = 3600;
     testnet.start(3, editing(hold_the_refill));
-    testnet.wait_for_readiness(3, "ready");
+    wait_until("it takes transfers", || testnet.pay(3, &testnet.transfer()).is_ok());
+    wait_until("it has caught up", || {
+        let (code, reason) = testnet.admin(3, "/ready");
+        assert_eq!(code, 503, "a rolling wipe would go on to the next validator");
+        reason == "refilling\n"
+    });
 
     let (code, reason) = testnet.admin(3, "/whole");
     assert!(code == 503 && reason.starts_with("refilling: "), "{reason}");
@@ -69,6 +74,7 @@ fn a_validator_that_joined_from_a_snapshot_is_ready_but_not_whole_until_it_has_r
     MAY_REFILL.store(true, Relaxed);
     wait_until("the next may stop", || testnet.admin(0, "/safe-to-stop").0 == 200);
     wait_until("it says so itself", || testnet.admin(3, "/whole").0 == 200);
+    testnet.wait_for_readiness(3, "ready");
     (0..3).for_each(|index| testnet.stop(index));
     let lookup = testnet.ask(3, async |it| it.transfer(early.id()).await.unwrap());
     assert!(matches!(lookup, Lookup::Settled(..)), "{lookup:?}");

@@ -115,6 +115,11 @@ impl Reader {
         *self.shared.ledger.read().head()
     }
 
+    /// Whether it has yet to fetch blocks that a join jumped over (E14).
+    pub fn is_refilling(&self) -> bool {
+        !self.shared.unfilled.lock().is_empty()
+    }
+
     /// Genesis's committee and the synced handovers. The newest epoch is the one to run in.
     pub fn epochs(&self) -> Epochs {
         self.shared.epochs.read().clone()
