@@ -23,4 +23,4 @@ Three older tests of the file put old bytes back after a new start, or took its 
 
 **Review.** It found [epochs-28](epochs-28-accept-loss-and-copied-marks.md) and [epochs-29](epochs-29-times-of-creation-that-change.md). Each of the three restores that S10 misses now has a test that is expected to fail.
 The first is smaller: the file is also replaced at a stop and each minute, for two more syncs. By reading, we also saw that a write could count on a rename whose folder had failed to sync. It no longer does, but no test shows that.
-A crash before the rename loses nothing, and founders who start without their marks can still bring them. Tests that need times of creation return early where there are none.
+A crash before the rename loses nothing, and founders who start without their marks can still bring them. Tests that need times of creation [use a stand-in](epochs-29-times-of-creation-that-change.md) where there are none.

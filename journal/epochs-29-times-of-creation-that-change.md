@@ -11,4 +11,8 @@ A mark never fitted its own file there. After a power cut of more than f such va
 
 **Cost.** None. A file system that changes the time only when it is mounted again would still lose the mark. We know of none that could hold a validator.
 
-**Review of the changed tests.** They are as strict where the file system keeps times of creation. Elsewhere four of them pass without checking anything.
+**Review of the changed tests.** They are as strict where the file system keeps times of creation. Elsewhere four of them passed without checking anything.
+
+**A second review** changed what `statx` tells, with a preloaded library: no times, always 0, whole seconds, and the last change. On the last three, two tests of the file failed, which would have broken the build there.
+The tests now probe the file system, and use a file's inode as its time unless the real times are exact. A node takes that through `Hooks`. They pass in all four cases, and in each the planted bug is noticed.
+A start now also warns of a time of 0.

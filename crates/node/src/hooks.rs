@@ -9,7 +9,8 @@ use tidewater_storage::Disk;
 use tidewater_validator::Machine;
 
 use crate::clock::time_since_boot;
-use crate::{SteadyClock, WallClock};
+use crate::setup::created_at;
+use crate::{CreatedAt, SteadyClock, WallClock};
 
 /// Gets a part as the node made it, with the validator's committee and key, and returns the part
 /// to use instead.
@@ -32,6 +33,8 @@ pub struct Hooks {
     pub wall_clock: WallClock,
     /// Tells how much time has truly passed.
     pub steady_clock: SteadyClock,
+    /// Tells when the mark's file was created.
+    pub created_at: CreatedAt,
     /// The newest protocol version to declare support for, and to run.
     pub newest_version: u32,
 }
@@ -44,6 +47,7 @@ impl Default for Hooks {
             backend: Box::new(|backend, _, _| backend),
             wall_clock: Arc::new(SystemTime::now),
             steady_clock: Arc::new(time_since_boot),
+            created_at,
             newest_version: NEWEST_VERSION,
         }
     }

@@ -43,6 +43,6 @@ pub use memory::MemoryPlan;
 pub use node::Node;
 pub use process::{allow_huge_pages, run};
 pub use setup::{
-    AdminConfig, Date, FileError, LogConfig, LogFormat, Network, NetworkPlan, NodeConfig,
-    PeersConfig, Resources, ScrubConfig, Site, SnapshotsConfig, ValidatorKeys,
+    AdminConfig, CreatedAt, Date, FileError, LogConfig, LogFormat, Network, NetworkPlan,
+    NodeConfig, PeersConfig, Resources, ScrubConfig, Site, SnapshotsConfig, ValidatorKeys,
 };

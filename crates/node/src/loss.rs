@@ -7,7 +7,7 @@ use tidewater_storage::Folder;
 use tidewater_validator::Mark;
 
 use crate::node::open_store;
-use crate::setup::Identity;
+use crate::setup::{Identity, created_at};
 use crate::{NodeConfig, NodeError};
 
 /// Lets a stopped validator sign again from whatever its data folder holds, although it may have
@@ -19,7 +19,7 @@ use crate::{NodeConfig, NodeError};
 pub fn accept_loss(config: &NodeConfig, newest: Digest) -> Result<Epoch, NodeError> {
     let (identity, _) = Identity::read(config)?;
     let store = open_store(Arc::new(Folder::open(&config.data)?), &identity, config, 0)?;
-    let mark = identity.open_mark(config, true)?;
+    let mark = identity.open_mark(config, true, created_at)?;
     let (epoch, founders) = (store.epoch(), &identity.founders);
     let held = store.handovers().last().map(|it| it.statement.hash(founders.network()));
     let held = held.unwrap_or(founders.genesis_hash());

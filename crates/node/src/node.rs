@@ -70,7 +70,8 @@ impl Node {
         let settings = tidewater_replica::Config { snapshot_interval_bytes };
         let Replica { mut restored, votes, writer, executor, reader, keeper } =
             Replica::open(store.clone(), founding.committee, &opening_balances, settings)?;
-        let mark = Arc::new(identity.open_mark(config, restored.has_history())?);
+        let mark =
+            Arc::new(identity.open_mark(config, restored.has_history(), hooks.created_at)?);
         let seat = Arc::new(identity.seat_in(reader.epochs()));
         let (committee, signer) = (seat.committee.clone(), seat.signer.clone());
         let evidence = EvidenceLocker::open(disk, &committee).map_err(NodeError::System)?;

@@ -52,6 +52,7 @@ fn a_liar_cannot_register_a_key_that_he_has_only_seen() {
         let change = tidewater_protocol::KeyChange {
             sequence: governance.next_sequence(own.member.governance_key),
             applicant,
+            is_stolen_or_lost: false,
         };
         verdict(
             &network,

@@ -96,7 +96,8 @@ impl<'a> Operators<'a> {
                 return Ok(Some(1));
             } else if !governance.invited().any(is_new) {
                 let applicant = keys.applicant(governance.network(), old.clone());
-                let change = KeyChange { sequence: governance.next_sequence(key.id()), applicant };
+                let sequence = governance.next_sequence(key.id());
+                let change = KeyChange { sequence, applicant, is_stolen_or_lost: false };
                 let entry = GovernanceEntry::ChangeKeys(approved(change, &governance, [&key]));
                 self.submit(entry, &key).await?;
             }

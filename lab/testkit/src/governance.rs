@@ -100,9 +100,20 @@ impl TestNetwork {
 
     /// A member's change to the entry `applicant`, signed with its first governance key.
     pub fn change_keys(&self, governance: &Governance, applicant: Applicant) -> GovernanceEntry {
+        self.replace_validator(governance, applicant, false)
+    }
+
+    /// The same, by a member that may call its present validator stolen or lost.
+    pub fn replace_validator(
+        &self,
+        governance: &Governance,
+        applicant: Applicant,
+        is_stolen_or_lost: bool,
+    ) -> GovernanceEntry {
         let key = Self::GOVERNANCE_KEYS + u64::from(self.identify(&applicant.member).0);
         let sequence = governance.next_sequence(applicant.member.governance_key);
-        GovernanceEntry::ChangeKeys(self.approved_by(KeyChange { sequence, applicant }, [key]))
+        let change = KeyChange { sequence, applicant, is_stolen_or_lost };
+        GovernanceEntry::ChangeKeys(self.approved_by(change, [key]))
     }
 
     /// The transfer that carries an entry, signed by a key without a wallet.

@@ -134,6 +134,10 @@ pub struct ChangeKeys {
     /// Without this option, the keys stay.
     #[arg(long, value_name = "FILE")]
     new_keys: Option<PathBuf>,
+    /// A thief has the validator, or its data is gone. The change then waits for no other member's
+    /// refill. Never say so of a sound validator: it may hold the last true copy of a block.
+    #[arg(long, requires = "new_keys")]
+    stolen_or_lost: bool,
     /// Where other validators are to reach it.
     #[arg(long, value_name = "HOST:PORT")]
     peer_address: Option<String>,
@@ -162,8 +166,8 @@ impl ChangeKeys {
             ..old
         };
         let sequence = governance.next_sequence(member.governance_key);
-        let change =
-            KeyChange { sequence, applicant: keys.applicant(governance.network(), member) };
+        let applicant = keys.applicant(governance.network(), member);
+        let change = KeyChange { sequence, applicant, is_stolen_or_lost: self.stolen_or_lost };
         governance.check_key_change(&change)?;
         write(&governance, GovernanceEntry::ChangeKeys(Approved::new(change)), &self.out, output)
     }

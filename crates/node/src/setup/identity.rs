@@ -7,7 +7,7 @@ use tidewater_protocol::{Committee, Epochs, Genesis, OpeningBalances, Signer, Va
 
 use super::files::{FileError, InFile, parse_file};
 use super::keyring::Keyring;
-use super::{MarkFile, NodeConfig, ValidatorKeys};
+use super::{CreatedAt, MarkFile, NodeConfig, ValidatorKeys};
 
 /// Genesis and this validator's keys, which last through every epoch.
 pub(crate) struct Identity {
@@ -59,9 +59,10 @@ impl Identity {
         &self,
         config: &NodeConfig,
         has_history: bool,
+        created_at: CreatedAt,
     ) -> Result<MarkFile, FileError> {
         let (keys, network) = (self.keyring.first(), self.founders.network());
-        MarkFile::open(&config.mark_path(), keys, network, has_history)
+        MarkFile::open(&config.mark_path(), keys, network, has_history, created_at)
     }
 
     /// Under the keys that the newest committee names, or else as a follower with the latest keys.

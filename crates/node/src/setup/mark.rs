@@ -38,7 +38,7 @@ const WITHOUT_TIMES: &str =
 const IN_USE: &str = "another process uses this mark; never run two validators with the same keys";
 
 /// What a file system tells of when a file was created.
-type CreatedAt = fn(&File) -> Option<Timestamp>;
+pub type CreatedAt = fn(&File) -> Option<Timestamp>;
 
 /// Where the mark is unless the settings say otherwise: `validator.mark` for `validator.key`.
 pub(crate) fn beside(keys: &Path) -> PathBuf {
@@ -148,15 +148,6 @@ impl MarkFile {
         keys: &ValidatorKeys,
         network: NetworkId,
         has_history: bool,
-    ) -> Result<Self, FileError> {
-        Self::open_with(path, keys, network, has_history, created_at)
-    }
-
-    fn open_with(
-        path: &Path,
-        keys: &ValidatorKeys,
-        network: NetworkId,
-        has_history: bool,
         created_at: CreatedAt,
     ) -> Result<Self, FileError> {
         let advice = |error| format!("{error}; `mark` must name a file that can be written");
@@ -166,7 +157,8 @@ impl MarkFile {
             return Err(FileError::new(path, IN_USE));
         }
         let created_at = if is_steady(created_at, &file) { created_at } else { |_: &File| None };
-        if created_at(&file).is_none() {
+        // Some tell the beginning of 1970 for every file.
+        if created_at(&file).is_none_or(|it| it == Timestamp(0)) {
             tracing::warn!(file = %path.display(), "{WITHOUT_TIMES}");
         }
         let (bytes, secret) = (fs::read(path).in_file(path)?, keys.storage_secret());
@@ -339,7 +331,7 @@ fn try_lock(file: &File, path: &Path) -> io::Result<bool> {
     }
 }
 
-fn created_at(file: &File) -> Option<Timestamp> {
+pub(crate) fn created_at(file: &File) -> Option<Timestamp> {
     file.metadata().and_then(|it| it.created()).ok().map(Timestamp::from)
 }
 

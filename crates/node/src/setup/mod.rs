@@ -18,6 +18,7 @@ pub use date::Date;
 pub use files::FileError;
 pub(crate) use identity::{Identity, Seat};
 pub use keys::ValidatorKeys;
-pub(crate) use mark::MarkFile;
+pub use mark::CreatedAt;
+pub(crate) use mark::{MarkFile, created_at};
 pub use network::{Network, NetworkPlan, Site};
 pub(crate) use trust::store_trusted_handovers;

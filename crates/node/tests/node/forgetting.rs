@@ -5,7 +5,7 @@ use std::path::Path;
 
 use tidewater_node::{Hooks, Node, NodeError, accept_loss};
 use tidewater_protocol::{Digest, Epoch};
-use tidewater_testkit::lacks_creation_times;
+use tidewater_testkit::stand_in_for_creation_times;
 
 use crate::harness::{Testnet, wait_until};
 
@@ -65,7 +65,7 @@ fn s8_a_validator_on_a_new_machine_waits_for_a_quorum_of_the_others_and_then_has
 /// Backs up the folder of a network of one, pays, and restores that folder with the mark that
 /// `choose` takes: that of the ceremony, or that of the backup.
 fn assert_a_restored_mark_is_lost(choose: fn([Vec<u8>; 2]) -> Vec<u8>) {
-    let mut testnet = Testnet::write(1);
+    let mut testnet = Testnet { created_at: stand_in_for_creation_times(), ..Testnet::write(1) };
     let (config, backup) = (testnet.configs[0].clone(), testnet.folder.path().join("backup"));
     let first_mark = fs::read(config.mark_path()).unwrap();
     testnet.start_the_rest();
@@ -87,9 +87,6 @@ fn assert_a_restored_mark_is_lost(choose: fn([Vec<u8>; 2]) -> Vec<u8>) {
 
 #[test]
 fn s10_a_backup_that_holds_the_mark_too_does_not_hide_the_loss() {
-    if lacks_creation_times() {
-        return;
-    }
     assert_a_restored_mark_is_lost(|[_, of_the_backup]| of_the_backup);
 }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use tempfile::TempDir;
 use tidewater_client::{Answer, Client, ClientConfig, Reason, Validator};
-use tidewater_node::{Hooks, Network, NetworkPlan, Node, NodeConfig, Site};
+use tidewater_node::{CreatedAt, Hooks, Network, NetworkPlan, Node, NodeConfig, Site};
 use tidewater_protocol::{
     Currency, CurrencyRules, Genesis, OpeningBalance, OpeningBalances, Parameters, Receipt,
     Reference, Timestamp, Transfer, TransferOrder, ValidatorIndex, WalletKey,
@@ -29,6 +29,8 @@ pub struct Testnet {
     pub runtime: Runtime,
     pub seed: [u8; 32],
     pub folder: TempDir,
+    /// Replaces the times of creation that the file system tells.
+    pub created_at: Option<CreatedAt>,
 }
 
 impl Testnet {
@@ -67,6 +69,7 @@ impl Testnet {
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap(),
             seed,
             folder,
+            created_at: None,
         }
     }
 
@@ -77,6 +80,7 @@ impl Testnet {
     }
 
     pub fn start(&mut self, index: usize, hooks: Hooks) {
+        let hooks = Hooks { created_at: self.created_at.unwrap_or(hooks.created_at), ..hooks };
         self.nodes[index] = Some(Node::start(&self.configs[index], hooks).unwrap());
     }
 

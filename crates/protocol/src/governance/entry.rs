@@ -55,6 +55,9 @@ pub struct KeyChange {
     pub sequence: u64,
     /// The member's whole new entry. Its name and governance key stay as they are.
     pub applicant: Applicant,
+    /// Whether its present validator is in a thief's hands, or gone. The member then counts among
+    /// the f faulty ones until it has refilled, and its move waits for no other's refill (G13).
+    pub is_stolen_or_lost: bool,
 }
 
 impl Document for KeyChange {

@@ -195,7 +195,7 @@ impl Governance {
             }
         } else {
             let is_about_refill = self.root().is_some_and(|last| last.block.0 == ready.subject.0);
-            let is_news = ready.is_history_whole && self.refilling.contains(&link_key.into());
+            let is_news = ready.is_history_whole && self.refilling.contains_key(&link_key.into());
             (Declaration::Refilled(link_key.into()), is_about_refill && is_news)
         };
         is_news.then_some(declaration).ok_or(GovernanceError::NotAwaited)

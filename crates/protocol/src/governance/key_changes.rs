@@ -2,6 +2,9 @@
 //!
 //! New keys may be on a new machine, which lacks the last blocks at least. The old machine loses its
 //! links at the handover. So such a *move* counts like a member that leaves.
+//!
+//! A quorum with the history allows for f faulty members in it. So a member that calls its own
+//! validator stolen or lost takes away no copy that was counted on, and up to f need not wait.
 
 use std::time::Duration;
 
@@ -30,6 +33,8 @@ pub struct PendingKeyChange {
     pub is_history_whole: bool,
     /// Whether the validator with the present keys has the new ones too, on the same data folder.
     pub is_in_place: bool,
+    /// Whether the member says that the validator with the present keys is stolen or lost.
+    pub is_stolen_or_lost: bool,
 }
 
 impl PendingKeyChange {
@@ -53,7 +58,7 @@ impl Governance {
 
     /// The members that have yet to declare that they hold the whole history (G13).
     pub fn refilling(&self) -> impl Iterator<Item = &Member> {
-        self.configuration.validators.iter().filter(|it| self.refilling.contains(&it.link_key))
+        self.configuration.validators.iter().filter(|it| self.refilling.contains_key(&it.link_key))
     }
 
     /// Whether a change that is ready must wait until more members have the whole history (G13).
@@ -74,7 +79,7 @@ impl Governance {
     }
 
     /// The changes that are ready, oldest first, without the moves that would leave less than a
-    /// quorum that stays with the whole history (G13).
+    /// quorum that stays with the whole history, other than those of f faulty members (G13).
     pub(super) fn possible_key_changes(&self) -> Vec<&PendingKeyChange> {
         let mut ready: Vec<_> = self.key_changes.values().filter(|it| it.is_ready()).collect();
         ready.sort_by_key(|it| it.ready_since);
@@ -82,21 +87,27 @@ impl Governance {
         // Of two members, both sign every handover, so either has the last blocks.
         let needed = if size == 2 { 1 } else { self.configuration.quorum() };
         let mut staying = size - self.refilling.len();
+        let mut faulty = self.refilling.values().filter(|&&is_faulty| is_faulty).count();
         ready.retain(|change| {
             if change.is_in_place {
                 return true;
             }
-            let is_whole = !self.is_refilling(change.member.governance_key);
-            let left = staying.saturating_sub(usize::from(is_whole));
-            let is_possible = left >= needed;
-            staying = if is_possible { left } else { staying };
+            let refill = self.refill_of(change.member.governance_key);
+            let left = staying.saturating_sub(usize::from(refill.is_none()));
+            let with_it = faulty + usize::from(change.is_stolen_or_lost && refill != Some(true));
+            let is_possible = left >= needed
+                || (change.is_stolen_or_lost && with_it <= self.configuration.max_faulty());
+            if is_possible {
+                (staying, faulty) = (left, with_it);
+            }
             is_possible
         });
         ready
     }
 
-    fn is_refilling(&self, member: PublicKey) -> bool {
-        self.configuration.member(member).is_some_and(|it| self.refilling.contains(&it.link_key))
+    /// If the member is refilling, whether it has replaced a validator that was stolen or lost.
+    fn refill_of(&self, member: PublicKey) -> Option<bool> {
+        self.refilling.get(&self.configuration.member(member)?.link_key).copied()
     }
 
     /// Puts a member's pending change in force, unless an amendment has just dropped it.
@@ -107,8 +118,10 @@ impl Governance {
         // A thief can say that the new keys are in place, but cannot say that they have the history.
         let is_same_history = member.link_key == change.member.link_key
             || (change.is_in_place && change.is_history_whole);
-        if self.refilling.remove(&member.link_key) || !is_same_history {
-            self.refilling.insert(change.member.link_key);
+        let refill = self.refilling.remove(&member.link_key);
+        if refill.is_some() || !is_same_history {
+            let is_faulty = change.is_stolen_or_lost || refill == Some(true);
+            self.refilling.insert(change.member.link_key, is_faulty);
         }
         if let Some(pending) = self.amendment.as_mut().filter(|_| !is_same_history) {
             // The amendment may know the member by another governance key.

@@ -34,8 +34,9 @@ pub struct Governance {
     pub(super) keys_changed_at: Option<Timestamp>,
     /// The epoch lasts until then at least, if it has lowered the limit on deadlines (G14).
     pub(super) lasts_until: Timestamp,
-    /// The link keys of the members that have yet to declare their history whole (G13).
-    pub(super) refilling: BTreeSet<LinkKey>,
+    /// The link keys of the members that have yet to declare their history whole, and whether each
+    /// has replaced a validator that was stolen or lost (G13).
+    pub(super) refilling: BTreeMap<LinkKey, bool>,
     /// The [`fingerprints`] of all keys that any epoch has had.
     #[serde(skip)]
     pub(super) used_keys: BTreeSet<Digest>,
@@ -80,7 +81,7 @@ impl Governance {
             key_change_counts: BTreeMap::new(),
             keys_changed_at: None,
             lasts_until: Timestamp(0),
-            refilling: BTreeSet::new(),
+            refilling: BTreeMap::new(),
         }
     }
 
@@ -240,9 +241,14 @@ impl Governance {
                 *self.key_change_counts.entry(key).or_default() += 1;
                 let is_in_place =
                     self.configuration.member(key).is_some_and(|it| it.link_key == member.link_key);
-                let (ready_since, is_history_whole) = (None, false);
-                let change =
-                    PendingKeyChange { hash, member, ready_since, is_history_whole, is_in_place };
+                let change = PendingKeyChange {
+                    hash,
+                    member,
+                    ready_since: None,
+                    is_history_whole: false,
+                    is_in_place,
+                    is_stolen_or_lost: approved.document.is_stolen_or_lost,
+                };
                 self.key_changes.insert(key, change);
             }
             GovernanceEntry::Ready(ready) => {
@@ -294,7 +300,7 @@ impl Governance {
                 |key| pending.ready.get(&key) == Some(&true) && !pending.amendment.admits(key);
             let others =
                 pending.next.validators.iter().filter(|it| !stays_whole(it.governance_key));
-            self.refilling = others.map(|it| it.link_key).collect();
+            self.refilling = others.map(|it| (it.link_key, false)).collect();
             let [former, limit] =
                 [&self.configuration, &pending.next].map(|it| it.parameters.max_deadline_ahead());
             if limit < former {

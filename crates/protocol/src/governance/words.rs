@@ -23,7 +23,13 @@ impl GovernanceEntry {
                 let heading = format!("Let the amendment {amendment} take effect.");
                 [heading].into_iter().chain(it.document.members.iter().map(line)).collect()
             }
-            Self::ChangeKeys(it) => it.document.applicant.member.describe_change(current),
+            Self::ChangeKeys(it) => {
+                let mut lines = it.document.applicant.member.describe_change(current);
+                if it.document.is_stolen_or_lost {
+                    lines.push("Its present validator is stolen or lost.".into());
+                }
+                lines
+            }
             Self::Ready(it) => vec![format!("A validator is ready for {}.", it.subject)],
         }
     }

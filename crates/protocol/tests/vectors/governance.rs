@@ -50,7 +50,11 @@ pub fn entries(committee: &Committee) -> Vec<Value> {
     let hash = amendment.hash(network);
     let go_without = GoWithout { amendment: hash, members: vec![wallet(0xd4).id()] };
     let member = committee.configuration().validators[1].clone();
-    let key_change = KeyChange { sequence: 0, applicant: applicant(committee, member, 6) };
+    let key_change = KeyChange {
+        sequence: 0,
+        applicant: applicant(committee, member, 6),
+        is_stolen_or_lost: true,
+    };
     let link_key = wallet(0xc0);
     let describe = |entry: GovernanceEntry| {
         governance.apply(link_key.id(), &entry, DEADLINE).unwrap();

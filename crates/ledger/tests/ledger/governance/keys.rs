@@ -64,7 +64,8 @@ fn new_keys_take_effect_once_they_have_signed_and_the_old_ones_have_no_say() {
 #[test]
 fn nobody_changes_the_keys_of_another_member() {
     let mut it = Council::of(4);
-    let change = KeyChange { sequence: 0, applicant: it.network.applicant(2, 1) };
+    let change =
+        KeyChange { sequence: 0, applicant: it.network.applicant(2, 1), is_stolen_or_lost: false };
     let by_the_others = it.network.approved_by(change, [KEYS, KEYS + 1, KEYS + 3]);
     assert_eq!(it.submit(GovernanceEntry::ChangeKeys(by_the_others)), Err(ShortOfSignatures));
     assert_eq!(it.change_keys(9, 0), Err(NotAMember));

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_protocol::LinkKey;
+use tidewater_protocol::{Configuration, LinkKey};
 
 use super::*;
 
@@ -16,6 +16,8 @@ struct Mix {
     council: Council,
     random: ChaCha8Rng,
     has_liar: bool,
+    /// Whether a member calls its validator stolen when it changes its keys.
+    calls_stolen: fn(&Self, &Member) -> bool,
     /// For keys that were put beside others, the first key of that machine.
     machines: BTreeMap<LinkKey, LinkKey>,
     /// The machines that have had a seat for long enough to fetch every block.
@@ -79,9 +81,9 @@ impl Mix {
             self.machines.insert(new, self.machine(member));
         }
         let Council { network, .. } = &self.council;
-        self.submit(
-            network.change_keys(self.council.state(), network.applicant(number, generation)),
-        );
+        let (new, is_stolen) =
+            (network.applicant(number, generation), (self.calls_stolen)(self, member));
+        self.submit(network.replace_validator(self.council.state(), new, is_stolen));
     }
 
     /// A guest may think itself whole, and still lacks the last blocks.
@@ -113,6 +115,24 @@ impl Mix {
 
 #[test]
 fn g13_a_quorum_stays_with_the_whole_history_at_every_handover_that_loses_a_machine() {
+    assert_that_enough_stay(|_, _| false, Configuration::quorum);
+}
+
+#[test]
+fn g13_a_quorum_stays_and_a_member_that_is_truly_robbed_never_waits() {
+    assert_that_enough_stay(Mix::is_liar, Configuration::quorum);
+}
+
+/// That is beyond the fault model.
+#[test]
+fn g13_a_copy_stays_even_if_all_call_sound_validators_stolen() {
+    assert_that_enough_stay(|_, _| true, |_| 1);
+}
+
+fn assert_that_enough_stay(
+    calls_stolen: fn(&Mix, &Member) -> bool,
+    enough: fn(&Configuration) -> usize,
+) {
     let mut losses = 0;
     for seed in 0..SEEDS {
         let council = Council::of(4 + seed as usize % 4);
@@ -122,6 +142,7 @@ fn g13_a_quorum_stays_with_the_whole_history_at_every_handover_that_loses_a_mach
             council,
             random: ChaCha8Rng::seed_from_u64(seed),
             has_liar: seed / 4 % 2 == 1,
+            calls_stolen,
             machines: BTreeMap::new(),
             generations: BTreeMap::new(),
             next_number: 100,
@@ -135,8 +156,14 @@ fn g13_a_quorum_stays_with_the_whole_history_at_every_handover_that_loses_a_mach
             };
             if before.validators.len() > 2 && before.validators.iter().any(is_lost) {
                 let staying = before.validators.iter().filter(|old| it.stays_whole(old)).count();
-                assert!(staying >= before.quorum(), "only {staying} stay with seed {seed}");
+                assert!(staying >= enough(&before), "only {staying} stay with seed {seed}");
                 losses += 1;
+            }
+            let state = it.council.state();
+            let robbed = Vec::from_iter(now.iter().filter(|member| calls_stolen(&it, member)));
+            if robbed.len() <= state.configuration().max_faulty() {
+                let mut rescues = state.pending_key_changes().filter(|it| it.is_stolen_or_lost);
+                assert!(!rescues.any(|it| state.is_held_back(it)), "it waits with seed {seed}");
             }
         }
     }

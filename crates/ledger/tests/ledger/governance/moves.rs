@@ -1,7 +1,5 @@
 //! G13: however members move to new machines, a quorum stays with the whole history.
 
-use tidewater_testkit::expect_failure;
-
 use super::*;
 
 impl Council {
@@ -9,6 +7,13 @@ impl Council {
     fn start_move(&mut self, member: u16, generation: u16, is_history_whole: bool) {
         self.change_keys(member, generation).unwrap();
         self.ready_on_own_machine(member, generation, is_history_whole);
+    }
+
+    /// The same for a member that says that its validator is stolen.
+    fn start_rescue(&mut self, member: u16, generation: u16) {
+        let applicant = self.network.applicant(member, generation);
+        self.submit(self.network.replace_validator(self.state(), applicant, true)).unwrap();
+        self.ready_on_own_machine(member, generation, false);
     }
 
     /// Which keys each member has, once the interval has passed.
@@ -151,8 +156,32 @@ fn g13_a_stolen_key_can_be_replaced_while_newcomers_refill() {
     it.ready(&[4, 5, 6], false);
     assert_eq!(it.epoch(), 1);
     it.start_move(0, 1, false);
-    let generation = it.generations_later()[0];
-    expect_failure("epochs-11", "keeps the seat", || {
-        assert_eq!(generation, 1, "the thief keeps the seat");
-    });
+    assert_eq!(it.generations_later()[0], 0, "a sound machine waits");
+    it.start_rescue(0, 1);
+    assert_eq!(it.generations_later()[0], 1, "the thief keeps the seat");
+}
+
+#[test]
+fn g13_and_while_others_refill_after_their_moves_whatever_liars_call_stolen() {
+    let mut it = Council::of(10);
+    (3..6).for_each(|member| it.start_move(member, 1, false));
+    for generation in 1..=3 {
+        (0..2).for_each(|liar| it.start_rescue(liar, generation));
+        it.wait(KEY_CHANGE_INTERVAL_MS);
+    }
+    it.start_rescue(2, 1);
+    assert_eq!(it.generations_later()[..6], [3, 3, 1, 1, 1, 1]);
+}
+
+/// As after a flaw that all of their machines had.
+#[test]
+fn g13_no_more_than_f_stolen_validators_are_replaced_before_one_has_refilled() {
+    let mut it = Council::of(4);
+    (0..4).for_each(|member| it.start_rescue(member, 1));
+    assert_eq!(it.generations_later(), [1, 0, 0, 0]);
+    // It keeps its place through a further change.
+    it.start_move(0, 2, false);
+    assert_eq!([(); 2].map(|()| it.generations_later()), [[2, 0, 0, 0]; 2]);
+    it.ready_on_own_machine(0, 2, true);
+    assert_eq!(it.generations_later(), [2, 1, 0, 0]);
 }

@@ -1,5 +1,7 @@
+use std::time::UNIX_EPOCH;
+
 use tidewater_protocol::{Epoch, Round};
-use tidewater_testkit::{START, TestNetwork, expect_failure, lacks_creation_times};
+use tidewater_testkit::{START, TestNetwork, expect_failure, stand_in_for_creation_times};
 
 use super::*;
 
@@ -20,13 +22,17 @@ fn fresh(folder: &Path) -> (ValidatorKeys, PathBuf) {
     (keys, folder.join("validator.mark"))
 }
 
+fn exact_times() -> CreatedAt {
+    stand_in_for_creation_times().unwrap_or(created_at)
+}
+
 fn start(
     path: &Path,
     keys: &ValidatorKeys,
     network: NetworkId,
     has_history: bool,
 ) -> Result<MarkFile, FileError> {
-    let mark = MarkFile::open(path, keys, network, has_history)?;
+    let mark = MarkFile::open(path, keys, network, has_history, exact_times())?;
     mark.on_start(START).map(|_| mark)
 }
 
@@ -135,7 +141,7 @@ fn overwrite(from: &Path, to: &Path) {
 
 /// What a start finds after a backup, more signatures up to `later`, a crash and a restore.
 fn restored(later: Mark, restore: fn(&Path, &Path)) -> Mark {
-    restored_after(|mark| mark.set(later).unwrap(), restore, created_at)
+    restored_after(|mark| mark.set(later).unwrap(), restore, exact_times())
 }
 
 fn restored_after(
@@ -147,7 +153,7 @@ fn restored_after(
     let ((keys, path), backup) = (fresh(folder.path()), folder.path().join("backup"));
     let open = || {
         let_a_tick_pass();
-        let mark = MarkFile::open_with(&path, &keys, network, false, created_at).unwrap();
+        let mark = MarkFile::open(&path, &keys, network, false, created_at).unwrap();
         mark.on_start(START).map(|_| mark).unwrap()
     };
     let mark = open();
@@ -165,9 +171,6 @@ fn restored_after(
 
 #[test]
 fn s10_a_mark_that_is_restored_from_a_backup_is_lost() {
-    if lacks_creation_times() {
-        return;
-    }
     assert_eq!(restored(in_round(2), |_, _| ()), in_round(2));
     assert_eq!(restored(in_round(2), |from, to| fs::rename(from, to).unwrap()), Mark::Lost);
     assert_eq!(restored(at(1), overwrite), Mark::Lost);
@@ -175,16 +178,13 @@ fn s10_a_mark_that_is_restored_from_a_backup_is_lost() {
 
 #[test]
 fn s10_so_is_one_that_is_written_over_the_file_after_a_stop_or_a_minute() {
-    if lacks_creation_times() {
-        return;
-    }
     let stop = |mark: &MarkFile| mark.set(in_round(2)).and_then(|()| mark.on_stop()).unwrap();
     let wait = |mark: &MarkFile| {
         mark.held.lock().until -= FILE_LIFETIME;
         mark.set(in_round(2)).unwrap();
     };
-    assert_eq!(restored_after(stop, overwrite, created_at), Mark::Lost);
-    assert_eq!(restored_after(wait, overwrite, created_at), Mark::Lost);
+    assert_eq!(restored_after(stop, overwrite, exact_times()), Mark::Lost);
+    assert_eq!(restored_after(wait, overwrite, exact_times()), Mark::Lost);
 }
 
 #[test]
@@ -193,7 +193,7 @@ fn s10_so_is_one_from_just_before_a_crash() {
         mark.held.lock().until += Duration::from_secs(3600);
         mark.set(in_round(2)).unwrap();
     };
-    let found = restored_after(sign, overwrite, created_at);
+    let found = restored_after(sign, overwrite, exact_times());
     expect_failure("epochs-1", "the old mark counts", || {
         assert!(found == Mark::Lost, "the old mark counts");
     });
@@ -220,15 +220,21 @@ fn s10_so_is_that_of_the_ceremony_beside_an_empty_folder() {
     });
 }
 
+/// Differs after each change to the file, even where its real times count only whole seconds.
+fn changed_at(file: &File) -> Option<Timestamp> {
+    let modified = || file.metadata().unwrap().modified().unwrap();
+    let in_1970 = |seconds| UNIX_EPOCH + Duration::from_secs(seconds);
+    if modified() > in_1970(1 << 24) {
+        file.set_modified(in_1970(rand::random_range(1..1 << 24))).unwrap();
+    }
+    Some(modified().into())
+}
+
 #[test]
 fn s10_no_mark_is_lost_because_times_of_creation_are_missing_or_follow_each_write() {
-    let changed_at = |file: &File| file.metadata().unwrap().modified().ok().map(Timestamp::from);
     let sign = |mark: &MarkFile| mark.set(in_round(2)).unwrap();
     assert_eq!(restored_after(sign, |_, _| (), |_| None), in_round(2));
-    // Such an old file system may count only whole seconds.
-    if !lacks_creation_times() {
-        assert_eq!(restored_after(sign, |_, _| (), changed_at), in_round(2));
-    }
+    assert_eq!(restored_after(sign, |_, _| (), changed_at), in_round(2));
 }
 
 /// A power cut leaves the old file at the path, and any part of the new one beside it.
@@ -249,7 +255,8 @@ fn s10_a_crash_before_the_rename_loses_nothing() {
 fn c10_a_turn_ends_with_a_stop_a_wipe_or_its_time_but_not_with_a_crash() {
     let (folder, network) = (tempfile::tempdir().unwrap(), TestNetwork::new(1).committee.network());
     let (keys, path) = fresh(folder.path());
-    let open = |has_history| MarkFile::open(&path, &keys, network, has_history).unwrap();
+    let open =
+        |has_history| MarkFile::open(&path, &keys, network, has_history, exact_times()).unwrap();
     let (longest, earlier) = (TIME_TO_STOP + TURN_MARGIN, START - Duration::from_secs(3600));
     open(false).on_turn(START).unwrap();
     open(true).set(at(1)).unwrap();
