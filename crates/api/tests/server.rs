@@ -35,12 +35,15 @@ struct Notes {
     page: OnceLock<Arc<[LogRecord]>>,
     /// How long it takes to answer a transfer. Without it, it answers at once.
     delay: OnceLock<Duration>,
+    /// The one transfer that passes admission meanwhile.
+    taken: OnceLock<TransferId>,
 }
 
 #[async_trait]
 impl Backend for Notes {
     fn submit(&self, _: ClientId, transfers: Vec<Transfer>, answers: Answers) {
         self.submitted_at.lock().push(Instant::now());
+        self.taken.get().inspect(|id| answers.accepted(**id));
         let answer = move || transfers.iter().for_each(|it| answers.send(Answer::Pending(it.id())));
         let Some(&delay) = self.delay.get() else { return answer() };
         tokio::spawn(tokio::time::sleep(delay).map(move |()| answer()));
@@ -146,6 +149,10 @@ async fn call(socket: &mut TcpStream, line: &str, body: &str) -> u16 {
 
 /// Each of `headers` ends in a line break.
 async fn call_with(socket: &mut TcpStream, line: &str, headers: &str, body: &str) -> u16 {
+    answer_to(socket, line, headers, body).await[9..12].parse().unwrap()
+}
+
+async fn answer_to(socket: &mut TcpStream, line: &str, headers: &str, body: &str) -> String {
     let head = format!("{line} HTTP/1.1\r\n{headers}content-length: {}\r\n", body.len());
     let request = format!("{head}\r\n{body}");
     socket.write_all(request.as_bytes()).await.unwrap();
@@ -153,7 +160,7 @@ async fn call_with(socket: &mut TcpStream, line: &str, headers: &str, body: &str
     while !answer.ends_with(b"\r\n0\r\n\r\n") && !answer.ends_with(b"}") {
         assert!(socket.read_buf(&mut answer).await.unwrap() > 0, "the connection is closed");
     }
-    String::from_utf8_lossy(&answer[9..12]).parse().unwrap()
+    String::from_utf8_lossy(&answer).into()
 }
 
 #[tokio::test]
@@ -163,6 +170,22 @@ async fn an_http_submission_waits_for_the_backends_backpressure() {
     let (mut socket, sent_at) = (TcpStream::connect(address).await.unwrap(), Instant::now());
     assert_eq!(call(&mut socket, "POST /v1/transfers", &body).await, 200);
     assert!(notes.submitted_at.lock()[0] >= sent_at + BACKPRESSURE);
+}
+
+/// A client that does not wait for receipts may take "pending" to mean that no refusal is to come.
+#[tokio::test]
+async fn without_a_wait_only_a_transfer_that_was_taken_is_pending() {
+    let (address, notes, _) = serve(config()).await;
+    let [taken, queued] = [1, 2].map(|amount| TestNetwork::new(1).transfer(0, 1, amount));
+    notes.delay.set(2 * HANG).unwrap();
+    notes.taken.set(taken.id()).unwrap();
+    let transfers = [taken, queued].map(|it| hex::encode(it.bytes()));
+    let body = serde_json::json!({ "transfers": transfers, "wait_ms": 0 }).to_string();
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    let answer = answer_to(&mut socket, "POST /v1/transfers", "", &body).await;
+    let statuses: Vec<_> =
+        answer.split('"').filter(|it| ["pending", "behind"].contains(it)).collect();
+    assert_eq!(statuses, ["pending", "behind"], "{answer}");
 }
 
 #[tokio::test]

@@ -54,6 +54,11 @@ impl AnswerSheet {
         self.places.iter().filter_map(open).collect()
     }
 
+    /// Whether the validator has said anything of it, if only that it has passed admission.
+    pub fn has_heard_of(&self, id: TransferId) -> bool {
+        self.answers.contains_key(&Subject::Id(id))
+    }
+
     /// One answer for each place. Of what has none yet, the validator cannot tell.
     pub fn finish(self) -> Vec<json::Answer> {
         let answer = |subject: &Subject| match (self.answers.get(subject), *subject) {

@@ -85,7 +85,9 @@ pub(super) async fn submit(
     if unacked.is_none() && !sheet.open_ids().is_empty() {
         unacked = Some(asking.await);
     }
-    if let Some(Ok(Some(unacked))) = unacked {
+    if let Some(Ok(Some(mut unacked))) = unacked {
+        // Without a wait, "pending" also says that it was taken.
+        unacked.retain(|id| wait_ms > 0 || sheet.has_heard_of(*id));
         sheet.note(unacked.into_iter().map(Answer::Pending).collect());
         // The others have entered the log meanwhile, so their receipts are near.
         while !sheet.open_ids().is_empty()

@@ -9,6 +9,17 @@ use tidewater_protocol::{Currency, NetworkId, Reference, Timestamp, TransferOrde
 
 use crate::harness::{ALICE, BOB, Folder, Process, curl, eventually, signal};
 
+/// As a client would, it asks again while a validator that is short of CPU cannot tell.
+fn submit_without_waiting(api: &str, transfer: &Value) -> Value {
+    let body = json!({ "transfers": [transfer], "wait_ms": 0 }).to_string();
+    let mut answers = Value::Null;
+    eventually("the validator can tell", || {
+        answers = curl(&format!("{api}/v1/transfers"), &[], Some(&body)).1["answers"].take();
+        answers[0]["status"] != "behind"
+    });
+    answers
+}
+
 #[tokio::test]
 async fn each_bad_transfer_gets_its_own_reason_and_harms_no_other() {
     let folder = Folder::new();
@@ -123,13 +134,12 @@ fn a_transfer_sent_without_waiting_shows_up_by_id_by_position_and_in_the_stream(
 
     let sign = format!("--json send --from {ALICE} --to {BOB} --amount 0.09 --sign-only");
     let transfer = folder.run(&sign).json(0);
-    let body = json!({ "transfers": [transfer["bytes"]], "wait_ms": 0 }).to_string();
-    let (_, reply) = curl(&format!("{}/v1/transfers", network.api()), &[], Some(&body));
-    let is_pending = reply["answers"] == json!([{ "id": transfer["id"], "status": "pending" }]);
+    let answers = submit_without_waiting(network.api(), &transfer["bytes"]);
+    let is_pending = answers == json!([{ "id": transfer["id"], "status": "pending" }]);
     // On a busy machine it may be in the log before the validator has confirmed that it is current.
-    let answer = &reply["answers"][0];
+    let answer = &answers[0];
     let is_paid = answer["id"] == transfer["id"] && answer["status"] == "applied";
-    assert!(is_pending || is_paid, "{reply}");
+    assert!(is_pending || is_paid, "{answers}");
 
     let line = BufReader::new(follow.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
     let streamed: Value = serde_json::from_str(&line).unwrap();
@@ -178,7 +188,10 @@ fn extreme_numbers_are_answered_like_any_others() {
         };
         let transfer = hex::encode(folder.wallet(ALICE).sign(&order).unwrap().bytes());
         let body = json!({ "transfers": [transfer], "wait_ms": number }).to_string();
-        let (_, reply) = curl(&format!("{}/v1/transfers", network.api()), &[], Some(&body));
+        let reply = match number {
+            0 => json!({ "answers": submit_without_waiting(network.api(), &json!(transfer)) }),
+            _ => curl(&format!("{}/v1/transfers", network.api()), &[], Some(&body)).1,
+        };
         let status = reply["answers"][0]["status"].as_str().unwrap();
         // A wait of 1 ms can end before the refusal, with or without a poll (C9).
         let is_cut_short = number == 1 && ["pending", "behind"].contains(&status);
