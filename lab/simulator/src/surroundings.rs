@@ -28,6 +28,9 @@ use crate::roster::{Roster, Seated};
 use crate::scenario::{Step, Widening};
 use crate::watch::Watch;
 
+/// Clients keep their own time until the ledger is this far ahead, which no allowed skew explains.
+/// The SDKs notice a smaller lead, so these clients have the harder task.
+const UNNOTICED_LEAD: Duration = Duration::from_secs(10);
 const LONGEST_TRACE_LINE: usize = 600;
 
 /// Which part of a run to print, line by line. Printing changes nothing about the run.
@@ -124,6 +127,17 @@ impl<'a> Surroundings<'a> {
 
     pub fn now(&self) -> Timestamp {
         self.agenda.now()
+    }
+
+    /// The time from which clients count a deadline: the ledger's, if that is ahead (K7).
+    pub fn clients_time(&self) -> Timestamp {
+        let ledgers = self.watch.chain.last().map(|block| block.timestamp());
+        ledgers.filter(|it| *it > self.now() + UNNOTICED_LEAD).unwrap_or(self.now())
+    }
+
+    /// The true time that is as far off as `deadline` is for clients.
+    pub fn true_time_of(&self, deadline: Timestamp) -> Timestamp {
+        deadline - self.clients_time().since(self.now())
     }
 
     /// Whether the load has begun, and is now in these seconds.

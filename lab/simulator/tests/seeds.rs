@@ -61,6 +61,20 @@ fn receipts_resume_after_all_clocks_were_ahead_and_all_validators_restarted() {
     passing(0..1, |_| all_acked(simulate(&scenario, None)));
 }
 
+#[test]
+fn k7_clients_are_paid_through_faults_while_the_ledger_is_ahead() {
+    let faults = FaultPlan::parse_for(include_str!("../cases/ledger-is-ahead.toml"), 4).unwrap();
+    passing(0..4, |seed| {
+        let mut scenario = Scenario::calm(4, seed).with_faults(faults.clone());
+        (scenario.uses_sdk, scenario.workload.seconds) = (seed % 2 == 1, 240.0);
+        let run = simulate(&scenario, None);
+        let once_ahead = run.origin + std::time::Duration::from_secs(35);
+        let later = || run.submissions.iter().filter(|sent| sent.sent_at > once_ahead);
+        assert!(later().count() > 0 && later().all(|sent| sent.position().is_some()));
+        run
+    });
+}
+
 /// The links carry a leader's blocks with room to spare, but a candidate needs most of a second.
 #[test]
 fn a_network_with_long_intervals_and_slow_links_replaces_a_dead_leader() {

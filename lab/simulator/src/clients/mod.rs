@@ -281,7 +281,7 @@ impl Clients {
         if is_with_sdk {
             self.by_id.insert(id, flight);
             let transfer = self.flights[flight].transfer.clone();
-            self.sdk(home, world).submit(flight, &transfer, &via, now);
+            self.sdk(home, world).submit(flight, &transfer, &via, world);
             return self.flush(home, hosts, world);
         }
         for validator in via {
@@ -304,7 +304,8 @@ impl Clients {
                 self.end(flight, Ending::Refused, world);
             } else {
                 let retry = ClientEvent::Retry(Caller { flight, attempt: 0, home });
-                let overdue_at = submission.id.deadline() + Duration::from_micros(1);
+                let overdue_at =
+                    world.true_time_of(submission.id.deadline()) + Duration::from_micros(1);
                 world.agenda.schedule(overdue_at, Event::Client(retry));
             }
         }
@@ -414,7 +415,7 @@ impl Clients {
 
     fn retry(&mut self, caller: Caller, hosts: &[Host], world: &mut Surroundings<'_>) {
         let Flight { asked, submission, was_told_busy, .. } = self.flights[caller.flight];
-        let (now, deadline) = (world.now(), submission.id.deadline());
+        let (now, deadline) = (world.now(), world.true_time_of(submission.id.deadline()));
         if now <= deadline {
             if let Some(silent) = asked {
                 self.shunned_until.insert((caller.home, silent), now + SHUNNED_FOR);

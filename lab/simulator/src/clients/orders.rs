@@ -74,7 +74,7 @@ impl Order {
         }
         let mut order = world.keys.order(to, amount);
         order.reference = Reference((serial as u128).to_le_bytes());
-        order.deadline = world.now() + lifetime;
+        order.deadline = world.clients_time() + lifetime;
         order.memo = vec![0; payment.memo_bytes.into()];
         let home = ValidatorIndex(payment.home);
         // Each home has one client that sends most of its traffic, and one that sends little.

@@ -94,16 +94,22 @@ impl Sdk {
     }
 
     /// The first attempt goes to all of `via`, or if that is empty, where the SDK likes.
-    pub fn submit(&mut self, flight: usize, it: &Transfer, via: &[ValidatorIndex], now: Timestamp) {
+    pub fn submit(
+        &mut self,
+        flight: usize,
+        it: &Transfer,
+        via: &[ValidatorIndex],
+        world: &Surroundings<'_>,
+    ) {
         let slots: Vec<Slot> = via.iter().filter_map(|&validator| self.find(validator)).collect();
         let start = if slots.is_empty() {
             Start::Prefer(None)
         } else {
             Start::AllOf(slots.into_iter().collect())
         };
-        let (id, bytes, deadline) = (it.id(), it.bytes().clone(), self.instant(it.deadline()));
-        self.dispatcher
-            .submit(Order { id, bytes, deadline, start, waiter: flight }, self.instant(now));
+        let (id, bytes, now) = (it.id(), it.bytes().clone(), self.instant(world.now()));
+        let deadline = self.instant(world.true_time_of(it.deadline()));
+        self.dispatcher.submit(Order { id, bytes, deadline, start, waiter: flight }, now);
     }
 
     /// Whether the stream on which `caller` asked is still open, so that the SDK hears the answer.

@@ -50,7 +50,7 @@ impl WalletOwners {
         let (signers, action) = world.keys.random_order(&self.wallets, &settings, &mut self.random);
         let mut order = world.keys.draft(&signers, action);
         (order.reference, order.deadline) =
-            (Reference(self.random.random()), world.now() + LIFETIME);
+            (Reference(self.random.random()), world.clients_time() + LIFETIME);
         let (transfer, client) =
             (world.keys.cosign(&signers, &order), ClientId(2 * u64::from(home.0)));
         Some(Order { transfer, client, home, via: Vec::new() })

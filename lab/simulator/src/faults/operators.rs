@@ -140,7 +140,8 @@ impl Operators {
         }
         self.submit_at = world.now() + RESUBMISSION_INTERVAL;
         // The deadline that `tidewater governance submit` sets.
-        let deadline = world.now() + governance.configuration().parameters.max_deadline_ahead() / 2;
+        let deadline =
+            world.clients_time() + governance.configuration().parameters.max_deadline_ahead() / 2;
         let entries = self.entries(&governance, &is_well, world).into_iter();
         entries.map(|entry| world.keys.submission(entry, deadline)).collect()
     }
