@@ -58,3 +58,6 @@ It passed on two cores and on one, each shared with other work. It is still a te
 We found no form that is as strict and cannot fail so. Its short deadlines are what seals buckets of ids before the snapshot, and under overload a pipeline rightly gives up on a transfer whose copy may still get in.
 
 **Review.** This form is as strict as the first. Its load, fault and equality are the same, `--resolve` adds nothing to `acked`, and the log line is still required. The file's other tests wait for its lock, and none takes it twice.
+
+**Measured again.** Three copies on one shared core all failed that equality, with 363 to 2,024 late receipts, and broke no promise. Each had about a quarter of a core, and carried half of its load.
+A transfer that was sent in time then needed 5 to 7 s, and a validator waits only 3 s past the deadline. So the cause is overload, and the test needs about half a core. It is unchanged.

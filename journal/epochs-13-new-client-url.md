@@ -13,4 +13,4 @@ And it does not count if another member has it now. Whoever else holds it can on
 **Cost.** At the former URL a client has a stranger's quota. Finding it takes 0.5 s in Rust, and up to 2 s in the others.
 A proxy that accepts connections at the new URL before the validator is behind it counts as the move.
 
-**Review.** Both `k4` tests and the Python test fail with the rule removed. The code of the detour was read, and nothing was found.
+**Review.** Both `k4` tests and the Python test fail with the rule removed. The code of the detour was read, and nothing was found. A later review found [clients-46](clients-46-former-url-outruns-a-far-member.md).

@@ -14,8 +14,9 @@ use tonic::body::Body;
 use tonic::codegen::{Service, http};
 use tonic::transport::{Channel, Endpoint, Error};
 
-/// The published URL gets this long to answer first.
-const HEAD_START: Duration = Duration::from_millis(500);
+/// The published URL gets this long to answer first, which is enough for TLS across the world. With
+/// less, whoever holds a former URL now could speak for a member that is only far away.
+const HEAD_START: Duration = Duration::from_secs(2);
 /// While a member answers at a former URL, the published one is tried again this often.
 const DETOUR_TIME: Duration = Duration::from_secs(30);
 
@@ -53,13 +54,12 @@ impl Way {
             async { Ok(Chosen { channel: self.0.published.connect().await?, until: None }) };
         let former = self.0.former.iter().map(|endpoint| {
             let attempt = async {
-                tokio::time::sleep(HEAD_START).await;
                 let channel = endpoint.connect().await?;
                 Ok::<_, Error>(Chosen { channel, until: Some(Instant::now() + DETOUR_TIME) })
             };
             attempt.boxed()
         });
-        let (found, _) = select_ok(former.chain([published.boxed()])).await?;
+        let found = first_of(published.boxed(), former.collect()).await?;
         let mut chosen = self.0.chosen.lock();
         chosen.take_if(|it| it.until.is_some());
         Ok(chosen.get_or_insert(found).clone())
@@ -78,6 +78,20 @@ impl Way {
         }
         response
     }
+}
+
+/// The former URLs are tried once the published one has failed, or has used up its head start.
+async fn first_of<'a, T, E>(
+    mut published: BoxFuture<'a, Result<T, E>>,
+    mut attempts: Vec<BoxFuture<'a, Result<T, E>>>,
+) -> Result<T, E> {
+    match tokio::time::timeout(HEAD_START, &mut published).await {
+        Ok(Ok(found)) => return Ok(found),
+        Ok(Err(error)) if attempts.is_empty() => return Err(error),
+        Ok(Err(_)) => {}
+        Err(_) => attempts.insert(0, published),
+    }
+    select_ok(attempts).await.map(|(found, _)| found)
 }
 
 impl Service<http::Request<Body>> for Way {
@@ -108,6 +122,17 @@ mod tests {
         };
         let router = axum::Router::new().fallback(answer);
         tokio::spawn(axum::serve(socket.listen(8).unwrap(), router).into_future());
+    }
+
+    #[tokio::test]
+    async fn k4_a_former_url_does_not_speak_for_a_member_that_is_only_far_away() {
+        let found = async |published: BoxFuture<'static, Result<_, ()>>| {
+            first_of(published, vec![async { Ok("former") }.boxed()]).await.unwrap()
+        };
+        let far = tokio::time::sleep(Duration::from_millis(1500)).map(|()| Ok("published"));
+        assert_eq!(found(far.boxed()).await, "published");
+        assert_eq!(found(async { Err(()) }.boxed()).await, "former");
+        assert_eq!(found(std::future::pending().boxed()).await, "former");
     }
 
     #[tokio::test]

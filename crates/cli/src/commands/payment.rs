@@ -2,14 +2,13 @@
 
 use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use tidewater_api::json;
 use tidewater_client::{Client, Resolution, unsigned};
-use tidewater_protocol::{Leg, Signatory, Timestamp, Transfer, TransferId};
+use tidewater_protocol::{Leg, Signatory, Transfer, TransferId};
 
 use super::terms::{self, Terms};
 use crate::connection::Connection;
@@ -42,7 +41,7 @@ impl Payment {
             Self::Draft(draft) => draft.run(output).await,
             Self::Sign(sign) => sign.run(output).await,
             Self::Show { source, connection } => {
-                show(&source.read()?, &connection.client().await?, output)
+                show(&source.read()?, &connection.client().await?, output).await
             }
         }?;
         Ok(Ending::Success)
@@ -134,7 +133,8 @@ impl Sign {
         let is_needed = transfer.signers().any(|signer| signer.key == key.id());
         ensure!(is_needed, "the key in {} is not among its signers", self.key.display());
         if !self.yes && io::stdin().is_terminal() {
-            output::note(format_args!("{}\n\nSign it? [y/N] ", summary(&transfer, &client)));
+            let summary = summary(&transfer, &client).await;
+            output::note(format_args!("{summary}\n\nSign it? [y/N] "));
             let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
             ensure!(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()), "not signed");
         }
@@ -159,11 +159,12 @@ async fn pass_on(
         }
         None if output.json => {}
         None => {
-            output::note(format_args!("{}\n\n", summary(transfer, client)));
+            let summary = summary(transfer, client).await;
+            output::note(format_args!("{summary}\n\n"));
             return output.say(digits);
         }
     }
-    show(transfer, client, output)
+    show(transfer, client, output).await
 }
 
 /// The other draft in this file, if nobody has signed it or its outcome is final. Until then the file
@@ -177,18 +178,19 @@ async fn spare_draft(path: &Path, new: &Transfer, client: &Client) -> Option<Tra
     is_spare.then(|| old.id())
 }
 
-fn show(transfer: &Transfer, client: &Client, output: Output) -> anyhow::Result<()> {
+async fn show(transfer: &Transfer, client: &Client, output: Output) -> anyhow::Result<()> {
     let mut value = json!(json::Transfer::from(transfer));
     let unsigned = transfer.signatures().filter(|(by, it)| !is_signed(transfer, *by, it));
     value["missing"] = unsigned.map(|(signer, _)| json!(signer)).collect();
-    output.show(&value, summary(transfer, client))
+    output.show(&value, summary(transfer, client).await)
 }
 
-fn summary(transfer: &Transfer, client: &Client) -> String {
+async fn summary(transfer: &Transfer, client: &Client) -> String {
     let mut rows = vec![["transfer".into(), transfer.id().to_string()]];
     rows.extend(describe::terms(&client.network().committee(), transfer));
-    let (deadline, left) = (transfer.deadline(), transfer.deadline().since(now()).as_secs());
-    let remark = if deadline > now() { format!("in {left} s") } else { "has passed".into() };
+    let (deadline, now) = (transfer.deadline(), client.now().await);
+    let left = deadline.since(now).as_secs();
+    let remark = if deadline > now { format!("in {left} s") } else { "has passed".into() };
     rows.push(["deadline".into(), format!("{} ({remark})", output::date(deadline))]);
     for (signer, signature) in transfer.signatures() {
         let state = if is_signed(transfer, signer, &signature) { "signed" } else { "must sign" };
@@ -205,8 +207,4 @@ fn is_signed(transfer: &Transfer, signer: Signatory, signature: &[u8; 64]) -> bo
     ed25519_consensus::VerificationKey::try_from(signer.key.0)
         .and_then(|key| key.verify(&(*signature).into(), transfer.signed_bytes()))
         .is_ok()
-}
-
-fn now() -> Timestamp {
-    SystemTime::now().into()
 }

@@ -1,7 +1,5 @@
 //! `tidewater governance status`.
 
-use std::time::SystemTime;
-
 use clap::Args;
 use tidewater_protocol::{Governance, Member, PendingAmendment, Timestamp};
 
@@ -17,10 +15,11 @@ pub struct Status {
 
 impl Status {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let governance = self.connection.client().await?.governance().await?;
+        let client = self.connection.client().await?;
+        let governance = client.governance().await?;
         let mut parts = vec![in_force(&governance)];
         parts.extend(governance.pending_amendment().map(|it| amendment(&governance, it)));
-        parts.extend(key_changes(&governance));
+        parts.extend(key_changes(&governance, client.now().await));
         if parts.len() == 1 {
             parts.push("Nothing is pending.".into());
         }
@@ -77,8 +76,8 @@ fn amendment(governance: &Governance, pending: &PendingAmendment) -> String {
     lines.join("\n")
 }
 
-fn key_changes(governance: &Governance) -> impl Iterator<Item = String> {
-    let due_at = governance.key_changes_due_at().max(Timestamp::from(SystemTime::now()));
+fn key_changes(governance: &Governance, now: Timestamp) -> impl Iterator<Item = String> {
+    let due_at = governance.key_changes_due_at().max(now);
     governance.pending_key_changes().map(move |change| {
         let lines = change.member.describe_change(Some(governance.configuration())).join("\n");
         if governance.is_held_back(change) {

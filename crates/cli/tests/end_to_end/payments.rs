@@ -1,8 +1,11 @@
 //! Payments of several legs, the control of a wallet, and idempotency.
 
 use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use serde_json::{Value, json};
+use tidewater_node::{Hooks, Node, NodeConfig};
 
 use crate::harness::{ALICE, BOB, Folder, Process, eventually, signal};
 
@@ -57,6 +60,28 @@ fn at_a_terminal_nothing_is_signed_until_it_has_been_shown_and_agreed_to() {
         let state = folder.run("--json payment show exchange").json(0);
         assert_eq!(state["missing"].as_array().unwrap().len(), missing);
     }
+}
+
+#[test]
+fn k7_the_time_that_a_draft_has_left_is_counted_from_the_ledgers() {
+    let folder = Folder::new();
+    drop(folder.localnet(1));
+    let config = NodeConfig::read(&folder.path("localnet/validator-0/node.toml")).unwrap();
+    let wall_clock = Arc::new(|| SystemTime::now() + Duration::from_secs(3600));
+    let _node = Node::start(&config, Hooks { wall_clock, ..Hooks::default() }).unwrap();
+    eventually("the ledger is ahead", || {
+        let balance = folder.run(&format!("--json balance {BOB}"));
+        let time =
+            |it: Value| Duration::from_micros(it["statement"]["timestamp"].as_u64().unwrap());
+        balance.code == 0 && SystemTime::UNIX_EPOCH + time(balance.json(0)) > SystemTime::now()
+    });
+    let mut left_s = None;
+    eventually("a draft is shown", || {
+        let shown = folder.run(&format!("{} --out exchange", exchange("426.25"))).output;
+        left_s = shown.split_once("(in ").and_then(|(_, it)| it.split(' ').next()?.parse().ok());
+        left_s.is_some()
+    });
+    assert!(left_s <= Some(60), "{left_s:?}");
 }
 
 #[test]

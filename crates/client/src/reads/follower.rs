@@ -1,7 +1,7 @@
 //! The commit stream, verified, across failures.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
@@ -66,7 +66,6 @@ struct Source {
 impl Reader {
     async fn next(&mut self) -> Vec<LogRecord> {
         loop {
-            self.client.directory().stay_current().await;
             match self.next_page().await {
                 Ok(records) if !records.is_empty() => {
                     self.position = self.position + records.len() as u64;
@@ -81,12 +80,17 @@ impl Reader {
 
     /// Only the validator's part is timed, since verifying a long page may take long.
     async fn next_page(&mut self) -> Result<Vec<LogRecord>, ReadError> {
+        // While the ledger is ahead, no record is late by our own clock (K7). Asking takes turns with
+        // other calls, so it must go on even if our caller stops waiting.
+        let client = self.client.clone();
+        let asking = tokio::spawn(async move { client.now().await });
+        let now = asking.await.map_err(|_| ReadError::Timeout)?;
         let began = Instant::now();
         let fetching = tokio::time::timeout(PAGE_TIMEOUT, self.fetch());
         let (mut source, records) = fetching.await.map_err(|_| ReadError::Timeout)??;
-        let (waited, now) = (began.elapsed(), SystemTime::now().into());
+        let waited = began.elapsed();
         let records = source.validator.check_log(records, self.position, true).await?;
-        self.source = source.pace.keeps_up(&records, waited, now).then_some(source);
+        self.source = source.pace.keeps_up(&records, waited, now + waited).then_some(source);
         Ok(records)
     }
 

@@ -7,16 +7,21 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use tokio::time::{Instant, timeout_at};
 
 use crate::{ReadError, Validator};
 
-/// After this much silence, twice as many validators are asked.
+/// Each time that a read has lasted this long, twice as many validators are asked. No answer puts
+/// that off, or liars that answer one after another would set the pace.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 
 pub(super) struct HedgedRead<'a, Ask, Asking> {
     unasked: slice::Iter<'a, Arc<Validator>>,
     ask: Ask,
     asking: FuturesUnordered<Asking>,
+    /// How many are asked beyond those that are wanted.
+    spare: usize,
+    widen_at: Instant,
     last_error: ReadError,
 }
 
@@ -27,21 +32,56 @@ where
 {
     pub fn new(validators: &'a [Arc<Validator>], ask: Ask) -> Self {
         let (unasked, asking) = (validators.iter(), FuturesUnordered::new());
-        Self { unasked, ask, asking, last_error: ReadError::Unconfirmed }
+        let widen_at = Instant::now() + HEDGE_DELAY;
+        Self { unasked, ask, asking, spare: 0, widen_at, last_error: ReadError::Unconfirmed }
     }
 
     /// The next answer, of `wanted` that the caller still needs. When nobody
     /// is left to ask, the last error.
-    pub async fn next(&mut self, mut wanted: usize) -> Result<T, ReadError> {
+    pub async fn next(&mut self, wanted: usize) -> Result<T, ReadError> {
         loop {
-            let more = self.unasked.by_ref().take(wanted.saturating_sub(self.asking.len()));
+            if Instant::now() >= self.widen_at {
+                self.spare = (2 * self.spare + wanted).min(self.asking.len() + self.unasked.len());
+                self.widen_at = Instant::now() + HEDGE_DELAY;
+            }
+            let lacking = (wanted + self.spare).saturating_sub(self.asking.len());
+            let more = self.unasked.by_ref().take(lacking);
             self.asking.extend(more.map(|validator| (self.ask)(validator)));
-            match tokio::time::timeout(HEDGE_DELAY, self.asking.next()).await {
+            match timeout_at(self.widen_at, self.asking.next()).await {
                 Ok(Some(Ok(answer))) => return Ok(answer),
                 Ok(Some(Err(error))) => self.last_error = error,
                 Ok(None) => return Err(self.last_error.clone()),
-                Err(_) => wanted = 2 * self.asking.len(),
+                Err(_) => {}
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_testkit::TestNetwork;
+
+    use super::*;
+    use crate::{Client, ClientConfig, Network};
+
+    /// A height can be confirmed for only 5 s, so a read that waits for each liar in turn fails.
+    #[tokio::test]
+    async fn liars_that_answer_one_after_another_do_not_set_the_pace() {
+        let network = Network::of(TestNetwork::new(31).committee);
+        let validators = Client::new(network, ClientConfig::default()).unwrap().validators();
+        let turn = tokio::sync::Mutex::new(());
+        let ask = async |validator: &Validator| {
+            let is_liar = validators[..10].iter().any(|it| it.member == validator.member);
+            if is_liar {
+                let _turn = turn.lock().await;
+                tokio::time::sleep(HEDGE_DELAY * 3 / 5).await;
+            }
+            Ok(is_liar)
+        };
+        let (mut read, mut waited_for) = (HedgedRead::new(&validators, ask), 0);
+        for wanted in (1..=21).rev() {
+            waited_for += usize::from(read.next(wanted).await.unwrap());
+        }
+        assert!(waited_for <= 5, "it waited for {waited_for} liars");
     }
 }

@@ -136,12 +136,22 @@ pub fn record(
     transfer: Transfer,
     outcome: Outcome,
 ) -> LogRecord {
+    record_at(keys, position, time_of(position + 1), transfer, outcome)
+}
+
+fn record_at(
+    keys: &TestNetwork,
+    position: u64,
+    timestamp: Timestamp,
+    transfer: Transfer,
+    outcome: Outcome,
+) -> LogRecord {
     let entry = LogEntry { id: transfer.id(), position: Position(position), outcome };
     let tree = MerkleTree::new(vec![entry.leaf()]);
     let results = BlockResults {
         height: Height(position + 1),
         block: BlockDigest([1; 32]),
-        timestamp: time_of(position + 1),
+        timestamp,
         first_position: entry.position,
         entry_count: 1,
         root: tree.root(),
@@ -153,9 +163,14 @@ pub fn record(
 
 /// The entry at `position` of a log in which wallet 0 pays wallet 1 one cent after another.
 pub fn payment(keys: &TestNetwork, position: u64) -> LogRecord {
+    payment_at(keys, position, time_of(position + 1))
+}
+
+/// The same, in a block of this time.
+pub fn payment_at(keys: &TestNetwork, position: u64, timestamp: Timestamp) -> LogRecord {
     let mut order = keys.order(1, 1);
     order.memo = position.to_le_bytes().into();
-    record(keys, position, keys.sign(0, &order), Outcome::Applied)
+    record_at(keys, position, timestamp, keys.sign(0, &order), Outcome::Applied)
 }
 
 /// Whether the SDK took an answer. Anything but that or calling it false fails the test.

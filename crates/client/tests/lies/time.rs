@@ -2,12 +2,13 @@
 
 use std::time::{Duration, SystemTime};
 
+use futures_util::FutureExt;
 use tidewater_client::Outbox;
-use tidewater_protocol::{Balance, Height, Order, Timestamp};
+use tidewater_protocol::{Balance, Height, Order, Position, Timestamp};
 use tidewater_rpc::{BalanceAnswer, BalanceQuery, NodeStatus, proto};
 use tidewater_testkit::TestNetwork;
 
-use crate::script::{Script, client_of, share, status};
+use crate::script::{Script, client_of, payment_at, share, status};
 
 const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
 
@@ -55,4 +56,38 @@ async fn k7_an_outbox_stores_no_deadline_that_is_further_off_than_the_network_al
     let stored = outbox.store(&Order { deadline: now + YEAR, ..order }).await.unwrap();
     let ahead = stored.into_transfer().deadline().since(client.now().await);
     assert!(ahead <= keys.committee.parameters().max_deadline_ahead(), "{ahead:?}");
+}
+
+/// By the client's own clock, none of these records is late.
+#[tokio::test]
+async fn k7_a_follower_leaves_a_validator_that_drips_while_the_ledger_is_ahead() {
+    let (keys, ahead) = (TestNetwork::new(4), Timestamp::from(SystemTime::now()) + YEAR);
+    let log: Vec<_> =
+        (0..6).map(|position| payment_at(&keys, position, ahead - YEAR / 2)).collect();
+    let sending = |(signer, (pause_s, length))| {
+        let (log, pause) = (log.clone(), Duration::from_secs(pause_s));
+        let pages = move |asked: proto::FollowLogRequest| {
+            let pages = log[asked.from_position as usize..].chunks(length);
+            pages.map(|page| proto::LogPage::from(page.to_vec())).collect()
+        };
+        telling(signer, ahead, ahead).slowly("FollowLog", pause, pages)
+    };
+    let client = client_of(&keys, (0..).zip([(2, 1), (0, 6)]).map(sending)).await;
+    let (mut follower, mut pages) = (client.follow(Position(0)), Vec::new());
+    while follower.position() < Position(6) {
+        pages.push(follower.next().await);
+    }
+    assert_eq!(pages.concat(), log);
+    assert!(pages.len() < log.len(), "the liar gave every page");
+}
+
+/// A caller may stop waiting for records at any moment, as in `select!`, and pay first.
+#[tokio::test]
+async fn a_follower_that_is_not_waited_for_holds_up_no_other_call() {
+    let (keys, ahead) = (TestNetwork::new(4), Timestamp::from(SystemTime::now()) + YEAR);
+    let client = client_of(&keys, (0..4).map(|at| telling(at, ahead, ahead))).await;
+    let mut follower = client.follow(Position(0));
+    assert!(follower.next().now_or_never().is_none());
+    let asking = tokio::time::timeout(Duration::from_secs(60), client.now());
+    assert!(asking.await.is_ok(), "the follower has kept its turn");
 }

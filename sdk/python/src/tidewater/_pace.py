@@ -74,11 +74,13 @@ class _Lost(Exception):
 class Pace:
     """Whether a validator brings the follower of its log nearer to the present."""
 
-    def __init__(self) -> None:
+    def __init__(self, now_s: Callable[[], float]) -> None:
+        """`now_s` gives the ledger's time: while that is ahead, no record is late by ours (K7)."""
+        self._now_s = now_s
         self._waited_s, self._records, self._since_s = 0.0, 0, 0.0
 
     def keeps_up(self, record_time_s: float, waited_s: float) -> bool:
-        if time.time() - record_time_s <= _LOG_PATIENCE_S:
+        if self._now_s() - record_time_s <= _LOG_PATIENCE_S:
             return True
         if self._records == 0:
             self._since_s = record_time_s

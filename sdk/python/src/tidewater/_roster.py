@@ -15,14 +15,15 @@ from ._clock import LedgerClock
 from ._codec import Json, uint, untrusted
 from .committee import Committee
 from .configuration import Currency
-from .endpoint import Connection, Endpoint
+from .endpoint import Connection, Endpoint, read_is_over
 from .epochs import Chain, Epochs
 from .errors import InvalidProof, TidewaterError, Unavailable
 from .proofs import Receipt, Record
 
 T = TypeVar("T")
 
-# After this much silence, twice as many validators are asked.
+# Each time that a read has lasted this long, twice as many validators are asked. No answer puts
+# that off, or liars that answer one after another would set the pace.
 _PATIENCE_S = 0.5
 # A liar with retired keys would go on naming its old epoch, so everybody is asked this often.
 _REFRESH_INTERVAL_S, _REFRESH_RETRY_S = 30, 2
@@ -72,26 +73,30 @@ class Roster:
             self.refresh()
         return self.epochs.newest.currency(code)
 
-    def canvass(self, ask: Callable[[Connection], T], at_once: int = 1) -> Iterator[T]:
+    def canvass(self, ask: Callable[[Connection], T], wanted: int = 1) -> Iterator[T]:
         """Yields answers for as long as the caller wants more, asking as few as will do.
 
         Raises `Unavailable` when nobody is left to ask.
         """
         unasked, failure = self.line(), "too few validators agree"
         asking: set[Future[T]] = set()
-        threads = ThreadPoolExecutor(len(unasked))
+        spare, widen_at, is_over = 0, time.monotonic() + _PATIENCE_S, threading.Event()
+        threads = ThreadPoolExecutor(len(unasked), initializer=partial(read_is_over.set, is_over))
         try:
             while unasked or asking:
-                while unasked and len(asking) < at_once:
+                if time.monotonic() >= widen_at:
+                    spare, widen_at = 2 * spare + wanted, time.monotonic() + _PATIENCE_S
+                while unasked and len(asking) < wanted + spare:
                     asking.add(threads.submit(self.ask, ask, unasked.pop(0)))
-                done, asking = wait(asking, _PATIENCE_S, FIRST_COMPLETED)
-                at_once = at_once if done else 2 * len(asking)
+                done, asking = wait(asking, max(widen_at - time.monotonic(), 0), FIRST_COMPLETED)
                 for answer in done:
                     try:
                         yield answer.result()
+                        wanted = max(wanted - 1, 1)
                     except TidewaterError as error:
                         failure = str(error)
         finally:
+            is_over.set()
             threads.shutdown(wait=False)
         raise Unavailable(failure)
 

@@ -196,7 +196,7 @@ class Client:
             self._roster.stay_current()
             for connection in self._roster.line():
                 with suppress(TidewaterError), untrusted("stream"):
-                    pace, began = Pace(), time.monotonic()
+                    pace, began = Pace(self._accounts.now_s), time.monotonic()
                     for line in connection.lines(f"log/stream?from={position}&proofs=true"):
                         waited_s = time.monotonic() - began
                         self._roster.stay_current()

@@ -1,9 +1,11 @@
 """HTTP calls to one validator, which may be dead, slow or hostile."""
 
 import json
+import threading
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 
 import urllib3
@@ -26,6 +28,10 @@ _KEPT_CONNECTIONS = 4
 # While a member answers at a former URL, the published one is tried again this often.
 _DETOUR_S = 30
 _NO_CONNECTION = (urllib3.exceptions.ConnectTimeoutError, urllib3.exceptions.SSLError)
+
+# Set when the read for which a thread works is over. No call is repeated then, or a liar could keep
+# a thread and a socket for half a minute after every read.
+read_is_over: ContextVar[threading.Event] = ContextVar("read_is_over")
 
 
 @dataclass(frozen=True)
@@ -72,13 +78,14 @@ class Connection:
 
     def call_patiently(self, path: str) -> Json:
         """A GET that waits, a few times, when the validator asks for that."""
+        is_over = read_is_over.get(threading.Event())
         for _ in range(_MOST_WAITS):
             try:
                 return self.call(path)
             except CallFailed as failure:
-                if failure.retry_after_s is None:
+                wait_s = failure.retry_after_s
+                if wait_s is None or is_over.wait(max(0.1, min(wait_s, 1))):
                     raise
-                time.sleep(max(0.1, min(failure.retry_after_s, 1)))
         return self.call(path)
 
     def lines(self, path: str) -> Iterator[Json]:

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
@@ -59,6 +60,10 @@ final class Connection {
 
   /** While a member answers at a former URL, the published one is tried again this often. */
   private static final Duration DETOUR_TIME = Duration.ofSeconds(30);
+
+  /** Opens when the read for which this thread works is over. */
+  private static final ThreadLocal<CountDownLatch> READ_IS_OVER =
+      ThreadLocal.withInitial(() -> new CountDownLatch(1));
 
   final Endpoint endpoint;
   /** These are tried, without the token, until the endpoint's own URL answers (K4). */
@@ -110,8 +115,21 @@ final class Connection {
         if (error.retryAfter == null || waits == 4) {
           throw error;
         }
-        Thread.sleep(Math.max(100, Math.min(error.retryAfter.toMillis(), 1000)));
+        long pauseMs = Math.max(100, Math.min(error.retryAfter.toMillis(), 1000));
+        if (READ_IS_OVER.get().await(pauseMs, TimeUnit.MILLISECONDS)) {
+          throw error;
+        }
       }
+    }
+  }
+
+  /** Once {@code over} opens no call is repeated, or a liar could keep a thread for every read. */
+  <T> T askUntil(CountDownLatch over, Roster.Question<T> question) throws InterruptedException {
+    READ_IS_OVER.set(over);
+    try {
+      return question.ask(this);
+    } finally {
+      READ_IS_OVER.remove();
     }
   }
 

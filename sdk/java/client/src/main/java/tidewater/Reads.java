@@ -50,15 +50,21 @@ final class Reads {
 
   Optional<LogRecord> lookup(TransferId id)
       throws NoReceiptException.Expired, InterruptedException {
-    Found found = roster.inNewestEpoch(committee -> find(id, committee));
+    Found found =
+        roster.inNewestEpoch(
+            committee -> {
+              try (var words = roster.canvass(1, connection -> askAbout(id, connection))) {
+                return find(id, words, committee);
+              }
+            });
     if (found.expired != null) {
       throw found.expired;
     }
     return Optional.ofNullable(found.record);
   }
 
-  private Found find(TransferId id, Committee committee) throws InterruptedException {
-    var words = roster.canvass(1, connection -> askAbout(id, connection));
+  private Found find(TransferId id, Canvass<Word> words, Committee committee)
+      throws InterruptedException {
     Map<Integer, Bytes> signatures = new HashMap<>();
     for (int pending = 0; pending < committee.oneHonest(); ) {
       Word word = words.next();
@@ -161,7 +167,7 @@ final class Reads {
           var answers =
               roster.canvass(enough, it -> Json.number(it.getPatiently(latest).path("height")));
           var heights = new ArrayList<Long>();
-          try {
+          try (answers) {
             while (heights.size() < enough) {
               heights.add(answers.next());
             }
@@ -193,12 +199,13 @@ final class Reads {
 
   private <T> T agreed(Roster.Question<T> question, Committee committee)
       throws InterruptedException {
-    var answers = roster.canvass(committee.oneHonest(), question);
     Map<T, Integer> votes = new HashMap<>();
-    while (true) {
-      T value = answers.next();
-      if (votes.merge(value, 1, Integer::sum) == committee.oneHonest()) {
-        return value;
+    try (var answers = roster.canvass(committee.oneHonest(), question)) {
+      while (true) {
+        T value = answers.next();
+        if (votes.merge(value, 1, Integer::sum) == committee.oneHonest()) {
+          return value;
+        }
       }
     }
   }

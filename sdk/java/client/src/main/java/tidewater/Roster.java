@@ -4,23 +4,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.CompletionService;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /** Which validators are asked in each epoch, and in what order. Whoever fails goes to the back. */
 final class Roster {
-  /** After this much silence, twice as many validators are asked. */
+  /** Handovers are large, so one validator is asked at a time. After this long others are too. */
   private static final long PATIENCE_MS = 500;
   /** A quorum of retired keys could make up a chain without end. */
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(60);
@@ -184,55 +178,16 @@ final class Roster {
     }
   }
 
-  <T> Canvass<T> canvass(int atOnce, Question<T> question) {
-    return new Canvass<>(atOnce, question);
-  }
-
-  /** Puts one question to validators in order, to as few as will do. */
-  final class Canvass<T> {
-    private final Queue<Connection> unasked = new ArrayDeque<>(line());
-    private final CompletionService<T> answers = new ExecutorCompletionService<>(threads);
-    private final Question<T> question;
-    private int atOnce;
-    private int asking;
-
-    private Canvass(int atOnce, Question<T> question) {
-      this.atOnce = atOnce;
-      this.question = question;
-    }
-
-    /** The next answer. Throws {@link UnavailableException} when nobody is left to ask. */
-    T next() throws InterruptedException {
-      String failure = "too few validators agree";
-      while (asking > 0 || !unasked.isEmpty()) {
-        for (; asking < atOnce && !unasked.isEmpty(); asking++) {
-          Connection connection = unasked.remove();
-          answers.submit(() -> ask(connection));
-        }
-        Future<T> answer = answers.poll(PATIENCE_MS, TimeUnit.MILLISECONDS);
-        if (answer == null) {
-          atOnce = 2 * asking;
-          continue;
-        }
-        asking--;
-        try {
-          T value = answer.get();
-          atOnce = Math.max(1, atOnce - 1);
-          return value;
-        } catch (ExecutionException error) {
-          failure = error.getCause().getMessage();
-        }
-      }
-      throw new UnavailableException(failure);
-    }
-
-    private T ask(Connection connection) throws InterruptedException {
-      try {
-        return question.ask(connection);
-      } catch (TidewaterException error) {
-        demote(connection);
-        throw error;
-      }
-    }
+  <T> Canvass<T> canvass(int wanted, Question<T> question) {
+    Question<T> demoting =
+        connection -> {
+          try {
+            return question.ask(connection);
+          } catch (TidewaterException error) {
+            demote(connection);
+            throw error;
+          }
+        };
+    return new Canvass<>(line(), threads, wanted, demoting);
   }
 }

@@ -1,0 +1,73 @@
+package tidewater;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/** Puts one question to validators in order: to as few as will do, and to more if that is slow. */
+final class Canvass<T> implements AutoCloseable {
+  /**
+   * Each time that a read has lasted this long, twice as many validators are asked. No answer puts
+   * that off, or liars that answer one after another would set the pace.
+   */
+  private static final long PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final Queue<Connection> unasked;
+  private final CompletionService<T> answers;
+  private final Roster.Question<T> question;
+  private final CountDownLatch over = new CountDownLatch(1);
+  private int wanted;
+  /** How many are asked beyond those that are wanted. */
+  private int spare;
+
+  private int asking;
+  private long widenAtNs = System.nanoTime() + PATIENCE_NS;
+
+  Canvass(List<Connection> line, Executor threads, int wanted, Roster.Question<T> question) {
+    this.unasked = new ArrayDeque<>(line);
+    this.answers = new ExecutorCompletionService<>(threads);
+    this.wanted = wanted;
+    this.question = question;
+  }
+
+  /** The next answer. Throws {@link UnavailableException} when nobody is left to ask. */
+  T next() throws InterruptedException {
+    String failure = "too few validators agree";
+    while (asking > 0 || !unasked.isEmpty()) {
+      if (System.nanoTime() - widenAtNs >= 0) {
+        spare = Math.min(2 * spare + wanted, asking + unasked.size());
+        widenAtNs = System.nanoTime() + PATIENCE_NS;
+      }
+      for (; asking < wanted + spare && !unasked.isEmpty(); asking++) {
+        Connection connection = unasked.remove();
+        answers.submit(() -> connection.askUntil(over, question));
+      }
+      Future<T> answer = answers.poll(widenAtNs - System.nanoTime(), TimeUnit.NANOSECONDS);
+      if (answer == null) {
+        continue;
+      }
+      asking--;
+      try {
+        T value = answer.get();
+        wanted = Math.max(1, wanted - 1);
+        return value;
+      } catch (ExecutionException error) {
+        failure = error.getCause().getMessage();
+      }
+    }
+    throw new UnavailableException(failure);
+  }
+
+  /** The calls that are still open are not tried again. */
+  @Override
+  public void close() {
+    over.countDown();
+  }
+}
