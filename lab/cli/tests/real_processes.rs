@@ -311,9 +311,10 @@ fn every_founder_is_replaced_and_the_last_committee_has_every_transfer() {
     assert_eq!(report.faults[0].effects["members_left"], 4);
 }
 
+/// Changes of keys may share a handover with an amendment, but two amendments never do.
 #[test]
 fn a_validator_that_is_wiped_comes_back_after_the_keys_and_the_rules_have_changed() {
-    let faults = ["wipe [0] 1 9", "rotate-keys [1,2] 2", "amend-rules [0] 2"];
+    let faults = ["wipe [0] 1 9", "rotate-keys [1,2] 2", "amend-rules [0] 2", "amend-rules [0] 3"];
     let report = assert_survives(12, &faults);
     assert!(report.epochs >= 3 && report.logs_compared == 4, "{report}");
 }
