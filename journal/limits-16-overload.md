@@ -1,6 +1,6 @@
 # limits-16, limits-17, limits-18, limits-32: what overload and junk still cost
 
-limits-16 is mended in part, and the others are open. Each has a test that is expected to fail.
+limits-17 is mended, limits-16 is mended in part, and the others are open. Each of those has a test that is expected to fail.
 
 **limits-16.** The stall with `--cores 2` was put down to the simulator's lack of flow control. That was a part of it: retries alone cost each host more than its two cores.
 A simulated host now stops reading simple clients while its API is behind, and the longest gap in that seed fell from 39 to 13 s. The rest is ours, and needs no fault.
@@ -33,9 +33,7 @@ That is mended. A request that has been read now waits in a line of its client's
 `a_clients_parallel_submissions_wait_for_the_backpressure_one_after_another` failed before. The cost: while a client is over its share, a call of its can wait up to 1 s for each that is ahead of it.
 The simulator has no such line, so the figures above are unchanged.
 
-**limits-17.** In a glut, clients that repeat after 1.5 s have a transfer sealed by several authors: 82% of the caps go to distinct transfers with seven validators, where 90% must.
-We did not build the remedy, which is to skip a transfer that is in a peer's batch. It must count only certified batches, or a liar could keep any transfer out by naming it.
-And it puts every id of every batch through the core, exactly when CPU is short.
+**limits-17** is [mended](limits-17-early-repeats.md).
 
 **limits-18.** batches-3 and batches-5 have closed what liars could take beyond their caps. Within their caps they still decide how much CPU is needed.
 Seven validators on half a core carry 2,000 a second with a p99 of 1 s, and two flooders make that 13 s. With 100 such validators, `replay` still has a transfer wait 28 s.

@@ -62,6 +62,8 @@ struct Helper {
     unseen: usize,
     /// How many parcels it has had executed since it last lost one.
     delivered: usize,
+    /// Whether anything that it was handed has been seen in a batch.
+    has_batched: bool,
 }
 
 impl HandOff {
@@ -99,6 +101,15 @@ impl HandOff {
         self.helpers[author.as_usize()].parcels > 0
     }
 
+    /// Whether this peer has had a parcel executed since it last lost one.
+    pub fn has_delivered(&self, peer: ValidatorIndex) -> bool {
+        self.helpers[peer.as_usize()].delivered > 0
+    }
+
+    pub fn has_lost_any(&self) -> bool {
+        self.lost_at > Timestamp(0)
+    }
+
     /// Says which peers may have another parcel on their word alone that their uplinks are idle (D21):
     /// one for each that they have delivered. Those that have delivered none share one trial, and
     /// one more for each peer that has passed its own.
@@ -127,11 +138,16 @@ impl HandOff {
     }
 
     fn can_help(&self, step: &Step, presence: &Presence, peer: ValidatorIndex) -> bool {
-        let Helper { backoff, unseen, .. } = self.helpers[peer.as_usize()];
-        // One that has failed us gets a single parcel, as a trial.
-        let most_unseen =
-            if backoff.is_clean() { step.limits.transfers_in(SEEN_WITHIN) } else { 0 };
-        presence.is_live(step.now, peer) && !backoff.is_on(step.now) && unseen <= most_unseen
+        let Helper { backoff, unseen, parcels, delivered, has_batched } =
+            self.helpers[peer.as_usize()];
+        // One that has failed us gets a single parcel at a time, and so does one that is new.
+        let is_known = backoff.is_clean() && has_batched;
+        let most_unseen = if is_known { step.limits.transfers_in(SEEN_WITHIN) } else { 0 };
+        let is_on_trial = self.has_lost_any() && delivered == 0 && parcels > 0;
+        presence.is_live(step.now, peer)
+            && !backoff.is_on(step.now)
+            && unseen <= most_unseen
+            && !is_on_trial
     }
 
     pub fn hand(&mut self, step: &mut Step, helper: ValidatorIndex, mut transfers: Vec<Pending>) {
@@ -165,7 +181,8 @@ impl HandOff {
             if let Some((_, is_seen @ false)) = &mut parcel.transfers[place] {
                 *is_seen = true;
                 parcel.unseen -= 1;
-                self.helpers[parcel.helper.as_usize()].unseen -= 1;
+                let helper = &mut self.helpers[parcel.helper.as_usize()];
+                (helper.unseen, helper.has_batched) = (helper.unseen - 1, true);
             }
             true
         });

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Batch, Committee, Timestamp, ValidatorIndex};
+use tidewater_protocol::{Batch, Committee, Timestamp, ValidatorIndex, Verified};
 
 use super::Author;
 use crate::action::Step;
@@ -17,9 +17,14 @@ pub(super) const PARCELS_PER_BATCH: u64 = 16;
 /// long distances a delay may come from a full uplink, which larger batches only make worse.
 const LONGEST_NEAR_INTERVAL: Duration = Duration::from_millis(100);
 
+/// A helper drops a transfer that is late, so the one for a trial (D17) must have this much time left.
+const TIME_FOR_A_TRIAL: Duration = Duration::from_secs(3);
+/// It is sought among this many, since each costs a hash.
+const MOST_LOOKED_AT: usize = 128;
+
 impl Author {
     pub fn next_wake(&self, limits: &Limits) -> Timestamp {
-        self.seal_at(limits).min(self.hand_off.next_wake())
+        self.seal_at(limits).min(self.hand_off.next_wake()).min(self.repeats.next_wake())
     }
 
     /// When the next batch is due.
@@ -53,6 +58,11 @@ impl Author {
         self.stall.review(step.now, &limits);
         let overdue = self.hand_off.take_overdue(step);
         self.retry(step.now, overdue);
+        while let Some(pending) = self.repeats.take_due(step.now) {
+            if self.in_flight.contains(&pending.id) {
+                self.enqueue(step.now, pending);
+            }
+        }
         self.allowance.pass_time(step.now, &limits);
         let is_due = self.seal_at(&limits) <= step.now;
         self.hand_off_excess(step, presence, is_due);
@@ -114,20 +124,20 @@ impl Author {
         let local_bytes = self.local.bytes();
         // Each queue is guaranteed half of the batch, and may have what the other leaves.
         let (mut room_bytes, mut taken) = (batch_bytes / 2, Vec::new());
-        self.local.take(&mut room_bytes, &mut taken);
+        self.take_local(step.now, &mut room_bytes, &mut taken);
         room_bytes += batch_bytes - batch_bytes / 2;
         // A client's transfer that is over half of a batch takes turns with the parcels.
         if taken.is_empty()
             && self.were_clients_passed_over
-            && let Some(large) = self.local.pop()
+            && let Some(large) = self.pop_local(step.now, u64::MAX)
         {
             room_bytes = room_bytes.saturating_sub(large.counted_bytes());
             taken.push(large);
         }
         self.handed_in.take(&mut room_bytes, &mut taken);
-        self.local.take(&mut room_bytes, &mut taken);
+        self.take_local(step.now, &mut room_bytes, &mut taken);
         if taken.is_empty() {
-            taken.extend(self.handed_in.pop().or_else(|| self.local.pop()));
+            taken.extend(self.handed_in.pop().or_else(|| self.pop_local(step.now, u64::MAX)));
         }
         self.were_clients_passed_over = local_bytes > 0 && self.local.bytes() == local_bytes;
         for late in taken.extract_if(.., |pending| pending.id.deadline() < step.now) {
@@ -151,42 +161,67 @@ impl Author {
         let limits = step.limits;
         let parcel_bytes = (limits.batch_bytes(limits.batch_interval) / PARCELS_PER_BATCH).max(1);
         let least_bytes = if is_due { 1 } else { parcel_bytes };
+        let mut may_try = true;
         while self.local.bytes() >= least_bytes && self.hand_off.has_room(&limits) {
-            let Some((helper, excess_bytes)) = self.next_parcel(step, presence, least_bytes) else {
+            let Some((helper, excess_bytes)) =
+                self.next_parcel(step, presence, least_bytes, may_try)
+            else {
                 return;
             };
+            let Some(excess_bytes) = excess_bytes else {
+                may_try = self.send_trial(step, helper);
+                continue;
+            };
             let (mut room_bytes, mut taken) = (excess_bytes.min(parcel_bytes), Vec::new());
-            self.local.take(&mut room_bytes, &mut taken);
+            self.take_local(step.now, &mut room_bytes, &mut taken);
             if taken.is_empty() {
                 // What no helper would take waits for a batch of our own.
                 let most_bytes = limits.largest_handed_off_bytes();
-                let Some(large) = self.local.pop_within(most_bytes) else { return };
+                let Some(large) = self.pop_local(step.now, most_bytes) else { return };
                 taken.push(large);
             }
             self.send_parcel(step, helper, taken);
         }
     }
 
-    /// Who gets the next parcel, and the most that it may hold.
+    /// Who gets the next parcel, and the most that it may hold, unless it is to be a trial.
     fn next_parcel(
         &self,
         step: &Step,
         presence: &Presence,
         least_bytes: u64,
-    ) -> Option<(ValidatorIndex, u64)> {
+        may_try: bool,
+    ) -> Option<(ValidatorIndex, Option<u64>)> {
+        let has_delivered = |peer| self.hand_off.has_delivered(peer);
         if self.batches.is_uplink_full(step, presence) {
             // A peer that is catching up has no clients, and so has room on its uplink (D21).
             let is_trusted = self.hand_off.trusted(step.now);
             let is_idle = |peer| presence.is_catching_up(step.now, peer) && is_trusted(peer);
-            if let Some(helper) = self.hand_off.next_helper(step, presence, is_idle) {
-                return Some((helper, self.local.bytes()));
+            let is_wanted = |peer| is_idle(peer) && (may_try || has_delivered(peer));
+            if let Some(helper) = self.hand_off.next_helper(step, presence, is_wanted) {
+                return Some((helper, has_delivered(helper).then(|| self.local.bytes())));
             }
         }
         let excess_bytes = self.excess_bytes(step);
         if excess_bytes < least_bytes {
             return None;
         }
-        Some((self.hand_off.next_helper(step, presence, |_| true)?, excess_bytes))
+        let is_believed = |peer| has_delivered(peer) || !self.hand_off.has_lost_any();
+        let helper = self.hand_off.next_helper(step, presence, |it| may_try || is_believed(it))?;
+        Some((helper, is_believed(helper).then_some(excess_bytes)))
+    }
+
+    /// Hands over a copy of a transfer that is in a batch of ours, so that nobody waits if the helper
+    /// drops it (D17). Says whether there was one.
+    fn send_trial(&mut self, step: &mut Step, helper: ValidatorIndex) -> bool {
+        let is_fit = |it: &Pending| {
+            !self.hand_off.contains(&it.id)
+                && it.counted_bytes() <= step.limits.largest_handed_off_bytes()
+                && step.now + TIME_FOR_A_TRIAL < it.id.deadline()
+        };
+        let sealed = self.batches.iter().flat_map(Batch::transfers).take(MOST_LOOKED_AT);
+        let copy = sealed.map(Verified::assume).map(Pending::new).find(is_fit);
+        copy.map(|copy| self.hand_off.hand(step, helper, vec![copy])).is_some()
     }
 
     fn send_parcel(&mut self, step: &mut Step, helper: ValidatorIndex, taken: Vec<Pending>) {

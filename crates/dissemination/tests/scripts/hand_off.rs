@@ -81,7 +81,12 @@ fn d17_our_own_backlog_of_checks_brings_no_parcel_back() {
     let mut cluster = Cluster::new(7);
     cluster.connect_all();
     cluster.lose(|sent| sent.message.kind() == "hand-off");
-    offer_load(&mut cluster, &[0], 1);
+    // Each helper gets one parcel, and none is overdue yet.
+    for _ in 0..8 {
+        let transfers = cluster.transfers(100, 500);
+        cluster.submit(0, 0, &transfers);
+        cluster.run(ms(50));
+    }
     let handed_off_bytes = cluster.status(0).handed_off_bytes;
     cluster.waiting_jobs = Some(VecDeque::new());
     for sent in std::mem::take(&mut cluster.sent) {

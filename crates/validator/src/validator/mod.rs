@@ -288,7 +288,8 @@ impl Validator {
         match execution {
             Execution::Done(executed) => {
                 let block = self.chain.on_executed(executed.results.height);
-                self.dissemination.on_executed(now, &block, &mut self.from_dissemination);
+                let out = &mut self.from_dissemination;
+                self.dissemination.on_executed(now, &block, &executed.logged, out);
                 self.results.on_executed(now, &executed, actions);
                 executed.handover.into_iter().for_each(|it| self.handover.on_last_block(it));
             }

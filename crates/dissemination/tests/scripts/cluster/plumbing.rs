@@ -43,9 +43,12 @@ impl Cluster {
                     break;
                 }
                 let transfers = digests.iter().flat_map(|digest| node.stored[digest].transfers());
-                node.log.extend(transfers.map(|transfer| transfer.id()));
+                let ids: Vec<_> = transfers.map(|transfer| transfer.id()).collect();
+                node.log.extend(&ids);
                 node.executed += 1;
-                self.call(at as u16, |machine, now, out| machine.on_executed(now, &block, out));
+                self.call(at as u16, |machine, now, out| {
+                    machine.on_executed(now, &block, &ids, out)
+                });
                 has_executed = true;
             }
         }
