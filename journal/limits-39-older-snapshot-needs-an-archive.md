@@ -11,6 +11,9 @@
 
 **Test.** `w12_a_start_that_has_lost_its_newest_snapshot_needs_no_archive`, at 13 heights, with and without a restart just before. One helper in `joining` now declares two snapshots, to archive the same segments as before.
 
+Without the excuse, 9 of the first 600 of those seeds fail before the fix, and 4 after it. Seed 62 holds. Seed 75 does not: its validator starts from genesis, and no peer has a shared snapshot yet.
+We did not trace 130, 272 and 595 to their end. So the excuse stays.
+
 **Cost.** With a small `local_segments`, or little space, a segment leaves one snapshot later, which is about 3 s.
 
 **What is left** is the loss of both snapshots, or of the newest on a nearly full disk. The validator then joins from its peers, and needs the blocks after their last shared snapshot.

@@ -59,3 +59,7 @@ On the second build, 400 more seeds were aimed at limits-34 to limits-37, with j
 | Operators wait as G14 says. | Right. The wait is a documented rule. |
 | Clients leave room for the skew. | Right: the SDKs leave more. At the extremes no room is left, which is limits-40. |
 | A host keeps the keeper's count across a handover. | Right. The node hands it to its core whatever the epoch. |
+
+Two seeds with four validators fail the check that each member serves its own clients, at 22bebae and since: 827 of `--wide`, and 84 of `--wide odd-limits,clock-offsets,tail`.
+In both, that member's clock is nearly a whole skew ahead of others, and a leader takes its batches only from half a skew ahead. Its clients get their receipts in about a second, but not at their first attempt, which is all that the check counts.
+We have not settled whether the check or the wait is at fault.
