@@ -10,4 +10,6 @@ or a liar wins the election and has its own 1.2 s, as in seed 9. Both sums pass 
 **What failed.** We also held against a winner the announced batches that were in force at its own date, however new. With that, 14 of 400 seeds missed the limit, and the first five were the same as without it.
 The dragging leader had proposed those batches, and the winner held back later ones. So we undid it.
 
+Giving a winner [less time for all that waits](ordering-6-odds.md#a-third-attempt) helps little. In 300 seeds from 3,000,000, the misses fell from 19 to 16 with ten validators, and from 6 to 5 with seven.
+
 **Test.** `leaders_that_stretch_the_patience_keep_nobody_waiting_for_3_s_in_any_seed` is expected to fail. It runs seeds until one misses, since any change of timing picks others.

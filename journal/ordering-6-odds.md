@@ -65,3 +65,31 @@ To remove it, a TC would have to prove the draw, which changes the timeout's for
 **Review.** In scripts with every message at 175 ms and one honest batch waiting, liars had everyone announce junk, and won with candidates that held only that. Each win took 1.5 s with 31 validators,
 and 1.7 s with 13. Four such wins and the first leader took 9.0 s before the honest election began, so a committee of 13 to 15 is at the limit. We found no rule against it: nobody can tell junk from a bank's batch.
 We also ran twelve situations with 4 and 13 validators before and after the turns, eight seeds each. None failed, and the longest gap was 5.8 s, against 5.1 s before.
+
+## A third attempt
+
+**Junk.** The cause of those 1.5 s: a winner had a fifth less time only for what we had announced ourselves, and liars choose that by announcing junk first.
+Now all that is passed during an election has that head start, less the time to verify it. A win with junk takes 1.36 s in place of 1.53 s, about as long as a split vote.
+`l4_a_winner_that_carries_only_junk_wastes_no_more_time_than_one_that_splits_the_vote` failed before. We did not see the 1.7 s with 13 validators again: this script gave 1.53 s there too.
+The cost is that an honest winner has 0.15 s less to spare. Our first version gave the whole head start, and starved machines then deposed an honest winner in two older tests.
+
+**Seed 1000029** of `backoff` had taken another course before these changes, and its longest gap is 1.9 s. That mends nothing. Six wins in a row, one of them patient, still pass 10 s.
+We found no rule against that. Liars can fail elections during an outage until a patient one is next, and in it they look like [a slow voter](limits-19-feigned-dissent.md).
+
+**Measured,** at 22bebaed and with this change, [ordering-19](ordering-19-last-block-chooses-the-draws.md) and [epochs-12](epochs-12-slow-elections.md) together. Seeds are from 3,000,000, or 1,000,000 for `backoff`.
+No run passed 10 s. None of these attacks uses junk or chooses draws, so they show only what the changes cost. The longest gap between receipts in a run, in seconds:
+
+| situation | validators | runs | p99, before / after | longest, before / after |
+|---|--:|--:|--:|--:|
+| `leaders-hurry-one` | 10; 31 | 300; 150 | 4.85; 5.81, the same | 5.14; 7.03, the same |
+| `leaders-split-votes` | 10; 31 | 300; 150 | 4.33; 4.33, the same | 4.55; 4.45, the same |
+| `leaders-stall-closely` | 10 | 300 | 3.99 / 4.03 | 4.65, the same |
+| `leaders-stall-closely` | 31 | 150 | 5.44, the same | 6.24, the same |
+| `leaders-mislead-one` | 10 | 300 | 3.90, the same | 4.59, the same |
+| `leaders-stretch-patience` | 10 | 300 | 1.81 / 1.67 | 2.30 / 2.57 |
+| `backoff` | 31 | 500 | 3.92, the same | 8.34, the same |
+| `leaders-crash`, with `--cores 1 --slower 3` | 31 | 8 | | 5.22, the same |
+| drawn seeds | 7 | 200 | 3.92 / 3.85 | 5.83 / 4.03 |
+| drawn seeds with handovers | 4 | 200 | 4.78 / 4.70 | 5.53 / 5.50 |
+| drawn seeds with handovers | 16 | 60 | | 4.18 / 4.15 |
+| wide seeds | 4 | 200 | 4.91 / 4.88 | 6.39 / 5.31 |

@@ -6,6 +6,9 @@
 //! numbered by failed rounds and not by all rounds: a leader could close rounds until a draw came
 //! that another liar would win.
 //!
+//! Only a key from genesis is older than the draws. Any later one could be chosen to win them, so
+//! its lot comes from its seat: anyone can foresee that, but nobody can try many.
+//!
 //! A small committee is also split into f+1 groups that have priority in turn. One group has no
 //! faulty member, so there liars cannot win more than f elections in a row. A larger one keeps its
 //! leader at a handover, since a liar can force those, and must not get a draw each time.
@@ -42,20 +45,35 @@ pub(crate) fn takes_turns(committee: &Committee) -> bool {
     committee.one_honest() <= MAX_GROUPS
 }
 
-/// What a validator signs to draw its lot: the number of the draw. Keys cannot be chosen to suit
-/// it: the network's name, and the first draw of each later epoch, are fixed only after the keys.
+/// What a validator signs to draw its lot: the number of the draw.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct Ticket(pub u64);
 
 impl Statement for Ticket {
     const KIND: Kind = Kind::Ticket;
     const THRESHOLD: Threshold = Threshold::OneHonest;
+    /// Otherwise each handover that a liar forces would bring new lots. A ticket promises nothing.
+    const IS_BOUND_TO_EPOCH: bool = false;
 }
 
 impl Ticket {
     /// The lot that a signature draws. The lowest wins.
     pub fn lot(signature: &Signature) -> Digest {
         Digest::of("ticket", signature)
+    }
+
+    /// The lot of a validator with this `signature`. That counts only if its key is a founder's.
+    pub fn lot_of(
+        self,
+        validator: ValidatorIndex,
+        signature: &Signature,
+        committee: &Committee,
+    ) -> Digest {
+        if committee.has_founding_key(validator) {
+            Self::lot(signature)
+        } else {
+            Digest::of("seat", &(committee.network(), self, validator))
+        }
     }
 
     /// Whether a validator has priority in this draw, and so beats all that have none.
@@ -112,7 +130,8 @@ impl Election {
         if self.entered.insert(proposer) {
             let is_out_of_turn = !Ticket(draw).favours(proposer, &view.committee)
                 || self.incumbent.is_some_and(|it| it != proposer);
-            let standing = Standing { is_out_of_turn, lot: Ticket::lot(ticket), proposer };
+            let lot = Ticket(draw).lot_of(proposer, ticket, &view.committee);
+            let standing = Standing { is_out_of_turn, lot, proposer };
             self.candidates.insert(standing, proposal);
         }
     }
@@ -150,7 +169,8 @@ impl Election {
         let ticket = view.safety.ticket(draw);
         // A candidate is never dated ahead, or a validator with a slow clock would pass it over.
         let (timestamp, mut certificates) = pool.fill_at(view.now, &parent, view);
-        if self.incumbent != Some(view.me) && !is_likely_to_win(&ticket, view.committee.size()) {
+        let lot = Ticket(draw).lot_of(view.me, &ticket, &view.committee);
+        if self.incumbent != Some(view.me) && !is_likely_to_win(lot, view.committee.size()) {
             certificates.clear();
         }
         let header = BlockHeader {
@@ -232,9 +252,9 @@ impl Election {
     }
 }
 
-/// Whether a ticket can expect to be among the first [`FULL_CANDIDATES`] of a committee of `size`.
-fn is_likely_to_win(ticket: &Signature, size: usize) -> bool {
-    let [high, low, ..] = Ticket::lot(ticket).0;
+/// Whether a lot can expect to be among the first [`FULL_CANDIDATES`] of a committee of `size`.
+fn is_likely_to_win(lot: Digest, size: usize) -> bool {
+    let [high, low, ..] = lot.0;
     usize::from(u16::from_be_bytes([high, low])) * size < FULL_CANDIDATES << u16::BITS
 }
 

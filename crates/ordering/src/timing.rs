@@ -134,7 +134,12 @@ impl Timing {
 
     /// About how long it takes to get something checked, synced and signed by a quorum.
     pub fn step(&self) -> Duration {
-        self.quorum_round_trip + self.job_lag.average() * 2 + self.sync_lag.average()
+        self.quorum_round_trip + self.time_for_checks() + self.sync_lag.average()
+    }
+
+    /// The part of a step that signature checks take.
+    pub fn time_for_checks(&self) -> Duration {
+        self.job_lag.average() * 2
     }
 
     /// The least time between a leader's blocks.
@@ -165,7 +170,7 @@ impl Timing {
     /// The time that a leader gets for each certificate of an author's backlog. It must verify
     /// them first, which takes about as long as our own checks.
     pub fn time_for_a_certificate(&self) -> Duration {
-        self.pace().max(self.job_lag.average() * 2 / BLOCKS_PER_STEP).min(self.block_interval())
+        self.pace().max(self.time_for_checks() / BLOCKS_PER_STEP).min(self.block_interval())
     }
 
     /// The time that it earns with a full block.

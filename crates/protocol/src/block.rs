@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, byte_string};
 use crate::{
-    Certificate, Certified, Committee, Digest, Epoch, Height, Kind, Round, SignatureError,
-    Statement, Threshold, Timestamp, ValidatorIndex, Verified,
+    Certificate, Certified, Committee, Digest, Height, Kind, Round, SignatureError, Statement,
+    Threshold, Timestamp, ValidatorIndex, Verified,
 };
 
 byte_string! {
@@ -165,11 +165,10 @@ pub struct Vote {
 impl Vote {
     /// Stands for the epoch's root, which is certified without any signature.
     pub fn root(committee: &Committee) -> Self {
-        // Nobody may know an epoch's draws while choosing its key for that epoch (L5). The first
-        // epoch's tickets name the network, whose hash already covers every key.
-        let [a, b, c, d, e, f, g, ..] = committee.root().digest.0;
-        let is_first = committee.epoch() == Epoch(0);
-        let draw = if is_first { 0 } else { u64::from_le_bytes([a, b, c, d, e, f, g, 0]) };
+        // L5: a leader can try any number of last blocks, and force a handover every few minutes.
+        // So an epoch's draws follow from nothing but the day on which it begins.
+        const DAY_US: u64 = 24 * 60 * 60 * 1_000_000;
+        let draw = (committee.root_timestamp().0 / DAY_US) << u32::BITS;
         Self {
             block: committee.root(),
             timestamp: committee.root_timestamp(),

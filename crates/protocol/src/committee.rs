@@ -1,17 +1,21 @@
 //! Who the validators are, and how many of them it takes.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::{
     BlockDigest, BlockRef, Configuration, Currency, CurrencyRules, Digest, Epoch, Genesis,
     GenesisError, Handover, Height, NetworkId, Parameters, Round, Statement, Threshold, Timestamp,
-    Transfer, TransferError, ValidatorIndex, Verified, Verifier, codec,
+    Transfer, TransferError, ValidatorIndex, ValidatorPublicKey, Verified, Verifier, codec,
 };
 
 /// One epoch's checked configuration, in the form that the protocol uses.
 pub struct Committee {
     genesis_hash: Digest,
     network: NetworkId,
+    /// The signing keys in genesis.
+    founding_keys: Arc<BTreeSet<ValidatorPublicKey>>,
     epoch: Epoch,
     configuration: Configuration,
     root: BlockRef,
@@ -32,6 +36,7 @@ impl Committee {
         Self {
             genesis_hash,
             network: genesis.network(),
+            founding_keys: Arc::new(genesis.validators.iter().map(|it| it.public_key).collect()),
             epoch: Epoch(0),
             configuration: genesis.configuration(),
             root: BlockRef {
@@ -61,6 +66,7 @@ impl Committee {
         Ok(Self {
             genesis_hash: self.genesis_hash,
             network: self.network,
+            founding_keys: self.founding_keys.clone(),
             epoch,
             verifier: self.verifier.for_members(&configuration.validators)?,
             configuration,
@@ -139,6 +145,12 @@ impl Committee {
         validator.as_usize() < self.size()
     }
 
+    /// Whether the validator's signing key is in genesis, and so is older than the network's id.
+    pub fn has_founding_key(&self, validator: ValidatorIndex) -> bool {
+        let member = self.configuration.validators.get(validator.as_usize());
+        member.is_some_and(|it| self.founding_keys.contains(&it.public_key))
+    }
+
     /// How many validators may crash or lie: f.
     pub fn max_faulty(&self) -> usize {
         self.configuration.max_faulty()
@@ -166,7 +178,8 @@ impl Committee {
     /// The bytes that a validator signs to make `statement`. They name the
     /// network, the epoch and the kind, so a signature means only one thing.
     pub fn message<S: Statement>(&self, statement: &S) -> Vec<u8> {
-        codec::encode(&(self.network, self.epoch, S::KIND, statement))
+        let epoch = if S::IS_BOUND_TO_EPOCH { self.epoch } else { Epoch(0) };
+        codec::encode(&(self.network, epoch, S::KIND, statement))
     }
 
     /// What judges signatures.

@@ -21,6 +21,10 @@ const MIN_BLOCK_INTERVAL_MS: u32 = 5;
 const CORES_FOR_SHORTEST_INTERVALS: f64 = 3.2;
 /// Longer intervals than this would not leave time to replace a leader within P6's ten seconds.
 const LONGEST_INTERVAL_MS: u32 = 2_000;
+/// Only test networks may have longer intervals than these. An election waits for a batch interval,
+/// and a leader has two block intervals, so three elections that liars win could then break P6.
+const LONGEST_SAFE_BATCH_INTERVAL_MS: u32 = 400;
+const LONGEST_SAFE_BLOCK_INTERVAL_MS: u32 = 200;
 
 /// That of an eighth of a core. A small committee may have a long interval for another reason, and
 /// its timeouts would otherwise last for minutes.
@@ -110,6 +114,23 @@ impl Parameters {
         self
     }
 
+    /// Shortens each interval to the longest that the ceremony accepts.
+    pub fn with_safe_intervals(mut self) -> Self {
+        self.batch_interval_ms = self.batch_interval_ms.min(LONGEST_SAFE_BATCH_INTERVAL_MS);
+        self.block_interval_ms = self.block_interval_ms.min(LONGEST_SAFE_BLOCK_INTERVAL_MS);
+        self
+    }
+
+    /// Shortens each interval to the longest that an amendment of `former` may set (G5).
+    pub fn with_intervals_that_may_follow(mut self, former: &Self) -> Self {
+        let safe = self.clone().with_safe_intervals();
+        self.batch_interval_ms =
+            self.batch_interval_ms.min(safe.batch_interval_ms.max(former.batch_interval_ms));
+        self.block_interval_ms =
+            self.block_interval_ms.min(safe.block_interval_ms.max(former.block_interval_ms));
+        self
+    }
+
     /// The batch interval of a committee of `size` with CPU to spare.
     pub fn shortest_batch_interval(size: usize) -> Duration {
         Duration::from_millis(BATCH_INTERVAL_PER_VALIDATOR_MS.into()) * size.max(1) as u32
@@ -191,8 +212,9 @@ impl Parameters {
     }
 
     /// Refuses limits that could keep out the amendment that would correct them, in a committee of
-    /// `size` (G5).
+    /// `size`, or that leave no time to replace lying leaders (G5).
     pub(crate) fn check_room_to_amend(&self, size: usize) -> Result<(), String> {
+        let interval = |name, value: u32, longest: u32| (name, value.into(), 1..=longest.into());
         let ranges = [
             ("max_deadline_ahead_ms", self.max_deadline_ahead_ms.into(), 10_000..=600_000),
             ("max_clock_skew_ms", self.max_clock_skew_ms.into(), 250..=5_000),
@@ -202,6 +224,8 @@ impl Parameters {
             ("author_rate_bytes_per_s", self.author_rate_bytes_per_s, 100_000..=10_000_000_000),
             ("author_window_bytes", self.author_window_bytes, 1 << 20..=100_000_000_000),
             ("author_window_batches", self.author_window_batches.into(), 16..=65_536),
+            interval("batch_interval_ms", self.batch_interval_ms, LONGEST_SAFE_BATCH_INTERVAL_MS),
+            interval("block_interval_ms", self.block_interval_ms, LONGEST_SAFE_BLOCK_INTERVAL_MS),
         ];
         match ranges.into_iter().find(|(_, value, range)| !range.contains(value)) {
             Some((name, _, range)) => {

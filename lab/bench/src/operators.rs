@@ -156,9 +156,10 @@ impl<'a> Operators<'a> {
             self.launcher.put_in_service(self.layout, newcomer)?;
         }
         if strike.kind() == FaultKind::AmendRules {
-            changes.push(Change::SetParameters(
-                before.configuration().parameters.clone().slowed_by(1.25),
-            ));
+            let former = &before.configuration().parameters;
+            let slower = former.clone().slowed_by(1.25).with_intervals_that_may_follow(former);
+            let other = if slower == *former { slower.slowed_by(0.99) } else { slower };
+            changes.push(Change::SetParameters(other));
         }
         let amendment = before.draft(changes, Timestamp(clock::now_us()) + 2 * CHANGE_LIMIT);
         before.check_changes(&amendment).context("the network would refuse this change")?;

@@ -46,7 +46,7 @@ fn a_wide_seed_always_takes_the_same_course_even_when_traced() {
 #[test]
 fn p6_a_limit_on_deadlines_that_the_skew_can_use_up_is_refused() {
     for (max_clock_skew_ms, interval_ms, least_ms) in
-        [(5_000, 10, 24_080), (1_000, 300, 10_400), (250, 2_000, 21_000)]
+        [(5_000, 10, 24_080), (1_500, 200, 11_600), (1_250, 150, 10_200)]
     {
         let is_accepted = |max_deadline_ahead_ms| {
             let parameters = Parameters {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewater_protocol::{
     Action, Batch, Block, BlockHeader, BlockRef, Certified, Commit, CommitVote, Committee,
-    Currency, CurrencyRules, Digest, FIRST_VERSION, Genesis, Leg, Member, OpeningBalance,
+    Currency, CurrencyRules, Digest, FIRST_VERSION, Genesis, Handover, Leg, Member, OpeningBalance,
     OpeningBalances, Order, Parameters, Reference, Signatory, Signature, Signer, Statement, Tally,
     Timestamp, Transfer, TransferOrder, ValidatorIndex, ValidatorKey, Verified, WalletId,
     WalletKey,
@@ -192,6 +192,17 @@ impl TestNetwork {
         };
         let committee = keys.committee(&genesis);
         Self { genesis, opening_balances, committee, signers, keys }
+    }
+
+    /// The same network in the epoch that `handover` begins, with that epoch's signers.
+    pub fn after(&self, handover: &Handover) -> Self {
+        let committee = Arc::new(self.committee.after(handover).expect("its keys are sound"));
+        let signer = |(index, member)| {
+            let (number, generation) = self.identify(member);
+            self.signer_for(number, generation, index)
+        };
+        let signers = committee.members().zip(&handover.configuration.validators).map(signer);
+        Self { signers: signers.collect(), committee, ..self.clone() }
     }
 
     /// One validator's signer.

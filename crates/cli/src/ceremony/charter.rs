@@ -67,7 +67,8 @@ impl Charter {
             balances.push(OpeningBalance { wallet, currency, amount });
         }
         let balances = OpeningBalances::new(balances)?;
-        let usual_parameters = Parameters::for_machines(members.len(), Parameters::USUAL_CORES);
+        let usual_parameters =
+            Parameters::for_machines(members.len(), Parameters::USUAL_CORES).with_safe_intervals();
         let genesis = Genesis {
             name: self.name,
             version: FIRST_VERSION,

@@ -250,13 +250,21 @@ impl Pool {
         }
         let Some(proposer) = proposer.filter(|&proposer| proposer != view.me) else { return };
         let head_start = view.timing.leader_timeout() / HEAD_START_DIVISOR;
+        // Liars can choose what we announce, so a winner is hurried for the rest too. It has yet to
+        // verify those.
+        let unannounced_head_start = if view.is_electing() {
+            head_start.saturating_sub(view.timing.time_for_checks())
+        } else {
+            Duration::ZERO
+        };
         // Liars can make us vote for a candidate before its other voters will.
         let owed_from = view.window_closes_at().filter(|_| view.is_electing());
         let owed_from = owed_from.unwrap_or_default().max(view.now);
         // A leader dates its blocks ahead by half the skew at most, and must wait out the rest.
         let skew = view.committee.parameters().max_clock_skew();
         let clock_lag = view.peers.clock_lag(proposer).min(skew).saturating_sub(skew / 2);
-        let terms = Terms { spacing: view.timing.time_for_a_certificate(), head_start, clock_lag };
+        let spacing = view.timing.time_for_a_certificate();
+        let terms = Terms { spacing, head_start, unannounced_head_start, clock_lag };
         let mut unpassed = self.queues.pass(owed_from, terms);
         // The leader takes only so many from one peer, and others' are mostly repeats.
         unpassed.sort_by_key(|certificate| certificate.statement.author != view.me);

@@ -37,6 +37,8 @@ pub(crate) struct Terms {
     pub spacing: Duration,
     /// The time for what we have announced starts this much earlier.
     pub head_start: Duration,
+    /// The same for the rest.
+    pub unannounced_head_start: Duration,
     /// The leader can propose a certificate only this long after it comes into force.
     pub clock_lag: Duration,
 }
@@ -167,7 +169,7 @@ impl Queues {
 
     /// Takes what the leader has not been given yet, and starts the leader's time for it.
     pub fn pass(&mut self, now: Timestamp, terms: Terms) -> Vec<Certificate> {
-        let Terms { spacing, head_start, clock_lag } = terms;
+        let Terms { spacing, head_start, unannounced_head_start, clock_lag } = terms;
         let mut unpassed = Vec::new();
         if !std::mem::take(&mut self.has_unpassed) {
             return unpassed;
@@ -178,7 +180,7 @@ impl Queues {
                 if entry.since.is_none() {
                     entry.given_at = now.max(entry.certificate.statement.not_before + clock_lag);
                 }
-                let gain = if entry.announced_at.is_some() { head_start } else { Duration::ZERO };
+                let gain = entry.announced_at.map_or(unannounced_head_start, |_| head_start);
                 let since = *entry.since.get_or_insert(earliest.max(entry.given_at) - gain);
                 earliest = earliest.max(since + spacing);
                 if !std::mem::replace(&mut entry.is_passed, true) {

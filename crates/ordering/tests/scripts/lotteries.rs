@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidewater_ordering::{Message, Proposal, Ticket};
 use tidewater_protocol::{
     Block, BlockDigest, BlockHeader, BlockResults, Certificate, Committee, Digest, Handover,
-    Height, Parameters, Round, ValidatorIndex, Vote,
+    Height, Parameters, Round, Signature, ValidatorIndex, Vote,
 };
 use tidewater_testkit::{START, TestNetwork, expect_failure};
 
@@ -123,9 +123,8 @@ fn l3_after_three_leaders_have_been_deposed_the_next_stays_for_an_hour() {
     network.within(ms(20_000), |network| network.leader() != winner);
 }
 
-/// The liars are the leader, and others that happen to win the next draws: `count` in all.
-fn recovery_if_liars_win(mut network: Network, count: usize) -> Duration {
-    network.load(&network.everyone(), ms(3_000));
+/// The leader, and others that happen to win the next draws: `count` in all.
+fn leader_and_next_winners(network: &Network, count: usize) -> BTreeSet<u16> {
     let parent = network.sync_info(0).certified.as_ref().unwrap().statement;
     let (keys, leader) = (network.keys.clone(), network.leader());
     let standing = |it, ticket: Ticket| {
@@ -140,6 +139,13 @@ fn recovery_if_liars_win(mut network: Network, count: usize) -> Duration {
         }
         liars.insert(winner(draw).unwrap().0);
     }
+    liars
+}
+
+/// So many liars lead and then win, and each splits the vote.
+fn recovery_if_liars_win(mut network: Network, count: usize) -> Duration {
+    network.load(&network.everyone(), ms(3_000));
+    let liars = leader_and_next_winners(&network, count);
     let honest: Vec<_> = network.everyone().into_iter().filter(|it| !liars.contains(it)).collect();
     let misled = honest[0];
     network.meddle(move |letter| {
@@ -156,6 +162,46 @@ fn recovery_if_liars_win(mut network: Network, count: usize) -> Duration {
     network.within(ms(30_000), |network| network.is_ordered(&batch))
 }
 
+/// The same liars announce junk just before a bank's batch, so that the others announce the junk in
+/// their turn. Their candidates carry only that. Every message takes 175 ms.
+fn recovery_if_winners_carry_junk(mut network: Network, count: usize) -> Duration {
+    network.meddle(|letter| letter.delay = ms(175));
+    network.run(ms(10_000));
+    let liars = leader_and_next_winners(&network, count);
+    let honest: Vec<_> = network.everyone().into_iter().filter(|it| !liars.contains(it)).collect();
+    let (author, junk_author) = (*honest.last().unwrap(), *liars.first().unwrap());
+    for &liar in &liars {
+        let junk = Message::Waiting(network.certificate(junk_author).into_inner());
+        honest.iter().for_each(|&to| network.inject(liar, to, junk.clone()));
+        network.run(ms(1));
+    }
+    network.meddle(move |letter| {
+        letter.delay = ms(175);
+        letter.is_lost = match &letter.message {
+            Message::Proposal(it) => liars.contains(&letter.from) && it.ticket.is_none(),
+            Message::Certificates(_) => liars.contains(&letter.to),
+            Message::Waiting(it) | Message::Complaint { overdue: Some(it), .. } => {
+                liars.contains(&letter.to) && it.statement.author.0 == author
+            }
+            _ => false,
+        };
+    });
+    let failed_rounds = network.failed_rounds();
+    let took = network.order_within(ms(30_000), author);
+    assert_eq!(network.failed_rounds() - failed_rounds, count as u64, "each liar must have led");
+    took
+}
+
+/// Splitting the vote wastes up to 1.35 s.
+#[test]
+fn l4_a_winner_that_carries_only_junk_wastes_no_more_time_than_one_that_splits_the_vote() {
+    let keys = TestNetwork::with(40, 1, Parameters::for_committee_of(40));
+    let network = || Network::unstarted(keys.clone()).started();
+    let [first, last] = [1, 6].map(|liars| recovery_if_winners_carry_junk(network(), liars));
+    let each = (last - first) / 5;
+    assert!(each < ms(1_400), "each win wasted {each:?}");
+}
+
 #[test]
 fn p6_holds_even_if_liars_win_every_election() {
     let took = recovery_if_liars_win(Network::worldwide(31), 10);
@@ -170,6 +216,19 @@ fn with_the_longest_intervals(size: usize) -> Network {
     Network::unstarted(TestNetwork::with(size, 1, longest)).started()
 }
 
+/// The longest that a ceremony or an amendment accepts.
+fn with_the_longest_accepted_intervals(size: usize) -> Network {
+    let usual = Parameters::for_committee_of(size);
+    let keys = |batch_interval_ms, block_interval_ms| {
+        TestNetwork::with(size, 1, Parameters { batch_interval_ms, block_interval_ms, ..usual })
+    };
+    let is_accepted = |keys: TestNetwork| keys.committee.configuration().check_workable().is_ok();
+    let longest_first = || (1..=40).rev().map(|it| it * 50);
+    let batch_ms = longest_first().find(|&it| is_accepted(keys(it, 50))).unwrap();
+    let block_ms = longest_first().find(|&it| is_accepted(keys(batch_ms, it))).unwrap();
+    Network::unstarted(keys(batch_ms, block_ms)).started()
+}
+
 #[test]
 fn p6_holds_against_a_few_wins_also_at_the_longest_intervals() {
     for network in [Network::local(13), with_the_longest_intervals(13)] {
@@ -181,10 +240,16 @@ fn p6_holds_against_a_few_wins_also_at_the_longest_intervals() {
 #[test]
 fn p6_and_in_a_large_committee_too() {
     assert!(recovery_if_liars_win(Network::local(40), 4) < ms(10_000));
-    let took = recovery_if_liars_win(with_the_longest_intervals(40), 4);
-    expect_failure("epochs-12", "recovery took", || {
-        assert!(took < ms(10_000), "recovery took {took:?}")
-    });
+    let took = recovery_if_liars_win(with_the_longest_accepted_intervals(40), 4);
+    assert!(took < ms(10_000), "recovery took {took:?}");
+}
+
+#[test]
+fn p6_and_if_the_winners_carry_only_junk() {
+    for (size, liars) in [(13, 4), (40, 5)] {
+        let took = recovery_if_winners_carry_junk(with_the_longest_accepted_intervals(size), liars);
+        assert!(took < ms(10_000), "recovery took {took:?} among {size}");
+    }
 }
 
 #[test]
@@ -401,31 +466,62 @@ fn l5_if_the_best_candidate_repeats_a_batch_the_next_wins_the_same_round() {
     }
 }
 
-/// The first draw of the epoch that follows a block with this digest.
-fn first_draw_after(committee: &Committee, last_block: u64) -> u64 {
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// A handover that changes nothing, after one of many versions of a last block of `days_ago`.
+fn handover(committee: &Committee, days_ago: u64, version: u64) -> Handover {
     let last = BlockResults {
-        height: Height(7),
-        block: BlockDigest(Digest::of("block", &last_block).0),
-        timestamp: START,
+        height: Height(0),
+        block: BlockDigest(Digest::of("block", &(days_ago, version)).0),
+        timestamp: START - DAY * days_ago as u32 - ms(version + 1),
         first_position: Default::default(),
         entry_count: 0,
         root: Default::default(),
     };
     let configuration = committee.configuration().clone();
-    let handover = Handover { epoch: committee.epoch().next(), last, configuration };
-    Vote::root(&committee.after(&handover).unwrap()).draw_in(Round(3))
+    Handover { epoch: committee.epoch().next(), last, configuration }
 }
 
-/// A validator may change its key for the next epoch, and could try keys until its tickets win.
+/// The next epoch, in which the first `count` members have their keys of `generation`.
+fn with_new_keys(keys: &TestNetwork, days_ago: u64, count: u16, generation: u16) -> TestNetwork {
+    let mut handover = handover(&keys.committee, days_ago, 0);
+    for (number, member) in (0..count).zip(&mut handover.configuration.validators) {
+        *member = keys.applicant(number, generation).member;
+    }
+    keys.after(&handover)
+}
+
+/// Who wins an epoch's first elections.
+fn winners(keys: TestNetwork) -> [u16; 8] {
+    let mut network = Network::unstarted(keys).started();
+    [(); 8].map(|()| depose_by_all(&mut network))
+}
+
 #[test]
-fn l5_the_draws_of_an_epoch_are_unknown_while_its_keys_are_chosen() {
-    let committee = TestNetwork::new(4).committee;
-    assert!(first_draw_after(&committee, 1).abs_diff(first_draw_after(&committee, 2)) > 1 << 40);
+fn l5_a_member_cannot_try_new_keys_until_its_tickets_win() {
+    let founders = TestNetwork::new(16);
+    let winners_with = |generation| winners(with_new_keys(&founders, 0, 8, generation));
+    let first = winners_with(1);
+    assert!(first.iter().any(|&it| it < 8), "new keys must win their share: {first:?}");
+    (2..6).for_each(|generation| assert_eq!(winners_with(generation), first));
+}
+
+/// A lying leader keeps the lead through handovers, and could force them until its draws are good.
+#[test]
+fn l5_handovers_bring_new_draws_only_once_a_day() {
+    let mut keys = TestNetwork::new(16);
+    let winners_of_yesterday = winners(keys.after(&handover(&keys.committee, 1, 0)));
+    let epochs = [400, 300, 200, 100].map(|version| {
+        keys = keys.after(&handover(&keys.committee, 0, version));
+        winners(keys.clone())
+    });
+    assert_eq!(epochs, [epochs[0]; 4]);
+    assert_ne!(epochs[0], winners_of_yesterday);
 }
 
 /// A leader can try many dates for an epoch's last block, and liars know their own tickets.
 #[test]
-fn l5_nor_can_the_leader_choose_them_to_suit_the_liars() {
+fn l5_the_leader_of_the_last_block_cannot_choose_the_draws_to_suit_the_liars() {
     const HANDOVERS: u64 = 12;
     const TRIES: u64 = 200;
     const DRAWS: u64 = 4;
@@ -437,15 +533,31 @@ fn l5_nor_can_the_leader_choose_them_to_suit_the_liars() {
         let lot = |&it| Ticket::lot(&keys.signer(it).share(committee, &Ticket(draw)).signature);
         among.iter().map(lot).min()
     };
-    let wins_after = |handover| {
-        let firsts = (0..TRIES).map(|it| first_draw_after(committee, handover * TRIES + it));
+    let wins_after = |days_ago| {
+        let next = |version| committee.after(&handover(committee, days_ago, version)).unwrap();
+        let firsts = (0..TRIES).map(|version| Vote::root(&next(version)).draw_in(Round(3)));
         let worst_lot = |draws: &Range<u64>| draws.clone().map(|it| best_lot(liars, it)).max();
         let chosen = firsts.map(|first| first..first + DRAWS).min_by_key(worst_lot).unwrap();
         chosen.filter(|&draw| best_lot(liars, draw) < best_lot(honest, draw)).count() as u64
     };
     let wins: u64 = (0..HANDOVERS).map(wins_after).sum();
-    expect_failure("ordering-19", "liars won", || {
-        assert!(wins <= HANDOVERS * DRAWS / 2, "liars won {wins} of {} draws", HANDOVERS * DRAWS);
+    assert!(wins <= HANDOVERS * DRAWS / 2, "liars won {wins} of {} draws", HANDOVERS * DRAWS);
+}
+
+/// An attacker who can choose its f members would take the next winners.
+#[test]
+fn l5_nobody_can_foresee_the_winners_without_their_keys() {
+    let founders = TestNetwork::new(16);
+    let is_foreseen = |changed| {
+        let keys = with_new_keys(&founders, 0, changed, 1);
+        let (committee, guess) = (keys.committee.clone(), Signature([0; 96]));
+        let ticket = Ticket(Vote::root(&committee).draw_in(Round(3)));
+        let favourite = committee.members().min_by_key(|&it| ticket.lot_of(it, &guess, &committee));
+        favourite == Some(ValidatorIndex(Network::unstarted(keys).started().leader()))
+    };
+    assert!(!is_foreseen(0));
+    expect_failure("ordering-20", "was foreseen", || {
+        assert!(!is_foreseen(16), "the winner among new keys was foreseen");
     });
 }
 

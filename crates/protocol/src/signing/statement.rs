@@ -50,6 +50,8 @@ pub trait Statement: BorshSerialize {
     const KIND: Kind;
     /// How many signers certify it, unless [`Self::threshold`] says otherwise.
     const THRESHOLD: Threshold = Threshold::Quorum;
+    /// Whether a signature names the signer's epoch (H3). If not, it always names epoch 0.
+    const IS_BOUND_TO_EPOCH: bool = true;
 
     /// How many signers certify this one.
     fn threshold(&self) -> Threshold {

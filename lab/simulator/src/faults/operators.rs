@@ -367,6 +367,7 @@ fn new_rules(governance: &Governance, world: &mut Surroundings<'_>) -> Vec<Chang
     }
     parameters.max_batch_lifetime_ms =
         parameters.max_batch_lifetime_ms.max(parameters.least_batch_lifetime_ms());
+    parameters = parameters.with_intervals_that_may_follow(&old.parameters);
     let least_ms = parameters.least_deadline_ahead_ms(world.scenario.hosts());
     parameters.max_deadline_ahead_ms = parameters.max_deadline_ahead_ms.max(least_ms);
     let mut changes = vec![Change::SetParameters(parameters)];

@@ -101,6 +101,8 @@ fn an_amendment_that_could_not_work_is_rejected() {
         (admit(|it| it.name = "bank\nRemove nobody".into()), Unworkable),
         (admit(|it| it.peer_address = "no port".into()), Unworkable),
         (parameters(|it| it.block_interval_ms = 0), Unworkable),
+        (parameters(|it| it.block_interval_ms = 201), Unworkable),
+        (parameters(|it| it.batch_interval_ms = 401), Unworkable),
         (parameters(|it| it.max_deadline_ahead_ms = 1), Unworkable),
         (parameters(|it| it.max_deadline_ahead_ms = 9_999), Unworkable),
         (parameters(|it| it.max_clock_skew_ms = 0), Unworkable),
@@ -131,15 +133,27 @@ fn an_amendment_that_could_not_work_is_rejected() {
 }
 
 #[test]
+fn g5_a_test_network_may_keep_intervals_that_are_too_long_but_not_lengthen_them() {
+    let usual = Parameters::for_committee_of(4);
+    let slow = Parameters { batch_interval_ms: 1_000, block_interval_ms: 500, ..usual };
+    let network = TestNetwork::with(4, 16, slow.clone());
+    let mut it = Council { books: Books::on(network.clone()), network, now_ms: 0 };
+    let mut set = |parameters| it.amend(&[Change::SetParameters(parameters)]);
+    assert_eq!(set(Parameters { block_interval_ms: 501, ..slow }), Err(Unworkable));
+    assert_eq!(set(Parameters { max_clock_skew_ms: 1, ..slow }), Err(Unworkable));
+    set(Parameters { max_clock_skew_ms: 500, batch_interval_ms: 900, ..slow }).unwrap();
+}
+
+#[test]
 fn g5_blocks_must_be_able_to_carry_the_batches_of_the_next_committee() {
-    let mut it = Council::of(32);
+    let mut it = Council::of(320);
     let usual = it.state().configuration().parameters.clone();
-    let slow = Parameters { block_interval_ms: 2_000, max_block_certificates: 64, ..usual };
+    let slow = Parameters { block_interval_ms: 200, max_block_certificates: 64, ..usual };
     let slow = Change::SetParameters(slow);
-    assert_eq!(it.amend(&[slow.clone(), it.network.admit(32)]), Err(Unworkable));
+    assert_eq!(it.amend(&[slow.clone(), it.network.admit(320)]), Err(Unworkable));
     it.amend(&[slow]).unwrap();
     it.all_ready();
-    assert_eq!((it.epoch(), it.amend(&[it.network.admit(32)])), (1, Err(Unworkable)));
+    assert_eq!((it.epoch(), it.amend(&[it.network.admit(320)])), (1, Err(Unworkable)));
 }
 
 /// Clients hold a saved receipt's deadline to its epoch's end and limit.

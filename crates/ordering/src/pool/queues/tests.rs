@@ -9,7 +9,12 @@ const SPACING: Duration = Duration::from_millis(50);
 const CREDIT: Duration = Duration::from_secs(1);
 const HEAD_START: Duration = Duration::from_millis(150);
 
-const TERMS: Terms = Terms { spacing: SPACING, head_start: HEAD_START, clock_lag: Duration::ZERO };
+const TERMS: Terms = Terms {
+    spacing: SPACING,
+    head_start: HEAD_START,
+    unannounced_head_start: Duration::ZERO,
+    clock_lag: Duration::ZERO,
+};
 
 fn at(milliseconds: u64) -> Timestamp {
     START + Duration::from_millis(milliseconds)
