@@ -60,6 +60,16 @@ The review also found [ports-20](ports-20-credentials-evicted-each-other.md) and
 `refused_calls_on_many_connections_get_no_more_than_the_share` shows that, and is expected to fail. A crowd of strangers gets past the share of reads in the same way, as far as their quota allows.
 A longer pause would hold up the submissions on those connections past their clients' timeouts.
 
+**A longer pause, tried.** We let a pause last 20 s, and measured the API's thread with 1,700 connections that each repeat a refused call. The share was 0.01 of a core, in a development build without TLS; one run each.
+
+| cores used, if a client | with 2 s | with 20 s |
+|---|--:|--:|
+| waits for its answer | 0.056 | 0.015 |
+| reconnects after 3 s | 0.052 | 0.055 |
+
+So it would satisfy the test's model, and gain nothing against the clients that showed the bug, which time out. A new connection's first request must be read to learn whose it is.
+To accept connections more slowly would bound that, but would keep honest newcomers out instead. We kept the 2 s.
+
 **Tests.** `lookups_get_only_a_share_of_the_cpu_while_checks_are_late` on real nodes, `lookups_and_refused_calls_wait_while_there_is_no_cpu_to_spare`, and those in `spare_cpu.rs`.
 
 **Cost.** While checks are late, reads are slower, even if that has another cause than CPU. Submissions wait up to 2 s if they share a connection with a flood of refused calls.

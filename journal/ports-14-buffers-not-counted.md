@@ -10,3 +10,5 @@ A submission over HTTP kept its transfers for up to a minute after its body had 
 **Test.** `an_idle_grpc_stream_counts_the_buffer_of_its_largest_page`, which fails without the fix. The other two have none.
 
 **Cost.** One more copy of each answer, which we have not measured. A client with many streams of large pages reaches its limit sooner.
+
+**Review.** The encoder's buffer grows by doubling, so a stream could keep twice what was counted. That and three siblings are [ports-29](ports-29-attacks-from-all-sides.md). The test now asks for the exact figure.

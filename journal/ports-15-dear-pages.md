@@ -10,3 +10,5 @@ A stranger can begin two such pages at once, and all strangers together have 1,6
 **Test.** `a_page_that_costs_more_than_was_paid_puts_no_other_stranger_in_debt`, which fails without the fix.
 
 **Cost.** Very many addresses together can read 12 such pages a second, where they could read fewer than two.
+
+**Review.** By reading, no other charge puts the shared rate in debt by more than one page. But small reads can starve large pages, which is [ports-30](ports-29-attacks-from-all-sides.md#ports-30-small-reads-can-starve-large-pages).

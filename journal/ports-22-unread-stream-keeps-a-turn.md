@@ -13,4 +13,7 @@ Both lasted as long as the streams stayed open.
 
 **Tests.** `a_stream_that_is_not_read_keeps_no_turn_to_submit` and `streams_of_the_log_that_are_not_read_keep_no_thread_for_reads`. Without the fix, neither got an answer in 30 s.
 
-**Cost.** Two small messages no longer share a frame. We did not measure that.
+**Cost.** Two small messages no longer share a frame. That is lost in the noise, as the review found.
+
+**Review.** Both tests fail without the wait. By reading, the JSON stream and gRPC over HTTP/1 begin no work that then stands still.
+We timed streams of 5,000 pages, with server and client on one thread of a busy machine, twelve times each. A page of one record took 14 to 51 µs of CPU with the wait, and 14 to 52 µs without. One of 100 took 54 to 94 µs, and 49 to 93 µs.

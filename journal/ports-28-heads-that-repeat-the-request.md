@@ -10,3 +10,5 @@ Each connection then held 6.4 MiB, where the plan allows 1 MiB. With 2,048 conne
 **Test.** `the_head_of_an_answer_is_small_whatever_the_request_holds`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** By reading, no other head repeats anything of the request. A refusal has a fixed text, and HTTP's errors repeat it only in their body, which counts as the client's memory.

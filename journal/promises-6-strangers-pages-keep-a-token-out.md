@@ -22,3 +22,6 @@ It now uses real pages, and measures the CPU time of the API's thread until the 
 **Cost.** Each such answer changes threads once more. A stranger's page can wait behind those of all other strangers.
 
 **Review of the changed test.** It no longer asks in which order requests are read, and its client asks for no page. It measures what that client waits for on the API's thread, and passed 24 times at once on one core.
+
+**Second review.** The test had become weaker. Its backend had begun to read on other threads, so the credential could overtake the strangers' pages. With the fix removed, it passed once in 20 runs, and was near its limit of 20 pages in six more.
+The backend now gives this test its pages at once. With the fix removed, it then failed 11 times of 11, with 32 to 42 pages.

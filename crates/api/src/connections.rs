@@ -8,14 +8,15 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::ClientId;
-use crate::access::{Account, units_for_bytes};
+use crate::access::{Account, Call, units_for_bytes};
+use crate::error::CallError;
 
 /// Room for a TLS handshake and the head of a first request, which the connection's price covers.
 const OPENING_BYTES: usize = 32 << 10;
@@ -24,6 +25,8 @@ const GLANCE_BYTES: usize = 2 << 10;
 /// A stranger who owes more than this has not waited for its answers, and loses the connection.
 /// Otherwise many connections could run up a debt that outlasts them by minutes.
 const MAX_STRANGERS_DEBT: Duration = Duration::from_secs(2);
+/// Time enough for a client that reads its socket to take the end of the calls that were evicted.
+const EVICTION_GRACE: Duration = Duration::from_millis(200);
 /// One of this many parts of all connections is kept for those that are closing, so that a busy
 /// server need not wait for each. As many may be strangers', however many credentials want, or new
 /// connections would push each other out before any could show one.
@@ -38,6 +41,7 @@ pub(crate) struct Connection {
     /// Pays for the requests that come without a credential.
     pub stranger: Arc<Account>,
     credential: OnceLock<Arc<Account>>,
+    strangers_calls: Mutex<Vec<Weak<Call>>>,
     /// What is read without a wait, so that no stranger's debt keeps a credential from being shown.
     opening_bytes: AtomicUsize,
     requires_credential: AtomicBool,
@@ -50,6 +54,13 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
+    pub fn begin_strangers_call(&self) -> Result<Arc<Call>, CallError> {
+        let (call, mut calls) = (self.stranger.clone().begin_call()?, self.strangers_calls.lock());
+        calls.retain(|call| call.strong_count() > 0);
+        calls.push(Arc::downgrade(&call));
+        Ok(call)
+    }
+
     pub fn note_credential(&self, account: &Arc<Account>) {
         if self.credential.set(account.clone()).is_ok() {
             self.move_from(Owner::Stranger(self.stranger.id()), 0);
@@ -131,7 +142,7 @@ impl Connection {
         let is_spared = || self.is_authenticated() || self.opening_bytes.load(Relaxed) > 0;
         let with_its_stranger = async {
             self.stranger.eviction.notified().await;
-            while is_spared() {
+            while is_spared() && !self.keeps_evicted_calls().await {
                 self.stranger.eviction.notified().await;
             }
         };
@@ -139,6 +150,17 @@ impl Connection {
             () = self.eviction.notified() => {}
             () = with_its_stranger => {}
         }
+    }
+
+    /// A proxy may mix strangers' calls with those of credentials, so only the former are ended. But
+    /// a credential must be no shelter for calls that cannot be ended without their connection.
+    async fn keeps_evicted_calls(&self) -> bool {
+        let calls = self.strangers_calls.lock().clone();
+        let is_any_open = || calls.iter().any(|call| call.strong_count() > 0);
+        if is_any_open() {
+            tokio::time::sleep(EVICTION_GRACE).await;
+        }
+        is_any_open()
     }
 
     fn charge(&self, units: f64) {
@@ -195,6 +217,7 @@ impl Connections {
         Arc::new(Connection {
             stranger,
             credential: OnceLock::new(),
+            strangers_calls: Mutex::default(),
             opening_bytes: AtomicUsize::new(OPENING_BYTES),
             requires_credential: AtomicBool::new(false),
             unread_until: Mutex::default(),

@@ -69,6 +69,8 @@ impl Tidewater for Grpc {
         let (service, message) = open(request);
         let id = TransferId::try_from(&message.id[..])
             .map_err(|_| CallError::from(Malformed("transfer id")))?;
+        // The id is a slice of the request, which no longer counts as its client's memory.
+        drop(message);
         Ok(Response::new(service.transfer(id).await?.into()))
     }
 
@@ -176,6 +178,10 @@ impl Exchange {
                 answers = self.session.answers(), if self.session.is_waiting() => answers,
                 request = request, if self.is_open && self.waiting.is_none() => {
                     self.waiting = request?;
+                    if let Some(request) = &self.waiting {
+                        // Empty transfers decode to sixteen times the size that has been counted.
+                        self.session.check_count(request.transfers.len())?;
+                    }
                     self.is_open = self.waiting.is_some();
                     continue;
                 }

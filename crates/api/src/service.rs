@@ -14,7 +14,7 @@ use tidewater_rpc::{
     NodeStatus, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
 };
 
-use crate::access::{Call, Turn};
+use crate::access::{Call, Holding, Turn};
 use crate::error::CallError;
 use crate::session::Session;
 use crate::{Backend, Caller, Unavailable};
@@ -62,6 +62,11 @@ impl Service {
     pub async fn turn_to_submit(&self, size_bytes: usize) -> Result<Turn, CallError> {
         let _request = self.call.hold(size_bytes)?;
         Ok(self.call.turn_to_submit(|| self.backend.backpressure(self.call.client())).await)
+    }
+
+    /// Counts room for so many answers as the client's memory.
+    pub fn hold_answers(&self, count: usize) -> Result<Holding, CallError> {
+        self.call.hold(count * RECORD_BYTES)
     }
 
     /// Writes out an answer that can be large, on a thread that the client pays for.
@@ -190,6 +195,7 @@ impl Service {
 
     pub async fn batches(&self, mut digests: Vec<BatchDigest>) -> Result<Vec<Batch>, CallError> {
         digests.truncate(MAX_PAGE_RECORDS);
+        digests.shrink_to_fit();
         let page = self.backend.batches(&self.caller, digests);
         let price =
             |batch: &Batch| 1 + batch.header().transfer_count as usize / LOG_RECORDS_PER_READ;

@@ -94,16 +94,22 @@ impl Session {
         self.in_flight > 0
     }
 
+    /// Fails for a request of too many transfers.
+    pub fn check_count(&self, count: usize) -> Result<(), CallError> {
+        if count > MAX_TRANSFERS_PER_REQUEST {
+            self.call.charge_overhead(MAX_TRANSFERS_PER_REQUEST as f64);
+            return Err(CallError::TooLarge);
+        }
+        Ok(())
+    }
+
     /// Passes on what may enter, and returns the refusals of the rest.
     pub fn submit(
         &mut self,
         submissions: &[impl AsRef<[u8]>],
         is_sheddable: bool,
     ) -> Result<Vec<Answer>, CallError> {
-        if submissions.len() > MAX_TRANSFERS_PER_REQUEST {
-            self.call.charge_overhead(MAX_TRANSFERS_PER_REQUEST as f64);
-            return Err(CallError::TooLarge);
-        }
+        self.check_count(submissions.len())?;
         let mut refusals = Vec::new();
         let mut transfers = Vec::with_capacity(submissions.len());
         for (index, bytes) in (self.submitted..).zip(submissions) {

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -33,10 +34,14 @@ struct Notes {
     submitted_at: Mutex<Vec<Instant>>,
     /// What it gives for any page of the log. Without one, it is behind.
     page: OnceLock<Arc<[LogRecord]>>,
+    /// Otherwise a page comes at once, and so before the server turns to another connection.
+    reads_on_threads: AtomicBool,
     /// How long it takes to answer a transfer. Without it, it answers at once.
     delay: OnceLock<Duration>,
     /// The one transfer that passes admission meanwhile.
     taken: OnceLock<TransferId>,
+    /// If it is set, it gives the usual backpressure so many times, and then one without end.
+    stalls_after: Mutex<Option<usize>>,
 }
 
 #[async_trait]
@@ -49,6 +54,11 @@ impl Backend for Notes {
         tokio::spawn(tokio::time::sleep(delay).map(move |()| answer()));
     }
     fn backpressure(&self, _: ClientId) -> Duration {
+        match &mut *self.stalls_after.lock() {
+            Some(0) => return 100 * HANG,
+            Some(times) => *times -= 1,
+            None => {}
+        }
         BACKPRESSURE
     }
     async fn transfer(&self, caller: &Caller, _: TransferId) -> Result<Lookup, Unavailable> {
@@ -86,7 +96,10 @@ impl Backend for Notes {
     }
     async fn log(&self, caller: &Caller, _: LogQuery) -> Result<Vec<LogRecord>, Unavailable> {
         let page = self.page.get().ok_or(Unavailable::Behind)?.clone();
-        caller.read(move || page.to_vec()).await
+        match self.reads_on_threads.load(Relaxed) {
+            true => caller.read(move || page.to_vec()).await,
+            false => Ok(page.to_vec()),
+        }
     }
     async fn wait_for_position(&self, _: Position) {}
     async fn statement(&self, _: &Caller, _: StatementQuery) -> Result<StatementPage, Unavailable> {
@@ -265,6 +278,7 @@ async fn streams_of_the_log_that_are_not_read_keep_no_thread_for_reads() {
     let clients = vec![Credential::new("bank", "secret", Limits::CREDENTIAL)];
     let (address, notes, _) = serve(ApiConfig { clients, ..config() }).await;
     notes.page.get_or_init(|| [record()].into());
+    notes.reads_on_threads.store(true, Relaxed);
     let deaf = deaf_client(address).await;
     let follow = async |_| {
         let request = from_the_bank(FollowLogRequest::default());
@@ -342,10 +356,11 @@ async fn lookups_and_refused_calls_wait_while_there_is_no_cpu_to_spare() {
 /// On loopback each connection is a stranger.
 #[tokio::test]
 async fn a_stranger_with_the_most_calls_loses_its_connection_to_a_newcomer() {
-    let anonymous = Some(Limits { calls: 2, ..Limits::STRANGER });
+    let anonymous = Some(Limits { calls: 4, ..Limits::STRANGER });
     let (address, ..) = serve(ApiConfig { anonymous, ..config() }).await;
     let mut streams = Vec::new();
-    for calls in [2, 2, 2, 2, 2, 2, 2, 1] {
+    // Each is sure of two.
+    for calls in [4; 14].into_iter().chain([3]) {
         let mut client = TidewaterClient::connect(format!("http://{address}")).await.unwrap();
         for _ in 0..calls {
             streams.push(client.submit(stream::pending()).await.unwrap().into_inner());
@@ -354,6 +369,90 @@ async fn a_stranger_with_the_most_calls_loses_its_connection_to_a_newcomer() {
     let mut news = stream::select_all(streams);
     let loss = tokio::time::timeout(Duration::from_secs(60), news.next()).await;
     assert!(matches!(loss, Ok(Some(Err(_)))), "{loss:?}");
+}
+
+/// Strangers share 28 calls and 42 MiB, beside the eighth that is kept.
+async fn serve_strangers_and_a_bank() -> (SocketAddr, Arc<Notes>) {
+    let anonymous = Some(Limits { calls: 4, ..Limits::LOCAL });
+    let clients = vec![Credential::new("bank", "secret", Limits::CREDENTIAL)];
+    let (address, notes, _) = serve(ApiConfig { anonymous, clients, ..config() }).await;
+    (address, notes)
+}
+
+#[tokio::test]
+async fn a_stranger_on_a_credentials_connection_loses_its_calls_and_the_credential_none() {
+    let (address, _) = serve_strangers_and_a_bank().await;
+    let (mut strangers, mut banks) = (Vec::new(), Vec::new());
+    for calls in [4; 14].into_iter().chain([3]) {
+        let mut client = TidewaterClient::connect(format!("http://{address}")).await.unwrap();
+        let request = SubmitRequest { transfers: vec![Default::default()], sheddable: false };
+        let requests = Arc::new(tokio::sync::Notify::new());
+        let later = requests.clone().notified_owned().map(|()| request).into_stream();
+        banks.push((requests, client.submit(from_the_bank(later)).await.unwrap().into_inner()));
+        for _ in 0..calls {
+            strangers.push(client.submit(stream::pending()).await.unwrap().into_inner());
+        }
+    }
+    let loss = tokio::time::timeout(HANG, stream::select_all(&mut strangers).next()).await;
+    assert!(matches!(loss, Ok(Some(Err(_)))), "{loss:?}");
+    tokio::time::sleep(BACKPRESSURE).await;
+    banks.iter().for_each(|(requests, _)| requests.notify_waiters());
+    for (_, answers) in &mut banks {
+        assert_eq!(answers.message().await.unwrap().unwrap().refused.len(), 1);
+    }
+}
+
+/// Over HTTP/1 a call can be ended only with its connection.
+#[tokio::test]
+async fn a_credential_is_no_shelter_for_a_strangers_memory() {
+    let (address, _) = serve_strangers_and_a_bank().await;
+    let hold = async |size_bytes| {
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        call_with(&mut socket, "GET /nothing", "authorization: Bearer secret\r\n", "").await;
+        let head = format!("POST /v1/transfers HTTP/1.1\r\ncontent-length: {}\r\n\r\n", 3 << 20);
+        // It may be refused before all is written.
+        _ = socket.write_all(&[head.as_bytes(), &vec![b' '; size_bytes]].concat()).await;
+        socket
+    };
+    let mut large = Vec::new();
+    for _ in 0..20 {
+        large.push(hold(2 << 20).await);
+    }
+    // One that is evicted gets no answer, unlike one that is refused.
+    let endings = large.iter_mut().map(|socket| Box::pin(socket.read_u8()));
+    let mut evictions = stream::FuturesUnordered::from_iter(endings)
+        .filter(|first_byte| future::ready(first_byte.is_err()));
+    let mut newcomers = Vec::new();
+    while tokio::time::timeout(BACKPRESSURE, evictions.next()).await.is_err() {
+        assert!(newcomers.len() < 100, "nobody has given way");
+        newcomers.push(hold(500_000).await);
+    }
+}
+
+#[tokio::test]
+async fn a_request_of_too_many_transfers_is_not_kept_until_its_turn() {
+    let (address, notes, _) = serve(config()).await;
+    *notes.stalls_after.lock() = Some(1);
+    let mut client = TidewaterClient::connect(format!("http://{address}")).await.unwrap();
+    let request = SubmitRequest { transfers: vec![Default::default(); 16_000], sheddable: false };
+    let mut answers = client.submit(stream::iter([request])).await.unwrap().into_inner();
+    let answer = tokio::time::timeout(HANG, answers.message()).await;
+    assert!(matches!(answer, Ok(Err(_))), "{answer:?}");
+}
+
+/// In each request, 1,023 answers wait for the last.
+#[tokio::test]
+async fn answers_that_wait_for_the_rest_of_their_request_count_as_memory() {
+    let (address, notes) = serve_strangers_and_a_bank().await;
+    notes.delay.set(100 * HANG).unwrap();
+    let mut transfers = vec![String::new(); 1_023];
+    transfers.push(hex::encode(transfer().bytes()));
+    let body = serde_json::json!({ "transfers": transfers, "wait_ms": 60_000 }).to_string();
+    let submit = async |_| {
+        call(&mut TcpStream::connect(address).await.unwrap(), "POST /v1/transfers", &body).await
+    };
+    let mut statuses: stream::FuturesUnordered<_> = (0..43).map(submit).collect();
+    assert_eq!(tokio::time::timeout(HANG, statuses.next()).await, Ok(Some(429)));
 }
 
 #[tokio::test]

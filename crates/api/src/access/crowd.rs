@@ -32,13 +32,19 @@ impl Crowd {
             return wanted;
         }
         let own = self.0.get(&stranger.id).map_or(0, |(held, _)| held[stock as usize]);
-        match self.0.values().max_by_key(|(held, _)| held[stock as usize]) {
-            Some((most, eviction)) if most[stock as usize] > own + wanted => {
-                eviction.notify_waiters();
-                wanted.min(free)
-            }
-            _ => open,
+        let holders = self.0.values().map(|(held, eviction)| (held[stock as usize], eviction));
+        let Some((most, eviction)) = holders.max_by_key(|(held, _)| *held) else { return open };
+        let granted = match stock {
+            _ if most > own + wanted => wanted,
+            // A part is of use here, or a large request would never get in.
+            Stock::TransfersInFlight => (most / 2).saturating_sub(own),
+            Stock::Calls | Stock::Bytes => 0,
+        };
+        if granted <= open {
+            return open;
         }
+        eviction.notify_waiters();
+        granted.min(free)
     }
 
     pub fn change(&mut self, stranger: &Account, change: impl FnOnce(&mut Held)) {

@@ -56,7 +56,7 @@ impl Door {
             if connection.lacks_credential() {
                 return Err(CallError::OverLimit(super::MAX_CONNECTION_WAIT));
             }
-            return connection.stranger.clone().begin_call();
+            return connection.begin_strangers_call();
         };
         let token = header.as_bytes().strip_prefix(b"Bearer ");
         let account = token.and_then(|token| self.gate.credential(token));
@@ -79,6 +79,7 @@ impl Door {
         call.charge_overhead(1.0);
         head.extensions.insert(Service::new(self.backend.clone(), call.clone()));
         let is_grpc = grpc::is_routed_here(head.uri.path());
+        let kept = Kept::by_encoder_of(head.uri.path());
         let body = paced(body, call.clone(), is_grpc);
         let request = Request::from_parts(head, body);
         let Ok(mut response) = self.routes.clone().oneshot(request).await;
@@ -87,7 +88,7 @@ impl Door {
         if !response.status().is_success() || response.headers().contains_key("grpc-status") {
             connection.charge_refusal();
         }
-        response.map(|body| counted(body, call, is_grpc))
+        response.map(|body| counted(body, call, kept))
     }
 }
 
@@ -108,17 +109,35 @@ fn drop_long_error_text(head: &mut HeaderMap) {
     }
 }
 
+/// What an encoder keeps for as long as its answer lasts, as a multiple of the largest piece so far.
+#[derive(Clone, Copy)]
+enum Kept {
+    Nothing = 0,
+    OneMessage = 1,
+    /// The buffer grows by doubling, and is used again and again.
+    StreamBuffer = 2,
+}
+
+impl Kept {
+    fn by_encoder_of(path: &str) -> Self {
+        match grpc::is_routed_here(path) {
+            true if path.ends_with("/Submit") || path.ends_with("/FollowLog") => Self::StreamBuffer,
+            true => Self::OneMessage,
+            false => Self::Nothing,
+        }
+    }
+}
+
 /// Keeps the call open until its last byte has left our buffers, and breaks it off if its client
 /// has left too much untaken.
-fn counted(body: Body, call: Arc<Call>, is_grpc: bool) -> Body {
-    // gRPC's encoder keeps its buffer for as long as the stream lasts, at the largest size so far.
+fn counted(body: Body, call: Arc<Call>, kept: Kept) -> Body {
     let mut encoder = call.hold_nothing();
     let mut count = move |frame: Frame<Bytes>| {
         let bytes = match frame.into_data() {
             Ok(bytes) => bytes,
             Err(trailers) => return Ok(trailers),
         };
-        encoder.grow_to(if is_grpc { bytes.len() } else { 0 }).map_err(axum::Error::new)?;
+        encoder.grow_to(kept as usize * bytes.len()).map_err(axum::Error::new)?;
         let holding = call.hold(bytes.len() + PIECE_BYTES).map_err(axum::Error::new)?;
         // A copy, because the buffer that it was written into can be twice as large.
         let bytes = Box::from(&bytes[..]);
@@ -158,7 +177,8 @@ mod tests {
             Gate::new(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
         let answer_to = |host: u8| {
             let call = gate.stranger(([10, 0, 0, host], 1).into()).begin_call().unwrap();
-            let mut pieces = counted(Body::from(vec![0; 5 << 20]), call, false).into_data_stream();
+            let mut pieces =
+                counted(Body::from(vec![0; 5 << 20]), call, Kept::Nothing).into_data_stream();
             pieces.next().now_or_never().flatten().unwrap().ok()
         };
         let untaken: Vec<_> = (0..16).filter_map(|_| answer_to(1)).collect();
@@ -173,11 +193,12 @@ mod tests {
         let gate =
             Gate::new(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
         let call = gate.stranger(([10, 0, 0, 1], 1).into()).begin_call().unwrap();
-        let has_all_its_room = || call.hold(Limits::STRANGER.held_bytes()).is_ok();
-        let mut pages = counted(Body::from(vec![0; 1 << 20]), call.clone(), true);
+        let has_room_beside = |bytes| call.hold(Limits::STRANGER.held_bytes() - bytes).is_ok();
+        let kept = Kept::by_encoder_of("/tidewater.v1.Tidewater/FollowLog");
+        let mut pages = counted(Body::from(vec![0; 1 << 20]), call.clone(), kept);
         drop(http_body_util::BodyExt::frame(&mut pages).now_or_never());
-        assert!(!has_all_its_room());
+        assert!(has_room_beside(2 << 20) && !has_room_beside((2 << 20) - 1));
         drop(pages);
-        assert!(has_all_its_room());
+        assert!(has_room_beside(0));
     }
 }

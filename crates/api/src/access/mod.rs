@@ -4,6 +4,7 @@
 //! touch. A stranger has a small one for its address, and all strangers
 //! together share one more, so many addresses buy only so much. Of that, a stranger must
 //! leave as much of each rate as it has lately taken, and gives way if it holds the most of a stock.
+//! Its first calls are outside the shared quota, so no number of others can shut it out.
 //!
 //! Work is charged in small pieces, and each piece waits until its sender owes nothing. So one
 //! stranger takes from the shared quota no faster than its own refills.
@@ -26,7 +27,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use sha2::{Digest, Sha256};
-use tokio::sync::{Mutex as Line, Notify, OwnedMutexGuard};
+use tokio::sync::{Mutex as Line, Notify, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore, watch};
 
 pub use self::caller::Caller;
 pub(crate) use self::door::Door;
@@ -39,6 +40,9 @@ use crate::{ApiConfig, ClientId, Limits};
 const CALL_WAIT: Duration = Duration::from_millis(200);
 /// How long a client with too many transfers in flight is asked to wait.
 const IN_FLIGHT_WAIT: Duration = Duration::from_millis(200);
+/// The calls that each stranger is sure of: a stream, and a read beside it. Each needs a connection,
+/// so the limit on connections bounds them all.
+const SURE_CALLS: usize = 2;
 /// How many reads may run at once: for each credential, for each stranger, and for all strangers.
 const CREDENTIAL_READ_THREADS: usize = 4;
 const STRANGER_READ_THREADS: usize = 2;
@@ -138,7 +142,8 @@ pub(crate) struct Account {
     spare_cpu: SpareCpu,
     /// Its submissions line up here while it is under backpressure.
     line: Arc<Line<()>>,
-    /// Ends a stranger's connections, when another needs what it holds.
+    sure_calls: Arc<Semaphore>,
+    /// Ends a stranger's calls and connections, when another needs what it holds.
     pub eviction: Arc<Notify>,
 }
 
@@ -161,6 +166,7 @@ impl Account {
             shared,
             spare_cpu: spare_cpu.clone(),
             line: Arc::default(),
+            sure_calls: Arc::new(Semaphore::new(SURE_CALLS)),
             eviction: Arc::default(),
         })
     }
@@ -224,15 +230,23 @@ impl Account {
     }
 
     pub fn begin_call(self: Arc<Self>) -> Result<Arc<Call>, CallError> {
-        if !self.take(Stock::Calls, 1) {
+        let sure = self.sure_calls.clone().try_acquire_owned().ok();
+        if !self.take_from(self.quotas_of_call(sure.is_some()), Stock::Calls, 1) {
             return Err(CallError::OverLimit(CALL_WAIT));
         }
-        Ok(Arc::new(Call { account: self }))
+        Ok(Arc::new(Call { account: self, sure, life: watch::Sender::new(()) }))
+    }
+
+    fn quotas_of_call(&self, is_sure: bool) -> Vec<MutexGuard<'_, Quota>> {
+        if is_sure { vec![self.own.lock()] } else { self.quotas() }
     }
 
     /// Takes all of `amount`, or nothing.
     fn take(&self, stock: Stock, amount: usize) -> bool {
-        let mut quotas = self.quotas();
+        self.take_from(self.quotas(), stock, amount)
+    }
+
+    fn take_from(&self, mut quotas: Vec<MutexGuard<Quota>>, stock: Stock, amount: usize) -> bool {
         let has_room = quotas.iter().all(|quota| quota.make_room(self, stock, amount) == amount);
         for quota in quotas.iter_mut().filter(|_| has_room) {
             quota.change(self, |held| held[stock as usize] += amount);
@@ -241,7 +255,11 @@ impl Account {
     }
 
     fn give_back(&self, stock: Stock, amount: usize) {
-        for quota in &mut self.quotas() {
+        self.give_back_to(self.quotas(), stock, amount);
+    }
+
+    fn give_back_to(&self, quotas: Vec<MutexGuard<Quota>>, stock: Stock, amount: usize) {
+        for mut quota in quotas {
             quota.change(self, |held| held[stock as usize] -= amount);
         }
     }
@@ -254,9 +272,24 @@ pub(crate) type Turn = Option<OwnedMutexGuard<()>>;
 #[derive(Debug)]
 pub(crate) struct Call {
     account: Arc<Account>,
+    /// Set if it is one of its client's [`SURE_CALLS`].
+    sure: Option<OwnedSemaphorePermit>,
+    /// Nothing is sent. It only closes.
+    life: watch::Sender<()>,
 }
 
 impl Call {
+    /// Resolves once the call has been dropped, and so its last byte has left.
+    pub fn ended(&self) -> impl Future<Output = ()> + use<> {
+        let mut life = self.life.subscribe();
+        async move { _ = life.changed().await }
+    }
+
+    /// Resolves when its client, a stranger, must give way to another.
+    pub fn evicted(&self) -> impl Future<Output = ()> + use<> {
+        self.account.eviction.clone().notified_owned()
+    }
+
     pub fn client(&self) -> ClientId {
         self.account.id
     }
@@ -358,7 +391,8 @@ pub(crate) async fn wait(debt: Duration) {
 
 impl Drop for Call {
     fn drop(&mut self) {
-        self.account.give_back(Stock::Calls, 1);
+        let quotas = self.account.quotas_of_call(self.sure.is_some());
+        self.account.give_back_to(quotas, Stock::Calls, 1);
     }
 }
 
@@ -382,6 +416,13 @@ mod tests {
     fn stranger(gate: &Gate, host: u16, port: u16) -> Arc<Account> {
         let [high, low] = host.to_be_bytes();
         gate.stranger(([10, 0, high, low], port).into())
+    }
+
+    /// One whose sure calls are in use.
+    fn unsure_stranger(gate: &Gate, host: u16) -> Arc<Account> {
+        let account = stranger(gate, host, 1);
+        account.sure_calls.forget_permits(SURE_CALLS);
+        account
     }
 
     #[test]
@@ -410,10 +451,11 @@ mod tests {
     #[test]
     fn a_crowd_of_strangers_is_bounded_and_leaves_credentials_their_share() {
         let gate = gate();
-        let crowd = (0..1000).filter_map(|host| stranger(&gate, host, 1).begin_call().ok());
+        let crowd = (0..1000).filter_map(|host| unsure_stranger(&gate, host).begin_call().ok());
         let calls: Vec<_> = crowd.collect();
-        let taken: usize = calls.iter().map(|call| call.take_transfers(&[1; 10]).0).sum();
-        assert_eq!((calls.len(), taken), (14, 70), "an eighth is kept for newcomers");
+        let taken: Vec<_> = calls.iter().map(|call| call.take_transfers(&[1; 10]).0).collect();
+        // An eighth is kept for newcomers, who hold less than the one that they turn out.
+        assert_eq!(taken, [10, 10, 10, 10, 10, 10, 10, 5, 5, 0, 0, 0, 0, 0]);
         assert!(gate.strangers.lock().len() <= 100);
 
         assert!(gate.credential(b"guess").is_none());
@@ -454,8 +496,8 @@ mod tests {
     fn eight_addresses_with_all_their_calls_open_leave_room_for_a_ninth() {
         let gate = gate();
         let hosts = (0..8).cycle().take(8 * LIMITS.calls as usize);
-        let _calls: Vec<_> = hosts.map(|host| stranger(&gate, host, 1).begin_call()).collect();
-        assert!(stranger(&gate, 8, 1).begin_call().is_ok(), "the ninth is shut out");
+        let _calls: Vec<_> = hosts.map(|host| unsure_stranger(&gate, host).begin_call()).collect();
+        assert!(unsure_stranger(&gate, 8).begin_call().is_ok(), "the ninth is shut out");
     }
 
     /// Each of twenty addresses takes all that it can whenever it can, and lets go only if turned out.
@@ -504,8 +546,46 @@ mod tests {
         let gate =
             Gate::new(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
         let _calls: Vec<_> = (0..112).map(|host| stranger(&gate, host, 1).begin_call()).collect();
-        expect_failure("ports-16", "shut out", || {
-            assert!(stranger(&gate, 112, 1).begin_call().is_ok(), "the next is shut out");
+        assert!(stranger(&gate, 112, 1).begin_call().is_ok(), "the next is shut out");
+    }
+
+    #[test]
+    fn each_of_any_number_of_strangers_is_sure_of_two_calls_and_no_more() {
+        let gate =
+            Gate::new(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
+        let all_of = |host| -> Vec<_> {
+            (0..3).filter_map(|_| stranger(&gate, host, 1).begin_call().ok()).collect()
+        };
+        for _ in 0..2 {
+            let calls: Vec<_> = (0..2_000).map(all_of).collect();
+            let counts: Vec<_> = calls.iter().map(Vec::len).collect();
+            assert_eq!(counts, [vec![3; 112], vec![2; 1_888]].concat());
+        }
+    }
+
+    #[test]
+    fn a_request_of_more_transfers_than_any_stranger_holds_gets_a_part_in() {
+        let limits = Limits { transfers_per_s: 1_000_000, ..Limits::STRANGER };
+        let gate = Gate::new(&ApiConfig { anonymous: Some(limits), ..ApiConfig::default() });
+        let calls: Vec<_> =
+            (0..57).map(|host| stranger(&gate, host, 1).begin_call().unwrap()).collect();
+        assert!(calls[1..].iter().all(|call| call.take_transfers(&[1; 1_000]).0 == 1_000));
+        assert_eq!(calls[0].take_transfers(&[1; 1_024]).0, 500);
+    }
+
+    /// It tries many times, since the rate fills up again if this thread is kept waiting.
+    #[test]
+    fn addresses_that_keep_making_small_reads_leave_room_for_a_page() {
+        let gate =
+            Gate::new(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
+        let greedy: Vec<_> = (0..40).map(|host| stranger(&gate, host, 1)).collect();
+        let gets_a_page = |host: &u16| {
+            greedy.iter().cycle().take(2_000).for_each(|it| _ = it.pay_for_reads(1));
+            stranger(&gate, *host, 1).pay_for_reads(101).is_ok()
+        };
+        let pages = (40..140).filter(gets_a_page).count();
+        expect_failure("ports-30", "got no page", || {
+            assert!(pages > 50, "most newcomers got no page");
         });
     }
 

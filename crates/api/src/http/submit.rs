@@ -65,6 +65,8 @@ pub(super) async fn submit(
     let body = receive(body).await?;
     let turn = service.turn_to_submit(body.capacity()).await?;
     let (transfers, wait_ms) = read(&body)?;
+    // Answers that wait for the request's last are no longer in flight.
+    let _answers = service.hold_answers(transfers.len())?;
     let asked_at = service.now();
     let mut session = service.session(wait_ms > 0);
     let mut sheet = AnswerSheet::new(&transfers);

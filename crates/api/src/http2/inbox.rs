@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
 use axum::body::Body;
@@ -27,7 +27,8 @@ const PIECE_BYTES: usize = 16 << 10;
 pub(super) struct Inbox(Arc<Mutex<Unread>>);
 
 impl Inbox {
-    pub fn open(received: RecvStream, call: Arc<Call>) -> (Self, Body) {
+    pub fn open(received: RecvStream, call: &Arc<Call>) -> (Self, Body) {
+        let call = Arc::downgrade(call);
         let unread = Unread { received, state: State::Wanted, pieces: VecDeque::new(), call };
         let unread = Arc::new(Mutex::new(unread));
         let inbox = Self(unread.clone());
@@ -54,7 +55,8 @@ struct Unread {
     received: RecvStream,
     state: State,
     pieces: VecDeque<(BytesMut, Holding)>,
-    call: Arc<Call>,
+    /// The inbox waits for the call's end, so it must not keep the call open.
+    call: Weak<Call>,
 }
 
 enum State {
@@ -103,7 +105,8 @@ impl Unread {
                 last.extend_from_slice(frame);
             }
             _ => {
-                let holding = self.call.hold(PIECE_BYTES).map_err(tonic::Status::from)?;
+                let call = self.call.upgrade().ok_or("the call has ended")?;
+                let holding = call.hold(PIECE_BYTES).map_err(tonic::Status::from)?;
                 let mut piece = BytesMut::with_capacity(PIECE_BYTES);
                 piece.extend_from_slice(frame);
                 self.pieces.push_back((piece, holding));

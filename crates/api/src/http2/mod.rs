@@ -63,10 +63,11 @@ pub(crate) async fn serve(
             }
             match call {
                 Ok(call) => {
-                    let (inbox, body) = Inbox::open(received, call.clone());
+                    let (inbox, body) = Inbox::open(received, &call);
+                    let (ended, evicted) = (call.ended(), call.evicted());
                     let (door, connection) = (door.clone(), connection.clone());
                     let response = async move { door.answer(&connection, call, head, body).await };
-                    calls.spawn(inbox.fill_during(reply(response, respond)));
+                    calls.spawn(inbox.fill_during(attend(response, respond, ended, evicted)));
                 }
                 Err(refusal) => _ = refuse(*refusal, &head.method, respond).await,
             }
@@ -115,8 +116,25 @@ async fn refuse(
     Ok(())
 }
 
+/// Stays with a call until its last byte has left `h2`, so that an eviction can free those too.
+async fn attend(
+    response: impl Future<Output = Response>,
+    mut respond: SendResponse<Bytes>,
+    ended: impl Future<Output = ()>,
+    evicted: impl Future<Output = ()>,
+) {
+    let whole_call = async {
+        reply(response, &mut respond).await;
+        ended.await;
+    };
+    tokio::select! {
+        () = whole_call => {}
+        () = evicted => respond.send_reset(Reason::ENHANCE_YOUR_CALM),
+    }
+}
+
 /// Sends the response, and drops all work on it as soon as the client cancels the call.
-async fn reply(response: impl Future<Output = Response>, mut respond: SendResponse<Bytes>) {
+async fn reply(response: impl Future<Output = Response>, respond: &mut SendResponse<Bytes>) {
     let (head, body) = tokio::select! {
         response = response => response.into_parts(),
         _ = poll_fn(|context| respond.poll_reset(context)) => return,

@@ -1,6 +1,6 @@
 //! TLS, credentials, and what strangers cannot do.
 
-use std::io::Write;
+use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 
 use serde_json::json;
@@ -140,10 +140,16 @@ async fn garbage_idle_connections_and_unread_streams_do_not_keep_a_member_out() 
         held.push(send(b"GET /v1/log/stream?proofs=true HTTP/1.1\r\n\r\n"));
     }
     let status = format!("{}/v1/status", guarded.url);
-    eventually("strangers have used up their share", || {
-        held.push(send(b"GET /v1/log/stream?proofs=true HTTP/1.1\r\n\r\n"));
-        curl(&status, &[], None).1["reason"] == "over_limit"
+    let follow = || send(b"GET /v1/log/stream?proofs=true HTTP/1.1\r\n\r\n");
+    let mut oldest = follow();
+    oldest.set_nonblocking(true).unwrap();
+    eventually("strangers' streams have taken every connection", || {
+        held.push(follow());
+        let end = oldest.read_to_end(&mut Vec::new());
+        !end.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
     });
+    eventually("one more stranger is served", || curl(&status, &[], None).0 == 200);
+    held.extend((0..32).map(|_| follow()));
 
     let member = guarded.client(Some(&guarded.token));
     let answers =

@@ -313,6 +313,16 @@ mod tests {
         }
     }
 
+    #[test]
+    fn h6_the_least_memory_has_room_for_a_move_beside_a_liar_and_two_newcomers() {
+        let genesis = TestNetwork::new(4).genesis;
+        let least_mib = MemoryPlan::least_mib(&NodeConfig::default(), &genesis, 4_000_000);
+        let plan = fit(least_mib, &genesis).unwrap().for_guests(4);
+        tidewater_testkit::expect_failure("limits-51", "is kept out", || {
+            assert_eq!(plan.guests, 4, "the member that moves is kept out");
+        });
+    }
+
     /// The ledger's tests show that no more can be opened.
     #[test]
     fn e20_the_bound_has_room_for_all_the_accounts_that_can_be_opened() {
