@@ -100,6 +100,11 @@ fn a_connection_that_stays_is_held_to_the_smaller_queues_of_a_new_roster() {
         member.links.set_roster(roster).unwrap();
     }
     let ([flooder, target], batch) = (members, vec![0; 100_000]);
+    for count in 1..=2 {
+        wait_until("the outbox has room", || flooder.send(1, Lane::Batches, &batch));
+        wait_until("it has arrived", || target.mailbox.deliveries.lock().len() == count);
+    }
+    assert!((199_990..=200_010).contains(&target.lane(0, Lane::Batches).intake_bytes));
     wait_until("the target has stopped reading", || {
         while flooder.send(1, Lane::Batches, &batch) {}
         assert!(flooder.lane(1, Lane::Batches).outbox_bytes < 250_000);
