@@ -16,4 +16,21 @@ After later, unrelated changes the first seed waited 26.8 s again, so that it he
 
 **Wide seed 60177** is the same bug without a burst. After an outage, syncs of 100 ms and a window of 8 batches carried about half of the 100 transfers a second.
 The transfer that waited 28 s never reached a validator: it stood in the SDK's queue, behind others that were called busy, until it had expired.
-`p6_nor_while_slow_disks_and_small_windows_carry_less_than_is_offered` is expected to fail. We tried no fix.
+`p6_nor_while_slow_disks_and_small_windows_carry_less_than_is_offered` is expected to fail.
+
+## Refusing in the SDK: tried, and not kept
+
+The transfers that wait are in the SDK's backlog (F6), where no validator can refuse them. So we let the SDK end one as "busy" once it had waited there for a fixed time while receipts were coming.
+These runs are from before [the simulator's groups were corrected](limits-16-overload.md#a-second-attempt-at-limits-16).
+
+| longest wait in the backlog | the burst: acked, of 9,000 | seeds in which nobody waited 25 s untold |
+|---|--:|--:|
+| none, as now | 8,300 to 8,900 | 0 of 3 |
+| 15 s | 3,800 to 4,200 | 0 of 3 |
+| 15 s, also for a transfer that may be at a validator, and after "behind" | 4,300 to 4,900 | 0 of 2 |
+| the same, and validators refuse a quarter as many in a second | 3,600 to 3,900 | 2 of 3 |
+| 10 s, with the usual refusals | 3,300 to 3,500 | 2 of 3 |
+
+With 15 s the test of the slow disks passed, with 797 acked in place of 1,256. The burst's did not, since a transfer that had left the backlog could take over 10 s more.
+So the rule refused half of the payments that are now made within their deadlines, and still did not tell everybody. A caller that wants an earlier answer can set a shorter deadline.
+What is left to try is to tell the caller "busy" and keep trying, which needs a new call in the SDK.

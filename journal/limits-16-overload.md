@@ -45,3 +45,46 @@ There are no fees, so a liar can as well pay itself, and those payments look lik
 A second check found the changed test stricter: it now forbids the gap in receipts that it used to expect.
 
 **Review.** A stream that was not read could keep its place in the line for good. That is [ports-22](ports-22-unread-stream-keeps-a-turn.md), which is mended.
+
+## A second attempt at limits-16
+
+**The long gaps were the simulator's.** With 60 seeds in place of 32, one had a gap of 11.7 s. After [D22](limits-17-early-repeats.md) five had, up to 13.2 s. In the two that we looked at, leaders changed again and again while the verifiers were full.
+Admission checks up to 512 transfers at once, which takes 2.4 ms, and votes wait for that. The simulator also took 512, although each stood for 1,024. So one check could last 2.3 s.
+On hosts with cores the group is now divided by the weight, as the checkers' already was. A real validator is unchanged.
+
+| 60 seeds | acked, of 9,000 | median gap | longest gap |
+|---|--:|--:|--:|
+| groups of 512 simulated transfers | 4,600 | 6.1 s | 13.2 s |
+| groups of 512 real ones, or one simulated | 6,100 | 1.7 s | 4.7 s |
+
+`p6_nor_do_receipts_pause_for_long…` has three of the seeds that failed. The figures further up are from the old model, so they overstate the gaps.
+
+**Nobody can be told "busy" in time, and that stays open.** We built three changes, and kept none. With each, some transfer still waited over 25 s without hearing it. The first two ran on the old model only.
+
+| change | result |
+|---|---|
+| ask a client that is over its share to stay away for 5 or 15 s | The same run either way: the simple client repeats after 1.5 s whatever it is told. |
+| that, and refuse two or four times as many in a second | 3,600 and 2,500 acked in place of 4,700, with gaps of 13 and 10 s. |
+| refuse up to four times fewer while our own batches are late | 10% more acked on the old model, and 2% on the new. Under the burst of batches-4, the gaps were no shorter. |
+
+By our estimate, these clients send each transfer about 25 times in 25 s, or millions of requests a second. Four validators refuse 200,000, and cannot tell a first request from a repeat without reading it.
+What is left to try is a refusal for a whole connection, which names no transfer. That is a change of the API.
+
+## An attempt at limits-18
+
+In the test, two liars' batches are soon no longer certified, but are still received and checked. Checks get 5% of a core on the slowest host, so honest batches take 3 s to be certified.
+The throttle (D20) does not help, since an eighth of the cap is 11,000 transfers a second for each liar. We tightened it in steps. None reached the test's 3 s in every seed, and we kept none.
+
+| p99 in s, on the old model of admission | seed 0 | 1 | 2 | 3 |
+|---|--:|--:|--:|--:|
+| the two crash, for comparison | 1.7 | 2.3 | 2.4 | |
+| unchanged | 14.4 | 11.0 | 12.8 | 8.0 |
+| the throttle's floor 20 times lower | 12.5 | | | |
+| a push that is over the throttle is dropped unchecked | 14.0 | | | |
+| both, with the low floor only while our own batches are late | 6.3 | 8.6 | 6.8 | 5.2 |
+| that, and a pause lasts a minute | 5.1 | 4.5 | 7.0 | 4.1 |
+| dropped, a floor that is always 50 times lower, and a pause of a minute | 3.8 | 3.6 | 3.0 | 2.6 |
+
+A rule that waits for lateness comes too late: the first second of the flood alone spoils the p99. The last row bans, in effect, whoever sends four times what the third busiest does, and an honest bank on a quiet network can do that.
+[Dropping by arrival](small-machines.md) has also lost on real processes. The simulator's pauses are weaker than real ones: what was sent during a pause all arrives at its end. So real validators may gain more from the middle rows.
+On the new model the unchanged code gives 11 to 18 s.

@@ -14,7 +14,7 @@ use tidewater_validator::{self as validator, ClientId};
 use crate::backpressure::Backpressure;
 use crate::held::{Doubt, Held};
 use crate::job::{Clue, Finding, Purpose, Sound};
-use crate::queue::{Origin, Queue, Submission};
+use crate::queue::{GROUP_TRANSFERS, Origin, Queue, Submission};
 use crate::spare_room::SpareRoom;
 use crate::triage::Triage;
 use crate::waiters::Waiters;
@@ -49,11 +49,18 @@ pub struct Limits {
     pub waiting_transfers: usize,
     /// How many transfers it refuses in a second for lack of capacity, before it reads more slowly.
     pub refusals_per_s: f64,
+    /// How many transfers a worker gathers for one check. Votes may have to wait for that check.
+    pub group_transfers: usize,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { queue_bytes: 32 << 20, waiting_transfers: 600_000, refusals_per_s: 50_000.0 }
+        Self {
+            queue_bytes: 32 << 20,
+            waiting_transfers: 600_000,
+            refusals_per_s: 50_000.0,
+            group_transfers: GROUP_TRANSFERS,
+        }
     }
 }
 
@@ -80,9 +87,11 @@ pub struct Admission<C> {
 impl<C: Clone> Admission<C> {
     /// For the validator `me`.
     pub fn new(me: ValidatorIndex, parameters: &Parameters, limits: Limits) -> Self {
+        let mut queue = Queue::new(limits.queue_bytes);
+        queue.group_transfers = limits.group_transfers;
         Self {
             me,
-            queue: Queue::new(limits.queue_bytes),
+            queue,
             spare_room: SpareRoom::new(parameters),
             triage: Triage::default(),
             backpressure: Backpressure::new(limits.refusals_per_s),

@@ -12,13 +12,11 @@ use crate::Turns;
 /// A client that has already waited this long here is better off hearing "busy".
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// Checking more signatures at once than this gains little, and keeps a worker from urgent jobs.
-const GROUP_TRANSFERS: usize = 512;
+pub(crate) const GROUP_TRANSFERS: usize = 512;
 /// Refusing this many takes about as long as checking a group.
 const MAX_SIFTED_TRANSFERS: usize = 16 * GROUP_TRANSFERS;
-/// About a group's worth.
-const NEVER_STALE_BYTES: usize = 256 << 10;
-/// About a quarter of a group.
-const SHORT_BYTES: usize = 64 << 10;
+/// About the size of a usual transfer.
+const TRANSFER_BYTES: usize = 512;
 /// Short enough that the core's queue, which is full when a pause begins, cannot run dry.
 const USUAL_PAUSE: Duration = Duration::from_millis(50);
 /// A verdict that was slow to come shows that CPU is short. The pause is then this many times as long.
@@ -85,6 +83,8 @@ fn first_group(transfers: &[(TransferId, Transfer)]) -> &[(TransferId, Transfer)
 
 pub(crate) struct Queue<C> {
     pub capacity_bytes: usize,
+    /// When a group is full.
+    pub group_transfers: usize,
     used_bytes: usize,
     waiting: Turns<ClientId, Submission<C>>,
     /// Only clients that have something waiting are listed.
@@ -98,6 +98,7 @@ impl<C: Clone> Queue<C> {
         let (waiting, waiting_bytes, paused_until, is_worker_called) = Default::default();
         Self {
             capacity_bytes,
+            group_transfers: GROUP_TRANSFERS,
             used_bytes: 0,
             waiting,
             waiting_bytes,
@@ -150,7 +151,11 @@ impl<C: Clone> Queue<C> {
 
     /// Whether so few wait that checking more with them would be much cheaper.
     pub fn is_short(&self) -> bool {
-        self.waiting_bytes.values().sum::<usize>() < SHORT_BYTES
+        self.waiting_bytes.values().sum::<usize>() < self.group_bytes() / 4
+    }
+
+    fn group_bytes(&self) -> usize {
+        self.group_transfers * TRANSFER_BYTES
     }
 
     /// The worker that was called has come.
@@ -161,7 +166,7 @@ impl<C: Clone> Queue<C> {
 
     /// The submission whose turn it is, unless `group` is full or has passed over too many.
     pub fn pop_for(&mut self, group: &mut Group<C>) -> Option<Submission<C>> {
-        if group.kept >= GROUP_TRANSFERS || group.seen >= MAX_SIFTED_TRANSFERS {
+        if group.kept >= self.group_transfers || group.seen >= MAX_SIFTED_TRANSFERS {
             return None;
         }
         let submission = self.waiting.pop()?;
@@ -181,7 +186,7 @@ impl<C: Clone> Queue<C> {
     /// seconds' work. The last in line are checked however slow the machine is.
     pub fn is_stale(&self, now: Timestamp, origin: &Origin<C>) -> bool {
         now.since(origin.arrived_at) > LONGEST_WAIT
-            && self.waiting_bytes.get(&origin.client) > Some(&NEVER_STALE_BYTES)
+            && self.waiting_bytes.get(&origin.client) > Some(&self.group_bytes())
     }
 
     /// The validator has refused this client. Until that may have changed, checking the client's
@@ -244,7 +249,7 @@ mod tests {
     #[test]
     fn of_a_queue_that_stood_too_long_only_the_end_is_checked() {
         let (mut queue, later) = (Queue::new(CAPACITY_BYTES), START + 2 * LONGEST_WAIT);
-        let (one, end) = (transfers(0), transfers(NEVER_STALE_BYTES).len());
+        let (one, end) = (transfers(0), transfers(GROUP_TRANSFERS * TRANSFER_BYTES).len());
         for client in std::iter::repeat_n(1, 3 * end).chain([2]) {
             assert!(queue.join(START, ClientId(client), &(), one.clone()).is_empty());
         }

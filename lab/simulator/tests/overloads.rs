@@ -25,6 +25,17 @@ fn p6_receipts_go_on_while_clients_offer_several_times_what_the_cores_can_carry(
     expect_failure("limits-16", "on a stable network", || assert_sound(&run));
 }
 
+/// Votes wait for a worker that is checking clients' signatures, so no such check may take long.
+#[test]
+fn p6_nor_do_receipts_pause_for_long_in_other_seeds_of_that_overload() {
+    for seed in [28, 33, 52] {
+        let mut scenario = Scenario::calm(4, seed).shrunk(SHRINKAGE).on_hosts(2);
+        (scenario.workload.rate_per_s, scenario.workload.seconds) = (300.0, 30.0);
+        let gap = simulate(&scenario, None).longest_gap;
+        assert!(gap < Duration::from_secs(10), "{gap:?} in seed {seed}");
+    }
+}
+
 /// The burst leaves a backlog in the SDKs, which nobody has called busy.
 #[test]
 fn p6_no_transfer_waits_long_without_a_refusal_after_a_burst() {

@@ -24,6 +24,11 @@ impl Door {
         let (me, parameters) = (kit.signer.index(), kit.committee.parameters());
         let mut limits = world.scenario.admission;
         limits.refusals_per_s /= world.scenario.weight();
+        if world.scenario.hardware.cores.is_some() {
+            // Each transfer takes the time of all that it stands for, and a check cannot be interrupted.
+            limits.group_transfers =
+                limits.group_transfers.div_ceil(world.scenario.weight as usize);
+        }
         let admission = Admission::new(me, parameters, limits);
         Self { host, lies: ClientLies::new(kit.clone(), plot), admission, swept_at: Timestamp(0) }
     }
