@@ -21,7 +21,7 @@ A connection that has shown a credential is never closed by this rule. So whoeve
 
 **Cost.** Equal strangers together get seven shares in place of eight. An honest stranger that holds the most during a shortage loses its connections, and must send again.
 
-**The second step.** In [a run with all attackers at once](ports-29-attacks-from-all-sides.md), an honest stranger waited 10.9 s for a receipt. It now waits 1.2 s at most.
+**The second step.** In [a run with all attackers at once](ports-29-attacks-from-all-sides.md), an honest stranger waited 10.9 s for a receipt. It now waits 2.2 s at most.
 
 - Nobody has to tell many addresses from many clients, if there is room for all. Each stranger is sure of two calls outside the shared stock. Each call needs a connection, and a full table of those already makes room for a newcomer.
   The 1 MiB that the plan has for a connection covers them: with two calls, 125 refusals and an unfinished head, one held about 270 KiB.
