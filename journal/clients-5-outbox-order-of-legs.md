@@ -13,3 +13,5 @@ A sibling was the spelling: `"INV-1 "`, or `INV-1` after a byte order mark, was 
 
 **Cost.** One synced file for each debited wallet. An order that is refused at its second wallet holds the reference for its first until it has expired.
 Sorting the signers was no fix, since dropping a leg changes the set.
+
+**Review.** No order of legs, rivals or crashes that we could think of pays twice. But the gateway misread a crash between two of the files: see [clients-51](clients-51-rejected-and-then-paid.md).

@@ -13,6 +13,7 @@ import tidewater.NoReceiptException;
 import tidewater.Outbox;
 import tidewater.Reference;
 import tidewater.Transfer;
+import tidewater.TransferId;
 import tidewater.UnavailableException;
 import tidewater.Wallet;
 
@@ -84,14 +85,28 @@ record Bank(
       order = order.withDeadline(client.now().plus(provider.quoteLife()));
       return Status.of(outbox.submit(order, this::collectSignatures));
     } catch (NoReceiptException.ReferenceInUse conflict) {
-      // It is this payment at an earlier rate, unless another gateway has just taken the UETR.
-      Optional<Transfer> stored = outbox.find(wallet.address(), reference);
-      boolean isSame = stored.isPresent() && memos.isOf(instruction, stored.get().order().memo());
-      return isSame ? outcomeOf(stored.get()) : UETR_IN_USE;
+      return afterConflict(instruction, conflict.id());
     } catch (NoReceiptException | UnavailableException | Provider.Declined doubt) {
       // A provider that declines holds our signature, and can still submit.
       return Status.pending(doubt.getMessage());
     }
+  }
+
+  /** It is this payment at an earlier rate, unless another gateway has just taken the UETR. */
+  private Status afterConflict(Instruction instruction, TransferId holder)
+      throws IOException, InterruptedException {
+    Reference reference = Reference.of(instruction.uetr());
+    if (outbox.find(wallet.address(), reference).isEmpty()) {
+      // A kill has left it under the provider alone. Once it has expired, a repeat would be paid.
+      try {
+        client.resolve(holder);
+      } catch (NoReceiptException doubt) {
+        return Status.pending(doubt.getMessage());
+      }
+    }
+    Optional<Transfer> stored = outbox.find(wallet.address(), reference);
+    boolean isSame = stored.isPresent() && memos.isOf(instruction, stored.get().order().memo());
+    return isSame ? outcomeOf(stored.get()) : UETR_IN_USE;
   }
 
   private List<Leg> legs(Instruction it) throws InterruptedException {
