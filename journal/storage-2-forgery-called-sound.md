@@ -12,4 +12,5 @@ later epoch, to the block that the trusted handover names. An honest `--until` s
 
 **Cost:** an audit with `--until` also reads the blocks, but not the batches, up to the trusted handover.
 
-The SDKs' check has the same shape, and vouches for no handover before the trusted one. They accept signatures only from the newest committee, so nothing rests on those.
+**Review.** We had thought that the SDKs, whose check had the same shape, rested on no handover before the trusted one. Saved receipts do: see [epochs-36](epochs-36-forged-past.md).
+The hash now vouches for all of them. That has replaced the walk through later epochs, and its cost.

@@ -69,8 +69,7 @@ impl Audit {
         }
     }
 
-    /// Demands that the audited blocks lead to the handover with this hash, or pass it, if there is
-    /// a hash.
+    /// Demands that the source's handovers include the one with this hash, if there is a hash.
     pub fn trusting(mut self, handover: Option<Digest>) -> Self {
         self.chain.trusted = handover;
         self

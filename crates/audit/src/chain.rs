@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use tidewater_protocol::{
     Block, BlockDigest, BlockResults, CertifiedResults, Commit, CommitCertificate, Committee,
-    Digest, Epoch, Epochs, Handover, Height, SignatureError,
+    Digest, Epochs, Handover, Height, SignatureError,
 };
 
 use crate::{Finding, Source, Stretch};
@@ -17,7 +17,7 @@ pub(crate) type SignedResults = BTreeMap<Height, Result<BlockResults, SignatureE
 /// The source's handovers, and the committee of the epoch that is being replayed.
 pub(crate) struct Chain {
     epochs: Epochs,
-    /// The hash of a handover that must be among them.
+    /// The hash of a handover that must be among them, until it has been found.
     pub trusted: Option<Digest>,
     pub committee: Arc<Committee>,
 }
@@ -38,7 +38,6 @@ impl Chain {
         let Stretch { blocks, proof, results } = stretch.ok_or(Finding::MissingBlock)?;
         // The source may have begun another epoch since we last asked.
         self.follow(source)?;
-        self.trusted_epoch()?;
         Ok((self.proven(blocks, proof)?, self.check_results(&results)))
     }
 
@@ -58,46 +57,32 @@ impl Chain {
     }
 
     /// For an audit that stops at `head`: follows the hashes alone from there to the handover, if
-    /// its epoch has ended, and on through every epoch up to the trusted handover.
-    ///
-    /// A handover does not name the one before it. So retired keys could sign another end to their
-    /// own epoch, and only the blocks tie that end to what is trusted.
+    /// its epoch has ended. The trusted hash vouches for every handover up to its own.
     pub fn prove(&mut self, source: &mut dyn Source, head: &BlockResults) -> Result<(), Finding> {
         if self.trusted.is_some() {
             self.follow(source)?;
         }
-        let (epoch, has_begun) =
-            (self.committee.epoch(), head.height > self.committee.root().height);
-        let last = self.trusted_epoch()?.max(if has_begun { epoch.next() } else { epoch });
-        let endings = self.epochs.handovers_after(epoch).iter().map(|it| &it.statement);
-        let mut tip = (head.height, head.block);
-        for ending in endings.take_while(|ending| ending.epoch <= last) {
-            tip = descendant_at(source, tip, ending.last.height)?;
-            if tip != (ending.last.height, ending.last.block) {
-                return Err(Finding::Handover(ending.epoch));
-            }
-        }
-        Ok(())
+        let Some(ending) = self.ending().filter(|_| head.height > self.committee.root().height)
+        else {
+            return Ok(());
+        };
+        let tip = descendant_at(source, (head.height, head.block), ending.last.height)?;
+        let is_last = tip == (ending.last.height, ending.last.block);
+        if is_last { Ok(()) } else { Err(Finding::Handover(ending.epoch)) }
     }
 
-    /// The epoch that the trusted handover begins. Without one, only genesis is trusted.
-    fn trusted_epoch(&self) -> Result<Epoch, Finding> {
-        let Some(hash) = self.trusted else { return Ok(Epoch(0)) };
-        let all = self.epochs.handovers_after(Epoch(0)).iter().map(|it| &it.statement);
-        let mut trusted = all.rev().filter(|it| it.hash(self.committee.network()) == hash);
-        trusted.next().map(|it| it.epoch).ok_or(Finding::MissingTrustedHandover)
-    }
-
-    /// Verifies whatever handovers the source has that are new to us.
+    /// Verifies whatever handovers the source has that are new to us. They must reach the trusted one.
     fn follow(&mut self, source: &mut dyn Source) -> Result<(), Finding> {
         loop {
             let page =
                 source.handovers(self.epochs.newest().epoch()).map_err(Finding::Unreadable)?;
             if page.is_empty() {
-                return Ok(());
+                break;
             }
             page.into_iter().try_for_each(|handover| self.epochs.extend(handover))?;
         }
+        self.trusted.take_if(|hash| self.epochs.includes(*hash));
+        self.trusted.map_or(Ok(()), |_| Err(Finding::MissingTrustedHandover))
     }
 
     /// The handover that ends the epoch that is being replayed.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Digest, Epoch};
+use tidewater_protocol::{Digest, Epoch, Epochs};
 use tidewater_storage::Folder;
 use tidewater_validator::Mark;
 
@@ -21,7 +21,7 @@ pub fn accept_loss(config: &NodeConfig, newest: Digest) -> Result<Epoch, NodeErr
     let store = open_store(Arc::new(Folder::open(&config.data)?), &identity, config, 0)?;
     let mark = identity.open_mark(config, true, created_at)?;
     let (epoch, founders) = (store.epoch(), &identity.founders);
-    let held = store.handovers().last().map(|it| it.statement.hash(founders.network()));
+    let held = Epochs::assume(founders.clone(), store.handovers()).hashes().last();
     let held = held.unwrap_or(founders.genesis_hash());
     if mark.at_least() >= Mark::entering(epoch.next()) {
         return Err(NodeError::EndedEpoch(epoch));

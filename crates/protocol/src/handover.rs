@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BlockResults, Certified, Committee, Configuration, Digest, Epoch, GenesisError, Height, Kind,
-    NetworkId, Receipt, ReceiptError, ResultsVote, SignatureError, Statement, Timestamp,
-    TransferId, Verified, codec,
+    Receipt, ReceiptError, ResultsVote, SignatureError, Statement, Timestamp, TransferId, Verified,
+    codec,
 };
 
 /// "I have executed and synced this block. It is the last of my epoch, and this comes next."
@@ -21,13 +21,6 @@ pub struct Handover {
     pub last: BlockResults,
     /// The configuration of the epoch that begins.
     pub configuration: Configuration,
-}
-
-impl Handover {
-    /// What people compare, so as to start from this handover instead of from genesis.
-    pub fn hash(&self, network: NetworkId) -> Digest {
-        Digest::sha256(&codec::encode(&("tidewater handover", network, self)))
-    }
 }
 
 impl Statement for Handover {
@@ -110,9 +103,22 @@ impl Epochs {
         &self.handovers[self.handovers.partition_point(|it| it.statement.epoch <= epoch)..]
     }
 
-    /// Whether one of the handovers has this [hash](Handover::hash).
+    /// Each handover's hash, oldest first: what people compare, so as to start from that handover
+    /// instead of from genesis.
+    ///
+    /// It covers the hash before it. The signatures do not, so retired keys could otherwise put
+    /// epochs of their own making in front of a true handover.
+    pub fn hashes(&self) -> impl Iterator<Item = Digest> {
+        self.handovers.iter().scan(Digest::default(), |hash, it| {
+            let hashed = ("tidewater handover", self.first.network(), *hash, &it.statement);
+            *hash = Digest::sha256(&codec::encode(&hashed));
+            Some(*hash)
+        })
+    }
+
+    /// Whether one of the handovers has this [hash](Self::hashes).
     pub fn includes(&self, hash: Digest) -> bool {
-        self.handovers.iter().rev().any(|it| it.statement.hash(self.first.network()) == hash)
+        self.hashes().any(|it| it == hash)
     }
 
     /// The committee of any known epoch. For a past one this takes milliseconds, so keep it.

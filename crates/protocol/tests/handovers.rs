@@ -66,8 +66,26 @@ fn a_retired_committee_proves_receipts_only_up_to_its_last_block() {
         let receipt = Receipt { inclusion: Inclusion { entry, path: Default::default() }, results };
         assert_eq!(epochs.verify_saved(id, receipt).is_ok(), is_proof);
     }
-    let hashes = [first, handover(founders, 10, 3)].map(|it| it.hash(founders.network()));
+    let mut rival = Epochs::new(founders.clone());
+    rival.extend(signed(&network, founders, handover(founders, 10, 3), 3)).unwrap();
+    let hashes = [&epochs, &rival].map(|it| it.hashes().next().unwrap());
     assert_eq!(hashes.map(|hash| epochs.includes(hash)), [true, false]);
+}
+
+/// The founders sign a later end to their epoch, and name the true next committee.
+#[test]
+fn k5_a_handovers_hash_rules_out_another_past() {
+    let network = TestNetwork::new(4);
+    let [truth, forgery] = [10, 1_000_000].map(|founders_last| {
+        let mut epochs = Epochs::new(network.committee.clone());
+        for height in [founders_last, 20, 30] {
+            let next = handover(epochs.newest(), height, 4);
+            epochs.extend(signed(&network, epochs.newest(), next, 3)).unwrap();
+        }
+        epochs
+    });
+    assert_eq!(truth.hashes().filter(|hash| truth.includes(*hash)).count(), 3);
+    assert!(!truth.hashes().any(|hash| forgery.includes(hash)), "a forged past is trusted");
 }
 
 #[test]

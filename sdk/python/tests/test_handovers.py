@@ -122,6 +122,14 @@ def test_a_saved_receipt_needs_its_handovers() -> None:
             Receipt.verify(saved, ID, Epochs(GENESIS, trusted_handover=bytes(32)))
 
 
+def test_a_trusted_handover_rules_out_a_forged_past() -> None:
+    past, truth = CHAIN["forged_past"], Epochs(GENESIS).chain.extended(HANDOVERS)
+    saved, id = past["receipt"] | {"handovers": past["handovers"]}, bytes.fromhex(past["id"])
+    assert Receipt.verify(saved, id, GENESIS).applied, "genesis alone cannot tell"
+    with pytest.raises(InvalidProof, match="trusted"):
+        Receipt.verify(saved, id, Epochs(GENESIS, trusted_handover=truth.hashes[1]))
+
+
 @pytest.mark.parametrize("vector", CHAIN["forged_receipts"], ids=lambda it: it["flaw"])
 def test_forged_receipt_with_true_handovers(vector: Any) -> None:
     id = bytes.fromhex(vector["id"])

@@ -1,7 +1,7 @@
 //! `tidewater governance status`.
 
 use clap::Args;
-use tidewater_protocol::{Governance, Member, PendingAmendment, Timestamp};
+use tidewater_protocol::{Epoch, Epochs, Governance, Member, PendingAmendment, Timestamp};
 
 use super::list;
 use crate::connection::Connection;
@@ -17,7 +17,7 @@ impl Status {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let client = self.connection.client().await?;
         let governance = client.governance().await?;
-        let mut parts = vec![in_force(&governance)];
+        let mut parts = vec![in_force(&governance, &client.network().epochs())];
         parts.extend(governance.pending_amendment().map(|it| amendment(&governance, it)));
         parts.extend(key_changes(&governance, client.now().await));
         if parts.len() == 1 {
@@ -28,7 +28,7 @@ impl Status {
     }
 }
 
-fn in_force(governance: &Governance) -> String {
+fn in_force(governance: &Governance, epochs: &Epochs) -> String {
     let current = governance.configuration();
     let mut rows = vec![["index", "name", "peers", "governance key"].map(String::from)];
     rows.extend(current.validators.iter().enumerate().map(|(index, it)| {
@@ -36,8 +36,9 @@ fn in_force(governance: &Governance) -> String {
         [index.to_string(), list([it]), address, it.governance_key.to_string()]
     }));
     let codes: Vec<_> = current.currencies.iter().map(|it| it.currency.to_string()).collect();
-    let start = governance.handover().map_or_else(String::new, |it| {
-        let hash = it.hash(governance.network());
+    let chain = epochs.handovers_after(Epoch(0)).iter().map(|it| &it.statement);
+    let first = chain.zip(epochs.hashes()).find(|(it, _)| it.epoch == governance.epoch());
+    let start = first.map_or_else(String::new, |(it, hash)| {
         format!("\nIt began after block {}, with the handover {hash}", it.last.height)
     });
     format!(

@@ -125,9 +125,9 @@ fn clients_receipts_and_audits_outlive_every_founder() {
     assert_ne!(folder.run(&format!("{get} fresh.json")).code, 0);
     let mistaken = format!("{get} fresh.json --seed {seed} --trust-handover {}", "0".repeat(64));
     folder.run(&mistaken).assert_fails_with("no validator has shown the trusted handover");
-    let third = &client.network().epochs().handovers_after(Epoch(2))[0]
-        .statement
-        .hash(folder.genesis().network());
+    let hashes = Vec::from_iter(client.network().epochs().hashes());
+    let (third, status) = (hashes[2], folder.run("governance status"));
+    assert!(status.output.contains(&format!("with the handover {}", hashes[3])));
     for options in [format!("--seed {seed} --trust-handover {third}"), String::new()] {
         let answer = folder.run(&format!("{get} fresh.json {options}")).json(0);
         assert_eq!(answer["receipt"]["results"]["statement"]["epoch"], 4);

@@ -232,8 +232,7 @@ async fn with_every_founder_gone_a_seed_or_the_saved_chain_leads_to_the_present(
 async fn a_trusted_handover_defeats_a_whole_retired_quorum() {
     let (story, fork) = (Story::new().then(&[4, 1, 2, 3]), Story::new().then(&[0, 1, 2, 9]));
     let thief = || fork.serving(telling(&fork.record(1, Outcome::Applied)));
-    let hash =
-        story.epochs.handovers_after(Epoch(0))[0].statement.hash(story.keys.genesis.network());
+    let hash = story.epochs.hashes().next().unwrap();
     let outcome = async |handover, last: Script| {
         let config = config_of(&story.keys, [thief(), thief(), thief(), last]).await;
         let network = story.network(Trust { file: None, handover });
@@ -326,7 +325,7 @@ async fn two_valid_handovers_for_one_epoch_stop_the_client_and_are_kept() {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
 
-    let handover = Some(chain(&story)[0].statement.hash(story.keys.genesis.network()));
+    let handover = story.epochs.hashes().next();
     let sure = story.network(Trust { file: None, handover });
     assert!(sure.extend(chain(&story)).is_ok() && sure.extend(chain(&fork)).is_ok());
     assert!(sure.verify(story.transfer.id(), story.truth().receipt.unwrap()).is_ok());

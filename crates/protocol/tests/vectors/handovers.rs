@@ -66,6 +66,17 @@ fn rival_handover(founders: &std::sync::Arc<Committee>) -> CertifiedHandover {
     rival
 }
 
+/// The founders' leaked keys put off the end of their epoch. The true second handover follows.
+fn forged_past(founders: &std::sync::Arc<Committee>, end: Timestamp) -> Epochs {
+    let (mut statement, mut epochs) = (handover(founders), Epochs::new(founders.clone()));
+    statement.last.timestamp = end;
+    epochs.extend(signed(founders, statement, &first(3, 0))).unwrap();
+    epochs
+        .extend(CertifiedHandover::clone(&chain(founders, 2).handovers_after(Epoch(1))[0]))
+        .unwrap();
+    epochs
+}
+
 /// None of these may follow the first handover.
 fn forged_handovers(founders: &std::sync::Arc<Committee>) -> Vec<Value> {
     let epochs = chain(founders, 1);
@@ -133,15 +144,20 @@ pub fn vectors(founders: &std::sync::Arc<Committee>, model: &Receipt) -> Value {
         assert!(epochs.verify_saved(id, receipt.clone()).is_err(), "{flaw}");
         json!({ "flaw": flaw, "id": id, "receipt": receipt })
     });
-    let explain = |certified: &CertifiedHandover| {
+    let year = Duration::from_secs(365 * 24 * 3600);
+    let (past, late) = (forged_past(founders, NOON + year), by_founders(NOON + year, NOON + year));
+    assert!(past.verify_saved(late.entry().id, late.clone()).is_ok());
+    let past = Vec::from_iter(past.handovers_after(Epoch(0)).iter().map(|it| &**it));
+    let explain = |(certified, hash): (&std::sync::Arc<CertifiedHandover>, Digest)| {
         let handover = &certified.statement;
         let message = hex::encode(committee(handover.epoch.0 - 1).message(handover));
-        json!({ "message": message, "hash": handover.hash(founders.network()), "handover": certified })
+        json!({ "message": message, "hash": hash, "handover": **certified })
     };
     json!({
-        "handovers": epochs.handovers_after(Epoch(0)).iter().map(|it| explain(it)).collect::<Vec<_>>(),
+        "handovers": epochs.handovers_after(Epoch(0)).iter().zip(epochs.hashes()).map(explain).collect::<Vec<_>>(),
         "forged_second_handovers": forged_handovers(founders),
         "rival_handovers": [rival_handover(founders)],
+        "forged_past": { "handovers": past, "id": late.entry().id, "receipt": late },
         "id": id,
         "saved_receipts": saved,
         "forged_receipts": forged,

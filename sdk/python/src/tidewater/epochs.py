@@ -68,8 +68,9 @@ class Chain:
             Committee(ending.network, ending.epoch + 1, handover["configuration"])
         )
         self.handovers.append(certified)
+        previous = self.hashes[-1] if self.hashes else bytes(32)
         self.hashes.append(
-            sha256(text("tidewater handover") + ending.network + signed[1:]).digest()
+            sha256(text("tidewater handover") + ending.network + previous + signed[1:]).digest()
         )
 
 

@@ -76,6 +76,7 @@ record Chain(List<Committee> committees, List<JsonNode> handovers, List<Bytes> h
     committees.add(new Committee(ending.network(), epoch, handover.path("configuration")));
     handovers.add(certified);
     var named = new Encoder().text("tidewater handover").bytes(ending.network());
-    hashes.add(named.bytes(encoded).finish().sha256());
+    Bytes previous = hashes.isEmpty() ? Bytes.of(new byte[32]) : hashes.get(hashes.size() - 1);
+    hashes.add(named.bytes(previous).bytes(encoded).finish().sha256());
   }
 }

@@ -51,6 +51,18 @@ class HandoverVectorsTest {
     assertEquals(4, chain.newest().quorum());
   }
 
+  @Test
+  void aTrustedHandoverRulesOutAForgedPast() throws IOException {
+    JsonNode past = vectors.get("forged_past");
+    ObjectNode receipt = past.get("receipt").deepCopy();
+    String saved = receipt.set("handovers", past.get("handovers")).toString();
+    var late = new TransferId(Json.bytes(past.get("id")));
+    assertEquals(0, Receipt.verify(saved, late, genesis).epoch(), "genesis alone cannot tell");
+    Chain truth = new Chain(genesis.committee()).extended(handovers);
+    Epochs sure = Epochs.open(genesis, null, truth.hashes().get(1));
+    assertThrows(InvalidProofException.class, () -> Receipt.verify(saved, late, sure));
+  }
+
   /** A hash table of them takes half a minute of CPU, and an answer holds four times more. */
   @Test
   void signersWhoseHashesCollideCostNoTime() {
