@@ -29,3 +29,6 @@ To spare from T5 whoever has a quorum's pings near its time would let liars keep
 
 **What is left** is the last row. A wipe loses the note, and after a reboot only the system clock could say how long it took. That clock is just the one that has been wrong, and block time cannot go back.
 Expected to fail: `t7_nor_for_one_that_comes_back_without_its_note`.
+
+**Review.** It found [outages-17](outages-17-a-note-from-another-machine.md), which changed both when time is added and how many pings spare a validator.
+The model of the bare quorum has the same outage as before, and asks for more. By reading: a note moves no block's date back, and "expired" is still signed by block time alone.

@@ -75,7 +75,6 @@ pub struct Timekeeper {
     pings: Vec<Timestamp>,
     /// How many others make a quorum with this validator.
     enough_others: usize,
-    one_honest: usize,
     /// When a guest may next ask for the members' time.
     ask_at: Duration,
     committed_at: Timestamp,
@@ -115,7 +114,6 @@ impl Timekeeper {
             vouched: Timestamp(0),
             pings: Vec::new(),
             enough_others: 0,
-            one_honest: 0,
             ask_at: Duration::ZERO,
             committed_at: newest,
             note,
@@ -162,7 +160,7 @@ impl Timekeeper {
     /// T3: an honest voter's clock has shown a block's date, less the skew. So the time is at least
     /// that, and no liar gains by it.
     pub fn on_committed(&mut self, timestamp: Timestamp, committee: &Committee) {
-        (self.enough_others, self.one_honest) = (committee.quorum() - 1, committee.one_honest());
+        self.enough_others = committee.quorum() - 1;
         self.now = self.now.max(timestamp - committee.parameters().max_clock_skew());
         if timestamp > self.committed_at {
             let ClockReading { elapsed, wall } = self.last;
@@ -218,11 +216,12 @@ impl Timekeeper {
     pub fn must_restart(&mut self) -> bool {
         let ClockReading { elapsed, wall } = self.last;
         // Blocks are late too while we catch up. Their dates then outrun any clock, or peers lead us.
+        // If f+1 of those were enough, liars could have the early validators restart one by one.
         if self.leading_since.is_none() || self.committed_at > self.committed_before + MAX_LEAD {
             (self.leading_since, self.committed_before) = (None, self.committed_at);
         }
         let leaders = self.pings.iter().filter(|&&time| time > self.now + MAX_LEAD).count();
-        let are_blocks_late = self.is_newest_late && leaders < self.one_honest;
+        let are_blocks_late = self.is_newest_late && leaders < self.enough_others;
         // Without either sign, a restart would only lead to the next one.
         let time = if are_blocks_late { self.now } else { self.now.min(self.believed) };
         let lead = time.since(wall).min(self.now.since(self.committed_at));
@@ -254,11 +253,13 @@ impl Timekeeper {
     }
 }
 
-/// T7: the others' time runs on at half speed while a validator is down, so its own does too. No clock
-/// alone is trusted with that: one may have been set, and the other may be another machine's. So
-/// the time is never later than if the process had kept running.
+/// T7: the others' time runs on at half speed while a validator is down, so its own does too. The
+/// clocks must agree on how long that was: one may have been set, and the other may be another
+/// machine's, so even the lesser count may be years too long.
 fn time_to_start_from(note: TimeNote, ClockReading { elapsed, wall }: ClockReading) -> Timestamp {
-    let passed = wall.since(note.wall).min(elapsed.saturating_sub(note.elapsed));
+    let (by_wall, by_boot) = (wall.since(note.wall), elapsed.saturating_sub(note.elapsed));
+    let is_agreed = by_wall.abs_diff(by_boot) <= FREE_STEP;
+    let passed = if is_agreed { by_wall.min(by_boot) } else { Duration::ZERO };
     wall.max(note.time + passed / 2)
 }
 

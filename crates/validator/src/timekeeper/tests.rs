@@ -283,6 +283,24 @@ fn t5_a_validator_that_is_catching_up_does_not_restart_again_and_again() {
     }
 }
 
+/// Six honest members of ten are each at a time of their own, and a seventh has dated a late block.
+/// Three liars claim to be later than all. No block is made while anybody restarts.
+#[test]
+fn t5_liars_cannot_make_the_early_validators_restart_one_by_one() {
+    let restarts = |honest_leaders: u16| {
+        let mut rig = Rig::started(-HOUR, None);
+        rig.committee = TestNetwork::new(10).committee;
+        rig.run(600, -HOUR);
+        rig.commit(-600);
+        (0..3 + honest_leaders).for_each(|member| rig.ping(member, 0));
+        (0..30).any(|_| {
+            rig.run(1, -HOUR);
+            rig.timekeeper.must_restart()
+        })
+    };
+    assert_eq!([0, 1, 2, 3].map(restarts), [true, true, true, false], "two waves are enough");
+}
+
 /// A wipe loses the note, and after a reboot it no longer tells how much time has passed.
 #[test]
 fn t7_nor_for_one_that_comes_back_without_its_note() {
@@ -297,17 +315,36 @@ fn t7_a_start_counts_only_the_time_that_both_clocks_have_seen_pass() {
     let note = TimeNote { time: START, wall: at(100 - YEAR), elapsed: Duration::from_secs(100) };
     for (elapsed, wall, time) in [
         (160, 160 - YEAR, 30),
+        (160, 162 - YEAR, 30),
+        (162, 160 - YEAR, 30),
         // The system clock has been set, forward or back.
-        (160, -HOUR, 30),
+        (160, -HOUR, 0),
         (160, -2 * YEAR, 0),
         // The machine has booted again, or is another.
         (10, -HOUR, 0),
-        (YEAR, 160 - YEAR, 30),
+        (YEAR, 160 - YEAR, 0),
+        (YEAR / 2, -HOUR, 0),
         // The system clock has reached the ledger.
         (160, 31, 31),
     ] {
         let rig = Rig::restarted((elapsed, wall - elapsed), START, Some(note));
         assert_eq!(rig.timekeeper.now, at(time), "{elapsed} {wall}");
+    }
+}
+
+/// The ledger was never ahead. The note is from a moment in which the clock was a year behind.
+#[test]
+fn t7_a_folder_that_moves_to_a_machine_with_a_right_clock_starts_at_the_true_time() {
+    let mut first = Rig::restarted((100, -YEAR), at(100), None);
+    first.run(1, -YEAR);
+    first.commit(0);
+    let note = first.timekeeper.take_note();
+    first.run(1, 0);
+    first.commit(0);
+    let note = first.timekeeper.take_note().or(note);
+    for uptime in [10, HOUR, YEAR / 2, 3 * YEAR] {
+        let rig = Rig::restarted((uptime, 600 - uptime), at(500), note);
+        assert_eq!(rig.timekeeper.now, at(600), "on a machine that has run for {uptime} s");
     }
 }
 
