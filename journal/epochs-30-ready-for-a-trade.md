@@ -10,3 +10,5 @@ A validator at its least setting declared itself ready, and after the handover i
 **Test.** `g14_nor_is_it_ready_to_trade_a_lower_limit_on_deadlines_for_more_accounts`.
 
 **Cost.** Such a trade takes two amendments, or a higher setting.
+
+**Review,** by reading only. Readiness and the plan of the next epoch now count the same limit, and no amendment passes while a former one is honoured (G14), so three limits never overlap. No older test was changed.

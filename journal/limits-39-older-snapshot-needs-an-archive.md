@@ -24,3 +24,6 @@ With the default `local_segments` they have those, unless they are short of spac
 - To keep the replay of the last shared snapshot. That may be 2 GB, on just the disks that lack room.
 - To join from a local snapshot. No f+1 validators have the same one, so nobody could vouch for it.
 - To join whatever the lead, when no peer has the next block. The blocks after the shared snapshot would be archived too.
+
+**Review.** It found the first half of [storage-33](storage-33-two-ways-to-stay-without-room.md). The two changed tests are as strict: the one in `joining` archives the same segments,
+and the former expected failure keeps both of its cases and now also executes the replay. The documented sizes hold, since no more snapshots are kept, and the replays are far smaller than the default `local_segments`.

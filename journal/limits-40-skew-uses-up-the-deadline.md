@@ -22,3 +22,6 @@ The 30 s at which a declaration's lifetime is capped cover the largest need, whi
 Wide seeds and the simulator's amendments raise a limit that would now be refused to the least that is accepted, so they run at the very margin. Both seeds hold with that.
 
 **Cost.** Fewer parameters are accepted. An amendment that adds members to a network at the margin may have to raise the limit too.
+
+**Review,** by reading only. The least limit never rises when members leave, so it cannot keep a liar in, and the range always allows a limit that passes.
+The former expected failure keeps both of its cases, and adds the exact margins. The simulator changes only limits that are now refused. Nothing was found.

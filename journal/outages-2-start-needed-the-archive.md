@@ -47,3 +47,5 @@ For the rest we found no rule that keeps both promises. The next batch needs roo
 
 **A whole quorum full, and no snapshot fits.** The network goes on by itself once there is room, also after a restart, so that needed no fix.
 `w12_a_disk_on_which_no_snapshot_fits_goes_on_by_itself_once_it_has_room` shows it for one validator with an archive, and `a_network_whose_disks_were_all_full_goes_on_by_itself_once_there_is_room` for four real nodes.
+
+**Review of the second attempt,** by reading. Only a new least lag restarts the 30 s, so a lag that swings cannot keep the replay for good. No older test was changed.

@@ -10,3 +10,5 @@ The keeper gives up the replay only after 30 s in which the disk was always full
 **Test.** `w12_even_if_smaller_batches_still_fit_between_the_refusals`.
 
 **Cost.** A disk that has refused a large group stays "full" until it has that much room, even if nobody sends so much again.
+
+**Review.** It found the second half of [storage-33](storage-33-two-ways-to-stay-without-room.md). No older test was changed.

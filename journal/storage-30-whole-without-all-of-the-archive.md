@@ -13,3 +13,5 @@ as long as it then holds every block and batch. We checked that, and found two c
 **Tests.** `w11_whole_without_its_archive_means_that_it_also_holds_what_its_start_replayed`, `w11_an_archive_that_goes_missing_again_is_fetched_again`.
 
 **Cost.** A validator that is behind fetches its old history a little later.
+
+**Review.** It found [storage-32](storage-32-whole-by-what-was-in-memory.md). A start that cannot read its replay at all was right already: `w11_and_what_its_start_could_not_replay`.

@@ -168,13 +168,18 @@ impl Keeper {
             self.archive_loss = loss.map(|returns| (returns, shared.durable_height()));
             self.salvage = None;
         }
+        // What is still in memory may be a part of the loss.
+        let after_a_loss = |heights| {
+            shared.store.forget_reads();
+            Sweep::over(heights)
+        };
         // A sweep covers only executed blocks, and a start may have read later ones from the archive.
         if self.archive_loss.is_some_and(|(_, top)| top.min(shared.durable_height()) <= newest) {
-            self.salvage.get_or_insert_with(|| Sweep::over(Height(1)..newest.next()));
+            self.salvage.get_or_insert_with(|| after_a_loss(Height(1)..newest.next()));
         }
         // The damage may lie below the blocks that a join jumped over, so those come first.
         if self.scrub.is_none() && self.refill.is_none() {
-            self.scrub = shared.store.damage().begin_check(newest).map(Sweep::over);
+            self.scrub = shared.store.damage().begin_check(newest).map(after_a_loss);
         }
     }
 

@@ -240,6 +240,38 @@ fn w12_even_if_smaller_batches_still_fit_between_the_refusals() {
     assert!(!rig.store.is_full(), "a refusal is forgotten once there has been room");
 }
 
+/// Each try at a snapshot takes the room of the small ones too, until it fails.
+#[test]
+fn w12_or_if_those_are_refused_for_a_moment_as_well() {
+    let (history, reserve_bytes) = (History::new(), Options::tiny().reserve_bytes);
+    let (_, mut rig) = full_with_only_its_replay(&history, 33, reserve_bytes + 30_000);
+    let (now, transfer) = (history.block(Height(34)).timestamp(), &history.logged[0]);
+    let batch = |count| Write::Batch(history.network.batch(1, now, &vec![transfer.clone(); count]));
+    assert!(!rig.write([batch(400)]));
+    let mut snapshot = rig.store.write_snapshot(Height(33)).unwrap();
+    snapshot.write_chunk(vec![1; 60_000]).unwrap();
+    assert!(!rig.write([batch(1)]));
+    drop(snapshot);
+    assert!(rig.store.is_full(), "it makes no room for the large one");
+}
+
+/// After a start all old segments stay until the next snapshot, which is too large for the room left.
+#[test]
+fn w12_the_replay_to_fall_back_on_does_not_keep_out_the_next_snapshot() {
+    let (history, reserve_bytes) = (History::new(), Options::tiny().reserve_bytes);
+    let (archive, mut rig) = archiving(&history);
+    rig.run_to(BLOCKS);
+    let rig = rig.after_power_loss(0);
+    rig.disk.set_capacity(Some(rig.disk.used_bytes() + 2 * reserve_bytes + 1));
+    let refusals = (0..10).position(|_| {
+        while rig.store.archive_one_segment().unwrap() {}
+        let mut snapshot = rig.store.write_snapshot(Height(BLOCKS + 1)).unwrap();
+        snapshot.write_chunk(vec![1; reserve_bytes as usize * 8 / 5]).is_ok()
+    });
+    assert_eq!(refusals, Some(1));
+    assert_starts_without(&archive, rig);
+}
+
 /// The keeper begins it between two assignments, and the blocks on top are never committed.
 #[test]
 fn w12_a_snapshot_that_makes_room_holds_nothing_of_tentative_blocks() {

@@ -58,6 +58,12 @@ impl Log {
         (moving.is_held_for_replay, moving.is_only_replay_due) = (false, false);
     }
 
+    /// For a snapshot that lacks room. Its draft is removed at once, so the free space does not tell.
+    pub fn give_up_fallback(&self) {
+        let mut moving = self.moving.lock();
+        moving.fallback_from = moving.replayed_from.unwrap_or(0);
+    }
+
     pub fn give_up_replay(&self) {
         let mut moving = self.moving.lock();
         (moving.replayed_from, moving.is_only_replay_due) = (None, false);

@@ -39,7 +39,7 @@ impl Store {
     pub fn write_batches(&self, batches: &[Batch]) -> Result<(), Error> {
         let size_bytes = batches.iter().map(|batch| batch.payload().len() as u64).sum();
         self.require_room_for_bulk(size_bytes)
-            .inspect_err(|_| self.refused_bytes.store(size_bytes, Ordering::Relaxed))?;
+            .inspect_err(|_| _ = self.refused_bytes.fetch_max(size_bytes, Ordering::Relaxed))?;
         let to_record = |batch: &Batch| Record {
             bulk: batch.payload().clone(),
             ..Record::new(key(batch.digest()), batch.encoding_before_payload())

@@ -43,7 +43,7 @@ pub struct Store {
     log: Arc<Log>,
     cache: Arc<BatchCache>,
     handovers: Arc<RwLock<Vec<CertifiedHandover>>>,
-    /// The size of the last write of batches that was refused, until there has been room for it.
+    /// The size of the largest write of batches that was refused, until there has been room for it.
     refused_bytes: Arc<AtomicU64>,
     recovery: Recovery,
 }
@@ -120,15 +120,13 @@ impl Store {
         self.log.volume().available_bytes()
     }
 
-    /// Whether any batch would be refused for lack of space, or the last that were would be again.
+    /// Whether any batch would be refused for lack of space, or some that were would be again.
     /// Smaller ones may still fit meanwhile.
     pub fn is_full(&self) -> bool {
-        let is_full =
-            self.require_room_for_bulk(self.refused_bytes.load(Ordering::Relaxed)).is_err();
-        if !is_full {
-            self.refused_bytes.store(0, Ordering::Relaxed);
-        }
-        is_full
+        let forget_if_it_fits = |bytes| self.require_room_for_bulk(bytes).ok().map(|()| 0);
+        self.refused_bytes
+            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, forget_if_it_fits)
+            .is_err()
     }
 
     /// Whether the disk is close to full, so that whatever can go should go.
@@ -142,10 +140,9 @@ impl Store {
 
     /// A snapshot that is how the disk gets room may go as far into the reserve as commits (W12).
     pub(crate) fn require_room_for_snapshot(&self, bytes: u64) -> Result<(), Error> {
-        if !self.can_only_a_snapshot_make_room() {
-            return self.require_room_for_bulk(bytes);
-        }
-        self.log.volume().require_space((self.options().reserve_bytes / 2).saturating_add(bytes))
+        let divisor = if self.can_only_a_snapshot_make_room() { 2 } else { 1 };
+        let needed_bytes = (self.options().reserve_bytes / divisor).saturating_add(bytes);
+        self.log.volume().require_space(needed_bytes).inspect_err(|_| self.log.give_up_fallback())
     }
 
     /// Starts the snapshot of the state after the block at `height`.
