@@ -93,3 +93,6 @@ No run passed 10 s. None of these attacks uses junk or chooses draws, so they sh
 | drawn seeds with handovers | 4 | 200 | 4.78 / 4.70 | 5.53 / 5.50 |
 | drawn seeds with handovers | 16 | 60 | | 4.18 / 4.15 |
 | wide seeds | 4 | 200 | 4.91 / 4.88 | 6.39 / 5.31 |
+
+**Review.** We tried to frame an honest winner with the shorter time: a TC that is early for one victim, quick pings, messages of 175 ms, and junk for the winner to verify.
+With checks of up to 100 ms and syncs of up to 60 ms it drew no complaint. But at a block interval of 200 ms it has less than 50 ms to spare: `l4_a_hurried_winner_has_time_to_verify_what_was_not_announced` fails with that much more head start.

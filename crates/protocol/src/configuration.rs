@@ -58,8 +58,15 @@ impl Configuration {
     /// Checks that a network could run with it, and could amend it again (G5). The ceremony and
     /// every amendment are held to this. Only test networks make do with [`Self::check`].
     pub fn check_workable(&self) -> Result<(), GenesisError> {
+        self.check_workable_after(&self.parameters.clone().with_safe_intervals())
+    }
+
+    /// The same, but it may keep the long intervals of `former`: a test network's machines may need
+    /// them. They count in full in every other rule.
+    pub(crate) fn check_workable_after(&self, former: &Parameters) -> Result<(), GenesisError> {
         self.check()?;
-        self.parameters.check_room_to_amend(self.validators.len()).map_err(GenesisError::Invalid)
+        let size = self.validators.len();
+        self.parameters.check_room_to_amend(size, former).map_err(GenesisError::Invalid)
     }
 
     /// Checks every rule but the proofs of possession.

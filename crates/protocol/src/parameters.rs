@@ -123,12 +123,18 @@ impl Parameters {
 
     /// Shortens each interval to the longest that an amendment of `former` may set (G5).
     pub fn with_intervals_that_may_follow(mut self, former: &Self) -> Self {
-        let safe = self.clone().with_safe_intervals();
-        self.batch_interval_ms =
-            self.batch_interval_ms.min(safe.batch_interval_ms.max(former.batch_interval_ms));
-        self.block_interval_ms =
-            self.block_interval_ms.min(safe.block_interval_ms.max(former.block_interval_ms));
+        let (batch_ms, block_ms) = former.longest_next_intervals_ms();
+        self.batch_interval_ms = self.batch_interval_ms.min(batch_ms);
+        self.block_interval_ms = self.block_interval_ms.min(block_ms);
         self
+    }
+
+    /// The longest batch and block intervals that may follow these.
+    fn longest_next_intervals_ms(&self) -> (u32, u32) {
+        (
+            self.batch_interval_ms.max(LONGEST_SAFE_BATCH_INTERVAL_MS),
+            self.block_interval_ms.max(LONGEST_SAFE_BLOCK_INTERVAL_MS),
+        )
     }
 
     /// The batch interval of a committee of `size` with CPU to spare.
@@ -212,9 +218,9 @@ impl Parameters {
     }
 
     /// Refuses limits that could keep out the amendment that would correct them, in a committee of
-    /// `size`, or that leave no time to replace lying leaders (G5).
-    pub(crate) fn check_room_to_amend(&self, size: usize) -> Result<(), String> {
-        let interval = |name, value: u32, longest: u32| (name, value.into(), 1..=longest.into());
+    /// `size`, or that leave no time to replace lying leaders and are longer than `former` (G5).
+    pub(crate) fn check_room_to_amend(&self, size: usize, former: &Self) -> Result<(), String> {
+        let (longest_batch_ms, longest_block_ms) = former.longest_next_intervals_ms();
         let ranges = [
             ("max_deadline_ahead_ms", self.max_deadline_ahead_ms.into(), 10_000..=600_000),
             ("max_clock_skew_ms", self.max_clock_skew_ms.into(), 250..=5_000),
@@ -224,8 +230,8 @@ impl Parameters {
             ("author_rate_bytes_per_s", self.author_rate_bytes_per_s, 100_000..=10_000_000_000),
             ("author_window_bytes", self.author_window_bytes, 1 << 20..=100_000_000_000),
             ("author_window_batches", self.author_window_batches.into(), 16..=65_536),
-            interval("batch_interval_ms", self.batch_interval_ms, LONGEST_SAFE_BATCH_INTERVAL_MS),
-            interval("block_interval_ms", self.block_interval_ms, LONGEST_SAFE_BLOCK_INTERVAL_MS),
+            ("batch_interval_ms", self.batch_interval_ms.into(), 1..=longest_batch_ms.into()),
+            ("block_interval_ms", self.block_interval_ms.into(), 1..=longest_block_ms.into()),
         ];
         match ranges.into_iter().find(|(_, value, range)| !range.contains(value)) {
             Some((name, _, range)) => {

@@ -291,3 +291,61 @@ fn l5_a_winner_is_not_blamed_for_an_announcement_that_it_had_to_pass_over() {
         assert!(!has_complained.get());
     }
 }
+
+/// Whether the honest winner of an election draws a complaint. Messages take 175 ms, but pings are
+/// quick, so timeouts are short. The TC is complete early for one victim, which after `wait` has a
+/// certificate that it has not announced. The liar votes for nothing, and keeps the winner busy.
+fn is_winner_blamed(slowness: Duration, wait: Duration) -> bool {
+    let parameters = Parameters { block_interval_ms: 200, ..Parameters::for_committee_of(4) };
+    let start = || {
+        let mut network = Network::unstarted(TestNetwork::with(4, 1, parameters.clone())).started();
+        network.nodes.iter_mut().for_each(|node| node.slowness = slowness);
+        network.run(ms(6_000));
+        network
+    };
+    let mut rehearsal = start();
+    let liar = rehearsal.leader();
+    depose(&mut rehearsal, liar);
+    rehearsal.run(ms(1_000));
+    let winner = rehearsal.leader();
+    let victim = rehearsal.followers().into_iter().find(|&it| it != liar).unwrap();
+
+    let mut network = start();
+    let round = network.machine(victim).status().round;
+    let is_blamed = Rc::new(Cell::new(false));
+    let noted = is_blamed.clone();
+    network.meddle(move |letter| {
+        letter.delay = ms(175);
+        match letter.message {
+            Message::Timeout { .. } if letter.to != victim => {}
+            Message::Timeout { .. } | Message::Ping(_) | Message::Pong { .. } => {
+                letter.delay = ms(1);
+            }
+            _ if letter.from == liar => letter.is_lost = true,
+            Message::Complaint { round: of, .. } => noted.set(noted.get() || of > round),
+            _ => {}
+        }
+    });
+    depose(&mut network, victim);
+    for tick in 0..200 {
+        if ms(10) * tick == wait {
+            network.offer(victim);
+        }
+        if tick % 4 == 0 {
+            let junk = network.certificate(liar).into_inner();
+            network.inject(liar, winner, Message::Certificates(vec![junk]));
+        }
+        network.run(ms(10));
+    }
+    assert_eq!(network.leader(), winner);
+    is_blamed.get()
+}
+
+#[test]
+fn l4_a_hurried_winner_has_time_to_verify_what_was_not_announced() {
+    for slowness in [0, 5, 20].map(ms) {
+        for wait in (0..1_000).step_by(50).map(ms) {
+            assert!(!is_winner_blamed(slowness, wait), "checks of {slowness:?}, after {wait:?}");
+        }
+    }
+}

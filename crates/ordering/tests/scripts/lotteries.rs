@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use tidewater_ordering::{Message, Proposal, Ticket};
 use tidewater_protocol::{
-    Block, BlockDigest, BlockHeader, BlockResults, Certificate, Committee, Digest, Handover,
-    Height, Parameters, Round, Signature, ValidatorIndex, Vote,
+    Block, BlockDigest, BlockHeader, BlockResults, Certificate, Committee, Digest, Epochs,
+    Handover, Height, Parameters, Round, Signature, ValidatorIndex, Vote,
 };
 use tidewater_testkit::{START, TestNetwork, expect_failure};
 
@@ -517,6 +517,30 @@ fn l5_handovers_bring_new_draws_only_once_a_day() {
     });
     assert_eq!(epochs, [epochs[0]; 4]);
     assert_ne!(epochs[0], winners_of_yesterday);
+}
+
+/// After a start or a join, a validator builds its committee from genesis and the last handover.
+#[test]
+fn l5_a_validator_that_skips_epochs_draws_the_same_lots() {
+    let founders = TestNetwork::new(16);
+    let (mut keys, mut handovers) = (founders.clone(), Vec::new());
+    for (days_ago, changed) in [(2, 3), (1, 9), (0, 9)] {
+        let mut next = handover(&keys.committee, days_ago, 0);
+        next.configuration.validators[changed] = keys.applicant(20 + days_ago as u16, 1).member;
+        next.configuration.validators.remove(0);
+        handovers.push(keys.certify(next.clone()).into_inner());
+        keys = keys.after(&next);
+    }
+    let lots = |committee: &Committee| {
+        let ticket = Ticket(Vote::root(committee).draw_in(Round(3)));
+        let lot =
+            |it| ticket.lot_of(it, &keys.signer(it).share(committee, &ticket).signature, committee);
+        Vec::from_iter(committee.members().map(lot))
+    };
+    let skipped = Epochs::assume(founders.committee, handovers);
+    assert_eq!(lots(skipped.newest()), lots(&keys.committee));
+    let later_keys = keys.committee.members().filter(|&it| !keys.committee.has_founding_key(it));
+    assert_eq!(Vec::from_iter(later_keys.map(|it| it.0)), [0, 7, 8]);
 }
 
 /// A leader can try many dates for an epoch's last block, and liars know their own tickets.

@@ -92,7 +92,7 @@ impl Governance {
 
     /// Says why the network could not take these changes, whoever signed them (G5, G6).
     pub fn check_changes(&self, amendment: &Amendment) -> Result<(), GovernanceError> {
-        let mut next = amendment.applied_to(&self.configuration)?;
+        let next = amendment.applied_to(&self.configuration)?;
         let mut taken: BTreeSet<_> =
             self.key_changes.values().flat_map(|it| fingerprints(&it.member)).collect();
         for (name, key) in amendment.changes.iter().flat_map(new_keys) {
@@ -101,14 +101,10 @@ impl Governance {
             }
         }
         // A test network's genesis may be out of range, and can stay so until it sets parameters.
-        let is_exempt = next.parameters == self.configuration.parameters
-            && self.configuration.check_workable().is_err();
-        // Even then it may keep its long intervals, since its machines may need them.
         let former = &self.configuration.parameters;
-        if next.parameters == next.parameters.clone().with_intervals_that_may_follow(former) {
-            next.parameters = next.parameters.with_safe_intervals();
-        }
-        let verdict = if is_exempt { next.check() } else { next.check_workable() };
+        let is_exempt =
+            next.parameters == *former && self.configuration.check_workable_after(former).is_err();
+        let verdict = if is_exempt { next.check() } else { next.check_workable_after(former) };
         verdict.map_err(|error| match error {
             GenesisError::Invalid(rule) => unworkable(rule),
             other => unworkable(other.to_string()),

@@ -132,16 +132,49 @@ fn an_amendment_that_could_not_work_is_rejected() {
     }
 }
 
+fn council_with(size: usize, parameters: Parameters) -> Council {
+    let network = TestNetwork::with(size, 16, parameters);
+    Council { books: Books::on(network.clone()), network, now_ms: 0 }
+}
+
 #[test]
 fn g5_a_test_network_may_keep_intervals_that_are_too_long_but_not_lengthen_them() {
     let usual = Parameters::for_committee_of(4);
     let slow = Parameters { batch_interval_ms: 1_000, block_interval_ms: 500, ..usual };
-    let network = TestNetwork::with(4, 16, slow.clone());
-    let mut it = Council { books: Books::on(network.clone()), network, now_ms: 0 };
+    let mut it = council_with(4, slow.clone());
     let mut set = |parameters| it.amend(&[Change::SetParameters(parameters)]);
     assert_eq!(set(Parameters { block_interval_ms: 501, ..slow }), Err(Unworkable));
     assert_eq!(set(Parameters { max_clock_skew_ms: 1, ..slow }), Err(Unworkable));
     set(Parameters { max_clock_skew_ms: 500, batch_interval_ms: 900, ..slow }).unwrap();
+}
+
+#[test]
+fn g5_long_intervals_that_are_kept_count_in_full_in_the_limit_on_deadlines() {
+    for (max_clock_skew_ms, interval_ms, least_ms) in [(1_000, 300, 10_400), (250, 2_000, 21_000)] {
+        let slow = Parameters {
+            max_clock_skew_ms,
+            batch_interval_ms: interval_ms,
+            block_interval_ms: interval_ms,
+            ..Parameters::for_committee_of(4)
+        };
+        let mut it = council_with(4, slow.clone());
+        let mut set = |max_deadline_ahead_ms| {
+            it.amend(&[Change::SetParameters(Parameters { max_deadline_ahead_ms, ..slow })])
+        };
+        assert_eq!(set(least_ms - 1), Err(Unworkable), "{least_ms}");
+        set(least_ms).unwrap();
+    }
+}
+
+#[test]
+fn g5_and_in_the_room_that_blocks_must_have() {
+    let slow = Parameters { block_interval_ms: 2_000, ..Parameters::for_committee_of(32) };
+    let mut it = council_with(32, slow.clone());
+    let narrow = Change::SetParameters(Parameters { max_block_certificates: 64, ..slow });
+    assert_eq!(it.amend(&[narrow.clone(), it.network.admit(32)]), Err(Unworkable));
+    it.amend(&[narrow]).unwrap();
+    it.all_ready();
+    assert_eq!((it.epoch(), it.amend(&[it.network.admit(32)])), (1, Err(Unworkable)));
 }
 
 #[test]
