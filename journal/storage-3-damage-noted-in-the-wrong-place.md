@@ -22,3 +22,6 @@ The same damage to a batch is therefore noted once while it is in force, and onc
 and a scrub after damage runs at full speed.
 
 **Left:** at the target rate history grows ten times as fast as the slow scrub reads. No validator can know of damage before something has read it.
+
+**Review.** On four real validators under load, we removed, cut, changed or rolled back files of every kind but the identity and the archive's stamp, in over 100 rounds. Whenever the validator was whole again, its log could be read and its audit was sound.
+Rounds that harmed single files of the archive first waited for a `scrub.max_age_s` of 15 s. Older and newer backups in turn, with handovers between them, held too.

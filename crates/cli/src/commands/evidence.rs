@@ -40,7 +40,12 @@ impl Evidence {
             Proofs::Many(proofs) => proofs,
         };
         anyhow::ensure!(!proofs.is_empty(), "{} holds no evidence", file.display());
-        let epochs = chain.open()?.1.epochs();
+        let (genesis, network) = chain.open()?;
+        let epochs = network.epochs();
+        anyhow::ensure!(
+            chain.trust(&genesis).is_met_by(&epochs),
+            "the saved handovers do not include the trusted one; `tidewater status` fetches them"
+        );
         let mut all_genuine = true;
         for proof in &proofs {
             all_genuine &= judge(proof, &epochs, output)?;

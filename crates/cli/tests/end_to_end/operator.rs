@@ -91,4 +91,9 @@ fn evidence_convicts_offline_and_a_false_accusation_does_not() {
     assert_eq!(verify(accuse(first)).json(7)["status"], "forged");
     assert_eq!(verify(accuse(Signed { share: first.share, ..second })).json(7)["status"], "forged");
     verify(json!([])).assert_fails_with("holds no evidence");
+
+    // Saved handovers that lack the trusted one may give any member's name to a forger's key.
+    folder.write("evidence.json", accuse(second).to_string());
+    let trusting = format!("evidence verify evidence.json --trust-handover {}", "0".repeat(64));
+    folder.run(&trusting).assert_fails_with("the trusted one");
 }
